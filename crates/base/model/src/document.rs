@@ -9,6 +9,8 @@ const INTEGER: u8 = 1;
 const REAL: u8 = 2;
 const TEXT: u8 = 3;
 const BLOB: u8 = 4;
+/// Added to the tag of a value that only conditions and keys read.
+const STAND_IN: u8 = 0x80;
 
 /// Each field is its name and its contents, both after a length, with a tag between them.
 #[derive(Clone, Copy, Debug)]
@@ -17,6 +19,15 @@ pub struct Document<'a>(pub &'a [u8]);
 impl<'a> Document<'a> {
     /// Appends a field to a document's bytes, which start empty.
     pub fn push(bytes: &mut Vec<u8>, name: &str, value: &Value) {
+        Self::push_as(bytes, name, value, 0);
+    }
+
+    /// Appends what conditions and keys read in place of the field of this name, which must come next.
+    pub fn push_stand_in(bytes: &mut Vec<u8>, name: &str, value: &Value) {
+        Self::push_as(bytes, name, value, STAND_IN);
+    }
+
+    fn push_as(bytes: &mut Vec<u8>, name: &str, value: &Value, flag: u8) {
         let (tag, contents): (_, &[u8]) = match value {
             Value::Null => (NULL, &[]),
             Value::Integer(integer) => (INTEGER, &integer.to_le_bytes()),
@@ -26,7 +37,7 @@ impl<'a> Document<'a> {
         };
         bytes.extend((name.len() as u32).to_le_bytes());
         bytes.extend(name.as_bytes());
-        bytes.push(tag);
+        bytes.push(tag | flag);
         bytes.extend((contents.len() as u32).to_le_bytes());
         bytes.extend(contents);
     }
@@ -34,14 +45,20 @@ impl<'a> Document<'a> {
     /// The first field of this name. A real may be NaN or infinite.
     pub fn get(mut self, name: &str) -> Option<Value<'a>> {
         let mut fields = std::iter::from_fn(|| self.take_field());
-        fields.find(|(its_name, ..)| *its_name == name.as_bytes()).and_then(|(_, tag, it)| value(tag, it))
+        let (_, tag, contents) = fields.find(|it| it.0 == name.as_bytes() && it.1 < STAND_IN)?;
+        value(tag, contents)
+    }
+
+    /// The same, or its stand-in.
+    pub fn tested(mut self, name: &str) -> Option<Value<'a>> {
+        let (_, tag, contents) =
+            std::iter::from_fn(|| self.take_field()).find(|it| it.0 == name.as_bytes())?;
+        value(tag & !STAND_IN, contents)
     }
 
     pub fn fields(mut self) -> impl Iterator<Item = (&'a str, Value<'a>)> {
-        std::iter::from_fn(move || {
-            let (name, tag, contents) = self.take_field()?;
-            Some((str::from_utf8(name).ok()?, value(tag, contents)?))
-        })
+        let synced = std::iter::from_fn(move || self.take_field()).filter(|it| it.1 < STAND_IN);
+        synced.map_while(|(name, tag, contents)| Some((str::from_utf8(name).ok()?, value(tag, contents)?)))
     }
 
     fn take_field(&mut self) -> Option<(&'a [u8], u8, &'a [u8])> {

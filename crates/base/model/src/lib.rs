@@ -25,7 +25,7 @@ pub use period::Period;
 pub use revocation::{Revocation, Revocations, Standing};
 pub use sum::{Checksum, Digest};
 pub use time::unix_micros;
-pub use value::{FarTime, Value};
+pub use value::{FarTime, Value, WideNumber};
 pub use write_checkpoint::{
     LAST_WRITE_CHECKPOINT, WRITE_CHECKPOINT_PREFIX, WriteCheckpoint, WriteFloor, WriteRequest,
     write_checkpoint_bucket,

@@ -38,7 +38,50 @@ impl<'a> FarTime<'a> {
     }
 }
 
+/// What conditions and keys read for a number whose digits neither an integer nor a real holds. It is in decimal, with no exponent
+/// and no needless zero, so equal numbers have equal text.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WideNumber<'a>(pub &'a str);
+
+impl<'a> WideNumber<'a> {
+    const PREFIX: &'static str = "\0number\0";
+
+    #[inline]
+    pub fn of(value: &'a Value) -> Option<Self> {
+        let Value::Blob(blob) = value else { return None };
+        let digits = str::from_utf8(blob.strip_prefix(Self::PREFIX.as_bytes())?).ok()?;
+        is_decimal(digits).then_some(Self(digits))
+    }
+
+    /// An integer or a wide number for this decimal text. `None` if it is no such text, or a real holds it.
+    #[inline]
+    pub fn stand_in(text: &str) -> Option<Value<'static>> {
+        if text.len() <= f64::DIGITS as usize || !is_decimal(text) {
+            return None;
+        }
+        let digits = if text.contains('.') { text.trim_end_matches('0').trim_end_matches('.') } else { text };
+        match digits.parse::<i64>() {
+            Ok(integer) => {
+                (integer.unsigned_abs() > 1 << f64::MANTISSA_DIGITS).then_some(Value::Integer(integer))
+            }
+            Err(_) if digits.contains('.') && digits.parse::<f64>().ok()?.to_string() == digits => None,
+            Err(_) => Some(Value::Blob([Self::PREFIX, digits].concat().into_bytes().into())),
+        }
+    }
+}
+
+/// Whether it is a JSON number with no exponent.
+fn is_decimal(text: &str) -> bool {
+    let size = text.strip_prefix('-').unwrap_or(text);
+    let (whole, fraction) = size.split_once('.').unwrap_or((size, "0"));
+    [whole, fraction].iter().all(|it| !it.is_empty() && it.bytes().all(|it| it.is_ascii_digit()))
+        && (whole == "0" || !whole.starts_with('0'))
+}
+
 impl Value<'_> {
+    /// What goes around a blob's hexadecimal digits in JSON that only conditions and keys read. No source stores such a key.
+    pub const BLOB_IN_JSON: [&'static str; 2] = [r#"{"\u0000":""#, r#""}"#];
+
     /// What conditions and keys read for NaN. As a blob it sorts above every number, and equals no number or text. It
     /// converts to the greatest integer or real.
     pub const NAN: Value<'static> = Value::Blob(Cow::Borrowed(b"9999999999999999999e999 NaN"));

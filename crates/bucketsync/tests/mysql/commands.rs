@@ -26,6 +26,10 @@ async fn validate_names_each_fault_with_its_fix_on_mysql() {
     std::fs::write(cluster.sync_config_path(), format!("{RULES}{times}")).unwrap();
     let (is_valid, text) = offline(&cluster, &["validate"]);
     assert!(is_valid && !text.contains("`at` has"), "{text}");
+    let denial = times.replace("title != 'Secret'", "auth.user_id() NOT IN (SELECT title FROM visits)");
+    std::fs::write(cluster.sync_config_path(), format!("{RULES}{denial}")).unwrap();
+    let (is_valid, text) = offline(&cluster, &["validate"]);
+    assert!(!is_valid);
     assert_has(&text, "lower(title)");
 
     mysql.sql("SET GLOBAL binlog_format = MIXED; ALTER TABLE jobs DROP PRIMARY KEY").unwrap();

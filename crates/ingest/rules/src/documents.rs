@@ -10,7 +10,7 @@ use bucketsync_model::Value;
 use crate::expr::{ABSENT, Expr, Function, is_true};
 use crate::masks::{is_condition, kind_of};
 use crate::selection::{Field, Member, Selection, Shape};
-use crate::{Diagnostic, Fault, MaskKind, Plan, Severity};
+use crate::{Diagnostic, Fault, Folding, MaskKind, Nuance, Plan, Severity, SourceTable};
 
 /// Whether it can make a value of a NULL.
 fn absorbs_null(function: Function) -> bool {
@@ -156,11 +156,10 @@ impl Selection {
         })
     }
 
-    /// If it sends rows and names no `id`, whether it has a `*`.
-    fn has_star_for_id(&self) -> Option<bool> {
-        let Shape::Object { members, .. } = &self.shape else { return None };
-        let names_id = members.iter().any(|it| matches!(it, Member::Named(name, _) if name == "id"));
-        (!names_id).then(|| members.iter().any(|it| !matches!(it, Member::Named(..))))
+    /// Whether it sends rows with neither an `id` nor a `*`.
+    fn lacks_id(&self) -> bool {
+        matches!(&self.shape, Shape::Object { members, .. }
+            if members.iter().all(|it| matches!(it, Member::Named(name, _) if name != "id")))
     }
 
     /// The fields without which it may give less than it would if they were NULL.
@@ -240,21 +239,33 @@ fn check_names(selection: &Selection, config: &str) -> Vec<Diagnostic> {
         fix: format!("write `\"{written}\"`; if the field's name is in lower case, write it so"),
         place: selection.place_of(name),
     });
-    let no_id = selection.has_star_for_id().map(|has_star| Diagnostic {
-        severity: severity(!has_star),
-        message: match has_star {
-            true => "a tablet would keep only one of the documents that have no field `id`".into(),
-            false => "a tablet would keep only one of the rows, since the query selects no `id`".into(),
-        },
+    let no_id = selection.lacks_id().then(|| Diagnostic {
+        severity: Severity::Error,
+        message: "a tablet would keep only one of the rows, since the query selects no `id`".into(),
         fix: "select `_id AS id`".into(),
         place: selection.table.place.clone(),
     });
     folded.chain(no_id).collect()
 }
 
+/// A lookup's keys match exactly, so a denial would miss what the collection's collation takes for the same text.
+fn check_collation(selection: &Selection, tables: &[SourceTable]) -> Option<Diagnostic> {
+    let own = tables.iter().filter(|it| selection.denies && selection.table.matches(&it.schema, &it.name));
+    own.flat_map(|it| &it.columns)
+        .find(|it| matches!(it.nuance, Nuance::Collated(it) if it.folding != Folding::None))?;
+    let results = if let Shape::Tuple(values) = &selection.shape { &values[..] } else { &[] };
+    selection.keys.iter().chain(results).any(is_path).then(|| Diagnostic {
+        severity: Severity::Error,
+        message: "this collection's collation ignores case, but a denial matches its fields case-sensitively"
+            .into(),
+        fix: "put both sides in `lower(…)`".into(),
+        place: selection.table.place.clone(),
+    })
+}
+
 impl Plan {
     /// The errors in the queries, given that they read documents.
-    pub(crate) fn document_faults(&self) -> Vec<Fault> {
+    pub(crate) fn document_faults(&self, tables: &[SourceTable]) -> Vec<Fault> {
         let mut faults = Vec::new();
         for (definition, selections) in self.definitions.iter().map(|it| &it.selections).enumerate() {
             for selection in selections {
@@ -266,6 +277,7 @@ impl Plan {
                     diagnostic(Severity::Error, selection, name, message, fix)
                 });
                 let errors = masks
+                    .chain(check_collation(selection, tables))
                     .chain(check_names(selection, self.queries.config()))
                     .filter(|it| it.severity == Severity::Error);
                 faults.extend(errors.map(|error| Fault {
@@ -279,8 +291,8 @@ impl Plan {
     }
 
     /// Those errors, and then the warnings.
-    pub(crate) fn review_for_documents(&self) -> Vec<Diagnostic> {
-        let mut found = Vec::from_iter(self.document_faults().into_iter().map(|it| it.error));
+    pub(crate) fn review_for_documents(&self, tables: &[SourceTable]) -> Vec<Diagnostic> {
+        let mut found = Vec::from_iter(self.document_faults(tables).into_iter().map(|it| it.error));
         let accepted = self.accepted_warnings();
         for selection in self.definitions.iter().flat_map(|definition| &definition.selections) {
             let warnings = selection.missed_fields().into_iter().map(|name| {

@@ -3,9 +3,9 @@
 //! These forms are stored and sent to tablets. Changing one changes the contents of buckets, and so calls for
 //! a new `selection::SEMANTICS`.
 
-use bucketsync_model::{FarTime, Value};
+use bucketsync_model::{FarTime, Value, WideNumber};
 
-use crate::expr::{Failure, exact_integer, json};
+use crate::expr::{Failure, as_real, exact_integer, json};
 
 /// A row is left out of a bucket whose parameters are longer.
 pub const MAX_PARAMETER_BYTES: usize = 8 << 10;
@@ -30,6 +30,7 @@ pub fn push_value(out: &mut String, value: &Value) {
 pub fn push_column(out: &mut String, value: &Value) {
     match value {
         Value::Real(real) => push_real(out, real.clamp(f64::MIN, f64::MAX)),
+        _ if WideNumber::of(value).is_some() => push_column(out, &Value::Real(as_real(value))),
         _ => push_value(out, value),
     }
 }
@@ -40,6 +41,7 @@ pub fn push_key(out: &mut String, value: &Value) {
         Value::Real(real) if let Some(whole) = exact_integer(*real) => {
             push_value(out, &Value::Integer(whole))
         }
+        _ if let Some(WideNumber(digits)) = WideNumber::of(value) => out.push_str(digits),
         _ if let Some(far) = FarTime::of(value) => push_string(out, far.text),
         _ => push_value(out, value),
     }

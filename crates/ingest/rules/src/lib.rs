@@ -42,6 +42,7 @@ mod querier;
 mod resolve;
 mod rows;
 mod selection;
+mod source_types;
 mod spares;
 mod synced_query;
 mod upgrade;
@@ -49,7 +50,7 @@ mod wording;
 
 pub use accepted::Accepted;
 pub use access::{Excess, Schema};
-pub use compile::{ClientType, ColumnType, Fault, ParameterType, SourceColumn, SourceTable};
+pub use compile::{ClientType, Fault, ParameterType};
 pub use diagnostic::{Diagnostic, Diagnostics, Place, Severity};
 pub use encode::{MAX_PARAMETER_BYTES, UNKNOWN_KEY, UNKNOWN_ROW, push_string};
 pub use joins::{Hop, QueryPlan, Role, starts_with_key};
@@ -58,9 +59,10 @@ pub use plan::{Definition, DefinitionKind, Plan, Revision, ValueOptions};
 pub use querier::{Asker, JsonObject, Querier, Reference, StreamStatus, Subscription, SubscriptionError};
 pub use resolve::{Bucket, Explanation, LimitError, Limits, LookupRow, REFERENCE_BYTES, Reached};
 pub use rows::{
-    BoundTable, EvalError, HiddenColumn, MissingColumn, Output, Remedy, Renamed, Scratch, Star, View,
+    BoundTable, EvalError, HiddenColumn, MissingColumn, NamedBy, Output, Remedy, Renamed, Scratch, Star, View,
 };
 pub use selection::TablePattern;
+pub use source_types::{Collation, ColumnType, Folding, Nuance, SourceColumn, SourceTable};
 pub use spares::CommonBuckets;
 pub use synced_query::SyncedQuery;
 pub use upgrade::{ChangedDefinition, Upgrade};

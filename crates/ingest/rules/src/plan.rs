@@ -75,7 +75,7 @@ impl Plan {
     /// The errors and warnings that only the columns' types reveal. None repeats one of [`Plan::warnings`].
     pub fn review(&self, tables: &[SourceTable]) -> Vec<Diagnostic> {
         if tables.iter().any(SourceTable::has_documents) {
-            return self.review_for_documents();
+            return self.review_for_documents(tables);
         }
         let mut found = self.queries.review(tables);
         found.retain(|each| !self.warnings.contains(each));

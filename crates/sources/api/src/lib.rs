@@ -28,7 +28,7 @@ mod table;
 mod tuple;
 mod wanted;
 
-pub use bucketsync_rules::{ColumnType, Plan, ValueOptions};
+pub use bucketsync_rules::{Collation, ColumnType, Folding, Nuance, Plan, ValueOptions};
 pub use connector::{Connection, Connector, Database, Identity, Resume, Resumed};
 pub use control::{ControlRecord, ControlStore, ReaderLock};
 pub use decoder::RowDecoder;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ColumnType, RowDecoder};
+use crate::{ColumnType, Nuance, RowDecoder};
 
 /// The source's number for a table or some other object.
 pub type ObjectId = u32;
@@ -77,6 +77,9 @@ pub struct Table {
     pub is_key_presumed: bool,
     /// Its parts that can be [copied alone](crate::RowScope::Parts).
     pub parts: Vec<ObjectId>,
+    /// Whether the source's default schema is not `public`, and has that name only as an alias. Ingest sets it.
+    #[serde(skip)]
+    pub is_public_an_alias: bool,
     #[serde(skip)]
     pub decoder: Option<Arc<dyn RowDecoder>>,
 }
@@ -138,6 +141,11 @@ impl Table {
 
     pub fn decoder_as<T: RowDecoder>(&self) -> Option<&T> {
         (self.decoder.as_deref()? as &dyn Any).downcast_ref()
+    }
+
+    /// Only a table that has its decoder knows this.
+    pub fn nuance(&self, column: usize) -> Nuance {
+        self.decoder.as_ref().map_or(Nuance::None, |decoder| decoder.nuance(column))
     }
 
     /// The names that queries may read it under, nearest first.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bucketsync_source_api::{
-    Catalog, Column, ColumnType, ObjectId, Result, Table, TableName, Unusable, Wanted,
+    Catalog, Column, ColumnType, Folding, ObjectId, Result, Table, TableName, Unusable, Wanted,
 };
 use mongodb::bson::{Bson, Document, Regex, doc};
 
@@ -69,6 +69,7 @@ pub struct Listed {
     pub kind: String,
     pub has_post_images: bool,
     is_capped: bool,
+    folding: Folding,
 }
 
 /// The wanted collections that exist.
@@ -93,9 +94,15 @@ pub async fn list(client: &Arc<Client>, wanted: &Wanted) -> Result<BTreeMap<Tabl
                 let has_post_images = images.and_then(|it| it.get_bool("enabled")).unwrap_or(false);
                 let is_capped =
                     found.get_document("options").and_then(|it| it.get_bool("capped")).unwrap_or(false);
+                let collation = found.get_document("options").and_then(|it| it.get_document("collation"));
+                let folding = match collation.and_then(|it| it.get_i32("strength")) {
+                    Ok(1) => Folding::CaseAndAccents,
+                    Ok(2) => Folding::Case,
+                    _ => Folding::None,
+                };
                 if !is_internal(name) {
                     let name = TableName { schema: database.into(), name: name.into() };
-                    all.insert(name, Listed { kind: kind.into(), has_post_images, is_capped });
+                    all.insert(name, Listed { kind: kind.into(), has_post_images, is_capped, folding });
                 }
             }
         }
@@ -137,7 +144,10 @@ pub async fn describe(client: &Arc<Client>, hello: &Hello, wanted: &Wanted) -> R
                 "upgrade to MongoDB 8, or use a TTL index",
             ),
             "collection" => {
-                catalog.tables.push(Table { is_absent: !listed.contains_key(name), ..table(name) });
+                catalog.tables.push(Table {
+                    is_absent: !listed.contains_key(name),
+                    ..table(name, listed.get(name).map(|it| it.folding).unwrap_or_default())
+                });
                 continue;
             }
             "view" => ("is a view, which has no change stream", "query the collection under it"),
@@ -152,7 +162,7 @@ pub async fn describe(client: &Arc<Client>, hello: &Hello, wanted: &Wanted) -> R
 }
 
 /// The document's column starts with `_`, as some of its fields may: the editions differ in whether `*` gives those.
-fn table(name: &TableName) -> Table {
+fn table(name: &TableName, folding: Folding) -> Table {
     let columns = [(1, "_id", ColumnType::Text), (2, "_document", ColumnType::Document)].map(
         |(number, name, class)| Column {
             name: name.into(),
@@ -163,7 +173,8 @@ fn table(name: &TableName) -> Table {
             may_be_renamed: false,
         },
     );
+    let revision = if folding == Folding::None { REVISION.into() } else { format!("{REVISION} {folding:?}") };
     let table =
-        Table::new(id(name), name.clone(), REVISION.into(), columns.into(), vec![0], Arc::new(Decoder));
+        Table::new(id(name), name.clone(), revision, columns.into(), vec![0], Arc::new(Decoder(folding)));
     Table { has_documents: true, ..table }
 }

@@ -3,8 +3,9 @@
 use std::borrow::Cow;
 use std::fmt::Write;
 
-use bucketsync_model::{Document, Value};
-use bucketsync_source_api::{RowDecoder, ValueOptions};
+use bigdecimal::BigDecimal;
+use bucketsync_model::{Document, FarTime, Value, WideNumber};
+use bucketsync_source_api::{Collation, Folding, Nuance, RowDecoder, ValueOptions};
 use mongodb::bson::error::Result;
 use mongodb::bson::raw::{RawBinaryRef, RawElement};
 use mongodb::bson::spec::{BinarySubtype, ElementType};
@@ -15,12 +16,17 @@ use crate::client::Time;
 /// MongoDB stores no more than 180 levels.
 const MAX_DEPTH: usize = 200;
 
-#[derive(Debug)]
-pub struct Decoder;
+/// It has what the collection's collation ignores.
+#[derive(Debug, Default)]
+pub struct Decoder(pub Folding);
 
 impl RowDecoder for Decoder {
     fn value<'a>(&self, _: usize, text: &'a str, _: ValueOptions) -> Value<'a> {
         Value::Text(text.into())
+    }
+
+    fn nuance(&self, _: usize) -> Nuance {
+        Nuance::Collated(Collation { folding: self.0, ignores_padding: false })
     }
 
     fn document<'a>(&self, bytes: &'a [u8], options: ValueOptions) -> std::result::Result<Value<'a>, String> {
@@ -29,7 +35,13 @@ impl RowDecoder for Decoder {
             for element in RawDocument::from_bytes(bytes)?.iter_elements() {
                 let element = element?;
                 with_value(&element, |bson| {
-                    value(bson, options).map(|it| Document::push(&mut fields, element.key().as_str(), &it))
+                    let (name, mut json) = (element.key().as_str(), Json::new(options, false));
+                    let synced = json.value(bson)?;
+                    if json.has_stand_in {
+                        Document::push_stand_in(&mut fields, name, &Json::new(options, true).value(bson)?);
+                    }
+                    Document::push(&mut fields, name, &synced);
+                    Ok(())
                 })?;
             }
             Ok(())
@@ -51,10 +63,11 @@ fn with_value<T>(element: &RawElement, visit: impl FnOnce(RawBsonRef) -> Result<
     }
 }
 
-fn value(bson: RawBsonRef, options: ValueOptions) -> Result<Value> {
+/// `None` if it becomes JSON.
+fn scalar(bson: RawBsonRef, options: ValueOptions) -> Option<Value> {
     use RawBsonRef as B;
     let text = |text: String| Value::Text(text.into());
-    Ok(match bson {
+    Some(match bson {
         B::Null | B::Undefined | B::MinKey | B::MaxKey => Value::Null,
         B::Boolean(flag) => Value::Integer(flag.into()),
         B::Int32(integer) => Value::Integer(integer.into()),
@@ -69,12 +82,31 @@ fn value(bson: RawBsonRef, options: ValueOptions) -> Result<Value> {
         B::Decimal128(decimal) => text(decimal.to_string()),
         B::DateTime(time) => text(date(time.timestamp_millis(), options)),
         B::Binary(binary) => uuid(binary).map_or(Value::Blob(Cow::Borrowed(binary.bytes)), text),
-        _ => {
-            let mut json = Json { text: String::new(), options, depth: 0 };
-            json.push(bson)?;
-            text(json.text)
-        }
+        _ => return None,
     })
+}
+
+/// What conditions and keys read for a scalar that would not compare as it does in MongoDB once it is synced.
+fn stand_in(bson: RawBsonRef, synced: &Value) -> Option<Value<'static>> {
+    use RawBsonRef as B;
+    match (bson, synced) {
+        (B::MinKey, _) => Some(Value::Blob(b"\0MinKey".into())),
+        (B::MaxKey, _) => Some(Value::Blob(b"\0MaxKey".into())),
+        (B::Timestamp(time), Value::Real(_)) => WideNumber::stand_in(&Time::from(time).0.to_string()),
+        (B::Decimal128(_), Value::Text(text)) => {
+            let digits = text.parse::<BigDecimal>().map(|it| it.normalized().to_plain_string());
+            let real = text.parse().unwrap_or(f64::NAN);
+            let wide = digits.ok().and_then(|it| WideNumber::stand_in(&it));
+            Some(wide.or(whole(real).map(Value::Integer)).unwrap_or(Value::Real(real)))
+        }
+        (B::DateTime(_), Value::Text(text)) if text.starts_with(['+', '-']) => {
+            let (year, rest) = text[1..].split_once('-')?;
+            let (year, is_bc) = (year.parse::<u32>().ok()?, text.starts_with('-'));
+            let text = format!("{:04}-{rest}{}", year + u32::from(is_bc), if is_bc { " BC" } else { "" });
+            Some(FarTime { text: &text, synced: "" }.value())
+        }
+        _ => None,
+    }
 }
 
 pub fn whole(real: f64) -> Option<i64> {
@@ -110,9 +142,32 @@ struct Json {
     text: String,
     options: ValueOptions,
     depth: usize,
+    /// Whether it is for conditions and keys, and not for tablets.
+    is_tested: bool,
+    /// Whether that makes a difference to what it has been given.
+    has_stand_in: bool,
 }
 
 impl Json {
+    fn new(options: ValueOptions, is_tested: bool) -> Self {
+        Self { text: String::new(), options, depth: 0, is_tested, has_stand_in: false }
+    }
+
+    /// Of a whole field.
+    fn value<'a>(&mut self, bson: RawBsonRef<'a>) -> Result<Value<'a>> {
+        match self.scalar(bson) {
+            Some(scalar) => Ok(scalar),
+            None => self.push(bson).map(|()| Value::Text(std::mem::take(&mut self.text).into())),
+        }
+    }
+
+    fn scalar<'a>(&mut self, bson: RawBsonRef<'a>) -> Option<Value<'a>> {
+        let synced = scalar(bson, self.options)?;
+        let stand_in = stand_in(bson, &synced);
+        self.has_stand_in |= stand_in.is_some();
+        Some(stand_in.filter(|_| self.is_tested).unwrap_or(synced))
+    }
+
     fn push(&mut self, bson: RawBsonRef) -> Result<()> {
         use RawBsonRef as B;
         match bson {
@@ -139,13 +194,34 @@ impl Json {
                 self.text.push('}');
             }
             B::DbPointer(_) => self.pointer(bson)?,
-            _ => match value(bson, self.options)? {
+            _ => match self.scalar(bson).unwrap_or_default() {
                 Value::Integer(integer) => self.text.push_str(itoa::Buffer::new().format(integer)),
                 Value::Text(text) => self.member("", &text),
-                _ => self.text.push_str("null"),
+                Value::Null => self.text.push_str("null"),
+                other if self.is_tested => self.push_tested(&other),
+                _ => {
+                    self.has_stand_in = true;
+                    self.text.push_str("null");
+                }
             },
         }
         Ok(())
+    }
+
+    /// For a real or a blob.
+    fn push_tested(&mut self, value: &Value) {
+        match value {
+            Value::Real(real) if real.is_nan() => self.push_tested(&Value::NAN),
+            Value::Real(real) if real.is_infinite() => {
+                self.display(if *real > 0.0 { "9e999" } else { "-9e999" })
+            }
+            Value::Real(real) => self.text.push_str(ryu_js::Buffer::new().format_finite(*real)),
+            Value::Blob(bytes) => {
+                let [before, after] = Value::BLOB_IN_JSON;
+                self.text.extend([before, &hex::encode(bytes), after]);
+            }
+            _ => unreachable!("JSON holds the others"),
+        }
     }
 
     /// An object leaves out what JSON cannot hold, where an array has null.
@@ -163,7 +239,10 @@ impl Json {
                 match child {
                     _ if is_array => self.text.push_str(separator),
                     RawBsonRef::Undefined => return Ok(()),
-                    RawBsonRef::Binary(binary) if uuid(binary).is_none() => return Ok(()),
+                    RawBsonRef::Binary(binary) if !self.is_tested && uuid(binary).is_none() => {
+                        self.has_stand_in = true;
+                        return Ok(());
+                    }
                     _ => {
                         self.member(separator, element.key().as_str());
                         self.text.push(':');
@@ -208,7 +287,7 @@ mod tests {
     use super::*;
 
     fn decode(bytes: &[u8], options: ValueOptions) -> std::result::Result<Value<'static>, String> {
-        let Value::Blob(fields) = Decoder.document(bytes, options)? else { unreachable!() };
+        let Value::Blob(fields) = Decoder::default().document(bytes, options)? else { unreachable!() };
         Ok(Document(&fields).get("v").unwrap().into_owned())
     }
 

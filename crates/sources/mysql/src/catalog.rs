@@ -134,6 +134,14 @@ impl RowDecoder for Definition {
         self.columns[column].ty.value(text, options)
     }
 
+    fn stand_in(&self, column: usize, text: &str, options: ValueOptions) -> Option<Value<'static>> {
+        self.columns[column].ty.stand_in(text, options)
+    }
+
+    fn nuance(&self, column: usize) -> api::Nuance {
+        self.columns[column].nuance()
+    }
+
     fn is_streamed_exactly(&self, column: usize) -> bool {
         !self.columns[column].depends_on_session
     }

@@ -1,6 +1,7 @@
 //! A column's type, as the catalog gives it and as the binlog stores it.
 
-use bucketsync_source_api::ColumnType;
+use bucketsync_source_api::{Collation, ColumnType, Folding, Nuance};
+use itertools::Itertools;
 use serde::Serialize;
 
 use crate::value::{Charset, decimal_bytes};
@@ -97,6 +98,32 @@ pub struct Column {
     /// Whether the binlog may have [another value](crate::generated) than a copy.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub depends_on_session: bool,
+}
+
+impl Column {
+    pub fn nuance(&self) -> Nuance {
+        match &self.ty {
+            Type::Integer { .. } => Nuance::DividesExactly,
+            Type::Decimal { scale, .. } => Nuance::Scale((*scale).into()),
+            Type::Year => Nuance::Scale(0),
+            Type::Bit { .. } => Nuance::Bits,
+            Type::Json | Type::Set { .. } | Type::Geometry => Nuance::UnlikeItsText,
+            // Only a collation that heeds case allows labels that differ in nothing else.
+            Type::Enum { labels } if labels.iter().map(|it| it.to_lowercase()).all_unique() => {
+                Nuance::Collated(Collation { folding: Folding::Case, ignores_padding: false })
+            }
+            Type::Date | Type::DateTime { .. } => Nuance::DigitDate { is_zero_null: self.not_null },
+            Type::Text { collation, .. } => Nuance::Collated(Collation {
+                folding: match collation {
+                    _ if collation.ends_with("_as_ci") => Folding::Case,
+                    _ if collation.contains("_ci") => Folding::CaseAndAccents,
+                    _ => Folding::None,
+                },
+                ignores_padding: !collation.contains("_0900_"),
+            }),
+            _ => Nuance::None,
+        }
+    }
 }
 
 /// How long a value is in the binlog.

@@ -42,11 +42,12 @@ impl DefaultSchema {
             part_of: None,
             is_view: false,
         };
+        let is_public_an_alias = self.0 != UNQUALIFIED;
         SourceSchema {
             existing: tables.iter().map(|it| it.id).collect(),
             tables: tables
                 .into_iter()
-                .map(|it| Description::plain(Table { aliases: aliases(&it.name), ..it }))
+                .map(|it| Description::plain(Table { aliases: aliases(&it.name), is_public_an_alias, ..it }))
                 .collect(),
             excluded: unusable.into_iter().map(excluded).collect(),
             default_schema: Some(self.0.clone()),

@@ -5,8 +5,6 @@ use bucketsync_source_api::{ColumnType, RowDecoder};
 use foldhash::HashMap;
 use itertools::Itertools;
 
-use crate::rows::rules::is_zoned;
-
 pub struct FixtureTable {
     pub schema: String,
     pub name: String,
@@ -45,11 +43,8 @@ impl<'p> Fixture<'p> {
                 schema,
                 table: name,
                 columns: columns.iter().map(|(name, _)| (name.as_str(), Star::Always)).collect(),
-                timestamps: columns
-                    .iter()
-                    .enumerate()
-                    .filter_map(|(nth, it)| Some((nth, is_zoned(&it.1)?)))
-                    .collect(),
+                types: columns.iter().map(|(_, class)| (class, Default::default())).collect(),
+                ..View::default()
             };
             let bound = plan.bind_views(&[view], &[], &[], 0..buckets.len());
             if let Some(missing) = bound.missing_columns().first() {

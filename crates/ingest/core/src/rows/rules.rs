@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use bucketsync_model::{Catalog, WRITE_CHECKPOINT_PREFIX};
 use bucketsync_rules::{
-    BoundTable, Definition, DefinitionKind, Fault, Plan, Remedy, SourceTable, Star, TablePattern, View,
+    BoundTable, Definition, DefinitionKind, Fault, NamedBy, Plan, Remedy, SourceTable, Star, TablePattern,
+    View,
 };
 use bucketsync_source_api::{Column, ColumnType, Pattern, Table, TableName, ValueOptions, Wanted};
 use foldhash::{HashMap, HashSet};
@@ -16,6 +17,7 @@ use crate::index::record::DefinitionId;
 use crate::rows::joins::Joins;
 use crate::rows::outputs::Target;
 use crate::rows::overlaps::{Order, Overlaps};
+use crate::schema::UNQUALIFIED;
 use crate::table::{CopyReason, Evolution, SyncedTable};
 
 /// Write checkpoints are stored as the outputs of a definition that is always there.
@@ -416,9 +418,8 @@ impl Layer {
 /// A table under each of its names, nearest first. Through a table that it inherits from, a query sees only that one's
 /// columns.
 pub fn views(table: &Table, star: impl Fn(&str) -> Star) -> Vec<View<'_>> {
-    let timestamps =
-        table.columns.iter().enumerate().filter_map(|(nth, it)| Some((nth, is_zoned(&it.class)?)));
-    let timestamps = timestamps.collect_vec();
+    let types =
+        table.columns.iter().enumerate().map(|(nth, it)| (&it.class, table.nuance(nth))).collect_vec();
     let views = table.names().enumerate().map(|(nth, name)| {
         let inherited = nth.checked_sub(1).and_then(|ancestor| table.alias_columns.get(ancestor));
         let columns = table.columns.iter().map(|Column { name, class, .. }| match inherited {
@@ -431,16 +432,15 @@ pub fn views(table: &Table, star: impl Fn(&str) -> Star) -> Vec<View<'_>> {
             schema: &name.schema,
             table: &name.name,
             columns: columns.collect(),
-            timestamps: timestamps.clone(),
+            types: types.clone(),
+            named_by: match nth {
+                _ if !table.is_public_an_alias || name.schema != UNQUALIFIED => NamedBy::Any,
+                0 => NamedBy::Wildcard,
+                _ => NamedBy::Name,
+            },
         }
     });
     views.collect()
-}
-
-/// `None` unless it is a timestamp.
-pub fn is_zoned(class: &ColumnType) -> Option<bool> {
-    matches!(class, ColumnType::Timestamp | ColumnType::IsoTimestamp | ColumnType::LocalTimestamp)
-        .then(|| *class != ColumnType::LocalTimestamp)
 }
 
 /// The [`views`], with what `*` makes of each column.

@@ -118,6 +118,7 @@ impl Review<'_> {
         self.follow_columns(state, tables, &names, &were_held, &mut outcome);
         self.hold_faulty_definitions(state, tables, &mut outcome);
         self.judge.finish(state, tables);
+        self.check_earlier_meanings(tables, &mut outcome);
         tables.iter_mut().for_each(|(_, tracked)| self.note_readers(tracked));
         if !outcome.changed.is_empty() {
             tables.outdate_layouts();
@@ -172,6 +173,20 @@ impl Review<'_> {
         held.into_iter().for_each(|(id, why)| state.hold(id, why));
         outcome.changed.extend(&affected);
         outcome.outdated.extend(affected);
+    }
+
+    /// Has each table compared with the source if an earlier release may have misread its values. Only a table that has been
+    /// described again says enough of its types.
+    fn check_earlier_meanings(&self, tables: &mut Tables, outcome: &mut Outcome) {
+        for (id, table) in tables.iter_mut().filter(|(_, it)| !it.heeds_types) {
+            let Some(description) = &table.description else { continue };
+            let mut readers = self.rules.bind_each(description, &table.evolution);
+            if readers.any(|(_, bound)| bound.depends_on_types()) {
+                table.require(CopyReason::Check, "an earlier release may have misread its values");
+                outcome.changed.push(id);
+            }
+            table.heeds_types = true;
+        }
     }
 
     fn definitions_to_hold(

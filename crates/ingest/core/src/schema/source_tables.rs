@@ -1,14 +1,17 @@
 //! Describes the source's tables to the review of a sync config.
 
-use bucketsync_rules::{SourceColumn, SourceTable};
+use bucketsync_rules::{Nuance, SourceColumn, SourceTable};
 use bucketsync_source_api::{Column, Table};
 
 /// One for each name that queries may read a table under.
 pub fn source_tables<'a>(tables: impl IntoIterator<Item = &'a Table>) -> Vec<SourceTable> {
     let describe = |table: &'a Table| {
         let key = table.identity.key().filter(|_| !table.is_key_presumed).unwrap_or_default();
-        let columns =
-            table.columns.iter().enumerate().map(|(nth, column)| source_column(column, key.contains(&nth)));
+        let columns = table
+            .columns
+            .iter()
+            .enumerate()
+            .map(|(nth, column)| source_column(column, table.nuance(nth), key.contains(&nth)));
         let columns: Vec<_> = columns.collect();
         table.names().map(move |name| SourceTable {
             schema: name.schema.clone(),
@@ -19,10 +22,11 @@ pub fn source_tables<'a>(tables: impl IntoIterator<Item = &'a Table>) -> Vec<Sou
     tables.into_iter().flat_map(describe).collect()
 }
 
-fn source_column(column: &Column, is_key: bool) -> SourceColumn {
+fn source_column(column: &Column, nuance: Nuance, is_key: bool) -> SourceColumn {
     SourceColumn {
         name: column.name.clone(),
         class: column.class.clone(),
+        nuance,
         type_name: column.type_name.clone(),
         is_nullable: !is_key && !column.not_null,
     }

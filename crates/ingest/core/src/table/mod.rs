@@ -25,6 +25,9 @@ pub struct SyncedTable {
     pub incomplete: Option<PendingCopy>,
     /// Set once the source has left out a value that we had thought too small to keep.
     pub keeps_every_value: bool,
+    /// Whether its rows have been filed with operators that heed their columns' types. Release 0.4 did not, and drops this.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub heeds_types: bool,
     /// The definitions that read it or, while it has a need, may still hold rows of it.
     #[serde(default, deserialize_with = "empty_if_null")]
     pub readers: BTreeSet<DefinitionId>,
@@ -101,6 +104,7 @@ impl SyncedTable {
             need: None,
             incomplete: None,
             keeps_every_value: false,
+            heeds_types: true,
             readers: BTreeSet::new(),
             evolution: Evolution::default(),
             changeover: None,

@@ -50,7 +50,7 @@ use std::collections::BTreeSet;
 pub use self::deadlines::looked_up_ends;
 pub use self::dialect::Dialect;
 use self::report::{Problem, Report};
-pub use self::review::{ClientType, ColumnType, Fault, ParameterType, Queries, SourceColumn, SourceTable};
+pub use self::review::{ClientType, Fault, ParameterType, Queries};
 use crate::{Diagnostic, Diagnostics, Plan, Revision};
 
 const MAX_CONFIG_BYTES: usize = 1 << 20;

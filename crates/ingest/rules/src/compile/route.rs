@@ -134,6 +134,21 @@ fn node_check(filter: &mut Scalar, is_negated: bool) -> Option<Scalar> {
     ))
 }
 
+/// For each claim that it reads, a value that is NULL only if the token lacks that claim.
+fn claims_as_json(value: &Scalar) -> Vec<Scalar> {
+    match value {
+        _ if value.is_subject() || !value.any_leaf(|term| *term == Term::Document(Document::Claims)) => {
+            Vec::new()
+        }
+        // One of the two gives text for a JSON null.
+        Expr::Call(function, sides) if let Some(twin) = function.twin_extraction() => {
+            vec![Expr::Call(Function::Coalesce, vec![value.clone(), Expr::Call(twin, sides.clone())])]
+        }
+        Expr::Call(_, arguments) => arguments.iter().flat_map(claims_as_json).collect(),
+        _ => Vec::new(),
+    }
+}
+
 struct Router<'a, R> {
     sources: &'a Sources,
     setting: Setting,
@@ -255,11 +270,18 @@ impl<R: Registry> Router<'_, R> {
             && reads(true) != reads(false)
             && !value.any_leaf(|term| matches!(term, Term::Argument(_)))
         {
-            let value = value.map_leaves(&mut |term| match term {
-                Term::Document(document) => Expr::Leaf(*document),
-                _ => unreachable!("{term:?} is not of a request"),
+            // A token must not escape a denial by lacking the claim that it goes by.
+            let needed = if self.setting.is_negated { claims_as_json(value) } else { Vec::new() };
+            let mut input = |value: &Scalar, is_expanded| {
+                let value = value.map_leaves(&mut |term| match term {
+                    Term::Document(document) => Expr::Leaf(*document),
+                    _ => unreachable!("{term:?} is not of a request"),
+                });
+                Expr::Leaf(self.registry.input(Input { value, is_expanded }))
+            };
+            return needed.iter().fold(input(value, is_expanded), |value, claim| {
+                Expr::Call(Function::Present, vec![value, input(claim, false)])
             });
-            return Expr::Leaf(self.registry.input(Input { value, is_expanded }));
         }
         let source = match (self.sources.sole_table(&owners), value) {
             (Some(table), _) => table,

@@ -49,6 +49,19 @@ impl Time {
         Self::read(text, true)
     }
 
+    /// MySQL can store a zero month or day, and the 31st of any month. Such a date sorts just before the next that exists.
+    pub fn parse_impossible(text: &str) -> Option<Self> {
+        let mut parts = text.get(.."2024-03-00".len())?.split('-').map(|it| it.parse::<i16>().ok());
+        let (year, month, day) = (parts.next()??, parts.next()??, parts.next()??);
+        let first = civil::Date::new(year, month.max(1).try_into().ok()?, 1).ok()?;
+        let next = match day {
+            _ if month == 0 || day == 0 => first,
+            ..=31 if day > first.days_in_month().into() => first.last_of_month().tomorrow().ok()?,
+            _ => return None,
+        };
+        Some(Self { kind: Kind::Local, micros: (micros_of(next.into()) - 1).into() })
+    }
+
     /// As `date` and `timestamp` read text, which ignore an offset.
     pub fn parse_local(text: &str) -> Result<Self, Failure> {
         Self::read(text, false)

@@ -298,11 +298,11 @@ impl<'a, Leaf> Evaluator<'a, '_, Leaf> {
     fn chain(&self, expr: &'a Expr<Leaf>) -> Strict<Chain> {
         match expr {
             Expr::Call(function, arguments) if function.gives_time() => self.make_chain(*function, arguments),
-            _ => Ok(Chain {
-                start: Time::parse(&text::of(self.value(expr)?))?,
-                steps: Vec::new(),
-                is_of_clock: false,
-            }),
+            _ => {
+                let text = text::of(self.value(expr)?);
+                let start = Time::parse(&text).or_else(|why| Time::parse_impossible(&text).ok_or(why))?;
+                Ok(Chain { start, steps: Vec::new(), is_of_clock: false })
+            }
         }
     }
 

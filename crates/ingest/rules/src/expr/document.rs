@@ -10,11 +10,13 @@ use super::{Failure, Function};
 pub const ABSENT: Failure = "the document lacks a field that it reads; if that is meant, add the comment \
                              `# optional-fields: NAME` that `bucketsync validate` prints";
 
-/// `function` is [`Function::Field`], [`Function::TestedField`] or [`Function::HasField`].
+/// `function` is one of those that take a document and a name.
 pub fn read<'a>(function: Function, document: Value<'a>, name: &Value) -> Value<'a> {
     let found = match (document, name) {
-        (Value::Blob(Cow::Borrowed(bytes)), Value::Text(name)) => Document(bytes).get(name),
-        (Value::Blob(bytes), Value::Text(name)) => Document(&bytes).get(name).map(Value::into_owned),
+        (Value::Blob(Cow::Borrowed(bytes)), Value::Text(name)) => find(function, Document(bytes), name),
+        (Value::Blob(bytes), Value::Text(name)) => {
+            find(function, Document(&bytes), name).map(Value::into_owned)
+        }
         _ => None,
     };
     match (function, found) {
@@ -23,6 +25,18 @@ pub fn read<'a>(function: Function, document: Value<'a>, name: &Value) -> Value<
         (Function::TestedField, Some(Value::Real(real))) if real.is_nan() => Value::NAN,
         (Function::TestedField, Some(value)) => value,
         (_, Some(value)) => as_synced(value),
+    }
+}
+
+fn find<'a>(function: Function, document: Document<'a>, name: &str) -> Option<Value<'a>> {
+    let has_blob = |it: &Value| match it {
+        Value::Text(json) => json.contains(Value::BLOB_IN_JSON[0]),
+        _ => matches!(it, Value::Blob(_)) && document.get(name) == Some(Value::Null),
+    };
+    match function {
+        Function::TestedField => document.tested(name),
+        Function::WholeField => document.tested(name).filter(has_blob).or_else(|| document.get(name)),
+        _ => document.get(name),
     }
 }
 

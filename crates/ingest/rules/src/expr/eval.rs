@@ -4,11 +4,12 @@
 
 use std::cmp::Ordering;
 
-use bucketsync_model::{FarTime, Value};
+use bucketsync_model::{FarTime, Value, WideNumber};
 
 use super::json::{self, Extract};
 use super::scalar::{self, boolean, compare, is_true};
-use super::{ABSENT, Clock, Expr, Failure, Function, Literal, Outcome, document, far, geometry, text, time};
+use super::{ABSENT, Clock, Expr, Failure, Function, Literal, Outcome};
+use super::{collation, decimal, document, far, geometry, text, time, untyped};
 
 impl<Leaf> Expr<Leaf> {
     #[inline]
@@ -65,11 +66,9 @@ fn call<'a, Leaf>(
             }
             result
         }
-        Function::Field | Function::TestedField | Function::HasField => Ok(document::read(
-            function,
-            arguments[0].eval_at(clock, read)?,
-            &arguments[1].eval_at(clock, read)?,
-        )),
+        Function::Field | Function::TestedField | Function::WholeField | Function::HasField => Ok(
+            document::read(function, arguments[0].eval_at(clock, read)?, &arguments[1].eval_at(clock, read)?),
+        ),
         Function::Present => match arguments[0].eval_at(clock, read)? {
             Value::Null if arguments[1].eval_at(clock, read)? == Value::Null => Err(ABSENT),
             value => Ok(value),
@@ -87,15 +86,18 @@ fn call<'a, Leaf>(
                 (json, selector) => json::extract(json, &selector, how).and_then(text::within_limit),
             }
         }
-        Function::Numerically => {
+        Function::Numerically | Function::IfComparable => {
             let Expr::Call(order, sides) = &arguments[0] else { unreachable!("it wraps a comparison") };
             let sides = match (sides[0].eval_at(clock, read)?, sides[1].eval_at(clock, read)?) {
-                (Value::Text(a), b @ (Value::Integer(_) | Value::Real(_))) => {
-                    scalar::parse_number(&a).map(|a| (a, b))
+                (a, b) if function == Function::IfComparable => {
+                    if untyped::are_comparable(&a, &b) {
+                        Ok((a, b))
+                    } else {
+                        Err(untyped::UNLIKE)
+                    }
                 }
-                (a @ (Value::Integer(_) | Value::Real(_)), Value::Text(b)) => {
-                    scalar::parse_number(&b).map(|b| (a, b))
-                }
+                (Value::Text(a), b) if decimal::is_number(&b) => scalar::parse_number(&a).map(|a| (a, b)),
+                (a, Value::Text(b)) if decimal::is_number(&a) => scalar::parse_number(&b).map(|b| (a, b)),
                 (a, b) => {
                     let a = far::against_a_time(a, &b);
                     let b = far::against_a_time(b, &a);
@@ -133,7 +135,7 @@ fn call<'a, Leaf>(
             super::clock::call(function, arguments, clock, &|expr, clock| expr.eval_at(clock, read))
         }
         _ => {
-            let read = |value| if function.knows_far_times() { value } else { far::as_text(value) };
+            let read = |value| if function.knows_stand_ins() { value } else { far::as_text(value) };
             let mut next = || values.next().transpose().map(|value| value.map(read));
             apply(function, next()?.unwrap_or_default(), next()?, next()?).and_then(text::within_limit)
         }
@@ -175,6 +177,7 @@ fn apply<'a>(function: Function, a: Value<'a>, b: Option<Value<'a>>, c: Option<V
         | F::Abs
         | F::CastReal
         | F::CastNumeric
+        | F::Single
             if a == Value::NAN || *second == Value::NAN =>
         {
             Value::NAN
@@ -189,10 +192,33 @@ fn apply<'a>(function: Function, a: Value<'a>, b: Option<Value<'a>>, c: Option<V
         F::Divide if scalar::as_real(second) == 0.0 => Value::Null,
         F::Divide => scalar::arithmetic(&a, second, i64::checked_div, |a, b| a / b),
         F::Remainder => scalar::remainder(&a, second),
+        F::BitAnd | F::BitOr | F::ShiftLeft | F::ShiftRight
+            if WideNumber::of(&a).or(WideNumber::of(second)).is_some() =>
+        {
+            decimal::on_bits(function, &a, second)?
+        }
         F::BitAnd => Value::Integer(scalar::as_integer(&a) & scalar::as_integer(second)),
         F::BitOr => Value::Integer(scalar::as_integer(&a) | scalar::as_integer(second)),
         F::ShiftLeft => scalar::shift_left(&a, scalar::as_integer(second)),
         F::ShiftRight => scalar::shift_left(&a, scalar::as_integer(second).saturating_neg()),
+        F::ExactAdd | F::ExactSubtract | F::ExactMultiply | F::ExactDivide | F::ExactRemainder => {
+            decimal::apply(function, &a, second)?
+        }
+        F::Round => decimal::round(&a)?,
+        F::RoundToEven => Value::Integer(
+            scalar::exact_integer(scalar::as_real(&a).round_ties_even()).ok_or(decimal::OVERFLOW)?,
+        ),
+        F::Single => Value::Real((scalar::as_real(&a) as f32).into()),
+        F::Unsigned => scalar::unsigned(&text::bytes(a)),
+        F::DaysBetween => time::days_between(&text::of(a), &text::of(second.borrowed()))?,
+        F::Number => untyped::number(a)?,
+        F::IsSet => untyped::is_set(&a),
+        F::WithoutCase | F::WithoutAccents => collation::key(a, function == F::WithoutCase),
+        F::LikeWithoutCase | F::LikeWithoutAccents => {
+            let are_alike = |a, b| collation::are_alike(a, b, function == F::LikeWithoutCase);
+            boolean(text::like_by(a, second, c.unwrap_or_default(), are_alike)?)
+        }
+        F::Abs if let Some(wide) = WideNumber::of(&a) => decimal::abs(wide),
         F::Abs => scalar::abs(&a)?,
         F::CastText => Value::Text(text::of(a)),
         F::CastInteger => Value::Integer(scalar::as_integer(&a)),

@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use bucketsync_model::{FarTime, Value};
+use bucketsync_model::{FarTime, Value, WideNumber};
 
 use super::calendar::Time;
 
@@ -19,9 +19,11 @@ pub fn compare(far: FarTime, other: &Value) -> Ordering {
     micros(far.text).cmp(&micros(text)).then_with(|| far.text.cmp(text))
 }
 
+/// The text of a far time or a wide number. Any other value stays as it is.
 #[inline]
 pub fn as_text(value: Value<'_>) -> Value<'_> {
-    FarTime::of(&value).map(|far| Value::Text(far.text.to_owned().into())).unwrap_or(value)
+    let text = FarTime::of(&value).map(|far| far.text).or_else(|| WideNumber::of(&value).map(|wide| wide.0));
+    text.map(|text| Value::Text(text.to_owned().into())).unwrap_or(value)
 }
 
 pub fn as_synced(value: Value<'_>) -> Value<'_> {

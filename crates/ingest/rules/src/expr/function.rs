@@ -89,6 +89,34 @@ functions! {
     /// Its argument, which orders two values. Against a number, text is read as the number that it spells. If it spells none, this is
     /// the second argument, or else fails.
     Numerically = "numerically", Syntax;
+    /// As [`Function::Numerically`], but any two values of different types give the second argument, or fail.
+    IfComparable = "if_comparable", Syntax;
+    /// These stand for the operators above once the columns' types are known, so they are in no fingerprint.
+    ExactAdd = "exact+", Infix;
+    ExactSubtract = "exact-", Infix;
+    ExactMultiply = "exact*", Infix;
+    ExactDivide = "exact/", Infix;
+    ExactRemainder = "exact%", Infix;
+    /// The nearest integer to an exact number, and to a real.
+    Round = "round", Syntax;
+    RoundToEven = "round_to_even", Syntax;
+    /// A real of 32 bits, with all of its digits.
+    Single = "single", Syntax;
+    /// The number that a blob's bits spell.
+    Unsigned = "unsigned", Syntax;
+    /// The first date less the second.
+    DaysBetween = "days_between", Syntax;
+    /// Its argument as a number. It fails on anything that is none.
+    Number = "number", Syntax;
+    /// Whether a flag of any type is set.
+    IsSet = "is_set", Syntax;
+    /// What texts share that differ only in case, or in case and accents.
+    WithoutCase = "without_case", Syntax;
+    WithoutAccents = "without_accents", Syntax;
+    LikeWithoutCase = "like_without_case", Syntax;
+    LikeWithoutAccents = "like_without_accents", Syntax;
+    /// As [`Function::Field`], with any blob that its JSON leaves out.
+    WholeField = "whole_field", Syntax;
     /// A document and a name: that field as it is synced, as conditions see it, and 1. All are NULL if it is absent.
     Field = "field", Syntax;
     TestedField = "tested_field", Syntax;
@@ -208,6 +236,23 @@ impl Function {
         self.is_comparison()
             || matches!(self, InList | InJson | Nullif | Coalesce | Case | CastText | Rtrim | AsSynced)
             || matches!(self, Datetime | Unixepoch)
+    }
+
+    /// Whether it tells a far time or a [`WideNumber`](bucketsync_model::WideNumber) from its text.
+    pub fn knows_stand_ins(self) -> bool {
+        use Function::*;
+        self.knows_far_times()
+            || matches!(self, Abs | Number | WithoutCase | WithoutAccents)
+            || matches!(self, BitAnd | BitOr | ShiftLeft | ShiftRight)
+    }
+
+    /// Whether it arises only once a table is bound, in place of one that a query names.
+    pub fn is_chosen_by_type(self) -> bool {
+        use Function::*;
+        matches!(self, ExactAdd | ExactSubtract | ExactMultiply | ExactDivide | ExactRemainder)
+            || matches!(self, Round | RoundToEven | Single | Unsigned | DaysBetween)
+            || matches!(self, IfComparable | Number | IsSet | WholeField)
+            || matches!(self, WithoutCase | WithoutAccents | LikeWithoutCase | LikeWithoutAccents)
     }
 
     pub fn gives_time(self) -> bool {

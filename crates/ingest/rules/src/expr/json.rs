@@ -6,7 +6,7 @@ use std::collections::{HashMap, HashSet};
 use std::fmt;
 use std::ops::Range;
 
-use bucketsync_model::Value;
+use bucketsync_model::{Value, WideNumber};
 use indexmap::IndexMap;
 use serde::de::{IgnoredAny, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
@@ -74,13 +74,23 @@ pub fn to_value(json: &str) -> Outcome<'_> {
         b"null" => Value::Null,
         b"true" => boolean(true),
         b"false" => boolean(false),
+        [b'{', ..] if let Some(blob) = blob_in(json) => Value::Blob(blob.into()),
         [b'[' | b'{', ..] => Value::Text(minify(json)),
         [b'"', inner @ .., b'"'] if !inner.contains(&b'\\') => Value::Text(json[1..json.len() - 1].into()),
         [b'"', ..] => Value::Text(serde_json::from_str::<String>(json).or(Err(MALFORMED))?.into()),
-        _ => {
-            json.parse().map(Value::Integer).or_else(|_| json.parse().map(Value::Real)).or(Err(MALFORMED))?
+        _ if let Ok(integer) = json.parse() => Value::Integer(integer),
+        _ if !json.contains('.')
+            && let Some(wide) = WideNumber::stand_in(json) =>
+        {
+            wide
         }
+        _ => Value::Real(json.parse().or(Err(MALFORMED))?),
     })
+}
+
+fn blob_in(json: &str) -> Option<Vec<u8>> {
+    let [before, after] = Value::BLOB_IN_JSON;
+    hex::decode(json.strip_prefix(before)?.strip_suffix(after)?).ok()
 }
 
 fn minify(json: &str) -> Cow<'_, str> {

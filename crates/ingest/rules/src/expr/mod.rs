@@ -5,6 +5,8 @@
 
 mod calendar;
 mod clock;
+mod collation;
+mod decimal;
 pub mod document;
 mod eval;
 mod far;
@@ -13,8 +15,10 @@ mod geometry;
 mod interval;
 pub mod json;
 mod scalar;
+mod stake;
 mod text;
 mod time;
+mod untyped;
 
 use std::fmt;
 use std::hash::{Hash, Hasher};
@@ -27,7 +31,8 @@ pub use function::{Function, Notation};
 pub use interval::Interval;
 #[cfg(test)]
 pub use scalar::compare;
-pub use scalar::{as_text, exact_integer, is_true, read};
+pub use scalar::{as_real, as_text, exact_integer, is_true, read};
+pub use stake::Stake;
 pub use text::like;
 
 /// Why an expression has no value. It never quotes the data.

@@ -3,9 +3,9 @@
 use std::borrow::Cow;
 use std::cmp::Ordering;
 
-use bucketsync_model::{FarTime, Value};
+use bucketsync_model::{FarTime, Value, WideNumber};
 
-use super::{Outcome, far};
+use super::{Outcome, decimal, far};
 
 /// 2^63, the first real above every integer.
 const INTEGER_END: f64 = i64::MAX as f64;
@@ -56,6 +56,8 @@ pub fn compare(a: &Value, b: &Value) -> Option<Ordering> {
         (Integer(a), Real(b)) => Some((*a as f64).partial_cmp(b)?.then(i128::from(*a).cmp(&(*b as i128)))),
         (Real(_), Integer(_)) => compare(b, a).map(Ordering::reverse),
         (Text(a), Text(b)) => Some(a.cmp(b)),
+        _ if WideNumber::of(a).is_some() => decimal::compare(a, b),
+        _ if WideNumber::of(b).is_some() => decimal::compare(b, a).map(Ordering::reverse),
         _ if let Some(a) = FarTime::of(a) => Some(far::compare(a, b)),
         _ if let Some(b) = FarTime::of(b) => Some(far::compare(b, a).reverse()),
         (Blob(a), Blob(b)) => Some(a.cmp(b)),
@@ -175,6 +177,14 @@ pub fn remainder(a: &Value, b: &Value) -> Value<'static> {
 pub fn shift_left(value: &Value, by: i64) -> Value<'static> {
     let (value, distance) = (as_integer(value), by.unsigned_abs().min(64) as u32);
     Value::Integer(if by < 0 { value.unbounded_shr(distance) } else { value.unbounded_shl(distance) })
+}
+
+/// Of at most eight bytes, the highest first.
+pub fn unsigned(bytes: &[u8]) -> Value<'static> {
+    let number = bytes.iter().fold(0, |number, &byte| number << 8 | u64::from(byte));
+    number
+        .try_into()
+        .map_or_else(|_| WideNumber::stand_in(&number.to_string()).unwrap_or_default(), Value::Integer)
 }
 
 pub fn abs(value: &Value) -> Outcome<'static> {

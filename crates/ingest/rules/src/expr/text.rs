@@ -115,8 +115,18 @@ pub fn replace<'a>(value: Value<'a>, old: &Value, new: Value) -> Outcome<'a> {
     Ok(Value::Text(text.replace(&*old, &new).into()))
 }
 
-/// `LIKE`, case-sensitive. Only the latest `%` is ever retried, so no pattern takes exponential time.
+/// `LIKE`, case-sensitive.
 pub fn like(value: Value, pattern: &Value, escape: Value) -> Result<bool, Failure> {
+    like_by(value, pattern, escape, |a, b| a == b)
+}
+
+/// Only the latest `%` is ever retried, so no pattern takes exponential time.
+pub fn like_by(
+    value: Value,
+    pattern: &Value,
+    escape: Value,
+    are_alike: impl Fn(char, char) -> bool,
+) -> Result<bool, Failure> {
     let (text, pattern, escape) = (of(value), of(pattern.borrowed()), of(escape).chars().next());
     if pattern.len() > MAX_PATTERN_BYTES {
         return Err("the pattern is over 1,000 bytes");
@@ -126,14 +136,14 @@ pub fn like(value: Value, pattern: &Value, escape: Value) -> Result<bool, Failur
     loop {
         let matched = match pattern.next() {
             Some(character) if Some(character) == escape => {
-                pattern.next().is_some_and(|escaped| text.next() == Some(escaped))
+                pattern.next().is_some_and(|escaped| text.next().is_some_and(|it| are_alike(it, escaped)))
             }
             Some('%') => {
                 retry = Some((text.clone(), pattern.clone()));
                 true
             }
             Some('_') => text.next().is_some(),
-            Some(character) => text.next() == Some(character),
+            Some(character) => text.next().is_some_and(|it| are_alike(it, character)),
             None if text.as_str().is_empty() => return Ok(true),
             None => false,
         };

@@ -1,11 +1,13 @@
-//! `datetime` and `unixepoch`. They work in UTC, to the millisecond, and never read a clock.
+//! `datetime`, `unixepoch` and the days between two dates. They work in UTC, to the millisecond, and never read a clock.
 
 use bucketsync_model::{FarTime, Value};
 use jiff::SignedDuration;
 use jiff::civil::{self, DateTime};
 use jiff::fmt::temporal::Pieces;
 
+use super::Outcome;
 use super::calendar::{Kind, Time};
+use super::interval::DAY;
 
 const EPOCH: DateTime = civil::datetime(1970, 1, 1, 0, 0, 0, 0);
 const JULIAN_DAY_OF_EPOCH: f64 = 2_440_587.5;
@@ -62,5 +64,14 @@ pub fn unixepoch(value: &Value, modifiers: Modifiers) -> Value<'static> {
         Value::Real(milliseconds as f64 / 1000.0)
     } else {
         Value::Integer(milliseconds.div_euclid(1000))
+    }
+}
+
+pub fn days_between(end: &str, start: &str) -> Outcome<'static> {
+    match (Time::parse(end)?, Time::parse(start)?) {
+        (end, start) if end.is_infinite() || start.is_infinite() => {
+            Err("an infinite date cannot be subtracted")
+        }
+        (end, start) => Ok(Value::Integer(((end.micros - start.micros) / i128::from(DAY)) as i64)),
     }
 }

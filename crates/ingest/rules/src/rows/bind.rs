@@ -1,23 +1,23 @@
 //! Fits a plan's selections to the columns of one table.
 
-use bucketsync_model::Value;
 use indexmap::{IndexMap, IndexSet};
 
 use super::loops::level_of;
+use super::tested::Tester;
 use super::{Bound, BoundSelection, BoundShape, BoundTable, Cell, Entry, Level, Object};
 use super::{HiddenColumn, MissingColumn, Remedy, Renamed, Star, View};
 use crate::encode::push_string;
-use crate::expr::{Expr, Function};
+use crate::expr::{Expr, Function, Stake};
 use crate::masks::find_masks;
 use crate::selection::{Field, Member, Selection, Shape};
-use crate::{Plan, StarLimit, ValueOptions};
+use crate::{Plan, StarLimit};
 
 impl Plan {
     /// Prepares to evaluate rows of one table, whose values will come in the order of `columns`.
     pub fn bind(&self, schema: &str, table: &str, columns: &[impl AsRef<str>]) -> BoundTable {
         let columns = columns.iter().map(|name| (name.as_ref(), Star::Always)).collect();
         self.bind_views(
-            &[View { schema, table, columns, timestamps: Vec::new() }],
+            &[View { schema, table, columns, ..View::default() }],
             &[],
             &[],
             0..self.definitions.len(),
@@ -38,6 +38,7 @@ impl Plan {
             selections: Vec::new(),
             objects: IndexSet::new(),
             reads: vec![false; views[0].columns.len()],
+            misread: views[0].misread_columns(),
             missing: Vec::new(),
             hidden: Vec::new(),
         };
@@ -52,8 +53,8 @@ impl Plan {
                         columns: &columns,
                         document: stars.iter().position(|star| *star == Star::Fields),
                         stars,
-                        timestamps: &view.timestamps,
-                        options: self.options,
+                        tester: Tester { types: &view.types, options: self.options },
+                        is_meant: view.named_by.admits(&selection.table),
                         renamed,
                         limits,
                         selection,
@@ -77,8 +78,9 @@ pub(super) struct Binder<'a> {
     table: &'a str,
     columns: &'a [&'a str],
     stars: Vec<Star>,
-    timestamps: &'a [(usize, bool)],
-    options: ValueOptions,
+    pub tester: Tester<'a>,
+    /// False if the query's pattern only seems to name the table.
+    is_meant: bool,
     renamed: &'a [Renamed<'a>],
     limits: &'a [StarLimit],
     pub selection: &'a Selection,
@@ -98,12 +100,20 @@ impl<'a> Binder<'a> {
         let Selection { expansions, filters, keys, shape, order, .. } = self.selection;
         let expands = expansions.iter().map(|array| Some(self.condition(array))).chain([None]);
         let mut levels: Vec<_> = expands.map(|expands| Level { filters: Vec::new(), expands }).collect();
+        if !self.is_meant {
+            levels[0].filters.push(Bound {
+                expr: Expr::NULL,
+                text: "its database is named".into(),
+                in_loop: None,
+            });
+        }
+        let stake = if self.selection.denies { Stake::False } else { Stake::True };
         for filter in filters {
             // A row that fails even with NULL for an absent field is not worth a report.
             let lenient =
                 (self.needs_its_fields(filter) && !self.selection.denies).then(|| self.expr(filter));
-            let lenient = lenient.map(|it| Bound { expr: self.tested(it.expr), ..it });
-            for filter in lenient.into_iter().chain([self.condition(filter)]) {
+            let lenient = lenient.map(|it| Bound { expr: self.tester.condition(it.expr, stake), ..it });
+            for filter in lenient.into_iter().chain([self.filter(filter, stake)]) {
                 levels[level_of(&filter.expr)].filters.push(filter);
             }
         }
@@ -171,7 +181,7 @@ impl<'a> Binder<'a> {
         for value in values.values_mut().filter(|_| self.respells) {
             value.expr = value.expr.clone().respelt();
         }
-        let id = values.get("id").cloned();
+        let id = values.get("id").map(|id| self.tester.id(id));
         let mut sparse = self.starred(|star| star == Star::UnlessNull);
         sparse
             .retain(|name| !members.iter().any(|it| matches!(it, Member::Named(named, _) if named == name)));
@@ -211,11 +221,7 @@ impl<'a> Binder<'a> {
             }
             _ => self.field(field),
         });
-        is_whole.then(|| Bound {
-            expr: self.with_tested_choices(expr),
-            text: value.to_string(),
-            in_loop: None,
-        })
+        is_whole.then(|| Bound { expr: self.tester.synced(expr), text: value.to_string(), in_loop: None })
     }
 
     /// Binds what decides where a row goes.
@@ -234,76 +240,12 @@ impl<'a> Binder<'a> {
 
     fn condition(&mut self, expr: &Expr<Field>) -> Bound {
         let bound = self.deciding(expr);
-        Bound { expr: self.tested(bound.expr), ..bound }
+        Bound { expr: self.tester.key(bound.expr), ..bound }
     }
 
-    /// Makes a condition see NaN, far times and midnight as Postgres does.
-    fn tested(&self, condition: Expr<Cell>) -> Expr<Cell> {
-        use Function as F;
-        let (function, mut arguments) = match condition {
-            Expr::Call(F::Field, field) => return Expr::Call(F::TestedField, field),
-            Expr::Call(function, arguments) => (function, arguments),
-            Expr::Leaf(Cell::Column(index)) => return Expr::Leaf(Cell::Tested(index)),
-            other => return other,
-        };
-        // A `numeric` is text, which would be cast to 0 if it is no finite number.
-        if let (F::CastReal | F::CastNumeric, [value]) = (function, &mut arguments[..]) {
-            *value = Expr::Call(F::NonFinite, vec![std::mem::replace(value, Expr::NULL)]);
-        }
-        let reads_as_synced = tests_synced_text(function, &arguments);
-        for argument in &mut arguments {
-            if let Expr::Call(F::Finite, constant) = argument {
-                *argument = constant.remove(0);
-            }
-        }
-        // As text, a day's first moment sorts after its date.
-        if let (F::Greater | F::LessOrEqual, [time, date]) | (F::Less | F::GreaterOrEqual, [date, time]) =
-            (function, &mut arguments[..])
-            && let Some(Value::Text(day)) = date.as_literal()
-            && day.len() == "2024-03-06".len()
-            && let Some(is_zoned) = self.as_timestamp(time)
-        {
-            *date = Expr::text(&format!("{day}{}", self.options.midnight()));
-            // A zone would sort above a fraction of a second.
-            if is_zoned {
-                *time = Expr::Call(F::Rtrim, vec![std::mem::replace(time, Expr::NULL), Expr::text("Z")]);
-            }
-        }
-        let arguments = arguments.into_iter().map(|argument| self.tested(argument));
-        Expr::Call(function, arguments.map(|it| if reads_as_synced { as_synced(it) } else { it }).collect())
-    }
-
-    /// If a value may be a timestamp column's, whether it may have a zone.
-    fn as_timestamp(&self, value: &Expr<Cell>) -> Option<bool> {
-        match value {
-            Expr::Leaf(Cell::Column(index)) => {
-                self.timestamps.iter().find(|(column, _)| column == index).map(|(_, is_zoned)| *is_zoned)
-            }
-            Expr::Call(Function::Nullif, sides) => self.as_timestamp(&sides[0]),
-            Expr::Call(Function::Coalesce, choices) => {
-                choices.iter().filter_map(|it| self.as_timestamp(it)).max()
-            }
-            Expr::Call(Function::Case, arguments) => {
-                let (arms, otherwise) = arguments.as_chunks();
-                let results = arms.iter().map(|[_, result]| result).chain(otherwise);
-                results.filter_map(|it| self.as_timestamp(it)).max()
-            }
-            _ => None,
-        }
-    }
-
-    /// The conditions of a `CASE` may be masks, so they see columns as a `WHERE` does. So do Postgres's functions of time.
-    pub(super) fn with_tested_choices(&self, value: Expr<Cell>) -> Expr<Cell> {
-        let Expr::Call(function, arguments) = value else { return value };
-        if function.is_of_time() {
-            return Expr::Call(Function::AsSynced, vec![self.tested(Expr::Call(function, arguments))]);
-        }
-        let count = arguments.len();
-        let arguments = arguments.into_iter().enumerate().map(|(nth, argument)| {
-            let is_condition = function == Function::Case && nth.is_multiple_of(2) && nth + 1 < count;
-            if is_condition { self.tested(argument) } else { self.with_tested_choices(argument) }
-        });
-        Expr::Call(function, arguments.collect())
+    fn filter(&mut self, expr: &Expr<Field>, stake: Stake) -> Bound {
+        let bound = self.deciding(expr);
+        Bound { expr: self.tester.condition(bound.expr, stake), ..bound }
     }
 
     fn field(&mut self, field: &Field) -> Expr<Cell> {
@@ -350,34 +292,5 @@ impl<'a> Binder<'a> {
             Some(_) => {}
             None => missing.push(MissingColumn { name: name.to_owned(), place, remedy }),
         }
-    }
-}
-
-/// Whether a comparison has a constant that is meant for the text which tablets get for an infinity.
-fn tests_synced_text(function: Function, arguments: &[Expr<Cell>]) -> bool {
-    use Function as F;
-    let is_of_a_part = |it: &Expr<Cell>| matches!(it, Expr::Call(function, _) if *function != F::Finite && !function.knows_far_times());
-    let starts = match function {
-        // These have other operands, or pass one on, so a day that no infinity can equal must leave those as they are.
-        F::InList | F::Nullif if !arguments.iter().any(is_of_a_part) => ["9999-12-31", "0000-01-01"],
-        F::InList | F::Nullif | F::Like => ["9999", "0000"],
-        _ if function.is_comparison() => ["9999", "0000"],
-        _ => return false,
-    };
-    arguments.iter().any(
-        |it| matches!(it.as_literal(), Some(Value::Text(text)) if starts.iter().any(|it| text.starts_with(it))),
-    )
-}
-
-/// Has an operand see infinities as tablets do. The conditions within it still decide for themselves.
-fn as_synced(value: Expr<Cell>) -> Expr<Cell> {
-    match value {
-        Expr::Literal(_) => value,
-        Expr::Call(function, arguments)
-            if function == Function::Rtrim || !function.knows_far_times() && !function.is_of_time() =>
-        {
-            Expr::Call(function, arguments.into_iter().map(as_synced).collect())
-        }
-        _ => Expr::Call(Function::AsSynced, vec![value]),
     }
 }

@@ -60,7 +60,7 @@ impl Binder<'_> {
             let strict = self.strict(value, &|field| masks.contains(&field));
             bound.expr = Expr::Call(Function::NullIfAbsent, vec![strict]);
         }
-        Bound { expr: self.with_tested_choices(bound.expr), ..bound }
+        Bound { expr: self.tester.synced(bound.expr), ..bound }
     }
 
     pub(super) fn document_object(&mut self, object_type: &str, members: &[Member], column: usize) -> Object {
@@ -92,8 +92,9 @@ impl Binder<'_> {
         for value in values.values_mut().filter(|_| self.respells) {
             value.expr = value.expr.clone().respelt();
         }
-        let starred_id = || skips_private.map(|_| self.expr(&Expr::Leaf(Field::Column("id".into()))));
-        let id = values.get("id").cloned().or_else(starred_id);
+        let either_id = ["id", "_id"].map(|name| Expr::Leaf(Field::Column(name.into())));
+        let starred_id = || skips_private.map(|_| self.expr(&Expr::Call(F::Coalesce, either_id.into())));
+        let id = values.get("id").cloned().or_else(starred_id).map(|id| self.tester.id(&id));
         let others = skips_private.map(|skips_private| OtherFields {
             document: Bound { expr: self.read(column), text: "*".into(), in_loop: None },
             named: values.keys().map(|name| name.to_string()).collect(),

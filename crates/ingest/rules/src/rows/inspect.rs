@@ -2,9 +2,10 @@
 
 use bucketsync_model::Value;
 
-use super::{Bound, BoundShape, BoundTable, Cell};
+use super::{Bound, BoundShape, BoundTable, Cell, View};
 use crate::encode::read_tuple;
-use crate::expr::{Expr, as_text, is_true};
+use crate::expr::{Expr, Function as F, as_text, is_true};
+use crate::{ColumnType, Nuance};
 
 impl BoundTable {
     /// The same queries without their conditions on the row, so that they show where a row would have been filed.
@@ -33,6 +34,19 @@ impl BoundTable {
         };
         self.matched().any(|it| count(it) > 0)
             || self.conditions().any(|it| count(it) + usize::from(has_extreme(it)) > 1)
+    }
+
+    /// Whether its outputs may differ from those of release 0.4, whose operators were all SQLite's.
+    pub fn depends_on_types(&self) -> bool {
+        let ids = self.objects.iter().flat_map(|object| &object.id);
+        self.conditions().chain(self.matched()).chain(ids).any(|Bound { expr, .. }| {
+            is_typed(expr)
+                || expr.any_leaf(|cell| matches!(cell, Cell::Tested(it) if self.misread.contains(it)))
+        }) || self
+            .selections
+            .iter()
+            .flatten()
+            .any(|it| it.levels[0].filters.iter().any(|it| it.expr == Expr::NULL))
     }
 
     /// With the selected values, which may have masks.
@@ -74,5 +88,29 @@ impl BoundTable {
             parts.collect()
         });
         columns.collect()
+    }
+}
+
+fn is_typed(expr: &Expr<Cell>) -> bool {
+    let Expr::Call(function, arguments) = expr else { return false };
+    function.is_chosen_by_type()
+        || function.extraction().is_some()
+        || matches!(function, F::TimeAdd | F::TimeSubtract) && !expr.reads_clock()
+        || matches!((function, &arguments[..]), (F::Rtrim | F::NonFinite, [_]))
+        || arguments.iter().any(is_typed)
+}
+
+impl View<'_> {
+    /// Those that have gained stand-ins. Arrays of times had them, but their rows were not filed anew.
+    pub(super) fn misread_columns(&self) -> Vec<usize> {
+        use ColumnType as C;
+        let is_misread = |nth: &usize| match self.types[*nth] {
+            (C::Array(element), _) => matches!(**element, C::Date | C::Timestamp | C::LocalTimestamp),
+            (C::Float, Nuance::Scale(_)) | (C::BigInteger, Nuance::DividesExactly) => true,
+            (class, nuance) => {
+                matches!(class, C::IsoTimestamp | C::Json) || matches!(nuance, Nuance::DigitDate { .. })
+            }
+        };
+        (0..self.types.len()).filter(is_misread).collect()
     }
 }

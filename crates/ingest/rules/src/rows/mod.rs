@@ -8,6 +8,8 @@ mod bind_document;
 mod inspect;
 mod loops;
 mod run;
+mod sorts;
+mod tested;
 
 use std::collections::BTreeSet;
 
@@ -17,8 +19,8 @@ use indexmap::IndexSet;
 use self::loops::Part;
 use self::run::Run;
 pub use self::run::Scratch;
-use crate::Place;
 use crate::expr::{Clock, Expr, Failure, Outcome, is_true, read};
+use crate::{ColumnType, Nuance, Place, TablePattern};
 
 /// The queries that read one table, bound to its columns. Owns all that it needs; `Send` and `Sync`.
 #[derive(Debug)]
@@ -28,6 +30,8 @@ pub struct BoundTable {
     selections: Vec<Vec<BoundSelection>>,
     objects: IndexSet<Object>,
     reads: Vec<bool>,
+    /// The columns whose values release 0.4 gave to conditions otherwise.
+    misread: Vec<usize>,
     missing: Vec<MissingColumn>,
     hidden: Vec<HiddenColumn>,
 }
@@ -69,14 +73,32 @@ pub struct HiddenColumn {
 }
 
 /// A table under one of its names: its own, or that of a table which it is a partition or child of.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct View<'a> {
     pub schema: &'a str,
     pub table: &'a str,
     /// One that has the empty name is out of the queries' sight.
     pub columns: Vec<(&'a str, Star)>,
-    /// The indexes of its timestamps, each with whether it has a time zone.
-    pub timestamps: Vec<(usize, bool)>,
+    /// One for each column. If there are none, every operator means what it does in SQLite.
+    pub types: Vec<(&'a ColumnType, Nuance)>,
+    pub named_by: NamedBy,
+}
+
+/// Which patterns can name a [`View`]'s schema. Queries write `public` for the source's default schema, whatever that is called.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum NamedBy {
+    #[default]
+    Any,
+    /// It is the default schema, under the name `public`.
+    Name,
+    /// It is called `public`, and is not the default schema.
+    Wildcard,
+}
+
+impl NamedBy {
+    fn admits(self, pattern: &TablePattern) -> bool {
+        self == Self::Any || pattern.schema.ends_with('%') == (self == Self::Wildcard)
+    }
 }
 
 /// When `*` includes a column.

@@ -4,7 +4,7 @@ use std::cell;
 use std::cmp::Ordering;
 use std::ops::Range;
 
-use bucketsync_model::{Document, Period, Value};
+use bucketsync_model::{Document, FarTime, Period, Value, WideNumber};
 
 use super::loops::{Frame, TOO_MUCH_WORK, level_of};
 use super::{
@@ -328,11 +328,17 @@ impl<'t, 'r> Run<'t, 'r> {
 }
 
 impl Object {
-    /// Blobs have no JSON form that tablets know, so they are left out.
+    /// Blobs have no JSON form that tablets know, so they are left out. As an id, one is in hexadecimal.
     fn write(&self, index: usize, row: &Row, text: &mut String) -> Result<Payload, Failed<'_>> {
         let id_start = text.len();
         match self.id.as_ref().map(|id| id.eval(row)).transpose()? {
-            None | Some(Value::Blob(_)) => {}
+            None => {}
+            Some(id) if id == Value::NAN => text.push_str("NaN"),
+            Some(ref id @ Value::Blob(ref bytes))
+                if FarTime::of(id).is_none() && WideNumber::of(id).is_none() =>
+            {
+                text.push_str(&hex::encode_upper(bytes))
+            }
             Some(integer @ Value::Integer(_)) => push_value(text, &integer),
             Some(id) => text.push_str(&as_text(id).unwrap_or_default()),
         }
@@ -340,7 +346,9 @@ impl Object {
         text.push('{');
         for Entry { key, value, is_sparse } in &self.members {
             let value = value.eval(row)?;
-            if !matches!((&value, is_sparse), (Value::Blob(_), _) | (Value::Null, true)) {
+            if !matches!((&value, is_sparse), (Value::Blob(_), _) | (Value::Null, true))
+                || WideNumber::of(&value).is_some()
+            {
                 if text.len() > data_start + 1 {
                     text.push(',');
                 }

@@ -177,7 +177,7 @@ fn binding_says_what_is_read_and_what_is_missing() {
                 schema: "public",
                 table: "t",
                 columns: starred.to_vec(),
-                timestamps: Vec::new()
+                ..Default::default()
             }],
             &[],
             &[],

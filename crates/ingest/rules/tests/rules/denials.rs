@@ -87,6 +87,7 @@ fn a_comparison_that_can_miss_is_an_error_in_a_denial() {
     let who = SourceColumn {
         name: "who".into(),
         class: ColumnType::Integer,
+        nuance: Default::default(),
         type_name: "integer".into(),
         is_nullable: false,
     };
@@ -123,4 +124,17 @@ fn a_denial_may_not_read_a_wildcard_but_the_rest_of_its_query_may() {
     compile(&stream(
         r#"SELECT * FROM "t_%" AS t WHERE a IN (SELECT a FROM "grants_%" WHERE u = auth.user_id()) AND NOT EXISTS (SELECT 1 FROM bans WHERE bans.a = t.a)"#,
     ));
+}
+
+#[test]
+fn a_token_does_not_escape_a_denial_by_lacking_its_claim() {
+    let ids = |condition, claims: Json| {
+        blocked_by(condition, json!({"unit": 1, "org": "x"})).ids(&json!({"claims": claims}))
+    };
+    for condition in ["org = auth.parameter('org')", "org = lower(auth.parameter('org'))"] {
+        let tokens = [json!({"org": "x"}), json!({"org": "y"}), json!({"org": null}), json!({})];
+        assert_eq!(tokens.map(|it| ids(condition, it)), ["b", "a b", "a b", ""]);
+    }
+    assert_eq!(ids("org IN auth.parameter('orgs')", json!({})), "");
+    assert_eq!(ids("org = ifnull(auth.parameter('org'), '')", json!({})), "a b");
 }

@@ -10,7 +10,7 @@ fn insert<'a>(world: &mut World, table: &str, fields: impl IntoIterator<Item = (
     let mut bytes = Vec::new();
     fields.into_iter().for_each(|(name, value)| Document::push(&mut bytes, name, &value));
     let columns = vec![("_id", Star::Always), ("document", Star::Fields)];
-    let views = [View { schema: "public", table, columns, timestamps: Vec::new() }];
+    let views = [View { schema: "public", table, columns, ..Default::default() }];
     let bound = world.plan.bind_views(&views, &[], &[], 0..world.plan.definitions().len());
     world.evaluate(&bound, &[Value::Null, Value::Blob(bytes.into())]);
 }
@@ -32,7 +32,13 @@ fn sent(config: &str, document: Json) -> (String, Json) {
 
 fn review(config: &str) -> Vec<(Severity, String)> {
     let (name, type_name) = ("document".into(), "document".into());
-    let columns = vec![SourceColumn { name, class: ColumnType::Document, type_name, is_nullable: false }];
+    let columns = vec![SourceColumn {
+        name,
+        class: ColumnType::Document,
+        nuance: Default::default(),
+        type_name,
+        is_nullable: false,
+    }];
     let (plan, tables) =
         (compile(config), [SourceTable { schema: "public".into(), name: "t".into(), columns }]);
     let found = plan.review(&tables);
@@ -242,8 +248,10 @@ fn a_field_whose_capitals_are_folded_away_is_reported_and_cannot_be_listed_as_op
 }
 
 #[test]
-fn a_query_with_no_id_is_refused_and_one_that_leaves_it_to_a_star_is_reported() {
+fn a_query_with_no_id_is_refused_and_a_star_falls_back_on_the_documents_own() {
     assert_eq!(review(&stream("SELECT _id, title FROM t")), [(Severity::Error, "id".into())]);
-    assert_eq!(review(&stream("SELECT * FROM t")), [(Severity::Warning, "id".into())]);
+    assert_eq!(review(&stream("SELECT * FROM t")), []);
+    let documents = json!({"t": [{"_id": "a"}, {"_id": "b"}, {"_id": "x", "id": "c"}]});
+    assert_eq!(world(&stream("SELECT * FROM t"), documents).ids(&user("ada")), "a b c");
     assert_eq!(review(&stream("SELECT _id AS id, * FROM t")), []);
 }

@@ -10,6 +10,7 @@ fn findings(config: &str) -> Vec<Diagnostic> {
     let column = |name: &str, class| SourceColumn {
         name: name.into(),
         class,
+        nuance: Default::default(),
         type_name: "x".into(),
         is_nullable: true,
     };
@@ -243,7 +244,12 @@ fn a_comparison_that_can_give_more_rows_than_in_postgres_is_refused() {
         ("doc ->> 'private' != true AND doc ->> 'secret' NOT IN (true, 'true')", None),
         ("CAST(doc ->> 'n' AS text) != '5'", None),
         ("CAST(flag AS text) != 'true'", Some(Error)),
-        ("n::numeric / 4 <= 1", Some(Error)),
+        ("n::numeric / 4 <= 1 AND price / cost < 0.5 AND day - day <= 7 AND day + n > '2024-03-06'", None),
+        ("coalesce(price, n) > 100", Some(Error)),
+        ("during::numeric < 1000", Some(Error)),
+        ("unixepoch(at + during) < 5", Some(Error)),
+        ("NOT bin", Some(Error)),
+        ("NOT EXISTS (SELECT 1 FROM t AS o WHERE o.during = t.during)", Some(Error)),
         ("at > '2024-03-06 12:00'", Some(Error)),
         ("at >= '2024-03-06T12:00'", None),
         ("at != day", Some(Error)),

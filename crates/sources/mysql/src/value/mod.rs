@@ -10,7 +10,7 @@ mod print;
 
 use std::borrow::Cow;
 
-use bucketsync_model::Value;
+use bucketsync_model::{Value, WideNumber};
 use bucketsync_source_api::ValueOptions;
 use itertools::Itertools;
 
@@ -101,6 +101,23 @@ impl Type {
             Self::Date | Self::Time { .. } | Self::Text { .. } | Self::Enum { .. } | Self::Json => None,
         };
         decoded.unwrap_or(Value::Text(text.into()))
+    }
+
+    /// What conditions and keys read for a number that a real would round, and for a date that does not exist.
+    #[inline]
+    pub fn stand_in(&self, text: &str, options: ValueOptions) -> Option<Value<'static>> {
+        let time = match self {
+            Self::Integer { bytes: 8, unsigned: true } => {
+                return WideNumber::stand_in(text).filter(|it| !matches!(it, Value::Integer(_)));
+            }
+            Self::Decimal { .. } => return WideNumber::stand_in(text),
+            Self::Date if !starts_with_date(text) => text.into(),
+            Self::DateTime { .. } | Self::Timestamp { .. } if !starts_with_date(text) => {
+                iso_8601(text, options)?
+            }
+            _ => return None,
+        };
+        Some(Value::Text(time.into()))
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bucketsync_model::Value;
-use bucketsync_source_api::{self as source, ColumnType, RowDecoder};
+use bucketsync_source_api::{self as source, ColumnType, Nuance, RowDecoder};
 
 use crate::{Collation, Column, Field, ObjectId, Precision, Table, Type, ValueOptions};
 
@@ -43,6 +43,7 @@ impl Table {
             unstreamed: unstreamed.map(|(name, number)| (name.into(), number)).collect(),
             is_key_presumed: self.is_key_presumed,
             parts: self.heaps.iter().map(|heap| heap.oid).collect(),
+            is_public_an_alias: false,
             decoder: None,
         }
     }
@@ -53,8 +54,15 @@ impl RowDecoder for Table {
         self.columns[column].ty.decode(text, options.into())
     }
 
-    fn row<'a>(&self, texts: &[Option<&'a str>], options: source::ValueOptions) -> Vec<Value<'a>> {
-        decode_row(self.columns.iter().map(|it| &it.ty), texts, options.into())
+    fn stand_in(&self, column: usize, text: &str, options: source::ValueOptions) -> Option<Value<'static>> {
+        self.columns[column].ty.stand_in(text, options.into())
+    }
+
+    fn nuance(&self, column: usize) -> Nuance {
+        let Column { base_type_name, type_name, .. } = &self.columns[column];
+        let name = base_type_name.as_ref().unwrap_or(type_name);
+        let scale = || name.strip_prefix("numeric(")?.strip_suffix(')')?.split_once(',')?.1.parse().ok();
+        if name == "real" { Nuance::Single } else { scale().map_or(Nuance::None, Nuance::Scale) }
     }
 
     /// An object that is newer than the description may be a transient one too.
@@ -76,25 +84,9 @@ impl RowDecoder for TextDecoder {
         self.0[column].decode(text, options.into())
     }
 
-    fn row<'a>(&self, texts: &[Option<&'a str>], options: source::ValueOptions) -> Vec<Value<'a>> {
-        decode_row(self.0.iter(), texts, options.into())
+    fn stand_in(&self, column: usize, text: &str, options: source::ValueOptions) -> Option<Value<'static>> {
+        self.0[column].stand_in(text, options.into())
     }
-}
-
-/// If any value has a [stand-in](Type::stand_in), the row is followed by a second one, which conditions and keys read.
-fn decode_row<'a, 't>(
-    types: impl Iterator<Item = &'t Type> + Clone,
-    texts: &[Option<&'a str>],
-    options: ValueOptions,
-) -> Vec<Value<'a>> {
-    let columns = types.zip(texts.iter().copied());
-    let decode = |(ty, text): (&Type, Option<&'a str>)| text.map_or(Value::Null, |it| ty.decode(it, options));
-    let stand_in = |(ty, text): (&Type, Option<&str>)| ty.stand_in(text?, options);
-    let mut row: Vec<_> = columns.clone().map(decode).collect();
-    if columns.clone().any(|column| stand_in(column).is_some()) {
-        row.extend(columns.map(|column| stand_in(column).unwrap_or_else(|| decode(column))));
-    }
-    row
 }
 
 impl From<source::ValueOptions> for ValueOptions {

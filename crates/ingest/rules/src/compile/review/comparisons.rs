@@ -6,44 +6,10 @@ use bucketsync_model::Value;
 use super::super::query::Term;
 use super::super::report::{Problem, Report, Span};
 use super::Role;
-use super::types::{BLOB, ColumnType, INTEGER, NUMBER, TEXT, Type, Typed};
+use super::types::{BLOB, ColumnType, NUMBER, Nuance, TEXT, Type, Typed};
 use crate::ValueOptions;
-use crate::expr::{Function, json, like};
+use crate::expr::{Expr, Function, Stake, json, like};
 use crate::plan::Document;
-
-/// Which of an expression's outcomes gives out a row or a value.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Stake {
-    True,
-    False,
-    Either,
-    /// It is only synced.
-    Neither,
-}
-
-impl Stake {
-    fn opposite(self) -> Self {
-        match self {
-            Self::True => Self::False,
-            Self::False => Self::True,
-            other => other,
-        }
-    }
-
-    fn of_argument(self, call: &Typed, nth: usize) -> Self {
-        use Function as F;
-        let other = call.arguments.get(1 - nth.min(1)).and_then(Typed::constant_integer);
-        match (call.function(), other) {
-            (Some(F::Not | F::SqlNot), _) | (Some(F::Equal | F::Is), Some(0)) => self.opposite(),
-            (Some(F::And | F::Or | F::SqlAnd | F::SqlOr | F::Coalesce), _)
-            | (Some(F::Equal | F::Is), Some(1)) => self,
-            (Some(F::Case), _) if Role::of_argument(call, nth, Role::Value) == Role::Value => self,
-            (Some(F::Case), _) => Self::Either,
-            _ if self == Self::Neither => self,
-            _ => Self::Either,
-        }
-    }
-}
 
 /// How the first operand is compared with the second.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -56,6 +22,16 @@ enum Comparison {
     Pattern,
 }
 
+impl Comparison {
+    fn mirrored(self) -> Self {
+        match self {
+            Self::Below => Self::Above,
+            Self::Above => Self::Below,
+            other => other,
+        }
+    }
+}
+
 #[derive(Clone, Copy)]
 struct Operand<'a> {
     of: Type<'a>,
@@ -63,12 +39,20 @@ struct Operand<'a> {
     is_claim: bool,
     /// Whether nothing is computed, so that it has only values that its column can have.
     is_bare: bool,
+    /// Whether the whole comparison [is of one row](Typed::is_of_one_row).
+    is_of_one_row: bool,
 }
 
 impl<'a> From<&'a Typed<'_, 'a>> for Operand<'a> {
     fn from(typed: &'a Typed) -> Self {
         let (is_claim, is_bare) = (reads(typed, Document::Claims), typed.function().is_none());
-        Self { of: typed.of, constant: typed.constant_text(), is_claim, is_bare }
+        Self {
+            of: typed.of.tested(),
+            constant: typed.constant_text(),
+            is_claim,
+            is_bare,
+            is_of_one_row: false,
+        }
     }
 }
 
@@ -78,7 +62,7 @@ fn reads(typed: &Typed, document: Document) -> bool {
 
 /// How a comparison departs from Postgres's.
 #[derive(Clone, Copy)]
-enum Flaw {
+pub enum Flaw {
     /// It cannot mean what it says.
     Always,
     /// It may be false where it is true there.
@@ -90,7 +74,7 @@ enum Flaw {
 }
 
 /// The flaw, what is wrong to follow a column's name and type, and the fix.
-type Verdict = (Flaw, &'static str, &'static str);
+pub type Verdict = (Flaw, &'static str, &'static str);
 
 pub struct Judge<'a, 'r> {
     pub options: ValueOptions,
@@ -102,18 +86,19 @@ impl Judge<'_, '_> {
     pub fn check(&mut self, typed: &Typed, role: Role, stake: Stake) {
         use Comparison::*;
         use Function as F;
-        if let (Role::Condition, Some(TEXT)) = (role, typed.of.sort()) {
+        if let (Role::Condition, Some(TEXT | BLOB)) = (role, typed.of.tested().sort()) {
             // A flag that says 'true' or 'yes' counts as false, so `NOT flag` would pass every row.
             let what = "and text is true only if it starts with a number other than 0";
             let is_numeric = typed.of.is(&ColumnType::Numeric);
             let (flaw, stake) = if is_numeric { (Flaw::Misses, Stake::True) } else { (Flaw::Always, stake) };
             self.blame(typed.of, (flaw, what, "compare it with a value"), stake);
         }
-        let Some(function) = typed.function() else { return };
+        let &Expr::Call(function, ref operands) = typed.expr else { return };
+        self.check_operands(typed, stake);
         super::times::check(typed, self.span, self.report);
         let (how, at_stake) = match function {
             F::NotEqual => (Equality, stake.opposite()),
-            F::Nullif => (Equality, stake.of_argument(typed, 0)),
+            F::Nullif => (Equality, stake.of_argument(function, operands, 0)),
             F::Less => (Below, stake),
             F::GreaterOrEqual => (Below, stake.opposite()),
             F::Greater => (Above, stake),
@@ -121,25 +106,26 @@ impl Judge<'_, '_> {
             F::Like => (Pattern, stake),
             _ => (Equality, stake),
         };
+        let is_of_one_row = function != F::Nullif && typed.is_of_one_row();
         match (function, &typed.arguments[..]) {
             (F::Equal | F::NotEqual | F::Is | F::InList | F::Nullif, [a, others @ ..]) => {
                 for other in others.iter().filter(|other| other.expr.as_literal() != Some(&Value::Null)) {
-                    self.compare_values(how, at_stake, [a, other], others);
+                    self.compare_values(how, at_stake, [a, other], others, is_of_one_row);
                 }
             }
             (F::Less | F::LessOrEqual | F::Greater | F::GreaterOrEqual | F::Like, [a, b, ..]) => {
-                self.compare_values(how, at_stake, [a, b], &[]);
+                self.compare_values(how, at_stake, [a, b], &[], is_of_one_row);
             }
             (F::InJson, [a, array]) => self.compare(how, at_stake, a.into(), element_of(array)),
             (F::Overlaps, [a, b]) => self.compare(how, at_stake, element_of(a), element_of(b)),
-            (F::Divide, sides) if divides_a_numeric(sides) && stake != Stake::Neither => {
-                let message = "a whole number stays an integer when it is cast to numeric, so this division drops the fraction";
-                self.record(message.into(), "cast it to real".into(), Flaw::Strays, stake);
-            }
             _ => {}
         }
         for (nth, argument) in typed.arguments.iter().enumerate() {
-            self.check(argument, Role::of_argument(typed, nth, role), stake.of_argument(typed, nth));
+            self.check(
+                argument,
+                Role::of_argument(typed, nth, role),
+                stake.of_argument(function, operands, nth),
+            );
         }
     }
 
@@ -157,9 +143,32 @@ impl Judge<'_, '_> {
     }
 
     /// `list` is all that the first side is compared with.
-    fn compare_values(&mut self, how: Comparison, stake: Stake, [a, b]: [&Typed; 2], list: &[Typed]) {
-        self.compare(how, stake, a.into(), b.into());
+    fn compare_values(
+        &mut self,
+        how: Comparison,
+        stake: Stake,
+        [a, b]: [&Typed; 2],
+        list: &[Typed],
+        is_of_one_row: bool,
+    ) {
+        let [firsts, seconds] = [a, b].map(|side| {
+            // Choices of several types have none together.
+            let mut columns = side.choices();
+            columns.retain(|it| side.of.class.is_none() && it.of.column.is_some());
+            columns.sort_by_key(|it| it.of.column.map(std::ptr::from_ref));
+            columns.dedup_by_key(|it| (it.of.column.map(std::ptr::from_ref), it.of.class));
+            Vec::from_iter(columns.into_iter().chain([side]).map(|it| Operand { is_of_one_row, ..it.into() }))
+        });
+        for &first in &firsts {
+            seconds.iter().for_each(|&second| self.compare(how, stake, first, second));
+        }
         for (side, other) in [(a, b), (b, a)] {
+            self.check_fallbacks(
+                if std::ptr::eq(side, b) { how } else { how.mirrored() },
+                stake,
+                side,
+                other,
+            );
             let Some(text) = other.constant_text() else { continue };
             if let Some((flaw, message, fix)) = judge_spelling(how, side, text, list)
                 // A claim that is compared with text is most likely text.
@@ -170,13 +179,47 @@ impl Judge<'_, '_> {
         }
     }
 
+    /// The source gives a constant among the choices of `side` their type. `how` compares `other` with `side`.
+    fn check_fallbacks(&mut self, how: Comparison, stake: Stake, side: &Typed, other: &Typed) {
+        let (constants, varying): (Vec<_>, Vec<_>) =
+            side.choices().into_iter().partition(|it| it.expr.as_literal().is_some());
+        let Some(own) = varying.iter().find(|it| it.find_column(&|_| true).is_some()) else { return };
+        let inexact = if how == Comparison::Equality { Flaw::Misses } else { Flaw::Strays };
+        if varying.iter().any(|it| are_written_unlike(own.of, it.of) || are_written_unlike(it.of, own.of))
+            || own.of.nuance() == Nuance::UnlikeItsText
+                && constants.iter().any(|it| it.constant_text().is_some())
+        {
+            let message = "the source would convert these choices to one type, and queries do not";
+            self.record(message.into(), "compare each by itself".into(), Flaw::Strays, stake);
+        }
+        for constant in constants.into_iter().filter(|it| it.of.sort().is_some()) {
+            let (text, operand) =
+                (constant.constant_text(), Operand { is_of_one_row: true, ..constant.into() });
+            let is_unlike = match own.of.sort() {
+                Some(NUMBER | BLOB) => text.is_some(),
+                _ => {
+                    own.of.is(&ColumnType::Uuid)
+                        && text.is_some_and(|it| uuid::Uuid::try_parse(it).is_ok() && !is_canonical_uuid(it))
+                }
+            };
+            if is_unlike {
+                let message = "a constant is not written as the values that it stands in for are";
+                self.record(message.into(), "write it as synced rows show those".into(), inexact, stake);
+            }
+            let verdict = judge(how, other.into(), operand)
+                .or_else(|| judge_time(how, other.of, operand, self.options));
+            if let Some((flaw, what, fix)) = verdict {
+                self.blame(
+                    other.of,
+                    (if matches!(flaw, Flaw::Always) { inexact } else { flaw }, what, fix),
+                    stake,
+                );
+            }
+        }
+    }
+
     fn compare(&mut self, how: Comparison, stake: Stake, a: Operand, b: Operand) {
-        let mirrored = match how {
-            Comparison::Below => Comparison::Above,
-            Comparison::Above => Comparison::Below,
-            other => other,
-        };
-        let mut sides = [(how, a, b), (mirrored, b, a)];
+        let mut sides = [(how, a, b), (how.mirrored(), b, a)];
         // Blame the side whose type is the surprise.
         sides.sort_by_key(|(_, side, _)| !side.of.is(&ColumnType::Numeric));
         let mut of_columns = sides.iter().filter(|(_, side, _)| side.of.column.is_some());
@@ -185,6 +228,9 @@ impl Judge<'_, '_> {
             Some((side.of, verdict?))
         });
         match (found, a.of.sort().zip(b.of.sort())) {
+            // An equality that grants is exact by design.
+            (Some((column, (Flaw::Misses, ..))), _)
+                if column.is(&ColumnType::FoldedText) && matches!(stake, Stake::True | Stake::Neither) => {}
             (Some((column, verdict)), _) => self.blame(column, verdict, stake),
             (None, Some((a, b))) if a != b && how != Comparison::Pattern => self.record(
                 "this compares values of two types, which are never equal and sort by type alone".into(),
@@ -192,31 +238,32 @@ impl Judge<'_, '_> {
                 if how == Comparison::Equality { Flaw::Misses } else { Flaw::Strays },
                 stake,
             ),
-            _ => sides.iter().for_each(|&(how, side, other)| self.check_folded(how, stake, side, other)),
+            _ if how != Comparison::Pattern
+                && [(a, b), (b, a)].iter().any(|(side, other)| {
+                    side.of.is(&ColumnType::Json)
+                        && !side.of.is_double
+                        && (how != Comparison::Equality || other.of.is(&ColumnType::Json))
+                }) =>
+            {
+                let flaw = if how == Comparison::Equality { Flaw::Misses } else { Flaw::Strays };
+                self.record(
+                    "`->` gives JSON, which queries compare as text".into(),
+                    "write `->>`".into(),
+                    flaw,
+                    stake,
+                )
+            }
+            _ => {}
         }
     }
 
-    /// Refusing these would refuse most configs, and an equality that gives out rows can only miss some.
-    fn check_folded(&mut self, how: Comparison, stake: Stake, side: Operand, other: Operand) {
-        let has_letters = other.constant.is_none_or(|text| text.chars().any(char::is_alphabetic));
-        let may_exceed = match how {
-            Comparison::Equality | Comparison::Pattern => matches!(stake, Stake::False | Stake::Either),
-            Comparison::Below | Comparison::Above => stake != Stake::Neither,
-        };
-        if side.is_bare && side.of.is(&ColumnType::FoldedText) && has_letters && may_exceed {
-            let what = "whose collation ignores case, but queries compare it case-sensitively";
-            let fix = "write `lower(COLUMN)`, and put the other side in lower case too";
-            self.blame(side.of, (Flaw::Misses, what, fix), Stake::True);
-        }
-    }
-
-    fn blame(&mut self, of: Type, (flaw, what, fix): Verdict, stake: Stake) {
+    pub fn blame(&mut self, of: Type, (flaw, what, fix): Verdict, stake: Stake) {
         let Some(column) = of.column else { return };
         let message = format!("`{}` has the type {}, {what}", column.name, column.type_name);
         self.record(message, fix.replace("COLUMN", &column.name), flaw, stake);
     }
 
-    fn record(&mut self, message: String, fix: String, flaw: Flaw, stake: Stake) {
+    pub fn record(&mut self, message: String, fix: String, flaw: Flaw, stake: Stake) {
         let problem = Problem::new(self.span.clone(), message, fix);
         match (flaw, stake) {
             (Flaw::Always, _) => self.report.error(problem),
@@ -229,12 +276,7 @@ impl Judge<'_, '_> {
 }
 
 fn element_of<'a>(array: &Typed<'_, 'a>) -> Operand<'a> {
-    Operand { of: array.of.element(), constant: None, is_claim: false, is_bare: false }
-}
-
-fn divides_a_numeric(sides: &[Typed]) -> bool {
-    sides.iter().any(|it| it.function() == Some(Function::CastNumeric))
-        && sides.iter().all(|it| it.of.is_known() && it.of.may_be(INTEGER))
+    Operand { of: array.of.element(), constant: None, is_claim: false, is_bare: false, is_of_one_row: false }
 }
 
 /// Postgres gives a JSON member, or a boolean that is cast, as its text. Here each is a number, where it can be one.
@@ -297,10 +339,9 @@ fn judge(how: Comparison, Operand { of: column, is_bare, .. }: Operand, other: O
     let (class, sorts) = (column.class?, (column.sort(), other.of.sort()));
     let is_ordering = matches!(how, Below | Above);
     let inexact = if is_ordering { Strays } else { Misses };
-    let has_the_same_digits = || {
-        let [own, others] = [column, other.of].map(|it| it.column.map(|it| &it.type_name));
-        own == others && own.is_some_and(|name| name != "numeric")
-    };
+    const IN_LOWER_CASE: &str = "write `lower(COLUMN)`, and put the other side in lower case too";
+    let has_the_same_digits =
+        || matches!(column.nuance(), Nuance::Scale(_)) && column.nuance() == other.of.nuance();
     Some(match (class, how, other.constant) {
         // Only letters have a case.
         (C::CaselessText, Equality | Pattern, Some(text))
@@ -308,14 +349,24 @@ fn judge(how: Comparison, Operand { of: column, is_bare, .. }: Operand, other: O
         {
             return None;
         }
-        (C::CaselessText | C::LooseText, ..) => (
-            inexact,
-            "which ignores case, but queries compare it case-sensitively",
-            "write `lower(COLUMN)`, and put the other side in lower case too",
-        ),
-        (C::PaddedText(length), _, Some(text)) if text.chars().count() == *length => return None,
+        (C::CaselessText | C::LooseText, ..) => {
+            (inexact, "which ignores case, but queries compare it case-sensitively", IN_LOWER_CASE)
+        }
+        (C::FoldedText, Equality | Pattern, text)
+            if !other.is_of_one_row
+                && !matches!(sorts.1, Some(NUMBER | BLOB))
+                && text.is_none_or(|text| text.chars().any(char::is_alphabetic)) =>
+        {
+            (Misses, "whose collation ignores case, but this compares it case-sensitively", IN_LOWER_CASE)
+        }
+        (C::PaddedText(length), Equality | Pattern, Some(text)) if text.chars().count() == *length => {
+            return None;
+        }
         (C::PaddedText(_), ..) if other.of.class != Some(class) && sorts.1 != Some(NUMBER) => {
             (inexact, "and queries compare the spaces that pad it too", "write `rtrim(COLUMN)`")
+        }
+        (C::Json, Pattern, _) if column.column?.type_name.starts_with("set(") => {
+            (Misses, "which queries see as a JSON array", "write `'label' IN COLUMN`")
         }
         (_, Pattern, _) => return None,
         (C::Numeric, Below | Above, _) => {
@@ -327,9 +378,11 @@ fn judge(how: Comparison, Operand { of: column, is_bare, .. }: Operand, other: O
         (C::Numeric, _, Some(text)) if is_bare && is_written_as_in(&column.column?.type_name, text) => {
             return None;
         }
-        (C::Numeric, ..) if !has_the_same_digits() => {
-            (Misses, "which queries see as text, so it equals only text with the same digits", AS_REAL)
-        }
+        (C::Numeric, ..) if !has_the_same_digits() => (
+            Misses,
+            "which queries see as text, so it equals only text with the same digits",
+            "write `CAST(… AS numeric)` on both sides",
+        ),
         _ if sorts.0 == Some(NUMBER) && other.of.is_subject => {
             (inexact, "so it never equals a token's subject that is text", "write `CAST(COLUMN AS text)`")
         }
@@ -352,6 +405,17 @@ fn judge(how: Comparison, Operand { of: column, is_bare, .. }: Operand, other: O
         _ if sorts.0 == Some(BLOB) && matches!(sorts.1, Some(NUMBER | TEXT)) => {
             (Always, "which queries never convert to compare it with another type", "write `hex(COLUMN)`")
         }
+        (C::Uuid, Below | Above, Some(text))
+            if uuid::Uuid::try_parse(text).is_ok() && !is_canonical_uuid(text) =>
+        {
+            (Strays, "which queries sort as text", "write the UUID in lower case, with hyphens")
+        }
+        (C::Float, ..)
+            if column.nuance() == Nuance::Single
+                && !(other.is_of_one_row || other.of.is_double || other.of.nuance() == Nuance::Single) =>
+        {
+            (Strays, "which has other digits once it is compared with another type", AS_REAL)
+        }
         (C::Uuid, Equality, Some(text)) if !is_canonical_uuid(text) => {
             (Always, "so it never equals this text", "write the UUID in lower case, with hyphens")
         }
@@ -363,6 +427,11 @@ fn judge(how: Comparison, Operand { of: column, is_bare, .. }: Operand, other: O
         (C::Json, Equality, Some(text)) if !json::is_valid(text) => {
             (Always, "so it never equals text that is not JSON", "compare one member, using `->>`")
         }
+        (C::Json, Equality, Some(_)) if column.nuance() == Nuance::UnlikeItsText => (
+            Exceeds,
+            "which MySQL never takes for equal to its JSON",
+            "compare one member, using `->>` or IN",
+        ),
         (C::Json, Equality, Some(text)) if text.contains([',', ':']) => (
             Misses,
             "which queries compare as text, spaces and order included",
@@ -376,11 +445,16 @@ fn judge(how: Comparison, Operand { of: column, is_bare, .. }: Operand, other: O
             "which queries compare as text, so it equals only the text that Postgres prints",
             "write `CAST(COLUMN AS text)` and that text",
         ),
+        (C::Other | C::Json | C::Array(_), Equality, None) if !is_written_in_one_way(column, other.of) => (
+            Misses,
+            "which queries compare as text, though equal values may be written in several ways",
+            "compare one part of it, or write `CAST(COLUMN AS text)` if its text is meant",
+        ),
         (C::Enum(_) | C::Other | C::Json | C::Array(_), Below | Above, _) => {
             (Strays, "but queries sort it as text", "list the values with IN, or compare a number")
         }
         // Digits sort alike in every language.
-        (C::CollatedText, Below | Above, text)
+        (C::CollatedText | C::FoldedText | C::PaddedText(_), Below | Above, text)
             if text.is_none_or(|it| it.starts_with(|it: char| !it.is_ascii_digit())) =>
         {
             (
@@ -391,6 +465,44 @@ fn judge(how: Comparison, Operand { of: column, is_bare, .. }: Operand, other: O
         }
         _ => return None,
     })
+}
+
+fn are_written_unlike(a: Type, b: Type) -> bool {
+    use ColumnType as C;
+    match (a.class, b.class) {
+        (Some(C::Timestamp | C::LocalTimestamp), Some(C::Text | C::CollatedText | C::FoldedText)) => true,
+        (Some(C::Other), _) => a.column.zip(b.column).is_some_and(|(a, b)| a.type_name != b.type_name),
+        _ => false,
+    }
+}
+
+/// Whether the two have the same text whenever the source takes them for equal.
+fn is_written_in_one_way(column: Type, other: Type) -> bool {
+    use ColumnType as C;
+    const PLAIN: [&str; 10] = [
+        "inet",
+        "cidr",
+        "macaddr",
+        "macaddr8",
+        "money",
+        "bit",
+        "time",
+        "int4range",
+        "int8range",
+        "daterange",
+    ];
+    let [own, others] = [column, other].map(|it| it.column.map_or("", |it| &it.type_name));
+    let base = own.split('(').next().and_then(|it| it.rsplit('.').next()).unwrap_or(own);
+    match column.class {
+        Some(C::Array(element)) => {
+            let is_plain = matches!(
+                **element,
+                C::Integer | C::BigInteger | C::Text | C::CollatedText | C::Uuid | C::Enum(_)
+            );
+            is_plain && own == others
+        }
+        _ => base == "ltree" || PLAIN.contains(&base) && own == others,
+    }
 }
 
 /// Whether a column of a type such as `numeric(10,2)` would have this very text for the number.

@@ -23,7 +23,7 @@ impl Plan {
     pub fn faults(&self, tables: &[SourceTable]) -> Vec<Fault> {
         let (mut faults, mut report) = (Vec::new(), Report::new(&self.queries.config));
         if tables.iter().any(SourceTable::has_documents) {
-            return self.document_faults();
+            return self.document_faults(tables);
         }
         let all = Vec::from_iter(tables);
         for (entry, stream) in self.queries.entries.iter().zip(self.streams.values()) {

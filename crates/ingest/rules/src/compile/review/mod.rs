@@ -9,6 +9,7 @@ mod comparisons;
 mod differences;
 mod faults;
 mod missing_claims;
+mod operands;
 mod parameters;
 mod rivals;
 mod synced;
@@ -19,19 +20,18 @@ mod types;
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
-use self::comparisons::{Judge, Stake};
+use self::comparisons::Judge;
 pub use self::faults::Fault;
 pub use self::parameters::ParameterType;
 pub use self::synced::ClientType;
-pub use self::types::{ColumnType, SourceColumn, SourceTable};
-use self::types::{Type, Typed, Typing};
+use self::types::{SourceTable, Type, Typed, Typing};
 use super::branch::{Branch, Inner};
 use super::dialect::Dialect;
 use super::lower::Language;
 use super::query::{ItemKind, Query, Source};
 use super::report::Report;
 use crate::Diagnostic;
-use crate::expr::Function;
+use crate::expr::{Function, Stake};
 
 /// A query, and the branches that its condition was split into.
 #[derive(Debug)]
@@ -155,21 +155,16 @@ fn review_query<'q, 't>(
     query.refusals.iter().for_each(|problem| report.error(problem.clone()));
     // One side of an OR is a branch of its own here, which the other's failure does not reach.
     let has_branches = branches.len() > 1;
-    let mut review = |typed: &Typed, role, is_optional, span| {
-        let stake = match role {
-            Role::Condition => Stake::True,
-            Role::Compared | Role::Searched => Stake::Either,
-            Role::Value => Stake::Neither,
-        };
+    let mut review = |typed: &Typed, role, stake, is_optional, span| {
         Judge { options: query.options, span, report }.check(typed, role, stake);
         differences::check_expression(typed, role, is_optional, query, span, report);
     };
     for test in branches.iter().flat_map(|branch| &branch.tests) {
-        review(&typing.of(&test.value), Role::Condition, has_branches, &test.span);
+        review(&typing.of(&test.value), Role::Condition, Stake::True, has_branches, &test.span);
     }
     for source in &query.sources.0 {
         if let Source::Each { array, span, .. } = source {
-            review(&typing.of(array), Role::Searched, has_branches, span);
+            review(&typing.of(array), Role::Searched, Stake::Either, has_branches, span);
         }
     }
     let mut selected = Vec::new();
@@ -180,7 +175,8 @@ fn review_query<'q, 't>(
         if let ItemKind::Value { name, value, .. } = &item.kind {
             let typed = typing.of(value);
             let role = if query.language == Language::Parameters { Role::Compared } else { Role::Value };
-            review(&typed, role, !later_names.insert(name) || precedes_a_star, &item.span);
+            let stake = if role == Role::Compared || name == "id" { Stake::Either } else { Stake::Neither };
+            review(&typed, role, stake, !later_names.insert(name) || precedes_a_star, &item.span);
             selected.push((name.as_str(), typed.of));
         }
     }

@@ -8,7 +8,7 @@ pub fn check(call: &Typed, span: &Span, report: &mut Report) {
     use ColumnType as C;
     use Function as F;
     let Some(function) = call.function().filter(|it| it.is_of_time()) else { return };
-    if call.arguments.iter().flat_map(choices).any(is_end_of_range) {
+    if call.arguments.iter().flat_map(Typed::choices).any(is_end_of_range) {
         let fix = "write `during ->> 'lower'` or `during ->> 'upper'`";
         report.error(Problem::new(
             span.clone(),
@@ -16,7 +16,7 @@ pub fn check(call: &Typed, span: &Span, report: &mut Report) {
             fix,
         ));
     }
-    let is_given = |local| choices(&call.arguments[0]).into_iter().any(|it| is_local(it) == Some(local));
+    let is_given = |local| call.arguments[0].choices().into_iter().any(|it| is_local(it) == Some(local));
     if function == F::AtTimeZone && is_given(true) && is_given(false) {
         let fix = "give them one type, as in `coalesce(a, b)::timestamp AT TIME ZONE …`";
         report.error(Problem::new(
@@ -69,15 +69,6 @@ pub fn check(call: &Typed, span: &Span, report: &mut Report) {
             );
             report.error(Problem::new(span.clone(), format!("{what}, where {wanted} is needed"), fix));
         }
-    }
-}
-
-/// The values that it can give, through `CASE` and `coalesce`.
-fn choices<'a, 'e, 't>(value: &'a Typed<'e, 't>) -> Vec<&'a Typed<'e, 't>> {
-    match value.function() {
-        Some(Function::Coalesce) => value.arguments.iter().flat_map(choices).collect(),
-        Some(Function::Case) => value.arguments.chunks(2).filter_map(<[_]>::last).flat_map(choices).collect(),
-        _ => vec![value],
     }
 }
 

@@ -6,64 +6,9 @@ use bucketsync_model::Value;
 
 use super::super::branch::Branch;
 use super::super::query::{Query, Scalar, Source, SourceId, Term};
-use crate::expr::{Expr, Function, Literal};
+use crate::expr::{Expr, Function, Kind, Literal, Time};
 use crate::selection::Field;
-
-/// A table as queries can name it.
-#[derive(Clone, Debug)]
-pub struct SourceTable {
-    pub schema: String,
-    pub name: String,
-    pub columns: Vec<SourceColumn>,
-}
-
-#[derive(Clone, Debug)]
-pub struct SourceColumn {
-    pub name: String,
-    pub class: ColumnType,
-    /// The column's type as SQL writes it, for messages.
-    pub type_name: String,
-    pub is_nullable: bool,
-}
-
-/// A source's types, as far as they compare differently.
-#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub enum ColumnType {
-    Boolean,
-    Integer,
-    BigInteger,
-    Float,
-    Blob,
-    /// All of a row's fields. Nothing is known of the types in such a table.
-    Document,
-    // Queries see all of the rest as text.
-    Text,
-    /// Text that sorts as in some language.
-    CollatedText,
-    /// `citext`.
-    CaselessText,
-    /// Text whose collation is not deterministic, and so may ignore more than case.
-    LooseText,
-    /// Text whose collation ignores case, in a source where nearly all text does.
-    FoldedText,
-    /// `char(n)`, with its length.
-    PaddedText(usize),
-    Numeric,
-    Uuid,
-    Date,
-    Time,
-    /// With a time zone.
-    Timestamp,
-    LocalTimestamp,
-    /// A `Timestamp` that is in ISO 8601 in every edition, by default to the millisecond.
-    IsoTimestamp,
-    /// With its labels.
-    Enum(Vec<String>),
-    Json,
-    Array(Box<ColumnType>),
-    /// Any other type, such as an interval. Its text sorts otherwise than its values.
-    Other,
-}
+pub use crate::source_types::{ColumnType, Nuance, SourceColumn, SourceTable};
 
 /// A set of SQLite's storage classes.
 pub type Kinds = u8;
@@ -131,6 +76,18 @@ impl<'t> Type<'t> {
         matches!(self.class, Some(ColumnType::Array(_)))
     }
 
+    pub fn nuance(&self) -> Nuance {
+        self.column.map_or(Nuance::None, |column| column.nuance)
+    }
+
+    /// As conditions and keys read it.
+    pub fn tested(self) -> Self {
+        if self.nuance() != Nuance::Bits {
+            return self;
+        }
+        Self { kinds: self.kinds & !BLOB | INTEGER, class: Some(&ColumnType::Integer), ..self }
+    }
+
     /// The type of a value that has one type or the other.
     pub fn or(self, other: Self) -> Self {
         let (kinds, is_double) = (self.kinds | other.kinds, self.is_double || other.is_double);
@@ -170,6 +127,35 @@ impl Typed<'_, '_> {
 
     pub fn constant_text(&self) -> Option<&str> {
         if let Some(Value::Text(text)) = self.expr.as_literal() { Some(text) } else { None }
+    }
+
+    /// The values that it can give, through `CASE` and `coalesce`.
+    pub fn choices(&self) -> Vec<&Self> {
+        match self.function() {
+            Some(Function::Coalesce) => self.arguments.iter().flat_map(Self::choices).collect(),
+            Some(Function::Case) => {
+                self.arguments.chunks(2).filter_map(<[_]>::last).flat_map(Self::choices).collect()
+            }
+            Some(Function::Nullif) => self.arguments[0].choices(),
+            _ => vec![self],
+        }
+    }
+
+    /// The first column that it is computed from and that passes `test`.
+    pub fn find_column(&self, test: &impl Fn(&SourceColumn) -> bool) -> Option<&SourceColumn> {
+        self.of
+            .column
+            .filter(|it| test(it))
+            .or_else(|| self.arguments.iter().find_map(|it| it.find_column(test)))
+    }
+
+    /// Whether one table's row is all that it reads. Only then is it [given the source's meaning](crate::Plan::bind_views).
+    pub fn is_of_one_row(&self) -> bool {
+        let (mut table, mut is_one) = (None, true);
+        self.expr.visit_leaves(&mut |term| {
+            is_one &= matches!(term, Term::Field(id, _) if table.get_or_insert(*id) == id);
+        });
+        is_one
     }
 
     pub fn constant_integer(&self) -> Option<i64> {
@@ -278,21 +264,6 @@ impl<'t, 'p> Typing<'t, 'p> {
     }
 }
 
-impl SourceTable {
-    /// All but the one that holds a whole document.
-    pub(crate) fn named_columns(&self) -> impl Iterator<Item = &SourceColumn> {
-        self.columns.iter().filter(|column| column.class != ColumnType::Document)
-    }
-
-    pub(crate) fn has_documents(&self) -> bool {
-        self.columns.iter().any(|column| column.class == ColumnType::Document)
-    }
-
-    pub(super) fn column(&self, name: &str) -> Option<&SourceColumn> {
-        self.columns.iter().find(|column| column.name == name)
-    }
-}
-
 fn of_constant(value: &Value) -> Type<'static> {
     Type::plain(match value {
         Value::Null => NULL,
@@ -356,10 +327,19 @@ fn of_call<'t>(expr: &Scalar, function: Function, arguments: &[Typed<'_, 't>]) -
         F::JsonValue | F::LegacyJsonValue if ["iat", "exp", "nbf"].iter().any(|it| expr.is_claim(it)) => {
             return Type { is_double, ..Type::plain(NUMBER | NULL) };
         }
-        F::Field | F::TestedField | F::HasField | F::Present | F::NullIfAbsent => UNKNOWN,
+        // These arise only once a table is bound.
+        F::Field | F::TestedField | F::WholeField | F::HasField | F::Present | F::NullIfAbsent => UNKNOWN,
+        F::ExactAdd | F::ExactSubtract | F::ExactMultiply | F::ExactDivide | F::ExactRemainder => UNKNOWN,
+        F::Round | F::RoundToEven | F::Single | F::Unsigned | F::DaysBetween => UNKNOWN,
+        F::IfComparable | F::Number | F::IsSet => UNKNOWN,
+        F::WithoutCase | F::WithoutAccents | F::LikeWithoutCase | F::LikeWithoutAccents => UNKNOWN,
         F::JsonValue | F::LegacyJsonValue if !first.is_known() => UNKNOWN,
         F::JsonValue | F::LegacyJsonValue => {
             return Type { is_double, ..Type::plain(JSON_MEMBER) };
+        }
+        F::Abs if first.nuance() == Nuance::Single => return first,
+        F::Add | F::Subtract if let Some(days) = of_days(function, arguments) => {
+            return Type { kinds: days.kinds | null, ..days };
         }
         F::Add | F::Subtract | F::Multiply | F::Divide | F::Remainder | F::Abs | F::CastNumeric => {
             let whole = if any(|it| !it.may_be(!REAL & !NULL)) { 0 } else { INTEGER };
@@ -380,8 +360,21 @@ fn of_call<'t>(expr: &Scalar, function: Function, arguments: &[Typed<'_, 't>]) -
         F::CastBlob | F::UuidBlob => BLOB | null,
         // Postgres would take the padding off.
         F::CastText if matches!(first.class, Some(ColumnType::PaddedText(_))) => return first,
-        F::Upper | F::Lower | F::Substring | F::Trim if first.is(&ColumnType::CollatedText) => {
-            return Type { kinds: TEXT | null, ..first };
+        F::CastText if matches!(first.class, Some(ColumnType::Timestamp | ColumnType::LocalTimestamp)) => {
+            return first;
+        }
+        F::Upper
+        | F::Lower
+        | F::Substring
+        | F::Trim
+        | F::Ltrim
+        | F::Rtrim
+        | F::Replace
+        | F::Concat
+        | F::CastText
+            if let Some(collated) = arguments.iter().find_map(|it| collation_through(function, it.of)) =>
+        {
+            return Type { kinds: TEXT | null, is_wide: any(|it| it.is_wide), ..collated };
         }
         F::Substring if first.may_be(BLOB) => first.kinds | null,
         F::Hex | F::Base64 | F::Typeof => return Type::of_class(&ColumnType::Other, false),
@@ -392,6 +385,41 @@ fn of_call<'t>(expr: &Scalar, function: Function, arguments: &[Typed<'_, 't>]) -
         F::Trim | F::Ltrim | F::Rtrim | F::StAsGeoJson | F::StAsText => TEXT | null,
     };
     Type::plain(kinds)
+}
+
+/// The type of a date less a date, or of a date and a number of days.
+pub fn of_days<'t>(function: Function, operands: &[Typed<'_, 't>]) -> Option<Type<'t>> {
+    let is_date = |it: &Typed| it.of.is(&ColumnType::Date);
+    let is_constant = |it: &Typed| {
+        it.constant_text().is_some_and(|it| Time::parse(it).is_ok_and(|it| it.kind == Kind::Date))
+    };
+    let is_days = |it: &Typed| it.of.kinds & !NULL == INTEGER;
+    match (function, operands) {
+        (Function::Subtract, [a, b])
+            if is_date(a) && (is_date(b) || is_constant(b)) || is_constant(a) && is_date(b) =>
+        {
+            Some(Type::plain(INTEGER))
+        }
+        (Function::Add | Function::Subtract, [date, days]) | (Function::Add, [days, date])
+            if is_date(date) && is_days(days) =>
+        {
+            Some(date.of)
+        }
+        _ => None,
+    }
+}
+
+/// Text that is made of collated text has that collation too. Whoever changes its case has said how it is to be compared.
+fn collation_through(function: Function, of: Type) -> Option<Type> {
+    use ColumnType as C;
+    let class = match of.class? {
+        C::LooseText | C::FoldedText if !matches!(function, Function::Upper | Function::Lower) => of.class,
+        C::CollatedText | C::CaselessText | C::LooseText | C::FoldedText | C::PaddedText(_) | C::Enum(_) => {
+            Some(&C::CollatedText)
+        }
+        _ => return None,
+    };
+    Some(Type { class, ..of })
 }
 
 /// A constant among the choices does not hide what the others are.

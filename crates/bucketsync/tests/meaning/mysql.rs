@@ -1,0 +1,100 @@
+use bucketsync_mysql::ConnectOptions;
+use bucketsync_testkit::MySql;
+
+use crate::draw::{ARITHMETIC, Draw, Family, OF_TEXT, family, items};
+use crate::judge::{Copied, Ids, Tally};
+
+const FAMILIES: &[Family] = &[
+    family(
+        "tiny tinyint; n int; big bigint; price decimal(10,2); rate decimal(30,20); single float; dual_ double",
+        "0; 1; 2; -3; 8; 9; 100; 0.1; 0.2; 0.3; 2.5; 5; 0.7",
+        ARITHMETIC,
+        "CAST(A AS integer); CAST(A AS real)",
+    ),
+    family(
+        "wide decimal(20,0); serial bigint unsigned",
+        "1700000000000000001; 1700000000000000002; 14411518807585587201; 14411518807585587202; 7",
+        "(A + 1); abs(A)",
+        "(A % 2)",
+    ),
+    family("flag bit(1); bits bit(12); done boolean", "0; 1; true; false", "(NOT A); (A AND B); (A | 2); (A + B)", "CAST(A AS integer)"),
+    family(
+        "text_ai varchar(9); text_as varchar(9) COLLATE utf8mb4_0900_as_ci; text_cs varchar(9) COLLATE utf8mb4_0900_as_cs;
+         text_bin varchar(9) COLLATE utf8mb4_bin; text_old text COLLATE utf8mb4_general_ci; text_char char(4);
+         text_latin varchar(9) CHARACTER SET latin1",
+        "'a'; 'A'; 'ab'; 'AB'; 'ab '; 'b'; 'Bb'; ''; 'á'; 'Á'; 'abab'",
+        OF_TEXT,
+        "length(A); position('b' IN A)",
+    ),
+    family(
+        "day date; due date; at datetime; exact datetime(3)",
+        "'2024-03-02'; '2024-03-04'; '2024-11-30'; '2025-01-01'; '2024-03-04 12:00:00'; '0000-00-00'; '2024-03-00'",
+        "(A + 2)",
+        "(A - B)",
+    ),
+    family("stamp timestamp NULL", "'2024-03-02'; '2024-03-04 12:00:00'", "", ""),
+    family("built year", "2024; 1999", "(A + 1); (A / 2)", "(A - B)"),
+    family("starts time; ends time(2)", "'09:30:00'; '09:30'; '100:00:00'; '-01:00:00'", "", "(A - B)"),
+    family("text_level enum('low', 'high'); text_peak enum('high', 'low')", "'low'; 'high'; 'LOW'", "lower(A)", "(A + 0); length(A)"),
+    family("tags set('a', 'b')", "'a'; 'a,b'; ''", "", "(A + 0); length(A)"),
+    family("hash binary(2); blob_ varbinary(4)", "'a'; 'ab'; '1'", "(A || B)", "(A + 0)"),
+    family(
+        "doc json; meta json",
+        r#"'{"n": 1}'; '{"n": 1.0}'; '{"n": "1"}'; '{"n": "10"}'; '{"n": 2.5}'; '{}'"#,
+        "",
+        "json_extract(A, '$.n'); (json_extract(A, '$.n') + 1)",
+    ),
+];
+
+/// They must be served, and just as in MySQL.
+const EVERYDAY: &str =
+    "NOT flag; flag; flag = 0; CAST(flag AS integer) = 0; text_ai != 'ab'; text_old NOT IN ('a', 'ab');
+    text_ai NOT LIKE 'a%'; at IS NULL; day < '2024-03-03'; price + rate <= 0.3;
+    wide IN (SELECT wide FROM t AS o WHERE o.id < 2); serial IN (SELECT serial FROM t AS o WHERE o.id < 2);
+    wide IN (SELECT serial FROM t AS o WHERE o.id < 2)";
+
+/// Queries are written as for Postgres.
+const SPELLINGS: [(&str, &str); 5] = [
+    ("AS integer", "AS signed"),
+    ("AS text", "AS char"),
+    ("length(", "char_length("),
+    ("json_extract(", "json_value("),
+    (" IS NOT DISTINCT FROM ", " <=> "),
+];
+
+fn ask(mysql: &MySql, query: &str) -> Option<Ids> {
+    let query = SPELLINGS.iter().fold(query.to_owned(), |query, (ours, theirs)| query.replace(ours, theirs));
+    let rows = mysql.sql(&format!("SET NAMES utf8mb4, sql_mode = 'PIPES_AS_CONCAT'; {query}")).ok()?;
+    let shown = rows.lines().filter(|row| !row.ends_with("hidden"));
+    Some(shown.filter_map(|row| Some(row.split(['\t', '|']).next()?.to_owned())).collect())
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_query_gives_the_rows_that_the_source_gives_or_is_refused_on_mysql() {
+    let (mysql, mut draw, mut tally) = (MySql::start().unwrap(), Draw::new(FAMILIES), Tally::default());
+    mysql.sql(&format!("SET NAMES utf8mb4, sql_mode = ''; {}", draw.table())).unwrap();
+    let copied =
+        Copied::from(bucketsync_mysql::MySql::new(ConnectOptions::from_uri(&mysql.sync_url()).unwrap().0))
+            .await;
+
+    let ids = ["serial", "CAST(serial AS text)", "wide"]
+        .map(|it| format!("SELECT {it} AS id FROM t WHERE {it} IS NOT NULL"));
+    for query in items(EVERYDAY).into_iter().map(|it| format!("SELECT id FROM t WHERE {it}")).chain(ids) {
+        assert_eq!(copied.serve(&query).expect(&query).ids, ask(&mysql, &query).expect(&query), "{query}");
+    }
+    for _ in 0..draw.count {
+        let query = draw.query().replace("IS DISTINCT", "IS NOT DISTINCT");
+        let served = copied.serve(&query);
+        let source = served.as_ref().and_then(|_| ask(&mysql, &query));
+        tally.judge(&query, served, source, grants_by_text(&query));
+    }
+    tally.finish();
+}
+
+/// Whether an equality of text gives the rows. That is exact by design, whatever the collation.
+fn grants_by_text(query: &str) -> bool {
+    let negations =
+        ["NOT (", "NOT IN", "NOT LIKE", "NOT EXISTS", "!="].iter().filter(|it| query.contains(**it)).count();
+    query.contains("text_") && query.contains("WHERE") && negations.is_multiple_of(2)
+}

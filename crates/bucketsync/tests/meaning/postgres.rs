@@ -1,0 +1,126 @@
+use bucketsync_postgres::{ConnectOptions, Copier, RowScope, Selection, Source, SslMode, WhenAwaited};
+use bucketsync_testkit::Postgres;
+use tokio_postgres::{Client, SimpleQueryMessage};
+
+use crate::draw::{ARITHMETIC, Draw, Family, OF_TEXT, family, items};
+use crate::judge::{Copied, Ids, Tally};
+
+const TYPES: &str =
+    "CREATE EXTENSION citext; CREATE DOMAIN amount AS numeric; CREATE TYPE level AS ENUM ('low', 'high');
+    CREATE COLLATION loose (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+    CREATE PUBLICATION powersync FOR ALL TABLES; SET TimeZone = 'UTC'";
+
+const FAMILIES: &[Family] = &[
+    family(
+        "small smallint; n int; big bigint; exact numeric; price numeric(10,2); owed amount; single real; double float8",
+        "0; 1; 2; -3; 8; 9; 100; 0.1; 0.2; 0.3; 2.5; 5.0; 5; 0.7",
+        ARITHMETIC,
+        "A::integer; A::numeric; A::float8; (A::numeric / 4)",
+    ),
+    family(
+        "wide numeric(30,0); wider numeric(30,0)",
+        "1700000000000000001; 1700000000000000002; '20000000000000000001'; '20000000000000000002'; 'NaN'",
+        "A::numeric; (A + 1); abs(A); A::bigint",
+        "(A - B::numeric); (A % 2)",
+    ),
+    family(
+        r#"bytes text COLLATE "C"; words text COLLATE "en-x-icu"; short varchar(9); code char(4); mail citext; nick text COLLATE loose"#,
+        // No capital is beyond ASCII, since `lower` knows those here and not under the collation C.
+        "'a'; 'A'; 'ab'; 'AB'; 'ab '; 'b'; 'Bb'; ''; 'é'; 'abab'",
+        OF_TEXT,
+        "length(A); position('b' IN A); length(A::text)",
+    ),
+    family("flag boolean; other boolean", "true; false", "(NOT A); (A AND B); (A OR B)", "A::integer"),
+    family(
+        "day date; due date; at timestamptz; local timestamp",
+        "'2024-03-02'; '2024-03-04'; '2024-11-30'; '2025-01-01'; '2024-03-04 12:00:00'; 'infinity'; '-infinity'",
+        "(A + 2); (A - 30); (A + interval '1 day'); A::date; date_trunc('month', A)",
+        "(A - B); (A::date - B::date)",
+    ),
+    family("span interval; gap interval", "'1 day'; '24:00:00'; '2 days'; '10 days'", "(A + B); (A * 2)", ""),
+    family("starts time; ends time; zoned timetz", "'09:30:00'; '09:30'; '17:00:00.5'", "(A - B)", ""),
+    family("cost money; fee money", "'20'; '250000'; '3.50'", "(A + B); (A * 2)", "A::numeric; (A / B)"),
+    family(
+        "host inet; net cidr",
+        "'192.0.2.1'; '192.0.2.1/32'; '192.0.2.0/24'; '9.0.0.1'",
+        "(A + 1)",
+        "(A - B)",
+    ),
+    family(
+        "bits bit(3); mask varbit",
+        "'001'; '010'; '110'",
+        "(A & B); (A << 1); (A || B)",
+        "A::integer; length(A)",
+    ),
+    family(
+        "key uuid; ref uuid",
+        "'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'; 'B0EEBC999C0B4EF8BB6D6BB9BD380A11'",
+        "",
+        "",
+    ),
+    family("level level; peak level", "'low'; 'high'", "", "length(A::text)"),
+    family("blob bytea; hash bytea", "'a'; 'ab'; ''; '1'", "(A || B); substring(A, 1, 1)", "length(A)"),
+    family(
+        "during numrange; within numrange",
+        "'[1,5)'; '[1.0,5)'; '[10,20)'; 'empty'",
+        "(A * B)",
+        "lower(A); upper(A)",
+    ),
+    family("list int[]; amounts numeric[]; costs numeric[]", "'{1,2}'; '{10}'; '{2}'; '{}'", "(A || B)", ""),
+    family(
+        "doc jsonb; meta jsonb",
+        r#"'{"n": 1}'; '{"n": 1.0}'; '{"n": "1"}'; '{"n": "10"}'; '{"n": 2.5}'; '{"n": null}'; '{}'"#,
+        "(A -> 'n'); (A || B)",
+        "(A ->> 'n')::numeric; (A ->> 'n')::float8; ((A ->> 'n')::numeric / 4)",
+    ),
+];
+
+/// They must be served, and just as in Postgres.
+const EVERYDAY: &str = "due < 'infinity' AND due > '2000-01-01' AND due - '2024-03-01' <= 7;
+    day BETWEEN '2000-01-01' AND '2100-01-01' AND due BETWEEN '2000-01-01' AND '2100-01-01' AND abs(due - day) <= 7;
+    day + 2 >= due; exact / nullif(price, '0.00') < 0.5; price + exact <= 0.3; lower(code) != 'ab'; single <= 0.1;
+    double::integer < 3";
+
+async fn ask(client: &Client, query: &str) -> Option<Ids> {
+    let rows = client.simple_query(query).await.ok()?.into_iter().filter_map(|message| match message {
+        SimpleQueryMessage::Row(row) if row.get(row.len() - 1) != Some("hidden") => {
+            Some(row.get(0)?.to_owned())
+        }
+        _ => None,
+    });
+    Some(rows.collect())
+}
+
+#[tokio::test]
+async fn a_query_gives_the_rows_that_postgres_gives_or_is_refused() {
+    let (postgres, mut draw) = (Postgres::start().unwrap(), Draw::new(FAMILIES));
+    let client = postgres.client().await.unwrap();
+    client.batch_execute(&format!("{TYPES}; {}", draw.table())).await.unwrap();
+
+    let options =
+        ConnectOptions { ssl_mode: SslMode::Disable, ..ConnectOptions::from_uri(&postgres.url()).unwrap() };
+    let source = Source::connect(&options).await.unwrap();
+    let table = source.describe("powersync").await.unwrap().unwrap().tables.remove(0);
+    let snapshot =
+        Copier::connect(&options, &source).await.unwrap().snapshot(WhenAwaited::Keep).await.unwrap();
+    let selection =
+        Selection { table: &table, needed: &vec![true; table.columns.len()], extent: &RowScope::Whole };
+    let (mut copy, mut rows) = (snapshot.read(&selection, 1).await.unwrap(), Vec::new());
+    while let Some(chunk) = copy.next().await.unwrap() {
+        rows.extend(chunk);
+    }
+    let (copied, mut tally) = (Copied { table: table.into(), rows }, Tally::default());
+
+    for query in items(EVERYDAY).into_iter().map(|it| format!("SELECT id FROM t WHERE {it}")) {
+        assert_eq!(
+            copied.serve(&query).expect(&query).ids,
+            ask(&client, &query).await.expect(&query),
+            "{query}"
+        );
+    }
+    for _ in 0..draw.count {
+        let query = draw.query();
+        tally.judge(&query, copied.serve(&query), ask(&client, &query).await, false);
+    }
+    tally.finish();
+}

@@ -1,0 +1,163 @@
+//! Lists the types on which each operator and function means what it does in the source, and refuses the rest.
+
+use bucketsync_model::Value;
+
+use super::comparisons::{Flaw, Judge};
+use super::types::{ColumnType as C, INTEGER, Nuance, REAL, SourceColumn, TEXT, Typed, of_days};
+use crate::expr::{Function as F, Kind, Stake, Time};
+
+impl Judge<'_, '_> {
+    pub fn check_operands(&mut self, call: &Typed, stake: Stake) {
+        let Some(function) = call.function() else { return };
+        let counts_days = of_days(function, &call.arguments).is_some() && call.is_of_one_row();
+        for of in call.arguments.iter().flat_map(Typed::choices).map(|it| it.of.tested()) {
+            let Some(class) = of.class else { continue };
+            let is_time = matches!(class, C::Date | C::Timestamp | C::LocalTimestamp);
+            // What tablets get of other types is PowerSync's value.
+            let takes =
+                takes(function, class) && !(function == F::Length && of.nuance() == Nuance::UnlikeItsText);
+            if takes || stake == Stake::Neither && !is_time {
+                continue;
+            }
+            let (what, fix) = match class {
+                C::Date if counts_days && of.nuance() == Nuance::None => continue,
+                _ if is_time => (
+                    "which this would not read as the source does",
+                    "give one operand its type, as in `ends::date - starts <= 7`, `at + length::interval` or \
+                     `ends - starts < interval '1 hour'`; or use `unixepoch(COLUMN)`",
+                ),
+                C::CaselessText | C::LooseText | C::FoldedText => {
+                    ("which ignores case, but this function does not", "write `lower(COLUMN)`")
+                }
+                _ => (
+                    "and this would work on its text, which the source does not",
+                    "compute it in a column of the table; if the text is meant, write `CAST(COLUMN AS text)`",
+                ),
+            };
+            self.blame(of, (Flaw::Strays, what, fix), stake);
+        }
+        if let Some((message, fix)) = misread_numbers(function, call)
+            .or_else(|| misread_others(function, call, stake))
+            .filter(|_| stake != Stake::Neither)
+        {
+            self.record(message.into(), fix.into(), Flaw::Strays, stake);
+        }
+    }
+}
+
+/// Comparisons, and the functions of time, are judged elsewhere.
+fn takes(function: F, class: &C) -> bool {
+    let is_integer = matches!(class, C::Boolean | C::Integer | C::BigInteger);
+    let is_number = is_integer || matches!(class, C::Float | C::Numeric);
+    let ignores_case = matches!(class, C::CaselessText | C::LooseText | C::FoldedText);
+    let is_text = ignores_case || matches!(class, C::Text | C::CollatedText | C::PaddedText(_));
+    let is_structured = matches!(class, C::Json | C::Array(_));
+    match function {
+        F::Add | F::Subtract | F::Multiply | F::Divide | F::Remainder | F::Abs => is_number || is_text,
+        F::CastInteger | F::CastReal | F::CastNumeric => is_number || is_text,
+        F::BitAnd | F::BitOr | F::ShiftLeft | F::ShiftRight => is_integer || is_text,
+        F::Concat => !is_structured && !matches!(class, C::Other | C::Blob),
+        F::Upper | F::Lower | F::Length => *class != C::Other,
+        F::Instr => !ignores_case,
+        F::Replace => !matches!(class, C::CaselessText | C::LooseText),
+        F::Overlaps => is_structured || is_text,
+        _ => true,
+    }
+}
+
+/// What is wrong, and the fix.
+fn misread_numbers(function: F, call: &Typed) -> Option<(&'static str, &'static str)> {
+    let sides = &call.arguments;
+    let reads = |test: fn(&SourceColumn) -> bool| call.find_column(&test).is_some();
+    let is_of_mysql = |it: &SourceColumn| matches!(it.nuance, Nuance::DividesExactly | Nuance::Bits);
+    let is_exact = || {
+        sides.iter().any(|it| it.function() == Some(F::CastNumeric))
+            || reads(|it| it.class == C::Numeric || matches!(it.nuance, Nuance::Scale(_)))
+                && sides.iter().all(|it| !matches!(it.function(), Some(F::CastReal | F::CastInteger)))
+    };
+    let has_fraction = sides.iter().any(|it| it.of.may_be(REAL) && !it.of.may_be(INTEGER));
+    // A round one, such as 1e19, is exact.
+    let is_huge = |it: &Typed| {
+        matches!(it.expr.as_literal(), Some(Value::Real(it))
+            if it.abs() >= i64::MAX as f64 && (function == F::Equal || it.to_string().trim_end_matches('0').len() > 9))
+    };
+    match function {
+        F::Divide
+            if sides
+                .iter()
+                .all(|it| it.of.may_be(INTEGER) && !it.of.may_be(REAL) || it.of.nuance() == Nuance::Bits)
+                && reads(is_of_mysql) =>
+        {
+            Some((
+                "this divides integers and drops the fraction, which MySQL keeps",
+                "write `a * 1.0 / b`; to drop the fraction, write `(a - a % b) * 1.0 / b`",
+            ))
+        }
+        F::Divide | F::Remainder if !call.is_of_one_row() && is_exact() => Some((
+            "exact numbers are divided exactly only within one row, and here may lose their fractions",
+            "cast one side to real",
+        )),
+        F::BitAnd | F::BitOr | F::ShiftLeft | F::ShiftRight if has_fraction && reads(|_| true) => {
+            Some(("an operator on bits drops a fraction, which MySQL rounds", "cast it to integer"))
+        }
+        F::Remainder
+            if has_fraction
+                && !sides.iter().any(|it| it.function() == Some(F::CastNumeric))
+                && reads(|it| it.class == C::Float && it.nuance == Nuance::None) =>
+        {
+            Some(("`%` drops the fraction of a real", "cast it to numeric"))
+        }
+        F::Add | F::Subtract | F::Multiply | F::Divide | F::Remainder | F::Abs
+            if sides.iter().any(|it| it.of.is(&C::Float) && it.of.may_be(TEXT))
+                && reads(|it| matches!(it.nuance, Nuance::Scale(_))) =>
+        {
+            Some((
+                "with text among its choices, MySQL reads this as a real",
+                "write the number without quotes",
+            ))
+        }
+        _ if sides.iter().any(is_huge)
+            && reads(|it| matches!(it.nuance, Nuance::DividesExactly | Nuance::Scale(_))) =>
+        {
+            Some((
+                "a constant this large loses digits",
+                "compare `CAST(… AS text)` with the digits in quotes",
+            ))
+        }
+        _ => None,
+    }
+}
+
+fn misread_others(function: F, call: &Typed, stake: Stake) -> Option<(&'static str, &'static str)> {
+    let grants = match function {
+        F::Equal | F::Is | F::InList | F::Like => stake == Stake::True,
+        F::NotEqual => stake == Stake::False,
+        _ if function.is_comparison() || matches!(function, F::CompareTimes | F::Nullif) => false,
+        _ => return None,
+    };
+    let is_collated =
+        |it: &SourceColumn| matches!(it.nuance, Nuance::Collated(_)) && !matches!(it.class, C::Enum(_));
+    let texts = || call.arguments.iter().filter(|it| it.of.sort() == Some(TEXT));
+    if let Some(first) = texts().find_map(|it| it.find_column(&is_collated)).filter(|_| !grants)
+        && texts().any(|it| it.find_column(&|it| is_collated(it) && it.nuance != first.nuance).is_some())
+        && !texts().all(|it| {
+            it.function() == Some(F::Hex) || !call.is_of_one_row() && it.function() == Some(F::Lower)
+        })
+    {
+        return Some((
+            "this compares text of two collations, of which MySQL chooses one",
+            "put both sides in `hex(lower(…))`",
+        ));
+    }
+    let times = call.arguments.iter().map(|it| {
+        if it.function() == Some(F::CastTimestamptz) && function == F::Equal { &it.arguments[0] } else { it }
+    });
+    let has_clock = |it: &Typed| {
+        it.constant_text().is_some_and(|it| Time::parse(it).is_ok_and(|it| it.kind != Kind::Date))
+    };
+    (times.clone().any(|it| it.of.is(&C::Date) && it.function().is_some()) && times.clone().any(has_clock))
+        .then_some((
+            "Postgres reads this constant as a date, and drops its time of day",
+            "write a date, or `timestamp '…'`",
+        ))
+}

@@ -1,0 +1,109 @@
+//! A source's tables and types, as far as they decide what a query means.
+
+/// A table as queries can name it.
+#[derive(Clone, Debug)]
+pub struct SourceTable {
+    pub schema: String,
+    pub name: String,
+    pub columns: Vec<SourceColumn>,
+}
+
+#[derive(Clone, Debug)]
+pub struct SourceColumn {
+    pub name: String,
+    pub class: ColumnType,
+    pub nuance: Nuance,
+    /// The column's type as SQL writes it, for messages.
+    pub type_name: String,
+    pub is_nullable: bool,
+}
+
+/// A source's types, as far as they compare differently.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
+pub enum ColumnType {
+    Boolean,
+    Integer,
+    BigInteger,
+    Float,
+    Blob,
+    /// All of a row's fields. Nothing is known of the types in such a table.
+    Document,
+    // Queries see all of the rest as text.
+    Text,
+    /// Text that sorts as in some language.
+    CollatedText,
+    /// `citext`.
+    CaselessText,
+    /// Text whose collation is not deterministic, and so may ignore more than case.
+    LooseText,
+    /// Text whose collation ignores case, in a source where nearly all text does.
+    FoldedText,
+    /// `char(n)`, with its length.
+    PaddedText(usize),
+    Numeric,
+    Uuid,
+    Date,
+    Time,
+    /// With a time zone.
+    Timestamp,
+    LocalTimestamp,
+    /// A `Timestamp` that is in ISO 8601 in every edition, by default to the millisecond.
+    IsoTimestamp,
+    /// With its labels.
+    Enum(Vec<String>),
+    Json,
+    Array(Box<ColumnType>),
+    /// Any other type, such as an interval. Its text sorts otherwise than its values.
+    Other,
+}
+
+/// What a [`ColumnType`] leaves unsaid. That is stored in a form that every release must read, and this is not stored.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Nuance {
+    #[default]
+    None,
+    /// An exact number that always has this many digits after its point.
+    Scale(i16),
+    /// A real of 32 bits, which is read from the fewest digits that tell it apart.
+    Single,
+    /// An integer whose division keeps the fraction.
+    DividesExactly,
+    /// A blob that is an unsigned number.
+    Bits,
+    /// A date or a timestamp whose arithmetic is on its digits, as on the number 20240306. If it cannot be NULL, its zero passes `IS NULL`.
+    DigitDate { is_zero_null: bool },
+    /// JSON that the source does not compare with text by its spelling.
+    UnlikeItsText,
+    /// Text, or the text in a document, that is equal to some other text.
+    Collated(Collation),
+}
+
+/// What an equality of text ignores.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Collation {
+    pub folding: Folding,
+    pub ignores_padding: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Folding {
+    #[default]
+    None,
+    Case,
+    CaseAndAccents,
+}
+
+impl SourceTable {
+    /// All but the one that holds a whole document.
+    pub(crate) fn named_columns(&self) -> impl Iterator<Item = &SourceColumn> {
+        self.columns.iter().filter(|column| column.class != ColumnType::Document)
+    }
+
+    pub(crate) fn has_documents(&self) -> bool {
+        self.columns.iter().any(|column| column.class == ColumnType::Document)
+    }
+
+    pub(crate) fn column(&self, name: &str) -> Option<&SourceColumn> {
+        self.columns.iter().find(|column| column.name == name)
+    }
+}
