@@ -4,3 +4,6 @@ A fault test failed once on a busy machine, before its fault: `cp` could not fin
 
 The checker sent SIGSTOP and began to copy. But the other threads run on until the one that the kernel chose takes the signal, so a merge could still delete its inputs. That is the cause by reading, and no test forces it.
 A backup now waits until the kernel reports the whole process as stopped. Trying the copy again would have hidden backups that no crash could leave.
+
+A second reading found the wait sound: Linux reports a stop only once the last thread has stopped, and forgets it at SIGCONT. It also found the same mistake in two tests
+of the archive, which copied a disk and an archive right after the signal. They now wait too.

@@ -38,14 +38,14 @@ describe.each(CLIENTS)('$name', (client) => {
     const { user, list } = await source.user(ROWS);
     const device = await syncedDevice(client, user);
     const known = await bookmarks(device);
-    await device.link.goOffline();
+    await device.app.disconnect();
     const lost = `!bookmark["${'f'.repeat(32)}"]`;
     await device.app.execute(`UPDATE ps_buckets SET name = ? WHERE ${IS_BOOKMARK}`, lost);
     // Any bucket that it kept would now fail its checksum.
     await device.app.execute(`UPDATE ps_buckets SET add_checksum = add_checksum + 1 WHERE name != '$local'`);
 
     await source.churn(list, 5);
-    await device.link.goOnline();
+    await device.connect();
     let fewest = ROWS;
     const expected = await source.expected(user);
     const tables = async () => {

@@ -12,6 +12,8 @@ const { testbed, source, newDevice, syncedDevice, moveTo } = useCluster(BUCKET_D
 const each = <T>(devices: Device[], action: (device: Device) => Promise<T>) =>
   Promise.all(devices.map(action));
 
+const firstOp = (device: Device) => device.app.query('SELECT 1 FROM ps_oplog LIMIT 1');
+
 /** Folds all that Postgres has committed. A new device gets that far only once the node has. */
 async function foldAll(node: number) {
   await syncedDevice(NODE_OVER_HTTP, (await source.user(1)).user, node);
@@ -60,11 +62,13 @@ test('a download that is cut off again and again, between folds and nodes, ends 
       await device.link.goOnline();
       await device.connect();
       await expect.poll(device.link.downloaded).toBeGreaterThanOrEqual(before + cutAfter);
+      // An SDK discards what it has not stored when its link breaks.
+      if (next === 1) await expect.poll(() => firstOp(device)).toHaveLength(1);
       await device.link.goOffline();
       await moveTo(device, next);
     });
     if (next === 1) {
-      const stored = await each(devices, (device) => device.app.query('SELECT 1 FROM ps_oplog LIMIT 1'));
+      const stored = await each(devices, firstOp);
       expect(stored.flat(), 'every device is part of the way through').toHaveLength(devices.length);
       expect((await each(devices, (device) => device.app.query('SELECT id FROM todos'))).flat()).toEqual([]);
     }

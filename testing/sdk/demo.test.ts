@@ -58,9 +58,15 @@ test('the demo serves its token, outlives its leader, and cleans up on Ctrl-C', 
 test('nothing outlives a demo that is killed', async () => {
   const { demo, printed, leftovers } = await startDemo();
   const page = await printed(/Status page +(\S+)\n/);
-  const postgres = new pg.Client(await printed(/Postgres +(postgresql:\S+)\n/));
+  const postgres = await printed(/Postgres +(postgresql:\S+)\n/);
+  const connect = async () => {
+    const client = new pg.Client(postgres).on('error', () => {});
+    await client.connect();
+    await client.end();
+  };
+  const failureOf = (attempt: () => Promise<unknown>) => expect.poll(() => attempt().then(() => '', String));
   demo.kill('SIGKILL');
   await expect.poll(leftovers).toEqual([]);
-  await expect(fetch(page)).rejects.toThrow();
-  await expect(postgres.connect()).rejects.toThrow('ECONNREFUSED');
+  await failureOf(() => fetch(page)).toContain('fetch failed');
+  await failureOf(connect).toContain('ECONNREFUSED');
 });

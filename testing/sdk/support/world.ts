@@ -26,13 +26,13 @@ export function useCluster(syncConfig: string) {
   });
   afterEach(async ({ task }) => {
     const ended = devices.splice(0);
-    if (task.result?.state === 'fail') {
+    const judged = ended.filter((device) => !device.expectsChecksumFailures);
+    const checksumFailures = (await Promise.all(judged.map((device) => device.checksumFailures()))).flat();
+    if (task.result?.state === 'fail' || checksumFailures.length > 0) {
       console.error(await testbed.logs());
       for (const { app } of ended) console.error((await app.history()).logged.slice(-20).join('\n'));
     }
-    for (const device of ended) {
-      if (!device.expectsChecksumFailures) expect(await device.checksumFailures()).toEqual([]);
-    }
+    expect(checksumFailures).toEqual([]);
   });
   afterAll(async () => {
     await (await browser)?.close();

@@ -277,6 +277,8 @@ impl MySql {
         server.args(DEFAULT_OPTIONS).args([format!("--port={port}"), format!("--server-id={port}")]);
         // Relative to its data, since a socket's path must be short.
         server.arg("--socket=../socket");
+        // A crash leaves this behind, and MySQL refuses to start if the process id in it has been reused.
+        _ = fs::remove_file(dir.join("socket.lock"));
         if let Some(certificates) = &self.certificates {
             certificates.write_to(&dir)?;
             server.args([

@@ -91,7 +91,9 @@ impl Proxy {
 
     /// While set, connections are closed, both the open ones and new ones.
     pub fn refuse(&self, refusing: bool) {
-        self.conditions.send_modify(|now| now.refusing = refusing);
+        // The cut reaches a connection whose task does not run until the refusal is over.
+        self.conditions
+            .send_modify(|now| (now.refusing, now.cuts) = (refusing, now.cuts + u64::from(refusing)));
     }
 
     /// While set, connections stay open and nothing passes in either direction.
@@ -131,7 +133,8 @@ async fn accept(listener: TcpListener, link: Link) {
     let mut connections = JoinSet::new();
     while let Ok((client, _)) = listener.accept().await {
         while connections.try_join_next().is_some() {}
-        connections.spawn(link.clone().carry(client));
+        let start = *link.conditions.borrow();
+        connections.spawn(link.clone().carry(client, start));
     }
 }
 
@@ -152,8 +155,7 @@ impl Link {
         *free_at
     }
 
-    async fn carry(self, mut client: TcpStream) -> io::Result<()> {
-        let start = *self.conditions.borrow();
+    async fn carry(self, mut client: TcpStream, start: Conditions) -> io::Result<()> {
         let forward = async {
             let mut server = TcpStream::connect(start.target).await?;
             client.set_nodelay(true)?;
@@ -238,4 +240,22 @@ async fn delay(mut from: ReadHalf<'_>, mut to: WriteHalf<'_>, time: Duration) ->
         to.shutdown().await
     };
     tokio::try_join!(read, write).map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// On one thread, the connection's task cannot run between the two calls.
+    #[tokio::test]
+    async fn the_briefest_refusal_closes_a_connection() {
+        let target = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+        let proxy = Proxy::start(target.local_addr().unwrap()).await.unwrap();
+        let mut client = TcpStream::connect(proxy.address()).await.unwrap();
+        let (mut server, _) = target.accept().await.unwrap();
+        proxy.refuse(true);
+        proxy.refuse(false);
+        server.write_all(b"late").await.unwrap();
+        assert_eq!(client.read(&mut [0; 4]).await.unwrap_or(0), 0);
+    }
 }
