@@ -26,6 +26,7 @@ pub mod ownership;
 mod read;
 #[cfg(test)]
 mod tests;
+mod upload_timeout;
 mod write;
 
 pub use blocks::ImagePart;

@@ -8,31 +8,44 @@ use std::{fs, io};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::aws::AmazonS3Builder;
-use object_store::azure::MicrosoftAzureBuilder;
-use object_store::gcp::GoogleCloudStorageBuilder;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
+use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{GetOptions, ObjectStore, PutMode, RetryConfig};
+use object_store::{ClientConfigKey, GetOptions, ObjectStore, PutMode, RetryConfig};
 
+use crate::upload_timeout::UploadTimeout;
 use crate::{Error, Result};
 
 /// One prefix of an object store. Cheap to clone.
 #[derive(Clone)]
 pub struct Archive(Arc<Inner>);
 
+type Store = std::result::Result<Box<dyn ObjectStore>, String>;
+
 struct Inner {
     url: String,
     /// Or what is wrong with the environment. A read replica may lack those variables, and must start all the same.
-    store: std::result::Result<Box<dyn ObjectStore>, String>,
+    store: Store,
+    /// The same, by a client that leaves the time limit to us. A folder needs none.
+    uploads: Option<(Box<dyn ObjectStore>, UploadTimeout)>,
     uploaded_bytes: AtomicU64,
     has_versions: AtomicBool,
+}
+
+fn boxed(store: impl ObjectStore) -> Box<dyn ObjectStore> {
+    Box::new(store)
 }
 
 impl Archive {
     /// Makes no connection. Credentials and endpoints come from the provider's usual environment variables.
     pub fn open(url: &str) -> Result<Self> {
+        Self::open_with(url, AmazonS3Builder::from_env)
+    }
+
+    fn open_with(url: &str, s3: impl FnOnce() -> AmazonS3Builder) -> Result<Self> {
         let invalid =
             |why: &dyn std::fmt::Display| Error::Refused(format!("cannot use the archive {url}: {why}"));
         let (scheme, rest) = url.split_once("://").unwrap_or_default();
@@ -41,37 +54,41 @@ impl Archive {
         // Callers try again, and say why meanwhile.
         let retry =
             RetryConfig { max_retries: 2, retry_timeout: Duration::from_secs(5), ..Default::default() };
-        fn boxed(store: impl ObjectStore) -> Box<dyn ObjectStore> {
-            Box::new(store)
+        // The builders share no trait.
+        macro_rules! clients {
+            ($builder:expr, $key:path) => {{
+                let builder = $builder.with_retry(retry);
+                let patient = builder.clone().with_config($key(ClientConfigKey::Timeout), "1 day");
+                (builder.build().map(boxed), patient.build().map(boxed).ok())
+            }};
         }
-        let store = match (scheme, bucket.is_empty()) {
-            ("s3", false) => {
-                AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry).build().map(boxed)
-            }
-            ("gs", false) => GoogleCloudStorageBuilder::from_env()
-                .with_bucket_name(bucket)
-                .with_retry(retry)
-                .build()
-                .map(boxed),
-            ("az", false) => MicrosoftAzureBuilder::from_env()
-                .with_container_name(bucket)
-                .with_retry(retry)
-                .build()
-                .map(boxed),
-            ("file", true) => Ok(boxed(LocalFileSystem::new().with_fsync(true))),
+        let (store, uploads) = match (scheme, bucket.is_empty()) {
+            ("s3", false) => clients!(s3().with_bucket_name(bucket), AmazonS3ConfigKey::Client),
+            ("gs", false) => clients!(
+                GoogleCloudStorageBuilder::from_env().with_bucket_name(bucket),
+                GoogleConfigKey::Client
+            ),
+            ("az", false) => clients!(
+                MicrosoftAzureBuilder::from_env().with_container_name(bucket),
+                AzureConfigKey::Client
+            ),
+            ("file", true) => (Ok(boxed(LocalFileSystem::new().with_fsync(true))), None),
             _ => return Err(invalid(&"it must start with s3://, gs://, az:// or file:///")),
         };
         let prefix = Path::parse(prefix).map_err(|why| invalid(&why))?;
-        Ok(Self::on(
-            url,
-            store.map(|store| boxed(PrefixStore::new(store, prefix))).map_err(|why| why.to_string()),
-        ))
+        let within = |store| boxed(PrefixStore::new(store, prefix.clone()));
+        Ok(Self::new(url, store.map(within).map_err(|why| why.to_string()), uploads.map(within)))
     }
 
     /// On any store, such as a simulated one.
-    pub fn on(url: &str, store: std::result::Result<Box<dyn ObjectStore>, String>) -> Self {
+    pub fn on(url: &str, store: Store) -> Self {
+        Self::new(url, store, None)
+    }
+
+    fn new(url: &str, store: Store, uploads: Option<Box<dyn ObjectStore>>) -> Self {
         let (uploaded_bytes, has_versions) = Default::default();
-        Self(Arc::new(Inner { url: url.to_owned(), store, uploaded_bytes, has_versions }))
+        let uploads = uploads.map(|it| (it, UploadTimeout::default()));
+        Self(Arc::new(Inner { url: url.to_owned(), store, uploads, uploaded_bytes, has_versions }))
     }
 
     fn store(&self) -> Result<&dyn ObjectStore> {
@@ -99,8 +116,12 @@ impl Archive {
 
     /// Returns false if there is such an object already.
     pub(crate) async fn create(&self, name: &str, bytes: Bytes) -> Result<bool> {
-        let size = bytes.len() as u64;
-        match self.store()?.put_opts(&name.into(), bytes.into(), PutMode::Create.into()).await {
+        let (size, path, mode) = (bytes.len() as u64, name.into(), PutMode::Create.into());
+        let outcome = match &self.0.uploads {
+            Some((store, timeout)) => timeout.limit(size, store.put_opts(&path, bytes.into(), mode)).await?,
+            None => self.store()?.put_opts(&path, bytes.into(), mode).await,
+        };
+        match outcome {
             Ok(created) => {
                 self.0.uploaded_bytes.fetch_add(size, Relaxed);
                 self.0.has_versions.store(created.version.is_some(), Relaxed);
@@ -115,16 +136,17 @@ impl Archive {
         self.get_part(name, None).await
     }
 
-    /// A request is given up after 30 s, which a slow link may need for one object. So it asks for the rest while each brings something.
-    pub(crate) async fn get_part(&self, name: &str, mut wanted: Option<Range<u64>>) -> Result<Bytes> {
-        let mut bytes = Vec::new();
+    /// A request is given up after 30 s, which a slow link may need for one object. So it asks for the rest of that same object
+    /// while each brings something.
+    pub(crate) async fn get_part(&self, name: &str, wanted: Option<Range<u64>>) -> Result<Bytes> {
+        let (mut bytes, mut wanted) = (Vec::new(), GetOptions::new().with_range(wanted));
         loop {
-            let found = match self.store()?.get_opts(&name.into(), GetOptions::new().with_range(wanted)).await
-            {
+            let found = match self.store()?.get_opts(&name.into(), wanted).await {
                 Err(object_store::Error::NotFound { .. }) => return Err(missing(name)),
                 found => found.map_err(unavailable)?,
             };
             let (Range { start, end }, mut reached) = (found.range.clone(), found.range.start);
+            let same = GetOptions::new().with_if_match(found.meta.e_tag.clone());
             bytes.reserve_exact((end - start) as usize);
             let receive = found.into_stream().try_for_each(|piece| {
                 reached += piece.len() as u64;
@@ -133,7 +155,7 @@ impl Archive {
             });
             match receive.await {
                 Ok(()) => return Ok(bytes.into()),
-                Err(_) if start < reached && reached < end => wanted = Some(reached..end),
+                Err(_) if start < reached && reached < end => wanted = same.with_range(Some(reached..end)),
                 Err(error) => return Err(unavailable(error)),
             }
         }
@@ -209,46 +231,85 @@ fn unavailable(error: object_store::Error) -> Error {
 
 #[cfg(test)]
 mod tests {
-    use std::io::{BufRead, BufReader, Write};
+    use std::io::{BufRead, BufReader, Read, Write};
     use std::net::TcpListener;
 
     use super::*;
 
-    /// Each of its objects is the bytes 0 to 199. It breaks off each reply after 30 of them, and never sends any from `stuck` on.
-    fn breaking_store(stuck: u8) -> Archive {
+    /// `reply` is given the lines before each request's body, once all of that has come.
+    fn fake_store(mut reply: impl FnMut(&[String]) -> Vec<u8> + Send + 'static) -> Archive {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let endpoint = format!("http://{}", listener.local_addr().unwrap());
         std::thread::spawn(move || {
             for mut socket in listener.incoming().map(io::Result::unwrap) {
-                let lines = BufReader::new(&socket).lines().map(io::Result::unwrap);
+                let mut reader = BufReader::new(&socket);
+                let lines = reader.by_ref().lines().map(io::Result::unwrap);
                 let request: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
-                let range =
-                    request.iter().find_map(|line| line.strip_prefix("range: bytes=")?.split_once('-'));
-                let (status, first, last) =
-                    range.map_or((200, 0u8, 199), |it| (206, it.0.parse().unwrap(), it.1.parse().unwrap()));
-                let head = format!(
-                    "HTTP/1.1 {status} OK\r\nconnection: close\r\ncontent-length: {}\r\ncontent-range: bytes {first}-{last}/200\r\n\r\n",
-                    last - first + 1
-                );
-                let body = (first..stuck.min(last + 1)).take(30);
-                socket.write_all(&Vec::from_iter(head.bytes().chain(body))).unwrap();
+                let length = header(&request, "content-length: ").map_or(0, |it| it.parse().unwrap());
+                reader.read_exact(&mut vec![0; length]).unwrap();
+                _ = socket.write_all(&reply(&request));
             }
         });
-        let store = AmazonS3Builder::new()
+        let s3 = AmazonS3Builder::new()
             .with_endpoint(endpoint)
             .with_allow_http(true)
-            .with_bucket_name("bucket")
             .with_access_key_id("key")
-            .with_secret_access_key("secret")
-            .with_retry(RetryConfig { max_retries: 0, ..Default::default() });
-        _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
-        Archive::on("s3://bucket", Ok(Box::new(store.build().unwrap())))
+            .with_secret_access_key("secret");
+        Archive::open_with("s3://bucket", || s3).unwrap()
+    }
+
+    fn header<'a>(request: &'a [String], start: &str) -> Option<&'a str> {
+        request.iter().find_map(|line| line.strip_prefix(start))
+    }
+
+    /// Each of its objects is the bytes 0 to 249. It breaks off each reply after 30 of them, and never sends any from `stuck` on. Once it
+    /// is asked for those from `replaced` on, it has another such object.
+    fn breaking_store(stuck: u8, replaced: u8) -> Archive {
+        fake_store(move |request| {
+            let range = header(request, "range: bytes=").and_then(|it| it.split_once('-'));
+            let (status, first, last) =
+                range.map_or((200, 0u8, 249), |it| (206, it.0.parse().unwrap(), it.1.parse().unwrap()));
+            let tag = if first < replaced { "old" } else { "new" };
+            if header(request, "if-match: ").is_some_and(|it| it != tag) {
+                return b"HTTP/1.1 412 No\r\nconnection: close\r\ncontent-length: 0\r\n\r\n".into();
+            }
+            let head = format!(
+                "HTTP/1.1 {status} OK\r\nconnection: close\r\netag: {tag}\r\ncontent-length: {}\r\ncontent-range: bytes {first}-{last}/250\r\n\r\n",
+                last - first + 1
+            );
+            head.bytes().chain((first..stuck.min(last + 1)).take(30)).collect()
+        })
     }
 
     #[tokio::test]
     async fn a_download_that_is_broken_off_goes_on_for_as_long_as_it_gains() {
-        assert_eq!(breaking_store(200).get("a").await.unwrap(), Vec::from_iter(0..200));
-        assert_eq!(breaking_store(200).get_part("a", Some(50..150)).await.unwrap(), Vec::from_iter(50..150));
-        assert!(matches!(breaking_store(100).get("a").await, Err(Error::Unavailable(_))));
+        assert_eq!(breaking_store(250, 250).get("a").await.unwrap(), Vec::from_iter(0..250));
+        assert_eq!(
+            breaking_store(250, 250).get_part("a", Some(50..150)).await.unwrap(),
+            Vec::from_iter(50..150)
+        );
+        assert!(matches!(breaking_store(100, 250).get("a").await, Err(Error::Unavailable(_))));
+    }
+
+    #[tokio::test]
+    async fn a_download_does_not_go_on_in_another_object_of_the_same_name() {
+        assert!(matches!(breaking_store(250, 90).get("a").await, Err(Error::Unavailable(_))));
+    }
+
+    #[tokio::test]
+    async fn a_large_upload_may_take_longer_than_a_request() {
+        let ((arrived, mut arrivals), (answer, answers)) =
+            (futures::channel::mpsc::unbounded(), std::sync::mpsc::channel());
+        let archive = fake_store(move |_| {
+            _ = (arrived.unbounded_send(()), answers.recv());
+            b"HTTP/1.1 200 OK\r\netag: a\r\ncontent-length: 0\r\n\r\n".into()
+        });
+        let upload = tokio::spawn(async move { archive.create("a", vec![0; 4 << 20].into()).await });
+        arrivals.next().await;
+        tokio::time::pause();
+        tokio::time::sleep(Duration::from_secs(31)).await;
+        tokio::time::resume();
+        answer.send(()).unwrap();
+        assert!(upload.await.unwrap().unwrap());
     }
 }
