@@ -93,8 +93,14 @@ impl FailureDetector {
 
     /// Notes the round trip of a call that has just been answered. Use it only for calls that the peer answers at once.
     pub fn note_round_trip(&self, name: &str, sent: Instant) {
-        let time = self.awake_since(sent);
-        self.signs(name).lock().timing.note_round_trip(time, Instant::now());
+        let (signs, now) = (self.signs(name), Instant::now());
+        let time = self.pauses.lock().awake_since(sent, now);
+        let timing = &mut signs.lock().timing;
+        match timing.distance() {
+            // A pause is noticed late, and its first part would pass for a queue.
+            Some(least) if time < now - sent => timing.note_delay(time.saturating_sub(least), now),
+            _ => timing.note_round_trip(time, now),
+        }
     }
 
     /// How long packets are queueing on the way to the peer for which that is least. A queue that all peers' packets
@@ -107,4 +113,27 @@ impl FailureDetector {
 
 pub(super) fn stretch(signs: &Signs, limit: Duration) -> Duration {
     limit + 2 * (signs.timing.patience(Instant::now()) - PATIENCE.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn this_nodes_own_pause_is_no_queue_on_its_link() {
+        let detector = Arc::new(FailureDetector::default());
+        tokio::spawn(detector.clone().keep_time());
+        let queue_after = |sent| {
+            detector.note_round_trip("peer", sent);
+            detector.queue_delay().unwrap_or_default()
+        };
+        let (sent, slow) = (Instant::now(), Duration::from_millis(300));
+        assert_eq!(queue_after(sent), Duration::ZERO);
+        tokio::time::advance(Duration::from_secs(4)).await;
+        assert_eq!(queue_after(sent), Duration::ZERO);
+
+        let sent = Instant::now();
+        sleep(slow).await;
+        assert_eq!(queue_after(sent), slow);
+    }
 }

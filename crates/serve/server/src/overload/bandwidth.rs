@@ -31,6 +31,8 @@ pub struct Bandwidth {
     episode: (f64, Duration),
     /// The share of its limit that downloads have lately used.
     used: f64,
+    /// Bytes that were sent ahead of the limit. One long step can use up a low limit for seconds.
+    owed: f64,
     last_delay: Duration,
 }
 
@@ -61,8 +63,10 @@ impl Bandwidth {
 
     /// Takes the bytes of one period's downloads, and the delay at its end. Returns the limit on downloads in bytes a second, if there is one.
     pub fn limit(&mut self, elapsed: Duration, sent_bytes: f64, delay: Duration) -> Option<f64> {
-        let used = self.current().map_or(0.0, |limit| sent_bytes / (limit * elapsed.as_secs_f64()));
-        self.used = 0.8 * self.used + 0.2 * used.min(2.0);
+        let allowed = self.current().map_or(f64::INFINITY, |limit| limit * elapsed.as_secs_f64());
+        let owed = self.owed + sent_bytes;
+        self.used = 0.8 * self.used + 0.2 * (owed / allowed).min(1.0);
+        self.owed = (owed - allowed).max(0.0);
         let (bytes, time) = (self.episode.0 + sent_bytes, self.episode.1 + elapsed);
         let is_drained = delay < DRAINED;
         // The queue began in the last period that seemed clear, since delay is known only a round trip late.
@@ -109,5 +113,31 @@ impl Bandwidth {
                 Some(bytes_per_second.max(TRICKLE))
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// For how many periods 100 MB are under way in steps of this size, after one high delay on a quiet node.
+    fn periods_after_a_blip(step: f64) -> usize {
+        let (mut bandwidth, period) = (Bandwidth::default(), Duration::from_millis(100));
+        bandwidth.limit(period, 0.0, 2 * FULL);
+        let (mut limit, mut left, mut credit, mut periods) =
+            (bandwidth.limit(period, 0.0, Duration::ZERO), 1e8, 0.0, 0);
+        while let Some(bytes_per_second) = limit.filter(|_| left > 0.0) {
+            credit += bytes_per_second * period.as_secs_f64();
+            let sent = (credit / step).ceil() * step;
+            (left, credit, periods) = (left - sent, credit - sent, periods + 1);
+            limit = bandwidth.limit(period, sent, Duration::ZERO);
+        }
+        periods
+    }
+
+    #[test]
+    fn a_limit_that_is_too_low_grows_as_fast_under_long_steps_as_under_short_ones() {
+        let periods = [1e3, 256e3, 5e6].map(periods_after_a_blip);
+        assert!(periods.iter().all(|&it| it <= periods[0] && it < 120), "{periods:?}");
     }
 }
