@@ -1,15 +1,15 @@
 //! The one place where the program tells the types of source apart. A new connector needs only an arm in [`open`].
 
-use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use bucketsync_config::{Config, Postgres, Source as Settings};
+use bucketsync_disk::NamelessFiles;
 use bucketsync_ingest::{Source, release_record};
 use bucketsync_postgres::{self as postgres, Replication, Spooling};
 
-/// It does not connect. A leader gives a `scratch` folder, for open transactions.
-pub fn open(config: &Config, scratch: Option<&Path>) -> Arc<dyn Source> {
+/// It does not connect. A leader gives `scratch` files, for open transactions.
+pub fn open(config: &Config, scratch: Option<&NamelessFiles>) -> Arc<dyn Source> {
     match &config.source {
         Settings::Postgres(settings) => {
             let mut database = postgres::Database {
@@ -17,7 +17,7 @@ pub fn open(config: &Config, scratch: Option<&Path>) -> Arc<dyn Source> {
                 slot_prefix: settings.slot_name_prefix.clone(),
                 ..postgres::Database::new(settings.connection.clone())
             };
-            database.stream.spooling = scratch.map(|folder| Spooling::new(folder.into()));
+            database.stream.spooling = scratch.cloned().map(Spooling::new);
             bucketsync_ingest_postgres::postgres(database)
         }
         Settings::MySql(options) => {

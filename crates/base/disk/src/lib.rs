@@ -12,6 +12,7 @@ mod file;
 mod file_set;
 mod fill;
 pub mod frame;
+mod nameless;
 mod os;
 pub mod paged;
 
@@ -24,6 +25,7 @@ pub use error::{Error, Result, Unfilled};
 pub use file::{Appender, File, Pinned, Reader};
 pub use file_set::{FileSet, Staging};
 pub use fill::{Fill, Gap};
+pub use nameless::{NamelessFile, NamelessFiles};
 
 /// How to open a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

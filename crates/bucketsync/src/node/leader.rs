@@ -164,7 +164,7 @@ async fn ingest_each_term(node: &Node, stop: &CancellationToken) -> Result<()> {
 async fn await_lead(node: &Node) -> Option<(Leader, Arc<dyn Source>)> {
     let (mut leadership, mut candidacy) = (node.cluster.leadership(), node.cluster.candidacy());
     loop {
-        let source = crate::sources::open(&node.config, Some(node.machine.index.directory()));
+        let source = crate::sources::open(&node.config, Some(node.machine.index.nameless_files()));
         let won = async {
             leadership.wait_for(|it| it.as_ref().is_some_and(|it| !it.is_ended())).await.ok()?.clone()
         };

@@ -307,3 +307,29 @@ async fn joined_and_timed_rows_leave_their_drafts_and_the_snapshots_that_had_the
     assert_eq!(*tablet.reach(&cluster, 2).await, truth);
     assert_eq!(snapshot(&cluster, 0).await, (2, truth));
 }
+
+/// Its spool could hold a deleted row, since Postgres does not report every rollback to a savepoint.
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn an_open_transaction_keeps_no_file_and_still_commits_whole() {
+    let postgres = postgres();
+    let cluster = builder(&postgres, 1).start().await.unwrap();
+    let (node, session) = (cluster.node(0), postgres.client().await.unwrap());
+    let nameless_files = || {
+        let open = fs::read_dir(format!("/proc/{}/fd", node.process_id().unwrap())).unwrap().flatten();
+        let paths =
+            open.filter_map(|it| it.path().read_link().ok()).filter(|it| it.starts_with(node.data_dir()));
+        paths
+            .filter(|it| it.to_str().is_some_and(|it| it.contains("/#") || it.contains("index/.tmp")))
+            .count()
+    };
+    let insert = "BEGIN; INSERT INTO jobs SELECT n, CASE WHEN n % 100 = 0 THEN 'north' ELSE 'east' END, repeat('x', 1000)
+                  FROM generate_series(1001, 13000) n";
+    session.batch_execute(insert).await.unwrap();
+    wait_for("a spool and its records", async || (nameless_files() >= 2).then_some(())).await.unwrap();
+    node.admin(&["erase"]).await.unwrap();
+    assert_eq!(nameless_files(), 0);
+    session.batch_execute("COMMIT").await.unwrap();
+    Device::new(&cluster).sync(node, &postgres).await;
+    node.admin(&["verify"]).await.unwrap();
+}

@@ -33,7 +33,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
 
-use bucketsync_disk::Dir;
+use bucketsync_disk::{Dir, NamelessFiles};
 use bucketsync_model::codec::Malformed;
 use itertools::Itertools;
 use parking_lot::{Mutex, MutexGuard};
@@ -158,6 +158,7 @@ pub struct RowIndex {
     /// From [`RowIndex::begin_fill`] until the import.
     is_staged_in_place: std::sync::atomic::AtomicBool,
     scratch_space: ScratchSpace,
+    nameless_files: NamelessFiles,
 }
 
 impl RowIndex {
@@ -173,6 +174,7 @@ impl RowIndex {
             spiller: Mutex::default(),
             is_staged_in_place: false.into(),
             scratch_space: ScratchSpace::open(dir.clone(), options)?,
+            nameless_files: NamelessFiles::new(dir.path().into()),
         };
         if dir.contains(SUSPECT)? {
             index.scrub()?;
@@ -258,8 +260,9 @@ impl RowIndex {
         self.tree.merge_all(Rewrite::Changed)
     }
 
-    /// A purge that leaves none of the files that there were, so that their names prove it.
+    /// A purge that leaves none of the files that there were, so that their names prove it. The nameless ones go too.
     pub fn rewrite(&self) -> Result<(), IndexError> {
+        self.nameless_files.erase();
         self.flush()?;
         self.tree.merge_all(Rewrite::All)
     }
@@ -296,6 +299,11 @@ impl RowIndex {
 
     pub fn scratch_space(&self) -> &ScratchSpace {
         &self.scratch_space
+    }
+
+    /// For what is kept of open transactions.
+    pub fn nameless_files(&self) -> &NamelessFiles {
+        &self.nameless_files
     }
 
     pub fn get(&self, key: Key) -> Result<Value, IndexError> {
@@ -344,7 +352,11 @@ impl RowIndex {
         let ahead = match ahead {
             Some(ahead) => ahead,
             None => {
-                let new = ReadAhead::new(&self.tree.dir, 3 * self.tree.options.buffer_bytes)?;
+                let new = ReadAhead::new(
+                    &self.nameless_files,
+                    self.tree.dir.free_bytes()?,
+                    3 * self.tree.options.buffer_bytes,
+                );
                 self.tree.layers.write().ahead.get_or_insert(new.into()).clone()
             }
         };

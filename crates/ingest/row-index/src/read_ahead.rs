@@ -6,12 +6,10 @@
 //! Like [`HotRecords`](crate::hot::HotRecords), it lies between the buffers and the runs. A buffer's keys enter its filters
 //! before they leave the buffer, and a value is given only if no filter since its lookup has its key.
 
-use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 
-use bucketsync_disk::Dir;
+use bucketsync_disk::{NamelessFile, NamelessFiles};
 use bucketsync_model::filter::Filter;
 use foldhash::HashMap;
 use itertools::Itertools;
@@ -36,8 +34,8 @@ const MOST_FILE_BYTES: u64 = 1 << 30;
 const FREE_SPACE_DIVISOR: u64 = 16;
 
 pub struct ReadAhead {
-    dir: Dir,
-    file: File,
+    files: NamelessFiles,
+    file: NamelessFile,
     most_bytes: u64,
     /// Of those that it keeps, and of those that are written meanwhile.
     most_keys: usize,
@@ -69,15 +67,15 @@ struct Written {
 }
 
 impl ReadAhead {
-    pub fn new(dir: &Dir, memory_bytes: usize) -> Result<Self, IndexError> {
-        Ok(Self {
-            dir: dir.clone(),
-            file: tempfile::tempfile_in(dir.path())?,
-            most_bytes: MOST_FILE_BYTES.min(dir.free_bytes()? / FREE_SPACE_DIVISOR),
+    pub fn new(files: &NamelessFiles, free_bytes: u64, memory_bytes: usize) -> Self {
+        Self {
+            files: files.clone(),
+            file: files.create(),
+            most_bytes: MOST_FILE_BYTES.min(free_bytes / FREE_SPACE_DIVISOR),
             most_keys: memory_bytes / MEMORY_BYTES_PER_KEY,
             contents: RwLock::default(),
             written: RwLock::default(),
-        })
+        }
     }
 
     /// Keeps what `look_up` finds for these keys, as far as there is room.
@@ -104,15 +102,20 @@ impl ReadAhead {
         let first_filter = self.written.read().keys / FILTER_KEYS;
         let places = (0..keys.len() as u32).sorted_unstable_by_key(|&place| keys[place as usize]);
         let mut groups = keys.chunks(GROUP_KEYS).map(|_| (Builder::default(), Vec::new())).collect_vec();
-        let (mut file, mut end) = (tempfile::tempfile_in(self.dir.path())?, 0);
+        let (file, mut end) = (self.files.create(), 0);
+        // These keys may be from before the erasure.
+        if self.file.is_erased() {
+            return Ok(());
+        }
         for places in places.as_slice().chunks(step) {
             let sorted = places.iter().map(|&place| keys[place as usize]).collect_vec();
             for (&place, value) in places.iter().zip(look_up(&sorted)?) {
                 let (piece, spans) = &mut groups[place as usize / GROUP_KEYS];
                 piece.put(keys[place as usize], &value);
                 if piece.bytes().len() >= PIECE_BYTES {
-                    let start = end;
-                    end += write_framed(&mut file, piece.bytes())?;
+                    let (start, mut framed) = (end, Vec::new());
+                    end += write_framed(&mut framed, piece.bytes())?;
+                    file.write_at(start, &framed)?;
                     spans.push(start..end);
                     piece.clear();
                 }
@@ -148,7 +151,7 @@ impl ReadAhead {
                 break;
             }
             drop(contents);
-            self.file.write_all_at(&framed, start)?;
+            self.file.write_at(start, &framed)?;
 
             let Contents { blocks, samples, .. } = &mut *self.contents.write();
             let sampled = keys.iter().step_by(KEYS_PER_SAMPLE).chain(keys.last());
@@ -220,7 +223,6 @@ impl ReadAhead {
     }
 }
 
-fn read(file: &File, span: Range<u64>) -> io::Result<Vec<u8>> {
-    let mut bytes = vec![0; (span.end - span.start) as usize];
-    file.read_exact_at(&mut bytes, span.start).map(|()| bytes)
+fn read(file: &NamelessFile, span: Range<u64>) -> io::Result<Vec<u8>> {
+    file.read_at(span.start, (span.end - span.start) as usize)
 }

@@ -38,6 +38,7 @@ mod unprintable;
 mod validate;
 
 pub use adapter::Database;
+pub use bucketsync_disk::NamelessFiles;
 pub use bucketsync_postgres_api::{
     Acknowledger, CatalogScope, CatalogVersion, Claim, Column, CommitId, Continuity, Exclusion, Field,
     Fields, Finding, Heap, Message, ObjectId as Oid, OldTuple, Position as Lsn, Precision, Publication,

@@ -1,20 +1,17 @@
 //! One transaction's messages: the latest in memory, and the rest in a file with no name.
 
 use std::collections::VecDeque;
-use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
-use std::path::Path;
 
+use bucketsync_disk::NamelessFile;
 use bytes::{Buf, BufMut, Bytes};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 const BLOCK_BYTES: usize = 256 << 10;
 
 /// It is written, and then read once.
-#[derive(Default)]
 pub struct SpoolFile {
-    file: Option<File>,
+    file: NamelessFile,
     /// Those in the file that have not been read.
     blocks: VecDeque<Block>,
     /// The messages after those.
@@ -31,12 +28,20 @@ struct Block {
 }
 
 impl SpoolFile {
+    pub fn new(file: NamelessFile) -> Self {
+        Self { file, blocks: VecDeque::new(), tail: Vec::new(), unread: Bytes::new() }
+    }
+
+    pub fn is_erased(&self) -> bool {
+        self.file.is_erased()
+    }
+
     /// Where the next message would be.
     pub fn len(&self) -> u64 {
         self.tail_start() + self.tail.len() as u64
     }
 
-    pub fn push(&mut self, tag: u8, body: &[u8], directory: &Path) -> io::Result<()> {
+    pub fn push(&mut self, tag: u8, body: &[u8]) -> io::Result<()> {
         self.tail.put_u32(1 + body.len() as u32);
         self.tail.put_u8(tag);
         let (start, len) = (self.tail_start(), self.tail.len() + body.len());
@@ -45,10 +50,9 @@ impl SpoolFile {
             return Ok(());
         }
         // The body may be very large, so it is not copied.
-        let file = self.file.take().map_or_else(|| tempfile::tempfile_in(directory), Ok)?;
-        let (file, mut hasher) = (self.file.insert(file), Xxh3::new());
+        let mut hasher = Xxh3::new();
         for (part, offset) in [(&*self.tail, 0), (body, self.tail.len())] {
-            file.write_all_at(part, start + offset as u64)?;
+            self.file.write_at(start + offset as u64, part)?;
             hasher.update(part);
         }
         self.blocks.push_back(Block { start, len, hash: hasher.digest() });
@@ -62,7 +66,7 @@ impl SpoolFile {
             self.blocks.truncate(self.blocks.partition_point(|block| block.start <= place));
             let last = self.blocks.pop_back().expect("the first block starts at 0");
             self.tail = self.read(&last)?;
-            self.file.iter().try_for_each(|file| file.set_len(last.start))?;
+            self.file.truncate(last.start)?;
         }
         self.tail.truncate((place - self.tail_start()) as usize);
         Ok(())
@@ -84,8 +88,7 @@ impl SpoolFile {
     }
 
     fn read(&self, block: &Block) -> io::Result<Vec<u8>> {
-        let mut bytes = vec![0; block.len];
-        self.file.as_ref().expect("blocks are in a file").read_exact_at(&mut bytes, block.start)?;
+        let bytes = self.file.read_at(block.start, block.len)?;
         match xxh3_64(&bytes) == block.hash {
             true => Ok(bytes),
             false => Err(io::Error::other("the disk gave back other bytes than were written")),

@@ -12,10 +12,10 @@ mod rollbacks;
 mod tests;
 
 use std::collections::HashMap;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
+use bucketsync_disk::{Dir, NamelessFiles};
 use bucketsync_postgres_api::Previews;
 use bytes::{Buf, Bytes};
 
@@ -35,8 +35,8 @@ const SKIPS_EMPTY: u32 = 150_000;
 /// Where, and whether, a database's streams spool. Clones share the latter.
 #[derive(Clone, Debug)]
 pub struct Spooling {
-    /// Its files have no names, so they go with their transaction or with the process.
-    pub directory: PathBuf,
+    /// Each goes with its transaction, with the process, or at an erasure.
+    pub files: NamelessFiles,
     /// For all open transactions together.
     pub max_bytes: u64,
     /// Postgres sends open transactions once it has decoded this much of them. Commits wait for one such piece.
@@ -46,8 +46,8 @@ pub struct Spooling {
 }
 
 impl Spooling {
-    pub fn new(directory: PathBuf) -> Self {
-        Self { directory, max_bytes: MAX_BYTES, piece_bytes: 8 << 20, suspended_below: Arc::default() }
+    pub fn new(files: NamelessFiles) -> Self {
+        Self { files, max_bytes: MAX_BYTES, piece_bytes: 8 << 20, suspended_below: Arc::default() }
     }
 
     /// Before 14.7 and 15.2, Postgres never says that a transaction which it has begun to send was ended by a crash.
@@ -69,7 +69,6 @@ pub(crate) struct Spool {
     previewer: Option<Previewer>,
 }
 
-#[derive(Default)]
 struct Transaction {
     messages: SpoolFile,
     /// Each subtransaction whose id is above all before it, and where its first message is.
@@ -196,7 +195,7 @@ impl Spool {
             // Its older declaration would come last, and Postgres would not repeat this one.
             let is_outdated = |it: &Arc<Relation>| it.oid == relation.oid && it != relation;
             for transaction in self.open.values_mut().filter(|it| it.declared.iter().any(is_outdated)) {
-                transaction.lose(format!("{} changed while it was open", relation.name));
+                transaction.lose(format!("{} changed while it was open", relation.name), &self.options);
             }
         }
         Ok(message)
@@ -204,12 +203,12 @@ impl Spool {
 
     fn begin_piece(&mut self, xid: u32, is_first: bool) -> Result<()> {
         let transaction = match (self.open.remove(&xid), is_first) {
-            (None, true) => Transaction::default(),
+            (None, true) => Transaction::new(&self.options),
             (Some(transaction), false) => transaction,
             _ => return Err(Error::Spool(format!("the pieces of transaction {xid} are out of order"))),
         };
         let others: u64 = self.open.values().map(|it| it.messages.len()).sum();
-        let free = bucketsync_disk::Dir::existing(&self.options.directory).free_bytes().unwrap_or(0);
+        let free = Dir::existing(self.options.files.directory()).free_bytes().unwrap_or(0);
         let share = (free + others + transaction.messages.len()) / FREE_SPACE_DIVISOR;
         self.room = self.options.max_bytes.min(share).saturating_sub(others);
         self.arriving = Some((xid, transaction));
@@ -220,7 +219,7 @@ impl Spool {
         if xid == subtransaction {
             self.open.remove(&xid);
         } else if let Some(transaction) = self.open.get_mut(&xid) {
-            transaction.roll_back(subtransaction);
+            transaction.roll_back(subtransaction, &self.options);
         }
     }
 
@@ -232,6 +231,8 @@ impl Spool {
         let Some(transaction) = self.open.remove(&xid) else { return lost("no piece of it came") };
         if let Some(why) = &transaction.lost {
             return lost(why);
+        } else if transaction.messages.is_erased() {
+            return lost("it was open during an erasure");
         }
         // The proof of continuity needs any stream to send exactly the same commits.
         if transaction.first_change.is_none() && self.server_version >= SKIPS_EMPTY {
@@ -254,11 +255,23 @@ impl Transaction {
     /// 32 MB of them.
     const MAX_STARTS: usize = 2 << 20;
 
+    fn new(options: &Spooling) -> Self {
+        Self {
+            messages: SpoolFile::new(options.files.create()),
+            starts: Vec::new(),
+            first_change: None,
+            declared: Vec::new(),
+            has_rolled_back: false,
+            lost: None,
+            has_committed: Arc::default(),
+        }
+    }
+
     /// Keeps a message as it would have come after the commit, which is without its subtransaction.
     fn push(&mut self, mut bytes: Bytes, options: &Spooling, room: u64) -> Result<()> {
         let (tag, subtransaction, place) = (bytes.try_get_u8()?, bytes.try_get_u32()?, self.messages.len());
         if place + bytes.len() as u64 > room || self.starts.len() == Self::MAX_STARTS {
-            self.lose(format!("it outgrew the spool at {place} bytes"));
+            self.lose(format!("it outgrew the spool at {place} bytes"), options);
         }
         if self.lost.is_some() {
             return Ok(());
@@ -276,28 +289,28 @@ impl Transaction {
         if self.starts.last().is_none_or(|&(highest, _)| precedes(highest, subtransaction)) {
             self.starts.push((subtransaction, place));
         }
-        if let Err(error) = self.messages.push(tag, &bytes, &options.directory) {
-            self.lose(error.to_string());
+        if let Err(error) = self.messages.push(tag, &bytes) {
+            self.lose(error.to_string(), options);
         }
         Ok(())
     }
 
     /// Ids are given out in order, and a parent's before its children's. So from a subtransaction's first write until its
     /// abort, every message has its id or a later one, and none before that has.
-    fn roll_back(&mut self, subtransaction: u32) {
+    fn roll_back(&mut self, subtransaction: u32, options: &Spooling) {
         self.has_rolled_back = true;
         let kept = self.starts.partition_point(|&(id, _)| precedes(id, subtransaction));
         let Some(&(_, place)) = self.starts.get(kept) else { return };
         self.starts.truncate(kept);
         self.first_change.take_if(|first| *first >= place);
         if let Err(error) = self.messages.truncate(place) {
-            self.lose(error.to_string());
+            self.lose(error.to_string(), options);
         }
     }
 
     /// That matters only if it commits.
-    fn lose(&mut self, why: String) {
-        *self = Self { lost: self.lost.take().or(Some(why)), ..Self::default() };
+    fn lose(&mut self, why: String, options: &Spooling) {
+        *self = Self { lost: self.lost.take().or(Some(why)), ..Self::new(options) };
     }
 }
 

@@ -18,7 +18,7 @@ fn insert(subtransaction: u32, text: &str) -> Bytes {
 }
 
 fn begun() -> Spool {
-    let mut spool = Spool::new(Spooling::new(std::env::temp_dir()), SKIPS_EMPTY);
+    let mut spool = Spool::new(Spooling::new(NamelessFiles::new(std::env::temp_dir())), SKIPS_EMPTY);
     for bytes in [message(b'S', XID, &[1]), Bytes::from_static(b"E")] {
         spool.take(bytes).unwrap();
     }

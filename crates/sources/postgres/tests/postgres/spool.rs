@@ -15,7 +15,7 @@ fn rows(first: u32, count: u32) -> String {
 }
 
 fn spooling(directory: &tempfile::TempDir) -> Spooling {
-    let mut spooling = Spooling::new(directory.path().into());
+    let mut spooling = Spooling::new(NamelessFiles::new(directory.path().into()));
     spooling.piece_bytes = 64 << 10;
     spooling
 }

@@ -3,7 +3,7 @@
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
-use bucketsync_postgres::{ConnectOptions, Database, Spooling, SslMode};
+use bucketsync_postgres::{ConnectOptions, Database, NamelessFiles, Spooling, SslMode};
 use bucketsync_source_contract::Leader;
 pub use bucketsync_source_contract::{Disks, PATIENCE, Published};
 use bucketsync_testkit::{Postgres, wait_for};
@@ -85,7 +85,8 @@ impl Rig {
             ssl_mode: SslMode::Disable,
             ..ConnectOptions::from_uri(&postgres.url()).unwrap()
         };
-        let (mut source, mut spooling) = (Database::new(source), Spooling::new(std::env::temp_dir()));
+        let (mut source, mut spooling) =
+            (Database::new(source), Spooling::new(NamelessFiles::new(std::env::temp_dir())));
         // The least that Postgres allows, so that many transactions are spooled.
         spooling.piece_bytes = 64 << 10;
         source.stream.spooling = Some(spooling);
