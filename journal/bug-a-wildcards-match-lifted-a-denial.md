@@ -10,3 +10,6 @@ A denial's named table holds its readers when it goes. A wildcard's match is all
 
 The check covers subqueries and trees within the denial. The rest of the query may still read wildcards.
 `a_denial_may_not_read_a_wildcard…` failed without it.
+
+A second reading added seven forms to that test, such as joins, three nested denials and a parameter query, and all were refused already. A wildcard under two denials is allowed,
+since its rows grant.

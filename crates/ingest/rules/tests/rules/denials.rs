@@ -116,11 +116,21 @@ fn a_denial_may_not_read_a_wildcard_but_the_rest_of_its_query_may() {
         r#"SELECT * FROM t WHERE a NOT IN (SELECT a FROM "bans_%")"#,
         r#"SELECT * FROM t WHERE NOT EXISTS (SELECT 1 FROM "tenant_%".bans WHERE bans.a = t.a)"#,
         r#"SELECT * FROM t WHERE a NOT IN (SELECT a FROM u WHERE b IN (SELECT b FROM "bans_%"))"#,
+        r#"SELECT * FROM t WHERE NOT (b = 1 OR a IN (SELECT a FROM "bans_%"))"#,
+        r#"SELECT * FROM t WHERE a NOT IN (SELECT u.a FROM u JOIN "bans_%" AS bans ON bans.b = u.b)"#,
+        r#"SELECT * FROM t WHERE a IN (SELECT a FROM u WHERE b NOT IN (SELECT b FROM "bans_%"))"#,
+        r#"SELECT * FROM t WHERE a NOT IN (SELECT a FROM u WHERE b NOT IN (SELECT b FROM v WHERE c NOT IN (SELECT c FROM "bans_%")))"#,
+        r#"WITH banned AS (SELECT a FROM "bans_%") SELECT * FROM t WHERE a NOT IN (SELECT a FROM banned)"#,
+        r#"WITH RECURSIVE below AS (SELECT a FROM u UNION SELECT v.a FROM "bans_%" AS v JOIN below ON v.parent = below.a) SELECT * FROM t WHERE a NOT IN (SELECT a FROM below)"#,
         r#"WITH RECURSIVE below AS (SELECT a FROM "bans_%" UNION SELECT u.a FROM u JOIN below ON u.parent = below.a) SELECT * FROM t WHERE a NOT IN (SELECT a FROM below)"#,
     ] {
         let refusal = Plan::compile(&stream(query)).map(drop).expect_err(query).to_string();
         assert!(refusal.contains("a denial cannot read a wildcard"), "{refusal}");
     }
+    let parameters = r#"SELECT a FROM u WHERE a NOT IN (SELECT a FROM "bans_%")"#;
+    let config = json!({"bucket_definitions": {"b": {"parameters": parameters, "data": ["SELECT * FROM t WHERE a = bucket.a"]}}});
+    let refusal = Plan::compile(&config.to_string()).map(drop).unwrap_err().to_string();
+    assert!(refusal.contains("a denial cannot read a wildcard"), "{refusal}");
     compile(&stream(
         r#"SELECT * FROM "t_%" AS t WHERE a IN (SELECT a FROM "grants_%" WHERE u = auth.user_id()) AND NOT EXISTS (SELECT 1 FROM bans WHERE bans.a = t.a)"#,
     ));
