@@ -1,5 +1,6 @@
-//! The archive of a cluster that keeps no record in its source.
+//! The archive of a cluster whose source is MySQL.
 
+use bucketsync_model::{OpId, WireId};
 use bucketsync_testkit::{await_archive, wait_for};
 use serde_json::json;
 
@@ -43,23 +44,38 @@ async fn emptied_voters_restore_an_archive_that_nobody_writes_with_no_record_on_
     device.sync(&cluster, &mysql).await;
 }
 
-#[tokio::test]
-#[ignore = "needs MySQL"]
-#[should_panic = "known issue"]
-async fn known_issue_a_tablet_ahead_of_the_archive_downloads_everything_on_mysql() {
+/// Ada gets the `lost` commits, which the archive lacks. Returns how many rows she is sent after the restore and one more update.
+async fn rows_sent_ahead_of_the_archive(has_record: bool, lost: &str) -> u64 {
     let (mysql, folder) = (mysql(), tempfile::tempdir().unwrap());
+    if has_record {
+        mysql.add_record_table().unwrap();
+    }
     let [objects, aside] = ["objects", "aside"].map(|name| folder.path().join(name));
     std::fs::create_dir(&objects).unwrap();
     let archive = json!({"url": format!("file://{}", objects.display())});
     let cluster = builder(&mysql, 1).configure(|config| config["archive"] = archive).start().await.unwrap();
     let (node, mut device) = (cluster.node(0), Device::new());
     await_archive(&cluster).await;
-    node.pause().unwrap();
+    node.pause_and_wait().unwrap();
     assert!(std::process::Command::new("cp").arg("-a").args([&objects, &aside]).status().unwrap().success());
     node.resume().unwrap();
 
-    mysql.sql("INSERT INTO members VALUES (3, 'ada', 0)").unwrap();
+    mysql.sql(lost).unwrap();
     device.sync(&cluster, &mysql).await;
+    if has_record {
+        let checkpoint = device.tablet.checkpoint().unwrap();
+        let marked = "CAST(SUBSTRING_INDEX(SUBSTRING_INDEX(fields, ' ', -3), ' ', 1) AS UNSIGNED)";
+        let marked = async || {
+            mysql
+                .sql(&format!("SELECT {marked} FROM _bucketsync WHERE id = 2"))
+                .ok()?
+                .trim()
+                .parse()
+                .ok()
+                .filter(|&id| OpId(id) >= WireId(checkpoint).op())
+        };
+        wait_for("the checkpoint's marker", marked).await.unwrap();
+    }
     node.wipe().unwrap();
     std::fs::remove_dir_all(&objects).unwrap();
     std::fs::rename(aside, objects).unwrap();
@@ -67,5 +83,26 @@ async fn known_issue_a_tablet_ahead_of_the_archive_downloads_everything_on_mysql
     node.start().unwrap();
     cluster.wait_ready().await.unwrap();
     assert!(node.log().contains("restored from the archive"));
-    assert_eq!(device.sync(&cluster, &mysql).await, 1, "known issue: no lost write touched its buckets");
+    device.sync(&cluster, &mysql).await
+}
+
+const GRANT: &str = "INSERT INTO members VALUES (3, 'ada', 0)";
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_tablet_ahead_of_the_archive_downloads_only_the_buckets_that_were_written_on_mysql() {
+    assert_eq!(rows_sent_ahead_of_the_archive(true, GRANT).await, 1);
+    let lost = format!("{GRANT}; UPDATE jobs SET title = 'lost' WHERE id = 3");
+    assert_eq!(rows_sent_ahead_of_the_archive(true, &lost).await, 200 + 1);
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+#[should_panic = "known issue"]
+async fn known_issue_a_tablet_ahead_of_the_archive_downloads_everything_with_no_record_on_mysql() {
+    assert_eq!(
+        rows_sent_ahead_of_the_archive(false, GRANT).await,
+        1,
+        "known issue: no lost write touched its buckets"
+    );
 }

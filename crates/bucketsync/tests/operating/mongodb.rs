@@ -5,13 +5,14 @@ use std::process::{Command, Output};
 use std::time::Duration;
 
 use bucketsync_client::Connection;
-use bucketsync_testkit::{Cluster, MongoDb, Source, wait_for};
+use bucketsync_testkit::{Cluster, MongoDb, Source, await_archive, wait_for};
 use futures::TryStreamExt;
 use mongodb::Database;
 use mongodb::bson::{Document, RawDocumentBuf, doc, rawdoc};
 use rand::prelude::*;
 use serde_json::json;
 
+use crate::archive::{Bucket, assert_no_fault, await_marker};
 use crate::support::*;
 
 fn config(query: &str) -> String {
@@ -364,4 +365,54 @@ async fn on_mongodb_random_migrations_leave_tablets_with_the_sources_rows() {
         sync(&mut device, &cluster, &adas_titles(&app).await).await;
     }
     cluster.node(0).admin(&["verify"]).await.unwrap();
+}
+
+/// Ada has the jobs of two crews, and gets changes to one that the archive lacks.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs MongoDB"]
+async fn on_mongodb_a_tablet_ahead_of_the_archive_downloads_only_the_buckets_that_were_written() {
+    for has_post_images in [true, false] {
+        let ((server, app), bucket) = (filled().await, Bucket::folder());
+        let jobs = app.collection::<Document>("jobs");
+        app.collection("members").insert_one(doc! {"user_id": "ada", "crew": "south"}).await.unwrap();
+        app.run_command(
+            doc! {"collMod": "jobs", "changeStreamPreAndPostImages": {"enabled": has_post_images}},
+        )
+        .await
+        .unwrap();
+        let archive = json!({ "url": format!("file://{}", bucket.path("link").display()) });
+        let builder = Cluster::builder(BINARY, &server, &config(MY_JOBS)).voters(1);
+        let cluster = builder.configure(|config| config["archive"] = archive).start().await.unwrap();
+        let (node, mut device) = (cluster.node(0), Device::new(&cluster));
+        await_archive(&cluster).await;
+
+        bucket.set_away(true);
+        let retitle = async |id: i32, title: &str| {
+            jobs.update_one(doc! {"_id": id}, doc! {"$set": {"title": title}}).await.unwrap()
+        };
+        // Checkpoints then fall within the transactions of the replay.
+        let write_elsewhere = async {
+            for id in (1000..).take_while(|_| has_post_images) {
+                jobs.insert_one(doc! {"_id": id, "crew": "west", "title": ""}).await.unwrap();
+            }
+            std::future::pending().await
+        };
+        let lose = async {
+            for title in ["first", "second"] {
+                retitle(2, title).await;
+                sync(&mut device, &cluster, &adas_titles(&app).await).await;
+                await_marker(&cluster).await;
+            }
+            node.wipe().unwrap();
+        };
+        tokio::select! { () = lose => {}, () = write_elsewhere => {} }
+        retitle(2, "first").await;
+        retitle(1, "later").await;
+        bucket.set_away(false);
+        node.start().unwrap();
+        let before = device.tablet.counters().puts;
+        sync(&mut device, &cluster, &adas_titles(&app).await).await;
+        assert_eq!(device.tablet.counters().puts - before, 200 + 1, "post-images: {has_post_images}");
+        assert_no_fault(&device);
+    }
 }

@@ -40,6 +40,14 @@ pub trait ControlStore: Send + Sync + 'static {
     /// had committed before this call. It is called on a connection of its own, one call at a time and up to 200 a second.
     async fn emit_marker(&self, content: &[u8]) -> Result<()>;
 
+    /// For a source whose markers reach only the stream that is open: soon stores this one in place of the last, if it can.
+    fn keep_marker(&self, _content: Vec<u8>) {}
+
+    /// One that was kept, as a rule the last.
+    async fn kept_marker(&self) -> Result<Option<Vec<u8>>> {
+        Ok(None)
+    }
+
     /// The server's clock, since 1970. It takes one round trip.
     async fn clock(&self) -> Result<Duration>;
 }

@@ -1,7 +1,7 @@
 //! MySQL behind the traits that ingest calls.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, UNIX_EPOCH};
 
 use async_trait::async_trait;
@@ -15,6 +15,7 @@ use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::time::Instant;
 
 use crate::catalog::{self, Reading};
+use crate::kept_marker::MarkerWriter;
 use crate::lock::{self, Keeper};
 use crate::progress::{Current, Marker, Progress, not_streaming};
 use crate::record::RecordTable;
@@ -67,6 +68,7 @@ impl Connector for MySql {
             described: Mutex::default(),
             known: Mutex::default(),
             keeper: Mutex::default(),
+            marker_writer: OnceLock::new(),
         }))
     }
 }
@@ -82,6 +84,7 @@ struct Session {
     /// The tables that ingest was last told of.
     known: Mutex<BTreeSet<TableName>>,
     keeper: Mutex<Option<Keeper>>,
+    marker_writer: OnceLock<MarkerWriter>,
 }
 
 struct Described {
@@ -173,6 +176,18 @@ impl ControlStore for Session {
         stream.state().markers.push_back(marker);
         stream.news.notify_one();
         Ok(())
+    }
+
+    fn keep_marker(&self, content: Vec<u8>) {
+        if let Some(table) = &self.record {
+            let start = || MarkerWriter::start(self.options.clone(), self.uuid.clone(), table.clone());
+            self.marker_writer.get_or_init(start).offer(content);
+        }
+    }
+
+    async fn kept_marker(&self) -> Result<Option<Vec<u8>>> {
+        let Some(table) = &self.record else { return Ok(None) };
+        table.marker(&mut self.server().await?.client).await
     }
 
     async fn clock(&self) -> Result<Duration> {

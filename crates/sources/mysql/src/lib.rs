@@ -7,7 +7,7 @@
 //! | `catalog`, `column`, `generated` | Tables as they are now |
 //! | `stream` | From the binlog to ingest's events: transactions, DDL, cascades and markers |
 //! | `snapshot` | Copies, and rows by key |
-//! | `record`, `lock` | The control record and the reader lock, if the login has a table for the record |
+//! | `record`, `lock`, `kept_marker` | The control record, the reader lock and the last marker, if the login has a table for the record |
 //! | `progress` | What the stream tells the other connections |
 //! | `binlog`, `gtid`, `value`, `wire` | MySQL's formats |
 //!
@@ -20,6 +20,7 @@ mod column;
 mod connector;
 mod generated;
 mod gtid;
+mod kept_marker;
 mod lock;
 mod options;
 mod progress;

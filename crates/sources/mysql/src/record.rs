@@ -1,4 +1,4 @@
-//! The control record: one row of a table that the operator may give us.
+//! The control record: one row of a table that the operator may give us. Beside an archive, a second has the last marker.
 
 use bucketsync_source_api::{ControlRecord, TableName};
 use serde_json::Value;
@@ -7,6 +7,7 @@ use crate::Result;
 use crate::catalog::{RECORD_TABLE, quoted};
 use crate::wire::{Client, code, literal};
 
+#[derive(Clone)]
 pub struct RecordTable(String);
 
 impl RecordTable {
@@ -83,7 +84,19 @@ impl RecordTable {
         }
     }
 
+    pub async fn marker(&self, client: &mut Client) -> Result<Option<Vec<u8>>> {
+        let rows = client.query(&format!("SELECT fields FROM {} WHERE id = 2", self.0)).await?;
+        Ok(rows.first().map(|row| row.text(0).into()))
+    }
+
+    pub async fn set_marker(&self, client: &mut Client, content: &[u8]) -> Result<()> {
+        client
+            .query(&format!("REPLACE INTO {} VALUES (2, 0, X'{}')", self.0, hex::encode(content)))
+            .await
+            .map(drop)
+    }
+
     pub async fn clear(&self, client: &mut Client) -> Result<()> {
-        client.query(&format!("DELETE FROM {} WHERE id = 1", self.0)).await.map(drop)
+        client.query(&format!("DELETE FROM {} WHERE id IN (1, 2)", self.0)).await.map(drop)
     }
 }

@@ -146,6 +146,11 @@ async fn take_up(driver: &mut Driver, connected: &Connected) -> stop::Result {
     };
     let origin = driver.pipeline.judge_source(&facts, |evidence| judge(facts.database, evidence))?;
     driver.take_up(connection, &record, &facts, origin).await?;
+    if !driver.pipeline.state().identity.recorded.lost_stretches.is_empty()
+        && let Some(content) = connection.kept_marker().await?
+    {
+        driver.pipeline.note_kept_marker(&content);
+    }
     driver.pipeline.ensure_config_is_current()
 }
 

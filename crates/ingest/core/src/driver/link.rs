@@ -200,6 +200,7 @@ impl SourceLink {
                     Ok(Event::MarkerSent)
                 });
             }
+            Action::KeepMarker(content) => connection.control().keep_marker(content),
             Action::WriteReservations(write) => self.call(async move {
                 record::write_reservations(
                     connection.control(),

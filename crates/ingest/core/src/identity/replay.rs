@@ -2,8 +2,8 @@
 //!
 //! Beside an archive, the slot stays behind the archive's end, so a cold start reads the lost commits again. But a lost log
 //! may have had ops that are in no commit, as from a repair, and Postgres may have lost commits too. So nothing is assumed. The
-//! log keeps a sum of the bucket names of all its ops, and markers record that sum at checkpoints. If the replay has the same sum
-//! at the same position, its ops are in the same buckets as the lost ones.
+//! log keeps a sum of the bucket names of all its ops, and markers record that sum at checkpoints. If the replay comes to the same
+//! sum, its ops are in the same buckets as the lost ones.
 
 use std::collections::VecDeque;
 
@@ -34,7 +34,7 @@ pub struct TrailMark {
     pub sum: u64,
 }
 
-/// The replay's sum between transactions, until a marker asks for it.
+/// The replay's sum at each place where a checkpoint may have been, until a marker asks for it.
 #[derive(Default)]
 pub struct Waypoints(VecDeque<Waypoint>);
 
@@ -56,10 +56,15 @@ impl Waypoints {
         self.0.push_back(Waypoint { before, sum, last_id });
     }
 
-    /// The replay's last id at the mark's position, if it had the same sum there. Marks must come in order.
+    /// The replay's last id where it had the mark's sum: at its position, or within the transaction that began last before that, if the
+    /// source has drawn other bounds this time. Marks must come in order.
     pub fn find(&mut self, mark: TrailMark) -> Option<OpId> {
-        while self.0.pop_front_if(|first| first.before < mark.position).is_some() {}
-        self.0.front().filter(|it| it.sum == mark.sum).map(|it| it.last_id)
+        let earlier = self.0.partition_point(|it| it.before < mark.position);
+        let passed = earlier
+            .checked_sub(1)
+            .map_or(0, |last| self.0.partition_point(|it| it.before < self.0[last].before));
+        self.0.drain(..passed);
+        self.0.iter().take(earlier - passed + 1).rfind(|it| it.sum == mark.sum).map(|it| it.last_id)
     }
 }
 
@@ -73,6 +78,9 @@ struct LostStretch {
     /// The id that the cold start went on from.
     next: OpId,
     proven: Replay,
+    /// The checkpoint and sum of its last marker, from a source that keeps only that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    expected: Option<(OpId, u64)>,
 }
 
 impl LostStretches {
@@ -83,8 +91,29 @@ impl LostStretches {
     /// The log of `incarnation` ends here at id `after`, of which it had `committed` so much.
     pub fn note_cold_start(&mut self, incarnation: u64, committed: OpId, after: OpId, next: OpId) {
         let proven = Replay { after, lost_through: after, touched_after: committed, touched_through: after };
-        self.0.push(LostStretch { incarnation, next, proven });
+        self.0.push(LostStretch { incarnation, next, proven, expected: None });
         self.0.drain(..self.0.len().saturating_sub(MAX_STRETCHES));
+    }
+
+    pub fn is_of(&self, incarnation: u64) -> bool {
+        self.0.iter().any(|it| it.incarnation == incarnation)
+    }
+
+    pub fn expect(&mut self, incarnation: u64, mark: TrailMark) {
+        for stretch in
+            self.0.iter_mut().filter(|it| it.incarnation == incarnation && mark.checkpoint < it.next)
+        {
+            stretch.expected = Some((mark.checkpoint, mark.sum));
+        }
+    }
+
+    /// The incarnation and checkpoint that this sum would be the first to prove.
+    pub fn expected_at(&self, sum: u64) -> Option<(u64, OpId)> {
+        self.0.iter().find_map(|it| {
+            let (checkpoint, _) =
+                it.expected.filter(|mark| mark.1 == sum && mark.0 > it.proven.lost_through)?;
+            Some((it.incarnation, checkpoint))
+        })
     }
 
     /// Our ops through `replayed` are in the same buckets as that incarnation's through its `checkpoint`.

@@ -100,6 +100,10 @@ impl Pipeline {
         self.revoker.take_up(&mut self.writer, recorded)
     }
 
+    pub fn note_kept_marker(&mut self, content: &[u8]) {
+        super::markers::note_kept(&mut self.writer, content);
+    }
+
     /// Fails while the source's record names a deploy that the log has lost.
     pub fn ensure_config_is_current(&mut self) -> Result {
         ensure_config_is_current(&mut self.writer)

@@ -72,6 +72,8 @@ pub enum Action {
         wanted: Arc<Wanted>,
     },
     SendMarker(Vec<u8>),
+    /// One that a restore from the archive needs.
+    KeepMarker(Vec<u8>),
     WriteReservations(Box<ReservationWrite>),
     /// Raise the record's ceiling of write checkpoints to at least this.
     RaiseWriteCeiling(u64),

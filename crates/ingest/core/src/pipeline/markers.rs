@@ -12,6 +12,7 @@ use bucketsync_model::OpId;
 use bucketsync_source_api::Position;
 use tokio::time::Instant;
 
+use super::event::Action;
 use crate::identity::TrailMark;
 use crate::reconcile::Copies;
 use crate::recorder::Recorder;
@@ -66,6 +67,15 @@ impl Content {
             ))
         };
         Some(Self { nonce, number, sent, committed, trail: trail() })
+    }
+}
+
+/// Takes a marker that the source has kept, and that the stream will not bring.
+pub fn note_kept(writer: &mut Writer, content: &[u8]) {
+    if let Some((incarnation, mark)) = Content::decode(content).and_then(|it| it.trail)
+        && writer.state().identity.recorded.lost_stretches.is_of(incarnation)
+    {
+        writer.state_mut().identity.recorded.lost_stretches.expect(incarnation, mark);
     }
 }
 
@@ -132,19 +142,26 @@ impl Markers {
         (!self.is_sending).then(|| self.sent_at.map_or(now, |sent_at| sent_at + interval))
     }
 
-    /// Returns the content of a marker to send, if one is due. One is due soon if none has named `id_to_mark` yet.
-    pub fn tend(&mut self, writer: &Writer, incarnation: u64, id_to_mark: OpId) -> Option<Vec<u8>> {
+    /// Returns what to do for a marker, if one is due. One is due soon if none has named `id_to_mark` yet.
+    pub fn tend(
+        &mut self,
+        writer: &Writer,
+        incarnation: u64,
+        id_to_mark: OpId,
+    ) -> Option<impl Iterator<Item = Action> + use<>> {
         let (now, committed) = (writer.now.instant, writer.committed_id());
         self.is_wanted |= self.named < id_to_mark && id_to_mark <= committed;
         self.has_unmarked = self.marked != writer.trail_mark();
         self.alarm(now).filter(|&due| due <= now)?;
         (self.last, self.sent_at, self.is_sending, self.is_wanted) = (self.last + 1, Some(now), true, false);
-        (self.named, self.marked, self.has_unmarked) = (committed, writer.trail_mark(), false);
+        (self.named, self.marked) = (committed, writer.trail_mark());
         let trail = self.marked.map(|mark| (incarnation, mark));
         let committed = Some((writer.state().identity.history, committed));
         let content =
             Content { nonce: self.nonce, number: self.last, sent: now - self.started, committed, trail };
-        Some(content.encode().into())
+        let content = content.encode().into_bytes();
+        let keep = std::mem::take(&mut self.has_unmarked).then(|| Action::KeepMarker(content.clone()));
+        Some(keep.into_iter().chain([Action::SendMarker(content)]))
     }
 
     /// The source has committed the last marker. Returns the op id that it names.

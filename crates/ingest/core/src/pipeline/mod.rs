@@ -343,7 +343,7 @@ impl Pipeline {
             // A checkpoint's marker is committed while the log commits the checkpoint.
             let marker =
                 self.markers.tend(&self.writer, self.recorder.incarnation(), self.copies.id_to_mark());
-            self.actions.extend(marker.map(Action::SendMarker));
+            self.actions.extend(marker.into_iter().flatten());
         }
         Ok(())
     }

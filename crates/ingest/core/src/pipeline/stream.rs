@@ -147,6 +147,7 @@ impl StreamReader {
                     Event::Marker { content, time } => {
                         if self.changes_seen.is_none() && writer.progress.transaction.is_none() {
                             let marker = CommitId { position: writer.progress.position, id: 0, time: *time };
+                            writer.note_waypoint(marker.position);
                             writer.progress.last_commit = Some(marker);
                             super::time::begin_transaction(writer, self.rows.rules(), *time);
                         }
@@ -308,6 +309,10 @@ impl StreamReader {
         if seen >= transaction.changes_done {
             if self.differs_from(transaction) {
                 return Err(transaction_lost());
+            }
+            // A lost log's transaction may have ended here.
+            if !self.tracker.repeats_exactly() {
+                writer.note_waypoint(transaction.position);
             }
             // A lost log may have placed those rows before this change, and so superseded more than we will.
             if writer.may_be_replay() && writer.has_changed_links() {

@@ -11,19 +11,25 @@ impl Writer {
         self.trail_mark
     }
 
-    /// Call it before anything is written for the transaction that commits there.
+    /// Call it where a lost log may have had a checkpoint, before or within the transaction that commits there.
     pub fn note_waypoint(&mut self, commit: Position) {
-        match self.progress.trail.filter(|_| !self.state.identity.recorded.lost_stretches.is_empty()) {
-            Some(Trail { sum, .. }) => {
-                self.waypoints.push(commit, sum.wrapping_add(self.batch.bucket_sum()), self.batch.last_id())
-            }
-            None => self.waypoints = Waypoints::default(),
+        let stretches = &self.state.identity.recorded.lost_stretches;
+        let Some(Trail { sum, .. }) = self.progress.trail.filter(|_| !stretches.is_empty()) else {
+            self.waypoints = Waypoints::default();
+            return;
+        };
+        let (sum, last_id) = (sum.wrapping_add(self.batch.bucket_sum()), self.batch.last_id());
+        self.waypoints.push(commit, sum, last_id);
+        if let Some((incarnation, checkpoint)) = stretches.expected_at(sum) {
+            self.state_mut().identity.recorded.lost_stretches.note_match(incarnation, checkpoint, last_id);
         }
     }
 
     /// The stream has brought a marker of that incarnation.
     pub fn compare_trail(&mut self, incarnation: u64, mark: TrailMark) {
-        if let Some(replayed) = self.waypoints.find(mark) {
+        if self.state.identity.recorded.lost_stretches.is_of(incarnation)
+            && let Some(replayed) = self.waypoints.find(mark)
+        {
             self.state_mut().identity.recorded.lost_stretches.note_match(
                 incarnation,
                 mark.checkpoint,

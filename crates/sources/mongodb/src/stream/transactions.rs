@@ -55,6 +55,7 @@ pub struct Transactions {
     /// The open transaction is a resumed one, whose id says that it has no change after this.
     limit: Option<Time>,
     declared: HashMap<ObjectId, Arc<TableName>>,
+    opened_at: Time,
 }
 
 impl Transactions {
@@ -76,6 +77,7 @@ impl Transactions {
             limit: unfinished.as_ref().and_then(latest_end),
             anchor,
             declared: HashMap::new(),
+            opened_at: now,
         }
     }
 
@@ -84,7 +86,23 @@ impl Transactions {
     }
 
     /// No change with the time of the last of these is still to come.
-    pub async fn deliver_whole(&mut self, changes: Vec<Change>, wanted: &Wanted) -> Result<()> {
+    ///
+    /// An earlier leader's marker begins a transaction. After a restore, documents are then looked up about as that leader did.
+    pub async fn deliver_whole(&mut self, mut changes: Vec<Change>, wanted: &Wanted) -> Result<()> {
+        let (mut parts, earlier) = (Vec::new(), changes.partition_point(|it| it.time < self.opened_at));
+        for at in (1..earlier).rev() {
+            if matches!(changes[at].kind, Kind::Marker(Some(_))) {
+                parts.push(changes.split_off(at));
+            }
+        }
+        parts.push(changes);
+        while let Some(part) = parts.pop() {
+            self.deliver_as_one(part, wanted).await?;
+        }
+        Ok(())
+    }
+
+    async fn deliver_as_one(&mut self, changes: Vec<Change>, wanted: &Wanted) -> Result<()> {
         let changes = self.end_at_limit(changes, wanted).await?;
         let Some(last) = changes.last() else { return Ok(()) };
         self.anchor = Anchor::of(last);
