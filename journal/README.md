@@ -421,3 +421,15 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [`issuer` had no effect, and short secrets only drew a warning](bug-defaults-that-let-others-in.md)
 - [Older SDKs never deleted a snapshot's rows](bug-older-sdks-kept-a-snapshots-rows.md)
 - [A revocation spared the thief's token, and refused the honest ones](bug-refused-tokens-and-the-issuers-clock.md)
+- [A hung archive let a lesser log start the cluster](bug-a-hung-archive-let-a-lesser-log-start.md)
+- [A pause passed for a full link](bug-a-pause-passed-for-a-full-link.md)
+- [Bug: a test's MySQL met its own lock](bug-a-test-mysql-met-its-own-lock.md)
+- [Bug: an open transaction's files outlasted `erase`](bug-an-open-transactions-files-outlasted-erase.md)
+- [An upload over a slow link never ended, and a download could change objects](bug-an-upload-over-a-slow-link-never-ended.md)
+- [Another cluster's record made old disks ignore their own archive](bug-another-clusters-record-hid-the-archive.md)
+- [No replay was proven on MySQL or MongoDB](bug-no-replay-was-proven-on-mysql-or-mongodb.md)
+- [One hung upload gave the next two hours](bug-one-hung-upload-gave-the-next-two-hours.md)
+- [Tests raced with a proxy and a browser](bug-tests-raced-with-a-proxy.md)
+- [The judge held an early barrier to the archive](bug-the-judge-held-an-early-barrier-to-the-archive.md)
+- [Voters asked for an operator during a restore](bug-voters-asked-for-an-operator-during-a-restore.md)
+- [Work set aside after 0.4.0](work-set-aside-after-0-4-0.md)

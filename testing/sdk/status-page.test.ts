@@ -43,7 +43,10 @@ test('nothing is shown until the right token is given', async () => {
 });
 
 test('behind a proxy, a read-only token is refused an explanation and stays signed in', async () => {
-  const { page, text, surprises } = await open('#token=a-read-only-token', await testbed.nginx(testbed.nodes[1]));
+  const { page, text, surprises } = await open(
+    '#token=a-read-only-token',
+    await testbed.nginx(testbed.nodes[1]),
+  );
   await text('#health').toBe('Healthy');
   await page.getByLabel('User', { exact: true }).fill('ada');
   await page.getByRole('button', { name: 'Explain' }).click();

@@ -18,8 +18,14 @@ use crate::typed::{Case, KINDS, schema};
 use crate::world::World;
 
 /// What PowerSync takes, and is refused here without the columns' types.
-const MISTAKES: [&str; 5] =
-    ["the id is a blob", "lacks the claim", "bind in one order", "a number in JSON", "values of two types"];
+const MISTAKES: [&str; 6] = [
+    "the id is a blob",
+    "lacks the claim",
+    "bind in one order",
+    "a number in JSON",
+    "values of two types",
+    "`->` gives JSON",
+];
 
 /// A row as a tablet sees it, without its NULLs. Each value is a letter for its type, and then its text.
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
