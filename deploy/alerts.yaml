@@ -51,7 +51,7 @@ groups:
           summary: The slot has used three quarters of max_slot_wal_keep_size. Losing it means reading every table again.
 
       - alert: BucketsyncArchiveBehind
-        expr: bucketsync_archive_lag_seconds > 30
+        expr: bucketsync_archive_lag_seconds > 30 or (bucketsync_archive_uploaded_bytes_total unless bucketsync_archive_lag_seconds)
         for: 2m
         labels: { severity: warning }
         annotations:

@@ -10,6 +10,9 @@ pub trait FileSet: Send + Sync {
     /// comes first.
     fn export(&self) -> io::Result<(u64, Vec<Pinned>)>;
 
+    /// Reads and checks one file of the export that has this `root`. The state in use stops if it is damaged.
+    fn scrub_exported(&self, root: &Pinned, file: &Pinned) -> io::Result<()>;
+
     fn staging(&self) -> Staging;
 
     /// Reads and checks all that is staged. What it finds does not stop the state in use.

@@ -149,7 +149,7 @@ figures! {
     /// WAL that the source can still write before it gives up our slot.
     Gauge source_safe_wal_bytes: Option<u64> = source.and_then(|source| source.safe_wal_bytes);
     /// How long ago the archive last held every change. Only the leader knows.
-    Gauge archive_lag_seconds: Option<f64> = node.cluster.archive_status().map(|archive| archive.lag.as_secs_f64());
+    Gauge archive_lag_seconds: Option<f64> = node.cluster.archive_status().filter(|archive| archive.is_lag_known).map(|archive| archive.lag.as_secs_f64());
     /// Bytes that the leader has written to the archive.
     Counter archive_uploaded_bytes: Option<u64> = node.cluster.archive_status().map(|archive| archive.uploaded_bytes);
 

@@ -109,8 +109,19 @@ pub struct Status {
 impl Status {
     /// `None` unless the leader answers, and has an archive.
     pub fn archive_lag_seconds(&self) -> Option<f64> {
+        self.archive_writer()?.archive_lag_seconds
+    }
+
+    pub fn has_archive(&self) -> bool {
+        self.archive_writer().is_some()
+    }
+
+    fn archive_writer(&self) -> Option<&Figures> {
         let reports = self.nodes.iter().flat_map(|member| &member.report);
-        reports.chain([&self.own]).find_map(|report| report.figures.archive_lag_seconds)
+        reports
+            .chain([&self.own])
+            .map(|report| &report.figures)
+            .find(|it| it.archive_uploaded_bytes.is_some())
     }
 }
 

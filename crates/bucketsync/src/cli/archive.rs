@@ -52,7 +52,7 @@ impl Archive {
                     .connect()?
                     .post("archive", &ArchiveOrder::Reset)
                     .await
-                    .context("the archive was not replaced")?;
+                    .context("the reset did not finish")?;
                 drop(progress);
                 remote
                     .print(&reply, |_| "The archive now holds this cluster's data, and nothing else.".into())

@@ -115,7 +115,7 @@ impl Rollout {
             await_version(&client, reply.version).await?;
         }
         // If Postgres and the disks are both restored, only the archive remembers the deploy.
-        if client.status().await.is_ok_and(|status| status.archive_lag_seconds().is_some()) {
+        if client.status().await.is_ok_and(|status| status.has_archive()) {
             let synced: Result<ArchiveReply> = client.post("archive", &ArchiveOrder::Sync).await;
             _ = synced
                 .inspect_err(|why| eprintln!("warning: the archive does not have this deploy yet: {why:#}"));

@@ -132,7 +132,10 @@ impl bucketsync_cluster::Machine for Machine {
 
     fn export(&self, with_voter_part: bool) -> io::Result<(u64, Export)> {
         self.parts(with_voter_part).try_fold(
-            (u64::MAX, Export::default()),
+            (
+                u64::MAX,
+                Export::default().owned_by(STORE, self.store.clone()).owned_by(INDEX, self.index.clone()),
+            ),
             |(least, export), (name, part)| {
                 part.export().map(|(reached, files)| (least.min(reached), export.with(name, files)))
             },

@@ -4,6 +4,7 @@ mod access;
 mod app_tools;
 mod archive;
 mod archive_regions;
+mod archive_upkeep;
 mod both_restored;
 mod cold_starts;
 mod commands;

@@ -1,6 +1,6 @@
 //! Uploading the machine's files, and downloading them.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -87,10 +87,21 @@ impl Archive {
 
     /// The head's image, once all of its chunks and segments are seen to be there.
     pub async fn whole_image(&self, head: &Header) -> Result<Image> {
-        check_segments(head, &self.sequences().await?)?;
-        let (image, present) = (self.image(head).await?, self.chunks().await?);
-        let absent = image.chunks().find(|(chunk, size)| present.get(chunk) != Some(size));
-        absent.map_or(Ok(image), |(chunk, _)| Err(missing(&format!("all or part of {}", chunk.name()))))
+        Ok(self.inventory(head).await?.0)
+    }
+
+    /// The same, with all chunks that were there, and then all segments.
+    pub(crate) async fn inventory(
+        &self,
+        head: &Header,
+    ) -> Result<(Image, HashMap<Chunk, u64>, BTreeSet<u64>)> {
+        let (image, chunks, segments) =
+            (self.image(head).await?, self.chunks().await?, self.sequences().await?);
+        check_segments(head, &segments)?;
+        if let Some((chunk, _)) = image.chunks().find(|(chunk, size)| chunks.get(chunk) != Some(size)) {
+            return Err(missing(&format!("all or part of {}", chunk.name())));
+        }
+        Ok((image, chunks, segments))
     }
 
     /// Uploads what the image of `head` lacks. The caller must write every segment from `generation` on, up to the one that
@@ -122,18 +133,26 @@ impl Archive {
             }
             async move {
                 if let Some(chunk) = held {
-                    return Ok((wanted, chunk));
+                    return Ok((wanted, chunk, false));
                 }
                 sleep_until(turn).await;
                 let bytes = workers.run(move || read(&export, wanted)).await?;
-                self.put_chunk(generation, bytes, reusable).await.map(|chunk| (wanted, chunk))
+                self.put_chunk(generation, bytes, reusable).await.map(|chunk| (wanted, chunk, true))
             }
         });
         let mut image = Image { base, files: listing.into_iter().map(|file| (file, Vec::new())).collect() };
         let (mut uploads, mut done) = (uploads.buffered(UPLOADS_AT_ONCE), 0);
-        while let Some((wanted, chunk)) = uploads.try_next().await? {
+        let mut read_files = BTreeSet::new();
+        while let Some((wanted, chunk, was_read)) = uploads.try_next().await? {
             image.files[wanted.file as usize].1.push(chunk);
+            read_files.extend(was_read.then_some(wanted.file));
             done += u64::from(wanted.bytes);
+            on_progress(done);
+        }
+        // A chunk's checksum vouches for whatever the disk gave. Checking afterwards also finds damage that came meanwhile.
+        for file in read_files {
+            let export = export.clone();
+            workers.run(move || export.scrub(file)).await?;
             on_progress(done);
         }
         let list = serde_json::to_vec(&image).expect("an image is plain data");
@@ -155,7 +174,7 @@ impl Archive {
         Ok(chunks.map(|(chunk, _)| (chunk.checksum, chunk)).collect())
     }
 
-    async fn put_chunk(
+    pub(crate) async fn put_chunk(
         &self,
         generation: u64,
         bytes: Bytes,
@@ -166,13 +185,20 @@ impl Archive {
             return Ok(held);
         }
         let bytes = chunk.encode(&bytes);
+        // A store that turns a write away with 409 also reports that the object exists.
+        let attempt = || async {
+            match self.create(&chunk.name(), bytes.clone()).await? {
+                true => Ok(chunk),
+                false => self.chunk(chunk).await.map(|_| chunk),
+            }
+        };
         for _ in 1..ATTEMPTS {
-            match self.create(&chunk.name(), bytes.clone()).await {
-                Ok(_) => return Ok(chunk),
+            match attempt().await {
+                Ok(chunk) => return Ok(chunk),
                 Err(_) => sleep(RETRY).await,
             }
         }
-        self.create(&chunk.name(), bytes).await.map(|_| chunk)
+        attempt().await
     }
 
     /// Puts the image's files into the `staging` directory of each part. What an earlier attempt left there is not fetched again.

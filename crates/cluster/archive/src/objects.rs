@@ -297,6 +297,25 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_chunk_that_is_turned_away_with_a_conflict_is_sent_again() {
+        let mut was_missed = false;
+        let archive = fake_store(move |request| {
+            let is_read = request[0].starts_with("GET");
+            was_missed |= is_read;
+            let status = if is_read {
+                404
+            } else if was_missed {
+                200
+            } else {
+                409
+            };
+            format!("HTTP/1.1 {status} X\r\nconnection: close\r\netag: a\r\ncontent-length: 0\r\n\r\n").into()
+        });
+        archive.put_chunk(0, "chunk".into(), &Default::default()).await.unwrap();
+        assert!(archive.uploaded_bytes() > 0);
+    }
+
+    #[tokio::test]
     async fn a_large_upload_may_take_longer_than_a_request() {
         let ((arrived, mut arrivals), (answer, answers)) =
             (futures::channel::mpsc::unbounded(), std::sync::mpsc::channel());

@@ -47,6 +47,20 @@ impl Archive {
         Ok(header)
     }
 
+    /// Whether [`Archive::collect`] would delete an image that was current before the writer's cold start.
+    pub async fn has_replaced_an_earlier_incarnation(&self, head: &Header) -> Result<bool> {
+        let (_, _, segments) = self.inventory(head).await?;
+        let Some(&oldest) = segments.range(..head.image.first_segment).next() else { return Ok(false) };
+        match self.segment(oldest).await {
+            Ok(Segment { header: Header { lineage, .. }, .. }) => Ok(lineage.history()
+                == head.lineage.history()
+                && lineage.incarnation() != head.lineage.incarnation()),
+            Err(error @ Error::Unavailable(_)) => Err(error),
+            // Nobody can have restored from it.
+            Err(_) => Ok(false),
+        }
+    }
+
     pub(crate) async fn sequences(&self) -> Result<BTreeSet<u64>> {
         self.list(SEGMENTS, |name, _| sequence_of(name)).await
     }

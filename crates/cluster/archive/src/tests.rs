@@ -108,6 +108,21 @@ async fn only_new_chunks_are_uploaded_and_only_our_useless_objects_are_deleted()
         .for_each(|(name, bytes)| assert!(std::fs::read(folder.path().join(name)).unwrap() == *bytes));
 }
 
+#[tokio::test(start_paused = true)]
+async fn chunks_of_a_lost_log_are_deleted_but_only_beside_a_whole_image() {
+    let (archive, known) = (Archive::on("test", Ok(Box::new(InMemory::new()))), KnownFiles::default());
+    upload(&archive, &[("a", b"old")], (None, &known), 500).await;
+    let head = first_segment(0, upload(&archive, &[("a", b"new")], (None, &known), 0).await.list);
+    archive.append(&head).await.unwrap();
+    let new = Chunk { generation: 0, checksum: bucketsync_transfer::checksum(b"new") };
+    archive.delete(vec![new.name()]).await.unwrap();
+    assert!(matches!(archive.collect(&head.header).await, Err(Error::Damaged(_))));
+    assert_eq!(archive.chunks().await.unwrap().len(), 3);
+    upload(&archive, &[("a", b"new")], (None, &known), 0).await;
+    archive.collect(&head.header).await.unwrap();
+    assert_eq!(Vec::from_iter(archive.chunks().await.unwrap().keys().map(|it| it.generation)), [0, 0]);
+}
+
 /// Three writers take the archive from each other, and each may sleep between any two steps.
 #[tokio::test(start_paused = true)]
 async fn the_head_can_be_restored_whatever_rival_writers_do() {

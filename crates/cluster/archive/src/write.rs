@@ -42,12 +42,13 @@ impl Archive {
     }
 
     /// Deletes all that is older than `head`, and that it does not need. It must have passed [`Archive::check_head`], but may
-    /// have been overtaken since.
+    /// have been overtaken since. Nothing is deleted unless the same listings show all that it needs.
     pub async fn collect(&self, head: &Header) -> Result<()> {
-        let image = self.image(head).await?;
+        let (image, chunks, segments) = self.inventory(head).await?;
         let needed: HashSet<_> = image.chunks().map(|(chunk, _)| chunk).chain([head.image.list]).collect();
-        let is_useless = |chunk: &Chunk| chunk.generation <= head.sequence && !needed.contains(chunk);
-        let (chunks, segments) = (self.chunks().await?, self.sequences().await?);
+        // No writer can have come to a later generation, so such a chunk is left from a log that was lost.
+        let awaited = head.sequence + 1..=segments.last().map_or(0, |last| last + 1);
+        let is_useless = |chunk: &Chunk| !awaited.contains(&chunk.generation) && !needed.contains(chunk);
         let segments = segments.range(..head.image.first_segment).copied().map(segment_name);
         let names = segments.chain(chunks.into_keys().filter(is_useless).map(Chunk::name)).collect();
         self.delete(names).await?;

@@ -239,7 +239,7 @@ pub fn start(
             most_log_bytes: tuning.retain_bytes,
             standing: Default::default(),
             renewals: Default::default(),
-            is_reset_ordered: Default::default(),
+            reset: Default::default(),
             hurry: Default::default(),
         })
     });

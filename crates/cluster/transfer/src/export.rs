@@ -1,9 +1,9 @@
 //! The sending side.
 
 use std::io;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
-use bucketsync_disk::Pinned;
+use bucketsync_disk::{FileSet, Pinned};
 
 use crate::{Identity, Listed, MAX_PIECE_BYTES, Piece, Sealed, Wanted, checksum};
 
@@ -11,6 +11,7 @@ use crate::{Identity, Listed, MAX_PIECE_BYTES, Piece, Sealed, Wanted, checksum};
 #[derive(Default)]
 pub struct Export {
     files: Vec<(&'static str, Pinned)>,
+    owners: Vec<(&'static str, Arc<dyn FileSet>)>,
     identity: OnceLock<Identity>,
 }
 
@@ -19,6 +20,22 @@ impl Export {
     pub fn with(mut self, part: &'static str, files: impl IntoIterator<Item = Pinned>) -> Self {
         self.files.extend(files.into_iter().map(|file| (part, file)));
         self
+    }
+
+    /// Names the state that knows the format of that part's files.
+    pub fn owned_by(mut self, part: &'static str, owner: Arc<dyn FileSet>) -> Self {
+        self.owners.push((part, owner));
+        self
+    }
+
+    /// Has its owner check this file of the listing. Blocks while it reads.
+    pub fn scrub(&self, file: u32) -> io::Result<()> {
+        let (part, file) = &self.files[file as usize];
+        let (_, root) = self.files.iter().find(|it| it.0 == *part).expect("the part has this file");
+        self.owners
+            .iter()
+            .filter(|it| it.0 == *part)
+            .try_for_each(|(_, owner)| owner.scrub_exported(root, file))
     }
 
     pub fn listing(&self) -> Vec<Listed> {

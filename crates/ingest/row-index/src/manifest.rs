@@ -105,7 +105,7 @@ impl Manifest {
         dir.read(NAME)?.map(|bytes| Self::decode(&bytes)).transpose()
     }
 
-    fn decode(bytes: &[u8]) -> Result<Self, IndexError> {
+    pub fn decode(bytes: &[u8]) -> Result<Self, IndexError> {
         let mut reader = Reader(unframe(bytes)?);
         match reader.u8()? {
             FORMAT => {

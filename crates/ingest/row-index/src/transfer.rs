@@ -7,9 +7,10 @@ use std::sync::atomic::Ordering::SeqCst;
 use bucketsync_disk::{FileSet, Fill, Pinned, Staging};
 use bucketsync_model::codec::Malformed;
 
-use crate::manifest::Manifest;
+use crate::manifest::{Manifest, segment_name};
 use crate::run::{Run, merged, segments_of};
-use crate::trailer::Outline;
+use crate::segment::{Depth, Segment};
+use crate::trailer::{Outline, SegmentFile};
 use crate::{IndexError, Key, RowIndex};
 
 impl From<IndexError> for io::Error {
@@ -40,10 +41,36 @@ impl RowIndex {
     }
 }
 
+fn scrub_runs(runs: &[Run]) -> Result<(), IndexError> {
+    segments_of(runs).try_for_each(|segment| Outline::scrub(&segment.file))?;
+    let mut entries = merged(runs, &Key::ALL);
+    while entries.next()?.is_some() {}
+    Ok(())
+}
+
+fn scrub_pinned(root: &Pinned, pinned: &Pinned) -> Result<(), IndexError> {
+    let manifest = Manifest::decode(&root.file.read_at(0, root.len as usize).map_err(IndexError::reading)?)?;
+    let Some(&listing) = manifest.segments.iter().find(|it| segment_name(it.number) == pinned.name) else {
+        // It is the root.
+        return Ok(());
+    };
+    let file = SegmentFile { file: pinned.file.clone(), listing };
+    Outline::scrub(&file)?;
+    let outline = Outline::read(&file)?;
+    let segments = vec![Arc::new(Segment::new(file, outline, Depth::Oldest, &Arc::default()))];
+    // Release 0.3 wrote empty ones.
+    if listing.block_bytes == 0 { Ok(()) } else { scrub_runs(&[Run { id: listing.number, segments }]) }
+}
+
 impl FileSet for RowIndex {
     fn export(&self) -> io::Result<(u64, Vec<Pinned>)> {
         self.flush()?;
         Ok(self.tree.pin().map_err(|error| if error.is_damage() { self.tree.fail(error) } else { error })?)
+    }
+
+    fn scrub_exported(&self, root: &Pinned, file: &Pinned) -> io::Result<()> {
+        Ok(scrub_pinned(root, file)
+            .map_err(|error| if error.is_damage() { self.tree.fail(error) } else { error })?)
     }
 
     fn staging(&self) -> Staging {
@@ -51,11 +78,7 @@ impl FileSet for RowIndex {
     }
 
     fn scrub_staged(&self) -> io::Result<()> {
-        let (_, runs) = self.open_staged()?;
-        segments_of(&runs).try_for_each(|segment| Outline::scrub(&segment.file))?;
-        let mut entries = merged(&runs, &Key::ALL);
-        while entries.next()?.is_some() {}
-        Ok(())
+        Ok(scrub_runs(&self.open_staged()?.1)?)
     }
 
     /// Every block is checked on the way, unless the files are still arriving.

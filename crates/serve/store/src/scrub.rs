@@ -1,17 +1,22 @@
 //! Reads everything back, to find damage before a tablet does.
 
-use bucketsync_disk::Dir;
+use std::sync::Arc;
+
+use bucketsync_disk::{Dir, Pinned};
 use bucketsync_model::{Digest, OpId, Row};
 
 use crate::codec::BucketContext;
-use crate::disk::files::Urgency;
+use crate::disk::files::{Files, Urgency};
 use crate::disk::footer::Outline;
 use crate::disk::page::{Part, Point};
 use crate::disk::record::BucketRecord;
 use crate::disk::root::RootFile;
+use crate::disk::scan::Scan;
+use crate::disk::segment::Segment;
 use crate::error::{At, Error, Result};
 use crate::flush::Flusher;
-use crate::key::LANES;
+use crate::key::{Key, LANES};
+use crate::placement::Table;
 use crate::version::{Version, heads_of};
 
 /// Takes the flusher, so that the file is not being replaced.
@@ -30,6 +35,28 @@ pub(crate) fn version(version: &Version) -> Result<u64> {
         version.scan(lane, |_, records| bucket(version, records))?;
     }
     Ok(version.bytes())
+}
+
+/// Checks every CRC of one file, which the store may have dropped since.
+pub(crate) fn pinned(files: &Arc<Files>, pinned: &Pinned) -> Result<()> {
+    let file = files.open_pinned(pinned);
+    match pinned.name.rsplit_once('-') {
+        None => RootFile::decode(&file.read(0, file.len as usize, Urgency::Flush)?, file.path()).map(drop),
+        Some(("placement", _)) => Table::open(file)?.scrub(),
+        Some(("run", _)) => {
+            Outline::scrub(&file)?;
+            let run = Arc::new(Segment::open(file)?).into();
+            let (mut scan, mut records) =
+                (Scan::new(&[run], Key::first_of_lane(0), Urgency::Flush)?, Vec::new());
+            while scan.next(&mut records)?.is_some() {
+                for page in records.iter().flat_map(|record| record.pages(Point::default(), OpId::ZERO)) {
+                    page?.read(Part::Directory, Part::Markers, Urgency::Flush)?;
+                }
+            }
+            Ok(())
+        }
+        Some(_) => file.read_whole().map(drop),
+    }
 }
 
 /// The head was added up from what each op said of the row that it replaced, so this sum is independent of it.

@@ -31,6 +31,11 @@ impl FileSet for Store {
         Ok(self.flush_and_pin()?)
     }
 
+    fn scrub_exported(&self, _: &Pinned, file: &Pinned) -> io::Result<()> {
+        let files = Files::new(self.home.clone(), &crate::Options { cache_bytes: 0, ..self.options.clone() });
+        Ok(self.note(scrub::pinned(&files, file))?)
+    }
+
     fn staging(&self) -> Staging {
         Staging::within(&self.home)
     }

@@ -4,6 +4,7 @@
 mod fill;
 pub mod imager;
 mod rehearsal;
+mod reset;
 pub mod restore;
 mod status;
 pub mod upload;

@@ -7,12 +7,14 @@ use tokio::time::Instant;
 
 /// Longer than an election and a change of writer take.
 const OVERDUE: Duration = Duration::from_secs(20);
+const FIRST_ANSWER: Duration = Duration::from_secs(3);
 
 /// The leader's view of the archive.
 #[derive(Clone, Debug)]
 pub struct ArchiveStatus {
-    /// How long ago it last held all that was committed. A leader counts from no earlier than its own start.
+    /// How long ago it last held all that was committed. While that is unknown, it is how long this node has led.
     pub lag: Duration,
+    pub is_lag_known: bool,
     pub uploaded_bytes: u64,
     pub problem: Option<String>,
 }
@@ -22,7 +24,9 @@ pub struct ArchiveStatus {
 pub struct Standing {
     /// A restore would get the entries before this.
     pub end: u64,
-    pub whole_at: Instant,
+    /// It was whole this long before this instant. `None` until a head has been read or written.
+    pub whole_at: Option<(Instant, Duration)>,
+    began: Instant,
     /// Why this cluster may not write.
     pub refusal: Option<String>,
     /// What the log is waiting for.
@@ -42,7 +46,8 @@ impl Standing {
     pub fn new() -> Self {
         Self {
             end: 0,
-            whole_at: Instant::now(),
+            whole_at: None,
+            began: Instant::now(),
             refusal: None,
             delay: None,
             is_failing: false,
@@ -69,18 +74,27 @@ impl Standing {
     }
 
     pub fn status(&self, archive: &Archive) -> ArchiveStatus {
-        let (url, lag) = (archive.url(), self.whole_at.elapsed());
+        let (url, lag) =
+            (archive.url(), self.whole_at.map_or(self.began.elapsed(), |(at, before)| at.elapsed() + before));
         let problem = if let Some(why) = &self.refusal {
             Some(format!(
                 "nothing is written to the archive {url}: {why}. Give this cluster a prefix of its own, or run \
                  `bucketsync archive reset --yes` to replace what is there"
             ))
+        } else if self.whole_at.is_none() && (self.is_failing || self.delay.is_none() && lag > FIRST_ANSWER) {
+            let why = self.delay.as_deref().unwrap_or("its store does not answer");
+            Some(format!("the archive {url} may be far behind: {why}"))
         } else if lag > OVERDUE {
             let why = self.delay.as_deref().unwrap_or("its store is slow, or does not answer");
             Some(format!("the archive {url} is {} s behind: {why}", lag.as_secs()))
         } else {
             self.upkeep_failure.as_ref().map(|why| format!("the archive {url} cannot be renewed: {why}"))
         };
-        ArchiveStatus { lag, uploaded_bytes: archive.uploaded_bytes(), problem }
+        ArchiveStatus {
+            lag,
+            is_lag_known: self.whole_at.is_some(),
+            uploaded_bytes: archive.uploaded_bytes(),
+            problem,
+        }
     }
 }

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, UNIX_EPOCH};
 
 use bucketsync_archive::ownership::{Claimant, Right, continues};
@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::ArchiveStatus;
 use super::imager::{Imager, Progress};
+use super::reset::Reset;
 use super::status::Standing;
 use crate::host::{WallClock, Workers};
 use crate::identity::NodeIdentity;
@@ -64,7 +65,7 @@ pub struct Uploader {
     /// `None` unless this node leads.
     pub standing: watch::Sender<Option<Standing>>,
     pub renewals: AtomicU64,
-    pub is_reset_ordered: AtomicBool,
+    pub reset: Reset,
     pub hurry: Notify,
 }
 
@@ -108,12 +109,28 @@ impl Uploader {
     /// Returns once it holds nothing but an image that was taken after the call, and later entries. With `is_reset`, it is
     /// uploaded afresh, whoever wrote it.
     pub async fn renew(&self, is_reset: bool, limit: Duration) -> std::result::Result<(), crate::Error> {
-        if is_reset && self.standing.borrow().is_some() {
-            self.is_reset_ordered.store(true, SeqCst);
-            self.update(|standing| standing.refusal = None);
-            self.hurry.notify_one();
-            self.wait(limit, |_| !self.is_reset_ordered.load(SeqCst)).await?;
+        if is_reset {
+            self.reset(limit).await?;
         }
+        self.purge(limit).await.map_err(|why| match is_reset {
+            true => crate::Error::refused(format!(
+                "the archive was replaced, but still has its old objects: {why}"
+            )),
+            false => why,
+        })
+    }
+
+    /// Returns once the head is ours. The order ends with this call.
+    async fn reset(&self, limit: Duration) -> std::result::Result<(), crate::Error> {
+        let _order = self.reset.order().await;
+        self.update(|standing| standing.refusal = None);
+        self.wait(limit, |_| !self.reset.is_ordered()).await.map_err(|why| {
+            let outcome = if self.reset.is_writing() { "may have been" } else { "was not" };
+            crate::Error::refused(format!("the archive {outcome} replaced: {why}"))
+        })
+    }
+
+    async fn purge(&self, limit: Duration) -> std::result::Result<(), crate::Error> {
         let applied = self.storage.applier().machine_end();
         loop {
             let renewal = self.renewals.fetch_add(1, SeqCst) + 1;
@@ -158,7 +175,6 @@ impl Uploader {
     pub async fn run(self: Arc<Self>, mut leadership: watch::Receiver<Option<Leader>>) {
         loop {
             let leader = until(&mut leadership, |it| it.clone().filter(|leader| !leader.is_ended())).await;
-            self.is_reset_ordered.store(false, SeqCst);
             self.standing.send_replace(Some(Standing::new()));
             tokio::select! {
                 biased;
@@ -171,21 +187,24 @@ impl Uploader {
 
     async fn keep_up(&self, leader: &Leader) -> Infallible {
         loop {
-            let Err(error) = self.write_chain(leader).await;
-            let is_refusal = matches!(error, Error::Refused(_) | Error::Fenced);
-            if !(is_refusal && self.is_reset_ordered.load(SeqCst)) {
+            let attempt = async {
+                let Err(error) = self.write_chain(leader).await;
                 self.update(|standing| standing.note_failure(&error));
                 let pause = if let Error::Refused(_) = error { REFUSED_RETRY } else { RETRY };
                 _ = timeout(pause, self.hurry.notified()).await;
+            };
+            tokio::select! {
+                biased;
+                () = self.reset.ordered_or_withdrawn() => {}
+                () = attempt => {}
             }
         }
     }
 
     async fn write_chain(&self, leader: &Leader) -> Result<Infallible> {
-        let is_reset = self.is_reset_ordered.load(SeqCst);
+        let is_reset = self.reset.is_ordered();
         let (next, head, is_continued) = self.claim(leader, is_reset).await?;
         self.archive.check_fencing().await?;
-        self.is_reset_ordered.fetch_and(!is_reset, SeqCst);
         self.update(|standing| standing.refusal = None);
         let new_image = match is_continued {
             true => None,
@@ -195,7 +214,7 @@ impl Uploader {
         let chain =
             Chain { head: watch::Sender::new(head.filter(|_| is_continued)), new_image: new_image.into() };
         tokio::select! {
-            Err(error) = self.ship(leader, &chain, next, source) => match error {
+            Err(error) = self.ship(leader, &chain, next, source, is_reset) => match error {
                 Error::Fenced if is_reset && chain.head.borrow().is_none() => Err(still_written()),
                 error => Err(error),
             },
@@ -226,6 +245,13 @@ impl Uploader {
             if let Right::Refused(why) = right {
                 return Err(Error::Refused(why));
             }
+            if let Some(head) = &head {
+                let age =
+                    (self.wall_clock)().duration_since(UNIX_EPOCH + Duration::from_millis(head.time_ms));
+                self.update(|standing| {
+                    _ = standing.whole_at.get_or_insert((Instant::now(), age.unwrap_or_default() + INTERVAL))
+                });
+            }
             end.inspect(|end| self.pin(*end));
             match right {
                 Right::Unknown => {
@@ -250,7 +276,6 @@ impl Uploader {
         if self.archive.head().await?.next == next {
             return Ok(());
         }
-        self.is_reset_ordered.store(false, SeqCst);
         Err(still_written())
     }
 
@@ -272,13 +297,14 @@ impl Uploader {
         chain: &Chain,
         mut sequence: u64,
         mut source: Source,
+        mut is_reset: bool,
     ) -> Result<Infallible> {
         let (log, mut written_at) = (self.storage.log(), None::<Instant>);
         // The sequence number and first index of each segment that an image might follow on from.
         let mut starts = VecDeque::from_iter(
             chain.head.borrow().iter().map(|it| (it.image.first_segment, it.image.first_entry)),
         );
-        while !self.is_reset_ordered.load(SeqCst) {
+        loop {
             let (head, began, committed) =
                 (chain.head.borrow().clone(), Instant::now(), log.progress().committed);
             let (mut last, least_end) = match (&head, &*chain.new_image.lock()) {
@@ -328,24 +354,30 @@ impl Uploader {
                     imager,
                     log_bytes,
                 };
+                if is_reset {
+                    self.reset.note_writing();
+                }
                 self.append(leader, &Segment { header: header.clone(), entries }).await?;
                 if new_image.is_some() || written_at.is_none_or(|at| at.elapsed() >= LONG_PAUSE) {
                     self.archive.check_head(sequence).await?;
                 }
                 chain.head.send_replace(Some(header));
+                if std::mem::take(&mut is_reset) {
+                    self.reset.finish();
+                }
                 (sequence, written_at) = (sequence + 1, Some(Instant::now()));
             }
             self.pin(end);
             self.update(|standing| {
                 standing.note_progress(None);
                 standing.end = end;
-                standing.whole_at = if end == committed { began } else { standing.whole_at };
+                standing.whole_at =
+                    if end == committed { Some((began, Duration::ZERO)) } else { standing.whole_at };
             });
             if end == committed {
                 _ = tokio::time::timeout_at(began + INTERVAL, self.hurry.notified()).await;
             }
         }
-        Err(Error::Fenced)
     }
 
     /// One segment's worth of entries, and their size.
@@ -409,19 +441,24 @@ impl Uploader {
                     (served, is_damaged, has_garbage) = (renewal, false, true);
                 }
                 let head = until(&mut heads, Clone::clone).await;
-                if has_garbage {
-                    self.archive.collect(&head).await?;
-                    self.update(|standing| standing.purged = (head.image.first_entry, served));
-                    has_garbage = false;
-                }
-                if audited_at.elapsed() >= AUDIT_INTERVAL {
-                    audited_at = Instant::now();
-                    if let Err(Error::Damaged(why)) = self.archive.whole_image(&head).await {
+                let audit = async {
+                    if has_garbage {
+                        self.ensure_nobody_restores(&head).await?;
+                        self.archive.collect(&head).await?;
+                        self.update(|standing| standing.purged = (head.image.first_entry, served));
+                        has_garbage = false;
+                    } else if audited_at.elapsed() >= AUDIT_INTERVAL {
+                        self.archive.whole_image(&head).await?;
+                        audited_at = Instant::now();
+                    }
+                    Ok(())
+                };
+                audit.await.inspect_err(|error| {
+                    if let Error::Damaged(why) = error {
                         tracing::warn!("the archive is damaged, and will be mended: {why}");
                         is_damaged = true;
                     }
-                }
-                Ok::<_, Error>(())
+                })
             };
             let failure = upkeep.await.err().map(|error| error.to_string());
             // Each attempt at an image flushes the machine.
@@ -432,8 +469,27 @@ impl Uploader {
     }
 
     async fn is_image_in_use(&self) -> bool {
-        let voters = self.surveyor.members().await.into_iter().filter(|member| member.voter);
-        voters.filter_map(|voter| voter.status).any(|status| status.fill.is_some())
+        self.surveyor
+            .members()
+            .await
+            .into_iter()
+            .filter_map(|it| it.status)
+            .any(|status| status.fill.is_some())
+    }
+
+    /// Nodes restore what was there at the cold start, and one that is silent may still be reading it.
+    async fn ensure_nobody_restores(&self, head: &Header) -> Result<()> {
+        let mut members = self.surveyor.members().await.into_iter();
+        let Some(member) = members.find(|it| it.status.as_ref().is_none_or(|it| it.fill.is_some())) else {
+            return Ok(());
+        };
+        if !self.archive.has_replaced_an_earlier_incarnation(head).await? {
+            return Ok(());
+        }
+        Err(Error::Unavailable(format!(
+            "{} may still be restoring from its last image, which is kept until that node says otherwise or is removed",
+            member.name
+        )))
     }
 
     async fn machine_bytes(&self) -> io::Result<u64> {

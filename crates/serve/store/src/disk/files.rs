@@ -74,6 +74,10 @@ impl Files {
         Ok(self.wrap(name.into(), file, len, true))
     }
 
+    pub fn open_pinned(self: &Arc<Self>, pinned: &bucketsync_disk::Pinned) -> DataFile {
+        self.wrap(pinned.name.clone(), pinned.file.clone(), pinned.len, true)
+    }
+
     fn wrap(self: &Arc<Self>, name: String, file: File, len: u64, is_old: bool) -> DataFile {
         // The kernel's read-ahead would fetch megabytes around each block. Scans read large pieces by themselves.
         file.expect_random_reads();

@@ -61,14 +61,16 @@ pub struct RootFile {
 
 impl RootFile {
     pub fn read(dir: &Dir) -> Result<Option<Self>> {
-        let path = dir.join(NAME);
-        let Some(bytes) = dir.read(NAME)? else { return Ok(None) };
-        let mut reader = Reader(&bytes);
-        if reader.u32().at(&path)? != crc32fast::hash(reader.0) {
-            return Err(Malformed("it fails its CRC")).at(&path);
+        dir.read(NAME)?.map(|bytes| Self::decode(&bytes, &dir.join(NAME))).transpose()
+    }
+
+    pub fn decode(bytes: &[u8], path: &std::path::Path) -> Result<Self> {
+        let mut reader = Reader(bytes);
+        if reader.u32().at(path)? != crc32fast::hash(reader.0) {
+            return Err(Malformed("it fails its CRC")).at(path);
         }
-        match reader.u32().at(&path)? {
-            format @ 2..=FORMAT => Ok(Some(Self { format, json: reader.0.to_vec() })),
+        match reader.u32().at(path)? {
+            format @ 2..=FORMAT => Ok(Self { format, json: reader.0.to_vec() }),
             found => Err(Error::Format { found, supported: FORMAT }),
         }
     }

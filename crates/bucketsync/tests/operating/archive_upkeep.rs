@@ -1,0 +1,88 @@
+//! A sound archive stays sound, and what is said of it is true.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+
+use bucketsync_testkit::{Node, wait_for};
+
+use crate::archive::{Bucket, await_marker, await_problem};
+use crate::support::*;
+
+const RESET: [&str; 3] = ["archive", "reset", "--yes"];
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_flipped_bit_on_the_leaders_disk_does_not_reach_the_archive() {
+    for part in ["store/current/run-", "index/"] {
+        let bucket = Bucket::folder();
+        let (cluster, _postgres) = bucket.start(1).await;
+        let node = cluster.node(0);
+        node.admin(&["compact"]).await.unwrap();
+        node.admin(&RESET).await.unwrap();
+        let files = node.data_files().into_iter().map(|(path, bytes)| (bytes, node.data_dir().join(path)));
+        let (bytes, path) = files.filter(|(_, path)| path.to_str().unwrap().contains(part)).max().unwrap();
+        let (file, mut byte) = (File::options().read(true).write(true).open(path).unwrap(), [0]);
+        file.read_exact_at(&mut byte, bytes / 2).unwrap();
+        file.write_all_at(&[byte[0] ^ 1], bytes / 2).unwrap();
+        // It fails, unless a merge has just replaced that file.
+        _ = node.admin(&RESET).await;
+        node.kill();
+        bucket.assert_sound(&cluster);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_leader_replaces_an_image_whose_list_is_missing() {
+    let bucket = Bucket::folder();
+    let (cluster, _postgres) = bucket.start(3).await;
+    let first = bucket.objects("log").remove(0).0;
+    bucket.objects("data").iter().for_each(|(path, _)| fs::remove_file(path).unwrap());
+    cluster.leader().await.unwrap().kill();
+    wait_for("a new image", async || (!first.exists()).then_some(())).await.unwrap();
+    bucket.assert_sound(&cluster);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_leader_claims_no_lag_for_an_archive_that_it_has_not_reached() {
+    let bucket = Bucket::folder();
+    let (cluster, _postgres) = bucket.start(3).await;
+    bucket.set_away(true);
+    cluster.leader().await.unwrap().kill();
+    let leader = cluster.leader().await.unwrap();
+    await_problem(leader, "may be far behind").await;
+    assert!(leader.metric("bucketsync_archive_lag_seconds").await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reset_that_has_failed_does_not_run_later() {
+    let (bucket, other) = (Bucket::folder(), postgres());
+    drop(bucket.start(1).await);
+    let cluster = bucket.builder(&other, 1).start().await.unwrap();
+    let (node, objects) = (cluster.node(0), bucket.objects("log"));
+    await_problem(node, "another cluster").await;
+    bucket.set_away(true);
+    assert_has(&format!("{:#}", node.admin(&RESET).await.unwrap_err()), "was not replaced");
+    bucket.set_away(false);
+    await_problem(node, "another cluster").await;
+    assert!(bucket.objects("log") == objects);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_image_of_a_restore_is_kept_while_a_voter_is_silent() {
+    let bucket = Bucket::folder();
+    let (cluster, _postgres) = bucket.start(3).await;
+    cluster.nodes().iter().for_each(Node::kill);
+    cluster.nodes().iter().try_for_each(Node::wipe).unwrap();
+    let image = bucket.objects("data");
+    let is_kept = || image.iter().all(|(path, _)| path.exists());
+    cluster.nodes().iter().try_for_each(Node::start).unwrap();
+    cluster.wait_ready().await.unwrap();
+    await_marker(&cluster).await;
+    let leader = cluster.leader().await.unwrap();
+    let silent = cluster.nodes().iter().find(|it| it.data_dir() != leader.data_dir()).unwrap();
+    silent.pause_and_wait().unwrap();
+    assert_has(&format!("{:#}", leader.admin(&RESET).await.unwrap_err()), "may still be restoring");
+    assert!(is_kept());
+    silent.resume().unwrap();
+    leader.admin(&RESET).await.unwrap();
+    assert!(!is_kept());
+}
