@@ -54,7 +54,11 @@ impl Rollback {
         let history: ConfigHistory = self.rollout.remote.connect()?.get("config", &()).await?;
         let ConfigVersion { version, config, is_unfinished, .. } = match self.version {
             Some(version) => find(&history, version)?,
-            None => current(&history)?.previous().context("there is no earlier sync config to go back to")?,
+            None if current(&history)?.is_last_deploy_undone => bail!(
+                "the leader refused the last deploy and has already undone it; to go further back, name a version \
+                 that `config --history` lists"
+            ),
+            None => history.previous().context("there is no earlier sync config to go back to")?,
         };
         let origin = format!("sync config {version}");
         eprintln!("Going back to the text of {origin}.");

@@ -4,12 +4,34 @@
 //! very file and save the active config to it. So a text that the cluster knows is no edit, with one exception: the
 //! files alone have been changed, and are changed back.
 
+use itertools::iproduct;
 use serde::{Deserialize, Serialize};
+
+use crate::config_hash;
 
 /// How many texts are told apart from edits.
 pub const TEXTS_REMEMBERED: usize = 256;
 
-/// A node's file, as its [hash](crate::config_hash).
+const MAX_FINAL_LINE_BREAKS: usize = 8;
+
+/// The hashes by which a text may be known, its own first. Editors, checkouts, shells and `!file` change its line ends, its
+/// byte order mark and the line breaks at its end, none of which has a meaning.
+pub fn spellings(config: &str) -> Vec<u64> {
+    let bare = config.trim_start_matches('\u{feff}').trim_end_matches(['\r', '\n']);
+    let unix = bare.replace("\r\n", "\n");
+    let windows = unix.replace('\n', "\r\n");
+    let mut hashes = vec![config_hash(config)];
+    for (mark, body, line_break) in iproduct!(["", "\u{feff}"], [bare, &unix, &windows], ["\n", "\r\n"]) {
+        let mut text = format!("{mark}{body}");
+        for _ in 0..=MAX_FINAL_LINE_BREAKS {
+            hashes.push(config_hash(&text));
+            text.push_str(line_break);
+        }
+    }
+    hashes
+}
+
+/// A node's file, as its [hash](config_hash).
 #[derive(Clone, Copy, Debug)]
 pub struct Offer {
     pub file: u64,
@@ -37,6 +59,15 @@ pub struct ConfigFiles {
 impl ConfigFiles {
     pub fn known(&self) -> &[u64] {
         &self.known
+    }
+
+    /// The offer of `config`, under the hash by which that text is known here.
+    pub fn recognize(&self, config: &str, offer: Offer) -> Offer {
+        let hashes = spellings(config);
+        let is_met = |hash: &&u64| self.known.contains(hash) || self.refused_files.contains(hash);
+        let Some(&file) = hashes.iter().find(is_met) else { return offer };
+        let previous = offer.previous.map(|it| if hashes.contains(&it) { file } else { it });
+        Offer { file, previous, ..offer }
     }
 
     pub fn is_edit(&self, Offer { file, previous, previous_version }: Offer) -> bool {

@@ -32,6 +32,9 @@ pub struct ConfigHistory {
     /// A later deploy than any of these, which the nodes have lost.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lost: Option<u64>,
+    /// Whether the leader has undone the last deploy, which leaves nothing for a rollback to undo.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_last_deploy_undone: bool,
     /// The versions that are kept, newest first. The active and the pending one are among them.
     pub versions: Vec<ConfigVersion>,
 }
@@ -52,7 +55,10 @@ impl ConfigHistory {
             each.standby_until_unix_ms = standby.map(|it| it.until_unix_ms);
         }
         versions.sort_by_key(|it| std::cmp::Reverse(it.version));
-        Ok(Self { active, pending, lost, versions })
+        // Any later deploy has replaced the text that the leader went back to.
+        let replaced = versions.iter().find(|it| it.config != versions[0].config).map(|it| &it.version);
+        let is_last_deploy_undone = configs.undone_versions.iter().max() > replaced;
+        Ok(Self { active, pending, lost, is_last_deploy_undone, versions })
     }
 
     pub fn get(&self, version: u64) -> Option<&ConfigVersion> {

@@ -30,7 +30,7 @@ use tokio::time::Instant;
 use self::takeover::Takeovers;
 use crate::api::request::Responder;
 use crate::config::deployed::Configs;
-use crate::config::files::Offer;
+use crate::config::files::{Offer, spellings};
 use crate::recorder::Recorder;
 use crate::rows::definition_diff::{Count, DefinitionDiff};
 use crate::rows::rules::{ReaderIndex, Rules};
@@ -289,9 +289,11 @@ impl Deploys {
 
     fn offer(&mut self, writer: &mut Writer, config: &str, offer: Offer, responder: Responder) {
         let (configs, file) = (&writer.state().configs, offer.file);
-        let is_news = configs.newest().is_none() || configs.files.is_edit(offer);
+        let is_news =
+            configs.newest().is_none() || configs.files.is_edit(configs.files.recognize(config, offer));
         // After a restore, any other file may be older than the config that was lost.
-        if !writer.state().identity.recorded.required_config.map_or(is_news, |lost| lost.hash == file) {
+        let lost = writer.state().identity.recorded.required_config;
+        if !lost.map_or(is_news, |lost| spellings(config).contains(&lost.hash)) {
             let version = configs.newest().map_or(0, |newest| newest.version);
             if is_news {
                 writer.state_mut().configs.files.note(file);
@@ -303,6 +305,9 @@ impl Deploys {
             );
         }
         let outcome = self.start_deploy(writer, config, IfMissing::Wait);
+        if let (Ok(_), Some(lost)) = (&outcome, &mut writer.state_mut().identity.recorded.required_config) {
+            lost.hash = file;
+        }
         let Configs { files, unchecked_deploys, .. } = &mut writer.state_mut().configs;
         if let (Ok(_), Some(unchecked)) = (&outcome, unchecked_deploys.last_mut()) {
             unchecked.file = Some(file);

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::limits::afford;
 use super::source::Origin;
 use crate::config::deployed::Configs;
+use crate::config::files::spellings;
 use crate::config::files::{TEXTS_REMEMBERED, remember};
 use crate::config_hash;
 
@@ -282,9 +283,8 @@ impl Successor<'_> {
         let is_lost = if self.is_founder && found.history != self.history {
             // A file that the last cluster never saw is an edit, and is deployed as it would have been there.
             let may_be_old = |hash| found.files.contains(&hash) || found.files.len() >= TEXTS_REMEMBERED;
-            configs.is_from_file()
-                && configs.newest().is_some_and(|newest| may_be_old(config_hash(&newest.config)))
-                && !theirs.is_of(configs.newest())
+            let hashes = configs.newest().map_or(Vec::new(), |newest| spellings(&newest.config));
+            configs.is_from_file() && hashes.iter().copied().any(may_be_old) && !hashes.contains(&theirs.hash)
         } else {
             theirs.version >= ours.version
         };

@@ -229,6 +229,16 @@ async fn a_deploy_that_was_undone_is_not_what_a_rollback_goes_to() {
 }
 
 #[tokio::test]
+async fn the_history_tells_that_the_last_deploy_was_undone_until_the_next() {
+    let mut rig = start_from_file().await;
+    stop_source(&mut rig).await;
+    let refused = rig.begin_deploy(TYPO).await.version;
+    assert!(undo(&mut rig, refused).await.is_last_deploy_undone);
+    rig.active(rig.begin_deploy(WIDE).await.version).await;
+    assert!(!history(&rig).await.is_last_deploy_undone);
+}
+
+#[tokio::test]
 async fn a_deploy_that_was_undone_does_not_cancel_an_unchecked_one_before_it() {
     let mut rig = start_from_file().await;
     stop_source(&mut rig).await;
@@ -251,4 +261,17 @@ async fn a_file_that_was_undone_is_tried_again_and_may_be_edited_back() {
         rig.sql("ALTER TABLE notes ADD id int");
         assert!(rig.offer(next, Some(NO_ID)).await.started);
     }
+}
+
+#[tokio::test]
+async fn a_file_that_differs_only_in_line_ends_does_not_undo_a_rollback() {
+    let rig = start_from_file().await;
+    let wide = format!("# For all.\n{WIDE}\n");
+    for config in [&wide, BY_LIST] {
+        rig.active(rig.begin_deploy(config).await.version).await;
+    }
+    for file in [wide.trim_end(), &wide.replace('\n', "\r\n"), &format!("\u{feff}{wide}\n")] {
+        assert!(!rig.offer(file, Some(BY_LIST)).await.started, "{file:?}");
+    }
+    assert!(rig.offer(WIDE, Some(BY_LIST)).await.started);
 }
