@@ -60,7 +60,7 @@ pub enum WriteRequest {
     /// The client has chosen this number itself.
     Choose(u64),
     /// The client has a stream open, and may await a number of which we have no record. It is assigned one, unless it
-    /// has a record after all.
+    /// has a record after all, and no other user has asked from its device since.
     Enroll,
     /// The client may have chosen a higher number than its record, which this op wrote, in a history that is lost. It is
     /// assigned one, unless it has chosen again since. This and [`WriteRequest::Choose`] write the record anew to show that.

@@ -36,6 +36,15 @@ pub async fn answer(node: &Arc<Node>, question: Question) -> Bytes {
             let applied = node.cluster.barrier().await.map_err(|error| unavailable(error.into()));
             encode(applied.map(|_| node.server.enforce_revocations()))
         }
+        Question::Presence(presence) => {
+            node.expected_replicas.note(presence);
+            encode(Ok(()))
+        }
+        Question::ExpectedReplicas => encode(Ok(node.expected_replicas.names(&node.cluster.status().voters))),
+        Question::Connected(devices) => {
+            let server = node.server.clone();
+            encode(Ok(blocking(move || server.connected_among(devices)).await))
+        }
         Question::SealForErasure => encode(erasure::seal(node).await.map_err(unavailable)),
         Question::EraseFiles(order) => encode(erasure::erase(node, *order).await.map_err(unavailable)),
         Question::ConfirmErasure(of) => encode(erasure::confirm(node, of).await.map_err(unavailable)),

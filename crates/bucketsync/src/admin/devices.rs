@@ -1,13 +1,13 @@
 //! Lists the fleet's devices, and revokes them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
 use bucketsync_devices::{Device, Page, Query, SentCheckpoint};
-use bucketsync_ingest::{Reply, Request, RevokeRequest};
+use bucketsync_ingest::{Refusal, Reply, Request, RevokeRequest};
 use bucketsync_model::{Revocation, Revocations};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -20,6 +20,7 @@ use crate::node::{Node, Question};
 pub const MAX_PAGE: usize = 2_000;
 const DEFAULT_PAGE: usize = 100;
 const LIST_LIMIT: Duration = Duration::from_secs(10);
+const CONNECTED_LIMIT: Duration = Duration::from_secs(3);
 const RECORD_LIMIT: Duration = Duration::from_secs(10);
 const ENFORCE_LIMIT: Duration = Duration::from_secs(3);
 
@@ -103,10 +104,14 @@ pub async fn list(State(node): Shared, Json(request): Json<ListRequest>) -> Answ
     let query =
         Query { user_id: request.user, away_since_unix_ms, open_since_unix_ms, from: request.from, limit };
     let (Page { devices, next }, revocations) = (find(&node, query).await?, revocations(&node));
+    let ids = |device: &Device| (device.user_id.clone(), device.client_id.clone());
+    let open =
+        devices.iter().filter(|it| it.ended.is_none() && it.last_contact_unix_ms >= open_since_unix_ms);
+    let connected = still_connected(&node, open.map(ids).collect()).await;
     let describe = |device: Device| Listed {
         is_revoked: revocations.covers(&device.user_id, &device.client_id),
         is_told_to_delete: device.is_told_to_delete(),
-        is_connected: device.ended.is_none() && device.last_contact_unix_ms >= open_since_unix_ms,
+        is_connected: connected.contains(&ids(&device)),
         user_id: device.user_id,
         client_id: device.client_id,
         last_contact_unix_ms: device.last_contact_unix_ms,
@@ -116,6 +121,23 @@ pub async fn list(State(node): Shared, Json(request): Json<ListRequest>) -> Answ
         app_metadata: serde_json::from_str(&device.app_metadata).unwrap_or_default(),
     };
     Ok(Json(Listing { devices: devices.into_iter().map(describe).collect(), next }))
+}
+
+/// A node that dies does not report the end of its streams, so the living are asked.
+async fn still_connected(
+    node: &Arc<Node>,
+    devices: BTreeSet<(String, String)>,
+) -> BTreeSet<(String, String)> {
+    if devices.is_empty() {
+        return devices;
+    }
+    let (names, question) = (node.member_names().await, Question::Connected(devices.clone()));
+    let answers = node.ask_each::<BTreeSet<_>>(&names, question, CONNECTED_LIMIT).await;
+    // A node of an earlier release cannot say.
+    if answers.iter().any(|answer| matches!(answer, Err(Refusal::Invalid(_)))) {
+        return devices;
+    }
+    answers.into_iter().flatten().flatten().collect()
 }
 
 /// Asks one voter after another. This node comes first, and the leader, which is surely up, second.
@@ -140,23 +162,30 @@ pub async fn in_force(State(node): Shared) -> Answer<Vec<Revocation>> {
     Ok(Json(revocations(&node).in_force().cloned().collect()))
 }
 
+/// Returns the nodes that have not confirmed, with every read replica that may still have its data.
+async fn enforce(node: &Arc<Node>) -> Vec<String> {
+    let ask = async {
+        let names = node.member_names().await;
+        let answers = node.ask_each::<()>(&names, Question::EnforceRevocations, ENFORCE_LIMIT).await;
+        BTreeMap::from_iter(names.into_iter().zip(answers.iter().map(Result::is_ok)))
+    };
+    let (mut confirmed, absent) = tokio::join!(ask, node.cluster.absent_replicas(&[]));
+    absent.into_iter().for_each(|name| _ = confirmed.entry(name).or_default());
+    confirmed.into_iter().filter_map(|(name, has_confirmed)| (!has_confirmed).then_some(name)).collect()
+}
+
 pub async fn revoke(State(node): Shared, Json(order): Json<Order>) -> Answer<Revoked> {
     let Reply::Revocation(order) = ask_ingest(&node, Request::Revoke(order.into())).await? else {
         return Err(Refused::unexpected_reply());
     };
     let (user, client) = (&order.user_id, order.client_id.as_deref());
     info!(user, client, is_undone = !order.is_in_force, "an operator changed a revocation");
-    let names = node.member_names().await;
-    let (answers, recorded) = tokio::join!(
-        node.ask_each::<()>(&names, Question::EnforceRevocations, ENFORCE_LIMIT),
-        timeout(RECORD_LIMIT, node.ingest.request(Request::RecordRevocations))
-    );
+    let (unconfirmed, recorded) =
+        tokio::join!(enforce(&node), timeout(RECORD_LIMIT, node.ingest.request(Request::RecordRevocations)));
     let unrecorded_because = match recorded {
         Ok(outcome) => outcome.err().map(|why| why.to_string()),
         Err(_) => Some("the source did not answer in time".into()),
     };
-    let unconfirmed =
-        names.into_iter().zip(answers).filter_map(|(name, it)| it.is_err().then_some(name)).collect();
 
     let from = Some((user.clone(), client.unwrap_or_default().into()));
     let first = find(&node, Query { user_id: Some(user.clone()), from, limit: 1, ..Query::default() }).await;

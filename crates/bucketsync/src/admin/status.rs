@@ -140,7 +140,7 @@ pub struct StatusQuery {
 }
 
 pub async fn get(State(node): Shared, Query(StatusQuery { detail }): Query<StatusQuery>) -> Json<Status> {
-    let (source, members) = tokio::join!(node.source_status(), node.cluster.members());
+    let (source, members) = tokio::join!(node.source_status(), node.members());
     let answering = members.iter().filter(|member| member.status.is_some());
     let names: Vec<_> = answering.map(|member| member.name.clone()).collect();
     let reports = node.ask_each::<Report>(&names, Question::Report, PEER_LIMIT).await;
@@ -153,7 +153,14 @@ pub async fn get(State(node): Shared, Query(StatusQuery { detail }): Query<Statu
     let own = Report::of(&node);
     let history = if detail { node.history.samples() } else { Vec::new() };
     let buckets = if detail { Some(rankings(&node).await) } else { None };
-    let problems = problems(&own, source.as_ref(), &nodes);
+    let mut problems = problems(&own, source.as_ref(), &nodes);
+    if node.machine.has_revocations() {
+        let is_old =
+            |member: &&Member| member.report.as_ref().is_some_and(|it| it.version.starts_with("0.3."));
+        problems.extend(nodes.iter().filter(is_old).map(|Member { name, .. }| {
+            format!("{name}: its release knows no revocations, so it is sent no more of the log; upgrade it")
+        }));
+    }
     let mut warnings = once_for_all_nodes(&own, &nodes, |report| &report.keys.warnings);
     warnings.extend(once_for_all_nodes(&own, &nodes, |report| &report.joins_that_would_pay));
     let zones = nodes.iter().filter(|it| it.voter).map(|it| it.report.as_ref()?.cluster.zone.as_ref());

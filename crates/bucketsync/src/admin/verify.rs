@@ -40,6 +40,9 @@ pub struct Verdict {
     /// The prefixes whose buckets differ from the row index on every node. A repair gives them new names.
     #[serde(default)]
     pub damaged: BTreeSet<String>,
+    /// Read replicas that were stopped or have long been silent, and so were not checked.
+    #[serde(default)]
+    pub away: Vec<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -51,7 +54,8 @@ pub struct NodeVerdict {
 
 pub async fn post(State(node): Shared, request: Option<Json<VerifyRequest>>) -> Answer<Verdict> {
     let Json(VerifyRequest { repair }) = request.unwrap_or_default();
-    let names = node.member_names().await;
+    let (names, mut away) = tokio::join!(node.member_names(), node.cluster.absent_replicas(&[]));
+    away.retain(|name| !names.contains(name));
     let renew = || node.ask_each::<()>(&names, Question::KeepTotals, RENEWAL_LIMIT);
     renew().await;
     let keep_renewing = async {
@@ -61,7 +65,7 @@ pub async fn post(State(node): Shared, request: Option<Json<VerifyRequest>>) -> 
         }
     };
     tokio::select! {
-        verdict = verify(&node, &names, repair) => verdict.map(Json),
+        verdict = verify(&node, &names, repair) => Ok(Json(Verdict { away, ..verdict? })),
         never = keep_renewing => never,
     }
 }
@@ -115,6 +119,7 @@ async fn compare(node: &Arc<Node>, names: &[String], repair: bool) -> Result<Ver
         source,
         nodes,
         damaged,
+        away: Vec::new(),
     })
 }
 

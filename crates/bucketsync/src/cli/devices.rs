@@ -159,7 +159,7 @@ fn describe_order(revoked: &Revoked) -> String {
     }
     if !unconfirmed.is_empty() {
         let names = unconfirmed.join(", ");
-        lines.push(format!("Not confirmed by {names}. A node applies it as soon as it reaches a majority."));
+        lines.push(format!("Not confirmed by {names}. A node applies it as soon as it reaches a majority. Stop any that runs and cannot."));
     }
     if let Some(why) = unrecorded_because {
         lines.push(format!(

@@ -39,7 +39,7 @@ impl Verify {
     }
 }
 
-fn describe(Verdict { source, nodes, damaged, .. }: &Verdict) -> String {
+fn describe(Verdict { source, nodes, damaged, away, .. }: &Verdict) -> String {
     let outcome = match (source.rows_differing, source.repaired) {
         (0, _) => "none differs".into(),
         (rows, true) => format!("{} differed, and were repaired", count(rows)),
@@ -76,6 +76,8 @@ fn describe(Verdict { source, nodes, damaged, .. }: &Verdict) -> String {
             if node.problems.is_empty() { "matches the log".into() } else { node.problems.join("\n") },
         ]
     });
-    parts.push(table(["NODE", "RESULT"], rows));
+    let away =
+        away.iter().map(|name| [name.clone(), "not checked: it was stopped, or has long been silent".into()]);
+    parts.push(table(["NODE", "RESULT"], rows.chain(away)));
     parts.join("\n")
 }

@@ -18,6 +18,7 @@ mod machine;
 mod memory;
 mod open_files;
 mod peer;
+mod presence;
 mod ready_peers;
 mod releases;
 mod reload;
@@ -81,6 +82,7 @@ pub struct Node {
     pub history: samples::SampleHistory,
     pub biggest: biggest::Biggest,
     pub devices: devices::Devices,
+    pub expected_replicas: presence::ExpectedReplicas,
     /// Cancelling it makes the node hand over its work and exit.
     pub draining: CancellationToken,
     admin: &'static dyn Admin,

@@ -69,6 +69,12 @@ pub enum Question {
     },
     /// Answered once the node has applied the revocations, and ended the streams that they concern.
     EnforceRevocations,
+    /// For a voter, from a read replica.
+    Presence(super::presence::Presence),
+    /// Answered with the names of the read replicas that a voter expects to be there.
+    ExpectedReplicas,
+    /// Answered with those of these user ids and client ids that have a stream open on the node.
+    Connected(BTreeSet<(String, String)>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -136,8 +142,8 @@ impl Node {
     }
 
     /// The names of all voters and read replicas, this node included.
-    pub async fn member_names(&self) -> Vec<String> {
-        let mut names: Vec<_> = self.cluster.members().await.into_iter().map(|member| member.name).collect();
+    pub async fn member_names(self: &Arc<Self>) -> Vec<String> {
+        let mut names: Vec<_> = self.members().await.into_iter().map(|member| member.name).collect();
         let own = self.cluster.status().name;
         if !names.contains(&own) {
             names.push(own);

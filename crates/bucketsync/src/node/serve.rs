@@ -30,7 +30,8 @@ use super::reload::{ConfigLoader, Reloader};
 use super::signals::Signals;
 use super::witness::Witness;
 use super::{
-    Admin, Ingest, Node, devices, freshness, index_cache, leader, open_files, releases, repair, settings,
+    Admin, Ingest, Node, devices, freshness, index_cache, leader, open_files, presence, releases, repair,
+    settings,
 };
 use crate::logging;
 
@@ -206,6 +207,7 @@ fn assemble(
         history: Default::default(),
         biggest: Default::default(),
         devices: devices::Devices::new(&data_dir.devices())?,
+        expected_replicas: Default::default(),
         draining: CancellationToken::new(),
         admin,
         data_dir,
@@ -228,6 +230,7 @@ async fn run(
             backend::track_readiness(node).map(Ok),
             freshness::track(node).map(Ok),
             devices::track(node).map(Ok),
+            presence::track(node).map(Ok),
             releases::track(node).map(Ok),
             node.admin.run(node, admin_listener).map(Ok),
             index_cache::keep_filled(&node.machine.index, is_copying).map(Ok),
@@ -248,7 +251,7 @@ async fn run(
         }
         failure = node.cluster.failed() => return Err(repair::cause_of(node, failure.into())),
     }
-    let _ = timeout(LAST_REPORT_LIMIT, devices::hand_in(node)).await;
+    let _ = tokio::join!(timeout(LAST_REPORT_LIMIT, devices::hand_in(node)), presence::leave(node));
     stop_ingest.cancel();
     let _ = timeout(STEP_LIMIT, leading).await;
     node.cluster.shutdown().await;

@@ -255,3 +255,44 @@ async fn each_streams_ops_are_counted_also_where_tablets_share_lines() {
         [before[0], before[1] + TABLETS * 2]
     );
 }
+
+#[tokio::test]
+async fn a_replica_that_fails_is_missed_by_every_report_and_one_that_is_stopped_is_only_named() {
+    let postgres = postgres();
+    let cluster = builder(&postgres, 1).replicas(1).start().await.unwrap();
+    let (voter, replica) = (cluster.node(0), cluster.node(1));
+    let name = replica.status().await.unwrap()["cluster"]["name"].as_str().unwrap().to_owned();
+    let is_missed = async || {
+        voter.status().await.unwrap()["problems"].to_string().contains(&format!("{name}: does not answer"))
+    };
+    let _open = Device::new(&cluster).sync(replica, &postgres).await;
+    listed(voter, &[], |all| all.iter().any(|it| it["is_connected"] == true)).await;
+
+    replica.kill();
+    assert!(is_missed().await);
+    assert_eq!(listed(voter, &[], |_| true).await[0]["is_connected"], false);
+    assert_has(&refused(voter, &["verify"]).await, "verification failed");
+    assert_eq!(json(voter, &["devices", "revoke", "--user", "bo"]).await["unconfirmed"], json!([name]));
+
+    replica.start().unwrap();
+    replica.wait_ready().await.unwrap();
+    replica.stop().await.unwrap();
+    assert!(!is_missed().await);
+    assert_eq!(json(voter, &["verify"]).await["away"], json!([name]));
+    assert_eq!(json(voter, &["devices", "revoke", "--user", "cy"]).await["unconfirmed"], json!([name]));
+}
+
+#[tokio::test]
+async fn a_revocation_is_logged_without_waiting_for_a_hung_voter() {
+    let (cluster, _postgres) = start(3).await;
+    let leader = cluster.leader().await.unwrap();
+    cluster.node((leader.index() + 1) % 3).pause().unwrap();
+    // A busy machine may delay one order. A wait for that voter would delay each, by 3 s.
+    let is_prompt = async || {
+        let given = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        let reply = leader.admin(&["devices", "revoke", "--json", "--user", "ada"]).await.ok()?;
+        let logged = serde_json::from_str::<Value>(&reply).unwrap()["order"]["unix_ms"].as_u64().unwrap();
+        (logged < given + 2000).then_some(())
+    };
+    wait_for("an order that is logged within 2 s", is_prompt).await.unwrap();
+}

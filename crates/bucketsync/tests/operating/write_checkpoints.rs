@@ -12,16 +12,57 @@ use crate::support::*;
 use crate::upgrade::copy;
 
 pub async fn choose(cluster: &Cluster, number: u64) -> u64 {
+    try_choose(cluster, "ada", number).await.unwrap()
+}
+
+async fn try_choose(cluster: &Cluster, user: &str, number: u64) -> Option<u64> {
     _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
     let request = reqwest::Client::new().post(format!("{}/sync/checkpoint-request", cluster.node(0).url()));
     let body = json!({"client_id": "tablet-1", "checkpoint_request_id": number}).to_string();
     let reply =
-        request.bearer_auth(cluster.token("ada")).body(body).send().await.unwrap().text().await.unwrap();
-    serde_json::from_str::<Value>(&reply).unwrap()["data"]["checkpoint_request_id"]
-        .as_str()
-        .unwrap()
-        .parse()
-        .unwrap()
+        request.bearer_auth(cluster.token(user)).body(body).send().await.unwrap().text().await.unwrap();
+    serde_json::from_str::<Value>(&reply).unwrap()["data"]["checkpoint_request_id"].as_str()?.parse().ok()
+}
+
+#[tokio::test]
+async fn while_the_source_is_away_a_request_is_answered_only_if_it_asks_for_nothing_new() {
+    let (cluster, mut postgres) = start(1).await;
+    assert_eq!(choose(&cluster, 5).await, 5);
+    postgres.stop().unwrap();
+    for (user, number, answer) in
+        [("ada", 5, Some(5)), ("ada", 1, Some(5)), ("ada", 6, None), ("bo", 1, Some(1)), ("bo", 2, None)]
+    {
+        assert_eq!(try_choose(&cluster, user, number).await, answer, "{user} {number}");
+    }
+}
+
+#[tokio::test]
+async fn a_user_who_once_chose_numbers_reaches_the_one_that_the_devices_last_user_awaited() {
+    let (cluster, _postgres) = start(1).await;
+    choose(&cluster, 1).await;
+    let url = cluster.node(0).url();
+    let ask = reqwest::Client::new().get(format!("{url}/write-checkpoint2.json?client_id=tablet-1"));
+    let reply: Value = serde_json::from_str(
+        &ask.bearer_auth(cluster.token("bo")).send().await.unwrap().text().await.unwrap(),
+    )
+    .unwrap();
+    let number = |holder: &Value| holder["write_checkpoint"].as_str()?.parse::<u64>().ok();
+    let awaited = number(&reply["data"]).unwrap();
+
+    let request = br#"{"client_id": "tablet-1"}"#;
+    let mut connection =
+        Connection::open(&url.parse().unwrap(), &cluster.token("ada"), request, Transport::default())
+            .await
+            .unwrap();
+    let reached = async {
+        loop {
+            let line: Value = serde_json::from_slice(connection.next_line().await.unwrap().unwrap()).unwrap();
+            if number(&line["checkpoint_diff"]) >= Some(awaited) {
+                break;
+            }
+        }
+    };
+    timeout(Duration::from_secs(120), reached).await.unwrap();
 }
 
 /// The number in the first checkpoint that answers this request.

@@ -286,6 +286,17 @@ impl Cluster {
         self.node.surveyor.earlier_nodes.find(answers, &named(&self.node.storage.log().membership()).voters())
     }
 
+    /// As [`Cluster::earlier_node`], for what cannot wait for a node that hangs. After `limit`, it goes by the voters' last answers.
+    pub async fn earlier_node_within(&self, limit: Duration) -> Option<String> {
+        timeout(limit, self.earlier_node()).await.unwrap_or_else(|_| {
+            let voters = named(&self.node.storage.log().membership()).voters();
+            self.node
+                .surveyor
+                .earlier_nodes
+                .find(voters.iter().map(|name| (name.clone(), None)).collect(), &voters)
+        })
+    }
+
     async fn known_replicas(&self, gone: &[String]) -> BTreeSet<String> {
         let voters = named(&self.node.storage.log().membership()).voters();
         let ask = async |voter: &String| match timeout(

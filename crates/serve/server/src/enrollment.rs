@@ -135,7 +135,7 @@ impl Past {
     }
 }
 
-/// For a client that has no record. `is_new` means that it holds no bucket.
+/// For a client that has no record, or a chosen one that another user of its device may have passed. `is_new` means that it holds no bucket.
 pub fn enroll_later(shared: &Shared, stream: Arc<StreamInfo>, is_new: bool) -> AbortOnDropHandle<()> {
     // A client that chooses its numbers does so as it connects, and keeps small ones if it is first. A device with no
     // bucket is hardly ever waiting, and is busy with its download.
@@ -144,15 +144,17 @@ pub fn enroll_later(shared: &Shared, stream: Arc<StreamInfo>, is_new: bool) -> A
     let (hub, backend) = (shared.hub.clone(), shared.backend.clone());
     let (enrollments, overload) = (shared.enrollments.clone(), shared.overload.clone());
     AbortOnDropHandle::new(tokio::spawn(async move {
-        sleep(first).await;
         let ((user_id, client_id), mut pause) = (stream.client(), retry);
+        let opened_at = hub.store().published();
+        sleep(first).await;
         loop {
             let place = enrollments.places.acquire().await;
             if overload.decisions().is_pressed {
                 let _pressed_place = enrollments.pressed_places.acquire().await;
                 sleep(PAUSE_WHEN_PRESSED).await;
             }
-            if record(hub.store(), user_id, client_id).await.is_some() {
+            let is_current = |(op, record)| op > opened_at || matches!(record, WriteCheckpoint::Assigned(_));
+            if record(hub.store(), user_id, client_id).await.is_some_and(is_current) {
                 return;
             }
             sleep_until(enrollments.next_round(retry / 10)).await;
@@ -168,7 +170,7 @@ pub fn enroll_later(shared: &Shared, stream: Arc<StreamInfo>, is_new: bool) -> A
 }
 
 /// The client's record, and the op that wrote it. A store that cannot tell has stopped, and serves nobody.
-async fn record(store: &Arc<Store>, user_id: &str, client_id: &str) -> Option<(OpId, WriteCheckpoint)> {
+pub async fn record(store: &Arc<Store>, user_id: &str, client_id: &str) -> Option<(OpId, WriteCheckpoint)> {
     let (store, bucket) = (store.clone(), write_checkpoint_bucket(user_id, client_id));
     let read = move || {
         let mut record = None;

@@ -26,7 +26,7 @@ use crate::refusal::{Reason, Refusal, excerpt};
 use crate::registry::Origin;
 use crate::server::Shared;
 use crate::snapshot::{self, Snapshot};
-use crate::{Unavailable, negotiate, request};
+use crate::{Unavailable, negotiate, repeated_request, request};
 
 const STARTUP: &str = "/probes/startup";
 const LIVENESS: &str = "/probes/liveness";
@@ -242,8 +242,14 @@ async fn record_write_checkpoint(
     let _place = (shared.descriptors.admit_write(&shared.metrics)).ok_or_else(|| {
         Reason::Overloaded.because("This node has as many waiting write checkpoints as it can hold")
     })?;
-    let number =
-        shared.availability.ask(shared.backend.write_checkpoint(user_id, client_id, request)).await?;
+    let recorded =
+        shared.availability.ask(shared.backend.write_checkpoint(user_id.clone(), client_id.clone(), request));
+    let number = match request {
+        WriteRequest::Choose(number) => {
+            repeated_request::answer(shared, (&user_id, &client_id), number, recorded).await?
+        }
+        _ => recorded.await?,
+    };
     shared.metrics.write_checkpoints.fetch_add(1, Relaxed);
     Ok(number)
 }

@@ -1,5 +1,6 @@
 //! The server's handle, and the parts that it is made of.
 
+use std::collections::{BTreeSet, HashSet};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -236,6 +237,14 @@ impl Server {
     /// them if they are very many. The rest take their turns in later calls.
     pub fn take_news(&self, least: usize, refresh: Duration) -> Vec<Connection> {
         self.0.registry.take_news(least, refresh)
+    }
+
+    /// Those of these user ids and client ids that have a stream open here.
+    pub fn connected_among(&self, mut devices: BTreeSet<(String, String)>) -> BTreeSet<(String, String)> {
+        let streams = self.0.registry.open();
+        let open: HashSet<_> = streams.iter().map(|stream| stream.client()).collect();
+        devices.retain(|(user_id, client_id)| open.contains(&(user_id, client_id)));
+        devices
     }
 
     /// A user's open and recently ended streams on this node, newest first.

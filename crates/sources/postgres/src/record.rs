@@ -28,6 +28,8 @@ const FIRST_OID: u32 = 0xb500_0000;
 const RANGES: u64 = 1 << 16;
 /// How many roles can have a copy at once.
 const OIDS_PER_RANGE: u32 = 64;
+/// A large object is stored in rows of this size. Only those that change are written, since revocations can take megabytes.
+const PAGE_BYTES: usize = 2048;
 const REVISION_DIGITS: usize = 16;
 /// A query that meets a lock holds up its connection for this long, and then lets others use it for the pause.
 const LOCK_WAIT_MS: u32 = 10;
@@ -163,9 +165,13 @@ impl Source {
         let sql = format!(
             "SELECT pg_advisory_xact_lock({LOCK_CLASS}, 0);
              SELECT CASE WHEN (SELECT max({}) FROM {copies}) = '{revision:0REVISION_DIGITS$x}'
-                         THEN lo_put(own.oid, 0, decode('{contents}', 'hex')) IS NOT NULL ELSE false END
+                         THEN (SELECT count(lo_put(own.oid, start, page)) > 0
+                               FROM generate_series(0, {} - 1, {PAGE_BYTES}) start,
+                                    substring(decode('{contents}', 'hex'), start + 1, {PAGE_BYTES}) page
+                               WHERE lo_get(own.oid, start, length(page)) <> page) ELSE false END
              FROM (SELECT oid FROM {copies} WHERE is_own ORDER BY oid LIMIT 1) own",
             place.revision(),
+            contents.len() / 2,
         );
         let mut rows = self.query_objects(&sql).await?;
         if rows.len() < 2 {

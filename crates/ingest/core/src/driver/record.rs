@@ -108,7 +108,19 @@ pub async fn replace_reservations(
 
 /// Returns the new ceiling, which is at least `wanted`.
 pub async fn raise_write_ceiling(control: &dyn ControlStore, incarnation: u64, wanted: u64) -> Result<u64> {
-    update(control, incarnation, WRITE_CEILING_FIELD, |record| Ok(wanted.max(write_ceiling(record)?))).await
+    update(control, incarnation, WRITE_CEILING_FIELD, |record| {
+        Ok((wanted + extra_reservation(record)).max(write_ceiling(record)?))
+    })
+    .await
+}
+
+/// In microseconds of the clock. Each raise moves the whole record, and MySQL logs all of it, so one that revocations have
+/// made large is raised less often: about once a minute at 1.3 MB.
+fn extra_reservation(record: &ControlRecord) -> u64 {
+    const USUAL_BYTES: usize = 64 << 10;
+    const MICROS_PER_BYTE: u64 = 100;
+    let bytes: usize = record.fields.values().map(|value| value.to_string().len()).sum();
+    bytes.saturating_sub(USUAL_BYTES) as u64 * MICROS_PER_BYTE
 }
 
 /// Leaves the record with no owner, unless another history than this one has taken the source over.

@@ -32,6 +32,7 @@ const CHOSEN_BIT: u64 = LAST_WRITE_CHECKPOINT + 1;
 /// A request that has been admitted, and waits for its marker.
 pub struct Pending {
     user_id: String,
+    client_id: String,
     bucket: String,
     request: WriteRequest,
     responder: Responder,
@@ -58,6 +59,15 @@ enum Entry<'a> {
     },
     /// The key of one of a user's records. The slots are filled in turn, round and round.
     Slot {
+        user_id: &'a str,
+        slot: u64,
+    },
+    /// The key of the record for which a device last asked, whoever its user was.
+    LastAsker {
+        client_id: &'a str,
+    },
+    /// The key of the [`Entry::LastAsker`] that is forgotten with a slot's record.
+    SlotAsker {
         user_id: &'a str,
         slot: u64,
     },
@@ -130,7 +140,16 @@ impl WriteCheckpoints {
             self.quotas.admit(&user_id, cost, writer.now.instant.into_std())
         };
         match admitted {
-            Ok(place) => return Ok(Some(Pending { user_id, bucket, request, responder, place })),
+            Ok(place) => {
+                return Ok(Some(Pending {
+                    user_id,
+                    client_id: client_id.into(),
+                    bucket,
+                    request,
+                    responder,
+                    place,
+                }));
+            }
             Err(refusal) => _ = responder.send(Err(refusal)),
         }
         Ok(None)
@@ -140,13 +159,21 @@ impl WriteCheckpoints {
     pub fn record(
         &self,
         writer: &mut Writer,
-        Pending { user_id, bucket, request, responder, place }: Pending,
+        Pending { user_id, client_id, bucket, request, responder, place }: Pending,
         floor: WriteFloor,
     ) -> Result {
         let (before, key) = (client_record(writer, &bucket)?, key_of(writer, Entry::Client(&bucket)));
         let stored = writer.get(key)?;
         let stored = RowRecord::decode(&stored)?;
+        let (last_asker, own_key) = (Entry::LastAsker { client_id: &client_id }, key.bits().to_le_bytes());
+        let asked_last = entry(writer, last_asker)?.map(|last| last == own_key);
+        let is_asking = matches!(request, WriteRequest::Assign | WriteRequest::Choose(_));
+        if is_asking && asked_last != Some(true) && !client_id.is_empty() {
+            self.set_entry(writer, last_asker, &own_key, &Outputs::default(), 0)?;
+        }
         let request = match request {
+            // The device may await the other user's number.
+            WriteRequest::Enroll if asked_last == Some(false) => WriteRequest::Renew(Default::default()),
             WriteRequest::Renew(op) if !stored.outputs.iter().any(|live| live.put.id == op) => {
                 WriteRequest::Enroll
             }
@@ -162,15 +189,14 @@ impl WriteCheckpoints {
         let is_repeated =
             before == Some(after) && matches!(request, WriteRequest::Choose(_) | WriteRequest::Renew(_));
         if before.is_none() {
-            self.take_slot(writer, &user_id, &bucket)?;
+            self.take_slot(writer, &user_id, &client_id, &bucket)?;
         } else if is_repeated {
             writer.remove(&self.rules, "", key, &stored)?;
         }
         if before != Some(after) || is_repeated {
             self.set_client_record(writer, &bucket, after)?;
         }
-        writer.counters.write_checkpoints +=
-            u64::from(matches!(request, WriteRequest::Assign | WriteRequest::Choose(_)));
+        writer.counters.write_checkpoints += u64::from(is_asking);
         writer.when_published(move |_| {
             drop(place);
             _ = responder.send(Ok(Reply::WriteCheckpoint(after.carried(floor))));
@@ -207,15 +233,20 @@ impl WriteCheckpoints {
     }
 
     /// Gives a new client the user's next slot, and forgets the client that had it.
-    fn take_slot(&self, writer: &mut Writer, user_id: &str, bucket: &str) -> Result {
+    fn take_slot(&self, writer: &mut Writer, user_id: &str, client_id: &str, bucket: &str) -> Result {
         let count = entry(writer, Entry::ClientCount { user_id })?.map_or(0, u64::from_le_bytes);
-        let slot = Entry::Slot { user_id, slot: count % u64::from(self.clients_per_user) };
-        if let Some(oldest) = entry(writer, slot)?.map(|bytes| Key::from_bits(u128::from_le_bytes(bytes))) {
-            let stored = writer.get(oldest)?;
-            writer.remove(&self.rules, "", oldest, &RowRecord::decode(&stored)?)?;
+        let (slot, none) = (count % u64::from(self.clients_per_user), Outputs::default());
+        for (slot, newest) in [
+            (Entry::Slot { user_id, slot }, key_of(writer, Entry::Client(bucket))),
+            (Entry::SlotAsker { user_id, slot }, key_of(writer, Entry::LastAsker { client_id })),
+        ] {
+            let oldest = entry(writer, slot)?.map(|bytes| Key::from_bits(u128::from_le_bytes(bytes)));
+            if let Some(oldest) = oldest {
+                let stored = writer.get(oldest)?;
+                writer.remove(&self.rules, "", oldest, &RowRecord::decode(&stored)?)?;
+            }
+            self.set_entry(writer, slot, &newest.bits().to_le_bytes(), &none, 0)?;
         }
-        let (newest, none) = (key_of(writer, Entry::Client(bucket)), Outputs::default());
-        self.set_entry(writer, slot, &newest.bits().to_le_bytes(), &none, 0)?;
         self.set_entry(writer, Entry::ClientCount { user_id }, &(count + 1).to_le_bytes(), &none, 0)
     }
 
@@ -258,6 +289,8 @@ fn key_of(writer: &Writer, entry: Entry) -> Key {
         Entry::Floor => key(&[None]),
         Entry::Predecessor => key(&[None, None]),
         Entry::Client(bucket) => key(&[Some(bucket)]),
+        Entry::LastAsker { client_id } => key(&[None, Some(client_id)]),
+        Entry::SlotAsker { user_id, slot } => key(&[Some(user_id), Some(&slot.to_string()), None]),
         Entry::ClientCount { user_id } => key(&[Some(user_id), None]),
         Entry::Slot { user_id, slot } => key(&[Some(user_id), Some(&slot.to_string())]),
     }

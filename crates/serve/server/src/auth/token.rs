@@ -5,7 +5,7 @@ use std::time::{Duration, Instant, SystemTime};
 use aws_lc_rs::hmac;
 use base64::Engine;
 use bucketsync_model::Revocation;
-use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
@@ -60,7 +60,7 @@ impl<'a> Token<'a> {
         });
         let (signed, (header, claims), signature) =
             parts.ok_or_else(|| Reason::TokenMalformed.because("The token is not a signed JWT"))?;
-        let header: Header = decode("header", header)?;
+        let header: Header = decode("header", header, |json| serde_json::from_slice(json))?;
         if header.crit.is_some() {
             return Err(
                 Reason::TokenMalformed.because("The token demands extensions (`crit`), and none is known")
@@ -75,7 +75,7 @@ impl<'a> Token<'a> {
 
     /// Judges the claims of a token whose signature is good.
     pub fn identity(&self, key: &Key, policy: &Policy) -> Result<Principal, Refusal> {
-        let claims: Map<String, Value> = decode("payload", self.claims)?;
+        let claims = decode("payload", self.claims, read_claims)?;
         let invalid =
             |name, kind| Reason::ClaimInvalid.because(format!("The token's `{name}` must be {kind}"));
         let time =
@@ -157,9 +157,21 @@ fn encode(part: &impl Serialize) -> String {
     BASE64_URL.encode(serde_json::to_vec(part).expect("its keys are strings"))
 }
 
-fn decode<T: DeserializeOwned>(name: &str, part: &str) -> Result<T, Refusal> {
+fn read_claims(json: &[u8]) -> serde_json::Result<Map<String, Value>> {
+    #[derive(Deserialize)]
+    struct Exact {
+        sub: Option<Value>,
+    }
+
+    let mut claims: Map<_, _> = serde_json::from_slice(&crate::surrogates::replace_lone(json))?;
+    // Two users must not become one.
+    claims.extend(serde_json::from_slice::<Exact>(json)?.sub.map(|sub| ("sub".into(), sub)));
+    Ok(claims)
+}
+
+fn decode<T>(name: &str, part: &str, read: fn(&[u8]) -> serde_json::Result<T>) -> Result<T, Refusal> {
     let malformed =
         |why: &str| Reason::TokenMalformed.because(format!("The token's {name} is invalid: {why}"));
     let json = BASE64_URL.decode(part).map_err(|_| malformed("it is not base64url"))?;
-    serde_json::from_slice(&json).map_err(|error| malformed(excerpt(&error.to_string())))
+    read(&json).map_err(|error| malformed(excerpt(&error.to_string())))
 }

@@ -168,3 +168,20 @@ async fn damaged_requests_and_frames_end_only_their_own_connection() {
     eventually("only the bystander is left", || node.server.stats().open_sockets == 1).await;
     assert_eq!(node.server.stats().open_streams, 1);
 }
+
+#[tokio::test]
+async fn half_an_emoji_in_a_request_or_a_claim_stops_no_stream_but_names_no_user() {
+    let node = Node::start(options()).await;
+    node.write("ann", 0..3, 50);
+    let sign = |claims| {
+        crate::keys::Signer::usual().sign(&crate::keys::claims(claims).to_string().replace("HALF", r"\ud83d"))
+    };
+    let request = br#"{"parameters": {"start": "gas\ud83d"}, "app_metadata": {"\udd25": "x"}}"#;
+    let transport = bucketsync_client::Transport::default();
+    let token = sign(serde_json::json!({"sub": "ann", "name": "Ann HALF"}));
+    let connection = node.open(&token, request, transport).await.unwrap();
+    let mut tablet = bucketsync_client::Tablet::new("", bucketsync_client::Mode::Full);
+    tablet.connect();
+    node.assert_catches_up(&mut Device { tablet, connection, transport }, "ann").await;
+    assert_eq!(node.try_stream(&sign(serde_json::json!({"sub": "annHALF"}))).await.status, 401);
+}

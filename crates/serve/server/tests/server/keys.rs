@@ -73,7 +73,7 @@ impl Signer {
         self
     }
 
-    pub fn sign(&self, claims: &Value) -> String {
+    pub fn sign(&self, claims: &impl ToString) -> String {
         let signed = format!("{}.{}", base64(self.header.to_string()), base64(claims.to_string()));
         format!("{signed}.{}", base64((self.sign)(signed.as_bytes())))
     }

@@ -91,3 +91,15 @@ async fn no_event_trigger_keeps_the_record_from_being_created() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_small_change_to_a_large_record_writes_only_its_pages() {
+    let db = Db::start("").await;
+    let record = db.source.record("").await.unwrap();
+    assert!(db.source.update_record(&record, "bulk", &"revoked ".repeat(160_000)).await.unwrap());
+    write(&db.source, "", "small").await;
+    assert_eq!(read(&db.source, "").await.unwrap(), "small");
+    let rewritten =
+        "SELECT count(*) FROM pg_largeobject WHERE xmin = (SELECT xmin FROM pg_largeobject WHERE pageno = 0)";
+    assert_eq!(db.postgres.sql(rewritten).unwrap(), "2");
+}
