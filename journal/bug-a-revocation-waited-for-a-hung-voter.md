@@ -8,7 +8,7 @@
 
 **Options.** With no check, an old voter would be starved of the log with no warning. Going only by memory would refuse an order just after an upgrade.
 
-**Fix.** The survey gets 0.5 s. After that the leader goes by what the voters last said. An old replica that it misses is
+**Fix.** The usual survey, which waits 0.4 s, comes first. The slow one follows only if some node has been seen on the old release. An old replica that it misses is
 [named, and fed no more](bug-reports-overlooked-silent-replicas.md).
 
 **Test.** `a_revocation_is_logged_without_waiting_for_a_hung_voter`.

@@ -226,3 +226,20 @@ test('a photo that is added offline reaches another device, and leaves both with
   await testbed.sql("DELETE FROM members WHERE user_id = 'tech-1'");
   for (const device of [page, other]) await expect.poll(() => device.getByRole('listitem').count()).toBe(0);
 });
+
+test('an upload that hangs, and a deletion that a foreign key refuses, are told in plain words', async () => {
+  const { testbed, siteLink, page, status } = await startExample();
+  await testbed.sql(`
+    CREATE TABLE repairs AS SELECT id FROM inspections;
+    ALTER TABLE repairs ADD FOREIGN KEY (id) REFERENCES inspections`);
+  await page.goto(siteLink.url);
+  await expect.poll(status).toBe('Up to date');
+  let hangs = true;
+  await page.context().route('**/api/write', (route) => (hangs ? undefined : route.continue()));
+  await page.getByRole('button', { name: 'Delete' }).first().click();
+  await expect.poll(() => page.getByRole('alert').textContent()).toContain('did not answer in time');
+  hangs = false;
+  await expect
+    .poll(() => page.locator('#refused li').allTextContents())
+    .toEqual([expect.stringContaining('someone else has added something to it')]);
+});

@@ -127,6 +127,18 @@ test('on a phone, no table is cut off, however long the bucket names', async () 
     .evaluateAll((cells) => cells.map((cell) => cell.getBoundingClientRect().right));
   expect(Math.min(...edges)).toBeGreaterThan(0);
   expect(Math.max(...edges)).toBeLessThan(390);
+
+  const hiddenOfTwelveNodes = await page.locator('#nodes').evaluate((nodes) => {
+    const row = nodes.querySelector('tr:last-child')!;
+    row.after(...Array.from({ length: 9 }, () => row.cloneNode(true)));
+    return nodes.scrollHeight - nodes.clientHeight;
+  });
+  expect(hiddenOfTwelveNodes).toBe(0);
+  await page.setViewportSize({ width: 1024, height: 800 });
+  const hidden = await page
+    .locator('#nodes, #explanation .scroll')
+    .evaluateAll((all) => all.map((it) => it.scrollWidth - it.clientWidth));
+  expect(Math.max(...hidden)).toBe(0);
   await testbed.sql('DELETE FROM todos WHERE list_id = ANY ($1)', lists);
 });
 
@@ -188,6 +200,7 @@ test("the support desk finds a user's devices, and their text stays text, also o
   await page.getByLabel('Of user').fill(user);
   await expect.poll(list).toMatch(/(?=[^]*\baway\b)(?=[^]*\bconnected\b)/);
   expect(await page.innerText('#device-list')).toContain(`version=${markup}`);
+  expect(await page.innerText('#device-list')).toMatch(/^As of .*\d:\d\d/);
   expect(await page.locator('img').count()).toBe(0);
   for (const width of [1280, 375]) {
     await page.setViewportSize({ width, height: 800 });

@@ -14,6 +14,11 @@ const TABLES = new Map([
 /** Postgres's errors that a retry cannot cure: a bad value, a constraint, a missing right or column, a size, a `RAISE`. */
 const LASTING_ERROR = /^(22|23|42|44|54|P0)/;
 
+/** For the errors that ordinary use can meet, by Postgres's code. */
+const PLAIN_WORDS = new Map([
+  ['23503', 'someone else has added something to it since, or has deleted what it belongs to'],
+]);
+
 export interface Write {
   op: string;
   table: string;
@@ -96,7 +101,7 @@ async function attempt(postgres: pg.PoolClient, user: string, upload: Upload) {
     const isLasting = error instanceof pg.DatabaseError && LASTING_ERROR.test(error.code ?? '');
     if (!isLasting && !(error instanceof Refusal)) throw error;
     await postgres.query('ROLLBACK TO attempt');
-    return error.message;
+    return (error instanceof pg.DatabaseError && PLAIN_WORDS.get(error.code ?? '')) || error.message;
   }
 }
 

@@ -32,7 +32,8 @@ const database = { dbFilename: 'inspections.db' };
 
 export async function post(path: string, content: unknown = {}): Promise<unknown> {
   const [body, abort] = [JSON.stringify(content), new AbortController()];
-  const timer = setTimeout(() => abort.abort(), PATIENCE_MS + body.length / SLOWEST_BYTES_PER_MS);
+  const giveUp = () => abort.abort(new Error('the server did not answer in time'));
+  const timer = setTimeout(giveUp, PATIENCE_MS + body.length / SLOWEST_BYTES_PER_MS);
   const response = await fetch(path, { method: 'POST', body, signal: abort.signal }).finally(() =>
     clearTimeout(timer),
   );

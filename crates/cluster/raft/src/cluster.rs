@@ -282,19 +282,13 @@ impl Cluster {
 
     /// Some node that runs the previous release, or a voter that did before it went away.
     pub async fn earlier_node(&self) -> Option<String> {
+        // This survey is quick even if a voter hangs, and notes the release of each node that answers.
+        self.members().await;
+        if self.node.surveyor.earlier_nodes.is_empty() {
+            return None;
+        }
         let answers = self.revisions().await;
         self.node.surveyor.earlier_nodes.find(answers, &named(&self.node.storage.log().membership()).voters())
-    }
-
-    /// As [`Cluster::earlier_node`], for what cannot wait for a node that hangs. After `limit`, it goes by the voters' last answers.
-    pub async fn earlier_node_within(&self, limit: Duration) -> Option<String> {
-        timeout(limit, self.earlier_node()).await.unwrap_or_else(|_| {
-            let voters = named(&self.node.storage.log().membership()).voters();
-            self.node
-                .surveyor
-                .earlier_nodes
-                .find(voters.iter().map(|name| (name.clone(), None)).collect(), &voters)
-        })
     }
 
     async fn known_replicas(&self, gone: &[String]) -> BTreeSet<String> {

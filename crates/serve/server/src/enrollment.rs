@@ -14,6 +14,7 @@ use bucketsync_model::{
     Branch, Era, OpId, WriteCheckpoint, WriteRequest, bucket_prefix, write_checkpoint_bucket,
 };
 use bucketsync_store::{Store, TabletPosition};
+use bucketsync_stream::Session;
 use bucketsync_wire::{BucketPosition, StreamRequest};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -169,13 +170,23 @@ pub fn enroll_later(shared: &Shared, stream: Arc<StreamInfo>, is_new: bool) -> A
     }))
 }
 
+/// Whether the session's checkpoints carry the floor, and so release whatever its client awaits. It may read the disk.
+pub fn carries_floor(store: &Store, session: &Session, (user_id, client_id): (&str, &str)) -> bool {
+    session.has_write_record()
+        && matches!(
+            read_record(store, &write_checkpoint_bucket(user_id, client_id)),
+            Some((_, WriteCheckpoint::Assigned(_)))
+        )
+}
+
 /// The client's record, and the op that wrote it. A store that cannot tell has stopped, and serves nobody.
 pub async fn record(store: &Arc<Store>, user_id: &str, client_id: &str) -> Option<(OpId, WriteCheckpoint)> {
     let (store, bucket) = (store.clone(), write_checkpoint_bucket(user_id, client_id));
-    let read = move || {
-        let mut record = None;
-        let head = store.live_rows(&bucket, |row| record = row.data.parse().ok()).ok()?;
-        Some((head.last_op, record?))
-    };
-    tokio::task::spawn_blocking(read).await.ok()?
+    tokio::task::spawn_blocking(move || read_record(&store, &bucket)).await.ok()?
+}
+
+fn read_record(store: &Store, bucket: &str) -> Option<(OpId, WriteCheckpoint)> {
+    let mut record = None;
+    let head = store.live_rows(bucket, |row| record = row.data.parse().ok()).ok()?;
+    Some((head.last_op, record?))
 }

@@ -206,15 +206,16 @@ impl Applicant {
         let watched = record.clone();
         let open = move || {
             let charged = ChargedSession::new(hub.open(request, identity.claims)?, charge)?;
+            let may_wait = !enrollment::carries_floor(hub.store(), &charged.session, watched.client());
             let revocations = revocation::Watch::new(hub.store().clone(), watched, &charged.session);
             // Its stream may have ended just now.
             let body = shared_body.lock().take().ok_or_else(|| Reason::Failed.because("The stream ended"))?;
-            SessionOutput::begin(charged, body, revocations, stage)
+            SessionOutput::begin(charged, body, revocations, stage).map(|begun| (begun, may_wait))
         };
         let session = Box::pin(async move {
             let _place = place;
             let opened = Turn::wait(user).await.run(&shared.catch_ups, record.origin.arrived, stage, open);
-            let (output, first_step) =
+            let ((output, first_step), may_wait) =
                 opened.await.map_err(|_| Reason::Failed.because("The request failed"))??;
             shared.catch_ups.charge(output.unsent());
             shared.metrics.streams_started.fetch_add(1, Relaxed);
@@ -223,8 +224,7 @@ impl Applicant {
             if !record.is_revoked() {
                 record.note_asker(output.session().asker());
             }
-            let lacks_record = !output.session().has_write_record();
-            let enrollment = lacks_record.then(|| enrollment::enroll_later(shared, record, is_new));
+            let enrollment = may_wait.then(|| enrollment::enroll_later(shared, record, is_new));
             Ok(Begun { output, first_step, enrollment })
         });
         Queued { session, body }

@@ -136,15 +136,21 @@ impl FilePlan {
     }
 
     /// Whether the request that this plan is for may read all of a part, which may be from an earlier checkpoint.
-    /// A deploy can take rows or columns away and keep the buckets' names.
-    pub fn may_read(&self, earlier: &Part) -> bool {
-        let has = |part: &Part, name, meaning| {
-            part.buckets
-                .binary_search_by_key(&name, |(key, _)| key.name())
-                .is_ok_and(|at| part.meanings[at] == meaning)
+    /// A deploy can take rows or columns away and keep the buckets' names, and so can a row's leaving. It may read the disk.
+    pub fn may_read(&self, earlier: &Part, contents: &Contents) -> bool {
+        let now = |name| {
+            self.parts.iter().find_map(|part| {
+                let at = part.buckets.binary_search_by_key(&name, |(key, _)| key.name()).ok()?;
+                Some((part.buckets[at].1, part.meanings[at]))
+            })
         };
-        let mut buckets = earlier.buckets.iter().zip(&earlier.meanings);
-        buckets.all(|((key, _), &meaning)| self.parts.iter().any(|part| has(part, key.name(), meaning)))
+        earlier.buckets.iter().zip(&earlier.meanings).all(|((key, then), &meant)| {
+            now(key.name()).is_some_and(|(head, means)| {
+                means == meant
+                    && then.last_op <= head.last_op
+                    && matches!(contents.has_lost_rows(key, then, head), Ok(false))
+            })
+        })
     }
 }
 

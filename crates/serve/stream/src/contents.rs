@@ -58,11 +58,30 @@ impl Contents {
         &self,
         key: &BucketKey,
         head: Head,
+        visit: impl FnMut(&[WireOp]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.read_from(TabletPosition::EMPTY, key, head, visit)
+    }
+
+    /// Whether a row may have left one of the [buckets](Contents::buckets) since it had an `earlier` head.
+    pub fn has_lost_rows(&self, key: &BucketKey, earlier: &Head, head: Head) -> Result<bool, Error> {
+        let mut has_lost = false;
+        self.read_from(TabletPosition::at(earlier), key, head, |ops| {
+            has_lost |= ops.iter().any(|op| matches!(op, WireOp::Remove { .. } | WireOp::Clear { .. }));
+            Ok::<_, Error>(())
+        })?;
+        Ok(has_lost)
+    }
+
+    fn read_from<E: From<Error>>(
+        &self,
+        position: TabletPosition,
+        key: &BucketKey,
+        head: Head,
         mut visit: impl FnMut(&[WireOp]) -> Result<(), E>,
     ) -> Result<(), E> {
         let following = self.0.following();
-        let (store, mut cursor) =
-            (following.hub.store(), Cursor::new(TabletPosition::EMPTY, head, following.checkpoint));
+        let (store, mut cursor) = (following.hub.store(), Cursor::new(position, head, following.checkpoint));
         loop {
             following.ensure_not_rewound()?;
             let step = cursor.step(store, key).map_err(Error::from)?;

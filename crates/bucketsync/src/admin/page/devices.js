@@ -52,7 +52,8 @@ async function list(request) {
     const more = element('button', 'quiet', 'Next page');
     more.addEventListener('click', () => void list({ ...request, from: next }));
     const rows = table(HEADINGS, devices.map(deviceRow), 'No device is listed.');
-    show(element('div', 'scroll', rows), ...(next ? [more] : []));
+    const age = element('p', 'muted', `As of ${new Date().toLocaleString()}. Press List to renew it.`);
+    show(age, element('div', 'scroll', rows), ...(next ? [more] : []));
   } catch (error) {
     show(element('p', 'verdict bad', /** @type {Error} */ (error).message));
   }

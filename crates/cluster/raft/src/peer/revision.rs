@@ -35,6 +35,10 @@ impl EarlierNodes {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.current().is_empty()
+    }
+
     /// Picks one from a survey's answers. A silent read replica does not count, since it may have gone for good.
     pub fn find(&self, answers: BTreeMap<String, Option<u32>>, voters: &BTreeSet<String>) -> Option<String> {
         let known = self.0.current();

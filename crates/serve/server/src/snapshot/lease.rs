@@ -1,4 +1,5 @@
-//! How long a request may go on taking rows: until its token expires or is distrusted, its device is revoked, or an erasure begins.
+//! How long a request may go on taking rows: until its token expires or is distrusted, its device is revoked, an erasure
+//! begins, or the node may no longer serve.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -64,7 +65,7 @@ impl Lease {
         } else if *self.tenure.is_over.borrow() {
             Err(Reason::NotReady.because("This node is erasing deleted data"))
         } else {
-            Ok(())
+            Ok(shared.availability.may_serve()?)
         }
     }
 

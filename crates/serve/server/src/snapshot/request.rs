@@ -166,18 +166,18 @@ impl Request<'_> {
         let gone = || Reason::NotFound.because("This node cannot resume that snapshot there");
         let (plan, mut parts) = (self.plan.clone(), Vec::new());
         // The client saves the parts that it has already too, so it must not have lost one of their buckets.
-        let is_readable = |&(part_id, _): &_| {
-            plan.parts.iter().any(|part| part.id == part_id) || self.earlier(part_id).is_some()
-        };
-        if id.scope != plan.scope() && !id.parts.iter().all(is_readable) {
-            return Err(gone());
+        for &(part_id, _) in &id.parts {
+            let is_current = id.scope == plan.scope() || plan.parts.iter().any(|part| part.id == part_id);
+            if !is_current && self.earlier(part_id).await.is_none() {
+                return Err(gone());
+            }
         }
         for (part_id, bytes, first) in
             id.parts_from(*offset).filter(|_| id.owner == self.owner).ok_or_else(gone)?
         {
             let written = match plan.parts.iter().find(|part| part.id == part_id) {
                 Some(part) => Some(self.obtain(part).await?),
-                None => self.earlier(part_id),
+                None => self.earlier(part_id).await,
             };
             parts.push((written.filter(|it| it.summary.bytes == bytes).ok_or_else(gone)?, first));
         }
@@ -185,8 +185,10 @@ impl Request<'_> {
     }
 
     /// A part of an earlier checkpoint, if it is kept and this request may read it.
-    fn earlier(&self, id: PartId) -> Option<Arc<Written>> {
-        self.tenure.cache.get((id, self.stored_encoding)).filter(|it| self.plan.may_read(&it.part.lock()))
+    async fn earlier(&self, id: PartId) -> Option<Arc<Written>> {
+        let written = self.tenure.cache.get((id, self.stored_encoding))?;
+        let (plan, contents, part) = (self.plan.clone(), self.contents.clone(), written.part.lock().clone());
+        self.run_briefly(move || plan.may_read(&part, &contents.lock())).await.ok()?.then_some(written)
     }
 
     async fn obtain(&mut self, part: &Arc<Part>) -> Result<Arc<Written>, Refusal> {

@@ -184,6 +184,15 @@ impl Cluster {
         self.publish(batch);
     }
 
+    /// The row must have been put only once.
+    pub fn remove(&self, bucket: &str, id: &str) {
+        let (replaces, _) = self.buckets.lock().get_mut(bucket).unwrap().remove(id).unwrap();
+        let row = Row { object_type: "items", object_id: id, subkey: "k", data: "" };
+        let mut batch = BatchBuilder::new(self.store.published());
+        batch.push(bucket, Change::Remove { replaces, born: replaces.id }, &row, row.digest());
+        self.publish(batch);
+    }
+
     /// The buckets keep their names.
     pub fn deploy(&self, version: u64, config: &str) {
         let plan = bucketsync_rules::Plan::compile(config).unwrap();

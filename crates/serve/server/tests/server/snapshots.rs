@@ -166,7 +166,7 @@ async fn a_late_body_does_not_prolong_a_token_on_any_route() {
 
 #[tokio::test]
 async fn a_download_ends_with_its_token_with_its_key_or_at_an_erasure() {
-    for cause in ["token", "key", "erasure"] {
+    for cause in ["token", "key", "cut off", "erasure"] {
         let (node, _directory) = start(|_, _| ()).await;
         node.write("ann", 0..1000, 16_000);
         let jwt = token_for(if cause == "token" { 8 } else { 600 });
@@ -177,6 +177,9 @@ async fn a_download_ends_with_its_token_with_its_key_or_at_an_erasure() {
             "key" => {
                 let auth = AuthOptions { audience: vec!["another".into()], ..options().auth };
                 node.server.reload(auth, None).unwrap();
+            }
+            "cut off" => {
+                _ = node.cluster.readiness.send_replace(Err(bucketsync_server::Unavailable(cause.into())))
             }
             _ => node.server.discard_snapshots().await,
         }
@@ -250,6 +253,18 @@ async fn rows_that_a_deploy_has_replaced_are_not_resumed() {
     node.write("ann", 0..1, 100);
     assert!(fetch(&node, "ann", &resume, "gzip").await.0.contains(" 200 "));
     node.cluster.deploy(2, &SYNC_CONFIG.replace("* FROM items WHERE owner", "id FROM items WHERE owner"));
+    assert!(fetch(&node, "ann", &resume, "gzip").await.0.contains(" 404 "));
+}
+
+#[tokio::test]
+async fn a_download_is_not_resumed_once_a_row_has_left_its_bucket() {
+    let (node, _directory) = start(|_, _| ()).await;
+    node.write("ann", 0..3000, 2000);
+    let (head, _) = fetch(&node, "ann", &json!({}), "gzip").await;
+    let resume = json!({"resume": {"id": id_in(&head), "offset": 1_000_003}});
+    node.write("ann", 2999..3002, 100);
+    assert!(fetch(&node, "ann", &resume, "gzip").await.0.contains(" 200 "));
+    node.cluster.remove(&Node::bucket("ann"), "999");
     assert!(fetch(&node, "ann", &resume, "gzip").await.0.contains(" 404 "));
 }
 
