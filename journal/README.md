@@ -433,3 +433,18 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [The judge held an early barrier to the archive](bug-the-judge-held-an-early-barrier-to-the-archive.md)
 - [Voters asked for an operator during a restore](bug-voters-asked-for-an-operator-during-a-restore.md)
 - [Work set aside after 0.4.0](work-set-aside-after-0-4-0.md)
+- [A failed reset ran later](bug-a-failed-reset-ran-later.md)
+- [A flipped bit reached the archive](bug-a-flipped-bit-reached-the-archive.md)
+- [A new leader called the archive current](bug-a-new-leader-called-the-archive-current.md)
+- [A revocation waited for a hung voter](bug-a-revocation-waited-for-a-hung-voter.md)
+- [A rollback after an undone deploy went too far](bug-a-rollback-after-an-undone-deploy.md)
+- [An image was deleted under a restore](bug-an-image-was-deleted-under-a-restore.md)
+- [An app in `requests` mode could not sync while the source was away](bug-checkpoint-requests-needed-the-source.md)
+- [Half an emoji stopped all of a device's sync](bug-half-an-emoji-stopped-a-device.md)
+- [A file with other line ends undid a rollback](bug-other-line-ends-undo-a-rollback.md)
+- [`status`, `verify` and `devices revoke` overlooked a replica that did not answer](bug-reports-overlooked-silent-replicas.md)
+- [Revocations swelled every write of the record](bug-revocations-swelled-every-write-of-the-record.md)
+- [Small faults of the status page and the browser example](bug-small-faults-of-the-page-and-the-example.md)
+- [Snapshots went on after a revocation, in two ways](bug-snapshots-outlasted-revocations.md)
+- [The archive deleted on trust](bug-the-archive-deleted-on-trust.md)
+- [A device's next user waited for ever, if he had once chosen his numbers](bug-the-next-user-awaited-anothers-number.md)
