@@ -94,8 +94,6 @@ impl Record {
             migrates: false,
         };
         let recorder = Recorder::start(target, workload, &self.record).await?;
-        // Nothing says which faults will be inflicted.
-        recorder.allow_from_now_on(Allowance::Hold);
         let fold_later = async {
             sleep(Duration::from_secs(self.fold_after?)).await;
             recorder.note("folding");

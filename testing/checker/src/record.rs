@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::protocol::{Id, Position};
 use crate::source::{Change, State, Tick, User};
 
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = 3;
 
 pub type TabletId = usize;
 pub type AllowanceId = u64;
@@ -28,11 +28,8 @@ pub type AllowanceId = u64;
 pub enum Allowance {
     /// History may be folded, so a tablet that is behind may have to download a bucket again.
     Fold,
-    /// The nodes may lose the checkpoints from this tick on. A tablet that had one may have to download buckets again, and
-    /// definitions may be held.
+    /// The nodes may lose the checkpoints from this tick on. A tablet that had one may have to download buckets again.
     Loss { from: Tick },
-    /// The slot may be lost, which holds definitions for a copy.
-    Hold,
     /// A node may serve its own last checkpoint, without a majority.
     Stale,
 }
@@ -103,8 +100,6 @@ pub enum Event {
     Lapsed {
         id: AllowanceId,
     },
-    /// Before the next transaction, a definition is held until an operator acts.
-    HoldAwaitsOperator,
     /// Opens a period, for which the verdict has figures of its own.
     Note(String),
     /// A fault is in force that should not stop checkpoints, and stays so until [`Event::Withstood`].

@@ -136,11 +136,6 @@ impl Reader {
         serde_json::from_slice(&self.tablet.clone().connect()).expect("the request is valid")
     }
 
-    /// Whether it stands in the middle of a bucket.
-    pub fn was_cut_off(&self) -> bool {
-        self.next_request().buckets.iter().any(|it| it.after.tag().0 != 0)
-    }
-
     /// Whether that node may serve it without a read barrier.
     pub fn is_covered_by(&self, hub: &Hub) -> bool {
         hub.history().is_ok_and(|it| it.covers(&self.next_request().buckets, &hub.store().snapshot()))

@@ -67,20 +67,6 @@ impl Joins {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holds(pub BTreeSet<String>);
 
-/// What the leader says of one definition's hold. A later kind allows more revocations, and fewer downloads.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum HoldKind {
-    /// It should soon end by itself.
-    Brief,
-    /// It should have.
-    Overdue,
-    /// It lasts until an operator acts.
-    AwaitsOperator,
-    /// So does this, and the definition may have given out too much even before it.
-    Suspended,
-}
-
 impl Holds {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()

@@ -117,7 +117,6 @@ async fn poll(node: &Node) -> Option<OpId> {
         _ => None,
     };
     let checkpoint = source.as_ref().map(|source| source.checkpoint);
-    source.iter().for_each(|source| node.hub.report_holds(source.checkpoint, source.holds.clone()));
     node.freshness.hear(source, asked);
     checkpoint
 }

@@ -241,25 +241,25 @@ async fn a_row_that_arrives_through_its_parent_does_not_displace_a_later_querys_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_lost_parent_takes_its_rows_away_during_a_hold() {
+async fn a_parent_that_is_lost_in_a_hold_takes_only_its_own_rows_away() {
     // Another definition is held, and then the children themselves.
     for column in ["visit", "ord"] {
         let conditions = [CHILD, "visit = 5"];
         let (cluster, postgres) = start(&config(&conditions), 1).await;
         let mut tablet = Follower::new(&cluster);
         tablet.reach(&cluster, 0).await;
-        postgres.sql(&format!("ALTER TABLE jobs RENAME {column} TO gone")).unwrap();
+        postgres.sql(&format!("ALTER TABLE jobs ALTER {column} TYPE numeric")).unwrap();
         let is_held = async || {
             cluster.node(0).status().await.ok()?.to_string().contains("tablets that read").then_some(())
         };
         wait_for("the hold", is_held).await.unwrap();
         postgres.sql("UPDATE orders SET open = false WHERE id = 6").unwrap();
-        while tablet.device.titles("q0").contains_key("6") {
-            let next = tablet.device.complete(tablet.connection.as_mut().unwrap());
-            timeout(Duration::from_secs(60), next).await.expect("the row stays").unwrap();
-        }
-        assert!(tablet.device.titles("q0").contains_key("1"), "another crew's rows have gone too");
-        commit(&postgres, 1, &format!("ALTER TABLE jobs RENAME gone TO {column}"));
+        crate::revocation::assert_waits(
+            &cluster,
+            [(&mut tablet.device, tablet.connection.as_mut().unwrap())],
+        )
+        .await;
+        commit(&postgres, 1, &format!("ALTER TABLE jobs ALTER {column} TYPE int"));
         assert_eq!(*tablet.reach(&cluster, 1).await, expected(&postgres, &conditions).await);
     }
 }

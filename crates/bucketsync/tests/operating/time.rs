@@ -43,6 +43,8 @@ const FILED_GRANTS: [&str; 3] = [
 const SHARED_FOR_A_TIME: &str =
     "id IN (SELECT unit FROM blocks WHERE until > now() AND who = auth.user_id())";
 
+const HOLD: &str = "ALTER PUBLICATION powersync DROP TABLE commits";
+
 /// Counts half seconds. The times that random changes write lie between those.
 fn tick() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 / 500
@@ -227,11 +229,12 @@ async fn a_held_tablet_loses_only_the_children_of_the_timed_parent_that_has_ende
     postgres.sql(&format!("{SCHEMA} UPDATE units SET until = now() + id * interval '1 day'")).unwrap();
     let cluster = Cluster::builder(BINARY, &postgres, &config(&conditions)).voters(1).start().await.unwrap();
     let mut tablet = Follower::new(&cluster);
+    let soon = "BEGIN; UPDATE units SET until = now() + interval '6 s' WHERE id = 4; UPDATE commits SET title = 1; COMMIT";
     let before = tablet.reach(&cluster, 0).await.clone();
-    postgres
-        .sql("ALTER TABLE jobs RENAME since TO start; UPDATE units SET until = now() WHERE id = 4")
-        .unwrap();
-    let truth = expected(&postgres, &[conditions[0], "start IS NOT NULL"]).await;
+    postgres.sql(soon).unwrap();
+    tablet.reach(&cluster, 1).await;
+    postgres.sql(HOLD).unwrap();
+    let truth = expected(&postgres, &[&format!("{} AND unit != 4", conditions[0]), conditions[1]]).await;
     assert_eq!(*tablet.follow_until(&cluster, 0, |_, rows| *rows != before).await, truth);
 }
 
@@ -248,19 +251,15 @@ async fn a_held_tablet_keeps_the_copied_shares_that_near_their_end_after_one_of_
         UPDATE blocks SET until = now() + id * interval '3 s' WHERE id <= 2; COMMIT";
     postgres.sql(copied).unwrap();
     tablet.reach(&cluster, 1).await;
-    postgres.sql("ALTER TABLE jobs RENAME since TO start").unwrap();
+    postgres.sql(HOLD).unwrap();
     let rows = tablet.follow_until(&cluster, 0, |_, rows| !has_unit(rows, "q0", 2)).await;
-    assert_eq!(*rows, expected(&postgres, &[conditions[0], "start IS NOT NULL"]).await);
+    assert_eq!(*rows, expected(&postgres, &conditions).await);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn grants_end_while_their_lookups_are_held() {
     assert_grants_end_despite(async |postgres, cluster| {
-        postgres
-            .sql(
-                "BEGIN; ALTER TABLE grants RENAME who TO whom; ALTER TABLE blocks RENAME who TO whom; COMMIT",
-            )
-            .unwrap();
+        postgres.sql("ALTER PUBLICATION powersync DROP TABLE grants, blocks").unwrap();
         let status = async || cluster.node(0).status().await.ok();
         let is_held = async || status().await?.to_string().contains("tablets that read").then_some(());
         bucketsync_testkit::wait_for("the hold", is_held).await.unwrap();

@@ -1,9 +1,7 @@
 //! What [`Status`] shows, as the pipeline and the driver's tasks keep it up.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bucketsync_model::HoldKind;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -21,8 +19,6 @@ struct Figures {
     status: Status,
     /// The last checkpoint holds all that the source had committed by then.
     fresh_as_of: Option<Instant>,
-    /// When this leader first saw each of the holds that end by themselves.
-    held_since: BTreeMap<String, Instant>,
     /// With the time since which there has been one, of any kind.
     delay: Option<(Delay, Instant)>,
     source_lsn: Option<u64>,
@@ -48,9 +44,7 @@ impl SharedStatus {
 
     pub fn status(&self) -> Status {
         let figures = self.0.lock();
-        let mut status = figures.status.clone();
-        let overdue = figures.held_since.iter().filter(|(_, since)| since.elapsed() >= PATIENCE);
-        status.holds.extend(overdue.map(|(prefix, _)| (prefix.clone(), HoldKind::Overdue)));
+        let status = figures.status.clone();
         let is_late =
             |&(_, since): &(_, Instant)| figures.fresh_as_of.unwrap_or(since).max(since).elapsed() >= LATE;
         let delay = figures.delay.filter(|_| status.stopped_because.is_none());
@@ -71,15 +65,6 @@ impl SharedStatus {
         let status = &mut self.0.lock().status;
         (status.checkpoint, status.committed_lsn, status.counters) =
             (progress.checkpoint, progress.position.0, counters);
-    }
-
-    /// Replaces the holds. A brief one becomes overdue by itself.
-    pub fn holds(&self, holds: BTreeMap<String, HoldKind>, now: Instant) {
-        let Figures { status, held_since, .. } = &mut *self.0.lock();
-        let brief = holds.iter().filter(|(_, kind)| **kind == HoldKind::Brief);
-        *held_since =
-            brief.map(|(prefix, _)| (prefix.clone(), *held_since.get(prefix).unwrap_or(&now))).collect();
-        status.holds = holds;
     }
 
     /// `None` while something else says why nothing is published.

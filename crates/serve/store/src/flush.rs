@@ -139,8 +139,7 @@ impl Flusher {
         let dictionary = self.packer.dictionary();
         let file = self.packer.is_unsaved().then(|| save(dictionary, files)).transpose()?;
 
-        let dropped = timeline.dropped.extract_if(.., |prefix| !timeline.fallbacks.read(prefix));
-        let (dropped, live_bytes) = (dropped.collect::<Vec<_>>(), prefixes.live_bytes());
+        let (dropped, live_bytes) = (std::mem::take(&mut timeline.dropped), prefixes.live_bytes());
         let forgotten: Vec<_> = dropped.iter().filter_map(|prefix| prefixes.remove(prefix)).collect();
         let share =
             forgotten.iter().map(|prefix| prefix.live_bytes).sum::<u64>() as f64 / live_bytes.max(1) as f64;

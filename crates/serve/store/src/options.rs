@@ -73,8 +73,6 @@ impl Default for Options {
 pub enum Safeguard {
     /// Compaction keeps the rows of the checkpoint of every reader that advances.
     Pins,
-    /// Compaction keeps the last checkpoint before each hold.
-    Fallbacks,
     /// A reader gives up a checkpoint that compaction has passed. Taking it out takes out `Pins` too.
     Retarget,
     /// A tablet resumes only where the bucket's checksum is known.

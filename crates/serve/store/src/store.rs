@@ -377,7 +377,6 @@ impl Store {
             claims: &self.claims,
             options: &self.options,
             erasure: None,
-            keeps_fallbacks: !self.reserve.is_tight() && self.options.keeps(crate::Safeguard::Fallbacks),
         }
     }
 

@@ -7,8 +7,6 @@ use bucketsync_model::codec::Malformed;
 use bucketsync_model::{Batch, Catalog, Era, Event, Holds, OpId, Revocations, WireId, WriteFloor};
 use serde::{Deserialize, Serialize};
 
-use crate::fallback::{Checkpoint, Fallbacks};
-
 /// Each new leader skips ids. Past this many gaps inside eras, an old one is forgotten.
 /// A tablet that still holds an id from it then finds its checksum wrong, and starts that bucket over by itself.
 const MAX_GAPS: usize = 1024;
@@ -36,8 +34,9 @@ pub(crate) struct Timeline {
     pub catalog: Option<Arc<Catalog>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub holds: Option<Arc<Holds>>,
-    #[serde(default, skip_serializing_if = "Fallbacks::is_empty")]
-    pub fallbacks: Fallbacks,
+    /// As [`CheckpointGuard::unheld`](crate::CheckpointGuard::unheld).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unheld: Option<std::ops::RangeInclusive<OpId>>,
     #[serde(rename = "vouched")] // Its stored name.
     pub confirmed_incarnation: Option<u64>,
     /// The checkpoint that carried the last [`Event::ConfirmIncarnation`].
@@ -53,7 +52,7 @@ pub(crate) struct Timeline {
     /// The last era in which store format 2 may have been in use. Its release sent the floor to clients with no record.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub format_2_through: Option<Era>,
-    /// Prefixes whose buckets the next flush forgets, unless a fallback reads them.
+    /// Prefixes whose buckets the next flush forgets.
     pub dropped: Vec<String>,
     unpublished_events: Vec<Event>,
     eras: Vec<Span>,
@@ -113,10 +112,12 @@ impl Timeline {
         if !batch.publishes {
             return false;
         }
-        self.update_fallbacks();
         (self.published, self.published_ms) = (batch.last_id(), batch.time_ms);
-        let mut concerns_all = false;
+        let (mut concerns_all, was_held) = (false, self.holds.is_some());
         for event in std::mem::take(&mut self.unpublished_events) {
+            if !matches!(event, Event::Hold(_) | Event::DropBuckets { .. }) {
+                self.unheld = None;
+            }
             match event {
                 Event::Activate(catalog) => {
                     self.catalog = Some(Arc::new(catalog));
@@ -129,36 +130,17 @@ impl Timeline {
                 Event::DropBuckets { prefix } => self.dropped.push(prefix),
                 Event::ConfirmIncarnation { incarnation, lost_before } => {
                     (self.confirmed_incarnation, self.confirmed_at) = (Some(incarnation), self.published);
-                    if lost_before > self.lost_before {
-                        self.lost_before = lost_before;
-                        self.fallbacks.note_loss();
-                    }
+                    self.lost_before = self.lost_before.max(lost_before);
                 }
                 Event::RaiseWriteFloor(floor) => self.write_floor = floor,
                 Event::Revoke(_) => {}
             }
         }
-        concerns_all
-    }
-
-    /// `None` before the first catalog.
-    pub fn checkpoint(&self) -> Option<Checkpoint> {
-        let (catalog, holds) = (self.catalog.clone()?, self.holds.clone().unwrap_or_default());
-        Some(Checkpoint {
-            id: self.published,
-            catalog,
-            holds,
-            write_floor: self.write_floor,
-            precedes_loss: false,
-        })
-    }
-
-    /// Just before the unpublished events take effect.
-    fn update_fallbacks(&mut self) {
-        let newest = self.unpublished_events.iter().rfind(|event| matches!(event, Event::Hold(_)));
-        if let Some(Event::Hold(holds)) = newest {
-            self.fallbacks.update(self.checkpoint(), holds);
+        if self.holds.is_none() {
+            let first = self.unheld.as_ref().filter(|_| !was_held).map_or(self.published, |it| *it.start());
+            self.unheld = Some(first..=self.published);
         }
+        concerns_all
     }
 
     fn limit_gaps(&mut self) {

@@ -14,7 +14,6 @@ use smallvec::SmallVec;
 
 use crate::codec::Excerpt;
 use crate::error::Result;
-use crate::fallback::Checkpoint;
 use crate::follow::{Followed, Follower, Followers};
 use crate::head::{Head, Heads};
 use crate::key::{BucketKey, hash_name};
@@ -384,14 +383,9 @@ impl CheckpointGuard<'_> {
         self.0.timeline.holds.as_ref()
     }
 
-    /// The last checkpoint before each hold, oldest first.
-    pub fn fallbacks(&self) -> &[Checkpoint] {
-        self.0.timeline.fallbacks.all()
-    }
-
-    /// This checkpoint. `None` before the first catalog.
-    pub fn newest(&self) -> Option<Checkpoint> {
-        self.0.timeline.checkpoint()
+    /// The latest run of checkpoints that held nothing, if it had this one's catalog, write floor and incarnation.
+    pub fn unheld(&self) -> Option<std::ops::RangeInclusive<OpId>> {
+        self.0.timeline.unheld.clone()
     }
 
     /// Whether this history has published the id. One that was lost may have published it too.

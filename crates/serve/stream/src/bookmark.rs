@@ -17,7 +17,7 @@ use bucketsync_store::Store;
 use bucketsync_wire::{Body, BucketEntry, BucketPosition, DEFAULT_PRIORITY, Line, Span};
 
 use crate::Error;
-use crate::provenance::{History, Provenance, id_of};
+use crate::provenance::{History, Provenance};
 
 /// A bookmark's position.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -59,7 +59,6 @@ pub(crate) struct Bookmark {
     is_terse: bool,
     /// Whether checkpoints leave it out, until the next cold start.
     is_withheld: bool,
-    aimed_at: Option<OpId>,
     handover: Option<Box<Handover>>,
 }
 
@@ -73,7 +72,6 @@ impl Bookmark {
     ) -> Result<Self, Error> {
         let (mut verdicts, snapshot) = (history.judge(positions, store)?.into_iter(), &store.snapshot());
         let (provenance, mut handover) = (Provenance::of(positions, &history.ancestry), Handover::default());
-        let newest = positions.iter().map(id_of).max().unwrap_or_default();
         positions.retain_mut(|BucketPosition { name, after }| {
             let counts = verdicts.next() == Some(true);
             if Branch::of_bookmark(name).is_some() {
@@ -83,8 +81,6 @@ impl Bookmark {
             counts
         });
         let known = provenance.bookmark.filter(|(_, place)| provenance.shares(place.aim, snapshot));
-        let is_aim_known = (known.is_some() || positions.iter().all(|it| it.after.tag() == Era(0)))
-            && handover.doubted.values().all(|it| it.op().era() >= Era::FIRST);
         let is_current = |(branch, _): &(Branch, Place)| *branch == history.ancestry.current();
         let place = known.filter(is_current).map(|(_, place)| place).unwrap_or_default();
         handover.old_bookmark = provenance.bookmark.filter(|it| !is_current(it)).map(|(it, _)| it.bookmark());
@@ -96,21 +92,9 @@ impl Bookmark {
             priority: DEFAULT_PRIORITY,
             is_terse,
             is_withheld: false,
-            aimed_at: is_aim_known.then_some(newest),
             handover: is_needed.then(|| Box::new(handover)),
             history,
         })
-    }
-
-    /// No checkpoint below this may be served from the request's positions. `None` if they are another service's, or a
-    /// release without bookmarks left a download unfinished. Only the newest checkpoint is safe then.
-    pub fn aimed_at(&self) -> Option<OpId> {
-        self.aimed_at
-    }
-
-    /// The buckets whose rows the tablet shows, although its positions in them do not count.
-    pub fn doubted(&self) -> impl Iterator<Item = &String> {
-        self.handover.iter().flat_map(|it| it.doubted.keys())
     }
 
     /// Serves the tablet with no bookmark, as release 0.3 does, unless its positions would then not count.

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use bucketsync_model::{Holds, WireId, bucket_prefix};
+use bucketsync_model::{Holds, WireId};
 use bucketsync_rules::{Limits, REFERENCE_BYTES, Reference};
 use bucketsync_store::{
     BucketKey, ChangeBit, ChangedBuckets, CheckpointGuard, Follower, Head, Prefetched, TabletPosition, View,
@@ -369,10 +369,6 @@ impl Buckets {
             }
         }
         self.reindex();
-    }
-
-    pub fn any_has(&self, prefix: &str) -> bool {
-        self.all.iter().any(|bucket| bucket.is_granted() && bucket_prefix(&bucket.watched.name()) == prefix)
     }
 
     pub fn any_is_held(&self, holds: &Holds) -> bool {

@@ -71,17 +71,18 @@ impl Grants {
         self.querier.streams(&self.rules.plan)
     }
 
-    /// The same request under other rules, following nothing.
-    pub fn under(&self, rules: Arc<Rules>) -> Result<Self, Error> {
+    /// The same request under these rules or others, following nothing.
+    pub fn under(&self, rules: Option<Arc<Rules>>) -> Result<Self, Error> {
         let asker = serde_json::from_str(&self.asker).map_err(|error| Error::BadConfig(error.to_string()))?;
-        Ok(Self::new(rules, &asker))
+        Ok(Self::new(rules.unwrap_or_else(|| self.rules.clone()), &asker))
     }
 
-    pub fn switch_to(&mut self, rules: Arc<Rules>) -> Result<(), Error> {
-        let Self { querier, rules, timer, .. } = self.under(rules)?;
+    /// Returns the rules that it had.
+    pub fn switch_to(&mut self, rules: Arc<Rules>) -> Result<Arc<Rules>, Error> {
+        let Self { querier, rules, timer, .. } = self.under(Some(rules))?;
         self.timer = self.timer.take().or(timer);
-        (self.querier, self.rules, self.is_stale) = (querier, rules, true);
-        Ok(())
+        (self.querier, self.is_stale) = (querier, true);
+        Ok(std::mem::replace(&mut self.rules, rules))
     }
 
     /// Has the next update work out all the buckets.
@@ -89,9 +90,14 @@ impl Grants {
         self.is_stale = true;
     }
 
-    /// Whether any of the request's streams has a lookup with this prefix.
-    pub fn may_look_up(&self, prefix: &str) -> bool {
-        !self.querier.granted_through(&self.rules.plan, |it| self.rules.prefix(it) == prefix).is_empty()
+    /// Whether these rules do, or any that the session has had.
+    pub fn reads_clock(&self) -> bool {
+        self.timer.is_some()
+    }
+
+    /// Has the session woken by this time.
+    pub fn wake_by(&mut self, following: &Following, time: Option<i64>) {
+        self.timer.iter_mut().for_each(|timer| timer.shorten(following, time));
     }
 
     pub fn refresh(&mut self, snapshot: &CheckpointGuard, changes: ChangedBuckets) {
@@ -124,7 +130,7 @@ impl Grants {
         self.is_stale || self.has_changed_lookups()
     }
 
-    pub fn has_changed_lookups(&self) -> bool {
+    fn has_changed_lookups(&self) -> bool {
         self.lookups.iter().any(Lookup::is_unread)
             || self.timer.as_ref().is_some_and(|timer| timer.has_run_out)
     }
@@ -144,7 +150,7 @@ impl Grants {
             return Ok(true);
         }
         let reached = lookups.resolve(scope).inspect_err(|it| rules.crowding.note_error(it))?;
-        // What a held lookup has granted still ends when it was to.
+        // An alarm rings until it is set again, even in a hold.
         if let Some(timer) = timer.as_mut().filter(|timer| reached.is_some() || timer.has_run_out) {
             timer.set(following, reached.as_ref().and_then(|it| it.until));
         }

@@ -7,10 +7,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use bucketsync_rules::JsonObject;
 use bucketsync_store::Store;
 use bucketsync_wire::StreamRequest;
-use parking_lot::RwLock;
 
 use crate::alarms::Alarms;
-use crate::hold::{Departures, HoldReport};
 use crate::lines::LineCache;
 use crate::lookup::SharedLookups;
 use crate::passages::Passages;
@@ -59,9 +57,7 @@ pub struct Hub {
     pub(crate) cache: LineCache,
     pub(crate) passages: Passages,
     pub(crate) counters: Counters,
-    pub(crate) departures: Departures,
     pub(crate) rules: RuleCache,
-    pub(crate) holds: RwLock<HoldReport>,
     pub(crate) histories: HistoryCache,
     pub(crate) withholds_bookmarks: AtomicBool,
     pub(crate) alarms: Alarms,
@@ -79,8 +75,6 @@ impl Hub {
             passages: Passages::new(limits.cache_bytes / PASSAGES_SHARE),
             rules: RuleCache::new(counters.traffic.clone()),
             counters,
-            departures: Departures::default(),
-            holds: RwLock::default(),
             alarms: Alarms::default(),
             histories: HistoryCache::default(),
             withholds_bookmarks: false.into(),

@@ -4,8 +4,8 @@
 //! missing ops in priority order, and completes. Between rounds a session holds positions and no data, so
 //! a slow tablet costs no memory and simply skips the checkpoints that it was too slow for.
 //!
-//! A session that reads a [held](bucketsync_model::Holds) definition aims at the last checkpoint before the hold instead,
-//! when it is [reviewed](Session::schedule_review). It goes on from its positions when the hold ends.
+//! A session that reads a [held](bucketsync_model::Holds) definition waits, and goes on from its positions when the hold
+//! ends. Meanwhile only its timed grants end.
 //!
 //! The caller must have passed the read barrier before it opens a session.
 
@@ -19,11 +19,11 @@ mod crowding;
 mod cuts;
 mod download;
 mod error;
+mod expiry;
 mod explain;
 mod following;
 mod footprint;
 mod grants;
-mod hold;
 mod hub;
 mod lines;
 mod long_line;

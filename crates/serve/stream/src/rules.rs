@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketsync_model::{Catalog, Fingerprint};
-use bucketsync_rules::Plan;
+use bucketsync_model::{Catalog, Fingerprint, bucket_prefix};
+use bucketsync_rules::{CommonBuckets, Plan};
 use parking_lot::Mutex;
 
 use crate::Error;
@@ -57,12 +57,15 @@ impl Rules {
         self.plan.definitions()[definition].fingerprint
     }
 
-    pub fn definition_with(&self, fingerprint: Fingerprint) -> Option<usize> {
-        self.plan.definitions().iter().position(|it| it.fingerprint == fingerprint)
-    }
-
     pub fn definition_of(&self, prefix: &str) -> Option<usize> {
         self.prefixes.iter().position(|it| it == prefix)
+    }
+
+    /// As [`Plan::common_buckets`], by name.
+    pub fn common_buckets<'a>(&self, names: impl IntoIterator<Item = &'a String>) -> CommonBuckets<'a> {
+        self.plan.common_buckets(names.into_iter().filter_map(|name| {
+            self.definition_of(bucket_prefix(name)).map(|it| (it, self.parameters(it, name)))
+        }))
     }
 
     /// The inverse of [`Rules::bucket_name`].
@@ -71,7 +74,7 @@ impl Rules {
     }
 }
 
-/// Keeps the rules of the active catalog and of the fallbacks'.
+/// Keeps the rules of the active catalog and of any that is still in use.
 pub(crate) struct RuleCache {
     known: Mutex<Vec<Arc<Rules>>>,
     traffic: Arc<Traffic>,

@@ -12,15 +12,15 @@ use serde_json::Value;
 use crate::announcement::{Announcement, News};
 use crate::bookmark::Bookmark;
 use crate::buckets::Buckets;
+use crate::expiry::Expiry;
 use crate::following::Following;
 use crate::grants::{Grants, asker};
-use crate::hold::{Aim, Hold};
 use crate::lines::Sender;
 use crate::passages::{Draft, Found, Kind, Recipe};
 use crate::round::{Round, Sent};
 use crate::rules::Rules;
 use crate::write_checkpoint::WriteRecord;
-use crate::{Allowance, Error, Footprint, Hub};
+use crate::{Allowance, Error, Footprint, Hub, alarms};
 
 /// Bounds one call where lines are tiny, or ops are only passed over.
 const STEPS_PER_ADVANCE: usize = 128;
@@ -42,6 +42,14 @@ pub enum Progress {
     NeedsMemory(usize),
 }
 
+/// A session's state while it reads a definition that is held at the newest checkpoint.
+struct Hold {
+    /// When one of the tablet's timed grants may next end.
+    expires_at: Option<i64>,
+    /// While the buckets' heads are those of the tablet's own checkpoint, the version of its config.
+    served_config: Option<u64>,
+}
+
 pub struct Session {
     following: Following,
     grants: Grants,
@@ -54,12 +62,11 @@ pub struct Session {
     is_aimed: bool,
     /// Whether the last aim was put off, for a step that may block.
     is_deferred: bool,
-    /// While the tablet reads a definition that is held at the newest checkpoint.
     hold: Option<Box<Hold>>,
-    /// Whether the last checkpoint announced has been completed.
-    is_complete: bool,
     /// The last checkpoint announced, and the write checkpoint that it carried.
     announced: Option<(OpId, Option<u64>)>,
+    /// Its rules, if a deploy has replaced them.
+    announced_rules: Option<Arc<Rules>>,
     round: Option<Box<Round>>,
     interruptions: u8,
     completed: Option<OpId>,
@@ -88,7 +95,7 @@ impl Session {
             is_aimed: false,
             is_deferred: false,
             hold: None,
-            is_complete: false,
+            announced_rules: None,
             announced: None,
             round: None,
             interruptions: 0,
@@ -179,7 +186,6 @@ impl Session {
         self.bookmark.note_completion(self.following.checkpoint);
         let served = self.hold.as_ref().and_then(|hold| hold.served_config);
         self.completed_config = served.unwrap_or(self.grants.catalog().version);
-        self.is_complete = true;
         self.rest()
     }
 
@@ -236,26 +242,12 @@ impl Session {
 
     /// It takes time in proportion to the buckets.
     pub fn footprint(&self) -> Footprint {
-        let hold = self.hold.iter().map(|hold| hold.footprint()).sum();
-        Footprint::own(size_of::<Self>()) + self.grants.footprint() + self.buckets.footprint() + hold
+        Footprint::own(size_of::<Self>()) + self.grants.footprint() + self.buckets.footprint()
     }
 
     /// Whether the tablet reads a held definition.
     pub fn is_held(&self) -> bool {
         self.hold.is_some()
-    }
-
-    /// Whether to call [`Session::schedule_review`] now and then. Nothing wakes the session for that.
-    pub fn may_need_review(&self) -> bool {
-        self.hold.as_ref().is_some_and(|hold| hold.may_need_review())
-    }
-
-    /// Has the next [`Session::advance`] work out what a held tablet may be sent, unless that cannot have changed. Returns
-    /// whether it will. Most holds end within a second, so the caller first gives them time to.
-    pub fn schedule_review(&mut self) -> bool {
-        let Some(hold) = &mut self.hold else { return false };
-        hold.is_due |= hold.needs_review(&self.following.hub);
-        hold.is_due
     }
 
     /// Whether a checkpoint is announced and not yet complete.
@@ -299,7 +291,11 @@ impl Session {
     fn give_up_round(&mut self) {
         self.round.take().into_iter().for_each(|round| round.give_up(&mut self.buckets));
         self.news = self.news.max(News::Checkpoint);
-        self.hold.iter_mut().for_each(|hold| hold.is_due = true);
+        self.repeat_expiry();
+    }
+
+    fn repeat_expiry(&mut self) {
+        self.hold.iter_mut().for_each(|hold| hold.expires_at = Some(i64::MIN));
     }
 
     fn should_interrupt(&self) -> bool {
@@ -314,13 +310,13 @@ impl Session {
         let mut urgent =
             self.buckets.all.iter().filter(|bucket| Some(bucket.priority) < round.priority(&self.buckets));
         let snapshot = self.following.hub.store().snapshot();
-        let has_moved = self.grants.has_moved(&snapshot, changes)
-            || urgent.any(|bucket| bucket.watched.has_moved(&snapshot, changes));
-        // No other round may be able to begin, and the tablet would be left between two checkpoints.
+        // In a hold no other round can begin, so only a grant that may have ended is worth stopping for.
         let is_held = |holds: &Arc<_>| {
             self.is_held() || self.buckets.any_is_held(holds) || self.grants.any_is_held(holds)
         };
-        has_moved && !snapshot.holds().is_some_and(is_held)
+        self.grants.has_moved(&snapshot, changes)
+            || urgent.any(|bucket| bucket.watched.has_moved(&snapshot, changes))
+                && !snapshot.holds().is_some_and(is_held)
     }
 
     /// Brings every head, the grants and the write checkpoint to one checkpoint, the newest. If that takes reading and it
@@ -332,10 +328,9 @@ impl Session {
         let changes = self.following.follower.aim(&snapshot);
         self.following.checkpoint = snapshot.checkpoint();
         self.grants.refresh(&snapshot, changes);
-        let has_fallen_back = self.hold.as_mut().is_some_and(|hold| hold.served_config.take().is_some());
-        self.buckets.refresh(&snapshot, if has_fallen_back { ChangedBuckets::ALL } else { changes });
+        let has_old_heads = self.hold.as_mut().is_some_and(|hold| hold.served_config.take().is_some());
+        self.buckets.refresh(&snapshot, if has_old_heads { ChangedBuckets::ALL } else { changes });
         self.write_record.refresh(&snapshot, changes);
-        self.hold.iter_mut().for_each(|hold| hold.refresh(&snapshot, changes));
         let catalog = snapshot.catalog().ok_or(Error::NoConfig)?;
         let deployed = (!Arc::ptr_eq(catalog, self.grants.catalog())).then(|| catalog.clone());
         let restarted = (!self.bookmark.history().is_of(&snapshot)).then(|| snapshot.confirmed_at());
@@ -355,9 +350,9 @@ impl Session {
         {
             self.news = News::Everything;
         }
-        let may_have_lost = holds.is_some() && (deployed.is_some() || self.grants.has_changed_lookups());
         if let Some(catalog) = deployed {
-            self.grants.switch_to(hub.rules.of(&catalog)?)?;
+            let earlier = self.grants.switch_to(hub.rules.of(&catalog)?)?;
+            self.announced_rules = self.announced_rules.take().or(self.announced.map(|_| earlier));
             self.news = News::Everything;
         }
         let is_granted = self.grants.update(&mut self.buckets, &self.following, &view, holds.as_deref())?;
@@ -365,12 +360,10 @@ impl Session {
             self.news = self.news.max(News::Checkpoint);
         }
         if !is_granted || holds.as_ref().is_some_and(|holds| self.buckets.any_is_held(holds)) {
-            let has_news = self.news > News::Entries || self.buckets.unsettled().next().is_some();
-            let hold = self.hold.get_or_insert_with(|| Hold::new(has_news, !self.is_complete));
-            hold.is_stale |= may_have_lost || has_news && !self.grants.catalog().joins.is_empty();
-            hold.note_held_lookups(holds.filter(|_| !is_granted));
-        } else if let Some(mut hold) = self.hold.take() {
-            hold.leave(&self.following);
+            let expires_at = self.grants.reads_clock().then_some(i64::MIN);
+            self.hold.get_or_insert_with(|| Box::new(Hold { expires_at, served_config: None }));
+        } else {
+            self.hold = None;
         }
         self.is_aimed = true;
         self.following.ensure_not_rewound()
@@ -391,14 +384,22 @@ impl Session {
         if self.is_deferred {
             return Ok(Some(Progress::More));
         }
-        let fallback = if self.is_held() { self.fall_back()? } else { None };
-        if self.is_held() && fallback.is_none() {
+        let is_due =
+            self.hold.as_ref().and_then(|hold| hold.expires_at).is_some_and(|at| at <= alarms::now());
+        if is_due && !may_block {
+            return Ok(Some(Progress::More));
+        }
+        let expired = if is_due { self.end_timed_grants()? } else { None };
+        if let Some(hold) = &self.hold {
+            self.grants.wake_by(&self.following, hold.expires_at);
+        }
+        if self.is_held() && expired.is_none() {
             // Positions and news are kept, and the end of a hold wakes every session.
             self.buckets.forget_unlisted(&self.following);
             return Ok(Some(self.rest()));
         }
-        // A diff cannot follow a fallback, whose streams may be another config's.
-        let (grants, carried, next_news) = match &fallback {
+        // A diff cannot follow an earlier checkpoint, whose streams may be another config's.
+        let (grants, carried, next_news) = match &expired {
             Some((grants, carried)) => (grants, *carried, News::Everything),
             None => (&self.grants, self.write_record.carried(), News::Entries),
         };
@@ -416,7 +417,7 @@ impl Session {
         }
         let needed = 2 * self.buckets.entry_bytes(self.news == News::Everything);
         if !reserve(body.len() + needed) {
-            self.hold.iter_mut().for_each(|hold| hold.is_due = true);
+            self.repeat_expiry();
             return Ok(Some(Progress::NeedsMemory(needed)));
         }
         let lost = self.buckets.take_lost(&self.following);
@@ -432,7 +433,9 @@ impl Session {
             return Ok(Some(self.rest()));
         }
         self.announced = Some((self.following.checkpoint, carried));
-        self.is_complete = false;
+        if !self.is_held() {
+            self.announced_rules = None;
+        }
         let round = Round::new(&self.buckets);
         self.following
             .follower
@@ -452,42 +455,51 @@ impl Session {
         self.buckets.describe_update(&mut recipe, self.bookmark.priority()).then_some(recipe)
     }
 
-    /// Aims a held tablet at a fallback, if a review is due and finds something to send. Returns that checkpoint's grants
-    /// and write checkpoint.
-    fn fall_back(&mut self) -> Result<Option<(Grants, Option<u64>)>, Error> {
-        let Self { following, grants, buckets, .. } = self;
-        let Some(hold) = self.hold.as_mut().filter(|hold| hold.is_due) else { return Ok(None) };
-        let Some(mut review) = hold.review(&following.hub, grants, buckets) else { return Ok(None) };
-        review.doubted.extend(self.bookmark.doubted().cloned());
-        let (announced, carried) = self.announced.unzip();
-        let claimed = || Aim::Claimed(self.bookmark.aimed_at().unwrap_or(OpId::MAX));
-        let offer = review.offer(announced.map_or_else(claimed, Aim::Announced))?;
-        // A connection begins with the last number that its client was given. That client shows nothing older anyway.
-        let may_lack_write = announced.is_some() || review.is_overdue();
-        let offer = offer.filter(|it| may_lack_write || !self.write_record.is_after(it.checkpoint));
-        let view = review.view;
-        hold.watch(following, &view, review.held_lookups.take(), review.until.get())?;
-        let Some(offer) = offer else { return Ok(None) };
-        let then = self.write_record.carried_at(following, &view, (offer.checkpoint, offer.write_floor))?;
-        if self.is_complete && !offer.is_news && then <= carried.flatten() {
-            return Ok(None);
-        }
+    /// Aims a held tablet at the checkpoint that it has, if one of its timed grants has ended. Returns that checkpoint's
+    /// grants and write checkpoint.
+    fn end_timed_grants(&mut self) -> Result<Option<(Grants, Option<u64>)>, Error> {
+        let Self { following, buckets, hold: Some(hold), .. } = self else { return Ok(None) };
+        let (hub, claimed) = (&*following.hub, self.bookmark.place().aim);
+        let snapshot = hub.store().snapshot();
+        let is_current = snapshot.catalog().is_some_and(|it| Arc::ptr_eq(it, self.grants.catalog()));
+        let unheld =
+            snapshot.unheld().filter(|it| is_current && OpId::ZERO < claimed && claimed <= *it.end());
+        let (view, holds) = (&snapshot.view(), &snapshot.holds().cloned().unwrap_or_default());
+        drop(snapshot);
+        hold.expires_at = None;
+        let (checkpoint, carried) = match (self.announced, unheld.map(|it| claimed.max(*it.start()))) {
+            (Some(announced), _) => announced,
+            (None, Some(at)) => (at, self.write_record.carried_at(following, view, at)?),
+            (None, None) => return Ok(None),
+        };
+        let grants = self.grants.under(self.announced_rules.clone())?;
+        let (positions, is_returning) = (buckets.positions(), self.announced.is_none());
+        let mut expiry =
+            Expiry { hub, checkpoint, grants: &grants, positions, is_returning, view, holds, until: None };
+        let kept = expiry.kept()?;
+        hold.expires_at = expiry.until;
+        let Some((kept, heads)) = kept else { return Ok(None) };
 
-        following.checkpoint = offer.checkpoint;
-        following.follower.pin(offer.checkpoint);
-        buckets.grant(offer.buckets, offer.grants.rules(), following, &view)?;
-        buckets.set_heads(&offer.heads);
-        grants.invalidate();
-        hold.served_config = Some(offer.grants.catalog().version);
+        following.checkpoint = checkpoint;
+        following.follower.pin(checkpoint);
+        buckets.grant(kept, grants.rules(), following, view)?;
+        buckets.set_heads(&heads);
+        self.grants.invalidate();
+        hold.served_config = Some(grants.catalog().version);
         (self.news, self.is_aimed) = (News::Everything, false);
         following.ensure_not_rewound()?;
-        Ok(Some((offer.grants, then.max(carried.flatten()))))
+        Ok(Some((grants, carried)))
     }
 
-    /// Lets go of the checkpoint aimed at.
+    /// Lets go of the checkpoint aimed at. A held tablet keeps its own, while it has a grant to end there.
     fn rest(&mut self) -> Progress {
         self.is_aimed = false;
         self.following.follower.release();
+        if let Some((hold, (checkpoint, _))) = self.hold.as_ref().zip(self.announced)
+            && hold.expires_at.is_some()
+        {
+            self.following.follower.pin(checkpoint);
+        }
         Progress::Idle
     }
 }
@@ -497,6 +509,5 @@ impl Drop for Session {
         self.buckets.leave(&self.following);
         self.grants.leave(&self.following);
         self.write_record.leave(&self.following);
-        self.hold.iter_mut().for_each(|hold| hold.leave(&self.following));
     }
 }

@@ -55,23 +55,19 @@ impl WriteRecord {
         self.bucket.take().into_iter().for_each(|bucket| following.unwatch(bucket));
     }
 
-    pub fn is_after(&self, checkpoint: OpId) -> bool {
-        self.read_at > checkpoint
-    }
-
-    /// The number that an earlier checkpoint carried, whose floor this was.
+    /// The number that an earlier checkpoint carried, if the floor has not risen since.
     pub fn carried_at(
         &self,
         following: &Following,
         view: &View,
-        (checkpoint, floor): (OpId, WriteFloor),
+        checkpoint: OpId,
     ) -> Result<Option<u64>, Error> {
         let mut record = None::<WriteCheckpoint>;
         if let Some(bucket) = &self.bucket {
             let store = following.hub.store();
             view.rows_at(store, &bucket.key(), checkpoint, |row| record = row.data.parse().ok())?;
         }
-        Ok(record.map(|record| record.carried(floor)))
+        Ok(record.map(|record| record.carried(self.floor)))
     }
 
     pub fn carried(&self) -> Option<u64> {

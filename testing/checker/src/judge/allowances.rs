@@ -7,7 +7,6 @@ use crate::source::Tick;
 
 struct Grant {
     allowance: Allowance,
-    began: f64,
     /// When it lapsed, and the last tick that had been begun.
     lapse: Option<(f64, Tick)>,
 }
@@ -21,21 +20,15 @@ impl Grant {
 #[derive(Default)]
 pub struct Allowances {
     grants: BTreeMap<AllowanceId, Grant>,
-    /// Each migration's tick, and when it was sent.
-    migrations: BTreeMap<Tick, f64>,
 }
 
 impl Allowances {
-    pub fn grant(&mut self, id: AllowanceId, allowance: Allowance, seconds: f64) {
-        self.grants.insert(id, Grant { allowance, began: seconds, lapse: None });
+    pub fn grant(&mut self, id: AllowanceId, allowance: Allowance) {
+        self.grants.insert(id, Grant { allowance, lapse: None });
     }
 
     pub fn lapse(&mut self, id: AllowanceId, seconds: f64, last_begun: Tick) {
         self.grants.entry(id).and_modify(|grant| grant.lapse = Some((seconds, last_begun)));
-    }
-
-    pub fn note_migration(&mut self, tick: Tick, seconds: f64) {
-        self.migrations.insert(tick, seconds);
     }
 
     /// For a tablet whose last checkpoint was at `tick`. One that `was_cut_off` since has ops from before and after that.
@@ -43,20 +36,13 @@ impl Allowances {
         self.grants.values().any(|grant| match grant.allowance {
             Allowance::Fold => was_cut_off || grant.covers(tick),
             Allowance::Loss { from } => grant.covers(tick) && (was_cut_off || tick >= from),
-            Allowance::Hold | Allowance::Stale => false,
+            Allowance::Stale => false,
         })
     }
 
     /// Whether the nodes may have lost checkpoints since `tick` was begun.
     pub fn may_have_lost(&self, tick: Tick) -> bool {
         self.grants.values().any(|it| matches!(it.allowance, Allowance::Loss { .. }) && it.covers(tick))
-    }
-
-    /// The earliest time at which a hold that follows `tick` had a cause.
-    pub fn hold_caused_at(&self, tick: Tick) -> Option<f64> {
-        let can_hold = |it: &&Grant| matches!(it.allowance, Allowance::Hold | Allowance::Loss { .. });
-        let faults = self.grants.values().filter(can_hold).filter(|it| it.covers(tick)).map(|it| it.began);
-        faults.chain(self.migrations.range(tick..).next().map(|(_, sent)| *sent)).reduce(f64::min)
     }
 
     /// Whether a node may have served without a majority since that time.

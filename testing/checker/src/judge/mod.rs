@@ -4,7 +4,6 @@
 //! commit, and the device must hold what the source held after that commit, no matter what the checksums say.
 
 mod allowances;
-mod holds;
 mod oracle;
 mod pace;
 mod published;
@@ -19,7 +18,6 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 
 use self::allowances::Allowances;
-use self::holds::{Holds, listed_teams};
 use self::oracle::Oracle;
 use self::pace::Pace;
 use self::published::Published;
@@ -57,7 +55,6 @@ struct Judge {
     oracle: Oracle,
     published: Published,
     pace: Pace,
-    holds: Holds,
     verdict: Verdict,
     seconds: f64,
     allowances: Allowances,
@@ -90,8 +87,6 @@ struct Connection {
     url: String,
     /// The newest tick that any tablet had seen when it was opened.
     floor: Tick,
-    /// The same, of the tablets that read every definition.
-    unheld_floor: Tick,
     /// The same, of the tablets of this node.
     node_floor: Tick,
     opened: f64,
@@ -108,14 +103,11 @@ impl Judge {
         match event {
             Event::Began { unix_seconds, .. } => self.verdict.began_unix_seconds = unix_seconds,
             Event::Transaction { tick, changes } => {
-                for _ in changes.iter().filter(|it| matches!(it, Change::Migrate(_))) {
-                    self.verdict.migrations += 1;
-                    self.allowances.note_migration(tick, seconds);
-                }
-                self.begun(tick);
+                self.verdict.migrations +=
+                    changes.iter().filter(|it| matches!(it, Change::Migrate(_))).count() as u64;
+                self.pace.begun(tick);
             }
-            Event::Rewound { tick, .. } => self.begun(tick),
-            Event::HoldAwaitsOperator => self.holds.await_operator(),
+            Event::Rewound { tick, .. } => self.pace.begun(tick),
             Event::Struck => self.pace.struck(),
             Event::Withstood => {
                 self.verdict.fresh_commits_under_faults.push(self.pace.fresh_commits_under_fault())
@@ -133,7 +125,6 @@ impl Judge {
                     opened: seconds,
                     url,
                     floor: self.pace.newest(),
-                    unheld_floor: self.holds.newest_unheld(),
                     ..Connection::default()
                 };
                 tablet.device.connect(sends_streams);
@@ -157,8 +148,8 @@ impl Judge {
                 let breach = tablet.writes.grant(number).err().map(|what| (Promise::WriteCheckpoints, what));
                 self.blame(id, tablet, breach);
             }
-            Event::Allowed { id, allowance } => self.allowances.grant(id, allowance, seconds),
-            Event::Lapsed { id } => self.allowances.lapse(id, seconds, self.holds.last_begun()),
+            Event::Allowed { id, allowance } => self.allowances.grant(id, allowance),
+            Event::Lapsed { id } => self.allowances.lapse(id, seconds, self.pace.last_begun()),
             Event::Note(note) => self.verdict.periods.push(self.pace.turn(note, seconds)),
             Event::Ended { source } => {
                 self.verdict.periods.push(self.pace.turn(String::new(), seconds));
@@ -171,11 +162,6 @@ impl Judge {
                 }
             }
         }
-    }
-
-    fn begun(&mut self, tick: Tick) {
-        self.pace.begun(tick);
-        self.holds.begun(tick, self.seconds);
     }
 
     fn receive(&mut self, id: TabletId, tablet: &mut Tablet, line: &str) -> Breaches {
@@ -229,7 +215,7 @@ impl Judge {
         if let Some((_, history, _)) = self.bookmarks.iter().rfind(|(known, ..)| *known == bookmark) {
             return Some(history.clone());
         }
-        let now = self.holds.last_begun();
+        let now = self.pace.last_begun();
         let may_be_lost =
             |since| self.allowances.may_have_lost(since) && self.oracle.may_have_rewound(since, now);
         let last = self.bookmarks.last().filter(|(.., since)| !may_be_lost(*since));
@@ -255,13 +241,7 @@ impl Judge {
         if let Some(previous) = previous.filter(|previous| *previous > tick) {
             breaches.push((Promise::Forward, format!("went from tick {previous} back to {tick}")));
         }
-        let mut teams = self.oracle.teams(*user, tick);
-        let hold_caused_at = self.allowances.hold_caused_at(tick);
-        let is_overdue = self.holds.may_be_overdue(tick, hold_caused_at, self.seconds);
-        // A migration can hold the teams' buckets alone, and a user with no team then goes on.
-        let may_be_passed =
-            self.oracle.migrates && hold_caused_at.is_some() && (is_overdue || !teams.is_empty());
-        let mut least = if may_be_passed { connection.unheld_floor } else { connection.floor };
+        let (teams, mut least) = (self.oracle.teams(*user, tick), connection.floor);
         let may_be_stale = self.allowances.may_be_stale(connection.opened);
         if may_be_stale {
             self.verdict.stale_checkpoints += u64::from(tick < least);
@@ -274,8 +254,7 @@ impl Judge {
             breaches.push((Promise::Saved, what));
         }
         breaches.extend(self.published.complete(&history, checkpoint.id, tick));
-        let early_or_lost =
-            writes.complete(checkpoint.write_checkpoint, tick, is_overdue || may_be_stale).err();
+        let early_or_lost = writes.complete(checkpoint.write_checkpoint, tick, may_be_stale).err();
         breaches.extend(early_or_lost.map(|what| (Promise::WriteCheckpoints, what)));
         if let Some(prefix) = config_of(checkpoint)
             && !self.team_prefixes.contains(prefix)
@@ -283,21 +262,9 @@ impl Judge {
             self.team_prefixes.insert(prefix.to_owned());
             self.verdict.configs += 1;
         }
-        let listed = listed_teams(checkpoint);
-        if listed != teams
-            && is_overdue
-            && self.holds.allow(&self.oracle, (*user, tick), &listed, &tablet.teams)
-        {
-            self.verdict.early_revocations += 1;
-            teams = listed;
-        }
         let comparison = Comparison { oracle: &self.oracle, device, user: *user, tick, teams: &teams };
         self.verdict.rows_compared +=
             comparison.run(previous.filter(|_| teams == tablet.teams), touched, breaches);
-        if !teams.is_empty() {
-            let passed = self.holds.pass(tick, self.seconds, config_of(checkpoint).unwrap_or_default());
-            breaches.extend(passed.err().map(|what| (Promise::Access, what)));
-        }
         tablet.teams = teams;
         self.pace.seen(tick, self.seconds, &mut self.verdict);
         tablet.tick = Some(tick);

@@ -33,8 +33,6 @@ impl<T> Versions<T> {
 
 #[derive(Default)]
 pub struct Oracle {
-    /// Whether the run has migrations and deploys. Only such a run has tallies.
-    pub migrates: bool,
     latest: State,
     items: BTreeMap<ItemId, Versions<Option<Item>>>,
     teams: BTreeMap<User, Versions<BTreeSet<Team>>>,
@@ -118,7 +116,6 @@ impl Oracle {
 
     fn commit(&mut self, tick: Tick, changes: &[Change]) {
         self.latest.tick = tick;
-        self.migrates |= changes.iter().any(|it| matches!(it, Change::AddTally(_)));
         let touched = changes.iter().flat_map(|change| self.latest.apply(change)).collect();
         self.remember(touched);
     }

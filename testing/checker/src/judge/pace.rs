@@ -38,6 +38,10 @@ impl Pace {
         self.begun = self.begun.max(tick);
     }
 
+    pub fn last_begun(&self) -> Tick {
+        self.begun
+    }
+
     pub fn struck(&mut self) {
         self.under_fault = Fresh { after: self.begun, count: 0 };
     }

@@ -75,8 +75,6 @@ pub struct Verdict {
     /// How many sync configs tablets completed a checkpoint of, if they differ in the teams' buckets.
     pub configs: u64,
     pub checkpoints: u64,
-    /// Those of them from before an overdue hold, which lacked a team that was lost since.
-    pub early_revocations: u64,
     /// Those from a node without a majority, which lacked what others had published.
     pub stale_checkpoints: u64,
     pub rows_compared: u64,

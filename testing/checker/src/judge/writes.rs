@@ -15,7 +15,7 @@ pub struct Writes {
     carried: BTreeMap<Id, Tick>,
     /// What checkpoints must carry from now on.
     owed: Option<Id>,
-    /// What they must carry too, unless they are from before an overdue hold, or from a node without a majority.
+    /// What they must carry too, unless they are from a node without a majority.
     granted_before_connecting: Option<Id>,
 }
 

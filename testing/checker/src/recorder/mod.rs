@@ -241,13 +241,6 @@ impl Recorder {
         self.run.writer.lock().await.commit(&self.run, Some(Change::Migrate(migration))).await
     }
 
-    /// Runs a migration that holds a definition until an operator acts, between two transactions.
-    pub async fn hold<T>(&self, migrate: impl FnOnce() -> T) -> T {
-        let _writer = self.run.writer.lock().await;
-        self.run.record.enter(Event::HoldAwaitsOperator);
-        migrate()
-    }
-
     pub fn committed(&self) -> Tick {
         self.run.progress().committed
     }

@@ -21,7 +21,6 @@ pub use self::fault::{Fault, Victims};
 pub use self::server::Server;
 pub use self::shim::DiskTrouble;
 use self::shim::Shim;
-use crate::record::Allowance;
 use crate::source::{self, ItemId};
 use crate::{Recorder, Target, Verdict, Workload, judge_file, migration};
 
@@ -133,7 +132,6 @@ impl Rig {
     pub const RUNNING: &str = "running";
 
     pub async fn drop_slot(&self) -> Result<()> {
-        self.recorder.allow_from_now_on(Allowance::Hold);
         server::drop_slot(&self.source).await
     }
 

@@ -69,7 +69,6 @@ impl<S: Server> Rig<S> {
         let from =
             if skips_archive || has(|it| matches!(it, Fault::ClockJump { .. })) { 0 } else { archived };
         let allowances = [
-            has(|it| it.is_of_source()).then_some(Allowance::Hold),
             Fault::may_reset_tablets(faults).then_some(Allowance::Loss { from }),
             (self.serves_stale && Fault::may_strand(faults)).then_some(Allowance::Stale),
         ];

@@ -1,8 +1,6 @@
 //! What ingest is doing, for operators.
 
-use std::collections::BTreeMap;
-
-use bucketsync_model::{HoldKind, OpId};
+use bucketsync_model::OpId;
 use serde::{Deserialize, Serialize};
 
 use crate::{Problem, ProblemKind};
@@ -32,9 +30,6 @@ pub struct Status {
     /// What every tablet waits for, while checkpoints are late but have not stopped.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub late_because: Option<String>,
-    /// By the prefix of each held definition. Nodes decide from it what held tablets get.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub holds: BTreeMap<String, HoldKind>,
     /// Why rows that the source no longer has may still be live here, even once the stream has caught up.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub leftovers: Option<String>,

@@ -336,6 +336,7 @@ impl Pipeline {
                 copies.note_marker_requested(markers.request());
             }
             actions.extend(session.catalog.tend(&mut *session.stream.tracker, writer, copies));
+            self.track_full_repair();
             self.show_status();
         }
         self.writer.seal_if_due();
@@ -346,6 +347,15 @@ impl Pipeline {
             self.actions.extend(marker.into_iter().flatten());
         }
         Ok(())
+    }
+
+    /// A copy that fails may do so for ever, so the tablets that do not read its table then go on.
+    fn track_full_repair(&mut self) {
+        let state = self.writer.state();
+        let is_full = state.repairs_all(self.writer.held()) && self.copies.failures().next().is_none();
+        if is_full != state.is_in_full_repair {
+            self.writer.state_mut().is_in_full_repair = is_full;
+        }
     }
 
     fn show_status(&mut self) {

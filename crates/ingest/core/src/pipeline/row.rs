@@ -149,11 +149,6 @@ impl RowWriter {
             // A lost log may have superseded the row in those definitions too, so their repair has to put it again.
             if !new.lapsed.is_empty() && writer.may_be_replay() {
                 new.lapsed = &[];
-            } else if !layout.lapsed_lookups.is_empty() {
-                let guesses = layout.evaluate_lapsed(key, &layout.change(row.old, row.new)?.fields);
-                return writer
-                    .write_with_guesses(rules, layout, key, &stored, evaluated.row(outputs, copies), &guesses)
-                    .map(drop);
             }
             writer.write(rules, table, key, &stored, new)?;
         }
@@ -172,7 +167,6 @@ fn changes_nothing(
     let table = writer.state().tables.get(&layout.table);
     let is_trusted = table.is_some_and(|table| table.need_urgency() <= Some(CopyReason::Extend));
     Ok(is_trusted
-        && layout.lapsed_lookups.is_empty()
         && !copies.is_copying(layout.table)
         && !copies.is_incomplete(key)
         && layout.is_unchanged(fields, RowRecord::decode(&writer.get(key)?)?.inputs))

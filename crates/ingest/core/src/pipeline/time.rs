@@ -82,7 +82,7 @@ fn set_back(writer: &mut Writer, rules: &Rules, now: i64) {
     }
 }
 
-/// Leaves out lookups, since a held one would hide revocations. What they grant is held instead.
+/// Leaves out lookups, which would hold the tablets that they grant nothing. What they grant is held instead.
 fn served_by_the_clock(rules: &Rules) -> BTreeSet<DefinitionId> {
     let plans = rules.plans().chain(rules.standby_plans());
     let granted =

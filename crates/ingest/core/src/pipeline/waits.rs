@@ -80,7 +80,11 @@ impl Waits {
             let names = definitions.iter().map(|id| definition_name(&writer.state().configs.definitions[id]));
             let names = names.unique().take(DEFINITIONS_NAMED).map(|name| format!("`{name}`")).join(", ");
             let readers = if names.is_empty() { names } else { format!(" that read {names}") };
-            format!("tablets{readers} wait while {}", with_failure(hold.why(), *failure))
+            format!(
+                "tablets{readers} wait while {}. {}",
+                with_failure(hold.why(), *failure),
+                Hold::REVOCATIONS_WAIT
+            )
         });
         let stall_problem = stall.filter(|_| is_overdue(Subject::Checkpoint));
         let problems = [

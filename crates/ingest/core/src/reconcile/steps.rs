@@ -351,10 +351,7 @@ impl Copies {
             writer.replace(key, &stored, &RowRecord { copies, ..stored.clone() });
             return Ok(());
         }
-        let is_visible = match &table.readable {
-            Some(it) => writer.remove_unseen(&self.rules, &it.layout, key, &stored)?,
-            None => writer.remove(&self.rules, &table.name.name, key, &stored)?,
-        };
+        let is_visible = writer.remove(&self.rules, &table.name.name, key, &stored)?;
         if is_visible {
             self.hold_readers_of(writer, key.table());
         }

@@ -67,8 +67,6 @@ pub struct Layout {
     keeps_every_value: bool,
     bindings: Vec<Binding>,
     lapsed: Lapsed,
-    /// As [`Rules::bind_lapsed_lookups`].
-    pub lapsed_lookups: Vec<Binding>,
     seed: u64,
 }
 
@@ -197,11 +195,6 @@ impl Layout {
             keeps_values: matches!(description.identity, RowIdentity::Key(_)),
             keeps_every_value: tracked.keeps_every_value,
             bindings,
-            lapsed_lookups: rules.bind_lapsed_lookups(
-                description,
-                evolution,
-                lapsed.as_deref().unwrap_or_default(),
-            ),
             lapsed,
             seed,
         }
@@ -345,17 +338,6 @@ impl Layout {
             marks_key: self.is_key_presumed,
             lapsed: self.lapsed.clone(),
         }
-    }
-
-    /// What the [`Layout::lapsed_lookups`] make of a row. One that fails on it lacks the row, and a denial then holds.
-    pub fn evaluate_lapsed(&self, key: Key, fields: &Fields) -> Outputs {
-        let unknown = fields.all.iter().positions(|&it| kept(it) == Some(Kept::Oversized)).collect_vec();
-        let (mut room, mut scratch, mut out) = Default::default();
-        for binding in &self.lapsed_lookups {
-            _ = self.run_queries(binding, key, fields, &unknown, &mut room, &mut scratch, &mut out);
-        }
-        out.finish_row(0);
-        out
     }
 
     /// Whether an update leaves every column that rules read as it was when these inputs were hashed.

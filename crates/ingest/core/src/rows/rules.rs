@@ -5,8 +5,7 @@ use std::sync::Arc;
 
 use bucketsync_model::{Catalog, WRITE_CHECKPOINT_PREFIX};
 use bucketsync_rules::{
-    BoundTable, Definition, DefinitionKind, Fault, NamedBy, Plan, Remedy, SourceTable, Star, TablePattern,
-    View,
+    BoundTable, Definition, Fault, NamedBy, Plan, Remedy, SourceTable, Star, TablePattern, View,
 };
 use bucketsync_source_api::{Column, ColumnType, Pattern, Table, TableName, ValueOptions, Wanted};
 use foldhash::{HashMap, HashSet};
@@ -321,38 +320,6 @@ impl Rules {
     pub fn lapsed_readers(&self, table: &Table, bindings: &[Binding]) -> Vec<DefinitionId> {
         let bound: HashSet<_> = bindings.iter().flat_map(Binding::definitions).collect();
         self.readers(table.names()).map(|it| it.id).filter(|id| !bound.contains(id)).collect()
-    }
-
-    /// One for each active lookup among the `lapsed`. It reads renamed columns by their former names, or else is
-    /// [in doubt](BoundTable::in_doubt).
-    pub fn bind_lapsed_lookups(
-        &self,
-        table: &Table,
-        evolution: &Evolution,
-        lapsed: &[DefinitionId],
-    ) -> Vec<Binding> {
-        let Some(layer) = self.active.as_ref().filter(|_| !lapsed.is_empty()) else { return Vec::new() };
-        let mut views = views_for(table, evolution);
-        views
-            .iter_mut()
-            .flat_map(|it| &mut it.columns)
-            .for_each(|(name, _)| *name = evolution.kept_name(name));
-        let lookups = layer.readers_of(table).filter(|(definition, target)| {
-            lapsed.contains(&target.id)
-                && layer.plan.definitions()[*definition].kind == DefinitionKind::Lookup
-        });
-        let bind = |(definition, target): (usize, &Target)| {
-            let bound = layer.plan.bind_views(&views, &[], &[], [definition]);
-            let is_sure = bound.is_sound() && !evolution.faulty_readers.contains(&target.id);
-            let (values, targets) = (layer.plan.value_options(), layer.targets.clone());
-            Binding {
-                table: if is_sure { bound } else { bound.in_doubt() },
-                values,
-                targets,
-                is_active: true,
-            }
-        };
-        lookups.map(bind).collect()
     }
 
     pub fn usage(&self, table: &Table, evolution: &Evolution, wanted: impl Fn(&Target) -> bool) -> Usage {

@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bucketsync_model::HoldKind;
 use bucketsync_row_index::TableId;
 
 use super::State;
@@ -36,17 +35,13 @@ pub enum Hold {
 pub type Held = BTreeMap<Hold, BTreeSet<DefinitionId>>;
 
 impl Hold {
+    /// Ends each problem that names a hold.
+    pub const REVOCATIONS_WAIT: &str =
+        "Revocations wait too; to empty a tablet now, use `bucketsync devices revoke`";
+
     /// Whether the hold lasts until an operator acts. The others end by themselves.
     pub fn needs_operator(&self) -> bool {
         matches!(self, Self::Suspended { .. } | Self::Unresolved { .. })
-    }
-
-    fn kind(&self) -> HoldKind {
-        match self {
-            Self::Suspended { .. } => HoldKind::Suspended,
-            _ if self.needs_operator() => HoldKind::AwaitsOperator,
-            _ => HoldKind::Brief,
-        }
     }
 
     pub fn why(&self) -> &str {
@@ -101,18 +96,6 @@ impl State {
         held.into_iter().map(spread).collect()
     }
 
-    /// By prefix. A definition with several holds has the last of their kinds.
-    pub fn hold_kinds(&self) -> BTreeMap<String, HoldKind> {
-        let mut kinds = BTreeMap::new();
-        for (hold, definitions) in self.held() {
-            for id in definitions {
-                let kind = kinds.entry(self.configs.definitions[&id].clone()).or_insert(HoldKind::Brief);
-                *kind = hold.kind().max(*kind);
-            }
-        }
-        kinds
-    }
-
     /// Whether a definition is held until an operator acts.
     pub fn awaits_operator(&self, id: DefinitionId) -> bool {
         self.suspended.contains_key(&id) || self.schema.is_unresolved(id)
@@ -126,7 +109,7 @@ impl State {
                 let name = definition_name(&self.configs.definitions[id]);
                 Problem::new(
                     ProblemKind::HeldDefinition,
-                    format!("tablets that read `{name}` wait: {}", hold.why()),
+                    format!("tablets that read `{name}` wait: {}. {}", hold.why(), Hold::REVOCATIONS_WAIT),
                 )
             }));
         }

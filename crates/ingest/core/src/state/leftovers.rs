@@ -20,6 +20,7 @@ impl State {
             reported: _,
             left_out: _,
             held_for_clocks: _,
+            is_in_full_repair: _,
         } = self;
         let is_held = !holds.is_empty()
             || !suspended.is_empty()

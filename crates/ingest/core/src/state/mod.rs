@@ -56,6 +56,9 @@ pub struct State {
     pub upgrades: Upgrades,
     #[serde(flatten, skip_deserializing)]
     pub schema: SchemaState,
+    /// From when every definition is under repair, as after a lost slot, until the last copy ends or one fails.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_in_full_repair: bool,
     /// The holds that the last checkpoint announced.
     #[serde(default)]
     pub holds: Holds,

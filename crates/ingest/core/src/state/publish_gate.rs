@@ -17,7 +17,7 @@ pub enum PublishGate {
     Publish,
     /// The log has a transaction that the source has not made visible, so its DDL is still unknown.
     AwaitVisibility(u32),
-    /// Every definition is being repaired. A new checkpoint could serve nobody, and the last one still can.
+    /// A repair of every definition has yet to end. A new checkpoint would hold tablets, and the last one serves them all.
     AwaitRepair,
     /// Nodes serve by a config that is no longer kept up, and its replacement is being built.
     AwaitRebuild,
@@ -32,14 +32,23 @@ pub enum PublishGate {
 }
 
 impl State {
+    /// Whether a repair is under way that has, or began with, every definition.
+    pub fn repairs_all(&self, held: &Held) -> bool {
+        let repairs = held.iter().filter(|(hold, _)| matches!(hold, Hold::Repair { .. }));
+        let repaired: BTreeSet<_> = repairs.flat_map(|(_, definitions)| definitions).collect();
+        !repaired.is_empty()
+            && (self.is_in_full_repair || repaired.len() == self.configs.active_definitions().len())
+    }
+
     /// The prefixes that a checkpoint must hold, or why this state allows none. `held` is [`State::held`].
     pub fn holds_to_publish(&self, held: &Held) -> Result<Holds, PublishGate> {
         if let Some(&xid) = self.schema.unseen().first() {
             return Err(PublishGate::AwaitVisibility(xid));
         }
-        let repairs = held.iter().filter(|(hold, _)| matches!(hold, Hold::Repair { .. }));
-        let repaired: BTreeSet<_> = repairs.flat_map(|(_, definitions)| definitions).collect();
-        if !repaired.is_empty() && repaired.len() == self.configs.active_definitions().len() {
+        // The last checkpoint gives out too much of a suspended definition, so that hold cannot wait.
+        let suspended = held.iter().filter(|(hold, _)| matches!(hold, Hold::Suspended { .. }));
+        let mut suspended = suspended.flat_map(|(_, definitions)| definitions);
+        if self.repairs_all(held) && suspended.all(|id| self.holds.covers(&self.configs.definitions[id])) {
             return Err(PublishGate::AwaitRepair);
         } else if self.configs.is_abandoned() {
             return Err(PublishGate::AwaitRebuild);

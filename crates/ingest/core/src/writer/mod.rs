@@ -7,7 +7,6 @@
 mod backlog;
 mod drafts;
 mod earlier_records;
-mod lapsed;
 mod placing;
 mod rows;
 mod trail;
@@ -110,7 +109,6 @@ impl Writer {
         let (progress, state) = (Progress::load(index)?, State::load(index, form)?);
         let state_writer = StateWriter::open(index, form, options.table_bytes_per_entry)?;
         status.committed(&progress, Counters::default());
-        status.holds(state.iter().flat_map(State::hold_kinds).collect(), now.instant);
         status.problems(state.iter().flat_map(State::problems).collect());
         let begin = || Trail { sum: rng.random(), committed: OpId::ZERO };
         let trail = options.archive_wal_bytes.map(|_| progress.trail.unwrap_or_else(begin));
@@ -438,7 +436,6 @@ impl Writer {
         let mut extra = ExtraEntries::default();
         let problems = std::mem::take(&mut self.state_changed).then(|| {
             extra = self.state_writer.write(&self.state, &mut changes);
-            self.status.holds(self.state.hold_kinds(), self.now.instant);
             self.state.problems()
         });
         let mut sealed = Sealed::from_iter(self.without_ops(extra.before, self.sealed_progress.last_id));

@@ -197,15 +197,6 @@ impl Querier {
         ways.next().is_none_or(|first| ways.all(|way| way == first))
     }
 
-    /// The definitions whose buckets this request may get through one of these lookups.
-    pub fn granted_through(&self, plan: &Plan, is_lookup: impl Fn(usize) -> bool) -> BTreeSet<usize> {
-        let grants = self.active(plan).flat_map(|active| &active.stream.grants);
-        grants
-            .filter(move |grant| grant.route.lookups().into_iter().any(&is_lookup))
-            .map(|grant| grant.definition)
-            .collect()
-    }
-
     /// As [`Querier::resolve`], with one reason for each bucket and subscription.
     pub fn explain(
         &self,

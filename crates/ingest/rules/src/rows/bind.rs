@@ -136,7 +136,6 @@ impl<'a> Binder<'a> {
             keys,
             shape,
             denies: self.selection.denies,
-            is_in_doubt: false,
             is_joined: !self.selection.hops.is_empty() || self.selection.role.is_some(),
             shared: Vec::new(),
         };

@@ -152,8 +152,6 @@ struct BoundSelection {
     keys: Vec<Bound>,
     shape: BoundShape,
     denies: bool,
-    /// As [`BoundTable::in_doubt`].
-    is_in_doubt: bool,
     is_joined: bool,
     /// For each level, what it works out once for the loops inside it.
     shared: Vec<Vec<Expr<Part>>>,
@@ -245,12 +243,6 @@ impl BoundTable {
     /// Whether the outputs may be served: every missing column has a remedy.
     pub fn is_sound(&self) -> bool {
         self.missing.iter().all(|column| column.remedy != Remedy::None)
-    }
-
-    /// The same queries, taken to fail on every row. So they give nothing but the signs by which a denial holds.
-    pub fn in_doubt(mut self) -> Self {
-        self.selections.iter_mut().flatten().for_each(|selection| selection.is_in_doubt = true);
-        self
     }
 
     /// For each kind of row that it sends, the columns that are in it as they are.

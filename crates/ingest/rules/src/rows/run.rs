@@ -201,9 +201,7 @@ impl<'t, 'r> Run<'t, 'r> {
         let before = self.scratch.outputs.len();
         (self.combinations, self.text_start, self.is_abandoned) = (0, self.scratch.text.len(), false);
         let (scanned_bytes, earlier_failure) = (cell::Cell::new(0), self.failure.take());
-        if !selection.is_in_doubt {
-            self.attempt(selection, &Frame::outermost(selection, self.row, &scanned_bytes));
-        }
+        self.attempt(selection, &Frame::outermost(selection, self.row, &scanned_bytes));
         if let Some(array) = &selection.levels[0].expands
             && !self.is_abandoned
             && self.has_too_many_copies(before)
@@ -214,7 +212,7 @@ impl<'t, 'r> Run<'t, 'r> {
             self.scratch.outputs.truncate(before);
             self.scratch.text.truncate(self.text_start);
         }
-        if selection.denies && (selection.is_in_doubt || self.failure.is_some()) {
+        if selection.denies && self.failure.is_some() {
             self.output_unknown(selection);
         }
         self.failure = earlier_failure.or(self.failure);
@@ -230,8 +228,7 @@ impl<'t, 'r> Run<'t, 'r> {
         });
         match push_keys(text, keys) {
             Ok(true) => {}
-            // A column that is missing reads as NULL.
-            Ok(false) if !selection.is_in_doubt => return text.truncate(start),
+            Ok(false) => return text.truncate(start),
             _ => text.replace_range(start.., UNKNOWN_KEY),
         }
         let parameters = start..text.len();

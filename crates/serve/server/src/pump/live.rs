@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bucketsync_store::prefetch;
 use bucketsync_stream::Progress;
-use tokio::time::{Instant, Sleep};
+use tokio::time::Sleep;
 
 use super::offload::Download;
 use super::output::{SHORT_STEP_BYTES, Step};
@@ -21,8 +21,6 @@ use crate::registry::End;
 const BUCKETS_AS_LINES: usize = 32;
 /// How long an update waits for the end of a lap that is slow to come, unless half a lap is longer.
 const PARKING: Duration = Duration::from_millis(25);
-/// How long a held tablet that is connected waits for a review. Most holds end sooner.
-const REVIEW_DELAY: Duration = Duration::from_secs(2);
 
 impl Pump {
     /// Sends keepalives until there is more to do than a batch will. None if a panic has lost the stream.
@@ -33,16 +31,7 @@ impl Pump {
         mut timer: Pin<&mut Sleep>,
     ) -> Option<(Box<Self>, Result<(), End>)> {
         let not_before = std::time::Instant::now() + node.overload.decisions().live_gap;
-        let (may_need_review, review_at) = (self.output().session().may_need_review(), self.review_at);
-        self.review_at = may_need_review.then(|| review_at.unwrap_or_else(|| Instant::now() + REVIEW_DELAY));
         loop {
-            if self.review_at.take_if(|at| *at <= Instant::now()).is_some() {
-                if self.output().charged.session.schedule_review() {
-                    self.update_bytes = None;
-                    break;
-                }
-                self.review_at = Some(Instant::now() + REVIEW_DELAY);
-            }
             let rest = Rest { last_bytes: self.update_bytes.unwrap_or(0), not_before };
             let mut slot = Some(self);
             let woken =
@@ -65,12 +54,12 @@ impl Pump {
         Some((self, Ok(())))
     }
 
-    /// Ready once a keepalive or a review is due, or the stream has ended.
+    /// Ready once a keepalive is due, or the stream has ended.
     fn poll_due(&mut self, mut timer: Pin<&mut Sleep>, cx: &mut Context<'_>) -> Poll<Result<(), End>> {
         if let Poll::Ready(end) = self.stream.poll_end(cx) {
             return Poll::Ready(Err(end));
         }
-        let due = self.review_at.iter().copied().fold(self.stream.notices.next(), Instant::min);
+        let due = self.stream.notices.next();
         if timer.deadline() != due {
             timer.as_mut().reset(due);
         }
@@ -134,7 +123,7 @@ impl Resting for Pump {
             self.stream.link.batch_next_write(None);
             if let Poll::Ready(Err(_)) = written {
                 outcome = Err(End::ClientLeft);
-            } else if self.stream.link.is_flushed() && !self.output().session().is_held() {
+            } else if self.stream.link.is_flushed() {
                 self.stream.count_written(&node.metrics);
                 self.note_completion(&node.metrics);
                 // A quiet tablet is served at once, and a busy one gets several checkpoints' changes in one write.

@@ -71,8 +71,6 @@ pub struct Pump {
     download: Download,
     /// Whether the last write had to wait.
     was_blocked: bool,
-    /// When a held tablet has waited long enough for its hold to end.
-    review_at: Option<Instant>,
     /// Why the session failed, if it did.
     failure: Option<Refusal>,
     _permit: StreamPermit,
@@ -91,7 +89,6 @@ impl Pump {
             first_step: Some(first_step),
             stream,
             was_blocked: false,
-            review_at: None,
             failure: None,
             _permit: permit,
             _enrollment: enrollment,

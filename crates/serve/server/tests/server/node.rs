@@ -112,11 +112,6 @@ impl Node {
         Self { server, hub, address, cluster, _serving: serving, _directory: directory }
     }
 
-    /// As the leader would.
-    pub fn report_hold(&self, prefix: &str, kind: bucketsync_model::HoldKind) {
-        self.hub.report_holds(self.cluster.store.published(), [(prefix.into(), kind)].into());
-    }
-
     pub fn bucket(user: &str) -> String {
         format!("mine#t{}", json!([user]))
     }

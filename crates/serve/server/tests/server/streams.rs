@@ -265,7 +265,7 @@ async fn a_tablet_with_as_many_buckets_as_it_may_have_can_name_them_all() {
 }
 
 #[tokio::test]
-async fn a_held_tablet_waits_until_the_leader_has_described_the_hold() {
+async fn a_held_tablet_gets_only_keepalives_until_the_hold_ends() {
     let mut options = options();
     options.timeouts.keepalive = Duration::from_millis(300);
     let (node, transport) = (Node::start(options).await, Transport::default());
@@ -285,7 +285,7 @@ async fn a_held_tablet_waits_until_the_leader_has_described_the_hold() {
     for _ in 0..15 {
         assert!(device.connection.next_line().await.unwrap().unwrap().starts_with(br#"{"token_expires_in""#));
     }
-    node.report_hold("mine#t", bucketsync_model::HoldKind::Overdue);
+    node.cluster.hold("unread#t");
     device.next_completion().await;
     assert_eq!(device.tablet.rows().count(), 2);
 }

@@ -137,30 +137,18 @@ async fn a_device_that_missed_a_deploy_is_served_while_the_source_is_away() {
     }
 }
 
-/// Ann has had a list, and a write checkpoint. Her own bucket is held, she writes again, and she returns without the list.
-/// Returns her two numbers, and the one that comes with the revocation.
-async fn revocation_after_a_write() -> ([u64; 2], Option<u64>) {
+/// Ann's own bucket is held, she writes, and she returns without a list that she has had.
+#[tokio::test]
+async fn a_write_in_a_hold_is_released_by_the_first_checkpoint_that_the_tablet_gets() {
     let node = start().await;
     node.write("ann", 0..1, 50);
-    let first = assign(&node, "ann").await;
+    assign(&node, "ann").await;
     let after = node.cluster.store.published().wire().0.to_string();
     node.cluster.hold("mine#t");
-    node.report_hold("mine#t", bucketsync_model::HoldKind::Overdue);
-    let second = assign(&node, "ann").await;
+    let awaited = assign(&node, "ann").await;
     let buckets = [&Node::bucket("ann"), "asked#t[7]"].map(|name| json!({"name": name, "after": after}));
     let request = json!({"client_id": "tablet-1", "buckets": buckets}).to_string();
     let mut stream = node.open(&token("ann"), request.as_bytes(), Transport::default()).await.unwrap();
-    ([first, second], carried(&mut stream).await)
-}
-
-#[tokio::test]
-async fn a_revocation_releases_no_write_that_its_checkpoint_lacks() {
-    let ([_, awaited], carried) = revocation_after_a_write().await;
-    assert!(carried < Some(awaited));
-}
-
-#[tokio::test]
-async fn a_revocation_takes_no_write_checkpoint_back() {
-    let ([had, _], carried) = revocation_after_a_write().await;
-    assert!(carried >= Some(had));
+    node.cluster.hold("unread#t");
+    assert_eq!(carried(&mut stream).await, Some(awaited));
 }

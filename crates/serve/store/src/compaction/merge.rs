@@ -33,8 +33,6 @@ pub(super) struct Merging {
     finished: usize,
     /// The lane's, at the start.
     stale_bytes: u64,
-    /// The oldest one at the start.
-    pub fallback: Option<OpId>,
     /// The bytes of superseded rows that it has written, if it is a bottom merge.
     pub garbage: u64,
     /// The newest reader that kept any of them, and its checkpoint.
@@ -52,14 +50,13 @@ struct Written {
 }
 
 impl Merging {
-    pub fn new(parts: Parts, version: &Version, Merge { lane, first_run }: Merge, policy: Policy) -> Self {
+    pub fn new(version: &Version, Merge { lane, first_run }: Merge, policy: Policy) -> Self {
         Self {
             lane,
             runs: first_run..version.lanes[lane].runs.len(),
             policy,
             finished: 0,
             stale_bytes: version.lanes[lane].stale_bytes,
-            fallback: parts.fallbacks(version).next(),
             garbage: 0,
             last_reader: None,
             has_left_garbage: false,

@@ -71,8 +71,6 @@ pub(crate) struct Parts<'a> {
     pub options: &'a Options,
     /// The one that the work is for, if any.
     pub erasure: Option<&'a Erasure>,
-    /// False on a disk that is nearly full: it is better that held tablets wait than that the node stops.
-    pub keeps_fallbacks: bool,
 }
 
 impl Parts<'_> {
@@ -86,15 +84,10 @@ impl Parts<'_> {
         let chosen = next_small_merge(&version, &claims, self.small_merge_bytes(), pressure.on(&version));
         let Some(chosen) = chosen.filter(|_| pressure != Pressure::ShortOfRoom) else { return Ok(false) };
         let policy = Policy::new(&version, self.options, Effort::automatic(is_paused));
-        let mut merging = Merging::new(self, &version, chosen, policy);
+        let mut merging = Merging::new(&version, chosen, policy);
         let stepped = merging.step(self, &mut Report::default());
         merging.end(self, &mut claims, false);
         stepped.map(|_| true)
-    }
-
-    /// The checkpoints that a merge of this version keeps for held tablets. A later hold's is at or past its horizon.
-    fn fallbacks(self, version: &Version) -> impl Iterator<Item = OpId> {
-        version.timeline.fallbacks.ids().filter(move |_| self.keeps_fallbacks)
     }
 }
 
@@ -129,8 +122,6 @@ pub(crate) struct Compactor {
 #[derive(Default)]
 struct LeftBehind {
     garbage: u64,
-    /// The oldest fallback that it was kept for.
-    fallback: Option<OpId>,
     /// The newest reader that needed some of it, and its checkpoint.
     reader: Option<(Weak<Follower>, OpId)>,
     /// Otherwise the ops that superseded it were unpublished at this checkpoint.
@@ -138,9 +129,8 @@ struct LeftBehind {
 }
 
 impl LeftBehind {
-    fn garbage(&self, parts: Parts, version: &Version) -> u64 {
+    fn garbage(&self, version: &Version) -> u64 {
         let still_holds = match &self.reader {
-            _ if self.fallback.is_some() => parts.fallbacks(version).next() == self.fallback,
             Some((reader, target)) => reader.upgrade().is_some_and(|reader| reader.target() == *target),
             None => version.sealed() == self.sealed,
         };
@@ -185,14 +175,14 @@ impl Compactor {
         let (mut claims, version) = (parts.claims.lock(), parts.tree.version());
         let policy = Policy::new(&version, parts.options, effort);
         let figures = std::array::from_fn(|at| {
-            LaneFigures::of(&version.lanes[at], self.left_behind[at].garbage(parts, &version), &policy)
+            LaneFigures::of(&version.lanes[at], self.left_behind[at].garbage(&version), &policy)
         });
         // Whatever reads the oldest runs would fetch them, only to write them again.
         let is_filling = parts.files.dir.is_filling() && pressure != Pressure::ShortOfRoom;
         let chosen = next_merge(&figures, pressure.on(&version));
         if let Some(chosen) = chosen.filter(|chosen| !is_filling || chosen.first_run > 0) {
             let bytes: u64 = version.lanes[chosen.lane].runs[chosen.first_run..].iter().map(Run::bytes).sum();
-            let mut merging = Merging::new(parts, &version, chosen, policy);
+            let mut merging = Merging::new(&version, chosen, policy);
             if bytes <= parts.small_merge_bytes() {
                 // It keeps the lock, so that small merges never take two cores.
                 let stepped = merging.step(parts, &mut Report::default());
@@ -254,7 +244,7 @@ impl Compactor {
         let is_erased = parts.erasure.is_some() && !version.lanes[lane].runs.is_empty();
         if is_erased || policy.can_shrink(&version.lanes[lane]) {
             claims[lane] = version.lanes[lane].runs.len();
-            self.merging = Some(Merging::new(parts, &version, Merge { lane, first_run: 0 }, policy));
+            self.merging = Some(Merging::new(&version, Merge { lane, first_run: 0 }, policy));
         }
         self.merging.is_some()
     }
@@ -290,9 +280,9 @@ impl Compactor {
         if !is_complete || !merging.is_bottom() || merging.policy.effort == Effort::Copy {
             return;
         }
-        let Merging { lane, policy, fallback, last_reader: reader, has_left_garbage, .. } = merging;
+        let Merging { lane, policy, last_reader: reader, has_left_garbage, .. } = merging;
         let garbage = if has_left_garbage { 0 } else { merging.garbage };
-        self.left_behind[lane] = LeftBehind { garbage, fallback, reader, sealed: policy.horizon };
+        self.left_behind[lane] = LeftBehind { garbage, reader, sealed: policy.horizon };
         if let Some(sweep) = self.sweep.as_mut().filter(|sweep| sweep.next_lane == lane) {
             sweep.next_lane += usize::from(policy.effort != Effort::Upkeep && !has_left_garbage);
         }

@@ -147,7 +147,6 @@ impl<'a> Rewriter<'a> {
         } else {
             Pins::NONE
         };
-        self.parts.fallbacks(self.version).for_each(|fallback| pins.add(fallback));
         pins.targets.retain(|target| target.era() >= erased_before);
         pins.targets
             .retain(|target| records.iter().all(|record| record.header.horizons.has_rows_of(*target)));

@@ -213,13 +213,6 @@ pub(crate) struct Pins {
 
 impl Pins {
     pub const NONE: Self = Self { targets: Vec::new(), last_reader: None, floor: OpId::MAX };
-
-    pub fn add(&mut self, target: OpId) {
-        if let Err(at) = self.targets.binary_search(&target) {
-            self.last_reader.take_if(|_| at == self.targets.len());
-            self.targets.insert(at, target);
-        }
-    }
 }
 
 /// Each topic is beside its hash, so that neither a search nor growing has to fetch the others.

@@ -1,0 +1,105 @@
+//! Ends the timed grants of a held tablet.
+//!
+//! It stays at the checkpoint that it has, and its grants go by this node's clock, as they do while the source is away. So it
+//! shows that checkpoint's rows, less those whose time is over, and is sent no row that it does not show already.
+
+use std::collections::BTreeMap;
+
+use bucketsync_model::{Holds, OpId, bucket_prefix};
+use bucketsync_rules::{Bucket, Reached};
+use bucketsync_store::{BucketKey, Head, TabletPosition, View};
+
+use crate::explain::Lookup;
+use crate::grants::Grants;
+use crate::{Error, Hub};
+
+pub(crate) struct Expiry<'a> {
+    pub hub: &'a Hub,
+    /// The tablet's. Nothing that it reads was held there.
+    pub checkpoint: OpId,
+    /// By that checkpoint's config.
+    pub grants: &'a Grants,
+    pub positions: BTreeMap<String, TabletPosition>,
+    /// Whether it has yet to be announced anything. It may then have buckets that it no longer asks for.
+    pub is_returning: bool,
+    /// These two are of the newest checkpoint.
+    pub view: &'a View,
+    pub holds: &'a Holds,
+    /// When the answer may next change.
+    pub until: Option<i64>,
+}
+
+/// The buckets that a tablet keeps, with their heads by name.
+pub(crate) type Kept = (Vec<Bucket>, BTreeMap<String, Head>);
+type Granted = BTreeMap<String, Bucket>;
+
+impl Expiry<'_> {
+    /// `None` if no grant has ended, if the tablet lacks some of the checkpoint, or if compaction has passed that.
+    pub fn kept(&mut self) -> Result<Option<Kept>, Error> {
+        let Some(mut granted) = self.granted_then()? else { return Ok(None) };
+        let (rules, positions) = (self.grants.rules(), std::mem::take(&mut self.positions));
+        let shown = positions.iter().filter(|(_, position)| **position != TabletPosition::EMPTY);
+        let mut ended = Vec::from_iter(shown.map(|(name, _)| name).filter(|it| !granted.contains_key(*it)));
+        let timed = Vec::from_iter(rules.plan.granted_for_a_time().map(|it| it.fingerprint));
+        let definition = |name: &str| rules.definition_of(bucket_prefix(name));
+        let is_timed =
+            |name: &&String| definition(name).is_some_and(|it| timed.contains(&rules.fingerprint(it)));
+        if ended.is_empty() || self.is_returning && !ended.iter().all(is_timed) {
+            return Ok(None);
+        }
+
+        // A later commit may have prolonged a grant. A common bucket stays granted, however many of its rows have ended.
+        let mut newest = self.granted_now()?;
+        let (spent, lasting) = (rules.common_buckets(ended.clone()), rules.common_buckets(newest.keys()));
+        let is_spare =
+            |name, it| spent.have_spare(it) && (lasting.have_spare(it) || newest.contains_key(name));
+        let spares = granted.iter().filter(|(name, it)| is_spare(*name, *it));
+        let spares = Vec::from_iter(spares.map(|(name, _)| name.clone()));
+        let uncommon = ended.iter().filter(|name| rules.common_buckets([**name]).is_empty());
+        granted.extend(uncommon.filter_map(|name| newest.remove_entry(*name)));
+        ended.retain(|name| !granted.contains_key(*name));
+        if ended.is_empty() {
+            return Ok(None);
+        }
+
+        let mut heads = BTreeMap::new();
+        for name in granted.keys() {
+            let position = positions.get(name).unwrap_or(&TabletPosition::EMPTY);
+            let is_at = |head: &Head| position.has(head) && position.op() <= self.checkpoint;
+            match self.view.head_at(self.hub.store(), &BucketKey::new(&**name), self.checkpoint)? {
+                Some(head) if is_at(&head) || spares.binary_search(name).is_ok() => {
+                    heads.insert(name.clone(), head)
+                }
+                _ => return Ok(None),
+            };
+        }
+        Ok(Some((granted.into_values().collect(), heads)))
+    }
+
+    fn granted_then(&mut self) -> Result<Option<Granted>, Error> {
+        let (Self { hub, view, checkpoint, grants, .. }, mut is_read) = (&*self, Ok(true));
+        let reached = grants.querier().reach(&grants.rules().plan, hub.limits, |definition, key, visit| {
+            if matches!(is_read, Ok(true)) {
+                let key = BucketKey::new(grants.rules().bucket_name(definition, key));
+                is_read = view.rows_at(hub.store(), &key, *checkpoint, |row| visit(row.data));
+            }
+        });
+        Ok(if is_read? { Some(self.by_name(reached?)) } else { None })
+    }
+
+    /// It may go by held lookups, since it only keeps buckets as they are. But a held denial denies.
+    fn granted_now(&mut self) -> Result<Granted, Error> {
+        let (Self { hub, view, holds, grants, .. }, rules) = (&*self, self.grants.rules());
+        let is_blind = |it: usize| rules.plan.definitions()[it].denies() && holds.covers(rules.prefix(it));
+        let since = |it| if is_blind(it) { OpId::ZERO } else { OpId::MAX };
+        let reach = |lookup: Lookup| grants.querier().reach(&rules.plan, hub.limits, lookup);
+        let reached = hub.with_lookups(rules, view, since, reach)?;
+        Ok(self.by_name(reached.unwrap_or_default()))
+    }
+
+    fn by_name(&mut self, Reached { buckets, until, .. }: Reached) -> Granted {
+        self.until = self.until.into_iter().chain(until).min();
+        let rules = self.grants.rules();
+        buckets.into_iter().map(|it| (rules.bucket_name(it.definition, &it.parameters), it)).collect()
+    }
+}
