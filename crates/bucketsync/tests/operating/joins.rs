@@ -7,7 +7,6 @@ use bucketsync_testkit::{Cluster, Node, Postgres, wait_for};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
-use tokio::time::timeout;
 
 use crate::support::*;
 use crate::trees_and_denials::{Follower, config, expected, queries, snapshot};

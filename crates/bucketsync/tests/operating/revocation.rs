@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use bucketsync_client::{Connection, Transport};
+use bucketsync_client::Connection;
 use bucketsync_testkit::{Cluster, Postgres, wait_for};
 use tokio::time::timeout;
 
