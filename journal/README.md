@@ -56,7 +56,8 @@ day. [The manual](../docs/README.md) describes today's.
 | [Counting the catalog's dead rows](counting-dead-catalog-rows.md) | Current |
 | [Values that name objects](values-that-name-objects.md) | Current |
 | [Beside a mask, `*` is pinned](pinning-the-star.md) | Current |
-| [Serve held tablets the last checkpoint before the hold](serving-held-tablets.md) | Current |
+| [Serve held tablets the last checkpoint before the hold](serving-held-tablets.md) | Replaced by [held-tablets-wait](held-tablets-wait.md) |
+| [A held tablet gets an exact checkpoint, or waits](held-tablets-wait.md) | Current |
 
 ## Sync configs and deploys
 
@@ -309,6 +310,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [The upgrade held streams whose queries were exact](bug-harmless-configs-held.md)
 - [`status` said Healthy while a user was locked out](bug-healthy-while-locked-out.md)
 - [One held definition blocked every revocation for its readers](bug-hold-blocks-revocation.md)
+- [Held tablets were served states that no commit had](bug-holds-served-states-that-no-commit-had.md)
 - [A deploy lost count of identical rows, and a later delete removed a row that was still there](bug-identical-rows-miscounted-after-tidying.md)
 - [A deploy during an upgrade left a voter of 0.3 serving nobody](bug-join-deployed-while-an-old-voter-is-away.md)
 - [A voter that could not read Postgres kept the lead](bug-leader-without-postgres.md)

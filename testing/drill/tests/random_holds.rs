@@ -43,11 +43,12 @@ struct Device {
     node: usize,
     /// What had been published when it connected.
     floor: OpId,
+    completed: OpId,
 }
 
 impl Device {
     fn new(user: u32) -> Self {
-        Self { reader: Reader::new(user, Mode::Full), node: 0, floor: OpId::ZERO }
+        Self { reader: Reader::new(user, Mode::Full), node: 0, floor: OpId::ZERO, completed: OpId::ZERO }
     }
 }
 
@@ -60,7 +61,7 @@ struct World {
     devices: Vec<Device>,
     /// A planted bug: a hold that the nodes are not told of.
     untold: Option<Definition>,
-    /// How often a tablet completed a checkpoint in a hold, and how often one was seen to wait.
+    /// How often a tablet completed a checkpoint in a hold or as its first after one, and how often one was seen to wait.
     completions: usize,
     waits: usize,
 }
@@ -164,7 +165,7 @@ impl World {
 
     /// Returns whether a checkpoint was completed.
     fn read(&mut self, user: u32, lines: usize) -> Outcome<bool> {
-        let Device { reader, floor, .. } = &mut self.devices[user as usize];
+        let Device { reader, floor, completed, .. } = &mut self.devices[user as usize];
         let Some(checkpoint) = reader.read(lines, &self.source)? else { return Ok(false) };
         let (_, then) = self.history.range(..=checkpoint).next_back().unwrap();
         require(!then.holds_up(user), "a tablet got a checkpoint at which it reads a held definition")?;
@@ -172,7 +173,8 @@ impl World {
             checkpoint >= *floor,
             "a checkpoint is older than one published before the tablet connected",
         )?;
-        self.completions += usize::from(!self.now.holds.is_empty());
+        let mut since = self.history.range(std::mem::replace(completed, checkpoint)..);
+        self.completions += usize::from(since.any(|(_, state)| !state.holds.is_empty()));
         Ok(true)
     }
 

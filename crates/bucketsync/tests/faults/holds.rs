@@ -30,7 +30,7 @@ async fn held_tablets_get_no_wrong_state_and_no_reset_from_restarted_and_new_nod
         }
         node.start().unwrap();
         rig.cluster.wait_ready().await.unwrap();
-        let has_tablets = async || node.metric("bucketsync_streams").await.is_ok_and(|count| count > 0.0);
+        let has_tablets = async || node.metric("bucketsync_tablets").await.is_ok_and(|count| count > 0.0);
         wait_until("held tablets to connect", has_tablets).await;
     }
     publish("ADD").unwrap();

@@ -56,17 +56,22 @@ async fn reaches(device: &mut Device, connection: &mut Connection, check: impl F
     timeout(Duration::from_secs(30), follow).await.is_ok()
 }
 
-/// Returns once the node has published all that is committed, and held tablets have had time to be sent something.
-pub async fn assert_waits(
-    cluster: &Cluster,
-    tablets: impl IntoIterator<Item = (&mut Device, &mut Connection)>,
-) {
+/// Returns once the node has published all that is committed.
+pub async fn until_published(cluster: &Cluster) {
     let since = Instant::now();
     let is_published = async || {
         let (age, status) = (since.elapsed().as_millis() as u64, cluster.node(0).status().await.ok()?);
         (status["source"]["staleness_ms"].as_u64()? < age).then_some(())
     };
     wait_for("the commit", is_published).await.unwrap();
+}
+
+/// Gives held tablets time to be sent what is committed.
+pub async fn assert_waits(
+    cluster: &Cluster,
+    tablets: impl IntoIterator<Item = (&mut Device, &mut Connection)>,
+) {
+    until_published(cluster).await;
     for (device, connection) in tablets {
         let next = timeout(Duration::from_secs(3), device.complete(connection)).await;
         assert!(next.is_err(), "a held tablet completed a checkpoint");

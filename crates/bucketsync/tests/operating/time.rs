@@ -9,6 +9,7 @@ use rand::{Rng, SeedableRng};
 use serde_json::json;
 use tokio::time::sleep;
 
+use crate::revocation::until_published;
 use crate::support::*;
 use crate::trees_and_denials::{Follower, Rows, config, expected, queries, rows_query, snapshot};
 
@@ -225,17 +226,40 @@ async fn filed_grants_end_while_the_source_is_away_and_the_other_rows_stay() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_held_tablet_loses_only_the_children_of_the_timed_parent_that_has_ended() {
-    let (conditions, postgres) = ([FILED_GRANTS[1], "since IS NOT NULL"], Postgres::start().unwrap());
-    postgres.sql(&format!("{SCHEMA} UPDATE units SET until = now() + id * interval '1 day'")).unwrap();
-    let cluster = Cluster::builder(BINARY, &postgres, &config(&conditions)).voters(1).start().await.unwrap();
-    let mut tablet = Follower::new(&cluster);
-    let soon = "BEGIN; UPDATE units SET until = now() + interval '6 s' WHERE id = 4; UPDATE commits SET title = 1; COMMIT";
-    let before = tablet.reach(&cluster, 0).await.clone();
-    postgres.sql(soon).unwrap();
-    tablet.reach(&cluster, 1).await;
-    postgres.sql(HOLD).unwrap();
-    let truth = expected(&postgres, &[&format!("{} AND unit != 4", conditions[0]), conditions[1]]).await;
-    assert_eq!(*tablet.follow_until(&cluster, 0, |_, rows| *rows != before).await, truth);
+    assert_held_tablets_lose(FILED_GRANTS[1], "units", 4).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_held_tablet_loses_a_grant_whose_end_was_moved_with_no_checkpoint_for_it() {
+    assert_held_tablets_lose(GRANTED, "grants", 1).await;
+}
+
+/// Has one row's grant end after a hold has begun.
+async fn assert_held_tablets_lose(condition: &str, table: &str, unit: u32) {
+    for seconds in [4, 15, 45] {
+        let postgres = Postgres::start().unwrap();
+        postgres.sql(&format!("{SCHEMA} UPDATE units SET until = now() + id * interval '1 day'")).unwrap();
+        let cluster =
+            Cluster::builder(BINARY, &postgres, &config(&[condition])).voters(1).start().await.unwrap();
+        let (mut tablet, end) = (Follower::new(&cluster), tick() / 2 + seconds);
+        let before = tablet.reach(&cluster, 0).await.clone();
+        postgres.sql(&format!("UPDATE {table} SET until = to_timestamp({end}) WHERE id = {unit}")).unwrap();
+        let hold = async {
+            until_published(&cluster).await;
+            postgres.sql(HOLD).unwrap();
+            until_published(&cluster).await;
+            tick() / 2 < end
+        };
+        let (is_in_time, rows) =
+            tokio::join!(hold, tablet.follow_until(&cluster, 0, |_, rows| *rows != before));
+        if is_in_time {
+            return assert_eq!(
+                *rows,
+                expected(&postgres, &[&format!("{condition} AND unit != {unit}")]).await
+            );
+        }
+    }
+    panic!("the hold always came too late");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -263,6 +287,11 @@ async fn grants_end_while_their_lookups_are_held() {
         let status = async || cluster.node(0).status().await.ok();
         let is_held = async || status().await?.to_string().contains("tablets that read").then_some(());
         bucketsync_testkit::wait_for("the hold", is_held).await.unwrap();
+        // Another tablet's write raises the floor of write checkpoints.
+        _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
+        let ask = reqwest::Client::new()
+            .get(format!("{}/write-checkpoint2.json?client_id=other", cluster.node(0).url()));
+        ask.bearer_auth(cluster.token("bo")).send().await.unwrap().error_for_status().unwrap();
     })
     .await;
 }

@@ -36,7 +36,7 @@ pub(crate) struct Timeline {
     pub holds: Option<Arc<Holds>>,
     /// As [`CheckpointGuard::unheld`](crate::CheckpointGuard::unheld).
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub unheld: Option<std::ops::RangeInclusive<OpId>>,
+    pub unheld: Option<[(OpId, WriteFloor); 2]>,
     #[serde(rename = "vouched")] // Its stored name.
     pub confirmed_incarnation: Option<u64>,
     /// The checkpoint that carried the last [`Event::ConfirmIncarnation`].
@@ -115,7 +115,7 @@ impl Timeline {
         (self.published, self.published_ms) = (batch.last_id(), batch.time_ms);
         let (mut concerns_all, was_held) = (false, self.holds.is_some());
         for event in std::mem::take(&mut self.unpublished_events) {
-            if !matches!(event, Event::Hold(_) | Event::DropBuckets { .. }) {
+            if matches!(event, Event::Activate(_) | Event::ConfirmIncarnation { .. }) {
                 self.unheld = None;
             }
             match event {
@@ -137,8 +137,8 @@ impl Timeline {
             }
         }
         if self.holds.is_none() {
-            let first = self.unheld.as_ref().filter(|_| !was_held).map_or(self.published, |it| *it.start());
-            self.unheld = Some(first..=self.published);
+            let last = (self.published, self.write_floor);
+            self.unheld = Some([self.unheld.filter(|_| !was_held).map_or(last, |[first, _]| first), last]);
         }
         concerns_all
     }

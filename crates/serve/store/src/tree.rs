@@ -383,9 +383,9 @@ impl CheckpointGuard<'_> {
         self.0.timeline.holds.as_ref()
     }
 
-    /// The latest run of checkpoints that held nothing, if it had this one's catalog, write floor and incarnation.
-    pub fn unheld(&self) -> Option<std::ops::RangeInclusive<OpId>> {
-        self.0.timeline.unheld.clone()
+    /// The first and last of the latest run of checkpoints that held nothing, if it had this one's catalog and incarnation.
+    pub fn unheld(&self) -> Option<[(OpId, WriteFloor); 2]> {
+        self.0.timeline.unheld
     }
 
     /// Whether this history has published the id. One that was lost may have published it too.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use bucketsync_model::{OpId, write_checkpoint_bucket};
+use bucketsync_model::{OpId, WriteFloor, write_checkpoint_bucket};
 use bucketsync_rules::JsonObject;
 use bucketsync_store::{BucketKey, ChangedBuckets, Follower, Head, prefetch};
 use bucketsync_wire::{Body, Mark, StreamRequest};
@@ -63,7 +63,7 @@ pub struct Session {
     /// Whether the last aim was put off, for a step that may block.
     is_deferred: bool,
     hold: Option<Box<Hold>>,
-    /// The last checkpoint announced, and the write checkpoint that it carried.
+    /// The last checkpoint that was announced or had no news for the tablet, and the write checkpoint that it carried.
     announced: Option<(OpId, Option<u64>)>,
     /// Its rules, if a deploy has replaced them.
     announced_rules: Option<Arc<Rules>>,
@@ -429,10 +429,10 @@ impl Session {
             lost: &lost,
             grants,
         };
+        self.announced = Some((self.following.checkpoint, carried));
         if !announcement.write(body, &mut self.bookmark, &self.following.hub.counters) {
             return Ok(Some(self.rest()));
         }
-        self.announced = Some((self.following.checkpoint, carried));
         if !self.is_held() {
             self.announced_rules = None;
         }
@@ -463,22 +463,33 @@ impl Session {
         let snapshot = hub.store().snapshot();
         let is_current = snapshot.catalog().is_some_and(|it| Arc::ptr_eq(it, self.grants.catalog()));
         let unheld =
-            snapshot.unheld().filter(|it| is_current && OpId::ZERO < claimed && claimed <= *it.end());
+            snapshot.unheld().filter(|[_, last]| is_current && OpId::ZERO < claimed && claimed <= last.0);
         let (view, holds) = (&snapshot.view(), &snapshot.holds().cloned().unwrap_or_default());
         drop(snapshot);
         hold.expires_at = None;
-        let (checkpoint, carried) = match (self.announced, unheld.map(|it| claimed.max(*it.start()))) {
-            (Some(announced), _) => announced,
-            (None, Some(at)) => (at, self.write_record.carried_at(following, view, at)?),
+        // A checkpoint that only moves the end of a grant is not announced, so a returning tablet may be past its claim.
+        let candidates = match (self.announced, unheld) {
+            (Some((announced, _)), _) => vec![(announced, WriteFloor::default())],
+            (None, Some([(first, floor), last])) => vec![last, (claimed.max(first), floor)],
             (None, None) => return Ok(None),
         };
-        let grants = self.grants.under(self.announced_rules.clone())?;
-        let (positions, is_returning) = (buckets.positions(), self.announced.is_none());
-        let mut expiry =
-            Expiry { hub, checkpoint, grants: &grants, positions, is_returning, view, holds, until: None };
-        let kept = expiry.kept()?;
-        hold.expires_at = expiry.until;
-        let Some((kept, heads)) = kept else { return Ok(None) };
+        let (grants, mut found) = (self.grants.under(self.announced_rules.clone())?, None);
+        for (checkpoint, floor) in candidates {
+            let (positions, is_returning, until) =
+                (buckets.positions(), self.announced.is_none(), hold.expires_at);
+            let mut expiry =
+                Expiry { hub, checkpoint, grants: &grants, positions, is_returning, view, holds, until };
+            found = expiry.kept()?.map(|kept| (checkpoint, floor, kept));
+            hold.expires_at = expiry.until;
+            if found.is_some() {
+                break;
+            }
+        }
+        let Some((checkpoint, floor, (kept, heads))) = found else { return Ok(None) };
+        let carried = match self.announced {
+            Some((_, carried)) => carried,
+            None => self.write_record.carried_at(following, view, (checkpoint, floor))?,
+        };
 
         following.checkpoint = checkpoint;
         following.follower.pin(checkpoint);

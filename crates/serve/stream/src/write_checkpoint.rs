@@ -55,19 +55,19 @@ impl WriteRecord {
         self.bucket.take().into_iter().for_each(|bucket| following.unwatch(bucket));
     }
 
-    /// The number that an earlier checkpoint carried, if the floor has not risen since.
+    /// The number that an earlier checkpoint carried, whose floor was at least this.
     pub fn carried_at(
         &self,
         following: &Following,
         view: &View,
-        checkpoint: OpId,
+        (checkpoint, floor): (OpId, WriteFloor),
     ) -> Result<Option<u64>, Error> {
         let mut record = None::<WriteCheckpoint>;
         if let Some(bucket) = &self.bucket {
             let store = following.hub.store();
             view.rows_at(store, &bucket.key(), checkpoint, |row| record = row.data.parse().ok())?;
         }
-        Ok(record.map(|record| record.carried(self.floor)))
+        Ok(record.map(|record| record.carried(floor)))
     }
 
     pub fn carried(&self) -> Option<u64> {
