@@ -76,6 +76,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [A user with two roles saw fewer columns than with one](two-roles-give-less-than-one.md) | Current |
 | [Checking a config without a node](checking-a-config-without-a-node.md) | Current |
 | [Time in the rules](time-in-rules.md) | Current |
+| [Operators follow their columns' types](operators-follow-types.md) | Current |
 | [Joins to parents and shares are kept at ingest](joins-at-ingest.md) | Current |
 | [Nodes end the grants that ingest has filed](deadlines.md) | Current |
 | [More forms are joined](more-joins.md) | Current |
@@ -279,6 +280,8 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [Rows that a savepoint took back were published](bug-a-rolled-back-savepoint-is-published.md)
 - [A second rollback went two configs back](bug-a-second-rollback-goes-further-back.md)
 - [A definition that an upgrade had suspended was served from its fallback](bug-a-suspended-definition-was-served.md)
+- [A wildcard matched the default database](bug-a-wildcard-matched-the-default-database.md)
+- [`--against-rls` passed leaks](bug-against-rls-passed-leaks.md)
 - [An archive that was not mounted yet cost the fleet every bucket](bug-an-empty-archive-started-a-new-cluster.md)
 - [An event trigger kept a cluster from starting](bug-an-event-trigger-stops-the-first-start.md)
 - [A leader of release 0.3 sent a column that a pin left out](bug-an-old-leader-unpins-the-star.md)
@@ -290,7 +293,9 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A concurrent detach brought its rows back](bug-concurrent-detach.md)
 - [Checks of a config that could not fail](bug-config-checks-that-could-not-fail.md)
 - [Copies spread one flipped bit to every node](bug-copies-spread-damage.md)
+- [Dates subtracted as years](bug-dates-subtracted-as-years.md)
 - [Half of a transaction, while DDL waited for a standby](bug-ddl-awaiting-a-standby.md)
+- [Denials missed values that the source calls equal](bug-denials-missed-equal-values.md)
 - [A write during a concurrent detach kept Postgres crashing](bug-detach-crash-loop.md)
 - [Tablets download again after a loss that did not touch them](bug-downloads-after-a-loss-that-touched-nothing.md)
 - [The dry run says that nobody gains anything, and someone does](bug-dry-run-misses-access.md)
@@ -320,6 +325,9 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A mask is followed in only one partition of a table](bug-mask-follows-one-partition.md)
 - [One migration over many tables stopped every tablet for good](bug-migration-of-many-tables-stops-the-cluster.md)
 - [A migration brings about what a deploy would refuse](bug-migration-opens-filter.md)
+- [MongoDB's binary ids and references became one](bug-mongodb-binaries-became-one.md)
+- [MySQL's bits, wide numbers, zero dates and empty sets were misread](bug-mysql-values-were-misread.md)
+- [Limits on `numeric` and `money` passed rows](bug-numerics-passed-limits.md)
 - [Old minor releases of Postgres passed `validate`, and then lost deletes or never started](bug-old-minor-releases.md)
 - [One row took every leader past its memory, or stalled it](bug-one-row-stops-the-cluster.md)
 - [One voter's wrong slot prefix stopped the cluster](bug-one-voter-with-another-prefix.md)

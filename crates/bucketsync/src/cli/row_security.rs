@@ -54,7 +54,9 @@ impl RowSecurity {
             compare_with_row_security(&*sources::open(config, None), plan, role, &users, now).await?;
         ensure!(report.compared > 0, "the sync config gives these users no row, so nothing was compared");
 
-        let places = plan.definitions().iter().flat_map(|it| it.synced_queries()).map(|it| &it.table.place);
+        let by_line = plan.by_line()?;
+        let places =
+            by_line.definitions().iter().flat_map(|it| it.synced_queries()).map(|it| &it.table.place);
         let places = places.into_group_map_by(|place| place.line);
         let place = |line| places.get(&line).map(|places| places[0].clone()).unwrap_or_default();
         let exposures = report.exposures.iter().map(|((line, table), Exposure { rows, users: exposed, example })| Diagnostic {

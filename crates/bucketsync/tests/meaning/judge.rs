@@ -59,7 +59,7 @@ impl Copied {
         }
         let is_aside =
             |message: &str| message.starts_with("PowerSync") || message.contains("lacks the field");
-        let mut is_reported = findings.iter().any(|it| !is_aside(&it.message));
+        let mut is_reported = findings.iter().chain(plan.warnings()).any(|it| !is_aside(&it.message));
 
         let star = |name: &str| if name == "_document" { Star::Fields } else { Star::Always };
         let view = View {

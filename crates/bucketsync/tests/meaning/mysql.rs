@@ -83,6 +83,8 @@ async fn a_query_gives_the_rows_that_the_source_gives_or_is_refused_on_mysql() {
     for query in items(EVERYDAY).into_iter().map(|it| format!("SELECT id FROM t WHERE {it}")).chain(ids) {
         assert_eq!(copied.serve(&query).expect(&query).ids, ask(&mysql, &query).expect(&query), "{query}");
     }
+    let with_tags = copied.serve("SELECT id FROM t WHERE json_array_length(tags) > 0").unwrap();
+    assert_eq!(Some(with_tags.ids), ask(&mysql, "SELECT id FROM t WHERE tags != ''"));
     for _ in 0..draw.count {
         let query = draw.query().replace("IS DISTINCT", "IS NOT DISTINCT");
         let served = copied.serve(&query);

@@ -25,8 +25,8 @@ const FAMILIES: &[Family] = &[
     ),
     family(
         r#"bytes text COLLATE "C"; words text COLLATE "en-x-icu"; short varchar(9); code char(4); mail citext; nick text COLLATE loose"#,
-        // No capital is beyond ASCII, since `lower` knows those here and not under the collation C.
-        "'a'; 'A'; 'ab'; 'AB'; 'ab '; 'b'; 'Bb'; ''; 'é'; 'abab'",
+        // Only ASCII, since `lower` and `upper` know other letters here and not under the collation C.
+        "'a'; 'A'; 'ab'; 'AB'; 'ab '; 'b'; 'Bb'; ''; 'abab'",
         OF_TEXT,
         "length(A); position('b' IN A); length(A::text)",
     ),

@@ -187,3 +187,25 @@ fn warnings_can_be_denied_and_accepted() {
     assert_has(&failure(run(&folder, &["validate", "open.yaml", "--deny-warnings"])), "found 1 warning");
     success(run(&folder, &["validate", "accepted.yaml", "--deny-warnings"]));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_query_is_judged_by_itself_and_by_the_table_that_it_names() {
+    let (postgres, cluster) = secured();
+    let child =
+        "CREATE TABLE base (id int, crew text); CREATE TABLE memos (PRIMARY KEY (id)) INHERITS (base);
+        INSERT INTO memos SELECT 1, crew FROM members WHERE user_id = 'ada' LIMIT 1;
+        GRANT SELECT ON base, memos TO authenticated; ALTER TABLE memos ENABLE ROW LEVEL SECURITY";
+    postgres.sql(child).unwrap();
+    let config = "config: {edition: 3}\nstreams:
+  by_claim: {auto_subscribe: true, query: SELECT * FROM memos WHERE crew = auth.parameter('crew')}
+  by_member: {auto_subscribe: true, query: SELECT * FROM memos WHERE crew IN (SELECT crew FROM members WHERE user_id = auth.user_id())}";
+    std::fs::write(cluster.sync_config_path(), config).unwrap();
+    let said = failure(with_config(&cluster, &["validate", "--against-rls", "--user", "ada"]));
+    let stream_after =
+        |words| said.split_once(words).and_then(|it| it.1.split_once("by_")).map(|it| &it.1[..5]);
+    assert_eq!(
+        ["rows of public.memos", "was not compared"].map(stream_after),
+        [Some("membe"), Some("claim")],
+        "{said}"
+    );
+}

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bucketsync_model::{Catalog, Fingerprint, Joins, Value};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::compile::{Joining, compile, compile_knowing};
+use crate::compile::{Buckets, Joining, compile, compile_knowing};
 use crate::encode::{push_key, read_tuple};
 use crate::expr::{Expr, Function, json};
 use crate::selection::{Field, Selection};
@@ -208,7 +208,7 @@ impl Plan {
             Some(Joining::All) => Joining::All,
             _ => Joining::ByNames,
         };
-        compile_knowing(config, stored_as, &may_join, &joins.ambiguous_keys)
+        compile_knowing(config, stored_as, &may_join, &joins.ambiguous_keys, Buckets::Plain)
     }
 
     /// The plan to deploy instead of this one, if it has a parent whose key `may_repeat`. That is asked of the link, its table and
@@ -234,7 +234,13 @@ impl Plan {
     pub fn unjoined_streams(catalog: &Catalog) -> BTreeMap<String, Vec<Fingerprint>> {
         let (Ok(stored), Ok(joined)) = (
             Self::compile_stored(catalog),
-            compile_knowing(&catalog.config, None, &|_, _| Joining::ByNames, &catalog.joins.ambiguous_keys),
+            compile_knowing(
+                &catalog.config,
+                None,
+                &|_, _| Joining::ByNames,
+                &catalog.joins.ambiguous_keys,
+                Buckets::Plain,
+            ),
         ) else {
             return BTreeMap::new();
         };
@@ -250,6 +256,7 @@ impl Plan {
                 None,
                 &|_, asked| asked.map_or(joining, |it| it.max(joining)),
                 &catalog.joins.ambiguous_keys,
+                Buckets::Plain,
             )
         };
         let (Ok(stored), Ok(some), Ok(all)) =
@@ -265,6 +272,17 @@ impl Plan {
     pub fn unjoined(&self) -> Option<Self> {
         let unjoined = || compile(self.queries.config(), Some(self.revision), &|_, _| Joining::Never).ok();
         self.definitions.iter().any(Definition::is_joined).then(unjoined).flatten()
+    }
+
+    /// The same config with no join, and with no definition that two of its lines share.
+    pub fn by_line(&self) -> Result<Self, Diagnostics> {
+        compile_knowing(
+            self.queries.config(),
+            Some(self.revision),
+            &|_, _| Joining::Never,
+            &BTreeSet::new(),
+            Buckets::ByLine,
+        )
     }
 
     /// What to store with the config.

@@ -1,5 +1,7 @@
 //! A source's tables and types, as far as they decide what a query means.
 
+use crate::ValueOptions;
+
 /// A table as queries can name it.
 #[derive(Clone, Debug)]
 pub struct SourceTable {
@@ -105,5 +107,14 @@ impl SourceTable {
 
     pub(crate) fn column(&self, name: &str) -> Option<&SourceColumn> {
         self.columns.iter().find(|column| column.name == name)
+    }
+}
+
+impl SourceColumn {
+    /// Whether it has more digits after the second than the three that it keeps by default.
+    pub(crate) fn is_cut_to_milliseconds(&self, options: ValueOptions) -> bool {
+        self.class == ColumnType::IsoTimestamp
+            && options.max_subsecond_digits.is_none()
+            && ["(4)", "(5)", "(6)"].iter().any(|it| self.type_name.ends_with(it))
     }
 }

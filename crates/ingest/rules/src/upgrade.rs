@@ -43,6 +43,7 @@ impl Upgrade {
             Revision::Original,
             &|_, _| Joining::Never,
             &BTreeSet::new(),
+            Default::default(),
         );
         let reread = reread?;
         let error = found.iter().find(|it| it.severity == Severity::Error);

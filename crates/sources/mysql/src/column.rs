@@ -227,7 +227,7 @@ impl Type {
             Self::Date => ColumnType::Date,
             Self::DateTime { .. } | Self::Timestamp { .. } => ColumnType::IsoTimestamp,
             Self::Text { collation, .. } if collation.ends_with("_bin") => ColumnType::Text,
-            Self::Text { collation, .. } if collation.contains("_cs") => ColumnType::CollatedText,
+            Self::Text { collation, .. } if !collation.contains("_ci") => ColumnType::CollatedText,
             Self::Text { .. } => ColumnType::FoldedText,
             Self::Binary { .. } | Self::Blob | Self::Bit { .. } => ColumnType::Blob,
             Self::Enum { labels } => ColumnType::Enum(labels.clone()),

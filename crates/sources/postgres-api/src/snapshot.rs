@@ -36,11 +36,13 @@ pub trait Snapshot: Send + Sync {
     ) -> Result<BoxStream<'static, Result<Vec<Tuple>>>>;
 
     /// Gives these columns of the rows that the source lets `role` read under each of the `claims`, with that one's index.
+    /// The table is read under `name`, which is one of its names.
     async fn read_as(
         &self,
         _role: &str,
         _claims: &[String],
         _table: &Table,
+        _name: &crate::TableName,
         _columns: &[usize],
         _visit: &mut (dyn for<'t> FnMut(usize, &'t Tuple) + Send),
     ) -> Result<()> {

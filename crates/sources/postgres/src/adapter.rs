@@ -395,10 +395,11 @@ impl source::Snapshot for Snapshot {
         role: &str,
         claims: &[String],
         table: &Table,
+        name: &crate::TableName,
         columns: &[usize],
         visit: &mut (dyn for<'t> FnMut(usize, &'t Tuple) + Send),
     ) -> Result<()> {
-        Ok(Snapshot::read_as(self, role, claims, table, columns, visit).await?)
+        Ok(Snapshot::read_as(self, role, claims, table, name, columns, visit).await?)
     }
 
     async fn release(self: Box<Self>) -> Result<Box<dyn source::Copier>> {

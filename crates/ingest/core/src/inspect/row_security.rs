@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bucketsync_rules::{Asker, Limits, Output, Plan};
-use bucketsync_source_api::{Tuple, WhenAwaited};
+use bucketsync_source_api::{TableName, Tuple, WhenAwaited};
 use foldhash::HashMap;
 use itertools::Itertools;
 use xxhash_rust::xxh3::Xxh3Default;
@@ -49,8 +49,8 @@ pub async fn compare_with_row_security(
     now: i64,
 ) -> Result<SecurityReport, Refusal> {
     assert!(users.len() <= SAMPLED_TABLETS);
-    let (unjoined, connection) = (plan.unjoined(), source.connect(0).await?);
-    let plan = unjoined.as_ref().unwrap_or(plan);
+    let plan = &plan.by_line().map_err(|errors| Refusal::Invalid(errors.to_string()))?;
+    let connection = source.connect(0).await?;
     let schema = describe(&*connection, plan).await?;
     let snapshot = connection.snapshotter().await?.snapshot(WhenAwaited::GiveUp).await?;
     let comparison = Comparison { plans: sides(None, plan), schema, snapshot, now };
@@ -74,20 +74,32 @@ pub async fn compare_with_row_security(
     let claims = users.iter().map(|it| serde_json::Value::from(it.claims.clone()).to_string()).collect_vec();
     let mut report = SecurityReport { unchecked: lines.values().copied().collect(), ..Default::default() };
     for table in comparison.schema.tables() {
-        let mut queries = plan.definitions().iter().flat_map(|it| it.synced_queries());
-        if !queries.any(|query| table.names().any(|it| query.table.matches(&it.schema, &it.name))) {
+        let queries = plan.definitions().iter().flat_map(|it| it.synced_queries());
+        let named: HashMap<_, _> = queries
+            .filter_map(|query| {
+                Some((
+                    query.table.place.line,
+                    table.names().find(|it| query.table.matches(&it.schema, &it.name))?,
+                ))
+            })
+            .collect();
+        if named.is_empty() {
             continue;
         }
         let key = table.identity.key().map_or_else(
             || (0..table.columns.len()).collect(),
             |key| key.iter().copied().sorted().collect_vec(),
         );
-        let mut permitted = HashMap::<u128, Tablets>::default();
-        let mut permit =
-            |user: usize, row: &Tuple| *permitted.entry(digest(row, |_| true)).or_default() |= 1 << user;
-        comparison.snapshot.read_as(role, &claims, table, &key, &mut permit).await?;
+        // Only the policies of the table that is named apply. An app may name the query's table, or the root of its hierarchy.
+        let root = table.names().last().expect("a table has a name");
+        let mut permitted = HashMap::<(&TableName, u128), Tablets>::default();
+        for name in BTreeSet::from_iter(named.values().copied().chain([root])) {
+            let mut permit = |user: usize, row: &Tuple| {
+                *permitted.entry((name, digest(row, |_| true))).or_default() |= 1 << user
+            };
+            comparison.snapshot.read_as(role, &claims, table, name, &key, &mut permit).await?;
+        }
 
-        let name = table.names().last().expect("a table has a name").to_string();
         let note = |(given, _): &mut (Vec<Given>, &mut SecurityReport), _, definition, output: Output| {
             let readers =
                 readers[Side::New as usize].get(&definition).and_then(|it| it.get(output.parameters));
@@ -102,8 +114,12 @@ pub async fn compare_with_row_security(
         };
         let judge = |(given, report): &mut (Vec<Given>, &mut SecurityReport), row: &Tuple| {
             if !given.is_empty() {
-                let permitted = permitted.get(&digest(row, |column| key.contains(&column)));
-                report.add_row(&name, std::mem::take(given), permitted.copied().unwrap_or(0));
+                let row = digest(row, |column| key.contains(&column));
+                let under = |name| permitted.get(&(name, row)).copied().unwrap_or(0);
+                report.add_row(std::mem::take(given), |line| {
+                    let name = named.get(&line).copied().unwrap_or(root);
+                    (name, under(name) & under(root))
+                });
             }
         };
         let is_read = |definition| readers[Side::New as usize].contains_key(&definition);
@@ -113,14 +129,19 @@ pub async fn compare_with_row_security(
 }
 
 impl SecurityReport {
-    fn add_row(&mut self, table: &str, given: Vec<Given>, permitted: Tablets) {
+    /// `of_line` gives a query's table, and who may read the row there.
+    fn add_row<'t>(&mut self, given: Vec<Given>, of_line: impl Fn(usize) -> (&'t TableName, Tablets)) {
         self.compared += u64::from(given.iter().fold(0, |all, it| all | it.readers).count_ones());
         for (line, copies) in given.into_iter().into_group_map_by(|it| it.line) {
             self.unchecked.remove(&line);
+            let (table, permitted) = of_line(line);
             let Some(first) = copies.iter().find(|it| it.readers & !permitted != 0) else { continue };
             let example = ((first.readers & !permitted).trailing_zeros() as usize, first.id.clone());
-            let exposure =
-                self.exposures.entry((line, table.into())).or_insert(Exposure { rows: 0, users: 0, example });
+            let exposure = self.exposures.entry((line, table.to_string())).or_insert(Exposure {
+                rows: 0,
+                users: 0,
+                example,
+            });
             exposure.rows += 1;
             exposure.users |= copies.iter().fold(0, |all, it| all | it.readers) & !permitted;
         }

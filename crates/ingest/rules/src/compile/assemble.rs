@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use indexmap::{IndexMap, IndexSet};
 
 use self::joined::{Shares, with_deadlines};
+use super::Buckets;
 use super::branch::{Branch, branches};
 use super::buckets::{bucket_parameters, data_selection};
 use super::config::{Body, Config, Entry, NamedQueries};
@@ -54,8 +55,12 @@ fn attempt(
     (repeats, shares): (&mut Repeats, &mut Shares),
     report: &mut Report,
 ) -> Plan {
-    let mut shared =
-        Shared { repeats: std::mem::take(repeats), shares: std::mem::take(shares), ..Shared::default() };
+    let mut shared = Shared {
+        repeats: std::mem::take(repeats),
+        shares: std::mem::take(shares),
+        buckets: config.buckets,
+        ..Shared::default()
+    };
     let mut streams = IndexMap::new();
     let mut queries = Queries::new(report.text);
     check_named_queries(config, &[&config.with], report);
@@ -147,12 +152,16 @@ struct Shared {
     selected: usize,
     repeats: Repeats,
     shares: Shares,
+    buckets: Buckets,
 }
 
 impl Shared {
     fn numbered(&mut self, selection: Selection, report: &mut Report) -> Selection {
         self.selected += 1;
-        let repeat = self.repeats.count(&selection);
+        let repeat = match self.buckets {
+            Buckets::ByLine => selection.table.place.line,
+            _ => self.repeats.count(&selection),
+        };
         report.needs_current_revision |= repeat > 0;
         Selection { order: self.selected, repeat, ..selection }
     }

@@ -22,6 +22,7 @@ pub struct Config {
     pub with: NamedQueries,
     pub entries: Vec<Entry>,
     pub ambiguous_keys: BTreeSet<String>,
+    pub buckets: super::Buckets,
 }
 
 pub type NamedQueries = IndexMap<String, Sql>;

@@ -70,12 +70,21 @@ pub enum Joining {
     All,
 }
 
+/// Which definitions a config's queries are gathered into.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Buckets {
+    #[default]
+    Plain,
+    /// No two lines of the config share one. Such a plan is only for telling which query gives a row.
+    ByLine,
+}
+
 /// Tells what to join of a stream, by its name and its `join_at_ingest`.
 pub type MayJoin<'a> = &'a (dyn Fn(&str, Option<Joining>) -> Joining + Sync);
 
 /// `stored_as` is the revision that a config was deployed with, or `None` for one that is yet to be.
 pub fn compile(text: &str, stored_as: Option<Revision>, may_join: MayJoin) -> Result<Plan, Diagnostics> {
-    compile_knowing(text, stored_as, may_join, &BTreeSet::new())
+    compile_knowing(text, stored_as, may_join, &BTreeSet::new(), Buckets::Plain)
 }
 
 /// Takes no table for a parent by one of the [`ambiguous_keys`](bucketsync_model::Joins::ambiguous_keys).
@@ -84,8 +93,16 @@ pub fn compile_knowing(
     stored_as: Option<Revision>,
     may_join: MayJoin,
     ambiguous_keys: &BTreeSet<String>,
+    buckets: Buckets,
 ) -> Result<Plan, Diagnostics> {
-    match compile_in_part(text, stored_as, stored_as.unwrap_or(Revision::Current), may_join, ambiguous_keys) {
+    match compile_in_part(
+        text,
+        stored_as,
+        stored_as.unwrap_or(Revision::Current),
+        may_join,
+        ambiguous_keys,
+        buckets,
+    ) {
         (Some(plan), found) if !Diagnostics::has_errors(&found) => Ok(Plan { warnings: found, ..plan }),
         (_, found) => Err(Diagnostics(found)),
     }
@@ -99,6 +116,7 @@ pub fn compile_in_part(
     planning: Revision,
     may_join: MayJoin,
     ambiguous_keys: &BTreeSet<String>,
+    buckets: Buckets,
 ) -> (Option<Plan>, Vec<Diagnostic>) {
     let refuse = |problem| {
         let mut report = Report::new(text);
@@ -114,7 +132,8 @@ pub fn compile_in_part(
     }
     std::thread::scope(|scope| {
         let thread = std::thread::Builder::new().name("compile".into()).stack_size(STACK_BYTES);
-        match thread.spawn_scoped(scope, || run(text, stored_as, planning, may_join, ambiguous_keys)) {
+        match thread.spawn_scoped(scope, || run(text, stored_as, planning, may_join, ambiguous_keys, buckets))
+        {
             Ok(running) => running.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)),
             Err(error) => refuse(Problem::new(0..0, format!("cannot start a thread: {error}"), "try again")),
         }
@@ -127,6 +146,7 @@ fn run(
     planning: Revision,
     may_join: MayJoin,
     ambiguous_keys: &BTreeSet<String>,
+    buckets: Buckets,
 ) -> (Option<Plan>, Vec<Diagnostic>) {
     let mut report = Report::new(text);
     report.is_stored = stored_as.is_some();
@@ -134,6 +154,7 @@ fn run(
     let plan = report.check(document).map(|document| {
         let mut config = config::read(&document, stored_as.unwrap_or(Revision::Current), &mut report);
         config.ambiguous_keys.clone_from(ambiguous_keys);
+        config.buckets = buckets;
         for entry in &mut config.entries {
             if let config::Body::Stream { joining, .. } = &mut entry.body {
                 *joining = Some(may_join(&entry.name, *joining));

@@ -210,6 +210,10 @@ fn apply<'a>(function: Function, a: Value<'a>, b: Option<Value<'a>>, c: Option<V
         ),
         F::Single => Value::Real((scalar::as_real(&a) as f32).into()),
         F::Unsigned => scalar::unsigned(&text::bytes(a)),
+        F::Utf8 => {
+            let text = String::from_utf8(text::bytes(a).into_owned());
+            Value::Text(text.or(Err("the blob is no valid text; write `hex(…)`"))?.into())
+        }
         F::DaysBetween => time::days_between(&text::of(a), &text::of(second.borrowed()))?,
         F::Number => untyped::number(a)?,
         F::IsSet => untyped::is_set(&a),

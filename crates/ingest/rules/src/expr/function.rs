@@ -104,6 +104,8 @@ functions! {
     Single = "single", Syntax;
     /// The number that a blob's bits spell.
     Unsigned = "unsigned", Syntax;
+    /// A blob as text. It fails unless that is valid, since blobs that differ must not become one text.
+    Utf8 = "utf8", Syntax;
     /// The first date less the second.
     DaysBetween = "days_between", Syntax;
     /// Its argument as a number. It fails on anything that is none.
@@ -250,7 +252,7 @@ impl Function {
     pub fn is_chosen_by_type(self) -> bool {
         use Function::*;
         matches!(self, ExactAdd | ExactSubtract | ExactMultiply | ExactDivide | ExactRemainder)
-            || matches!(self, Round | RoundToEven | Single | Unsigned | DaysBetween)
+            || matches!(self, Round | RoundToEven | Single | Unsigned | Utf8 | DaysBetween)
             || matches!(self, IfComparable | Number | IsSet | WholeField)
             || matches!(self, WithoutCase | WithoutAccents | LikeWithoutCase | LikeWithoutAccents)
     }

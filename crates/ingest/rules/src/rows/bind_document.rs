@@ -79,7 +79,10 @@ impl Binder<'_> {
                 Member::OtherColumns => true,
             };
             skips_private = Some(is_classic);
-            for (name, value) in values.iter_mut().filter(|(name, _)| !is_classic || !name.starts_with('_')) {
+            for (name, value) in values
+                .iter_mut()
+                .filter(|(name, _)| if is_classic { !name.starts_with('_') } else { **name != "id" })
+            {
                 let [has, field] = [F::HasField, F::Field].map(|it| self.document_field(it, name));
                 let named = Some(std::mem::replace(&mut value.expr, Expr::NULL));
                 let (function, arguments) = match is_classic {

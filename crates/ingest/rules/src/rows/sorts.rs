@@ -24,6 +24,7 @@ pub enum Sort {
     /// `char(n)`.
     Padded,
     Text(Collation),
+    Blob,
     /// A member of JSON.
     Member,
     /// A document's field, or a member of one.
@@ -135,6 +136,7 @@ fn of_column(column: (&ColumnType, Nuance)) -> Sort {
         (C::Boolean | C::Integer | C::BigInteger, _) | (_, Nuance::Bits) => Sort::Integer,
         (C::Numeric, _) | (_, Nuance::Scale(_)) => Sort::Decimal,
         (C::Float, _) => Sort::Real,
+        (C::Blob, _) => Sort::Blob,
         (C::Date, _) => Sort::Date,
         (C::Timestamp | C::IsoTimestamp, _) => Sort::Timestamp { is_zoned: true },
         (C::LocalTimestamp, _) => Sort::Timestamp { is_zoned: false },

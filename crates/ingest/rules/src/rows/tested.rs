@@ -59,7 +59,15 @@ impl Tester<'_> {
         match value {
             Expr::Call(F::Field, field) => Expr::Call(F::WholeField, field),
             Expr::Call(function, arguments) => {
-                Expr::Call(function, arguments.into_iter().map(|it| self.whole(it)).collect())
+                let is_decoded =
+                    |it: &_| matches!(function, F::CastText | F::Concat) && self.sort(it) == Sort::Blob;
+                Expr::Call(
+                    function,
+                    arguments
+                        .into_iter()
+                        .map(|it| wrapped_if(is_decoded(&it), F::Utf8, self.whole(it)))
+                        .collect(),
+                )
             }
             _ if self.may_be_wide(&value) => self.key(value),
             _ => value,
@@ -135,6 +143,7 @@ impl Tester<'_> {
         let takes_text = is_of_text(function) || matches!(function, F::Length | F::Instr);
         let conversion = match sort {
             Sort::Single if !takes_text && !matches!(function, F::Abs | F::CastNumeric) => F::Single,
+            Sort::Blob if matches!(function, F::CastText | F::Concat) => F::Utf8,
             Sort::Padded if takes_text && function != F::CastText => F::Rtrim,
             _ if sort.is_untyped() && (computes || takes_bits || function == F::CastNumeric) => F::Number,
             // A `numeric` is text, which would be read as 0 if it is no finite number.

@@ -216,3 +216,21 @@ fn a_row_with_too_many_combinations_of_elements_gives_an_error_and_no_outputs() 
     assert!(world.buckets.is_empty());
     assert!(world.errors[0].reason.contains("100,000"));
 }
+
+#[test]
+fn a_wildcard_does_not_match_the_alias_of_the_default_schema() {
+    use bucketsync_rules::{NamedBy, Scratch, Star, View};
+    for (table, expected) in [("t", [1, 1, 0]), ("\"public%\".t", [1, 0, 1])] {
+        let plan = crate::world::compile(&crate::world::stream(&format!("SELECT * FROM {table}")));
+        let outputs = [NamedBy::Any, NamedBy::Name, NamedBy::Wildcard].map(|named_by| {
+            let (columns, mut count) = (vec![("id", Star::Always)], 0);
+            let views = [View { schema: "public", table: "t", columns, named_by, ..View::default() }];
+            let row = [bucketsync_model::Value::Integer(1)];
+            plan.bind_views(&views, &[], &[], [0])
+                .evaluate(&row, &mut Scratch::default(), |_| count += 1)
+                .unwrap();
+            count
+        });
+        assert_eq!(outputs, expected, "{table}");
+    }
+}

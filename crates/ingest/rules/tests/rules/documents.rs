@@ -56,7 +56,7 @@ fn a_star_gives_each_documents_own_fields_as_its_edition_says() {
     assert_eq!(all(1, document()).1, json!({"id": "k", "a\"b": null, "n": 2, "m": 3}));
     assert_eq!(
         all(3, json!({"_id": "k", "id": "own"})),
-        ("own".into(), json!({"id": "own", "_id": "k", "m": null}))
+        ("k".into(), json!({"id": "k", "_id": "k", "m": null}))
     );
     assert_eq!(all(1, json!({"_id": "k", "id": "own"})), ("k".into(), json!({"id": "k", "m": null})));
     assert_eq!(sent(&stream("SELECT * FROM t"), json!({"id": 7})), ("7".into(), json!({"id": 7})));
@@ -254,4 +254,10 @@ fn a_query_with_no_id_is_refused_and_a_star_falls_back_on_the_documents_own() {
     let documents = json!({"t": [{"_id": "a"}, {"_id": "b"}, {"_id": "x", "id": "c"}]});
     assert_eq!(world(&stream("SELECT * FROM t"), documents).ids(&user("ada")), "a b c");
     assert_eq!(review(&stream("SELECT _id AS id, * FROM t")), []);
+}
+
+#[test]
+fn a_named_id_wins_over_a_field_of_that_name() {
+    let documents = json!({"t": [{"_id": "a", "id": 1}, {"_id": "b", "id": 1}]});
+    assert_eq!(world(&stream("SELECT _id AS id, * FROM t"), documents).ids(&user("ada")), "a b");
 }

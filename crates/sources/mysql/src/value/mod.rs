@@ -103,21 +103,22 @@ impl Type {
         decoded.unwrap_or(Value::Text(text.into()))
     }
 
-    /// What conditions and keys read for a number that a real would round, and for a date that does not exist.
+    /// What conditions and keys read for a number that a real would round, a date that does not exist, and an empty set.
     #[inline]
     pub fn stand_in(&self, text: &str, options: ValueOptions) -> Option<Value<'static>> {
-        let time = match self {
+        let whole = match self {
             Self::Integer { bytes: 8, unsigned: true } => {
                 return WideNumber::stand_in(text).filter(|it| !matches!(it, Value::Integer(_)));
             }
             Self::Decimal { .. } => return WideNumber::stand_in(text),
+            Self::Set { .. } if text.is_empty() => "[]".into(),
             Self::Date if !starts_with_date(text) => text.into(),
             Self::DateTime { .. } | Self::Timestamp { .. } if !starts_with_date(text) => {
                 iso_8601(text, options)?
             }
             _ => return None,
         };
-        Some(Value::Text(time.into()))
+        Some(Value::Text(whole.into()))
     }
 }
 

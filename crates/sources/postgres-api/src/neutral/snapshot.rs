@@ -56,10 +56,11 @@ impl source::Snapshot for Snapshot {
         role: &str,
         claims: &[String],
         table: &source::Table,
+        name: &source::TableName,
         columns: &[usize],
         visit: &mut (dyn for<'t> FnMut(usize, &'t Tuple) + Send),
     ) -> Result<()> {
-        self.0.read_as(role, claims, described(table)?, columns, visit).await
+        self.0.read_as(role, claims, described(table)?, name, columns, visit).await
     }
 
     async fn release(self: Box<Self>) -> Result<Box<dyn Snapshotter>> {

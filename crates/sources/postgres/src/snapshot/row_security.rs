@@ -4,7 +4,7 @@ use postgres_protocol::escape::{escape_identifier, escape_literal};
 
 use super::Snapshot;
 use crate::record::USE_USUAL_SEARCH_PATH;
-use crate::{Error, Result, Source, Table, Tuple};
+use crate::{Error, Result, Source, Table, TableName, Tuple};
 
 impl Snapshot {
     /// See [`bucketsync_postgres_api::Snapshot::read_as`]. A role that has no grant on the table reads nothing.
@@ -13,6 +13,7 @@ impl Snapshot {
         role: &str,
         claims: &[String],
         table: &Table,
+        name: &TableName,
         columns: &[usize],
         mut visit: impl FnMut(usize, &Tuple),
     ) -> Result<()> {
@@ -26,27 +27,25 @@ impl Snapshot {
             }
             outcome => outcome?,
         };
-        // Apps query a partition through its root, and only the policies of the table that is named apply.
-        let root = table.names().last().expect("a table has a name");
         let is_granted = format!(
             "SELECT (relrowsecurity AND NOT row_security_active(c.oid))::int
              FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE (nspname, relname) = ({}, {})
                AND has_schema_privilege(n.oid, 'USAGE') AND has_any_column_privilege(c.oid, 'SELECT')",
-            escape_literal(&root.schema),
-            escape_literal(&root.name)
+            escape_literal(&name.schema),
+            escape_literal(&name.name)
         );
         let Some(is_exempt) = session.query(&is_granted).await?.pop() else { return Ok(()) };
         if is_exempt.get::<i32>(0)? == 1 {
             return Err(Error::Config(format!(
-                "the policies of {root} do not apply to {role}, which owns it or bypasses them; give the app's role with --role"
+                "the policies of {name} do not apply to {role}, which owns it or bypasses them; give the app's role with --role"
             )));
         }
         let columns = Vec::from_iter(columns.iter().map(|&it| escape_identifier(&table.columns[it].name)));
         let select = format!(
             "SELECT {} FROM {}.{} {}",
             columns.join(", "),
-            escape_identifier(&root.schema),
-            escape_identifier(&root.name),
+            escape_identifier(&name.schema),
+            escape_identifier(&name.name),
             if table.partition_of.is_empty() {
                 String::new()
             } else {

@@ -58,6 +58,9 @@ pub fn check(query: &Query, typing: &Typing, report: &mut Report) {
             Some(ColumnType::Blob) => {
                 refuse(span, format!("`{name}` is a blob, which is not synced without `hex`"))
             }
+            Some(_) if table.column(name).is_some_and(|it| it.is_cut_to_milliseconds(query.options)) => {
+                refuse(span, format!("`{name}` loses digits without `timestamp_max_precision: microseconds`"))
+            }
             Some(_) => {}
         }
     }

@@ -185,9 +185,13 @@ impl Judge<'_, '_> {
             side.choices().into_iter().partition(|it| it.expr.as_literal().is_some());
         let Some(own) = varying.iter().find(|it| it.find_column(&|_| true).is_some()) else { return };
         let inexact = if how == Comparison::Equality { Flaw::Misses } else { Flaw::Strays };
+        // MySQL makes text of these beside a constant, and a timestamp's text sorts after its date.
+        let becomes_text = own.of.nuance() == Nuance::UnlikeItsText
+            || how == Comparison::Below
+                && other.constant_text().is_some()
+                && own.of.column.is_some_and(|it| it.class == ColumnType::IsoTimestamp);
         if varying.iter().any(|it| are_written_unlike(own.of, it.of) || are_written_unlike(it.of, own.of))
-            || own.of.nuance() == Nuance::UnlikeItsText
-                && constants.iter().any(|it| it.constant_text().is_some())
+            || becomes_text && constants.iter().any(|it| it.constant_text().is_some())
         {
             let message = "the source would convert these choices to one type, and queries do not";
             self.record(message.into(), "compare each by itself".into(), Flaw::Strays, stake);
@@ -532,6 +536,18 @@ fn judge_time(how: Comparison, column: Type, other: Operand, options: ValueOptio
     const AS_TEXT: &str =
         "which queries compare as text, so the zone, the separator and the digits must be as in synced rows";
     let class = column.class?;
+    if how != Pattern
+        && other.constant.is_none()
+        && column.column.is_some_and(|it| it.is_cut_to_milliseconds(options))
+        && other.of.is(class)
+    {
+        let fix = "set `timestamp_max_precision: microseconds`";
+        return Some((
+            if how == Equality { Exceeds } else { Misses },
+            "which queries see only to the millisecond",
+            fix,
+        ));
+    }
     let options = match column.column.is_some_and(|it| it.class == C::IsoTimestamp) {
         true => options.always_iso_8601(),
         false => options,

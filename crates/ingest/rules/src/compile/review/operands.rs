@@ -76,11 +76,7 @@ fn misread_numbers(function: F, call: &Typed) -> Option<(&'static str, &'static 
                 && sides.iter().all(|it| !matches!(it.function(), Some(F::CastReal | F::CastInteger)))
     };
     let has_fraction = sides.iter().any(|it| it.of.may_be(REAL) && !it.of.may_be(INTEGER));
-    // A round one, such as 1e19, is exact.
-    let is_huge = |it: &Typed| {
-        matches!(it.expr.as_literal(), Some(Value::Real(it))
-            if it.abs() >= i64::MAX as f64 && (function == F::Equal || it.to_string().trim_end_matches('0').len() > 9))
-    };
+    let is_huge = |it: &Typed| matches!(it.expr.as_literal(), Some(Value::Real(it)) if it.is_finite() && it.abs() >= i64::MAX as f64);
     match function {
         F::Divide
             if sides

@@ -330,7 +330,7 @@ fn of_call<'t>(expr: &Scalar, function: Function, arguments: &[Typed<'_, 't>]) -
         // These arise only once a table is bound.
         F::Field | F::TestedField | F::WholeField | F::HasField | F::Present | F::NullIfAbsent => UNKNOWN,
         F::ExactAdd | F::ExactSubtract | F::ExactMultiply | F::ExactDivide | F::ExactRemainder => UNKNOWN,
-        F::Round | F::RoundToEven | F::Single | F::Unsigned | F::DaysBetween => UNKNOWN,
+        F::Round | F::RoundToEven | F::Single | F::Unsigned | F::Utf8 | F::DaysBetween => UNKNOWN,
         F::IfComparable | F::Number | F::IsSet => UNKNOWN,
         F::WithoutCase | F::WithoutAccents | F::LikeWithoutCase | F::LikeWithoutAccents => UNKNOWN,
         F::JsonValue | F::LegacyJsonValue if !first.is_known() => UNKNOWN,
