@@ -2,7 +2,7 @@
 
 use bucketsync_testkit::{Cluster, MySql};
 
-use crate::support::{Device, builder, mysql};
+use crate::support::{Device, await_problem, builder, mysql};
 
 async fn following(mysql: &MySql, voters: usize) -> (Cluster, Device) {
     let (cluster, mut device) = (builder(mysql, voters).start().await.unwrap(), Device::new());
@@ -165,4 +165,21 @@ async fn known_issue_a_failover_to_an_asynchronous_replica_takes_back_a_commit_o
     lagging.take_address_of(primary).unwrap();
     device.sync(&cluster, &lagging).await;
     assert!(device.rows().contains_key("1000"), "known issue: a published row has gone");
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_former_primary_is_read_again_only_once_it_is_adopted_on_mysql() {
+    let mut primary = mysql();
+    let (cluster, mut device) = following(&primary, 1).await;
+    let (mut former, mut successor) = (primary.snapshot().unwrap(), primary.replica().unwrap());
+    successor.promote().unwrap();
+    successor.take_address_of(primary).unwrap();
+    successor.sql("DELETE FROM members").unwrap();
+    assert_eq!(device.sync(&cluster, &successor).await, 0);
+    former.take_address_of(successor).unwrap();
+    cluster.node(0).restart().unwrap();
+    await_problem(&cluster, "it is a former primary").await;
+    cluster.node(0).admin(&["adopt", "--yes"]).await.unwrap();
+    device.sync(&cluster, &former).await;
 }

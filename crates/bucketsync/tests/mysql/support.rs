@@ -58,6 +58,11 @@ pub fn assert_has(text: &str, part: &str) {
     assert!(text.contains(part), "expected {part:?} in:\n{text}");
 }
 
+pub async fn await_problem(cluster: &Cluster, words: &str) {
+    let has_it = async || cluster.node(0).status().await.ok().filter(|it| it.to_string().contains(words));
+    bucketsync_testkit::wait_for(words, has_it).await.unwrap();
+}
+
 /// Ada's tablet.
 pub struct Device {
     pub tablet: Tablet,

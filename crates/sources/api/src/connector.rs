@@ -41,11 +41,17 @@ pub trait Database: ControlStore {
     async fn snapshotter(&self) -> Result<Box<dyn Snapshotter>>;
 }
 
-/// A leader's session calls `identify`, then `start` if it has no position, and then `resume`.
+/// A leader's session calls `identify` and `standing`, then `start` if it has no position, and then `resume`.
 #[async_trait]
 pub trait Connection: Database {
     /// `known` is the [`Identity::database`] that the log came from, if it came from any.
     async fn identify(&self, known: Option<&str>) -> Result<Identity>;
+
+    /// For a source whose address can lead to any of its servers. It is asked before anything is written, with the servers
+    /// that have been read, the latest last. It fails while this one has only to be waited for.
+    async fn standing(&self, _cursor: Option<&str>, _servers: &[String]) -> Result<Option<Standing>> {
+        Ok(None)
+    }
 
     /// Equal for two connections that have reached one run of one server. Any node may ask, so it must not write.
     async fn instance(&self) -> Result<String> {
@@ -68,6 +74,13 @@ pub struct Identity {
     /// Changes whenever the server may have been restored, as at each start of its process. Give one only if the record and
     /// the markers are durable. Without it a cold start cannot prove which op ids are unused, and believes only bookmarks.
     pub run: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Standing {
+    pub server: String,
+    /// Why it is not to be read until an operator adopts it.
+    pub objection: Option<String>,
 }
 
 pub struct Resume {

@@ -20,6 +20,7 @@ use crate::server::{LogStatus, Server};
 use crate::wire::{Client, Row, code, identifier};
 
 pub const RECORD_TABLE: &str = "_bucketsync";
+const MAX_NAME: usize = 64;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Definition {
@@ -30,13 +31,15 @@ pub struct Definition {
     pub key_index: String,
     /// Whether that index has whole values, in ascending order.
     pub is_key_sorted: bool,
+    /// Whether it has generated columns that are `STORED`.
+    pub has_stored_columns: bool,
     /// Only those that change this table's rows.
     pub foreign_keys: Vec<ForeignKey>,
     /// Why its rows cannot be read, and the fix.
     pub problem: Option<(String, String)>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize)]
 pub struct ForeignKey {
     pub columns: Vec<String>,
     pub parent: TableName,
@@ -45,7 +48,7 @@ pub struct ForeignKey {
     pub on_update: Action,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize)]
 pub enum Action {
     Nothing,
     Cascade,
@@ -67,6 +70,10 @@ fn hash(value: impl Serialize) -> u64 {
     xxh3_64(&serde_json::to_vec(&value).expect("plain data"))
 }
 
+pub fn table_id(name: &TableName) -> u32 {
+    hash(name) as u32
+}
+
 pub fn quoted(name: &TableName) -> String {
     format!("{}.{}", identifier(&name.schema), identifier(&name.name))
 }
@@ -79,7 +86,16 @@ pub fn is_synced(wanted: &Wanted, name: &TableName) -> bool {
 impl Definition {
     fn empty(name: TableName) -> Self {
         let (columns, key, key_index, foreign_keys) = Default::default();
-        Self { name, columns, key, key_index, is_key_sorted: true, foreign_keys, problem: None }
+        Self {
+            name,
+            columns,
+            key,
+            key_index,
+            is_key_sorted: true,
+            has_stored_columns: false,
+            foreign_keys,
+            problem: None,
+        }
     }
 
     fn refuse(&mut self, problem: impl Into<String>, fix: String) {
@@ -87,7 +103,7 @@ impl Definition {
     }
 
     pub fn id(&self) -> u32 {
-        hash(&self.name) as u32
+        table_id(&self.name)
     }
 
     /// Covers all that a copy relies on, since ingest keeps a description until this changes.
@@ -221,7 +237,7 @@ fn check_logged(table: &mut Definition, status: &LogStatus) {
 }
 
 /// The catalog's names are in `utf8mb3`, so none has a character of four bytes.
-fn condition(wanted: &Wanted, schema: &str) -> String {
+pub fn condition(wanted: &Wanted, schema: &str) -> String {
     let text = |text: &str| format!("_utf8mb3 X'{}'", hex::encode(text.replace(|it| it > '\u{FFFF}', "?")));
     let by_schema = wanted.names.iter().chunk_by(|name| &name.schema);
     let named = by_schema.into_iter().map(|(database, names)| {
@@ -330,6 +346,7 @@ fn add_columns(table: &mut Definition, mut rows: Vec<Row>, user: &str) -> Result
             table.refuse(problem, fix);
             Type::Blob
         });
+        table.has_stored_columns |= row.text(9).contains("STORED");
         table.columns.push(Column {
             name: name.into(),
             ty,
@@ -381,13 +398,26 @@ fn foreign_key(rule: &Row, parts: &[Row]) -> Option<ForeignKey> {
 }
 
 /// The catalog hides a table that the login may not read. Its rows must not be taken for deleted.
-async fn explain_absence(client: &mut Client, name: &TableName) -> Result<Option<Definition>> {
+pub async fn explain_absence(client: &mut Client, name: &TableName) -> Result<Option<Definition>> {
     let mut table = Definition::empty(name.clone());
-    match client.try_query(&format!("SELECT 1 FROM {} LIMIT 0", quoted(name))).await? {
+    let is_possible = |it: &&String| {
+        it.chars().count() <= MAX_NAME && it.chars().all(|it| ('\u{1}'..='\u{FFFF}').contains(&it))
+    };
+    if ![&name.schema, &name.name].iter().all(is_possible) {
+        return Ok(None);
+    }
+    // Grants are checked first. A wait after that is for the statement that is making the table.
+    let probe = format!("SELECT /*+ MAX_EXECUTION_TIME(100) */ 1 FROM {} LIMIT 0", quoted(name));
+    match client.try_query(&probe).await? {
         Err(it)
             if matches!(
                 it.code,
-                code::NO_TABLE | code::NO_DATABASE | code::BAD_DATABASE_NAME | code::BAD_TABLE_NAME
+                code::NO_TABLE
+                    | code::NO_DATABASE
+                    | code::BAD_DATABASE_NAME
+                    | code::BAD_TABLE_NAME
+                    | code::QUERY_TIMEOUT
+                    | code::LOCK_TIMEOUT
             ) =>
         {
             return Ok(None);

@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use async_trait::async_trait;
 use bucketsync_source_api::{
     Catalog, Connection, Connector, ControlRecord, ControlStore, Cursor, Database, Finding, Identity, Plan,
-    Position, ReaderLock, Resume, Resumed, Severity, TableName, Wanted,
+    Position, ReaderLock, Resume, Resumed, Severity, Standing, TableName, Wanted,
 };
 use bytes::Bytes;
 use serde_json::Value;
@@ -22,12 +22,15 @@ use crate::record::RecordTable;
 use crate::server::{Server, another_server};
 use crate::snapshot::Snapshotter;
 use crate::stream::{self, Place, Trail};
+use crate::topology::{self, Inflow};
+use crate::unlogged::Times;
 use crate::{ConnectOptions, Error, Result, validate};
 
 /// How long a reading of the catalog serves while the binlog has no statement. Only DDL that is not logged waits for it.
 const CATALOG_LIFE: Duration = Duration::from_secs(5);
-/// How often a session that is in use asks whether its server has been demoted.
-const ROLE_LIFE: Duration = Duration::from_secs(1);
+/// How often a session that is in use asks whether the address still leads to its server. A primary is replaced
+/// without closing its connections.
+const ADDRESS_LIFE: Duration = Duration::from_secs(3);
 
 pub struct MySql {
     options: Arc<ConnectOptions>,
@@ -78,7 +81,7 @@ struct Session {
     current: Current,
     uuid: String,
     record: Option<RecordTable>,
-    /// With the time at which its role was last checked.
+    /// With the time at which its address was last checked.
     server: Mutex<(Server, Instant)>,
     described: Mutex<Option<Described>>,
     /// The tables that ingest was last told of.
@@ -102,8 +105,8 @@ impl Session {
         let (server, checked) = &mut *guard;
         if !server.client.is_usable() {
             *server = Server::connect_to(&self.options, &self.uuid).await?;
-        } else if checked.elapsed() > ROLE_LIFE {
-            if server.has_lost_address(&self.options).await? {
+        } else if checked.elapsed() > ADDRESS_LIFE {
+            if Server::connect(&self.options).await.is_ok_and(|other| other.uuid() != self.uuid) {
                 return Err(another_server());
             }
             *checked = Instant::now();
@@ -161,7 +164,12 @@ impl ControlStore for Session {
     async fn emit_marker(&self, content: &[u8]) -> Result<()> {
         let stream = self.stream()?.ok_or_else(not_streaming)?;
         let mut server = self.server().await?;
-        let time = UNIX_EPOCH + server.clock().await?;
+        let (now, is_read_only) = server.clock_and_role().await?;
+        // The writes that it must follow were then made on another server.
+        let inflow = if is_read_only { Inflow::of(&mut server).await? } else { Inflow::default() };
+        if is_read_only && (!inflow.is_replicating || server.setting("read_only") == "OFF") {
+            Server::connect_to(&self.options, &self.uuid).await?;
+        }
         let (read_to, status) = (stream.read_to(), server.log_status().await?);
         // The server does not tell its readers, and the marker would seem to have been passed.
         if Some(status.end) < read_to {
@@ -171,7 +179,8 @@ impl ControlStore for Session {
             at: status.end,
             executed: status.executed,
             content: Bytes::copy_from_slice(content),
-            time,
+            time: UNIX_EPOCH + now,
+            received: inflow.received,
         };
         stream.state().markers.push_back(marker);
         stream.news.notify_one();
@@ -222,6 +231,11 @@ impl Database for Session {
         catalog::add_hidden(&mut self.server().await?.client, &mut catalog, &known).await?;
         *known = catalog::names(&catalog);
         if let Some(stream) = stream {
+            let mut server = self.server().await?;
+            let renames = stream.state().renames.clone();
+            renames.add_to(&mut catalog, &mut server.client, wanted).await?;
+            let times = Times::read(&mut server, wanted).await?;
+            stream.state().times.get_or_insert(times);
             stream.state().described = Some(reading.digest());
             stream.news.notify_one();
             let expires = Instant::now() + CATALOG_LIFE;
@@ -250,6 +264,11 @@ impl Connection for Session {
         let mut names = writers.iter().chain([&self.uuid]).map(name);
         let first = name(writers.first().unwrap_or(&self.uuid));
         Ok(Identity { database: names.find(|name| Some(name.as_str()) == known).unwrap_or(first), run: None })
+    }
+
+    async fn standing(&self, cursor: Option<&str>, servers: &[String]) -> Result<Option<Standing>> {
+        let place = cursor.and_then(Place::parse);
+        topology::standing(&mut *self.server().await?, place.as_ref(), servers).await.map(Some)
     }
 
     async fn start(&self) -> Result<(Position, Cursor)> {

@@ -56,6 +56,12 @@ impl GtidSet {
         self.add(&gtid.origin, gtid.number, gtid.number + 1);
     }
 
+    pub fn extend(&mut self, other: &Self) {
+        for (origin, all) in &other.0 {
+            all.iter().for_each(|&(start, end)| self.add(origin, start, end));
+        }
+    }
+
     pub fn add(&mut self, origin: &Origin, start: u64, end: u64) {
         let Some(all) = self.0.get_mut(origin) else {
             self.0.insert(origin.clone(), vec![(start, end)]);

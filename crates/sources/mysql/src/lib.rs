@@ -4,7 +4,9 @@
 //! | --- | --- |
 //! | `connector` | The traits that ingest calls |
 //! | `server`, `validate` | What a server says of itself, and whether that will do |
+//! | `topology` | Replicas and failovers |
 //! | `catalog`, `column`, `generated` | Tables as they are now |
+//! | `renames`, `unlogged` | Tables that have left their names, or changed outside the binlog |
 //! | `stream` | From the binlog to ingest's events: transactions, DDL, cascades and markers |
 //! | `snapshot` | Copies, and rows by key |
 //! | `record`, `lock`, `kept_marker` | The control record, the reader lock and the last marker, if the login has a table for the record |
@@ -25,9 +27,12 @@ mod lock;
 mod options;
 mod progress;
 mod record;
+mod renames;
 mod server;
 mod snapshot;
 mod stream;
+mod topology;
+mod unlogged;
 mod validate;
 mod value;
 mod wire;

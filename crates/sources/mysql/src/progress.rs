@@ -11,6 +11,8 @@ use tokio::sync::{Notify, watch};
 
 use crate::binlog::Offset;
 use crate::gtid::{Gtid, GtidSet};
+use crate::renames::Renames;
+use crate::unlogged::Times;
 use crate::{Error, Result};
 
 /// Far more transactions than can be on their way from the stream to ingest.
@@ -39,6 +41,9 @@ pub struct State {
     pub altered: HashMap<TableName, u64>,
     /// The digest of the catalog that was last described to ingest.
     pub described: Option<u64>,
+    /// Those that the stream has yet to check.
+    pub times: Option<Times>,
+    pub renames: Renames,
     pub markers: VecDeque<Marker>,
     /// The GTIDs of delivered transactions.
     runs: VecDeque<Run>,
@@ -48,6 +53,8 @@ pub struct Marker {
     /// It is due when the stream has come this far, and must then have had these transactions.
     pub at: Offset,
     pub executed: GtidSet,
+    /// On a replica, it also waits for these.
+    pub received: GtidSet,
     pub content: Bytes,
     pub time: SystemTime,
 }
@@ -80,8 +87,8 @@ impl State {
 }
 
 impl Progress {
-    pub fn new(uuid: String, applied: GtidSet) -> Self {
-        let state = Mutex::new(State { applied, ..State::default() });
+    pub fn new(uuid: String, applied: GtidSet, renames: Renames) -> Self {
+        let state = Mutex::new(State { applied, renames, ..State::default() });
         Self { uuid, state, read_to: watch::Sender::new(Some(Offset::default())), news: Notify::new() }
     }
 

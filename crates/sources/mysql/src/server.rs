@@ -11,7 +11,7 @@ use crate::{ConnectOptions, Error, Result};
 const SETTINGS: &str = "'version', 'server_uuid', 'log_bin', 'gtid_mode', 'binlog_format', 'binlog_row_image', \
                         'binlog_row_value_options', 'binlog_order_commits', 'log_slave_updates', 'log_replica_updates', \
                         'lower_case_table_names', 'sync_binlog', 'innodb_flush_log_at_trx_commit', 'read_only', \
-                        'binlog_expire_logs_seconds', 'innodb_native_foreign_keys'";
+                        'binlog_expire_logs_seconds', 'innodb_native_foreign_keys', 'group_replication_group_name'";
 /// A transaction is in the binlog a moment before it is visible, or until a semisynchronous replica has it.
 const VISIBILITY_SECONDS: u32 = 10;
 
@@ -47,13 +47,6 @@ impl Server {
     pub async fn connect_to(options: &ConnectOptions, uuid: &str) -> Result<Self> {
         let server = Self::connect(options).await?;
         if server.uuid() == uuid { Ok(server) } else { Err(another_server()) }
-    }
-
-    /// Whether it is read-only, and new connections reach another. A primary is demoted without closing its connections.
-    pub async fn has_lost_address(&mut self, options: &ConnectOptions) -> Result<bool> {
-        let is_read_only =
-            self.client.query_one("SELECT @@read_only OR @@innodb_read_only").await?.text(0) == "1";
-        Ok(is_read_only && Self::connect(options).await.is_ok_and(|other| other.uuid() != self.uuid()))
     }
 
     /// Empty if this version has no such setting.
@@ -110,8 +103,15 @@ impl Server {
     }
 
     pub async fn clock(&mut self) -> Result<Duration> {
-        let row = self.client.query_one("SELECT CAST(UNIX_TIMESTAMP(NOW(6)) * 1000000 AS UNSIGNED)").await?;
-        row.parse(0).map(Duration::from_micros)
+        Ok(self.clock_and_role().await?.0)
+    }
+
+    /// Also tells whether it is read-only.
+    pub async fn clock_and_role(&mut self) -> Result<(Duration, bool)> {
+        let sql =
+            "SELECT CAST(UNIX_TIMESTAMP(NOW(6)) * 1000000 AS UNSIGNED), @@read_only OR @@innodb_read_only";
+        let row = self.client.query_one(sql).await?;
+        Ok((Duration::from_micros(row.parse(0)?), row.text(1) == "1"))
     }
 
     /// When its process started, in seconds since 1970. The uptime is counted to the start of the statement that asks.

@@ -118,6 +118,10 @@ impl Source for AnySource {
 async fn take_up(driver: &mut Driver, connected: &Connected) -> stop::Result {
     let (connection, known) =
         (&*connected.connection, driver.pipeline.state().identity.recorded.database_name.clone());
+    let cursor = driver.pipeline.resume_point().1.map(ToString::to_string);
+    let servers = driver.pipeline.state().identity.servers.clone();
+    let standing = driver.serve_during(connection.standing(cursor.as_deref(), &servers)).await??;
+    let (server, objection) = standing.map(|it| (it.server, it.objection)).unzip();
     let read = async {
         tokio::try_join!(
             connection.identify(known.as_deref()),
@@ -144,13 +148,17 @@ async fn take_up(driver: &mut Driver, connected: &Connected) -> stop::Result {
         },
         era_mark: None,
     };
-    let origin = driver.pipeline.judge_source(&facts, |evidence| judge(facts.database, evidence))?;
+    let origin = driver.pipeline.judge_source(&facts, |evidence| {
+        let epoch = judge(facts.database, evidence)?;
+        objection.flatten().map_or(Ok(epoch), Err)
+    })?;
     driver.take_up(connection, &record, &facts, origin).await?;
     if !driver.pipeline.state().identity.recorded.lost_stretches.is_empty()
         && let Some(content) = connection.kept_marker().await?
     {
         driver.pipeline.note_kept_marker(&content);
     }
+    server.into_iter().for_each(|server| driver.pipeline.note_server(server));
     driver.pipeline.ensure_config_is_current()
 }
 

@@ -47,6 +47,9 @@ pub struct Identity {
     pub era_opened_ms: u64,
     /// When the eras opened on request will have been paid for by time passing.
     pub eras_paid_ms: u64,
+    /// The source's servers that have been read, the latest last, if it tells them apart.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub servers: Vec<String>,
 }
 
 /// What our slot was made for.

@@ -13,6 +13,8 @@ use crate::schema::masks::MaskedColumn;
 use crate::state::State;
 use crate::stop::Result;
 
+const REMEMBERED_SERVERS: usize = 100;
+
 impl Pipeline {
     /// Names our slot in the source.
     pub fn history(&self) -> u64 {
@@ -139,6 +141,16 @@ impl Pipeline {
         self.recorder.note_new_slot(&mut self.writer);
         self.writer.state_mut().identity.slot = slot;
         (self.writer.progress.position, self.writer.cursor) = (position, cursor);
+    }
+
+    /// This server of the source is read from now on.
+    pub fn note_server(&mut self, server: String) {
+        if self.state().identity.servers.last() != Some(&server) {
+            let servers = &mut self.writer.state_mut().identity.servers;
+            servers.retain(|it| *it != server);
+            servers.push(server);
+            servers.drain(..servers.len().saturating_sub(REMEMBERED_SERVERS));
+        }
     }
 
     /// This timeline is proven to continue the one that the log was read from.

@@ -20,8 +20,12 @@ pub enum Statement {
     XaRollback(String),
     /// It changes no row, column, key or foreign key.
     Harmless,
-    /// It only drops or renames these indexes.
-    DropsIndexes(Name, Vec<String>),
+    /// The same, but it may copy these tables, which works out their stored columns again. It drops or renames these indexes.
+    Rebuilds(Vec<Name>, Vec<String>),
+    CreatesIfAbsent(Name),
+    Drops(Vec<Name>),
+    /// Each table gets the second name, in this order. The first may have changed too, and its columns have got these names.
+    Renames(Vec<[Name; 2]>, Vec<String>),
     /// Each is emptied, and keeps its definition.
     Truncate(Name),
     /// Their rows or definitions may be anything now.
@@ -44,7 +48,7 @@ enum Token {
 /// What follows `CREATE`, `ALTER` or `DROP` in statements that leave tables alone. A definer precedes only such kinds.
 const OTHER_OBJECTS: &str = "USER ROLE VIEW TRIGGER PROCEDURE FUNCTION EVENT DEFINER ALGORITHM OR SQL AGGREGATE SERVER \
                              TABLESPACE UNDO LOGFILE INSTANCE RESOURCE LIBRARY TEMPORARY DATABASE SCHEMA";
-const HARMLESS_VERBS: &str = "GRANT REVOKE FLUSH ANALYZE OPTIMIZE INSTALL UNINSTALL";
+const HARMLESS_VERBS: &str = "GRANT REVOKE FLUSH ANALYZE INSTALL UNINSTALL";
 const HARMLESS_OPTIONS: &str = "ALGORITHM LOCK COMMENT AUTO_INCREMENT ROW_FORMAT KEY_BLOCK_SIZE STATS_PERSISTENT \
                                 STATS_AUTO_RECALC STATS_SAMPLE_PAGES";
 
@@ -93,12 +97,12 @@ impl Parser<'_> {
     }
 
     /// Separated by commas or by `TO`.
-    fn names(&mut self) -> Option<Statement> {
+    fn names(&mut self) -> Option<Vec<Name>> {
         let mut names = vec![self.name()?];
         while self.eat_sign(',') || self.eat("TO") {
             names.push(self.name()?);
         }
-        Some(Statement::Changes(names))
+        Some(names)
     }
 
     fn statement(&mut self, sql: &str) -> Option<Statement> {
@@ -122,7 +126,12 @@ impl Parser<'_> {
                 self.name().map(Statement::Truncate)
             }
             "RENAME" if self.eat("USER") => Some(Statement::Harmless),
-            "RENAME" | "REPAIR" if self.eat("TABLE TABLES") => self.names(),
+            "RENAME" if self.eat("TABLE TABLES") => match self.names()?.as_chunks() {
+                (pairs, []) => Some(Statement::Renames(pairs.to_vec(), Vec::new())),
+                _ => None,
+            },
+            "REPAIR" if self.eat("TABLE TABLES") => self.names().map(Statement::Changes),
+            "OPTIMIZE" if self.eat("TABLE TABLES") => Some(Statement::Rebuilds(self.names()?, Vec::new())),
             "CREATE" => self.create(),
             "ALTER" if self.eat("TABLE") => self.alter_table(),
             "ALTER" => self.eat(OTHER_OBJECTS).then_some(Statement::Harmless),
@@ -143,24 +152,36 @@ impl Parser<'_> {
 
     fn create(&mut self) -> Option<Statement> {
         if self.eat("TABLE") {
-            self.skip("IF NOT EXISTS");
-            return Some(Statement::Changes(vec![self.name()?]));
+            let is_conditional = self.eat("IF") && self.eat("NOT") && self.eat("EXISTS");
+            let name = self.name()?;
+            Some(if is_conditional {
+                Statement::CreatesIfAbsent(name)
+            } else {
+                Statement::Changes(vec![name])
+            })
+        } else if self.eat(OTHER_OBJECTS) {
+            Some(Statement::Harmless)
+        } else {
+            self.eat("UNIQUE FULLTEXT SPATIAL");
+            if !self.eat("INDEX") {
+                return self.eat("REFERENCE").then_some(Statement::Harmless);
+            }
+            self.tokens.find(|token| is_any(token, "ON"))?;
+            Some(Statement::Rebuilds(vec![self.name()?], Vec::new()))
         }
-        let is_harmless = self.eat(OTHER_OBJECTS) || self.eat("INDEX UNIQUE FULLTEXT SPATIAL");
-        is_harmless.then_some(Statement::Harmless)
     }
 
     fn drop(&mut self) -> Option<Statement> {
         if self.eat("TABLE TABLES") {
             self.skip("IF EXISTS");
-            self.names()
+            self.names().map(Statement::Drops)
         } else if self.eat("DATABASE SCHEMA") {
             self.skip("IF EXISTS");
             self.identifier().map(Statement::DropDatabase)
         } else if self.eat("INDEX") {
             let index = self.identifier()?;
             self.eat("ON");
-            Some(Statement::DropsIndexes(self.name()?, vec![index]))
+            Some(Statement::Rebuilds(vec![self.name()?], vec![index]))
         } else {
             (self.eat(OTHER_OBJECTS) || self.eat("SPATIAL")).then_some(Statement::Harmless)
         }
@@ -168,7 +189,7 @@ impl Parser<'_> {
 
     fn alter_table(&mut self) -> Option<Statement> {
         let (mut names, mut indexes, mut is_harmless) = (vec![self.name()?], Vec::new(), true);
-        let mut columns = Vec::new();
+        let (mut columns, mut new_name) = (Vec::new(), None);
         while self.tokens.peek().is_some() {
             is_harmless &= if self.eat("ADD") {
                 self.eat("INDEX KEY UNIQUE FULLTEXT SPATIAL CHECK")
@@ -189,7 +210,7 @@ impl Parser<'_> {
                 } else {
                     self.eat("TO AS");
                     self.eat_sign('=');
-                    names.push(self.name()?);
+                    new_name = Some(self.name()?);
                 }
                 is_index
             } else if self.eat("CHANGE") {
@@ -211,8 +232,8 @@ impl Parser<'_> {
             }
         }
         Some(match is_harmless {
-            true if indexes.is_empty() => Statement::Harmless,
-            true => Statement::DropsIndexes(names.remove(0), indexes),
+            true => Statement::Rebuilds(names, indexes),
+            false if let Some(new) = new_name => Statement::Renames(vec![[names.remove(0), new]], columns),
             false if columns.is_empty() => Statement::Changes(names),
             false => Statement::RenamesColumns(names, columns),
         })
@@ -322,7 +343,12 @@ mod tests {
             ("-- note\n/*!40000 ALTER TABLE 1é DROP x */", "app.1é"),
             ("# note\nCREATE TABLE IF NOT EXISTS a LIKE b", "app.a"),
         ] {
-            let Statement::Changes(names) = parse(sql) else { panic!("{sql}: {:?}", parse(sql)) };
+            let names = match parse(sql) {
+                Statement::Changes(names) | Statement::Drops(names) => names,
+                Statement::Renames(pairs, _) => pairs.concat(),
+                Statement::CreatesIfAbsent(name) => vec![name],
+                other => panic!("{sql}: {other:?}"),
+            };
             let names: Vec<_> = names.iter().map(|(database, table)| format!("{database}.{table}")).collect();
             assert_eq!(names.join(" "), expected, "{sql}");
         }
@@ -346,6 +372,16 @@ mod tests {
         for sql in [
             "CREATE UNIQUE INDEX i ON a (x)",
             "ALTER TABLE a ADD KEY k (x), ALTER x SET DEFAULT 1, ALGORITHM = INPLACE, LOCK = NONE",
+            "CREATE INDEX `on` USING BTREE ON a (x)",
+            "OPTIMIZE TABLE a",
+        ] {
+            assert_eq!(
+                parse(sql),
+                Statement::Rebuilds(vec![("app".into(), "a".into())], Vec::new()),
+                "{sql}"
+            );
+        }
+        for sql in [
             "CREATE DEFINER=`root`@`%` TRIGGER t AFTER INSERT ON a FOR EACH ROW DELETE FROM b",
             "GRANT SELECT ON app.* TO sync",
             "INSERT INTO mysql.rds_heartbeat2(id, value) values (1,2) ON DUPLICATE KEY UPDATE value = 2",
@@ -362,7 +398,7 @@ mod tests {
         ] {
             assert_eq!(parse(sql), Statement::Unknown, "{sql}");
         }
-        let dropped = Statement::DropsIndexes(("app".into(), "a".into()), vec!["PRIMARY".into()]);
+        let dropped = Statement::Rebuilds(vec![("app".into(), "a".into())], vec!["PRIMARY".into()]);
         assert_eq!(parse("DROP INDEX `PRIMARY` ON a"), dropped);
         assert_eq!(parse("ALTER TABLE a DROP KEY `PRIMARY`"), dropped);
     }

@@ -11,6 +11,7 @@ use std::time::Duration;
 use bucketsync_source_api::{Field, TableName, Tuple};
 use itertools::Itertools;
 use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::rows::Tuples;
 use super::tables::{Child, Tables};
@@ -46,7 +47,10 @@ pub struct Cascades {
     next: Option<Past>,
     /// The connection of the last one to be replaced.
     spare: Option<Server>,
+    /// It waits for any DDL on a child table, so it has a task of its own.
+    preparing: Option<AbortOnDropHandle<Result<Server>>>,
     not_before: Option<Instant>,
+    has_failed: bool,
     tuples: Tuples,
 }
 
@@ -130,14 +134,14 @@ impl Effects {
 impl Cascades {
     /// After changes that were not noted.
     pub fn forget(&mut self) {
-        (self.current, self.next) = (None, None);
+        (self.current, self.next, self.preparing) = (None, None, None);
     }
 
     /// Between transactions. It is no error if a snapshot cannot be had, since a copy does as well. There are no
     /// `tables` if none is needed.
     pub async fn tend(
         &mut self,
-        options: &ConnectOptions,
+        options: &Arc<ConnectOptions>,
         progress: &Progress,
         passed: Offset,
         tables: Option<&Tables>,
@@ -148,9 +152,21 @@ impl Cascades {
         };
         let now = Instant::now();
         let is_due = self.current.as_ref().is_none_or(|it| now > it.taken + RENEWAL);
-        if self.next.is_none() && is_due && self.not_before.is_none_or(|it| now > it) {
-            self.not_before = Some(now + RENEWAL / 10);
-            self.next = Past::take(self.spare.take(), options, progress, tables).await.inspect_err(log).ok();
+        if self.next.is_none()
+            && self.preparing.is_none()
+            && is_due
+            && self.not_before.is_none_or(|it| now > it)
+        {
+            let children = tables.all().filter(|name| tables.has_parents(name)).unique().cloned().collect();
+            let task = prepare(self.spare.take(), options.clone(), progress.uuid.clone(), children);
+            self.preparing = Some(AbortOnDropHandle::new(tokio::spawn(task)));
+        }
+        // With no snapshot at all, each cascade costs a copy. That is worth one wait.
+        let may_wait = self.current.is_none() && !self.has_failed;
+        if let Some(task) = self.preparing.take_if(|it| may_wait || it.is_finished()) {
+            let prepared = task.await.unwrap_or_else(|why| Err(crate::Error::Transient(why.to_string())));
+            self.next = async { Past::take(prepared?, progress).await }.await.inspect_err(log).ok();
+            (self.has_failed, self.not_before) = (self.next.is_none(), Some(now + RENEWAL / 10));
         }
         if let Some(next) = self.next.take_if(|it| it.end <= passed)
             && let Some(Past { mut server, .. }) = self.current.replace(next)
@@ -239,6 +255,19 @@ fn is_chained(child: &Child, tables: &Tables) -> bool {
     referenced.flatten().any(|column| columns.contains(&column))
 }
 
+/// InnoDB matches the stored bytes of any two types that it keeps alike, such as two `ENUM`s, or a `DATE` and an integer.
+fn has_parents_text(Child { table, key }: &Child, tables: &Tables) -> bool {
+    let all_match = |parent: &Arc<Definition>| {
+        let mut pairs = table.positions(&key.columns)?.into_iter().zip(parent.positions(&key.referenced)?);
+        Some(pairs.all(|(own, theirs)| match (&table.columns[own].ty, &parent.columns[theirs].ty) {
+            (Type::Text { .. }, Type::Text { .. }) => true,
+            (Type::Binary { .. } | Type::Blob, Type::Binary { .. } | Type::Blob) => true,
+            (own, theirs) => own == theirs,
+        }))
+    };
+    tables.settled(&key.parent).and_then(all_match) == Some(true)
+}
+
 fn is_in_key(child: &Child) -> bool {
     child
         .table
@@ -252,23 +281,28 @@ fn has_chained_columns(table: &Definition, tables: &Tables) -> bool {
     children.any(|child| child.key.on_delete == Action::SetNull && is_chained(child, tables))
 }
 
+/// A connection with a statement over all these tables, by which DDL on them is noticed.
+async fn prepare(
+    spare: Option<Server>,
+    options: Arc<ConnectOptions>,
+    uuid: String,
+    children: Vec<TableName>,
+) -> Result<Server> {
+    let mut server = match spare {
+        Some(server) => server,
+        None => Server::connect_to(&options, &uuid).await?,
+    };
+    let all =
+        children.iter().map(|name| format!("SELECT 1 FROM {} WHERE FALSE", quoted(name))).join(" UNION ALL ");
+    let settings =
+        format!("SET wait_timeout = {IDLE_SECONDS}, lock_wait_timeout = 1, @children = {}", literal(&all));
+    server.client.query(&settings).await?;
+    server.client.query("PREPARE children FROM @children").await?;
+    Ok(server)
+}
+
 impl Past {
-    async fn take(
-        spare: Option<Server>,
-        options: &ConnectOptions,
-        progress: &Progress,
-        tables: &Tables,
-    ) -> Result<Self> {
-        let mut server = match spare {
-            Some(server) => server,
-            None => Server::connect_to(options, &progress.uuid).await?,
-        };
-        server.client.query(&format!("SET wait_timeout = {IDLE_SECONDS}")).await?;
-        let children = tables.all().filter(|name| tables.has_parents(name)).unique();
-        let all =
-            children.map(|name| format!("SELECT 1 FROM {} WHERE FALSE", quoted(name))).join(" UNION ALL ");
-        server.client.query(&format!("SET @children = {}", literal(&all))).await?;
-        server.client.query("PREPARE children FROM @children").await?;
+    async fn take(mut server: Server, progress: &Progress) -> Result<Self> {
         let preparations = preparations(&mut server).await?;
         let applied = progress.state().applied.clone();
         let executed = snapshot::begin(&mut server, &applied).await?;
@@ -318,9 +352,7 @@ impl Past {
         let (mut found, mut asked, mut room) = (BTreeMap::<_, Vec<_>>::new(), HashSet::new(), MAX_FOUND);
         while let Some((child, is_delete, mut gone)) = steps.pop() {
             let Child { table, key } = &child;
-            gone.retain(|it| {
-                asked.insert((table.name.clone(), key.columns.clone(), key.parent.clone(), it.clone()))
-            });
+            gone.retain(|it| asked.insert((table.name.clone(), key.clone(), is_delete, it.clone())));
             if gone.is_empty() {
                 continue;
             }
@@ -365,7 +397,8 @@ impl Past {
         room: usize,
     ) -> Result<Option<Vec<Tuple>>> {
         let Child { table, key } = child;
-        let is_readable = tables.settled(&table.name).is_some_and(|it| it.problem.is_none());
+        let is_readable = tables.settled(&table.name).is_some_and(|it| it.problem.is_none())
+            && has_parents_text(child, tables);
         let Some(columns) = table.positions(&key.columns).filter(|_| is_readable) else { return Ok(None) };
         let mut rows = Vec::new();
         if let Some(noted) = self.noted.get(&(table.name.clone(), key.columns.clone())) {

@@ -3,13 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bucketsync_source_api::{Cursor, Resumed, TableName};
 use serde::{Deserialize, Serialize};
 
 use crate::binlog::{Dump, Item, Offset, Start};
 use crate::gtid::GtidSet;
+use crate::renames::Renames;
 use crate::server::Server;
+use crate::unlogged::Unlogged;
 use crate::{ConnectOptions, Error, Result};
 
 /// A stored format, as JSON.
@@ -26,12 +29,21 @@ pub struct Place {
     pub definitions: BTreeSet<u32>,
     /// The tables that each prepared XA transaction has written, or `None` if it may be any.
     pub prepared: BTreeMap<String, Option<BTreeSet<TableName>>>,
+    #[serde(default, skip_serializing_if = "Renames::is_empty")]
+    pub renames: Renames,
+    #[serde(default)]
+    pub unlogged: Unlogged,
 }
 
 impl Place {
     pub async fn now(server: &mut Server) -> Result<Self> {
         let run = (server.uuid().to_owned(), server.started().await?);
-        Ok(Self { applied: server.executed().await?, server: run, ..Self::default() })
+        let applied = server.executed().await?;
+        // The catalog's times are whole seconds, so only from the next one do they tell what is new.
+        let now = server.clock().await?;
+        let second = now.as_secs() + 1;
+        tokio::time::sleep(Duration::from_secs(second) - now).await;
+        Ok(Self { applied, server: run, unlogged: Unlogged::since(second), ..Self::default() })
     }
 
     pub fn parse(text: &str) -> Option<Self> {
@@ -149,6 +161,10 @@ impl Trail {
             (place.last, place.last_at) = (Some(last), Some(at));
         }
         place
+    }
+
+    pub fn unlogged(&self) -> &Unlogged {
+        &self.base.unlogged
     }
 
     pub fn cursor(&self) -> Cursor {

@@ -46,7 +46,7 @@ pub async fn resume(
         Err(Error::Gap(why)) => return Ok(Resumed::Gap(why)),
         Err(error) => return Err(error),
     };
-    let progress = Arc::new(Progress::new(uuid.into(), place.applied.clone()));
+    let progress = Arc::new(Progress::new(uuid.into(), place.applied.clone(), place.renames.clone()));
     let mut reader = Reader::new(options, server, dump, progress.clone(), place, from).await?;
     let (sender, batches) = mpsc::channel(1);
     let task = tokio::spawn(async move {

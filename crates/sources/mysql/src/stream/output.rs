@@ -9,6 +9,7 @@ use bucketsync_source_api::{CommitId, Event, Position, TableName};
 use super::cursor::Trail;
 use crate::binlog::{Offset, Start};
 use crate::catalog::Definition;
+use crate::gtid::{Gtid, Origin};
 use crate::progress::Progress;
 
 pub struct Output {
@@ -117,6 +118,17 @@ impl Output {
         if !names.is_empty() {
             self.push(Event::Recopy { tables: Some(names), reason: reason.into() });
         }
+    }
+
+    /// As [`Self::recopy`], between transactions. It makes one of its own, which no snapshot is known to contain.
+    pub fn recopy_now(&mut self, names: Vec<TableName>, reason: &str, second: u64) {
+        let gtid = Gtid { origin: Origin { uuid: 0, tag: String::new() }, number: 0 };
+        self.progress.state().note_delivered(self.position, &gtid);
+        self.push(Event::Begin(commit_id(self.position, &Start { gtid, micros: second * 1_000_000 })));
+        self.push(Event::Recopy { tables: Some(names), reason: reason.into() });
+        self.position.0 += 1;
+        self.given = self.position;
+        self.push(Event::Commit { end: self.position, cursor: Some(self.trail.cursor()) });
     }
 
     /// Has the cursor stored, although no transaction has been read.

@@ -17,8 +17,9 @@ use super::transaction::{Mapped, Prepared, Transaction};
 use crate::binlog::{Dump, Item, Offset};
 use crate::catalog::Reading;
 use crate::gtid::GtidSet;
-use crate::progress::{Progress, not_streaming};
+use crate::progress::{Marker, Progress, not_streaming};
 use crate::server::Server;
+use crate::unlogged::Times;
 use crate::{ConnectOptions, Error, Result};
 
 /// The reader goes on this far while ingest is busy, so that markers and fetches need not wait for that.
@@ -145,9 +146,12 @@ impl Reader {
             let why = "MySQL no longer has the transaction that we were partway through";
             return if passed < self.first_end { Ok(()) } else { Err(Error::Gap(why.into())) };
         }
+        let times = self.progress.state().times.take_if(|it| it.before <= passed);
+        times.into_iter().for_each(|times| self.check_times(times));
         loop {
-            let mut state = self.progress.state();
-            let Some(marker) = state.markers.pop_front_if(|marker| marker.at <= passed) else {
+            let state = &mut *self.progress.state();
+            let is_due = |it: &mut Marker| it.at <= passed && state.applied.includes(&it.received);
+            let Some(marker) = state.markers.pop_front_if(is_due) else {
                 return Ok(());
             };
             if !state.applied.includes(&marker.executed) {
@@ -156,6 +160,14 @@ impl Reader {
             }
             self.output.idle();
             self.output.push(Event::Marker { content: marker.content, time: marker.time });
+        }
+    }
+
+    fn check_times(&mut self, times: Times) {
+        let (now, changed) = (times.now, self.output.trail.place_mut().unlogged.check(times));
+        if !changed.is_empty() {
+            self.cascades.forget();
+            self.output.recopy_now(changed, "it was changed outside the binlog, as by loading a dump", now);
         }
     }
 

@@ -127,6 +127,10 @@ impl Tables {
         self.all().find(|known| fold(known) == folded).cloned().unwrap_or(folded)
     }
 
+    pub fn names(&self, names: Vec<Name>) -> Vec<TableName> {
+        names.into_iter().map(|name| self.name(name)).collect()
+    }
+
     pub fn is_in(&self, name: &TableName, database: &str) -> bool {
         name.schema == database || self.folds_names && name.schema.to_lowercase() == database.to_lowercase()
     }

@@ -12,6 +12,7 @@ use super::reader::Reader;
 use super::rows::Layout;
 use crate::Result;
 use crate::binlog::{Change, Event, Name, Offset, RowsEvent, Statement, TableMap};
+use crate::renames::Renames;
 
 /// Of the rows of all prepared XA transactions. One that does not fit has its tables copied when it commits.
 const PREPARED_BYTES: usize = 32 << 20;
@@ -137,6 +138,9 @@ impl Reader {
         match event {
             Event::TableMap(map) => {
                 let mapped = self.interpret(&map);
+                if !matches!(mapped, Mapped::Ignored) && self.output.trail.unlogged().watches_writes() {
+                    self.note_written(&self.tables.name(map.name()));
+                }
                 self.transaction.maps.insert(map.id, mapped);
             }
             Event::Rows(rows) => match self.transaction.maps.get(&rows.table).cloned() {
@@ -152,6 +156,14 @@ impl Reader {
             Event::Note | Event::XaPrepare { .. } => {}
         }
         Ok(())
+    }
+
+    fn note_written(&mut self, name: &TableName) {
+        for name in self.tables.with_descendants([name]) {
+            if !self.output.trail.unlogged().is_written(name) {
+                self.output.trail.place_mut().unlogged.note_written(name);
+            }
+        }
     }
 
     fn interpret(&mut self, map: &TableMap) -> Mapped {
@@ -228,21 +240,37 @@ impl Reader {
                 self.truncate(name);
                 return Ok(());
             }
-            Statement::DropsIndexes(name, indexes) => {
-                let name = self.tables.name(name);
+            Statement::Rebuilds(names, indexes) => {
+                let mut names = self.tables.names(names);
+                self.note_ddl(&names);
                 let is_key = |key: &str| indexes.iter().any(|it| it.to_lowercase() == key.to_lowercase());
-                let keeps_key = self.tables.settled(&name).is_some_and(|table| !is_key(&table.key_index));
-                if keeps_key { Vec::new() } else { vec![name] }
+                names.retain(|name| {
+                    self.tables.settled(name).is_none_or(|it| it.has_stored_columns || is_key(&it.key_index))
+                });
+                names
             }
-            Statement::Changes(names) => names.into_iter().map(|name| self.tables.name(name)).collect(),
-            Statement::RenamesColumns(tables, names) => {
-                let tables = tables.into_iter().map(|name| self.tables.name(name)).collect_vec();
-                for table in &tables {
-                    self.output.push(Out::ColumnsRenamed { table: table.clone(), names: names.clone() });
-                }
-                tables
+            Statement::CreatesIfAbsent(name) => {
+                let name = self.tables.name(name);
+                Vec::from_iter(self.tables.settled(&name).is_none().then_some(name))
+            }
+            Statement::Changes(names) => self.tables.names(names),
+            Statement::RenamesColumns(names, columns) => self.rename_columns(names, columns),
+            Statement::Renames(pairs, columns) => {
+                let (names, wanted) =
+                    (self.rename_columns(pairs.concat(), columns), self.tables.wanted.clone());
+                self.edit_renames(|it| {
+                    names.iter().tuples().for_each(|(old, new)| it.rename(old, new, &wanted))
+                });
+                names
+            }
+            Statement::Drops(names) => {
+                let names = self.tables.names(names);
+                self.edit_renames(|it| it.drop(|name| names.contains(name)));
+                names
             }
             Statement::DropDatabase(database) => {
+                let schema = self.tables.name((database.clone(), String::new())).schema;
+                self.edit_renames(|it| it.drop(|name| name.schema == schema));
                 self.tables.all().filter(|name| self.tables.is_in(name, &database)).cloned().collect()
             }
             Statement::Unknown => {
@@ -253,12 +281,36 @@ impl Reader {
         self.alter(names, "DDL has changed it").await
     }
 
+    fn rename_columns(&mut self, tables: Vec<Name>, names: Vec<String>) -> Vec<TableName> {
+        let tables = self.tables.names(tables);
+        for table in tables.iter().filter(|_| !names.is_empty()) {
+            self.output.push(Out::ColumnsRenamed { table: table.clone(), names: names.clone() });
+        }
+        tables
+    }
+
+    fn edit_renames(&mut self, edit: impl FnOnce(&mut Renames)) {
+        let renames = &mut self.output.trail.place_mut().renames;
+        edit(renames);
+        if std::mem::replace(&mut self.progress.state().renames, renames.clone()) != *renames {
+            self.output.push(Out::SchemaChanged);
+        }
+    }
+
+    fn note_ddl(&mut self, names: &[TableName]) {
+        let second = self.output.start.as_ref().map_or(0, |start| start.micros / 1_000_000);
+        for name in names.iter().filter(|name| self.tables.is_followed(name)) {
+            self.output.trail.place_mut().unlogged.note_ddl(name, second);
+        }
+    }
+
     fn truncate(&mut self, name: Name) {
         let name = self.tables.name(name);
         if !self.tables.is_followed(&name) {
             return;
         }
         self.note_altered(&name);
+        self.note_ddl(std::slice::from_ref(&name));
         match self.tables.settled(&name).filter(|table| table.problem.is_none()) {
             Some(table) if self.tables.wanted.contains(&name) => {
                 let tables = vec![self.output.declare(table, table.id())];
@@ -284,6 +336,7 @@ impl Reader {
         if self.output.start.as_ref().is_some_and(|start| !self.tables.shows(&start.gtid)) {
             self.read_catalog().await?;
         }
+        self.note_ddl(&names);
         for name in names {
             self.note_altered(&name);
             self.tables.unsettle(name);
@@ -303,7 +356,7 @@ impl Reader {
     /// For changes that were not read, and whatever they have cascaded to.
     fn recopy<'a>(&mut self, names: impl IntoIterator<Item = &'a TableName>, reason: &str) {
         let names = names.into_iter().filter(|name| self.tables.is_followed(name)).collect_vec();
-        if names.iter().any(|name| self.tables.has_parents(name)) {
+        if names.iter().any(|name| self.tables.has_parents(name) || !self.tables.children(name).is_empty()) {
             self.cascades.forget();
         }
         self.output.recopy(self.tables.with_descendants(names), reason);

@@ -24,7 +24,8 @@ const SESSION: &str = "SET NAMES utf8mb4, character_set_results = NULL, time_zon
                        sql_mode = 'ALLOW_INVALID_DATES', autocommit = 1, \
                        transaction_isolation = 'REPEATABLE-READ', sql_select_limit = 18446744073709551615, \
                        sql_big_selects = 1, sql_auto_is_null = 0, max_execution_time = 0, lock_wait_timeout = 2, \
-                       innodb_lock_wait_timeout = 2, net_write_timeout = 3600, wait_timeout = 604800 \
+                       innodb_lock_wait_timeout = 2, net_write_timeout = 3600, wait_timeout = 604800, \
+                       information_schema_stats_expiry = 0 \
                        /*!80030 , show_gipk_in_create_table_and_information_schema = ON */";
 
 pub struct Client {
@@ -58,6 +59,7 @@ pub mod code {
     pub const PRIVILEGE_DENIED: u16 = 1227;
     pub const BINLOG_UNREADABLE: u16 = 1236;
     pub const PASSWORD_EXPIRED: u16 = 1862;
+    pub const QUERY_TIMEOUT: u16 = 3024;
     pub const ACCOUNT_LOCKED: u16 = 3118;
     pub const TLS_REQUIRED: u16 = 3159;
 }

@@ -1,6 +1,8 @@
 //! The connector against real servers. `scripts/test sources` runs these.
 
 mod connect;
+mod failovers;
+mod migrations;
 mod operations;
 mod stream;
 mod support;

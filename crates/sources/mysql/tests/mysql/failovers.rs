@@ -1,0 +1,101 @@
+//! Which server may be read after another, and when a marker may pass on one that takes no writes.
+
+use anyhow::Result;
+use bucketsync_source_api::{Connector, Event, Standing};
+use bucketsync_testkit::{MySql, Proxy, wait_for};
+
+use crate::support::{Follower, options};
+
+const TABLE: &str = "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)";
+
+async fn standing(mysql: &MySql, follower: &Follower, servers: &[String]) -> Result<Standing> {
+    let connection = bucketsync_mysql::MySql::new(options(mysql)).connect().await?;
+    Ok(connection.standing(Some(&follower.place.1), servers).await?.expect("MySQL tells its servers apart"))
+}
+
+async fn await_receipt(replica: &MySql, primary: &MySql) -> Result<()> {
+    let end = primary.sql("SHOW BINARY LOG STATUS")?.split('|').take(2).collect::<Vec<_>>().join("|");
+    let has_it =
+        async || replica.sql("SHOW REPLICA STATUS").ok().filter(|it| it.contains(&format!("|{end}|")));
+    wait_for("the replica to receive it", has_it).await.map(drop)
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_server_that_may_catch_up_is_waited_for_on_mysql() -> Result<()> {
+    let mut primary = MySql::start()?;
+    primary.sql(TABLE)?;
+    let (replica, mut follower) = (primary.replica()?, Follower::start(&primary, &["t"]).await?);
+    let servers = [standing(&primary, &follower, &[]).await?.server];
+    replica.sql("STOP REPLICA SQL_THREAD")?;
+    primary.sql("DELETE FROM t")?;
+    assert_eq!(follower.story().await?, "-1;");
+    await_receipt(&replica, &primary).await?;
+    for step in ["DO 0", "STOP REPLICA", "SET GLOBAL read_only = ON; RESET REPLICA ALL"] {
+        replica.sql(step)?;
+        let wait = standing(&replica, &follower, &servers).await;
+        assert!(
+            wait.as_ref().is_err_and(|it| it.to_string().contains("Let it catch up")),
+            "{step}: {wait:?}"
+        );
+    }
+    replica.sql("SET GLOBAL read_only = OFF")?;
+    assert_eq!(standing(&replica, &follower, &servers).await?.objection, None);
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn what_a_restarted_primary_may_not_have_replicated_waits_on_mysql() -> Result<()> {
+    let mut mysql = MySql::builder().option("--plugin-load-add=semisync_source.so").start()?;
+    mysql.sql(TABLE)?;
+    let mut follower = Follower::start(&mysql, &["t"]).await?;
+    follower.stop();
+    mysql.sql("DELETE FROM t")?;
+    mysql.restart()?;
+    for setting in ["rpl_semi_sync_source_enabled", "read_only"] {
+        mysql.sql(&format!("SET GLOBAL {setting} = ON"))?;
+        let wait = standing(&mysql, &follower, &[]).await;
+        assert!(wait.as_ref().is_err_and(|it| it.to_string().contains("no replica")), "{setting}: {wait:?}");
+        mysql.sql(&format!("SET GLOBAL {setting} = OFF"))?;
+        standing(&mysql, &follower, &[]).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_marker_on_a_replica_follows_its_relay_log_on_mysql() -> Result<()> {
+    let mut primary = MySql::start()?;
+    primary.sql(TABLE)?;
+    let replica = primary.replica()?;
+    replica.sql("SET GLOBAL read_only = ON; STOP REPLICA SQL_THREAD")?;
+    let mut follower = Follower::start(&replica, &["t"]).await?;
+    primary.sql("DELETE FROM t")?;
+    await_receipt(&replica, &primary).await?;
+    follower.connection.emit_marker(b"after the delete").await?;
+    replica.sql("START REPLICA SQL_THREAD")?;
+    let mut events = Vec::new();
+    while !events.iter().any(|it| matches!(it, Event::Marker { .. })) {
+        events.extend(follower.batch().await?);
+    }
+    events.retain(|it| matches!(it, Event::Delete { .. } | Event::Marker { .. }));
+    assert!(matches!(events[0], Event::Delete { .. }));
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn no_marker_is_placed_on_a_primary_that_has_just_been_demoted_on_mysql() -> Result<()> {
+    let mut old = MySql::start()?;
+    let (new, address) = (old.replica()?, Proxy::start(old.address()).await?);
+    new.promote()?;
+    let options = bucketsync_mysql::ConnectOptions { port: address.address().port(), ..options(&old) };
+    let follower = Follower::start_with(options, &["t"]).await?;
+    old.sql("SET GLOBAL super_read_only = ON")?;
+    address.retarget(new.address());
+    assert!(follower.connection.emit_marker(b"early").await.is_err());
+    // One that stays writable is left too, though not at once.
+    old.sql("SET GLOBAL read_only = OFF")?;
+    wait_for("it to be left", async || follower.connection.emit_marker(b"late").await.err()).await.map(drop)
+}
