@@ -415,6 +415,10 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [`verify` counted a row that returned to its window](bug-verify-counted-a-row-that-returned-to-its-window.md)
 - [Turning on post-images aborted the app's transactions](mongodb-collmod-aborted-transactions.md)
 - [MySQL: three caveats that could be closed](mysql-three-caveats-closed.md)
+- [A renamed MySQL table emptied tablets](bug-a-renamed-mysql-table-emptied-tablets.md)
+- [MySQL's failovers took published commits back](bug-mysql-failovers-took-commits-back.md)
+- [DDL on one MySQL table stalled tablets](bug-mysql-ddl-stalled-every-tablet.md)
+- [Changes to MySQL's rows were missed for good](bug-mysql-changes-were-missed.md)
 - [Virtual columns were fetched where nobody read them, and missed where somebody did](bug-virtual-columns-fetched-too-much-and-too-little.md)
 - [A semisynchronous plugin that was installed later went unnoticed](bug-semisynchronous-plugin-installed-later.md)
 - [`coalesce` with a default was no mask](bug-coalesce-with-a-default-was-no-mask.md)

@@ -3,6 +3,7 @@
 use std::process::Command;
 
 use bucketsync_testkit::{Cluster, MySql, wait_for};
+use itertools::Itertools;
 
 use crate::support::{BINARY, Device, RULES, assert_has, builder, mysql};
 
@@ -38,6 +39,30 @@ async fn validate_names_each_fault_with_its_fix_on_mysql() {
     assert_has(&text, "SET PERSIST binlog_format = ROW");
     mysql.sql("SET GLOBAL binlog_format = ROW").unwrap();
     assert_has(&offline(&cluster, &["validate"]).1, "has no primary key");
+}
+
+/// `validate` has no warning for this, so it must give out no row that MySQL keeps back.
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn an_inequality_hides_every_spelling_that_the_collation_calls_equal_on_mysql() {
+    let (mysql, query) = (mysql(), "SELECT id FROM jobs WHERE title != 'Secret'");
+    let spell = |first: u32| {
+        let rows = ["Secret", "secret", "SECRET", "Sécret"].iter().zip(first..);
+        let rows = rows.map(|(title, id)| format!("({id}, 1, '{title}')")).join(", ");
+        format!("SET NAMES utf8mb4; REPLACE INTO jobs VALUES {rows}, ({first} + 1000, 1, 'open')")
+    };
+    mysql.sql(&spell(1)).unwrap();
+    let rules = format!("{}query: {query}\n", RULES.split_once("query: ").unwrap().0);
+    let cluster = Cluster::builder(BINARY, &mysql, &rules).voters(1).start().await.unwrap();
+    let mut device = Device::new();
+    device.next_checkpoint(&cluster).await;
+    mysql.sql(&spell(11)).unwrap();
+    while !device.rows().contains_key("1011") {
+        device.next_checkpoint(&cluster).await;
+    }
+    let expected = mysql.sql(query).unwrap();
+    assert_eq!(expected.lines().count(), 594);
+    assert_eq!(device.rows().keys().join(" "), expected.lines().sorted().join(" "));
 }
 
 #[tokio::test]

@@ -183,3 +183,33 @@ async fn a_former_primary_is_read_again_only_once_it_is_adopted_on_mysql() {
     cluster.node(0).admin(&["adopt", "--yes"]).await.unwrap();
     device.sync(&cluster, &former).await;
 }
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_renamed_table_keeps_its_rows_and_a_dropped_one_does_not_on_mysql() {
+    let mysql = mysql();
+    let (cluster, mut device) = following(&mysql, 1).await;
+    mysql.sql("RENAME TABLE jobs TO old; DELETE FROM old WHERE id = 7").unwrap();
+    await_problem(&cluster, "was renamed to app.old").await;
+    cluster.node(0).stop().await.unwrap();
+    mysql.sql("ALTER TABLE old RENAME TO older; UPDATE older SET title = 'away' WHERE id = 10").unwrap();
+    cluster.node(0).start().unwrap();
+    await_problem(&cluster, "was renamed to app.older").await;
+    device.assert_keeps_its_rows(&cluster).await;
+    mysql.sql("ALTER TABLE older RENAME TO jobs").unwrap();
+    assert_eq!(device.sync(&cluster, &mysql).await, 2);
+    mysql.sql("UPDATE jobs SET title = 'back' WHERE id = 1").unwrap();
+    assert_eq!(device.sync(&cluster, &mysql).await, 1);
+
+    // The catalog shows this rename long before the stream does.
+    cluster.node(0).stop().await.unwrap();
+    let backlog = "UPDATE jobs SET title = UUID() WHERE crew = 2;".repeat(500);
+    mysql.sql(&format!("{backlog} RENAME TABLE jobs TO unseen")).unwrap();
+    cluster.node(0).start().unwrap();
+    await_problem(&cluster, "was renamed to app.unseen").await;
+    device.assert_keeps_its_rows(&cluster).await;
+    mysql.sql("RENAME TABLE unseen TO jobs; DELETE FROM jobs WHERE id = 1").unwrap();
+    assert_eq!(device.sync(&cluster, &mysql).await, 1);
+    mysql.sql("DROP TABLE jobs").unwrap();
+    assert_eq!(device.sync(&cluster, &mysql).await, 198);
+}

@@ -109,6 +109,18 @@ impl Device {
         }
     }
 
+    /// Reads for a while, in which no checkpoint may change a row.
+    pub async fn assert_keeps_its_rows(&mut self, cluster: &Cluster) {
+        let before = self.rows();
+        let read = async {
+            while self.rows() == before {
+                self.next_checkpoint(cluster).await;
+            }
+        };
+        _ = tokio::time::timeout(Duration::from_secs(3), read).await;
+        assert_eq!(self.rows(), before);
+    }
+
     /// Reads until it holds exactly what the source has for it, and returns how many rows that put or removed.
     pub async fn sync(&mut self, cluster: &Cluster, mysql: &MySql) -> u64 {
         let expected = truth(mysql);
