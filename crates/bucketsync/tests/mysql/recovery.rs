@@ -2,7 +2,7 @@
 
 use bucketsync_testkit::{Cluster, MySql};
 
-use crate::support::{Device, builder, mysql};
+use crate::support::{Device, await_problem, builder, mysql};
 
 async fn following(mysql: &MySql, voters: usize) -> (Cluster, Device) {
     let (cluster, mut device) = (builder(mysql, voters).start().await.unwrap(), Device::new());
@@ -165,4 +165,51 @@ async fn known_issue_a_failover_to_an_asynchronous_replica_takes_back_a_commit_o
     lagging.take_address_of(primary).unwrap();
     device.sync(&cluster, &lagging).await;
     assert!(device.rows().contains_key("1000"), "known issue: a published row has gone");
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_former_primary_is_read_again_only_once_it_is_adopted_on_mysql() {
+    let mut primary = mysql();
+    let (cluster, mut device) = following(&primary, 1).await;
+    let (mut former, mut successor) = (primary.snapshot().unwrap(), primary.replica().unwrap());
+    successor.promote().unwrap();
+    successor.take_address_of(primary).unwrap();
+    successor.sql("DELETE FROM members").unwrap();
+    assert_eq!(device.sync(&cluster, &successor).await, 0);
+    former.take_address_of(successor).unwrap();
+    cluster.node(0).restart().unwrap();
+    await_problem(&cluster, "it is a former primary").await;
+    cluster.node(0).admin(&["adopt", "--yes"]).await.unwrap();
+    device.sync(&cluster, &former).await;
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_renamed_table_keeps_its_rows_and_a_dropped_one_does_not_on_mysql() {
+    let mysql = mysql();
+    let (cluster, mut device) = following(&mysql, 1).await;
+    mysql.sql("RENAME TABLE jobs TO old; DELETE FROM old WHERE id = 7").unwrap();
+    await_problem(&cluster, "was renamed to app.old").await;
+    cluster.node(0).stop().await.unwrap();
+    mysql.sql("ALTER TABLE old RENAME TO older; UPDATE older SET title = 'away' WHERE id = 10").unwrap();
+    cluster.node(0).start().unwrap();
+    await_problem(&cluster, "was renamed to app.older").await;
+    device.assert_keeps_its_rows(&cluster).await;
+    mysql.sql("ALTER TABLE older RENAME TO jobs").unwrap();
+    assert_eq!(device.sync(&cluster, &mysql).await, 2);
+    mysql.sql("UPDATE jobs SET title = 'back' WHERE id = 1").unwrap();
+    assert_eq!(device.sync(&cluster, &mysql).await, 1);
+
+    // The catalog shows this rename long before the stream does.
+    cluster.node(0).stop().await.unwrap();
+    let backlog = "UPDATE jobs SET title = UUID() WHERE crew = 2;".repeat(500);
+    mysql.sql(&format!("{backlog} RENAME TABLE jobs TO unseen")).unwrap();
+    cluster.node(0).start().unwrap();
+    await_problem(&cluster, "was renamed to app.unseen").await;
+    device.assert_keeps_its_rows(&cluster).await;
+    mysql.sql("RENAME TABLE unseen TO jobs; DELETE FROM jobs WHERE id = 1").unwrap();
+    assert_eq!(device.sync(&cluster, &mysql).await, 1);
+    mysql.sql("DROP TABLE jobs").unwrap();
+    assert_eq!(device.sync(&cluster, &mysql).await, 198);
 }

@@ -58,6 +58,11 @@ pub fn assert_has(text: &str, part: &str) {
     assert!(text.contains(part), "expected {part:?} in:\n{text}");
 }
 
+pub async fn await_problem(cluster: &Cluster, words: &str) {
+    let has_it = async || cluster.node(0).status().await.ok().filter(|it| it.to_string().contains(words));
+    bucketsync_testkit::wait_for(words, has_it).await.unwrap();
+}
+
 /// Ada's tablet.
 pub struct Device {
     pub tablet: Tablet,
@@ -102,6 +107,18 @@ impl Device {
             self.connection = None;
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
+    }
+
+    /// Reads for a while, in which no checkpoint may change a row.
+    pub async fn assert_keeps_its_rows(&mut self, cluster: &Cluster) {
+        let before = self.rows();
+        let read = async {
+            while self.rows() == before {
+                self.next_checkpoint(cluster).await;
+            }
+        };
+        _ = tokio::time::timeout(Duration::from_secs(3), read).await;
+        assert_eq!(self.rows(), before);
     }
 
     /// Reads until it holds exactly what the source has for it, and returns how many rows that put or removed.
