@@ -1,5 +1,6 @@
 //! A log in memory, which a test can stall or cut off at an entry of its choosing.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -23,18 +24,27 @@ pub struct Disks {
     pub depose_when: Mutex<Option<Condition>>,
     /// Nothing is committed while this is true.
     pub stall_when: Mutex<Option<Condition>>,
+    /// The most bytes that a leader has had appended and not committed.
+    pub most_in_flight: AtomicUsize,
     _directory: tempfile::TempDir,
 }
 
 impl Disks {
     pub fn holding(entries: &[(Bytes, Bytes)]) -> Arc<Self> {
         let directory = tempfile::tempdir().unwrap();
-        let (model, depose_when, stall_when) = Default::default();
+        let (model, depose_when, stall_when, most_in_flight) = Default::default();
         // A copy's notes reach the disk after a hundred rows.
         let options = bucketsync_row_index::Options { scratch_bytes: 16 << 10, ..Default::default() };
         let index = RowIndex::open_in(bucketsync_disk::Dir::existing(&directory), options).unwrap();
-        let disks =
-            Self { model, index, entries: Mutex::default(), depose_when, stall_when, _directory: directory };
+        let disks = Self {
+            model,
+            index,
+            entries: Mutex::default(),
+            depose_when,
+            stall_when,
+            most_in_flight,
+            _directory: directory,
+        };
         entries.iter().cloned().for_each(|entry| disks.commit(entry));
         Arc::new(disks)
     }
@@ -54,6 +64,7 @@ impl Disks {
 pub struct MemoryLog {
     term: u64,
     incarnation: u64,
+    in_flight: Arc<AtomicUsize>,
     queue: mpsc::Sender<((Bytes, Bytes), oneshot::Sender<()>)>,
 }
 
@@ -61,7 +72,8 @@ impl MemoryLog {
     /// The thread ends once the log is dropped or cut off, and has any panic of the model's.
     pub fn start(disks: Arc<Disks>, term: u64, incarnation: u64) -> (Arc<Self>, std::thread::JoinHandle<()>) {
         let (queue, entries) = mpsc::channel();
-        let log = Arc::new(Self { term, incarnation, queue });
+        let in_flight = Arc::<AtomicUsize>::default();
+        let log = Arc::new(Self { term, incarnation, in_flight: in_flight.clone(), queue });
         let thread = std::thread::spawn(move || {
             for (entry, committed) in entries {
                 while disks.is_stalled() && !committed.is_closed() {
@@ -70,7 +82,9 @@ impl MemoryLog {
                 if committed.is_closed() {
                     return;
                 }
+                let bytes = entry.0.len() + entry.1.len();
                 disks.commit(entry);
+                disks.most_in_flight.fetch_max(in_flight.fetch_sub(bytes, Relaxed), Relaxed);
                 if disks.depose_when.lock().take_if(|condition| condition(&disks.model.lock())).is_some() {
                     return;
                 }
@@ -84,6 +98,7 @@ impl MemoryLog {
 impl Log for MemoryLog {
     fn append(&self, shared: Bytes, voters_only: Bytes) -> BoxFuture<'static, Result<(), Deposed>> {
         assert!(shared.len() + voters_only.len() <= 64 << 20, "an entry is too large for the cluster");
+        self.in_flight.fetch_add(shared.len() + voters_only.len(), Relaxed);
         let (committed, outcome) = oneshot::channel();
         _ = self.queue.send(((shared, voters_only), committed));
         outcome.map_err(|_| Deposed).boxed()

@@ -62,6 +62,8 @@ impl Scan {
 #[derive(Default)]
 pub struct IndexGc {
     scanning: Option<TableId>,
+    /// What the scan has found, and the log has had no room for yet.
+    found: std::vec::IntoIter<Key>,
 }
 
 impl IndexGc {
@@ -76,19 +78,32 @@ impl IndexGc {
 
     /// Returns whether a scan was under way. Its table stays untidy.
     pub fn abandon(&mut self) -> bool {
-        self.scanning.take().is_some()
+        std::mem::take(self).scanning.is_some()
+    }
+
+    pub fn wants_keys(&self) -> bool {
+        self.found.as_slice().is_empty()
     }
 
     /// Takes the keys that the scan has found, and then `None`.
-    pub fn accept(&mut self, writer: &mut Writer, rules: &Arc<Rules>, keys: Option<Vec<Key>>) -> Result {
-        let Some(keys) = keys else {
-            let table = self.scanning.take().expect("only a scan ends");
-            writer.state_mut().tables.note_tidied(table);
+    pub fn accept(&mut self, writer: &mut Writer, keys: Option<Vec<Key>>) {
+        assert!(self.wants_keys(), "keys came before they were wanted");
+        match keys {
+            Some(keys) => self.found = keys.into_iter(),
+            None => writer.state_mut().tables.note_tidied(self.scanning.take().expect("only a scan ends")),
+        }
+    }
+
+    /// Tidies as many of those rows as there is room for.
+    pub fn write(&mut self, writer: &mut Writer, rules: &Arc<Rules>) -> Result {
+        if self.wants_keys() || !writer.has_room() {
             return Ok(());
-        };
+        }
         // The table may have been described again since the scan began.
         let now = Scan::of(self.scanning.expect("only a scan finds keys"), writer, rules);
-        for key in keys {
+        while writer.make_room()?
+            && let Some(key) = self.found.next()
+        {
             writer.place_again(rules, key)?;
             let bytes = writer.get(key)?;
             let stored = RowRecord::decode(&bytes)?;
@@ -98,7 +113,6 @@ impl IndexGc {
                 writer.replace_kept(key, &values);
             }
             writer.replace(key, &stored, &record);
-            writer.pace();
         }
         Ok(())
     }

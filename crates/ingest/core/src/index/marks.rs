@@ -23,6 +23,16 @@ pub enum Mark {
     Ends(DefinitionId, i64),
 }
 
+impl Mark {
+    /// The link that has to be written when the mark comes or goes.
+    pub fn link(&self) -> Option<Key> {
+        match *self {
+            Self::Reads(key) | Self::Member(key, ..) | Self::Counted(key) => Some(key),
+            Self::Copied(_) | Self::Due(_) | Self::Ends(..) => None,
+        }
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Marks {
     /// Each definition that the row has drafts in, rising, with their hash.
@@ -78,9 +88,9 @@ impl Marks {
         Ok(marks)
     }
 
-    /// Empty for a row with no drafts.
+    /// Empty for a row with no drafts, once it has left all its links.
     pub fn encode(&self) -> Vec<u8> {
-        if self.drafted.is_empty() {
+        if self.drafted.is_empty() && self.marks.is_empty() {
             return Vec::new();
         }
         let mut out = Vec::with_capacity(64);

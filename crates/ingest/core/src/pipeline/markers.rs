@@ -216,7 +216,8 @@ impl Markers {
         while let Some((_, waiter)) = self.waiting.pop_front_if(|(first, _)| *first <= number) {
             if let Waiter::WriteCheckpoint(pending) = waiter {
                 write_checkpoints.record(writer, pending, floor)?;
-                writer.pace();
+                // These are few enough to need no more room than they took while they waited.
+                _ = writer.pace();
             }
         }
         if !self.is_crowded(writer) {

@@ -165,7 +165,10 @@ impl Pipeline {
     }
 
     pub fn wants_rows(&self) -> bool {
-        self.writer.has_room() && self.writer.are_unserved_rows_placed() && !self.copies.has_unfinished_step()
+        self.writer.has_room()
+            && self.writer.are_unserved_rows_placed()
+            && !self.copies.has_unfinished_step()
+            && self.session.as_ref().is_none_or(|it| it.index_gc.wants_keys())
     }
 
     /// Whether there is a config to connect for. Fails if an operator has to act first.
@@ -259,9 +262,7 @@ impl Pipeline {
             (Event::Reconciliation(reconciliation, step), _) => {
                 copies.take_step(writer, reconciliation, step)?
             }
-            (Event::Scanned(keys), Some(session)) => {
-                session.index_gc.accept(writer, deploys.rules(), keys)?
-            }
+            (Event::Scanned(keys), Some(session)) => session.index_gc.accept(writer, keys),
             (Event::Catalog(answer), Some(session)) => {
                 let (schema, proposals) =
                     session.catalog.accept(&mut *session.stream.tracker, writer, copies, answer)?;
@@ -332,6 +333,7 @@ impl Pipeline {
                     actions.extend(started.into_iter().map(Action::StartReconciliation));
                 }
             }
+            session.index_gc.write(writer, deploys.rules())?;
             if copies.take_marker_request() {
                 copies.note_marker_requested(markers.request());
             }

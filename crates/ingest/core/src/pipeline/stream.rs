@@ -15,6 +15,7 @@ use super::row::RowWriter;
 use super::tracker::{Reading, SchemaTracker};
 use crate::RowIndex;
 use crate::delay::Delay;
+use crate::index::overlay::Probe;
 use crate::index::progress::{Progress, Transaction};
 use crate::index::record::RowRecord;
 use crate::reconcile::Copies;
@@ -50,6 +51,8 @@ pub struct StreamReader {
     changes_seen: Option<u64>,
     /// A hash of their tables.
     tables_seen: u64,
+    /// By the `TRUNCATE` that is being applied.
+    rows_truncated: usize,
     /// Why the source cannot finish the current transaction, once it has said so.
     undeliverable: Option<String>,
     readings: Readings,
@@ -76,6 +79,7 @@ impl StreamReader {
             newly_unprepared: None,
             changes_seen: None,
             tables_seen: 0,
+            rows_truncated: 0,
             undeliverable: None,
             readings,
         }
@@ -377,22 +381,26 @@ impl StreamReader {
         if !emptied.is_empty() && !writer.drain() {
             return Ok(Outcome::Later);
         }
-        let mut room = TRUNCATED_AT_ONCE;
         for id in emptied {
             copies.give_up_on_rows(writer, id);
             copies.outdate_snapshot_of(writer, id);
-            let name = stored_table(writer, id).name.name.clone();
+            let (name, applied) = (stored_table(writer, id).name.name.clone(), writer.applied());
             for entry in self.index.records(id) {
-                let Some(left) = room.checked_sub(1) else {
+                if self.rows_truncated == TRUNCATED_AT_ONCE {
                     copies.lose_track(writer, id, "it was truncated");
                     break;
-                };
-                room = left;
+                }
+                if !writer.make_room()? {
+                    return Ok(Outcome::Later);
+                }
                 let (key, stored) = entry?;
+                // Making room may have placed the row again.
+                let stored = writer.get(Probe::found(key, stored, applied))?;
                 self.rows.remove(writer, &name, key, &RowRecord::decode(&stored)?)?;
-                writer.pace();
+                self.rows_truncated += 1;
             }
         }
+        self.rows_truncated = 0;
         Ok(Outcome::Applied)
     }
 

@@ -1,8 +1,54 @@
 //! What the row index holds under one key of a link.
 
+use std::collections::BTreeMap;
+
 use bucketsync_model::codec::{Malformed, Reader, put_bytes, put_varint};
-use bucketsync_row_index::Key;
+use bucketsync_row_index::{Key, Value};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::IndexError;
+
+const MOST_CACHED_BYTES: usize = 4 << 20;
+
+/// A link that is never stored. Its members are the rows whose marks have been moved only in part.
+pub fn unfinished_rows() -> Key {
+    Key::from_bits(0)
+}
+
+/// The links that one row has read. Only the last few megabytes of them are kept.
+#[derive(Default)]
+pub struct Links {
+    read: BTreeMap<Key, Option<Link>>,
+    bytes: usize,
+}
+
+type Read<'a> = &'a dyn Fn(Key) -> Result<Value, IndexError>;
+
+impl Links {
+    pub fn get(&mut self, key: Key, read: Read) -> Result<&Link, IndexError> {
+        if self.bytes > MOST_CACHED_BYTES && !matches!(self.read.get(&key), Some(Some(_))) {
+            self.read.values_mut().for_each(|link| *link = None);
+            self.bytes = 0;
+        }
+        Ok(match self.read.entry(key).or_default() {
+            Some(link) => link,
+            unknown => {
+                let link = unknown.insert(Link::decode(&read(key)?)?);
+                self.bytes += link.bytes();
+                link
+            }
+        })
+    }
+
+    pub fn take(&mut self, key: Key, read: Read) -> Result<Link, IndexError> {
+        self.read.remove(&key).flatten().map_or_else(|| Ok(Link::decode(&read(key)?)?), Ok)
+    }
+
+    /// Whether there would be no more than `most` with this one.
+    pub fn has_room(&self, key: Key, most: usize) -> bool {
+        self.read.len() < most || self.read.contains_key(&key)
+    }
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Link {
@@ -36,6 +82,11 @@ impl Link {
             put_varint(&mut out, *members);
         }
         out
+    }
+
+    /// What its results take in memory, which is more than they do in an entry.
+    pub fn bytes(&self) -> usize {
+        self.results.iter().map(|it| size_of_val(it) + it.0.len()).sum()
     }
 
     /// How a member's mark names its result in the link with this key.

@@ -7,15 +7,12 @@
 mod drafts;
 mod links;
 
-use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
-
 use bucketsync_model::Period;
 use bucketsync_row_index::{Key, Value};
 use bucketsync_rules::{MAX_PARAMETER_BYTES, Role, starts_with_key};
 
 pub use self::drafts::Draft;
-pub use self::links::Link;
+pub use self::links::{Link, Links, unfinished_rows};
 use crate::IndexError;
 use crate::index::marks::{Mark, Marks};
 use crate::index::record::DefinitionId;
@@ -32,7 +29,10 @@ const MAX_SHARED_ROWS: u64 = 100;
 const MAX_SHARED_BYTES: usize = 4 << 20;
 /// Under one key, which should have one.
 const MAX_PARENTS: usize = 1000;
+/// That one row reads. Its record names each, in 17 bytes, and has to fit an entry.
+const MAX_LINKS: usize = 250_000;
 
+const TOO_MANY_LINKS: &str = "its joins lead through over 250,000 different keys";
 const TOO_MANY_PARENTS: &str = "over 1,000 different rows have the key by which children find it";
 const TOO_LONG: &str = "its bucket's parameters are over 8 KiB";
 const TOO_LARGE: &str = "its copies in all its buckets add up to over 30 MiB, or 4 MiB of names";
@@ -57,8 +57,8 @@ pub struct Placement {
     /// Sorted.
     pub marks: Vec<Mark>,
     /// The links that were read.
-    pub links: BTreeMap<Key, Link>,
-    /// The row's result in each link that it is a member of.
+    pub links: Links,
+    /// The row's result in each link that it is a member of, by key.
     pub results: Vec<(Key, String)>,
     /// The shares that this row has made too costly to copy.
     pub closes: Vec<(DefinitionId, Key)>,
@@ -72,7 +72,9 @@ impl Placer<'_> {
         let (mut placement, mut placed) = (Placement::default(), Vec::new());
         for draft in drafts.iter().filter(|it| it.period.contains(self.clock)) {
             let Some(target) = self.rules.target(draft.definition) else { continue };
-            if !self.is_filed(draft, drafts, &mut placement)? {
+            let is_full = placement.failures.last() == Some(&(TOO_LARGE, draft.definition))
+                && draft.object_type != Some("");
+            if !self.is_filed(draft, drafts, &mut placement)? || is_full {
                 continue;
             }
             for parameters in self.follow(draft, &mut placement)? {
@@ -93,6 +95,7 @@ impl Placer<'_> {
         placement.marks.extend(due.map(Mark::Due));
         placement.marks.sort_unstable();
         placement.marks.dedup();
+        placement.results.sort_by_key(|(key, _)| *key);
 
         // As rules do it: of equal outputs the last query's is kept, and unequal ones in one place are numbered.
         let order = |draft: &Draft| self.rules.joins().query(draft.definition, draft.query).order;
@@ -121,6 +124,10 @@ impl Placer<'_> {
             let (mut next, mut room) = (Vec::new(), Room::default());
             for parameters in &reached {
                 let key = Key::link(self.seed, *definition, &hop.key(parameters));
+                if !placement.links.has_room(key, MAX_LINKS) {
+                    placement.failures.push((TOO_MANY_LINKS, draft.definition));
+                    return Ok(Vec::new());
+                }
                 placement.marks.push(Mark::Reads(key));
                 let link = self.link(key, &mut placement.links)?;
                 let readers = link.count + u64::from(!self.marks.has(Mark::Reads(key)));
@@ -266,18 +273,7 @@ impl Placer<'_> {
         Mark::Member(key, draft.definition, Link::hash(key, draft.data))
     }
 
-    fn link<'l>(&self, key: Key, links: &'l mut BTreeMap<Key, Link>) -> Result<&'l mut Link> {
-        load_link(key, links, self.read)
+    fn link<'l>(&self, key: Key, links: &'l mut Links) -> Result<&'l Link> {
+        links.get(key, self.read)
     }
-}
-
-pub fn load_link<'l>(
-    key: Key,
-    links: &'l mut BTreeMap<Key, Link>,
-    read: &dyn Fn(Key) -> Result<Value>,
-) -> Result<&'l mut Link> {
-    Ok(match links.entry(key) {
-        Entry::Occupied(known) => known.into_mut(),
-        Entry::Vacant(unknown) => unknown.insert(Link::decode(&read(key)?)?),
-    })
 }

@@ -8,83 +8,151 @@ use std::ops::RangeInclusive;
 
 use bucketsync_model::codec::Reader;
 use bucketsync_row_index::{Changes, Key};
+use foldhash::HashSet;
 
 use crate::RowIndex;
+use crate::placement::unfinished_rows;
 use crate::stop::Result;
 
 pub(super) const ROWS_AT_ONCE: usize = 512;
+/// With this many changed links, their readers go before any other row. So the list that an entry holds has about this many for
+/// each join in a chain, and those of one row.
+const MAX_WAITING_LINKS: usize = 10_000;
 
 pub(super) struct Backlog {
-    /// Of links that the active config reads. Checkpoints wait for these.
-    pub urgent: Queue,
-    /// Of the other links. Deploys and copies wait for these.
-    pub unserved: Queue,
-    pub timed: Option<Search>,
-    /// No row is due before this, but for those of `timed`.
+    /// Changed links that no pass has taken yet, and that the active config reads. Checkpoints wait for these.
+    served: BTreeSet<Key>,
+    /// The other such links. Deploys and copies wait for these.
+    unserved: BTreeSet<Key>,
+    /// Each has interrupted the one before it, and is at least as urgent.
+    pub passes: Vec<Pass>,
+    /// No row is due before this, but for those of a pass.
     pub next_due: i64,
     /// With their times, all the rows that are due before the `horizon`, and perhaps others. On a busy table some row is due at
     /// every commit, and a scan for each would cost far more than the commit.
     pub upcoming: BTreeSet<(i64, Key)>,
     pub horizon: i64,
-    /// Whether the last entry listed any link.
-    is_stored: bool,
+    /// How many links the row index lists, and whether it lacks any.
+    stored_links: usize,
+    has_unstored_links: bool,
 }
 
-#[derive(Default)]
-pub(super) struct Queue {
-    pub waiting: BTreeSet<Key>,
-    pub current: Option<(Key, Search)>,
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Urgency {
+    Unserved,
+    /// Before the next checkpoint.
+    Served,
+    /// Before the next row.
+    Immediate,
 }
 
-/// A pass through a range of the ordered index.
-pub(super) struct Search {
+/// Goes through the readers of some links, or else through the rows that are due.
+pub(super) struct Pass {
+    urgency: Urgency,
+    /// The last is the one that is being searched.
+    pub links: Vec<Key>,
     pub found: Vec<Key>,
+    /// What is left to search of the ordered index.
     pub rest: Option<RangeInclusive<Key>>,
+    /// Rows with many links that it has placed. They have followed all of its links, since one that changes again waits for another pass.
+    pub placed: HashSet<Key>,
 }
 
-impl Queue {
-    pub fn links(&self) -> impl Iterator<Item = Key> {
-        self.current.iter().map(|(link, _)| link).chain(&self.waiting).copied()
+impl Pass {
+    pub fn of_due_rows(found: Vec<Key>, rest: Option<RangeInclusive<Key>>) -> Self {
+        Self { urgency: Urgency::Immediate, links: Vec::new(), found, rest, placed: HashSet::default() }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.current.is_none() && self.waiting.is_empty()
+    fn of_links(urgency: Urgency, links: BTreeSet<Key>) -> Self {
+        let (rest, links) = (links.first().map(|it| it.readers()), links.into_iter().rev().collect());
+        Self { urgency, links, ..Self::of_due_rows(Vec::new(), rest) }
     }
 }
 
 impl Backlog {
     pub fn load(index: &RowIndex) -> Result<Self> {
-        let (bytes, mut urgent) = (index.get(Key::CHANGED_LINKS)?, Queue::default());
+        let (bytes, mut links) = (index.get(Key::CHANGED_LINKS)?, Vec::new());
         let mut reader = Reader(&bytes);
         while !reader.is_empty() {
-            urgent.waiting.insert(Key::read(&mut reader)?);
+            links.push(Key::read(&mut reader)?);
         }
+        drop(bytes);
         Ok(Self {
-            urgent,
-            unserved: Queue::default(),
-            timed: None,
+            stored_links: links.len(),
+            has_unstored_links: false,
+            served: BTreeSet::from_iter(links),
+            unserved: BTreeSet::new(),
+            passes: Vec::new(),
             next_due: 1,
             upcoming: BTreeSet::new(),
             horizon: 0,
-            is_stored: !bytes.is_empty(),
         })
     }
 
+    /// The list may name links that are done. So a long one, which 0.4.0 let grow to an entry's limit, is left until it has halved.
     pub fn store(&mut self, changes: &mut Changes) {
-        let bytes = Vec::from_iter(self.urgent.links().chain(self.unserved.links()).flat_map(Key::to_bytes));
-        if std::mem::replace(&mut self.is_stored, !bytes.is_empty()) || self.is_stored {
-            changes.put(Key::CHANGED_LINKS, &bytes);
+        let count = self.waiting() + self.passes.iter().map(|it| it.links.len()).sum::<usize>();
+        let is_due = std::mem::take(&mut self.has_unstored_links)
+            || count <= MAX_WAITING_LINKS.max(self.stored_links / 2);
+        if is_due && std::mem::replace(&mut self.stored_links, count) + count > 0 {
+            let begun = self.passes.iter().rev().flat_map(|it| it.links.iter().rev());
+            let links = begun.chain(&self.served).chain(&self.unserved);
+            changes.put(Key::CHANGED_LINKS, &Vec::from_iter(links.flat_map(|it| it.to_bytes())));
         }
     }
 
     pub fn add(&mut self, link: Key, is_active: bool) {
-        if is_active { &mut self.urgent } else { &mut self.unserved }.waiting.insert(link);
+        self.has_unstored_links |= if is_active { &mut self.served } else { &mut self.unserved }.insert(link);
     }
 
     /// Saves the scan for a link that has no reader left, as when children are deleted along with their parent.
     pub fn forget(&mut self, link: Key) {
-        self.urgent.waiting.remove(&link);
-        self.unserved.waiting.remove(&link);
+        self.served.remove(&link);
+        self.unserved.remove(&link);
+    }
+
+    /// Under new rules, any link may be served.
+    pub fn serve_all(&mut self) {
+        let begun = self.passes.extract_if(.., |it| it.urgency == Urgency::Unserved);
+        self.served.extend(begun.flat_map(|it| it.links).chain(std::mem::take(&mut self.unserved)));
+    }
+
+    /// Begins a pass if links are waiting that are at least so urgent, and go before the pass at hand.
+    pub fn take_waiting_links(&mut self, least: Urgency) {
+        let may_begin = |urgency| least <= urgency && self.urgency() < Some(urgency);
+        let (urgency, links) =
+            if self.waiting() >= MAX_WAITING_LINKS || self.served.contains(&unfinished_rows().members()) {
+                self.served.extend(std::mem::take(&mut self.unserved));
+                (Urgency::Immediate, &mut self.served)
+            } else if !self.served.is_empty() && may_begin(Urgency::Served) {
+                (Urgency::Served, &mut self.served)
+            } else if !self.unserved.is_empty() && may_begin(Urgency::Unserved) {
+                (Urgency::Unserved, &mut self.unserved)
+            } else {
+                return;
+            };
+        self.passes.push(Pass::of_links(urgency, std::mem::take(links)));
+    }
+
+    /// Of the pass at hand.
+    pub fn urgency(&self) -> Option<Urgency> {
+        self.passes.last().map(|it| it.urgency)
+    }
+
+    pub fn has_served_links(&self) -> bool {
+        !self.served.is_empty() || self.has_begun_links_other_than(Urgency::Unserved)
+    }
+
+    pub fn has_unserved_links(&self) -> bool {
+        !self.unserved.is_empty() || self.has_begun_links_other_than(Urgency::Served)
+    }
+
+    fn has_begun_links_other_than(&self, urgency: Urgency) -> bool {
+        self.passes.iter().any(|it| it.urgency != urgency && !it.links.is_empty())
+    }
+
+    fn waiting(&self) -> usize {
+        self.served.len() + self.unserved.len()
     }
 
     pub fn note_due(&mut self, time: i64, row: Key) {
@@ -96,10 +164,6 @@ impl Backlog {
     }
 
     pub fn delays_checkpoint(&self, clock: i64) -> bool {
-        !self.urgent.is_empty() || self.has_due_rows(clock)
-    }
-
-    pub fn has_due_rows(&self, clock: i64) -> bool {
-        self.timed.is_some() || self.next_due <= clock
+        !self.served.is_empty() || self.urgency() > Some(Urgency::Unserved) || self.next_due <= clock
     }
 }

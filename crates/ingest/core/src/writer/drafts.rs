@@ -1,16 +1,17 @@
-//! Writes the rows that have [drafts](crate::placement), and keeps the links and the ordered index in step with them.
+//! Writes the rows that have [drafts](crate::placement).
 
-use std::collections::BTreeSet;
+use std::mem::take;
 use std::sync::Arc;
 
 use bucketsync_row_index::{Key, Value};
 use itertools::Itertools;
 use smallvec::SmallVec;
 
+use super::marks::Move;
 use super::{EarlierRecords, Writer};
 use crate::index::marks::{Mark, Marks};
 use crate::index::record::{DefinitionId, RowRecord};
-use crate::placement::{Draft, Link, Placement, Placer, load_link};
+use crate::placement::{Draft, Placement, Placer};
 use crate::rows::layout::Room;
 use crate::rows::left_out::Omission;
 use crate::rows::new_row::NewRow;
@@ -146,12 +147,12 @@ impl Writer {
         self.write_placed(rules, table, key, stored, (record, kept), row)
     }
 
-    /// Brings a row up to date with its links, the clock and the rules, from its drafts alone.
-    pub fn place_again(&mut self, rules: &Rules, key: Key) -> Result {
+    /// Brings a row up to date with its links, the clock and the rules, from its drafts alone. Returns how many marks it has.
+    pub fn place_again(&mut self, rules: &Rules, key: Key) -> Result<usize> {
         let bytes = self.get(key)?;
         let stored = RowRecord::decode(&bytes)?;
         if stored.marks.is_empty() {
-            return Ok(());
+            return Ok(0);
         }
         let tables = &self.state.tables;
         let parked = || tables.with_parked().find(|(id, _)| *id == key.table()).map(|(_, table)| table);
@@ -162,7 +163,8 @@ impl Writer {
         let mut row = self.place(rules, &table, key, &stored, NewRow { lapsed: &all, ..NewRow::none() })?;
         row.marks.is_left_out = row.earlier.is_left_out;
         let record = RowRecord { outputs: SmallVec::new(), ..stored };
-        self.write_placed(rules, &table, key, &stored, (record, &[]), row).map(drop)
+        let marks = row.marks.marks.len();
+        self.write_placed(rules, &table, key, &stored, (record, &[]), row).map(|_| marks)
     }
 
     /// `record` is the row's next one but for its outputs, and comes with its kept values.
@@ -175,7 +177,14 @@ impl Writer {
         (record, kept): (RowRecord, &[u8]),
         mut row: PlacedRow,
     ) -> Result<bool> {
-        self.move_marks(rules, key, &mut row)?;
+        let Placement { links, results, closes, .. } = &mut row.placement;
+        let wanted = Move {
+            row: key,
+            marks: take(&mut row.marks.marks),
+            results: take(results),
+            closes: take(closes),
+        };
+        row.marks.marks = self.move_marks(rules, &row.earlier.marks, wanted, take(links))?;
         if let Some(records) = self.earlier_records.upgrade() {
             records.note(key, stored);
         }
@@ -186,74 +195,5 @@ impl Writer {
         let record = RowRecord { marks: &marks, is_left_out, ..record.shortened() };
         let new = NewRow { kept, omission: row.omission.as_ref(), lapsed: &row.untouched, ..NewRow::none() };
         self.write_outputs(rules, table, key, &stored.shortened(), record, new.with_outputs(row.outputs()))
-    }
-
-    /// It reads all that it needs before it writes.
-    fn move_marks(&mut self, rules: &Rules, row: Key, placed: &mut PlacedRow) -> Result {
-        let PlacedRow { placement: Placement { links, results, closes, .. }, earlier, marks, .. } = placed;
-        let moved = || earlier.marks.iter().merge_join_by(&marks.marks, Ord::cmp).filter(|it| !it.is_both());
-        for pair in moved() {
-            if let Mark::Reads(key) | Mark::Member(key, ..) | Mark::Counted(key) = *pair.into_left() {
-                load_link(key, links, &|key| self.overlay.get(key.into()))?;
-            }
-        }
-        let closed =
-            closes.iter().flat_map(|&(definition, key)| [(definition, key), (definition, key.members())]);
-        let (mut edited, mut changed, seed) = (BTreeSet::new(), Vec::from_iter(closed), self.state.seed);
-        for pair in moved() {
-            let (was, is) = (pair.has_left(), pair.has_right());
-            let entry = if is { &row.to_bytes()[..] } else { &[] };
-            match *pair.into_left() {
-                Mark::Member(key, definition, hash) => {
-                    let link = links.get_mut(&key).expect("it has been read");
-                    let has_changed =
-                        match results.iter().find(|(of, it)| *of == key && Link::hash(key, it) == hash) {
-                            Some((_, result)) => link.add(result),
-                            None => link.remove(key, hash),
-                        };
-                    edited.insert(key);
-                    changed.extend((has_changed && link.count > 0).then_some((definition, key)));
-                }
-                Mark::Copied(key) => self.overlay.put(key.members().reader(row), entry),
-                mark @ (Mark::Reads(key) | Mark::Counted(key)) => {
-                    let link = links.get_mut(&key).expect("it has been read");
-                    link.count = (link.count + u64::from(is)).saturating_sub(was.into());
-                    edited.insert(key);
-                    if mark == Mark::Reads(key) {
-                        self.overlay.put(key.reader(row), entry);
-                    }
-                }
-                Mark::Ends(..) => {}
-                // Two times may have one key.
-                Mark::Due(time)
-                    if was
-                        && marks.marks.iter().any(
-                            |it| matches!(*it, Mark::Due(next) if row.due(seed, next) == row.due(seed, time)),
-                        ) => {}
-                Mark::Due(time) => {
-                    self.overlay.put(row.due(seed, time), entry);
-                    if is {
-                        self.backlog.note_due(time, row);
-                    }
-                }
-            }
-        }
-        for (_, key) in closes {
-            links.get_mut(key).expect("it has been read").is_closed = true;
-            edited.insert(*key);
-        }
-        for (definition, key) in changed {
-            if let Some(target) = rules.target(definition) {
-                self.backlog.add(key, target.is_active);
-            }
-        }
-        for key in edited {
-            let link = &links[&key];
-            self.overlay.put(key, &link.encode());
-            if link.count == 0 {
-                self.backlog.forget(key);
-            }
-        }
-        Ok(())
     }
 }

@@ -8,6 +8,7 @@ mod backlog;
 mod drafts;
 mod earlier_records;
 mod lapsed;
+mod marks;
 mod placing;
 mod rows;
 mod trail;
@@ -25,6 +26,7 @@ use tokio::time::Instant;
 
 use self::backlog::Backlog;
 pub use self::earlier_records::EarlierRecords;
+use self::marks::Move;
 use self::window::{InFlight, Waiter, Window};
 use crate::api::log::Sealed;
 use crate::clock::Now;
@@ -74,6 +76,8 @@ pub struct Writer {
     batch: BatchBuilder,
     overlay: Overlay,
     backlog: Backlog,
+    /// Of the last row whose links did not fit one entry.
+    unmoved: Option<Move>,
     /// By which the backlog is placed.
     rules: Arc<Rules>,
     earlier_records: Weak<EarlierRecords>,
@@ -136,6 +140,7 @@ impl Writer {
             batch: BatchBuilder::new(progress.last_id),
             overlay: Overlay::new(index.clone()),
             backlog: Backlog::load(index)?,
+            unmoved: None,
             rules: Arc::default(),
             earlier_records: Weak::new(),
             awaiting_commit: Vec::new(),
@@ -331,8 +336,8 @@ impl Writer {
             && self.state.identity.recorded.has_reserved(self.next_id())
     }
 
-    /// Seals the open entry if it is full, and returns [`Self::has_room`]. Call it between rows, in any loop that
-    /// writes them. One that cannot stop must be short.
+    /// Seals the open entry if it is full, and returns [`Self::has_room`].
+    #[must_use]
     pub fn pace(&mut self) -> bool {
         if self.batch.size() + self.overlay.open_bytes() >= ENTRY_BYTES {
             self.seal();

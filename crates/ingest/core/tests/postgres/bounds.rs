@@ -1,0 +1,155 @@
+//! Small rows and short statements that have large effects. Neither an entry nor what is in flight grows with those.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bucketsync_model::BatchBuilder;
+use bucketsync_row_index::{Changes, Key};
+
+use crate::support::{Disks, Rig};
+
+/// Far below the real limit, and well above the usual entry.
+const LARGEST_ENTRY_BYTES: usize = 3 << 20;
+
+async fn start(schema: &str, config: &str) -> Rig {
+    let mut rig = Rig::new(schema);
+    rig.options.largest_entry_bytes = LARGEST_ENTRY_BYTES;
+    rig.options.in_flight_bytes = 1 << 20;
+    rig.change_leader().await;
+    rig.deploy(config).await;
+    rig
+}
+
+fn entries_of_joins(rig: &Rig) -> usize {
+    rig.disks.index.range(Key::RECORDS.start().drafts()..=*Key::ALL.end()).count()
+}
+
+/// Each of 1,000 products has a link of 6 kB.
+const STORES: &str = "
+    CREATE TABLE staff (id int PRIMARY KEY, who text, chain text);
+    CREATE TABLE assortments (id serial PRIMARY KEY, product_id int, chain text);
+    CREATE TABLE promotions (id int PRIMARY KEY, product_ids int[]);
+    INSERT INTO assortments (product_id, chain)
+    SELECT p, repeat(s::text, 1000) FROM generate_series(1, 1000) p, generate_series(1, 6) s;";
+const PROMOTIONS: &str = "
+config: {edition: 3}
+streams:
+  promoted:
+    query: SELECT id FROM promotions WHERE product_ids && (SELECT product_id FROM assortments
+      WHERE chain IN (SELECT chain FROM staff WHERE who = auth.user_id()))
+";
+
+#[tokio::test]
+async fn a_row_may_read_more_links_than_an_entry_holds_and_a_new_leader_finishes_it() {
+    let mut rig = start(STORES, PROMOTIONS).await;
+    rig.catch_up().await;
+    let (unread, entries) = (entries_of_joins(&rig), rig.disks.entries.lock().len());
+    let expected = "SELECT DISTINCT jsonb_build_array(chain), jsonb_build_object('id', p.id)
+        FROM promotions p JOIN assortments ON product_id = ANY(product_ids)";
+    for statement in [
+        "INSERT INTO promotions SELECT 1, array_agg(p) FROM generate_series(1, 1000) p",
+        "DELETE FROM assortments WHERE chain LIKE '1%'",
+        "DELETE FROM promotions",
+    ] {
+        rig.depose_when(|model| model.unpublished_ops() > 0);
+        rig.sql(statement);
+        rig.deposed().await;
+        rig.lead();
+        rig.assert_serves("promoted", expected).await;
+    }
+    // Each of the deleted assortments had drafts.
+    assert_eq!(entries_of_joins(&rig), unread - 1000);
+    let largest = rig.disks.entries.lock()[entries..].iter().map(|(_, changes)| changes.len()).max();
+    assert!(largest < Some(2 << 20), "an entry changed {largest:?} bytes of the row index");
+}
+
+/// Each order is in eight links, and leaves them when `ends` comes.
+fn expiring() -> (&'static str, String) {
+    let schema = "
+        CREATE TABLE orders (id int PRIMARY KEY, owner text, level int, ends timestamptz);
+        CREATE TABLE notes (id int PRIMARY KEY, order_id int);
+        INSERT INTO orders SELECT n, 'ada', 9, 'infinity' FROM generate_series(1, 6000) n;
+        INSERT INTO notes SELECT n, n FROM generate_series(1, 6000) n;";
+    let stream = |level| {
+        format!(
+            "  s{level}:\n    query: SELECT id FROM notes WHERE order_id IN \
+             (SELECT id FROM orders WHERE level > {level} AND ends > now() AND owner = auth.user_id())\n"
+        )
+    };
+    (schema, format!("config: {{edition: 3}}\nstreams:\n{}", String::from_iter((0..8).map(stream))))
+}
+
+const NOTES: &str = "SELECT jsonb_build_array(owner), jsonb_build_object('id', notes.id)
+    FROM notes JOIN orders ON orders.id = order_id WHERE ends > now()";
+
+#[tokio::test]
+async fn parents_that_expire_together_are_not_all_listed_in_each_entry() {
+    let (schema, config) = expiring();
+    let mut rig = start(schema, &config).await;
+    rig.stop().await;
+    // They come due at the next commit.
+    rig.sql("UPDATE orders SET ends = now() + interval '5 s'; SELECT pg_sleep(5)");
+    let (index, longest) = (rig.disks.index.clone(), Arc::new(AtomicUsize::new(0)));
+    let seen = longest.clone();
+    rig.depose_when(move |_| {
+        seen.fetch_max(index.get(Key::CHANGED_LINKS).unwrap().len() / size_of::<Key>(), Relaxed);
+        false
+    });
+    rig.lead();
+    rig.assert_serves("s7", NOTES).await;
+    assert!((1..11_000).contains(&longest.load(Relaxed)), "an entry listed {longest:?} links");
+}
+
+#[tokio::test]
+async fn a_list_of_links_that_has_outgrown_an_entry_is_worked_off() {
+    let (schema, config) = expiring();
+    let mut rig = start(&schema.replace("6000", "100"), &config).await;
+    rig.stop().await;
+    let links = (0..LARGEST_ENTRY_BYTES / size_of::<Key>()).map(|it| Key::link(0, 0, &it.to_string()));
+    let (mut changes, mut entries) = (Changes::default(), rig.disks.entries.lock().clone());
+    changes.put(Key::CHANGED_LINKS, &Vec::from_iter(links.flat_map(Key::to_bytes)));
+    let batch = BatchBuilder::new(rig.disks.model.lock().last_id).finish(false, 0).unwrap().0;
+    entries.push((batch, changes.finish().into()));
+    rig.disks = Disks::holding(&entries);
+    rig.sql("UPDATE orders SET ends = now() WHERE id > 10");
+    rig.lead();
+    rig.assert_serves("s7", NOTES).await;
+}
+
+fn assert_was_paced(rig: &Rig) {
+    let most = rig.disks.most_in_flight.load(Relaxed);
+    assert!(most < 4 << 20, "{most} bytes were in flight");
+}
+
+#[tokio::test]
+async fn a_truncate_of_widely_read_rows_goes_at_the_logs_pace_and_is_published_whole() {
+    let schema = "CREATE TABLE notices (id int PRIMARY KEY, readers text[]);
+        INSERT INTO notices SELECT n, (SELECT array_agg(repeat(md5(u::text), 10)) FROM generate_series(1, 100) u)
+        FROM generate_series(1, 500) n";
+    let config = "{config: {edition: 3}, streams: {read: {query: SELECT id FROM notices WHERE auth.user_id() IN readers}}}";
+    let rig = start(schema, config).await;
+    rig.at_every_checkpoint(|published| assert!([0, 50_000].contains(&published.served("read").count())));
+    rig.sql("TRUNCATE notices");
+    rig.assert_serves("read", "SELECT 1, 1 FROM notices").await;
+    assert_was_paced(&rig);
+}
+
+#[tokio::test]
+async fn large_joined_rows_are_tidied_at_the_logs_pace() {
+    let schema = "CREATE TABLE orders (id int PRIMARY KEY, owner text); INSERT INTO orders VALUES (1, 'ada');
+        CREATE TABLE photos (id int PRIMARY KEY, order_id int, image text);
+        INSERT INTO photos SELECT n, 1, repeat(md5(n::text), 3000) FROM generate_series(1, 200) n";
+    let mine = "WHERE order_id IN (SELECT id FROM orders WHERE owner = auth.user_id())";
+    let images =
+        format!("config: {{edition: 3}}\nstreams:\n  images:\n    query: SELECT * FROM photos {mine}\n");
+    let rig = start(schema, &format!("{images}  ids:\n    query: SELECT id FROM photos AS ids {mine}")).await;
+    let drafts = || rig.disks.index.range(Key::RECORDS.start().drafts()..=Key::RECORDS.end().drafts());
+    let before = Vec::from_iter(drafts().map(|it| it.unwrap()).filter(|(_, it)| it.len() > 1000));
+    rig.deploy(&images).await;
+    let is_tidy =
+        || before.iter().all(|(key, drafts)| rig.disks.index.get(*key).unwrap().len() < drafts.len());
+    rig.until("the drafts to shrink", async || is_tidy().then_some(())).await;
+    rig.assert_serves("images", "SELECT jsonb_build_array('ada'), to_jsonb(photos) FROM photos").await;
+    assert_was_paced(&rig);
+}
