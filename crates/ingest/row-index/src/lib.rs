@@ -4,6 +4,7 @@
 //! into a hash table, and a lookup reads one small block. After a crash the map is as it was at
 //! [`RowIndex::durable`], and the log replays the rest.
 
+mod answers;
 mod block;
 mod buffer;
 mod cache;
@@ -39,6 +40,7 @@ use itertools::Itertools;
 use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
 
+use self::answers::Answers;
 pub use self::block::Builder as Changes;
 use self::block::{Entries, FORMAT};
 pub use self::buffer::Buffer;
@@ -64,6 +66,8 @@ const READS_AT_ONCE: usize = 8;
 const SWEEP_STEP_BYTES: u64 = 16 << 20;
 /// It has at least this many keys, and a step at most, which take 4 MB.
 const SWEEP_KEYS: usize = 16 << 10;
+/// Of wide values. A chunk of the stream is still one lookup if each of its rows is in 70 buckets.
+const LOOKUP_BYTES: usize = 4 << 20;
 /// Far fewer cache lines than the processor's nearest cache holds.
 const WARMED_AT_ONCE: usize = 128;
 
@@ -330,19 +334,32 @@ impl RowIndex {
     /// Each key's value. It takes a fraction of the time of asking for one after another, since waits for memory and for
     /// the disk overlap.
     pub fn get_many(&self, keys: &[Key]) -> Result<Vec<Value>, IndexError> {
-        self.get_many_by(keys, OnMiss::Prefetch)
+        Ok(self.get_within(keys, usize::MAX, OnMiss::Prefetch)?.expect("there is room"))
     }
 
-    fn get_many_by(&self, keys: &[Key], first: OnMiss) -> Result<Vec<Value>, IndexError> {
+    /// The same for as many of the first keys as take a few megabytes, and at least for one. Use it where the data decides their size.
+    pub fn get_first(&self, keys: &[Key]) -> Result<Vec<Value>, IndexError> {
+        self.get_first_by(keys, OnMiss::Prefetch)
+    }
+
+    fn get_first_by(&self, keys: &[Key], first: OnMiss) -> Result<Vec<Value>, IndexError> {
+        let room = if keys.len() > 1 { LOOKUP_BYTES } else { usize::MAX };
+        match self.get_within(keys, room, first)? {
+            Some(values) => Ok(values),
+            None => self.get_first_by(&keys[..keys.len().div_ceil(4)], first),
+        }
+    }
+
+    fn get_within(&self, keys: &[Key], room: usize, first: OnMiss) -> Result<Option<Vec<Value>>, IndexError> {
         self.tree.lookups.fetch_add(keys.len() as u64, Ordering::Relaxed);
         if self.tree.options.burst_bytes > 0 {
             self.tree.allowance.note_batch(keys.len());
         }
-        let mut answers = vec![None; keys.len()];
+        let mut answers = Answers::new(keys.len(), room);
         for on_miss in [first, OnMiss::Wait] {
             self.look_up(keys, on_miss, &mut answers)?;
         }
-        Ok(answers.into_iter().map(|answer| answer.expect("a lookup that waits has an answer")).collect())
+        Ok(answers.finish())
     }
 
     /// Looks these keys up now, so that [`RowIndex::get_many`] needs no random reads when it gets them in the same order. It
@@ -361,7 +378,7 @@ impl RowIndex {
             }
         };
         if !self.is_worth_a_sweep(keys.len()) {
-            return ahead.add(keys, |keys| self.get_many(keys));
+            return ahead.add(keys, |keys| self.get_first(keys));
         }
         let step = (keys.len() as u64 * SWEEP_STEP_BYTES).div_ceil(self.disk_bytes().max(1)) as usize;
         ahead.add_in_key_order(keys, step.min(SWEEP_KEYS), |keys| {
@@ -369,7 +386,7 @@ impl RowIndex {
             if !self.tree.layers.read().ahead.as_ref().is_some_and(|kept| Arc::ptr_eq(kept, &ahead)) {
                 return Err(io::Error::from(ErrorKind::Interrupted).into());
             }
-            self.get_many_by(keys, OnMiss::Sweep)
+            self.get_first_by(keys, OnMiss::Sweep)
         })
     }
 
@@ -383,13 +400,8 @@ impl RowIndex {
     }
 
     /// Answers the keys that have no answer yet.
-    fn look_up(
-        &self,
-        keys: &[Key],
-        on_miss: OnMiss,
-        answers: &mut [Option<Value>],
-    ) -> Result<(), IndexError> {
-        let mut open: Vec<_> = (0..keys.len()).filter(|&place| answers[place].is_none()).collect();
+    fn look_up(&self, keys: &[Key], on_miss: OnMiss, answers: &mut Answers) -> Result<(), IndexError> {
+        let mut open: Vec<_> = (0..keys.len()).filter(|&place| answers.lacks(place)).collect();
         if open.is_empty() {
             return Ok(());
         }
@@ -397,20 +409,20 @@ impl RowIndex {
         for buffer in layers.in_memory() {
             buffer.warm(open.iter().map(|&place| keys[place]));
             open.retain(|&place| {
-                answers[place] = buffer.get(keys[place]).map(Value::from_slice);
-                answers[place].is_none()
+                answers.give(place, buffer.get(keys[place]));
+                answers.lacks(place)
             });
         }
         let (runs, hot, ahead) = (layers.runs.clone(), layers.hot.clone(), layers.ahead.clone());
         drop(layers);
         if let (Some(ahead), OnMiss::Prefetch) = (ahead, on_miss) {
             ahead.look_up(keys, answers);
-            open.retain(|&place| answers[place].is_none());
+            open.retain(|&place| answers.lacks(place));
         }
         if let Some(hot) = &hot {
             open.retain(|&place| {
-                answers[place] = hot.get(keys[place]);
-                answers[place].is_none()
+                answers.give(place, hot.get(keys[place]).as_deref());
+                answers.lacks(place)
             });
         }
         let lookup = |place: usize| KeySearch {
@@ -428,7 +440,7 @@ impl RowIndex {
         for run in &*runs {
             run.look_up(&mut lookups, &self.tree.allowance, on_miss, answers)?;
         }
-        lookups.into_iter().for_each(|lookup| answers[lookup.place] = Some(Value::new()));
+        lookups.into_iter().for_each(|lookup| answers.give(lookup.place, Some(&[])));
         Ok(())
     }
 
@@ -511,7 +523,7 @@ impl RowIndex {
         }
         if let Some(hot) = hot {
             let keys = hot.warm_up.lock().next_keys(&runs)?;
-            return hot.offer(&keys, |keys| self.get_many(keys)).map(|()| !keys.is_empty());
+            return hot.offer(&keys, |keys| self.get_first(keys)).map(|()| !keys.is_empty());
         }
         self.tree.allowance.size_for(total_of(&runs).keys, &self.tree.options);
         if total_of(&runs).block_bytes > self.tree.allowance.limit() as u64 {

@@ -10,19 +10,23 @@ use std::io;
 use std::ops::Range;
 
 use bucketsync_disk::{NamelessFile, NamelessFiles};
+use bucketsync_model::codec::Reader;
 use bucketsync_model::filter::Filter;
 use foldhash::HashMap;
 use itertools::Itertools;
 use parking_lot::RwLock;
 
+use crate::answers::{Answers, NARROW_BYTES};
 use crate::block::{Builder, Entries, write_framed};
 use crate::{IndexError, Key, Value};
 
-/// About 18 kB.
+/// About 18 kB. A block of wide values ends sooner.
 const BLOCK_KEYS: usize = 256;
+const BLOCK_BYTES: usize = 256 << 10;
 /// A block is found by its first and last keys, and by one in this many of the others.
 const KEYS_PER_SAMPLE: usize = 32;
-/// A sweep's values are put back in order this many at a time. Each such group is set aside in pieces of this size.
+/// A sweep's values are put back in order this many at a time. Each such group is set aside in pieces of this size, which
+/// say only where a wide value is.
 const GROUP_KEYS: usize = 16 << 10;
 const PIECE_BYTES: usize = 60 << 10;
 const FILTER_KEYS: usize = 256 << 10;
@@ -78,17 +82,17 @@ impl ReadAhead {
         }
     }
 
-    /// Keeps what `look_up` finds for these keys, as far as there is room.
+    /// Keeps what `look_up` finds for these keys, as far as there is room. It may answer for only the first of those that it gets.
     pub fn add(
         &self,
         keys: &[Key],
-        look_up: impl FnOnce(&[Key]) -> Result<Vec<Value>, IndexError>,
+        look_up: impl FnMut(&[Key]) -> Result<Vec<Value>, IndexError>,
     ) -> Result<(), IndexError> {
         if self.is_overfull(&self.contents.read()) {
             return Ok(());
         }
         let first_filter = self.written.read().keys / FILTER_KEYS;
-        self.keep(keys, &look_up(keys)?, first_filter)
+        self.keep(keys, in_steps(keys.iter().copied(), keys.len(), look_up), first_filter)
     }
 
     /// The same, but `look_up` gets the keys sorted, `step` at a time. The values wait in a second file meanwhile.
@@ -96,7 +100,7 @@ impl ReadAhead {
         &self,
         keys: &[Key],
         step: usize,
-        mut look_up: impl FnMut(&[Key]) -> Result<Vec<Value>, IndexError>,
+        look_up: impl FnMut(&[Key]) -> Result<Vec<Value>, IndexError>,
     ) -> Result<(), IndexError> {
         let keys = &keys[..keys.len().min(self.most_keys.saturating_sub(self.contents.read().keys))];
         let first_filter = self.written.read().keys / FILTER_KEYS;
@@ -107,20 +111,30 @@ impl ReadAhead {
         if self.file.is_erased() {
             return Ok(());
         }
-        for places in places.as_slice().chunks(step) {
-            let sorted = places.iter().map(|&place| keys[place as usize]).collect_vec();
-            for (&place, value) in places.iter().zip(look_up(&sorted)?) {
-                let (piece, spans) = &mut groups[place as usize / GROUP_KEYS];
-                piece.put(keys[place as usize], &value);
-                if piece.bytes().len() >= PIECE_BYTES {
-                    let (start, mut framed) = (end, Vec::new());
-                    end += write_framed(&mut framed, piece.bytes())?;
-                    file.write_at(start, &framed)?;
-                    spans.push(start..end);
-                    piece.clear();
-                }
+        let mut set_aside = |piece: &Builder| {
+            let (start, mut framed) = (end, Vec::new());
+            end += write_framed(&mut framed, piece.bytes())?;
+            file.write_at(start, &framed).map(|()| start..end)
+        };
+        let sorted = places.as_slice().iter().map(|&place| keys[place as usize]);
+        for (&place, value) in places.as_slice().iter().zip(in_steps(sorted, step, look_up)) {
+            let (key, mut value, mut written) = (keys[place as usize], value?, 0..0);
+            let (piece, spans) = &mut groups[place as usize / GROUP_KEYS];
+            let is_wide = value.len() > NARROW_BYTES;
+            if is_wide {
+                let mut alone = Builder::default();
+                alone.put(key, &value);
+                written = set_aside(&alone)?;
+                value = Value::from_slice([written.start, written.end].map(u64::to_le_bytes).as_flattened());
             }
-            if end > self.most_bytes {
+            value.push(is_wide.into());
+            piece.put(key, &value);
+            if piece.bytes().len() >= PIECE_BYTES {
+                written = set_aside(piece)?;
+                spans.push(written.clone());
+                piece.clear();
+            }
+            if written.end > self.most_bytes {
                 return Ok(());
             }
         }
@@ -133,15 +147,33 @@ impl ReadAhead {
                     found.insert(key, Value::from_slice(piece.value()));
                 }
             }
-            self.keep(keys, &keys.iter().map(|key| found[key].clone()).collect_vec(), first_filter)?;
+            let value = |key: &Key| match found[key].split_last().expect("it says whether it is wide") {
+                (0, value) => Ok(Value::from_slice(value)),
+                (_, span) => {
+                    let mut span = Reader(span);
+                    let mut alone = Entries::framed(read(&file, span.u64()?..span.u64()?)?)?;
+                    alone.advance()?;
+                    Ok(Value::from_slice(alone.value()))
+                }
+            };
+            self.keep(keys, keys.iter().map(value), first_filter)?;
         }
         Ok(())
     }
 
-    fn keep(&self, keys: &[Key], values: &[Value], first_filter: usize) -> Result<(), IndexError> {
-        for (keys, values) in keys.chunks(BLOCK_KEYS).zip(values.chunks(BLOCK_KEYS)) {
-            let (mut block, mut framed) = (Builder::default(), Vec::new());
-            keys.iter().zip(values).for_each(|(&key, value)| block.put(key, value));
+    fn keep(
+        &self,
+        mut rest: &[Key],
+        mut values: impl Iterator<Item = Result<Value, IndexError>>,
+        first_filter: usize,
+    ) -> Result<(), IndexError> {
+        while !rest.is_empty() {
+            let (mut block, mut framed, mut count) = (Builder::default(), Vec::new(), 0);
+            while count < rest.len().min(BLOCK_KEYS) && block.bytes().len() < BLOCK_BYTES {
+                block.put(rest[count], &values.next().expect("each key has a value")?);
+                count += 1;
+            }
+            let keys = rest.split_off(..count).expect("they were counted");
             let len = write_framed(&mut framed, block.bytes())?;
 
             let mut contents = self.contents.write();
@@ -181,13 +213,13 @@ impl ReadAhead {
     }
 
     /// Gives the answers that are missing, if it has them. The buffers must have been searched first.
-    pub fn look_up(&self, keys: &[Key], answers: &mut [Option<Value>]) {
+    pub fn look_up(&self, keys: &[Key], answers: &mut Answers) {
         let contents = self.contents.read();
         let numbers = keys.iter().filter_map(|key| contents.samples.get(key)).sorted_unstable().dedup();
         let blocks = numbers.map(|&number| contents.blocks[number]).collect_vec();
         drop(contents);
         if !blocks.is_empty() {
-            let open = keys.iter().copied().zip(0..).filter(|&(_, place)| answers[place].is_none());
+            let open = keys.iter().copied().zip(0..).filter(|&(_, place)| answers.lacks(place));
             let mut places = HashMap::with_capacity_and_hasher(keys.len(), Default::default());
             places.extend(open);
             // The runs have whatever cannot be read here.
@@ -199,7 +231,7 @@ impl ReadAhead {
         &self,
         block: Block,
         places: &HashMap<Key, usize>,
-        answers: &mut [Option<Value>],
+        answers: &mut Answers,
     ) -> Result<(), IndexError> {
         let framed = read(&self.file, block.start..block.start + block.len as u64)?;
         let (mut entries, written) = (Entries::framed(framed)?, self.written.read());
@@ -217,10 +249,27 @@ impl ReadAhead {
                 .for_each(|(signature, is_outdated, ..)| *is_outdated |= filter.may_hold(*signature));
         }
         for (_, _, place, value) in found.into_iter().filter(|(_, is_outdated, ..)| !is_outdated) {
-            answers[place] = Some(value);
+            answers.give(place, Some(&value));
         }
         Ok(())
     }
+}
+
+/// The keys' values, from lookups of up to `step` keys each.
+fn in_steps(
+    mut keys: impl Iterator<Item = Key> + Clone,
+    step: usize,
+    mut look_up: impl FnMut(&[Key]) -> Result<Vec<Value>, IndexError>,
+) -> impl Iterator<Item = Result<Value, IndexError>> {
+    let mut len = step;
+    let next = move || {
+        let batch = Some(keys.clone().take(len).collect_vec()).filter(|it| !it.is_empty())?;
+        Some(look_up(&batch).inspect(|values| {
+            keys.nth(values.len() - 1);
+            len = step.min(values.len() + values.len().div_ceil(4));
+        }))
+    };
+    std::iter::from_fn(next).flatten_ok()
 }
 
 fn read(file: &NamelessFile, span: Range<u64>) -> io::Result<Vec<u8>> {

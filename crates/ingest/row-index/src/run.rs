@@ -8,11 +8,12 @@ use bucketsync_disk::paged::IndexMemory;
 use bucketsync_model::filter::Signature;
 use itertools::Itertools;
 
+use super::IndexError;
 use super::cache::Allowance;
 use super::manifest::{Listing, Manifest};
 use super::merge::{Blocks, Merged};
 use super::segment::{Depth, KeySearch, OnMiss, Segment};
-use super::{IndexError, Value};
+use crate::answers::Answers;
 use crate::key::Key;
 
 #[derive(Clone)]
@@ -69,7 +70,7 @@ impl Run {
         lookups: &mut Vec<KeySearch>,
         allowance: &Arc<Allowance>,
         on_miss: OnMiss,
-        answers: &mut [Option<Value>],
+        answers: &mut Answers,
     ) -> Result<(), IndexError> {
         let mut rest = &mut lookups[..];
         for segment in &self.segments {

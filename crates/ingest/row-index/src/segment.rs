@@ -19,6 +19,7 @@ use super::merge::Block;
 use super::residency::{PART_BYTES, Residency};
 use super::trailer::{Outline, SegmentFile, Trailer};
 use super::{IndexError, Value};
+use crate::answers::Answers;
 use crate::key::Key;
 
 /// How much is read or written at a time, when all of a segment is.
@@ -121,7 +122,7 @@ impl Segment {
         lookups: &mut [KeySearch],
         allowance: &Arc<Allowance>,
         on_miss: OnMiss,
-        answers: &mut [Option<Value>],
+        answers: &mut Answers,
     ) -> Result<(), IndexError> {
         let (trailer, mut lacks_pages) = (&self.trailer, false);
         // No branch depends on a filter's word, or it would wait for each in turn.
@@ -166,14 +167,17 @@ impl Segment {
         // The block that was read last, which has no entries if it is not in the page cache.
         let (mut last, mut claimed) = ((usize::MAX, None), None);
         for (page, block, lookup) in searches {
+            if !answers.lacks(lookup.place) {
+                break;
+            }
             if last.0 != block {
                 let framed = self.load_block(&chunks, page, block, on_miss, &mut claimed)?;
                 last = (block, framed.map(Entries::framed).transpose()?);
             }
             if let Some(entries) = &mut last.1 {
-                answers[lookup.place] = entries.seek(lookup.key)?.map(Value::from_slice);
+                answers.give(lookup.place, entries.seek(lookup.key)?);
             }
-            lookup.has_ended = last.1.is_none() || answers[lookup.place].is_some();
+            lookup.has_ended = last.1.is_none() || !answers.lacks(lookup.place);
         }
         Ok(())
     }

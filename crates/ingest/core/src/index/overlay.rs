@@ -129,18 +129,10 @@ impl Overlay {
     }
 
     /// Reads together the first few megabytes of what [`Overlay::get`] is about to be asked for, in place of any earlier such.
-    pub fn read_ahead(&mut self, mut keys: &[Key], applied: EntryNumber) -> Result<(), IndexError> {
+    pub fn read_ahead(&mut self, keys: &[Key], applied: EntryNumber) -> Result<(), IndexError> {
         self.ahead.0.clear();
         self.ahead.1 = applied;
-        let mut bytes = 0;
-        while !keys.is_empty() && bytes < GENERATION_BYTES {
-            // It starts slowly, since values may be large.
-            let batch;
-            (batch, keys) = keys.split_at(keys.len().min(self.ahead.0.len().clamp(2, 64)));
-            let values = self.index.get_many(batch)?;
-            bytes += values.iter().map(|value| value.len()).sum::<usize>();
-            self.ahead.0.extend(batch.iter().copied().zip(values));
-        }
+        self.ahead.0.extend(keys.iter().copied().zip(self.index.get_first(keys)?));
         Ok(())
     }
 

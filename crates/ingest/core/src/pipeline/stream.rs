@@ -203,7 +203,7 @@ impl StreamReader {
         let changes = rows.filter_map(|row| layout.change(row.old, row.new).ok());
         _ = self
             .index
-            .get_many(&Vec::from_iter(changes.flat_map(|it| it.removed.into_iter().chain(it.written))));
+            .get_first(&Vec::from_iter(changes.flat_map(|it| it.removed.into_iter().chain(it.written))));
     }
 
     /// The session goes on, and so do its copies.

@@ -159,11 +159,11 @@ impl Preparer {
         Ok(Rows { rows, outputs, may_name_unwatched })
     }
 
-    /// Reads a whole chunk's records at once. A read that fails is left for the ordered stage to repeat, and to report.
+    /// Reads a chunk's records at once. Those that do not fit are left to the ordered stage, and so is a read that fails.
     fn look_up<'a>(&self, probes: impl Iterator<Item = &'a mut Probe>) {
         let probes: Vec<_> = probes.filter(|probe| !probe.is_found()).collect();
         let (keys, applied) = (Vec::from_iter(probes.iter().map(|probe| probe.key)), *self.applied.borrow());
-        for (probe, value) in probes.into_iter().zip(self.index.get_many(&keys).unwrap_or_default()) {
+        for (probe, value) in probes.into_iter().zip(self.index.get_first(&keys).unwrap_or_default()) {
             *probe = Probe::found(probe.key, value, applied);
         }
     }
