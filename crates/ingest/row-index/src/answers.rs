@@ -6,7 +6,7 @@ use crate::Value;
 pub const NARROW_BYTES: usize = 256;
 
 pub struct Answers {
-    values: Vec<Option<Value>>,
+    pub(crate) values: Vec<Option<Value>>,
     /// `None` once a value has not fitted. The lookup is then of no use.
     room: Option<usize>,
 }

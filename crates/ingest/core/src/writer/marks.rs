@@ -35,7 +35,8 @@ impl Writer {
         let stored = RowRecord::decode(&bytes)?;
         let mut marks = Marks::decode(stored.marks)?;
         marks.marks = self.move_marks(&self.rules.clone(), &marks.marks, wanted, Links::default())?;
-        let (stored, marks) = (stored.shortened(), marks.encode());
+        let marks = marks.encode();
+        let stored = stored.shortened();
         self.replace(row, &stored, &RowRecord { marks: &marks, ..stored.clone() });
         Ok(true)
     }

@@ -322,9 +322,9 @@ fn a_lookup_that_cannot_wait_gives_the_newest_value_or_none_and_an_unknown_key_s
     assert_eq!(index.tree.layers.read().runs.len(), 2);
 
     let answers = |ids: Range<u32>| {
-        let mut answers = vec![None; ids.len()];
+        let mut answers = Answers::new(ids.len(), usize::MAX);
         index.look_up(&ids.map(|id| key(1, id)).collect_vec(), OnMiss::Prefetch, &mut answers).unwrap();
-        answers.into_iter().flatten().collect_vec()
+        answers.values.into_iter().flatten().collect_vec()
     };
     let known = answers(0..3000);
     assert!((1000..2800).contains(&known.len()), "{} were cached", known.len());
