@@ -55,7 +55,8 @@ pub fn run_here(
 ) -> (Handle, impl Future<Output = Result<(), IndexError>> + Send + 'static) {
     let status = Arc::new(SharedStatus::new(surroundings.log.term()));
     let (requests, inbox) = mpsc::channel(QUEUED_REQUESTS);
-    let inspector = Arc::new(Inspector::new(surroundings.source.clone(), surroundings.index.clone()));
+    let Surroundings { source, index, options, .. } = &surroundings;
+    let inspector = Arc::new(Inspector::new(source.clone(), index.clone(), options.dry_run_bytes));
     let handle = Handle { requests, status: status.clone(), inspector };
     (handle, async {
         match Driver::run(surroundings, status, inbox).await {

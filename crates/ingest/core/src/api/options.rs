@@ -16,6 +16,8 @@ pub struct Options {
     /// How many connections a copy reads on.
     pub copy_connections: usize,
     pub copy_memory: CopyMemory,
+    /// For the lookups that a dry run's sample reaches.
+    pub dry_run_bytes: usize,
     /// The least time between checkpoints. At 25,000 changes a second, 5 ms gathers 125 into one entry.
     pub checkpoint_interval: Duration,
     /// The same, while entries are large.
@@ -60,6 +62,7 @@ impl Options {
             in_flight_bytes: usual.in_flight_bytes.min(memory_bytes / 8),
             copy_connections: usual.copy_connections.min(workers.div_ceil(2)),
             copy_memory: CopyMemory { filter_bytes: memory_bytes, ..usual.copy_memory },
+            dry_run_bytes: memory_bytes,
             ..usual
         }
     }
@@ -78,6 +81,7 @@ impl Default for Options {
             copy_connections: (cores / 2).clamp(1, 4),
             // 32 MB of keys. A billion rows make 500 files.
             copy_memory: CopyMemory { filter_bytes: 0, records_bytes: u64::MAX, seen_keys: 2 << 20 },
+            dry_run_bytes: 256 << 20,
             checkpoint_interval: Duration::from_millis(5),
             busy_checkpoint_interval: Duration::from_millis(20),
             catalog_interval: Duration::from_secs(1),

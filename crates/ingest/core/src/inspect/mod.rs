@@ -49,11 +49,13 @@ pub struct Inspector {
     /// One question of each kind reads the source at a time, since each takes three of its connections.
     reading_row: Mutex<()>,
     previewing: Mutex<()>,
+    /// For a dry run's lookups.
+    memory_bytes: usize,
 }
 
 impl Inspector {
-    pub fn new(source: Arc<dyn SourceClient>, index: Arc<RowIndex>) -> Self {
-        Self { source, index, reading_row: Mutex::default(), previewing: Mutex::default() }
+    pub fn new(source: Arc<dyn SourceClient>, index: Arc<RowIndex>, memory_bytes: usize) -> Self {
+        Self { source, index, reading_row: Mutex::default(), previewing: Mutex::default(), memory_bytes }
     }
 
     pub async fn read<T: Send + 'static>(

@@ -1,7 +1,7 @@
 //! A deploy's dry run: the active config and another, run side by side on one snapshot of the source.
 //!
 //! A sample of real tablets' requests is resolved under both. Only the lookups that they reach are kept, so memory
-//! follows the sample and not the data. Then the tables whose rows would go anywhere else are read once, and counted.
+//! follows the sample, which is thinned until it fits. Then the tables whose rows would go anywhere else are read once, and counted.
 
 use std::collections::BTreeSet;
 
@@ -29,10 +29,16 @@ use crate::validate::admission::{self, IfMissing};
 /// One for each bit of a set of tablets, but the stranger's.
 pub const SAMPLED_TABLETS: usize = STRANGER.trailing_zeros() as usize;
 
-/// A tree takes a pass for each of its levels. So from this pass on, lookups are kept whole, while they fit in these bytes.
+/// A tree takes a pass for each of its levels. So from this pass on, lookups are kept whole, while they fit in these bytes
+/// and in half of the memory.
 const FIRST_WHOLE_PASS: usize = 4;
 const MAX_WHOLE_BYTES: usize = 128 << 20;
 const ROW_OVERHEAD_BYTES: usize = 256;
+/// Besides its text: a lookup's key, with the first node of its set, and one row or bucket.
+const KEY_BYTES: usize = 400;
+const ENTRY_BYTES: usize = 64;
+/// A sample that does not fit is tried again with one in this many of its tablets.
+const THINNING: usize = 4;
 /// A tablet that has more parents and shares than this is not counted.
 pub(super) const MAX_PARENTS: usize = 500_000;
 
@@ -56,6 +62,8 @@ struct Pass {
     /// Under all other keys, unless there is no `room` left.
     others: Lookups,
     room: Option<usize>,
+    /// What is left for the keys that were asked for. `None` once they have not fitted.
+    memory: Option<usize>,
 }
 
 /// The configs that are compared, the active one first if there is one.
@@ -90,7 +98,7 @@ impl Inspector {
         let new = admission::replan(&state.configs, &schema, &new).unwrap_or(new);
 
         let (old_unjoined, new_unjoined) = (old.as_ref().and_then(Plan::unjoined), new.unjoined());
-        let joined = old_unjoined.as_ref().or(new_unjoined.as_ref()).map(|_| sides(old.as_ref(), &new));
+        let mut joined = old_unjoined.as_ref().or(new_unjoined.as_ref()).map(|_| sides(old.as_ref(), &new));
         let regrouping =
             old.as_ref().map(|old| Regrouping::new(old, &new, new_unjoined.as_ref().unwrap_or(&new)));
         let (old, new) = (old_unjoined.as_ref().or(old.as_ref()), new_unjoined.as_ref().unwrap_or(&new));
@@ -101,9 +109,16 @@ impl Inspector {
         let snapshot = connection.snapshotter().await?.snapshot(WhenAwaited::GiveUp).await?;
         let mut comparison = Comparison { plans, schema, snapshot, now: self.now().await? };
 
-        let (readers, refused) = match joined {
-            None => comparison.resolve(&request).await?,
-            Some(joined) => comparison.resolve_unjoined(&request, joined).await?,
+        let (readers, refused) = loop {
+            let resolved = match &mut joined {
+                None => comparison.resolve(&request, self.memory_bytes).await?,
+                Some(joined) => comparison.resolve_unjoined(&request, joined, self.memory_bytes).await?,
+            };
+            match (resolved, request.sample.len()) {
+                (Some(resolved), _) => break resolved,
+                (None, 0 | 1) => return Err(out_of_memory(self.memory_bytes)),
+                (None, _) => request.sample = request.sample.into_iter().step_by(THINNING).collect(),
+            }
         };
         let limits = star_limits(&state, &comparison)?;
         let tables = source_tables(comparison.schema.tables());
@@ -122,6 +137,20 @@ impl Inspector {
         let new_columns = schema(new).columns_added_to(&old.map(schema).unwrap_or_default());
         Ok(tally.finish(&request, refused, new_columns, warnings))
     }
+}
+
+/// Returns whether there was that much.
+fn take(memory: &mut Option<usize>, bytes: usize) -> bool {
+    *memory = memory.and_then(|left| left.checked_sub(bytes));
+    memory.is_some()
+}
+
+fn out_of_memory(bytes: usize) -> Refusal {
+    Refusal::Invalid(format!(
+        "one tablet reaches more lookup rows than fit in the {} MB that a dry run may take; give the voters a larger \
+         tuning.memory_mb, or deploy without a dry run",
+        bytes >> 20
+    ))
 }
 
 /// Those of both configs, as the deploy would set them.
@@ -143,26 +172,35 @@ impl<'a> Comparison<'a> {
     async fn resolve_unjoined(
         &mut self,
         request: &PreviewRequest,
-        joined: Sides<'a>,
-    ) -> Result<([Readers; 2], Tablets), Refusal> {
-        let unjoined = std::mem::replace(&mut self.plans, joined);
-        let (_, refused) = self.resolve(request).await?;
-        self.plans = unjoined;
+        joined: &mut Sides<'a>,
+        memory_bytes: usize,
+    ) -> Result<Option<([Readers; 2], Tablets)>, Refusal> {
+        std::mem::swap(&mut self.plans, joined);
+        let refused = self.resolve(request, memory_bytes).await?.map(|(_, refused)| refused);
+        std::mem::swap(&mut self.plans, joined);
+        let Some(refused) = refused else { return Ok(None) };
         let Limits { buckets, lookup_results } = request.limits;
         let limits =
             Limits { buckets: buckets.max(MAX_PARENTS), lookup_results: lookup_results.max(MAX_PARENTS) };
-        Ok((self.resolve(&PreviewRequest { limits, ..request.clone() }).await?.0, refused))
+        let resolved = self.resolve(&PreviewRequest { limits, ..request.clone() }, memory_bytes).await?;
+        Ok(resolved.map(|(readers, _)| (readers, refused)))
     }
 
     /// Who reads each bucket on each side, and who would be over a limit under the new config. Each pass reads the
-    /// lookups that the last one missed, so there is one for each level of nesting.
-    pub async fn resolve(&self, request: &PreviewRequest) -> Result<([Readers; 2], Tablets), Refusal> {
+    /// lookups that the last one missed, so there is one for each level of nesting. `None` if it needs more memory.
+    pub async fn resolve(
+        &self,
+        request: &PreviewRequest,
+        memory_bytes: usize,
+    ) -> Result<Option<([Readers; 2], Tablets)>, Refusal> {
         let (mut known, stranger) =
             (Lookups::default(), stranger(self.plans.iter().map(|(_, plan, _)| *plan)));
-        let (mut whole, mut passes, mut room) = (BTreeSet::new(), 0, Some(MAX_WHOLE_BYTES));
+        let (mut whole, mut passes, mut room) =
+            (BTreeSet::new(), 0, Some(MAX_WHOLE_BYTES.min(memory_bytes / 2)));
+        let mut memory = Some(memory_bytes);
         loop {
             let (mut readers, mut refused) = (<[Readers; 2]>::default(), [0; 2]);
-            let mut missed = Lookups::default();
+            let (mut missed, mut reader_bytes) = (Lookups::default(), 0);
             for (nth, asker) in request.sample.iter().enumerate().chain([(SAMPLED_TABLETS, &stranger)]) {
                 for &(side, plan, _) in &self.plans {
                     let fingerprint = |definition: usize| plan.definitions()[definition].fingerprint;
@@ -181,11 +219,10 @@ impl<'a> Comparison<'a> {
                             ) => {}
                             None if whole.contains(&fingerprint(definition)) => {}
                             None => {
-                                _ = missed
-                                    .entry(fingerprint(definition))
-                                    .or_default()
-                                    .entry(key.into())
-                                    .or_default()
+                                let keys = missed.entry(fingerprint(definition)).or_default();
+                                if !keys.contains_key(key) && take(&mut memory, KEY_BYTES + key.len()) {
+                                    keys.insert(key.into(), BTreeSet::new());
+                                }
                             }
                         },
                     );
@@ -193,43 +230,51 @@ impl<'a> Comparison<'a> {
                     for bucket in resolved.unwrap_or_default() {
                         let buckets =
                             readers[side as usize].entry(fingerprint(bucket.definition)).or_default();
-                        *buckets.entry(bucket.parameters).or_default() |= 1 << nth;
+                        let bytes = ENTRY_BYTES + bucket.parameters.capacity();
+                        let tablets = buckets.entry(bucket.parameters).or_default();
+                        reader_bytes += if *tablets == 0 { bytes } else { 0 };
+                        *tablets |= 1 << nth;
+                    }
+                    if memory < Some(reader_bytes) {
+                        return Ok(None);
                     }
                 }
                 yield_now().await;
             }
             if missed.is_empty() {
-                return Ok((readers, refused[Side::New as usize] & !refused[Side::Old as usize]));
+                return Ok(Some((readers, refused[Side::New as usize] & !refused[Side::Old as usize])));
             }
+            drop(readers);
             let wanted: BTreeSet<_> = missed.keys().copied().collect();
             passes += 1;
             let mut pass = Pass {
                 missed,
                 others: Lookups::default(),
                 room: room.filter(|_| passes >= FIRST_WHOLE_PASS),
+                memory,
             };
-            let keep = |Pass { missed, others, room }: &mut Pass, _, fingerprint, output: Output| {
-                let rows = missed
-                    .get_mut(&fingerprint)
-                    .and_then(|keys| keys.get_mut(output.parameters))
-                    .or_else(|| {
-                        *room = (*room)?
-                            .checked_sub(ROW_OVERHEAD_BYTES + output.parameters.len() + output.data.len());
-                        Some(
-                            others
-                                .entry(fingerprint)
-                                .or_default()
-                                .entry(output.parameters.into())
-                                .or_default(),
-                        )
-                    });
-                if let Some(rows) = rows.filter(|rows| rows.len() <= request.limits.lookup_results) {
+            let keep = |Pass { missed, others, room, memory }: &mut Pass, _, fingerprint, output: Output| {
+                let rows = missed.get_mut(&fingerprint).and_then(|keys| keys.get_mut(output.parameters));
+                let is_missed = rows.is_some();
+                let rows = rows.or_else(|| {
+                    *room = (*room)?
+                        .checked_sub(ROW_OVERHEAD_BYTES + output.parameters.len() + output.data.len());
+                    Some(others.entry(fingerprint).or_default().entry(output.parameters.into()).or_default())
+                });
+                if let Some(rows) = rows.filter(|rows| rows.len() <= request.limits.lookup_results)
+                    && !rows.contains(output.data)
+                    && (!is_missed || take(memory, ENTRY_BYTES + output.data.len()))
+                {
                     rows.insert(output.data.to_owned());
                 }
             };
             for table in self.schema.tables() {
                 self.scan(table, |fingerprint| wanted.contains(&fingerprint), &mut pass, keep, |_, _| {})
                     .await?;
+            }
+            memory = pass.memory;
+            if memory.is_none() {
+                return Ok(None);
             }
             if passes >= FIRST_WHOLE_PASS {
                 room = pass.room;
