@@ -76,9 +76,11 @@ impl source::Source for Database {
         let (slot, (sql, replication)) =
             (SlotName::new(&self.slot_prefix, history)?, self.head_start.take().unzip());
         let sql = match sql {
-            Some(login) => login.finish().await?,
-            None => Source::connect(&self.connection).await?,
+            Some(login) => login.finish().await,
+            None => Source::connect(&self.connection).await,
         };
+        let spare = self.stream.spooling.as_ref().and_then(|it| it.spare.replace(None));
+        let sql = sql.or_else(|error| spare.filter(|it| !it.client.is_closed()).ok_or(error))?;
         let catalog = Mutex::new(CatalogReader::new(sql.clone(), &self.publication));
         let standbys = Standbys::new(&self.connection, &self.slot_prefix);
         Ok(Arc::new(Connection {
@@ -274,6 +276,7 @@ impl source::Connection for Connection {
             Some(login) => Replication::begin(login.finish().await?, options, rank).await?,
             None => Replication::connect(options, rank).await?,
         };
+        replication.source = Some(self.sql.clone());
         replication.feedback_limit = self.feedback_limit.clone();
         let (database, slot, sql) = (self.database.clone(), self.slot.clone(), self.sql.clone());
         Ok(Box::new(Subscription { database, slot, sql, probe: self.prepared_probe.clone(), replication }))

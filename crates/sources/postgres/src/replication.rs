@@ -24,6 +24,8 @@ use crate::{
 pub struct Replication {
     pub(crate) connection: Connection,
     pub(crate) options: ConnectOptions,
+    /// The session's connection for SQL.
+    pub(crate) source: Option<Source>,
     pub(crate) attempt: Option<Arc<Attempt>>,
     pub(crate) feedback_limit: watch::Receiver<FeedbackLimit>,
     /// What the server last said of itself, and how far it had flushed its WAL.
@@ -58,7 +60,14 @@ impl Replication {
         let name = format!("SET application_name = '{}'", application_name(term));
         let (identity, _) = net::within(options.query_timeout, identify(&mut connection, &name)).await?;
         let (_, feedback_limit) = watch::channel(FeedbackLimit::NONE);
-        Ok(Self { connection, options: options.clone(), attempt: None, feedback_limit, identity })
+        Ok(Self {
+            connection,
+            options: options.clone(),
+            source: None,
+            attempt: None,
+            feedback_limit,
+            identity,
+        })
     }
 
     pub fn wal_id(&self) -> WalId {

@@ -88,8 +88,9 @@ impl Stream {
         let timeout = options.silence_limit.as_millis();
         let mut setup =
             format!("SET wal_sender_timeout = {timeout}; SELECT pg_backend_pid(); {}", net::RAW_BYTES);
-        if let Some(spooling) = options.spooling.as_ref().filter(|_| spool.is_some()) {
-            setup += &format!("; SET logical_decoding_work_mem = {}", spooling.piece_bytes >> 10);
+        let spooling = options.spooling.as_ref().filter(|_| spool.is_some());
+        if let Some(bytes) = spooling.and_then(|it| it.piece_bytes(replication.connection.server.version)) {
+            setup += &format!("; SET logical_decoding_work_mem = {}", bytes >> 10);
         }
         let round_trip =
             net::within(replication.options.query_timeout, replication.connection.round_trip(NEARBY)).await?;
@@ -99,6 +100,7 @@ impl Stream {
             sender_pid: 0,
             connection: replication.connection,
             connect_options: replication.options,
+            source: replication.source,
             attempt: replication.attempt,
             pace: Pace::new(&options, route, Instant::now()),
             receive_buffer: None,
@@ -145,6 +147,7 @@ impl Stream {
 struct Reader {
     connection: Connection,
     connect_options: ConnectOptions,
+    source: Option<Source>,
     options: StreamOptions,
     slot: SlotName,
     sender_pid: i32,
@@ -206,6 +209,9 @@ impl Reader {
         let may_recur = matches!(error, Error::Spool(_)) || !error.is_transient() || self.attempt.is_some();
         if let Some(spool) = self.spool.as_ref().filter(|_| may_recur) {
             spool.suspend_through(self.delivered);
+        }
+        if let (Error::Spool(_), Some(spooling)) = (error, &self.options.spooling) {
+            spooling.spare.replace(self.source.clone());
         }
     }
 
@@ -321,15 +327,19 @@ impl Reader {
             return Ok(false);
         };
         let is_our_server = format!("EXISTS (SELECT FROM pg_replication_slots WHERE {})", self.is_our_slot());
-        let check = async {
-            rule_out_rollbacks(&Source::connect(&self.connect_options).await?, &is_our_server, ids).await
-        };
+        let check = async { rule_out_rollbacks(&self.second_connection().await?, &is_our_server, ids).await };
         net::within(self.options.silence_limit / 4, check).await.map_err(|error| match error {
             Error::Spool(_) => error,
             _ => Error::Spool(format!("its savepoints could not be checked: {error}")),
         })?;
         self.spool.iter_mut().for_each(Spool::note_checked);
         Ok(true)
+    }
+
+    /// The session's own may be busy, so it is used only if Postgres has no other to give. To fail instead would give that one away too.
+    async fn second_connection(&self) -> Result<Source> {
+        let new = net::within(self.options.silence_limit / 8, Source::connect(&self.connect_options));
+        new.await.or_else(|error| self.source.clone().ok_or(error))
     }
 
     /// A condition on `pg_replication_slots`.
@@ -425,8 +435,7 @@ impl Reader {
              WHERE {} AND coalesce(wait_event_type, '') NOT IN ('Client', 'Activity')",
             self.is_our_slot()
         );
-        let working =
-            net::within(limit / 4, async { Source::connect(&self.connect_options).await?.query(&sql).await });
+        let working = net::within(limit / 4, async { self.second_connection().await?.query(&sql).await });
         // Bytes may have come meanwhile, or while this process was paused.
         if working.await.is_ok_and(|rows| !rows.is_empty())
             || self.connection.receive_waiting(self.pace.read_limit())? > 0

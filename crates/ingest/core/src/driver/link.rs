@@ -192,8 +192,9 @@ impl SourceLink {
                 let (source, history, own) =
                     (self.context.source.clone(), self.context.history, self.marker_connection.clone());
                 self.call(async move {
-                    own.get_or_try_init(|| source.connect(history))
-                        .await?
+                    // To end the session for want of a connection would give away the one that it has.
+                    own.get_or_init(|| source.connect(history).unwrap_or_else(|_| connection))
+                        .await
                         .control()
                         .emit_marker(&content)
                         .await?;

@@ -1,12 +1,12 @@
-//! The records of a large transaction's rows are read while it is open.
+//! Large transactions, which Postgres sends while they are open.
 #![cfg(target_os = "linux")]
 
 use std::fs;
 
 use bucketsync_row_index::TableId;
-use bucketsync_testkit::wait_for;
+use bucketsync_testkit::{Postgres, wait_for};
 
-use crate::support::{BY_LIST, ITEMS_BY_LIST, Rig};
+use crate::support::{BY_LIST, ITEMS, ITEMS_BY_LIST, Rig, insert_items};
 
 /// Of the files with no name in the row index's directory.
 fn nameless_bytes(rig: &Rig) -> u64 {
@@ -55,4 +55,60 @@ async fn an_open_transactions_records_are_read_ahead_and_nothing_of_it_is_served
             .await
             .unwrap();
     }
+}
+
+#[tokio::test]
+async fn an_import_with_a_savepoint_for_each_row_is_decoded_again_in_memory() {
+    let mut rig = Rig::new(&format!("{ITEMS} CREATE TABLE imported (id int PRIMARY KEY, v text)"));
+    rig.source.stream.spooling.as_mut().unwrap().piece_bytes = None;
+    rig.deploy(BY_LIST).await;
+    rig.change_leader().await;
+    let import = rig.postgres.client().await.unwrap();
+    let each = "BEGIN INSERT INTO imported VALUES (n, 'x'); EXCEPTION WHEN unique_violation THEN NULL; END;";
+    import
+        .batch_execute(&format!("BEGIN; DO $$ BEGIN FOR n IN 1..70000 LOOP {each} END LOOP; END $$"))
+        .await
+        .unwrap();
+    rig.catch_up().await;
+    rig.change_leader().await;
+    import.batch_execute("INSERT INTO items VALUES (1, 'a'); COMMIT").await.unwrap();
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+    let slow_spills = "SELECT coalesce(sum(spill_count), 0) FROM pg_stat_replication_slots
+        WHERE current_setting('server_version_num')::int < 170000";
+    assert_eq!(rig.sql(slow_spills), "0");
+}
+
+#[tokio::test]
+async fn savepoints_are_checked_while_postgres_gives_no_further_connection() {
+    let mut rig =
+        Rig::new(&format!("{ITEMS} CREATE ROLE sync LOGIN REPLICATION; GRANT SELECT ON items TO sync"));
+    rig.source.connection.user = "sync".into();
+    rig.change_leader().await;
+    rig.deploy(BY_LIST).await;
+    rig.catch_up().await;
+    rig.sql("ALTER ROLE sync CONNECTION LIMIT 1");
+    rig.sql(&format!("BEGIN; SAVEPOINT a; {} RELEASE a; COMMIT", insert_items(1, 3000)));
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+}
+
+#[tokio::test]
+async fn a_session_that_the_spool_ends_passes_its_connection_on() {
+    let schema = format!("{ITEMS} CREATE ROLE sync LOGIN REPLICATION; GRANT SELECT ON items TO sync");
+    let mut rig = Rig::on(Postgres::builder().setting("max_connections", "30").start().unwrap(), &schema);
+    rig.source.connection.user = "sync".into();
+    rig.source.stream.spooling.as_mut().unwrap().max_bytes = 1;
+    rig.change_leader().await;
+    rig.deploy(BY_LIST).await;
+    rig.catch_up().await;
+    // These take the superusers' reserve too, so the role gets none for those that it closes.
+    let mut pool = Vec::new();
+    while let Ok(client) = rig.postgres.client().await {
+        pool.push(client);
+    }
+    pool[0].batch_execute(&insert_items(1, 3000)).await.unwrap();
+    let has_all = async || {
+        pool.extend(rig.postgres.client().await);
+        (rig.disks.model.lock().published.served("by_list").count() == 3000).then_some(())
+    };
+    rig.until("the rows", has_all).await;
 }

@@ -12,8 +12,8 @@ mod rollbacks;
 mod tests;
 
 use std::collections::HashMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 
 use bucketsync_disk::{Dir, NamelessFiles};
 use bucketsync_postgres_api::Previews;
@@ -23,7 +23,7 @@ use self::file::SpoolFile;
 use self::previews::Previewer;
 pub(crate) use self::rollbacks::rule_out_rollbacks;
 use crate::pgoutput::{self, parse_message};
-use crate::{Error, Lsn, Message, Relation, Result};
+use crate::{Error, Lsn, Message, Relation, Result, Source};
 
 /// About 12 million rows of 300 bytes.
 const MAX_BYTES: u64 = 4 << 30;
@@ -31,6 +31,10 @@ const MAX_BYTES: u64 = 4 << 30;
 const FREE_SPACE_DIVISOR: u64 = 4;
 /// From this release on, Postgres leaves out a committed transaction that has nothing for us.
 const SKIPS_EMPTY: u32 = 150_000;
+/// Before this release, a full buffer that cannot be sent has Postgres search all subtransactions for each further change. An import
+/// with a savepoint for each row then takes minutes, so we do not make the buffer smaller than the server has it.
+const EVICTS_QUICKLY: u32 = 170_000;
+const PIECE_BYTES: u64 = 8 << 20;
 
 /// Where, and whether, a database's streams spool. Clones share the latter.
 #[derive(Clone, Debug)]
@@ -39,15 +43,44 @@ pub struct Spooling {
     pub files: NamelessFiles,
     /// For all open transactions together.
     pub max_bytes: u64,
-    /// Postgres sends open transactions once it has decoded this much of them. Commits wait for one such piece.
-    pub piece_bytes: u64,
+    /// Postgres sends open transactions once it has decoded this much of them. Commits wait for one such piece. By default it
+    /// depends on the server's version.
+    pub piece_bytes: Option<u64>,
     /// Streams that start below this position do not spool.
     suspended_below: Arc<AtomicU64>,
+    pub(crate) spare: SpareConnection,
+}
+
+/// That of a session which the spool has ended, until the next has begun. Postgres may have no other to give.
+#[derive(Clone, Default)]
+pub(crate) struct SpareConnection(Arc<Mutex<Option<Source>>>);
+
+impl SpareConnection {
+    pub fn replace(&self, source: Option<Source>) -> Option<Source> {
+        std::mem::replace(&mut self.0.lock().expect("nothing panics under this lock"), source)
+    }
+}
+
+impl std::fmt::Debug for SpareConnection {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        out.debug_struct("SpareConnection").finish_non_exhaustive()
+    }
 }
 
 impl Spooling {
     pub fn new(files: NamelessFiles) -> Self {
-        Self { files, max_bytes: MAX_BYTES, piece_bytes: 8 << 20, suspended_below: Arc::default() }
+        Self {
+            files,
+            max_bytes: MAX_BYTES,
+            piece_bytes: None,
+            suspended_below: Arc::default(),
+            spare: SpareConnection::default(),
+        }
+    }
+
+    /// `None` leaves the server's `logical_decoding_work_mem`.
+    pub(crate) fn piece_bytes(&self, server_version: u32) -> Option<u64> {
+        self.piece_bytes.or((server_version >= EVICTS_QUICKLY).then_some(PIECE_BYTES))
     }
 
     /// Before 14.7 and 15.2, Postgres never says that a transaction which it has begun to send was ended by a crash.

@@ -16,7 +16,7 @@ fn rows(first: u32, count: u32) -> String {
 
 fn spooling(directory: &tempfile::TempDir) -> Spooling {
     let mut spooling = Spooling::new(NamelessFiles::new(directory.path().into()));
-    spooling.piece_bytes = 64 << 10;
+    spooling.piece_bytes = Some(64 << 10);
     spooling
 }
 

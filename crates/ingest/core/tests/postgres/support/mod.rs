@@ -88,7 +88,7 @@ impl Rig {
         let (mut source, mut spooling) =
             (Database::new(source), Spooling::new(NamelessFiles::new(std::env::temp_dir())));
         // The least that Postgres allows, so that many transactions are spooled.
-        spooling.piece_bytes = 64 << 10;
+        spooling.piece_bytes = Some(64 << 10);
         source.stream.spooling = Some(spooling);
         let mut rig = Self { leader: Leader::new(Disks::holding(&[]), 1), postgres, source };
         rig.lead();
