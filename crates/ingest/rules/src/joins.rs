@@ -90,14 +90,14 @@ impl Hop {
     }
 }
 
-/// Whether a link's result starts with the values of this key.
-pub fn starts_with_key(result: &str, key: &str) -> bool {
-    let (values, mut text) = (read_tuple(result).unwrap_or_default(), String::new());
-    parts(key).into_iter().zip(&values).all(|(part, value)| {
-        text.clear();
+/// A link's result as a key would have its values, with a comma after each.
+pub fn as_key_parts(result: &str) -> String {
+    let mut text = String::new();
+    for value in &read_tuple(result).unwrap_or_default() {
         push_key(&mut text, value);
-        text == part
-    })
+        text.push(',');
+    }
+    text
 }
 
 pub(crate) fn parts(parameters: &str) -> Vec<&str> {

@@ -53,7 +53,7 @@ pub use access::{Excess, Schema};
 pub use compile::{ClientType, Fault, ParameterType};
 pub use diagnostic::{Diagnostic, Diagnostics, Place, Severity};
 pub use encode::{MAX_PARAMETER_BYTES, UNKNOWN_KEY, UNKNOWN_ROW, push_string};
-pub use joins::{Hop, QueryPlan, Role, starts_with_key};
+pub use joins::{Hop, QueryPlan, Role, as_key_parts};
 pub use masks::{Mask, MaskId, MaskKind, StarLimit};
 pub use plan::{Definition, DefinitionKind, Plan, Revision, ValueOptions};
 pub use querier::{Asker, JsonObject, Querier, Reference, StreamStatus, Subscription, SubscriptionError};

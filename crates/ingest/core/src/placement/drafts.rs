@@ -2,6 +2,7 @@
 
 use bucketsync_model::Period;
 use bucketsync_model::codec::{Malformed, Reader, put_bytes, put_varint};
+use bucketsync_rules::as_key_parts;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::index::record::DefinitionId;
@@ -26,6 +27,29 @@ pub struct Draft<'a> {
     pub object_id: &'a str,
     pub period: Period,
     pub data: &'a str,
+}
+
+/// The key and the result of a grant's draft, in a form that is compared without parsing.
+#[derive(Default)]
+pub struct Sides {
+    key: String,
+    result: String,
+}
+
+impl Sides {
+    pub(super) fn of(draft: &Draft) -> Self {
+        let parts = &draft.parameters[1..draft.parameters.len() - 1];
+        Self {
+            key: [parts, if parts.is_empty() { "" } else { "," }].concat(),
+            result: as_key_parts(draft.data),
+        }
+    }
+
+    /// Whether each one's result starts with the values of the other's key, as far as both go.
+    pub(super) fn mirror(&self, other: &Self) -> bool {
+        let agree = |a: &str, b: &str| if a.len() < b.len() { b.starts_with(a) } else { a.starts_with(b) };
+        agree(&self.result, &other.key) && agree(&other.result, &self.key)
+    }
 }
 
 impl<'a> Draft<'a> {

@@ -7,11 +7,13 @@
 mod drafts;
 mod links;
 
+use std::cell::OnceCell;
+
 use bucketsync_model::Period;
 use bucketsync_row_index::{Key, Value};
-use bucketsync_rules::{MAX_PARAMETER_BYTES, Role, starts_with_key};
+use bucketsync_rules::{MAX_PARAMETER_BYTES, Role};
 
-pub use self::drafts::Draft;
+pub use self::drafts::{Draft, Sides};
 pub use self::links::{Link, Links, unfinished_rows};
 use crate::IndexError;
 use crate::index::marks::{Mark, Marks};
@@ -49,6 +51,8 @@ pub struct Placer<'a> {
     pub row: Key,
     /// As they were after the row was last placed.
     pub marks: &'a Marks,
+    /// Of each draft, once a twin has to be searched for.
+    pub sides: OnceCell<Vec<Sides>>,
 }
 
 #[derive(Default)]
@@ -203,16 +207,24 @@ impl Placer<'_> {
         drafts: &'d [Draft],
     ) -> Option<&'d Draft<'d>> {
         let of = |definition| {
-            let rest = &drafts[drafts.partition_point(|it| it.definition < definition)..];
-            &rest[..rest.partition_point(|it| it.definition == definition)]
-        };
-        let is_twin = |it: &Draft| {
-            starts_with_key(it.data, draft.parameters) && starts_with_key(draft.data, it.parameters)
+            drafts.partition_point(|it| it.definition < definition)
+                ..drafts.partition_point(|it| it.definition <= definition)
         };
         let candidates = Some(of(definition)).filter(|it| it.len() <= MAX_SHARES)?;
+        let is_current = |it: &&Draft| it.period.contains(self.clock);
         // An element that is NULL has a draft on one side only.
-        let is_only_pair = candidates.len() == 1 && of(draft.definition).len() == 1;
-        candidates.iter().find(|it| it.period.contains(self.clock) && (is_only_pair || is_twin(it)))
+        if candidates.len() == 1 && of(draft.definition).len() == 1 {
+            return drafts[candidates].iter().find(is_current);
+        }
+        let sides = self.sides.get_or_init(|| {
+            let sides = |it: &Draft| match self.rules.joins().role(it.definition) {
+                Some(Role::Share { .. } | Role::Direct { .. }) => Sides::of(it),
+                _ => Sides::default(),
+            };
+            drafts.iter().map(sides).collect()
+        });
+        let own = &sides[drafts.partition_point(|it| it < draft)];
+        candidates.filter(|&it| sides[it].mirror(own)).map(|it| &drafts[it]).find(is_current)
     }
 
     fn direct_of<'d>(&self, share: &Draft, drafts: &'d [Draft]) -> Option<&'d Draft<'d>> {

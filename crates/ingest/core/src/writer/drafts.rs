@@ -110,7 +110,16 @@ impl Writer {
         room.set_aside(kept.len());
 
         let read = &|key: Key| self.overlay.get(key.into());
-        let placer = Placer { rules, read, seed: self.state.seed, clock, table, row: key, marks: &earlier };
+        let placer = Placer {
+            rules,
+            read,
+            seed: self.state.seed,
+            clock,
+            table,
+            row: key,
+            marks: &earlier,
+            sides: Default::default(),
+        };
         let mut placement = placer.place(&drafts, room)?;
         marks.marks = std::mem::take(&mut placement.marks);
         if !ends.is_empty() {

@@ -4,8 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
+use bucketsync_ingest::inspect::PreviewRequest;
+use bucketsync_ingest::{Refusal, Reply, Request};
 use bucketsync_model::BatchBuilder;
 use bucketsync_row_index::{Changes, Key};
+use bucketsync_rules::Asker;
 
 use crate::support::{Disks, Rig};
 
@@ -152,4 +155,59 @@ async fn large_joined_rows_are_tidied_at_the_logs_pace() {
     rig.until("the drafts to shrink", async || is_tidy().then_some(())).await;
     rig.assert_serves("images", "SELECT jsonb_build_array('ada'), to_jsonb(photos) FROM photos").await;
     assert_was_paced(&rig);
+}
+
+#[tokio::test]
+async fn a_dry_run_samples_fewer_tablets_than_would_outgrow_its_memory() {
+    let mut rig = Rig::new(
+        "CREATE TABLE orders (id int PRIMARY KEY, owner text); CREATE TABLE photos (id int PRIMARY KEY, order_id int);
+         INSERT INTO orders SELECT n, least(n / 1000, 16) FROM generate_series(0, 39999) n;
+         INSERT INTO photos SELECT n, n * 1000 FROM generate_series(0, 15) n",
+    );
+    rig.options.dry_run_bytes = 2 << 20;
+    rig.change_leader().await;
+    let config = "{config: {edition: 3}, streams: {s: {auto_subscribe: true,
+        query: SELECT id FROM photos WHERE order_id IN (SELECT id FROM orders WHERE owner = auth.user_id())}}}";
+    rig.deploy(config).await;
+    let dry_run = async |users: std::ops::Range<u64>| {
+        let asker = |user: u64| {
+            let claims = serde_json::from_value(serde_json::json!({"sub": user.to_string()})).unwrap();
+            Asker { claims, parameters: Default::default(), defaults: true, subscriptions: Vec::new() }
+        };
+        let (config, tablets) = (config.replacen("SELECT id", "SELECT *", 1), users.end - users.start);
+        let (sample, limits) = (users.map(asker).collect(), Default::default());
+        rig.ask(Request::Preview(
+            PreviewRequest { config, before_migration: false, tablets, sample, limits }.into(),
+        ))
+        .await
+    };
+    let Ok(Reply::Preview(preview)) = dry_run(0..16).await else { panic!("it was refused") };
+    assert_eq!((preview.fleet.tablets, preview.fleet.sampled), (16, 4));
+    assert!(matches!(dry_run(16..17).await, Err(Refusal::Invalid(why)) if why.contains("tuning.memory_mb")));
+}
+
+/// Here and in the next test, the square of the size would take far longer than a test waits.
+#[tokio::test]
+async fn a_commit_places_a_row_once_for_all_its_parents() {
+    let schema = "CREATE TABLE assets (id int PRIMARY KEY, owner text); CREATE TABLE campaigns (id int PRIMARY KEY, assets int[]);
+        INSERT INTO assets SELECT generate_series(1, 30000), 'ada'";
+    let config = "{config: {edition: 3}, streams: {s: {query:
+        SELECT id FROM campaigns WHERE assets && (SELECT id FROM assets WHERE owner = auth.user_id())}}}";
+    let rig = Rig::start(schema, config).await;
+    rig.sql("INSERT INTO campaigns SELECT 1, array_agg(id) FROM assets; UPDATE assets SET owner = 'bo'");
+    rig.assert_serves("s", "SELECT jsonb_build_array('bo'), jsonb_build_object('id', id) FROM campaigns")
+        .await;
+}
+
+#[tokio::test]
+async fn a_parent_with_many_members_is_updated_without_parsing_each_pair() {
+    let schema = "CREATE TABLE channels (id int PRIMARY KEY, members text[]); CREATE TABLE messages (id int PRIMARY KEY, channel int);
+        INSERT INTO channels SELECT 1, array_agg(md5(u::text)) FROM generate_series(1, 250) u;
+        INSERT INTO messages VALUES (1, 1)";
+    let config = "{config: {edition: 3}, streams: {s: {query:
+        SELECT id FROM messages WHERE channel IN (SELECT id FROM channels WHERE auth.user_id() IN members)}}}";
+    let rig = Rig::start(schema, config).await;
+    rig.sql(&"UPDATE channels SET id = id;".repeat(2000));
+    rig.catch_up().await;
+    assert_eq!(rig.verify(false).await.rows_differing, 0);
 }

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use self::inner::Results;
 pub(crate) use self::inner::Verdict;
+use crate::compile::looked_up_ends;
 use crate::encode::{UNKNOWN_ROW, push_keys, read_tuple};
 use crate::expr::{Clock, Expr, Failure, Outcome, is_true, json};
 use crate::plan::{Grant, Route, Slot, Step};
@@ -31,11 +32,13 @@ const BYTES_PER_STEP: usize = 64;
 const BYTES_PER_BUCKET: usize = 400;
 /// A reference in a checkpoint, such as `{"sub":100},`.
 pub const REFERENCE_BYTES: usize = 12;
+/// What a position takes in a request, besides its parameters. It is counted for the buckets that ends add past the limit.
+const POSITION_BYTES: usize = 64;
 
 /// What one tablet may cost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Limits {
-    /// Distinct buckets.
+    /// Distinct buckets. Those of ends, of which one key may have 150 at any time, count only towards [`Limits::bytes`].
     pub buckets: usize,
     /// Distinct lookup keys, and distinct rows under any one of them.
     pub lookup_results: usize,
@@ -252,7 +255,20 @@ impl Querier {
     ) -> Walk<'a> {
         let (route, connection_values, fresh_start) =
             (&grant.route, &*self.connection_values, fresh_start(grant));
-        Walk { plan, stream, grant, route, arguments: None, instance, connection_values, fresh_start, clock }
+        let leads_to_ends =
+            matches!(route.steps.last(), Some(Step::Require(_))) && looked_up_ends(route).next().is_some();
+        Walk {
+            plan,
+            stream,
+            grant,
+            route,
+            arguments: None,
+            instance,
+            connection_values,
+            fresh_start,
+            leads_to_ends,
+            clock,
+        }
     }
 }
 
@@ -308,6 +324,8 @@ pub(crate) struct Search<'a> {
     /// Those would all find the same, so they are followed together.
     repeats: BTreeMap<String, u32>,
     found: Found,
+    /// How many of those are for the rows that end at one time.
+    ends: usize,
     /// What the innermost tree or denial has come to so far.
     results: Results,
     /// What each of the current walk's trees and denials came to, by its address and its arguments.
@@ -327,6 +345,7 @@ pub(crate) struct Walk<'a> {
     instance: Instance<'a>,
     connection_values: &'a [InputValue],
     fresh_start: Option<(usize, usize)>,
+    leads_to_ends: bool,
     pub(crate) clock: Option<&'a Clock>,
 }
 
@@ -398,6 +417,7 @@ impl<'a> Search<'a> {
             weight: 1,
             repeats: BTreeMap::new(),
             found: Found::new(),
+            ends: 0,
             results: Results::default(),
             known_results: BTreeMap::new(),
             reasons,
@@ -525,6 +545,13 @@ impl<'a> Search<'a> {
                 self.count_path(&lookup, outer);
             }
             Some(Step::Tree(tree)) => {
+                self.spend(walk, 1)?;
+                for step in &walk.route.steps[step..] {
+                    let Step::Tree(tree) = step else { break };
+                    if self.grow(walk, tree)?.rows.is_empty() {
+                        return Ok(());
+                    }
+                }
                 for row in self.grow(walk, tree)?.rows.values() {
                     self.follow(
                         walk,
@@ -595,11 +622,12 @@ impl<'a> Search<'a> {
     fn grant(&mut self, walk: &Walk, parameters: String, frame: Option<&Frame>) -> Result<(), LimitError> {
         let (reference, definition, priority) =
             (walk.instance.reference, walk.grant.definition, walk.priority());
-        let mut bytes = 0;
+        let (mut bytes, is_past_limit) = (0, self.found.len() >= self.limits.buckets);
         let mut entry = match self.found.entry((definition, parameters)) {
             Entry::Occupied(entry) => entry,
             Entry::Vacant(entry) => {
-                bytes += entry.key().1.len();
+                bytes += entry.key().1.len() + if is_past_limit { POSITION_BYTES } else { 0 };
+                self.ends += usize::from(walk.leads_to_ends);
                 entry.insert_entry((priority, Vec::with_capacity(1), 0))
             }
         };
@@ -623,7 +651,7 @@ impl<'a> Search<'a> {
                 });
             }
         }
-        walk.check(self.found.len(), self.limits.buckets, "buckets")?;
+        walk.check(self.found.len() - self.ends, self.limits.buckets, "buckets")?;
         self.keep(walk, bytes)
     }
 }

@@ -191,6 +191,25 @@ fn distinct_ends_count_towards_the_limits_only_while_spares_are_served() {
 }
 
 #[test]
+fn near_ends_count_only_towards_the_bytes_of_a_request() {
+    let query = "SELECT * FROM offers WHERE zone IN (SELECT zone FROM members WHERE who = auth.user_id()) \
+                 AND to_timestamp(until) > now()";
+    let mut world = World::new(compile(&stream(query)));
+    world.scratch = Scratch::at(0);
+    let members = |who: &'static str, zones| (0..zones).map(move |zone| json!({"who": who, "zone": zone}));
+    let offers = (0..60_000).map(|n| json!({"id": n, "zone": n % 500, "until": 100 + n / 500 * 4}));
+    let members = Vec::from_iter(members("ada", 300).chain(members("bo", 500)));
+    world.fill(json!({"members": members, "offers": Vec::from_iter(offers)}));
+    let buckets = |who| {
+        let mut querier = world.querier(&user(who));
+        querier.set_time(0);
+        let buckets = querier.resolve(&world.plan, Limits::default(), world.lookup());
+        buckets.map(|it| it.len()).map_err(|error| error.is_about_size())
+    };
+    assert_eq!([buckets("ada"), buckets("bo")], [Ok(300 * 122), Err(true)]);
+}
+
+#[test]
 fn ends_on_the_hour_take_buckets_only_for_short_grants() {
     let query = "SELECT * FROM docs WHERE who = auth.user_id() AND to_timestamp(since) <= now() AND to_timestamp(until) > now()";
     let mut world = World::new(compile(&stream(query)));

@@ -99,3 +99,13 @@ fn entries_that_nest_or_multiply_without_bound_are_refused() {
         assert!(errors.contains(message), "{errors}");
     }
 }
+
+#[test]
+fn trees_do_not_multiply_for_a_user_whose_last_one_is_empty() {
+    let tree = |seed| format!("(WITH RECURSIVE mine AS ({seed} UNION {ROUND}) SELECT unit FROM mine)");
+    let (full, empty) = (tree(SEED.to_owned()), tree(SEED.replace("grants", "accounts")));
+    let query = format!("SELECT * FROM t WHERE a IN {full} AND b IN {full} AND c IN {full} AND d IN {empty}");
+    let (sender, outcome) = std::sync::mpsc::channel();
+    std::thread::spawn(move || sender.send(World::of(&stream(&query), ring(4000)).resolve(&user("ada"))));
+    assert_eq!(outcome.recv_timeout(std::time::Duration::from_secs(120)), Ok(Vec::new()));
+}
