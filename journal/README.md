@@ -440,6 +440,10 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [An upload over a slow link never ended, and a download could change objects](bug-an-upload-over-a-slow-link-never-ended.md)
 - [Another cluster's record made old disks ignore their own archive](bug-another-clusters-record-hid-the-archive.md)
 - [No replay was proven on MySQL or MongoDB](bug-no-replay-was-proven-on-mysql-or-mongodb.md)
+- [Links outgrew an entry, and ingest stopped for good](bug-links-outgrew-an-entry.md)
+- [One statement outgrew the leader's memory](bug-one-statement-outgrew-the-leader.md)
+- [Savepoints stopped all sync, in two ways](bug-savepoints-stopped-sync.md)
+- [Work that grew with a square, or never ended](bug-work-that-grew-with-a-square.md)
 - [One hung upload gave the next two hours](bug-one-hung-upload-gave-the-next-two-hours.md)
 - [Tests raced with a proxy and a browser](bug-tests-raced-with-a-proxy.md)
 - [The judge held an early barrier to the archive](bug-the-judge-held-an-early-barrier-to-the-archive.md)

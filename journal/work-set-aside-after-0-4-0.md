@@ -9,10 +9,10 @@ replays on MySQL and MongoDB, and cold starts beside a hung archive or another c
 | One loop of live updates for each core | Replaced the shared gate | No gain in CPU |
 | Deflate with AVX-512 | Compressed gzip downloads in about half the time | |
 | Background work yields a slow disk | `verify` and deploys delayed others under 1 s as a rule, where it had been 33 to 198 s | It caused two bugs of its own |
-| Reading ahead in rounds, with larger filters | Fewer reads for a large commit | It also bounded the memory for wide records, which is still to be done here: an open `DELETE` took a leader from 75 to 201 MB |
+| Reading ahead in rounds, with larger filters | Fewer reads for a large commit | It also bounded the memory for wide records, which [has been done here another way](bug-one-statement-outgrew-the-leader.md) |
 | Repairs by fingerprint, and fewer merges in a first copy | Quicker copies | The second ran a node out of files |
 | Serving before a restore has caught up | A lease bounded what the lost cluster had read | It served rows whose revocation was in the backlog |
 | The server on a simulated kernel | Seeded tests of serving | A second reader rejected its limits on waits |
 | Patches to revocations in holds | Passed more of them through | That design is withdrawn |
 
-The cache of busy records also gave back less memory than it counted, and took more. That fix rests on the rewritten cache, and is still to be made here.
+The cache of busy records also gave back less memory than it counted, and took more. Those faults were of the rewritten cache, which changed its size. The one here does not.
