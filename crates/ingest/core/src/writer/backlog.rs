@@ -117,9 +117,9 @@ impl Backlog {
         self.served.extend(begun.flat_map(|it| it.links).chain(std::mem::take(&mut self.unserved)));
     }
 
-    /// Begins a pass if links are waiting that are at least so urgent, and go before the pass at hand.
-    pub fn take_waiting_links(&mut self, least: Urgency) {
-        let may_begin = |urgency| least <= urgency && self.urgency() < Some(urgency);
+    /// Begins a pass if links are waiting that are wanted or immediate, and go before the pass at hand.
+    pub fn take_waiting_links(&mut self, wanted: Urgency) {
+        let may_begin = |urgency| wanted == urgency && self.urgency() < Some(urgency);
         let (urgency, links) =
             if self.waiting() >= MAX_WAITING_LINKS || self.served.contains(&unfinished_rows().members()) {
                 self.served.extend(std::mem::take(&mut self.unserved));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use bucketsync_ingest::inspect::PreviewRequest;
+use bucketsync_ingest::PreviewRequest;
 use bucketsync_ingest::{Refusal, Reply, Request};
 use bucketsync_model::BatchBuilder;
 use bucketsync_row_index::{Changes, Key};
@@ -61,8 +61,8 @@ async fn a_row_may_read_more_links_than_an_entry_holds_and_a_new_leader_finishes
         rig.lead();
         rig.assert_serves("promoted", expected).await;
     }
-    // Each of the deleted assortments had drafts.
-    assert_eq!(entries_of_joins(&rig), unread - 1000);
+    // Each of the deleted assortments had drafts, and a place among its link's members.
+    assert_eq!(entries_of_joins(&rig), unread - 2000);
     let largest = rig.disks.entries.lock()[entries..].iter().map(|(_, changes)| changes.len()).max();
     assert!(largest < Some(2 << 20), "an entry changed {largest:?} bytes of the row index");
 }
@@ -83,7 +83,7 @@ fn expiring() -> (&'static str, String) {
     (schema, format!("config: {{edition: 3}}\nstreams:\n{}", String::from_iter((0..8).map(stream))))
 }
 
-const NOTES: &str = "SELECT jsonb_build_array(owner), jsonb_build_object('id', notes.id)
+const NOTES: &str = "SELECT jsonb_build_array(owner, 0), jsonb_build_object('id', notes.id)
     FROM notes JOIN orders ON orders.id = order_id WHERE ends > now()";
 
 #[tokio::test]
