@@ -444,6 +444,8 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [One statement outgrew the leader's memory](bug-one-statement-outgrew-the-leader.md)
 - [Savepoints stopped all sync, in two ways](bug-savepoints-stopped-sync.md)
 - [Work that grew with a square, or never ended](bug-work-that-grew-with-a-square.md)
+- [A write during a detach crashed Postgres four times](bug-a-detach-crashed-postgres-four-times.md)
+- [One name stopped every checkpoint in `EUC_JP`](bug-unconvertible-name-in-euc-jp.md)
 - [One hung upload gave the next two hours](bug-one-hung-upload-gave-the-next-two-hours.md)
 - [Tests raced with a proxy and a browser](bug-tests-raced-with-a-proxy.md)
 - [The judge held an early barrier to the archive](bug-the-judge-held-an-early-barrier-to-the-archive.md)

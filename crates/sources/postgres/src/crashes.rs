@@ -3,6 +3,7 @@
 //! Under a publication of all tables with `publish_via_partition_root`, the WAL sender crashes on a write to a partition
 //! whose detach is pending, and the whole server restarts. Only a new slot gets past that write. A crash is put down to
 //! the stream if that had neither caught up nor been told to end, and only several in a row at one position count.
+//! While a detach is pending, one crash with no goodbye is enough.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
@@ -27,23 +28,25 @@ struct History {
 }
 
 /// One stream.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct Attempt {
     position: Lsn,
     /// When the server last reset its statistics, as it does in every crash recovery.
     recovered_at: String,
     wal_end: Lsn,
-    is_blameless: AtomicBool,
+    has_caught_up: AtomicBool,
+    was_told_to_end: AtomicBool,
 }
 
 impl Attempt {
     pub(crate) fn note_delivered(&self, position: Lsn) {
-        self.is_blameless.fetch_or(position >= self.wal_end, Ordering::Relaxed);
+        self.has_caught_up.fetch_or(position >= self.wal_end, Ordering::Relaxed);
     }
 
     /// A sender says goodbye at a shutdown, and when another process has crashed.
     pub(crate) fn note_report(&self, report: &Error) {
-        self.is_blameless.fetch_or(report.has_code("57P01") || report.has_code("57P02"), Ordering::Relaxed);
+        self.was_told_to_end
+            .fetch_or(report.has_code("57P01") || report.has_code("57P02"), Ordering::Relaxed);
     }
 }
 
@@ -69,7 +72,7 @@ impl CrashWatch {
         let (rows, wal_end) = (replication.query(FACTS).await?, replication.flushed().await?);
         let row = Row::first(&rows)?;
         let (recovered_at, is_detaching) = (row.get(0)?, row.get::<u64>(1)? > 0);
-        let attempt = Arc::new(Attempt { position, recovered_at, wal_end, is_blameless: false.into() });
+        let attempt = Arc::new(Attempt { position, recovered_at, wal_end, ..Attempt::default() });
         replication.attempt = Some(attempt.clone());
         self.0.lock().expect("nothing panics under this lock").admit(attempt, slot, is_detaching)
     }
@@ -78,7 +81,9 @@ impl CrashWatch {
 impl History {
     fn admit(&mut self, next: Arc<Attempt>, slot: &SlotName, is_detaching: bool) -> Result<()> {
         self.crashes = match self.last.replace(next.clone()) {
-            Some(last) if last.position == next.position && !last.is_blameless.load(Ordering::Relaxed) => {
+            Some(last) if last.was_told_to_end.load(Ordering::Relaxed) => 0,
+            Some(last) if is_detaching && last.recovered_at != next.recovered_at => CRASHES_PER_SLOT,
+            Some(last) if last.position == next.position && !last.has_caught_up.load(Ordering::Relaxed) => {
                 self.crashes + u32::from(last.recovered_at != next.recovered_at)
             }
             _ => 0,
@@ -114,7 +119,7 @@ mod tests {
             position: Lsn(position),
             recovered_at: recoveries.to_string(),
             wal_end: Lsn(100),
-            is_blameless: false.into(),
+            ..Attempt::default()
         });
         history.admit(attempt.clone(), &SlotName::new("", 1)?, is_detaching).map(|()| attempt)
     }
@@ -124,19 +129,26 @@ mod tests {
         let [mut cut_off, mut advancing, mut caught_up, mut told] = <[History; 4]>::default();
         for round in 0..10 {
             start(&mut cut_off, 1, 0, true).unwrap();
-            start(&mut advancing, round, round, true).unwrap();
-            start(&mut caught_up, 1, round, true).unwrap().note_delivered(Lsn(100));
+            start(&mut advancing, round, round, false).unwrap();
+            start(&mut caught_up, 1, round, false).unwrap().note_delivered(Lsn(100));
             start(&mut told, 1, round, true).unwrap().note_report(&Error::server("57P02", "", None, None));
         }
+    }
+
+    #[test]
+    fn three_crashes_at_one_position_cost_the_slot_after_the_detach_has_ended() {
+        let mut history = History::default();
+        for round in 0..3 {
+            start(&mut history, 1, round, false).unwrap().note_delivered(Lsn(99));
+        }
+        assert!(matches!(start(&mut history, 1, 3, false), Err(Error::Gap { .. })));
     }
 
     #[test]
     fn a_second_slot_that_crashes_the_server_waits_for_the_detach() {
         let mut history = History::default();
         let mut crash_at = |position| {
-            for round in 0..3 {
-                start(&mut history, position, round, true).unwrap().note_delivered(Lsn(99));
-            }
+            start(&mut history, 0, 2, position > 1).unwrap().note_delivered(Lsn(100));
             start(&mut history, position, 3, true)
         };
         assert!(matches!(crash_at(1), Err(Error::Gap { .. })));

@@ -2,6 +2,8 @@
 //!
 //! One such name would fail a whole description, so its bytes are replaced.
 
+use postgres_protocol::escape::escape_literal;
+
 use crate::net::{Connection, Row};
 use crate::{Error, Result};
 
@@ -10,22 +12,37 @@ pub(crate) enum Encoding {
     Convertible,
     /// `SQL_ASCII`, whose text is any bytes.
     Raw,
-    /// One byte a character, and some may stand for none. The session's `bucketsync.gaps` lists those.
+    /// Some characters may have no equal in Unicode. The session's `bucketsync.gaps` lists those that are known.
     WithGaps,
 }
 
 const KIND: &str = "
-    SELECT getdatabaseencoding() = 'SQL_ASCII', pg_encoding_max_length(pg_char_to_encoding(getdatabaseencoding())) = 1
-           AND EXISTS (SELECT FROM pg_language WHERE lanname = 'plpgsql' AND has_language_privilege(oid, 'USAGE'))";
+    SELECT getdatabaseencoding() = 'SQL_ASCII',
+           EXISTS (SELECT FROM pg_language WHERE lanname = 'plpgsql' AND has_language_privilege(oid, 'USAGE')),
+           pg_encoding_max_length(pg_char_to_encoding(getdatabaseencoding())) = 1, set_config('bucketsync.gaps', '', false)";
+const HIGH_BYTES: &str = r"SELECT set_byte('\x00', 0, byte) FROM generate_series(128, 255) byte";
 
-const FIND_GAPS: &str = r"
-    DO $$ DECLARE gaps bytea := ''; BEGIN
-        FOR byte IN 128..255 LOOP
-            BEGIN PERFORM convert(set_byte('\x00', 0, byte), getdatabaseencoding(), 'UTF8');
-            EXCEPTION WHEN untranslatable_character THEN gaps := gaps || set_byte('\x00', 0, byte); END;
-        END LOOP;
-        PERFORM set_config('bucketsync.gaps', encode(gaps, 'hex'), false);
-    END $$";
+/// SQL that adds to the session's gaps those of some characters, which a query gives as `bytea`.
+fn find_gaps(characters: &str) -> String {
+    let block = format!(
+        "DECLARE gaps bytea := decode(current_setting('bucketsync.gaps'), 'hex'); tried_character bytea; BEGIN
+            FOR tried_character IN {characters} LOOP
+                BEGIN PERFORM convert(tried_character, getdatabaseencoding(), 'UTF8');
+                EXCEPTION WHEN untranslatable_character THEN gaps := gaps || tried_character; END;
+            END LOOP;
+            PERFORM set_config('bucketsync.gaps', encode(gaps, 'hex'), false);
+        END"
+    );
+    format!("DO {}", escape_literal(&block))
+}
+
+/// The same for the characters in a query's rows. An encoding with several bytes a character has too many to try all.
+pub(crate) fn find_gaps_in(sql: &str) -> String {
+    find_gaps(&format!(
+        "SELECT DISTINCT convert_to(letter, getdatabaseencoding())
+         FROM ({sql}) result, unnest(string_to_array(to_json(result)::text, NULL)) letter WHERE octet_length(letter) > 1"
+    ))
+}
 
 impl Encoding {
     pub async fn of(connection: &mut Connection) -> Result<Self> {
@@ -34,9 +51,10 @@ impl Encoding {
         }
         let rows = connection.query(KIND).await?;
         let is = |column| Ok::<_, Error>(Row::first(&rows)?.get::<char>(column)? == 't');
-        Ok(match (is(0)?, is(1)?) {
-            (true, _) => Self::Raw,
-            (_, true) => connection.query(FIND_GAPS).await.map(|_| Self::WithGaps)?,
+        Ok(match (is(0)?, is(1)?, is(2)?) {
+            (true, ..) => Self::Raw,
+            (_, true, true) => connection.query(&find_gaps(HIGH_BYTES)).await.map(|_| Self::WithGaps)?,
+            (_, true, false) => Self::WithGaps,
             _ => Self::Convertible,
         })
     }

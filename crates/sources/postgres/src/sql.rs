@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use tokio_postgres::{Client, SimpleQueryMessage};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::encoding::Encoding;
+use crate::encoding::{Encoding, find_gaps_in};
 use crate::key_match::Equalities;
 use crate::net::{self, Connection, Row};
 use crate::{ConnectOptions, Error, Field, Result, Tuple};
@@ -75,7 +75,14 @@ impl Source {
 
     /// Runs one query, and reads each row into the struct whose fields are named as its columns.
     pub(crate) async fn query_as<T: DeserializeOwned>(&self, sql: &str) -> Result<Vec<T>> {
-        let rows = self.query(&as_json(sql, self.encoding)).await?;
+        const UNTRANSLATABLE: &str = "22P05";
+        let json = as_json(sql, self.encoding);
+        let rows = match (self.query(&json).await, self.encoding) {
+            (Err(error), Encoding::WithGaps) if error.has_code(UNTRANSLATABLE) => {
+                self.query(&format!("{}; {json}", find_gaps_in(sql))).await?
+            }
+            (rows, _) => rows?,
+        };
         rows.iter().map(|row| from_json(row, self.encoding)).collect()
     }
 }

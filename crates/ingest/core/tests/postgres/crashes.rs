@@ -50,6 +50,26 @@ async fn a_write_during_a_concurrent_detach_does_not_crash_postgres_for_ever() {
 }
 
 #[tokio::test]
+async fn a_stream_that_has_crashed_postgres_during_a_detach_does_not_read_that_write_again() {
+    let rig = start().await;
+    let (reader, detacher) = (rig.postgres.client().await.unwrap(), rig.postgres.client().await.unwrap());
+    reader.batch_execute("BEGIN; SELECT FROM items").await.unwrap();
+    let write = async {
+        let is_pending = async || {
+            (rig.sql("SELECT count(*) FROM pg_inherits WHERE inhdetachpending") == "1").then_some(())
+        };
+        rig.until("the detach to begin", is_pending).await;
+        _ = rig.try_sql("UPDATE gone SET body = 'direct'");
+    };
+    _ = tokio::join!(detacher.batch_execute("ALTER TABLE items DETACH PARTITION gone CONCURRENTLY"), write);
+    let count = |text| rig.postgres.log().matches(text).count();
+    rig.until("a new slot", async || (count("command: CREATE_REPLICATION_SLOT") > 1).then_some(())).await;
+    rig.sql("ALTER TABLE items DETACH PARTITION gone FINALIZE");
+    rig.comes_to_serve("by_list", ITEMS_BY_LIST).await;
+    assert_eq!(count("terminated by signal"), 1);
+}
+
+#[tokio::test]
 async fn crashes_that_the_stream_did_not_cause_keep_the_slot() {
     let mut rig = start().await;
     for round in 0..5 {

@@ -85,10 +85,10 @@ async fn encoded(encoding: &str, schema: &str) -> Rig {
 
 #[tokio::test]
 async fn a_name_that_cannot_be_printed_stops_no_other_table() {
-    for encoding in ["WIN1252", "SQL_ASCII"] {
+    for (encoding, name) in [("WIN1252", "81"), ("SQL_ASCII", "81"), ("EUC_JP", "a4a2a9a1")] {
         let rig = encoded(encoding, ITEMS).await;
         let ddl = format!(
-            "DO $$ BEGIN EXECUTE format('CREATE TABLE %I ()', convert_from('\\x81', '{encoding}')); END $$"
+            "DO $$ BEGIN EXECUTE format('CREATE TABLE %I ()', convert_from('\\x{name}', '{encoding}')); END $$"
         );
         rig.postgres.sql(&ddl).unwrap();
         rig.sql(&insert_items(1, 3));
