@@ -137,6 +137,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [Who uploads the image](who-uploads-the-image.md) | Current |
 | [A takeover in ten round trips](a-takeover-in-ten-round-trips.md) | Current |
 | [Restoring the archive when the source keeps no record](archive-without-a-record.md) | Current |
+| [Starting only on evidence](starting-only-on-evidence.md) | Current |
 
 ## Load and memory
 
@@ -389,6 +390,9 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [Wrong clocks made a cold start pick the older branch](bug-wrong-clocks-pick-the-older-branch.md)
 - [A claim that was no number hid other grants](bug-a-claims-word-hid-other-grants.md)
 - [An archive that was away for 2 s undid a deploy](bug-an-absent-archive-undid-a-deploy.md)
+- [A cold start left out the best disk](bug-a-cold-start-left-out-the-best-disk.md)
+- [A node followed a rival of its own history](bug-a-node-followed-a-rival-of-its-own-history.md)
+- [A restore passed over a sound archive](bug-a-restore-passed-over-a-sound-archive.md)
 - [Infinity was the end of 9999, and no claim could name a far date](bug-infinity-was-the-end-of-9999.md)
 - [Emptied voters started afresh beside a learner that had everything](bug-emptied-voters-ignored-a-learner.md)
 - [A revoked device got rows that were written after its revocation](bug-rows-after-a-revocation.md)

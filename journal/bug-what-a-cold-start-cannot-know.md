@@ -1,7 +1,7 @@
 # Four things that a cold start cannot know
 
 All four were known limits. The second is fixed by [bookmarks](the-tablet-says-which-history-it-is-from.md) unless the nodes' memory is restored too, and the others are open. Independent tests by a model reproduced the first three. The designs below were worked through on
-paper.
+paper. [Starting only on evidence](starting-only-on-evidence.md) later took up the third and the fourth.
 
 ## A second cluster
 
@@ -46,7 +46,7 @@ The two that are present have the very disks that a power cut would have left be
 | Wait only if Postgres shows a loss | It shows none for the last second. And the absent voter may never return, so the cluster would stay down to spare a download. |
 | Do not count an empty disk | It mends that half, at the same price, and a restored disk still counts. |
 
-Test: `forgetting::known_issue_a_majority_with_a_restored_disk_loses_what_only_the_absent_voter_holds`. The simulation's excuse for this stays.
+Test of what is left: `forgetting::known_issue_a_backup_younger_than_the_marks_loses_what_only_the_absent_voter_holds`.
 
 ## A voter that has just taken a copy
 

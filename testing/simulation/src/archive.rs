@@ -32,6 +32,8 @@ pub struct Trouble {
     pub hangs: bool,
     /// Nothing can be created, so the archive lags.
     pub is_full: bool,
+    /// It seems empty, and nothing can be created.
+    pub is_unmounted: bool,
     /// In milliseconds, besides the usual.
     pub delay: u64,
 }
@@ -89,6 +91,10 @@ impl Connection {
         self.travel().await.and(reply)
     }
 
+    fn objects(&self) -> Arc<InMemory> {
+        if self.archive.trouble.lock().is_unmounted { Arc::default() } else { self.archive.objects.clone() }
+    }
+
     fn note_change(&self) {
         *self.archive.changes.lock().entry(self.node).or_default() += 1;
     }
@@ -104,7 +110,8 @@ impl fmt::Display for Connection {
 impl ObjectStore for Connection {
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
         let put = async {
-            if self.archive.trouble.lock().is_full {
+            let Trouble { is_full, is_unmounted, .. } = *self.archive.trouble.lock();
+            if is_full || is_unmounted {
                 return Err(failure("it is full"));
             }
             self.archive.objects.put_opts(path, payload, options).await.inspect(|_| self.note_change())
@@ -117,7 +124,7 @@ impl ObjectStore for Connection {
             // So that even a tiny image takes a while to arrive.
             sleep(Duration::from_millis(400)).await;
         }
-        self.call(self.archive.objects.get_opts(path, options)).await
+        self.call(async { self.objects().get_opts(path, options).await }).await
     }
 
     fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
@@ -134,7 +141,7 @@ impl ObjectStore for Connection {
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
         let (this, prefix) = (self.clone(), prefix.cloned());
-        let list = async move { this.call(async { Ok(this.archive.objects.list(prefix.as_ref())) }).await };
+        let list = async move { this.call(async { Ok(this.objects().list(prefix.as_ref())) }).await };
         stream::once(list).try_flatten().boxed()
     }
 

@@ -8,7 +8,7 @@ use bucketsync_cluster::{Owner, rehearse_restore_on};
 use bucketsync_sim_disk::SimDisk;
 use tokio::runtime::{Builder, Runtime};
 
-use crate::archive::{SimArchive, Trouble};
+use crate::archive::SimArchive;
 use crate::judge::Judge;
 use crate::machine::SimMachine;
 
@@ -34,7 +34,6 @@ struct Restored {
 pub struct Audit {
     runtime: Runtime,
     heads: Vec<Restored>,
-    troubled_at: u64,
     /// As of the last tick.
     record: Option<Owner>,
 }
@@ -42,12 +41,7 @@ pub struct Audit {
 impl Audit {
     pub fn new() -> Self {
         let runtime = Builder::new_current_thread().enable_time().start_paused(true).build();
-        Self {
-            runtime: runtime.expect("a runtime can be built"),
-            heads: Vec::new(),
-            troubled_at: 0,
-            record: None,
-        }
+        Self { runtime: runtime.expect("a runtime can be built"), heads: Vec::new(), record: None }
     }
 
     pub fn head(&self) -> Option<&Header> {
@@ -61,9 +55,6 @@ impl Audit {
 
     /// Call it at every tick.
     pub fn review(&mut self, archive: &SimArchive, record: Option<Owner>, judge: &mut Judge) {
-        if *archive.trouble.lock() != Trouble::default() {
-            self.troubled_at = judge.now;
-        }
         let before = std::mem::replace(&mut self.record, record);
         if let Some(record) = self.record.as_ref().filter(|it| before.as_ref().is_none_or(|was| was != *it)) {
             self.review_record(before.as_ref(), record, judge);
@@ -87,9 +78,8 @@ impl Audit {
         }
         // No cold start can have looked at the archive before a majority was last seen at work.
         let Some((incarnation, since)) = judge.last_at_work() else { return };
-        let may_be_skipped = self.troubled_at >= since && before.is_some_and(|it| !it.may_be_copy);
         let archived = self.heads.iter().rfind(|it| it.at < since);
-        if let Some(Restored { at, head, last }) = archived.filter(|_| !may_be_skipped)
+        if let Some(Restored { at, head, last }) = archived
             && head.lineage.incarnation() == Some(incarnation)
             && head.lineage.history() == Some(record.history)
             && !judge.has_led(record.incarnation)

@@ -1,7 +1,8 @@
 //! Works out which losses the judge has to excuse, from the faults that were struck and the operator's commands.
 //!
 //! A committed entry is on a majority of the voters' disks. So a cold start may lose it only if a majority are at fault or
-//! absent, and one is at fault. Even then it must keep what a sound voter that was present had applied.
+//! absent, and one is at fault. Even then it must keep what a sound voter that was present had applied, and what
+//! an absent one had applied of the entries that the record had marked.
 //!
 //! Nothing that the cluster says can widen that. The record's voters are believed only if the operator asked for them,
 //! and a node's word that it took part in a cold start only ends its excuse of absence.
@@ -49,11 +50,14 @@ struct ColdStart {
     invitation: Option<AdmissionPoint>,
     /// Of the voters before it, as it began.
     voters: BTreeMap<usize, Condition>,
+    marked: u64,
 }
 
 pub struct Excuses {
     pub voters: Voters,
     pub has_archive: bool,
+    /// The last entry that the record shows on a majority of the disks.
+    pub marked: u64,
     former_voters: Vec<Voters>,
     requests: Vec<Request>,
     /// Every `--peers` that a node was started with.
@@ -69,6 +73,7 @@ impl Excuses {
         Self {
             voters,
             has_archive: false,
+            marked: 0,
             former_voters,
             requests,
             seeds,
@@ -106,7 +111,7 @@ impl Excuses {
                 let voters = self.voters.iter().map(|&voter| (voter, nodes[voter])).collect();
                 let incarnation = record.incarnation;
                 let invitation = record.as_of.map(|entry| AdmissionPoint { incarnation, entry });
-                self.cold_start = Some(ColdStart { incarnation, invitation, voters });
+                self.cold_start = Some(ColdStart { incarnation, invitation, voters, marked: self.marked });
             }
             if voters != self.voters {
                 if !self.take_request_for(&voters) {
@@ -152,6 +157,8 @@ impl ColdStart {
         let (missing, present): (Vec<&Condition>, Vec<_>) =
             self.voters.values().partition(|it| it.is_at_fault || it.is_absent);
         let may_lose = missing.iter().any(|it| it.is_at_fault) && missing.len() > present.len();
-        judge.excuse_loss(self.incarnation, may_lose.then(|| present.iter().map(|it| it.applied).collect()));
+        let is_held = missing.iter().any(|it| !it.is_at_fault && judge.descends(it.applied, self.marked));
+        let kept = present.iter().map(|it| it.applied).chain(is_held.then_some(self.marked));
+        judge.excuse_loss(self.incarnation, may_lose.then(|| kept.collect()));
     }
 }

@@ -112,7 +112,7 @@ impl Judge {
     }
 
     /// Whether the entry `id` is `ancestor`, or comes after it in the same chain.
-    fn descends(&self, mut id: u64, ancestor: u64) -> bool {
+    pub fn descends(&self, mut id: u64, ancestor: u64) -> bool {
         while id > ancestor {
             id = self.parents[id as usize - 1];
         }

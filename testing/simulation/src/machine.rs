@@ -54,7 +54,7 @@ fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Chain {
-    index: u64,
+    pub index: u64,
     pub last: Link,
     /// An entry came without this chain's part, as it does on a read replica.
     pub has_gap: bool,

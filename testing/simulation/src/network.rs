@@ -52,6 +52,8 @@ struct State {
     listeners: BTreeMap<usize, mpsc::UnboundedSender<Accepted>>,
     exports: BTreeMap<usize, Exports>,
     weather: Weather,
+    /// The nodes that have dialled any other.
+    callers: BTreeSet<usize>,
 }
 
 #[derive(Default)]
@@ -97,12 +99,17 @@ impl SimNetwork {
             listeners: BTreeMap::new(),
             exports: BTreeMap::new(),
             weather: Weather::default(),
+            callers: BTreeSet::new(),
         };
         Self(Arc::new(Mutex::new(state)))
     }
 
     pub fn weather<T>(&self, change: impl FnOnce(&mut Weather) -> T) -> T {
         change(&mut self.0.lock().weather)
+    }
+
+    pub fn has_called_another(&self, node: usize) -> bool {
+        self.0.lock().callers.contains(&node)
     }
 
     pub fn listen(&self, node: usize) -> Arc<dyn Network> {
@@ -184,6 +191,7 @@ impl Network for Port {
                 return Err(io::ErrorKind::InvalidInput.into());
             };
             let (from, to) = (self.node, usize::from(target.ip().octets()[3]));
+            self.network.0.lock().callers.extend((from != to).then_some(from));
             while !self.network.weather(|weather| weather.passes(from, to) && weather.passes(to, from)) {
                 tokio::time::sleep(std::time::Duration::from_secs(1)).await;
             }

@@ -24,7 +24,6 @@ use crate::archive::SimArchive;
 use crate::judge::Judge;
 use crate::machine::SimMachine;
 use crate::network::{SimNetwork, address};
-use crate::rival::RIVAL;
 use crate::witness::SimWitness;
 use crate::workload::{Database, Workload};
 
@@ -83,6 +82,7 @@ pub struct Surroundings {
     pub tuning: Tuning,
     pub network: SimNetwork,
     pub witness: Arc<SimWitness>,
+    pub source_address: &'static str,
     pub archive: Arc<SimArchive>,
     /// Whether the nodes are told of it.
     pub has_archive: bool,
@@ -109,6 +109,19 @@ pub struct Process {
 
 impl Process {
     pub fn start(
+        node: usize,
+        disks: &Disks,
+        peers: Option<Vec<String>>,
+        around: &Surroundings,
+        rng: &mut SmallRng,
+    ) -> Result<Self, Error> {
+        let process = Self::start_idle(node, disks, peers, around, rng)?;
+        process.inside(|_| process.workload.spawn(rng));
+        Ok(process)
+    }
+
+    /// It neither writes nor reads.
+    pub fn start_idle(
         node: usize,
         disks: &Disks,
         peers: Option<Vec<String>>,
@@ -143,7 +156,7 @@ impl Process {
             witness: around.witness.connect(node),
             archiving: around.has_archive.then(|| Archiving {
                 archive: around.archive.connect(node),
-                source_address: if node == RIVAL { "staging" } else { "production" }.into(),
+                source_address: around.source_address.into(),
                 on_demand_from_bytes: if around.tuning.cache_bytes == 0 { 0 } else { u64::MAX },
             }),
             ..Options::new("log")
@@ -159,9 +172,6 @@ impl Process {
             disk_was_mended: Arc::default(),
             serve_stale: around.serve_stale,
         };
-        if node != RIVAL {
-            workload.spawn(rng);
-        }
         let cluster = workload.cluster.clone();
         let failure = tokio::spawn(async move { cluster.failed().await });
         let hub = Hub::new(store, Limits { cache_bytes: 64 << 10, ..Limits::default() });

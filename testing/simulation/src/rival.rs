@@ -1,4 +1,5 @@
-//! A second cluster, of one node, that has been given the same archive. It must change nothing there.
+//! A second cluster, of one node, that has been given the same archive and network. It must change nothing in the archive, and the
+//! two clusters must never meet.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,6 +9,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 
 use crate::judge::Judge;
+use crate::network::address;
 use crate::node::{Disks, Process, Surroundings};
 use crate::witness::SimWitness;
 
@@ -23,9 +25,11 @@ impl Rival {
     pub fn start(around: &Surroundings, record: Option<Owner>, until: u64, rng: &mut SmallRng) -> Self {
         let witness = SimWitness::new(rng.random());
         witness.restart(record);
-        let around = Surroundings { witness, judge: Arc::default(), ..around.clone() };
+        let around =
+            Surroundings { witness, source_address: "staging", judge: Arc::default(), ..around.clone() };
         let process =
-            Process::start(RIVAL, &Disks::empty(), None, &around, rng).expect("an empty node starts");
+            Process::start_idle(RIVAL, &Disks::empty(), Some(vec![address(RIVAL).to_string()]), &around, rng)
+                .expect("an empty node starts");
         process.spawn(|workload| async move {
             while workload.cluster.recover().await.is_err() {
                 tokio::time::sleep(Duration::from_millis(300)).await;
@@ -41,6 +45,9 @@ impl Rival {
         }
         if around.archive.changes.lock().contains_key(&RIVAL) {
             judge.condemn("a second cluster has changed the archive");
+        }
+        if around.network.has_called_another(RIVAL) {
+            judge.condemn("a second cluster has called a node of the first");
         }
         let status = self.process.inside(|cluster| cluster.archive_status());
         if judge.now >= self.until && status.and_then(|it| it.problem).is_some() {

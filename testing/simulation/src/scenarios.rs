@@ -2,6 +2,7 @@
 
 mod archive;
 mod forgetting;
+mod rivals;
 
 use bucketsync_cluster::{Error, Machine, Owner, Role};
 use tokio::task::JoinHandle;
@@ -9,7 +10,7 @@ use tokio::task::JoinHandle;
 use crate::excuses::Request;
 use crate::network::{address, node_named};
 use crate::node::Disks;
-use crate::world::World;
+use crate::world::{TICK, World};
 
 const SEEDS: usize = 8;
 const FOR_EVER: u64 = u64::MAX;
@@ -36,7 +37,7 @@ fn time_until(world: &mut World, is_done: impl Fn(&World) -> bool) -> u64 {
     while !is_done(world) {
         world.tick();
         assert_eq!(world.around.judge.lock().breach, None);
-        assert!(world.now < began + 30_000, "it never happened");
+        assert!(world.now < began + 30_000, "it never happened: {:#?}", statuses(world));
     }
     world.now - began
 }
@@ -334,6 +335,33 @@ fn a_replica_leaves_a_feeder_whose_link_is_full_but_stays_if_its_own_is() {
     }
 }
 
+fn keep_down(world: &mut World, at: usize) {
+    world.stop(at);
+    world.nodes[at].idle_until = FOR_EVER;
+}
+
+/// What that node waits for.
+fn reason(world: &World, at: usize) -> String {
+    world.nodes[at].process.as_ref().and_then(|it| it.status().waiting_for).unwrap_or_default()
+}
+
+fn add_learner(world: &mut World, at: usize) {
+    let (name, leader) =
+        (address(at).to_string(), world.nodes[world.leader().unwrap()].process.as_ref().unwrap());
+    leader.spawn(|it| async move { it.cluster.add_learner(&name).await });
+    run_for(world, 3000);
+    assert_eq!(world.nodes[at].process.as_ref().unwrap().status().role, Role::Learner);
+}
+
+/// Runs `voters recover` against that node.
+fn recover(world: &mut World, at: usize) -> Result<(), Error> {
+    world.excuses.note_request(Request::Recover { survivor: at });
+    let command =
+        world.nodes[at].process.as_ref().unwrap().spawn(|it| async move { it.cluster.recover().await });
+    time_until(world, |_| command.is_finished());
+    futures::FutureExt::now_or_never(command).unwrap().unwrap()
+}
+
 fn run_for(world: &mut World, time: u64) {
     let end = world.now + time;
     time_until(world, |world| world.now >= end);
@@ -403,10 +431,6 @@ fn a_cold_start_hears_the_best_voter_although_it_is_in_the_middle_of_a_long_surv
     for (nth, mut world) in clusters(5, 0).enumerate() {
         let leader = world.leader().unwrap();
         let [best, late, laggards @ ..] = [1, 2, 3, 4].map(|step| (leader + step) % 5);
-        let keep_down = |world: &mut World, at: usize| {
-            world.stop(at);
-            world.nodes[at].idle_until = FOR_EVER;
-        };
         laggards.into_iter().for_each(|at| keep_down(&mut world, at));
         run_for(&mut world, 500);
         keep_down(&mut world, leader);
@@ -479,6 +503,8 @@ fn a_voter_that_is_filled_during_a_cold_start_can_lead_the_next() {
         world.nodes[0].idle_until = FOR_EVER;
         world.replace_disks(1, Disks::empty());
         world.stop(2);
+        time_until(&mut world, |world| reason(world, 2).contains("voters recover"));
+        world.nodes[2].process.as_ref().unwrap().spawn(|it| async move { it.cluster.recover().await });
         time_until(&mut world, |world| {
             world.nodes[1].process.as_ref().is_some_and(|it| it.status().snapshots_received > 0)
         });

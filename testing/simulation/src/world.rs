@@ -1,6 +1,6 @@
 //! Steps the network, the nodes and the tablets, a tick at a time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -25,7 +25,7 @@ use crate::witness::SimWitness;
 use crate::workload::{Database, USERS};
 
 /// All times are in milliseconds.
-const TICK: u64 = 4;
+pub const TICK: u64 = 4;
 const TABLET_TICK: u64 = 5 * TICK;
 const STORM: u64 = 30_000;
 /// How long the cluster has to recover, once the faults have stopped.
@@ -77,6 +77,8 @@ pub struct World {
     pub audit: Audit,
     pub rival: Option<Rival>,
     tablets: Vec<Tablet>,
+    /// The entry that a leader had applied, by its incarnation and its place in the log.
+    entries: BTreeMap<(u64, u64), u64>,
 }
 
 impl World {
@@ -103,6 +105,7 @@ impl World {
             tuning,
             network: SimNetwork::new(rng.random()),
             witness: SimWitness::new(seed),
+            source_address: "production",
             archive: SimArchive::new(seed),
             has_archive: false,
             serve_stale: Duration::ZERO,
@@ -140,6 +143,7 @@ impl World {
             has_disasters: false,
             audit: Audit::new(),
             rival: None,
+            entries: BTreeMap::new(),
             tablets: (0..USERS).map(Tablet::new).collect(),
         }
     }
@@ -306,10 +310,21 @@ impl World {
         });
         let nodes: Vec<_> = self.nodes.iter().map(condition).collect();
         self.excuses.review(record, &nodes, &mut self.around.judge.lock());
+        self.excuses.marked = self.marked_entry().unwrap_or(0);
         for node in &mut self.nodes {
             // A fault that has stopped the process since then stands.
             node.has_forgotten &= !(std::mem::take(&mut node.has_just_caught_up) && node.process.is_some());
         }
+    }
+
+    /// The last entry that the record shows on a majority of the disks, if it is of the record's own incarnation.
+    fn marked_entry(&self) -> Option<u64> {
+        let Owner { incarnation, generation, voters, marks, .. } = self.around.witness.record.record()?;
+        let held = marks?.held;
+        let mut ranks = Vec::from_iter(voters.iter().map(|voter| held.get(voter)));
+        ranks.sort();
+        let index = ranks[(ranks.len() - 1) / 2].filter(|rank| rank.0 == generation)?.1?.index;
+        self.entries.range((incarnation, 0)..=(incarnation, index)).next_back().map(|(_, id)| *id)
     }
 
     fn step_node(&mut self, at: usize) {
@@ -335,6 +350,10 @@ impl World {
         // A node that has restarted shows less until it has replayed its log.
         let shown = process.workload.machine.shared_chain().last.id;
         node.applied = if is_in_sync { shown } else { node.applied.max(shown) };
+        let cluster = &process.workload.cluster;
+        if let Some(incarnation) = cluster.incarnation().filter(|_| cluster.leadership().borrow().is_some()) {
+            self.entries.insert((incarnation, process.workload.machine.shared_chain().index), shown);
+        }
         if node.disks.has_failed() && std::mem::take(&mut node.loses_power_at_failure) {
             self.count("power cuts inside a write");
             self.cut_power(at);

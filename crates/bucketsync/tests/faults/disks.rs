@@ -5,6 +5,30 @@ use bucketsync_checker::{Damage, DiskTrouble, Part, Victims};
 
 use super::*;
 
+/// The third voter may hold what `forgetful` has lost, so an operator has to give it up. Only a backup that is younger than the
+/// record's marks goes unnoticed.
+pub async fn serve_without_the_third(forgetful: &Node, other: &Node, is_empty: bool) {
+    let serve = async || forgetful.is_ready().await && other.is_ready().await;
+    let asks = async |node: &Node| {
+        let status = node.status().await.unwrap_or_default();
+        let (name, reason) =
+            (status["cluster"]["name"].as_str()?, status["cluster"]["waiting_for"].as_str()?);
+        reason.contains(&format!("`bucketsync voters recover` against {name},")).then_some(())
+    };
+    let mut has_asked = false;
+    wait_until("the two to serve", async || {
+        for node in [forgetful, other] {
+            if asks(node).await.is_some() {
+                has_asked = true;
+                _ = node.admin(&["voters", "recover"]).await;
+            }
+        }
+        serve().await
+    })
+    .await;
+    assert!(has_asked || !is_empty, "an emptied voter stood in for an absent one");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn any_node_may_come_back_with_an_empty_or_an_old_disk() {
     let mut rig = Setup { replicas: 1, ..setup() }.start().await.unwrap();
@@ -34,7 +58,7 @@ async fn a_node_that_forgot_commits_and_one_that_never_had_them_serve_without_go
         }
         rig.reconnect().unwrap();
         forgetful.start().unwrap();
-        wait_until("the two to serve", async || forgetful.is_ready().await && lagging.is_ready().await).await;
+        serve_without_the_third(forgetful, lagging, is_empty).await;
         rig.recorder.advance_under_fault().await.unwrap();
         rig.heal().await.unwrap();
     }
@@ -65,8 +89,7 @@ async fn a_node_that_forgot_commits_and_one_that_has_them_all_reset_no_tablet() 
         complete.kill();
         complete.start().unwrap();
         forgetful.start().unwrap();
-        wait_until("the two to serve", async || forgetful.is_ready().await && complete.is_ready().await)
-            .await;
+        serve_without_the_third(forgetful, complete, is_empty).await;
         rig.recorder.advance_under_fault().await.unwrap();
         rig.heal().await.unwrap();
     }
@@ -113,6 +136,8 @@ async fn a_download_that_was_cut_off_gets_the_rows_that_a_lost_log_had_supersede
     rig.cluster.node(forgetful).wipe().unwrap();
     rig.reconnect().unwrap();
     rig.cluster.node(forgetful).start().unwrap();
+    serve_without_the_third(rig.cluster.node(forgetful), rig.cluster.node(3 - leader - forgetful), true)
+        .await;
     rig.recorder.advance_under_fault().await.unwrap();
     rig.recorder.release_tablets();
     finish(rig).await;

@@ -51,7 +51,7 @@ async fn an_empty_node_that_stale_dns_gave_another_voters_name_votes_under_its_o
     let rig = Setup { customise: ClusterBuilder::host_names, ..setup() }.start().await.unwrap();
     // The emptied node may have been the only other one with the last entries.
     allow_losses(&rig);
-    let [empty, other, _] = rig.cluster.nodes() else { unreachable!() };
+    let [empty, other, third] = rig.cluster.nodes() else { unreachable!() };
     let name_of = async |node: &Node| node.status().await.unwrap_or_default()["cluster"]["name"].to_string();
     let (first, second) = (empty.peer_address(), other.peer_address());
     empty.wipe().unwrap();
@@ -60,7 +60,7 @@ async fn an_empty_node_that_stale_dns_gave_another_voters_name_votes_under_its_o
         node.set_peer_address(address);
         node.start().unwrap();
     }
-    empty.wait_ready().await.unwrap();
+    super::disks::serve_without_the_third(empty, third, true).await;
     assert!(name_of(empty).await.contains(&other.host_name()));
 
     rig.heal().await.unwrap();

@@ -70,6 +70,8 @@ pub enum Choice {
     /// The archive holds a later branch than the disk and the record. Either both were restored, or a clone at the same address
     /// has written it.
     Disputed,
+    /// The same, under another address. A writer that is still running shows it to be another deployment's.
+    DisputedIfQuiet,
 }
 
 /// `address` is that of the voter's source.
@@ -84,8 +86,12 @@ pub fn choose(head: &Header, own: &Report, record: Option<&Owner>, address: &str
     let is_ours = head.source.address == address
         || [own.lineage.incarnation(), record.map(|it| it.incarnation)].contains(&head.lineage.incarnation());
     let archived = Report { lineage: head.lineage.clone(), last: head.last, ..own.clone() };
-    if own.lineage.history() != history || !is_ours || archived.rank() <= own.rank() {
+    if own.lineage.history() != history || archived.rank() <= own.rank() {
         return Choice::Disk;
+    } else if !is_ours {
+        // A restored source often has a new address, so that alone does not show the archive to be another's.
+        let is_anothers = archived.diverges_from(own) || record.is_some_and(|record| record.vouches_for(own));
+        return if is_anothers { Choice::Disk } else { Choice::DisputedIfQuiet };
     }
     let names_own = |record: &&Owner| {
         own.lineage.includes(record.incarnation) && !head.lineage.includes(record.incarnation)

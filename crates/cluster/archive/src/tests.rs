@@ -206,8 +206,16 @@ fn a_later_branch_in_the_archive_replaces_the_disks_unless_the_record_names_thei
     (head.lineage, head.last) = (head.lineage.extended(9, 3, fork), end);
     let choice = |incarnation, may_be_copy, address| {
         let (voters, learners) = Default::default();
-        let record =
-            Owner { history: 7, incarnation, generation: 3, voters, learners, as_of: end, may_be_copy };
+        let record = Owner {
+            history: 7,
+            incarnation,
+            generation: 3,
+            voters,
+            learners,
+            as_of: end,
+            marks: None,
+            may_be_copy,
+        };
         choose(&head, &own, Some(&record), address)
     };
     assert_eq!(choice(9, false, "db"), Choice::Archive);

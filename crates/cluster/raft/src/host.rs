@@ -16,6 +16,7 @@ const LOCK_FILE: &str = "lock";
 pub(crate) const IDENTITY_FILE: &str = "identity";
 pub(crate) const AGE_FILE: &str = "age";
 pub(crate) const KNOWN_REPLICAS_FILE: &str = "replicas";
+pub(crate) const ARCHIVE_FILE: &str = "archive";
 
 /// A node's surroundings.
 #[derive(Clone)]
@@ -54,7 +55,7 @@ pub type WallClock = Arc<dyn Fn() -> SystemTime + Send + Sync>;
 /// Whether the file of this name in the log's directory holds no entries. Any other goes with
 /// [`Cluster::discard_before`](crate::Cluster::discard_before).
 pub fn may_outlast_erasure(name: &str) -> bool {
-    [LOCK_FILE, IDENTITY_FILE, AGE_FILE, KNOWN_REPLICAS_FILE].contains(&final_name(name))
+    [LOCK_FILE, IDENTITY_FILE, AGE_FILE, KNOWN_REPLICAS_FILE, ARCHIVE_FILE].contains(&final_name(name))
         || bucketsync_log::may_outlast_erasure(name)
 }
 

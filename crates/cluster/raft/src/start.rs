@@ -9,6 +9,7 @@ use tokio::runtime::Handle;
 
 use crate::archiving::imager::Imager;
 use crate::archiving::restore::Restorer;
+use crate::archiving::seen::Seen;
 use crate::archiving::upload::Uploader;
 use crate::consensus::barrier::Barrier;
 use crate::consensus::phase::Lifecycle;
@@ -17,7 +18,7 @@ use crate::feeding::catch_up::VoterCatchUp;
 use crate::feeding::feeder::Feeder;
 use crate::health::probe::Prober;
 use crate::health::watchdog;
-use crate::host::{AGE_FILE, Exports, Host, KNOWN_REPLICAS_FILE, Network};
+use crate::host::{AGE_FILE, ARCHIVE_FILE, Exports, Host, KNOWN_REPLICAS_FILE, Network};
 use crate::identity::{Given, NodeIdentity};
 use crate::leases::Pins;
 use crate::log::Log;
@@ -25,6 +26,7 @@ use crate::machine::end_of;
 use crate::membership::change::{MAX_VOTERS, Reconfigurer, check_name};
 use crate::membership::gossip::Gossip;
 use crate::membership::leadership::Leadership;
+use crate::membership::marks::MarkSchedule;
 use crate::membership::report::Reporter;
 use crate::membership::survey::Surveyor;
 use crate::peer::revision::Unpacker;
@@ -123,6 +125,7 @@ pub fn start(
     let sidecar = |name| Sidecar { dir: dir.clone(), name, workers: workers.clone() };
     let age = Age::open(log.clone(), sidecar(AGE_FILE), wall_clock.clone(), tuning.retain_time);
     let known_replicas = Arc::new(KnownReplicas::open(log.clone(), sidecar(KNOWN_REPLICAS_FILE)));
+    let archive_file = sidecar(ARCHIVE_FILE);
     let listen = network.as_ref().map(|network| network.local_addr());
     let given = Given {
         listen,
@@ -195,6 +198,7 @@ pub fn start(
     });
 
     let restorer = options.archiving.clone().map(|archiving| Restorer {
+        seen: Arc::new(Seen::open(archiving.archive.clone(), archive_file.clone())),
         archiving,
         direct_archive,
         lifecycle: lifecycle.clone(),
@@ -204,9 +208,14 @@ pub fn start(
         witness: witness.clone(),
         tasks: tasks.clone(),
         attempts: Default::default(),
-        is_unfinished: Default::default(),
         failure: Default::default(),
     });
+    match &restorer {
+        Some(restorer) => tasks.spawn(restorer.seen.clone().watch(lifecycle.clone())),
+        None if Seen::is_in(&archive_file) => tasks.spawn(Seen::forget(archive_file)),
+        None => {}
+    }
+    let marks = Arc::<MarkSchedule>::default();
 
     let reporter = Arc::new(Reporter::new(
         identity.clone(),
@@ -235,6 +244,7 @@ pub fn start(
             workers: workers.clone(),
             surveyor: surveyor.clone(),
             witness: options.witness.clone(),
+            marks: marks.clone(),
             wall_clock,
             most_log_bytes: tuning.retain_bytes,
             standing: Default::default(),
@@ -243,7 +253,7 @@ pub fn start(
             hurry: Default::default(),
         })
     });
-    let reconfigurer = Arc::new(Reconfigurer::new(log.clone(), surveyor.clone(), witness.clone()));
+    let reconfigurer = Arc::new(Reconfigurer::new(log.clone(), surveyor.clone(), witness.clone(), marks));
     let leadership = Arc::new(Leadership::new(
         storage.clone(),
         surveyor.clone(),

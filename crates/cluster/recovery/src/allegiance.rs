@@ -8,6 +8,8 @@
 //! | A voter's data | Never |
 //! | A read replica's, or data that it has given up | If both name it, as after a rebuild |
 //! | Nothing | If one names it, and the other names no rival |
+//!
+//! `evidence` chooses among the starts of one history.
 
 use crate::{Name, Obstacle, Owner, Report, View};
 
@@ -17,9 +19,10 @@ impl<'a, N: Name> View<'a, N> {
         let View { own, survey, .. } = *self;
         let leaders = survey.reports.iter().chain(&survey.strangers).filter(|(_, it)| it.leads());
         let is_own = |it: &Report<N>| it.lineage.history() == own.lineage.history();
+        let recorded = self.fresh_record().map(|record| record.incarnation);
         leaders
-            .filter(|(_, it)| is_own(it) || self.may_join(it))
-            .max_by_key(|(_, it)| (is_own(it), it.rank()))
+            .filter(|(_, it)| if is_own(it) { self.is_own_start(&it.lineage, it) } else { self.may_join(it) })
+            .max_by_key(|(_, it)| (is_own(it), it.lineage.incarnation() == recorded, it.rank()))
     }
 
     fn may_join(&self, leader: &Report<N>) -> bool {

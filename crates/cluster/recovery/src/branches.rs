@@ -56,7 +56,7 @@ impl<N: Name> View<'_, N> {
 
 impl<N: Name> Report<N> {
     /// Whether this log has gone on from the cold start in which the other's last entry was written.
-    fn descends_from(&self, other: &Self) -> bool {
+    pub(crate) fn descends_from(&self, other: &Self) -> bool {
         other.branch().is_some_and(|branch| self.lineage.reaches(self.rank().1, branch))
     }
 

@@ -70,6 +70,7 @@ impl<N: Name> ColdStart<N> {
             voters: recorded.filter(|voters| configs.contains(voters)).unwrap_or(&configs[0]).clone(),
             learners: self.membership.learners.clone(),
             as_of: Some(entry),
+            marks: self.record.as_ref().and_then(|it| it.marks_for(&lineage)).cloned(),
             may_be_copy: false,
         };
         let invitation =
@@ -83,7 +84,9 @@ impl<N: Name> View<'_, N> {
     /// that no other voters own the source.
     pub(crate) fn cold_start_by(&self, name: &N, is_forced: bool) -> Result<ColdStart<N>, Obstacle<N>> {
         let coordinator = &self.survey.reports[name];
-        let recorded = self.membership_after_restore(name, coordinator).filter(|_| !is_forced);
+        let recorded =
+            self.membership_after_restore(name, coordinator).or_else(|| self.membership_of_stand_in(name));
+        let recorded = recorded.filter(|_| !is_forced);
         let is_restored = recorded.is_some();
         let membership = recorded.map_or_else(|| self.membership_for(name, coordinator, is_forced), Ok)?;
         let invited = self.invited(name, coordinator, &membership)?;
@@ -100,6 +103,9 @@ impl<N: Name> View<'_, N> {
             Some((_, Permission::Majority)) if !is_restored => {}
             _ if is_complete => {}
             _ => return Err(silent.map_or(Obstacle::Election, Obstacle::NotEveryVoter)),
+        }
+        if !is_forced {
+            self.check_nothing_is_left_out(name, &membership, |voter| invited.contains_key(voter))?;
         }
         Ok(self.cold_start(name, membership, invited.into_values().collect(), is_complete))
     }
@@ -176,6 +182,20 @@ impl<N: Name> View<'_, N> {
             (is_needed && coordinator.membership.has_voter(name)).then_some(())?;
             membership.configs.insert(0, [name.clone()].into());
         }
+        Some(membership)
+    }
+
+    /// The voters of that incarnation, if `name` is a learner that holds entries which they have lost. It hands over to them by
+    /// joint consensus.
+    fn membership_of_stand_in(&self, name: &N) -> Option<Membership<N>> {
+        let (record, (_, best)) = (self.record.ok()??, self.survey.most_advanced()?);
+        self.learner_ahead_of(best).filter(|(learner, _)| *learner == name)?;
+        let mut membership =
+            Membership { configs: vec![record.voters.clone()], learners: record.learners.clone() };
+        self.doubt(best, &membership, |voter| {
+            self.survey.reports.get(voter).is_some_and(|it| it.nonce().is_some())
+        })?;
+        membership.configs.insert(0, [name.clone()].into());
         Some(membership)
     }
 

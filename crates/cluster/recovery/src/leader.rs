@@ -34,10 +34,14 @@ pub fn review_record<N: Name>(
     let is_inherited = lineage.generation_of(Some(since)) < generation;
     let recorded = record.map(|it| &it.voters).filter(|it| is_inherited && membership.configs.contains(it));
     let voters = recorded.or(membership.configs.last()).expect("a leader has voters");
+    // A learner that made the cold start votes only until it has handed over.
+    let stand_ins = record.iter().flat_map(|it| &it.learners);
+    let stand_ins = stand_ins.filter(|it| membership.has_voter(it) && !voters.contains(it));
+    let learners = BTreeSet::from_iter(membership.learners.iter().chain(stand_ins).cloned());
     match record {
         Some(record)
             if record.incarnation == incarnation
-                && (&record.voters, &record.learners) == (voters, &membership.learners)
+                && (&record.voters, &record.learners) == (voters, &learners)
                 && !record.may_be_copy =>
         {
             Review::Current
@@ -53,8 +57,9 @@ pub fn review_record<N: Name>(
             incarnation,
             generation,
             voters: voters.clone(),
-            learners: membership.learners.clone(),
+            learners,
             as_of: Some(as_of),
+            marks: record.and_then(|it| it.marks_for(lineage)).cloned(),
             may_be_copy: false,
         }),
     }

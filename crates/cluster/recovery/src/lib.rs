@@ -24,6 +24,8 @@
 //! - within an incarnation Raft's guarantees hold, whatever the disks forget;
 //! - a cold start loses a committed entry only if a disk that took part in it had lost data.
 //!
+//! A disk that is known to have lost data makes a cold start wait for every voter: see `evidence`.
+//!
 //! Timers only choose among steps that are all safe.
 
 mod admission;
@@ -31,6 +33,7 @@ mod allegiance;
 mod branches;
 mod candidacy;
 mod cold_start;
+mod evidence;
 mod leader;
 mod lineage;
 mod log_id;
@@ -43,8 +46,9 @@ mod step;
 pub use admission::{Admission, AdmissionPoint, Invitation};
 pub use candidacy::Candidacy;
 pub use cold_start::{ColdStart, Opening};
+pub use evidence::Marks;
 pub use leader::{Review, Standing, Unreachable, may_take_over, review_callers, review_record};
-pub use lineage::{Fork, Lineage};
+pub use lineage::{Fork, Lineage, Rank};
 pub use log_id::{LogId, end_after};
 pub use membership::{LOCAL, Membership, Name};
 pub use obstacle::Obstacle;

@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{LogId, end_after};
 
+/// Orders logs from least to most advanced: by the generation of their last entry, and then by its id.
+pub type Rank = (u64, Option<LogId>);
+
 /// Older incarnations are forgotten. A node that slept through this many is filled again.
 const REMEMBERED: usize = 64;
 
@@ -69,6 +72,12 @@ impl Lineage {
         self.incarnations.iter().rfind(|each| each.is_reached_by(last)).map_or(0, |each| each.generation)
     }
 
+    /// Of a log that ends with `last`.
+    pub fn rank_of(&self, last: Option<LogId>) -> Rank {
+        let last = self.before_openings(last);
+        (self.generation_of(last), last)
+    }
+
     /// The incarnation in which the `last` entry of a log was written.
     pub(crate) fn incarnation_of(&self, last: Option<LogId>) -> Option<u64> {
         self.incarnations.iter().rfind(|each| each.is_reached_by(last)).map(|each| each.id)
@@ -91,7 +100,7 @@ impl Lineage {
 
     /// `last`, less any entries by which cold starts set their voters. Such an entry is written before anyone has accepted, in
     /// a term that has no leader. So it counts for nothing until a leader's entry follows it.
-    pub(crate) fn before_openings(&self, last: Option<LogId>) -> Option<LogId> {
+    fn before_openings(&self, last: Option<LogId>) -> Option<LogId> {
         let opening = |after: LogId| LogId { term: after.term + 1, index: after.index + 1 };
         let inherited = self.incarnations.iter().rev().filter_map(|each| each.after);
         inherited.fold(last, |last, after| if last == Some(opening(after)) { Some(after) } else { last })

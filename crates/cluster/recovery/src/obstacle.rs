@@ -16,6 +16,12 @@ pub enum Obstacle<N = String> {
     Election,
     /// The voters that are absent are given a moment, as they may hold more of the log.
     Latecomers,
+    /// The member that is `missing` may hold entries that no other does. The most advanced of those is `best`.
+    LeftOut {
+        missing: N,
+        forgetful: N,
+        best: N,
+    },
     /// That node is better placed to coordinate the cold start.
     Coordinator(N),
     /// The witness cannot be read, and why.
@@ -33,6 +39,8 @@ pub enum Obstacle<N = String> {
     ForeignData(N),
     /// The node is empty, and its settings do not show that this leader's cluster is the one that is meant.
     UnknownLeader(N),
+    /// This leader is of the node's history, but of a start that nothing shows to be its own cluster's.
+    UnprovenLeader(N),
     MixedClusters(N, N),
     /// These two hold different branches of the log. Says why a voter that might settle it does not answer.
     Branches(N, N, Option<String>),
@@ -68,6 +76,16 @@ impl<N: Name> fmt::Display for Obstacle<N> {
             Self::Election => write!(f, "a leader to be elected"),
             Self::Latecomers => write!(f, "any other voters to answer"),
             Self::Coordinator(name) => write!(f, "{name} to start the cluster"),
+            Self::LeftOut { missing, forgetful, best } => write!(
+                f,
+                "{missing} to take part, since {forgetful} has lost data and {missing} may alone hold the last checkpoints; if it \
+                 is gone for good, run `bucketsync voters recover` against {best}, and tablets that had those will download everything"
+            ),
+            Self::UnprovenLeader(leader) => write!(
+                f,
+                "the source database to show that {leader} leads this node's cluster, and not a copy of it; check that this node \
+                 reaches the database that {leader} reads, or empty its data directory if it should join that cluster"
+            ),
             Self::Witness(why) => write!(f, "the source database: {why}"),
             Self::SilentOwner(voters, why) => write!(
                 f,

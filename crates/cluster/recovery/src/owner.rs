@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LogId, Membership, Name, Report};
+use crate::{LogId, Marks, Membership, Name, Report};
 
 /// The cluster that last started on the source, as the witness records it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -22,6 +22,9 @@ pub struct Owner<N: Ord = String> {
     pub learners: BTreeSet<N>,
     /// An entry of that incarnation's log as of which `voters` held.
     pub as_of: Option<LogId>,
+    /// `None` until a leader has written them, which that of release 0.4 does not.
+    #[serde(default = "Option::default", skip_serializing_if = "Option::is_none")]
+    pub marks: Option<Marks<N>>,
     /// The witness has not held this since it was written, as far as it can tell. It may be a copy in some other
     /// deployment's source, so it is no reason to call its voters. A leader writes it again.
     #[serde(skip)]
@@ -43,12 +46,6 @@ impl<N: Name> Owner<N> {
     /// The voters that may lead a node back to its cluster, if its disk and its seeds are both out of date.
     pub fn voters_to_call(&self) -> impl Iterator<Item = &N> {
         self.voters.iter().filter(|name| !self.may_be_copy && !name.is_anonymous())
-    }
-
-    /// Whether the witness has never gone back since it knew of this log. What it remembers, such as the last deploy, is then
-    /// at least as new as anything in an archive.
-    pub fn vouches_for(&self, report: &Report<N>) -> bool {
-        !self.may_be_copy && report.lineage.has_passed(report.last, self.incarnation, self.as_of)
     }
 
     /// For a cold start with `membership` from the log of `coordinator`.

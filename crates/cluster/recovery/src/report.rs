@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AdmissionPoint, Invitation, Lineage, LogId, Membership, Name, end_after};
+use crate::{AdmissionPoint, Invitation, Lineage, LogId, Membership, Name, Rank, end_after};
 
 /// Where a node stands towards Raft.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -60,9 +60,8 @@ impl<N: Name> Report<N> {
     }
 
     /// Orders logs from least to most advanced.
-    pub fn rank(&self) -> (u64, Option<LogId>) {
-        let last = self.lineage.before_openings(self.last);
-        (self.lineage.generation_of(last), last)
+    pub fn rank(&self) -> Rank {
+        self.lineage.rank_of(self.last)
     }
 
     /// Whether the node holds a voter's data from another cluster, which is never overwritten.

@@ -69,6 +69,7 @@ pub fn next_step<N: Name>(view: &View<N>) -> Step<N> {
     if let Some((coordinator, report, invitation)) = survey.invitation(nonce)
         && let Some(name) = survey.member_name(own.process, &report.membership)
         && !view.has_rival(report)
+        && view.is_own_start(&invitation.admission.lineage, report)
     {
         let admission = invitation.admission.clone();
         return Step::Accept { name: name.clone(), coordinator: coordinator.clone(), admission };
@@ -84,7 +85,9 @@ pub fn next_step<N: Name>(view: &View<N>) -> Step<N> {
         };
     }
     if let Some((leader, _)) = survey.leader() {
-        return wait(Obstacle::UnknownLeader(leader.clone()));
+        let obstacle =
+            if own.cluster().is_some() { Obstacle::UnprovenLeader } else { Obstacle::UnknownLeader };
+        return wait(obstacle(leader.clone()));
     }
     if let Some(leader) = view.foreign_leader(|it| view.is_recorded(it)) {
         return wait(Obstacle::ForeignData(leader.clone()));
@@ -144,7 +147,7 @@ impl<N: Name> View<'_, N> {
         }
     }
 
-    /// Avoids needless loss and competing cold starts. Safety does not rest on it.
+    /// Avoids competing cold starts, and gives a moment to voters that are only late. Safety does not rest on it.
     fn reason_to_defer(&self, start: &ColdStart<N>) -> Option<Obstacle<N>> {
         let own = (self.own.rank(), Reverse(&start.coordinator));
         let mut better = self
@@ -199,11 +202,12 @@ impl<N: Name> View<'_, N> {
         }
     }
 
-    /// Whether a read replica has use for the record: no voter of its cluster answers, or it has no cluster yet.
+    /// Whether a read replica has use for the record: no voter of its cluster answers, it has no cluster yet, or it doubts a leader.
     pub fn is_lost(&self) -> bool {
         self.own.cluster().is_none()
             || self.survey.most_advanced().is_none()
             || self.foreign_leader(|_| true).is_some()
+            || self.survey.leader().is_some() && self.rightful_leader().is_none()
     }
 
     /// Whether the node should keep reading the witness. Read replicas do not, as there may be hundreds of them.
@@ -265,7 +269,8 @@ pub enum Refusal<N = String> {
 /// Whether an operator's wish to force a start on this node should be granted.
 pub fn check_forced_start<N: Name>(view: &View<N>) -> Result<(), Refusal<N>> {
     let View { own, survey, .. } = *view;
-    let leader = survey.leader().map(|(name, _)| name);
+    let leader = view.rightful_leader().or(survey.leader().filter(|_| own.cluster().is_none()));
+    let leader = leader.map(|(name, _)| name);
     if let Some(leader) = leader.or_else(|| view.foreign_leader(|it| view.is_recorded(it))) {
         return Err(Refusal::HasLeader(leader.clone()));
     }
@@ -280,7 +285,9 @@ pub fn check_forced_start<N: Name>(view: &View<N>) -> Result<(), Refusal<N>> {
         return Err(Refusal::NotAVoter);
     }
     // Between disputed branches, it is the operator who chooses.
-    let comparable = survey.possible_leaders().filter(|(_, it)| dispute.is_none() || !it.diverges_from(own));
+    let survivors =
+        survey.reports.iter().filter(|(name, it)| it.can_lead() && it.membership.has_member(name));
+    let comparable = survivors.filter(|(_, it)| dispute.is_none() || !it.diverges_from(own));
     let best = comparable.max_by_key(|(name, it)| (it.rank(), Reverse(*name)));
     match best.filter(|(_, best)| best.rank() > own.rank()) {
         Some((better, _)) => Err(Refusal::BetterSurvivor(better.clone())),

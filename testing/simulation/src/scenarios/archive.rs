@@ -6,6 +6,8 @@ use std::sync::atomic::Ordering;
 use bucketsync_cluster::Tuning;
 
 use super::*;
+use crate::archive::Trouble;
+use crate::rival::Rival;
 
 fn archived(voters: usize, replicas: usize) -> impl Iterator<Item = World> {
     archived_with(voters, replicas, |_| {})
@@ -26,8 +28,7 @@ fn archived_with(voters: usize, replicas: usize, tune: fn(&mut Tuning)) -> impl 
 
 /// Whether what that node waits for has these words.
 fn says(world: &World, at: usize, words: &str) -> bool {
-    let reason = world.nodes[at].process.as_ref().and_then(|it| it.status().waiting_for);
-    reason.is_some_and(|it| it.contains(words))
+    reason(world, at).contains(words)
 }
 
 #[test]
@@ -80,7 +81,8 @@ fn one_voter_makes_the_images_whoever_leads_until_it_is_gone() {
     for mut world in archived_with(3, 0, |it| {
         (it.retain_bytes, it.retain_time) = (64 << 10, Tuning::default().retain_time)
     }) {
-        let first = world.leader().unwrap();
+        let (first, sequence) = (world.leader().unwrap(), world.audit.head().unwrap().sequence);
+        time_until(&mut world, |world| world.audit.head().unwrap().sequence > sequence);
         world.nodes[first].process.as_ref().unwrap().spawn(|it| async move { it.cluster.hand_over().await });
         time_until(&mut world, |world| world.leader().is_some_and(|it| it != first));
         assert_eq!([(); 3].map(|()| next_imager(&mut world)), [first; 3]);
@@ -175,5 +177,92 @@ fn the_best_log_is_awaited_for_as_long_as_its_voter_waits_for_a_hung_archive() {
         world.around.archive.trouble.lock().hangs = false;
         world.await_recovery();
         assert_eq!(world.around.judge.lock().breach, None);
+    }
+}
+
+/// Restores every disk to 4 s earlier, with or without the record, while the archive has that `trouble` for a long while.
+fn restore_beside_trouble(with_record: bool, trouble: Trouble) {
+    for mut world in archived(3, 0).take(4).chain(archived(1, 0).take(2)) {
+        let backup = Vec::from_iter(world.nodes.iter().map(|it| it.disks.copy()));
+        let record = world.around.witness.record.record();
+        run_for(&mut world, 4000);
+        backup.into_iter().enumerate().for_each(|(at, disks)| world.replace_disks(at, disks));
+        if with_record {
+            world.replace_record(record.map(|it| Owner { may_be_copy: true, ..it }));
+        }
+        *world.around.archive.trouble.lock() = trouble.clone();
+        run_for(&mut world, 20_000);
+        assert_eq!(world.counted("incarnations"), 1);
+        *world.around.archive.trouble.lock() = Trouble::default();
+        time_until(&mut world, |world| world.counted("cold starts held to the archive") == 1);
+    }
+}
+
+#[test]
+fn restored_disks_wait_for_a_slow_archive_although_the_source_stayed_up() {
+    restore_beside_trouble(false, Trouble { hangs: true, ..Trouble::default() });
+}
+
+#[test]
+fn an_archive_that_is_not_mounted_does_not_pass_for_an_empty_one() {
+    restore_beside_trouble(true, Trouble { is_unmounted: true, ..Trouble::default() });
+}
+
+#[test]
+fn intact_disks_start_without_an_archive_that_hangs() {
+    for mut world in archived(3, 0).chain(archived(1, 0)) {
+        world.around.archive.trouble.lock().hangs = true;
+        (0..world.nodes.len()).for_each(|at| world.cut_power(at));
+        time_until(&mut world, |world| world.counted("incarnations") == 2 && world.is_serving());
+    }
+}
+
+#[test]
+fn a_voter_that_restarts_at_any_moment_of_a_restore_still_waits_for_the_rest() {
+    for delay in (0..1000).step_by(40) {
+        let mut world = archived_with(1, 0, |it| it.cache_bytes = 32 << 10).next().unwrap();
+        world.replace_disks(0, Disks::empty());
+        world.around.archive.trouble.lock().delay = 100;
+        time_until(&mut world, |world| says(world, 0, "the data from"));
+        run_for(&mut world, delay);
+        world.around.archive.trouble.lock().cut_off.insert(0);
+        world.stop(0);
+        run_for(&mut world, 4000);
+        *world.around.archive.trouble.lock() = Trouble::default();
+        time_until(&mut world, |world| world.counted("cold starts held to the archive") > 0);
+    }
+}
+
+#[test]
+fn both_sides_that_are_restored_at_a_new_address_do_not_pass_over_the_archive() {
+    for mut world in archived(3, 0) {
+        let backup = Vec::from_iter(world.nodes.iter().map(|it| it.disks.copy()));
+        let record = world.around.witness.record.record().unwrap();
+        (0..3).for_each(|at| world.stop(at));
+        time_until(&mut world, |world| {
+            world.audit.head().unwrap().lineage.incarnation() != Some(record.incarnation)
+        });
+        run_for(&mut world, 3000);
+
+        let held = world.counted("cold starts held to the archive");
+        backup.into_iter().enumerate().for_each(|(at, disks)| world.replace_disks(at, disks));
+        world.replace_record(Some(Owner { may_be_copy: true, ..record }));
+        world.around.source_address = "restored";
+        time_until(&mut world, |world| {
+            (0..3).any(|at| says(world, at, "empty the voters' data directories"))
+        });
+        (0..3).for_each(|at| world.replace_disks(at, Disks::empty()));
+        world.await_recovery();
+        assert_eq!(world.around.judge.lock().breach, None);
+        assert_eq!(world.counted("cold starts held to the archive"), held + 1);
+    }
+}
+
+#[test]
+fn staging_that_restores_productions_archive_never_calls_production() {
+    for mut world in archived(3, 0) {
+        let (record, until) = (world.around.witness.record.record(), world.now + 8000);
+        world.rival = Some(Rival::start(&world.around, record, until, &mut world.rng));
+        time_until(&mut world, |world| world.counted("second clusters refused") == 1);
     }
 }

@@ -20,10 +20,6 @@ fn with_branches_in_the_wrong_order() -> impl Iterator<Item = World> {
     })
 }
 
-fn reason(world: &World, at: usize) -> String {
-    world.nodes[at].process.as_ref().unwrap().status().waiting_for.unwrap_or_default()
-}
-
 /// The judge objects if that loses an entry.
 fn serve_again(world: &mut World) {
     time_until(world, |world| are_ready(world, &[0, 1, 2]));
@@ -56,21 +52,111 @@ fn an_operator_chooses_the_branch_if_the_record_may_have_been_rolled_back() {
     }
 }
 
+/// The leader and one voter commit for `time`. The leader then stays down, and the other's disk is emptied or goes back by that time.
+/// Returns the leader, the voter that missed it all, and the last committed index.
+fn forget_beside_a_laggard(world: &mut World, time: u64, is_emptied: bool) -> (usize, usize, u64) {
+    let leader = world.leader().unwrap();
+    let [forgetful, laggard] = [1, 2].map(|step| (leader + step) % 3);
+    let backup = if is_emptied { Disks::empty() } else { world.nodes[forgetful].disks.copy() };
+    run_for(world, 200);
+    keep_down(world, laggard);
+    run_for(world, time);
+    let committed = world.nodes[leader].process.as_ref().unwrap().workload.machine.applied();
+    world.replace_disks(forgetful, backup);
+    keep_down(world, leader);
+    world.nodes[laggard].idle_until = 0;
+    (leader, laggard, committed)
+}
+
+#[test]
+fn a_majority_with_an_emptied_or_restored_disk_waits_for_the_absent_voter_or_an_operator() {
+    for (nth, mut world) in clusters(3, 0).enumerate() {
+        let is_emptied = nth & 1 == 1;
+        let (absent, laggard, committed) =
+            forget_beside_a_laggard(&mut world, if is_emptied { 300 } else { 3000 }, is_emptied);
+        run_for(&mut world, 20_000);
+        assert_eq!(world.counted("incarnations"), 1);
+        let advice = format!("run `bucketsync voters recover` against {}", address(laggard));
+        assert!(reason(&world, 3 - absent - laggard).contains(&advice), "{:#?}", statuses(&world));
+        if nth & 2 == 2 {
+            world.nodes[absent].is_declared_lost = true;
+            recover(&mut world, laggard).unwrap();
+            assert_eq!(voters_of(&world, laggard), [0, 1, 2]);
+        } else {
+            world.nodes[absent].idle_until = 0;
+            serve_again(&mut world);
+            assert!(world.around.witness.record.record().unwrap().as_of.unwrap().index >= committed);
+        }
+    }
+}
+
 #[test]
 #[should_panic(expected = "known issue: committed entries were lost")]
-fn known_issue_a_majority_with_a_restored_disk_loses_what_only_the_absent_voter_holds() {
+fn known_issue_a_backup_younger_than_the_marks_loses_what_only_the_absent_voter_holds() {
     let mut world = clusters(3, 0).next().unwrap();
-    let leader = world.leader().unwrap();
-    let [restored, laggard] = [1, 2].map(|step| (leader + step) % 3);
-    let backup = world.nodes[restored].disks.copy();
-    world.stop(laggard);
-    world.nodes[laggard].idle_until = FOR_EVER;
-    run_for(&mut world, 1000);
-    let committed = world.nodes[leader].process.as_ref().unwrap().workload.machine.applied();
-    world.replace_disks(restored, backup);
-    restart_without(&mut world, leader);
+    let before = world.around.witness.record.record();
+    time_until(&mut world, |world| world.around.witness.record.record() != before);
+    let (absent, _, committed) = forget_beside_a_laggard(&mut world, 1000, false);
+    restart_without(&mut world, absent);
     let inherited = world.around.witness.record.record().unwrap().as_of.unwrap().index;
     assert!(inherited >= committed, "known issue: committed entries were lost, after {inherited}");
+}
+
+#[test]
+fn a_voter_that_only_lagged_counts_after_a_power_cut() {
+    for mut world in clusters(3, 0) {
+        let leader = world.leader().unwrap();
+        keep_down(&mut world, (leader + 1) % 3);
+        run_for(&mut world, 5000);
+        (0..3).for_each(|at| world.cut_power(at));
+        world.around.witness.restart(world.around.witness.record.record());
+        restart_without(&mut world, leader);
+    }
+}
+
+#[test]
+fn a_recovery_names_a_learner_that_holds_more() {
+    for mut world in clusters(3, 1) {
+        add_learner(&mut world, 3);
+        keep_down(&mut world, 0);
+        run_for(&mut world, 3000);
+        [1, 2].into_iter().for_each(|at| keep_down(&mut world, at));
+        world.nodes[0].idle_until = 0;
+        run_for(&mut world, 4000);
+        let refusal = recover(&mut world, 0).unwrap_err().to_string();
+        assert!(refusal.contains(&format!("{} holds more", address(3))), "{refusal}");
+    }
+}
+
+#[test]
+fn restored_voters_go_on_from_a_learner_that_holds_more() {
+    for (nth, mut world) in clusters(3, 1).enumerate() {
+        let back_up = |world: &World| [0, 1, 2].map(|at| (at, world.nodes[at].disks.copy()));
+        let early = back_up(&world);
+        add_learner(&mut world, 3);
+        let backups = if nth & 2 == 2 { early } else { back_up(&world) };
+        run_for(&mut world, 4000);
+        let held = world.nodes[3].process.as_ref().unwrap().workload.machine.applied();
+        backups.into_iter().for_each(|(at, disks)| world.replace_disks(at, disks));
+        if nth & 1 == 1 {
+            keep_down(&mut world, 3);
+            run_for(&mut world, 8000);
+            assert!(
+                reason(&world, 0).starts_with(&format!("{} to take part", address(3))),
+                "{}",
+                reason(&world, 0)
+            );
+            world.nodes[3].idle_until = 0;
+        }
+        time_until(&mut world, |world| world.counted("incarnations") == 2);
+        assert!(world.around.witness.record.record().unwrap().as_of.unwrap().index >= held);
+        time_until(&mut world, |world| {
+            are_ready(world, &[0, 1, 2, 3])
+                && statuses(world)[3].role == Role::Learner
+                && world.leader().is_some()
+        });
+        assert_eq!(voters_of(&world, 0), [0, 1, 2]);
+    }
 }
 
 #[test]

@@ -6,6 +6,7 @@ pub mod imager;
 mod rehearsal;
 mod reset;
 pub mod restore;
+pub mod seen;
 mod status;
 pub mod upload;
 

@@ -6,7 +6,7 @@
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use bucketsync_archive::ownership::{Choice, choose, continues};
@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::DropGuard;
 
 use super::Archiving;
+use super::seen::Seen;
 use super::upload::QUIET;
 use crate::consensus::phase::{Lifecycle, Phase};
 use crate::host::Workers;
@@ -28,12 +29,13 @@ use crate::storage::Storage;
 use crate::tasks::Tasks;
 use crate::witness::WitnessClient;
 
-/// How long a voter that the record vouches for waits to hear whether the archive has more.
+/// How long a voter that the record vouches for waits for the archive, in case the record has missed a mark.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// Between attempts. It is longer after damage, which a whole download may be needed to find.
 const RETRY: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(15));
 const EMPTY: &str = "it is empty, although the database has had a cluster. Check its URL and its mount, or run \
                      `bucketsync teardown --yes --config FILE` if that cluster is not wanted";
+const VANISHED: &str = "it is empty, although this cluster has written it. Check its URL and its mount";
 const DISPUTED: &str = "it holds a later branch of the log than the disks and the database do. If those were restored, \
                         empty the voters' data directories";
 
@@ -48,8 +50,7 @@ pub struct Restorer {
     pub witness: Arc<WitnessClient>,
     pub tasks: Tasks,
     pub attempts: AtomicU64,
-    /// Whether a restore has begun and not ended. The node then waits for the archive, whatever it holds.
-    pub is_unfinished: AtomicBool,
+    pub seen: Arc<Seen>,
     /// The last failure, and when to try again.
     pub failure: Mutex<Option<(Obstacle, Instant)>>,
 }
@@ -74,37 +75,46 @@ impl Restorer {
             return self.abandoned_head(own).await.map_err(|error| self.note_failure(error));
         }
         let Archiving { archive, source_address, .. } = &self.archiving;
-        let has_log = own.can_lead() && !self.is_unfinished.load(SeqCst);
-        // Otherwise the source may have been restored along with the disks, and only the archive knows of a later deploy.
-        let head = if has_log && record.is_some_and(|record| record.vouches_for(own)) {
-            let late = |_| Err(Error::Unavailable("it does not answer".into()));
-            let head = timeout(PATIENCE, archive.restorable()).await.unwrap_or_else(late);
-            head.inspect_err(|error| tracing::warn!("starting without a look at the archive: {error}"))
-                .ok()
-                .flatten()
-        } else {
-            if self.failure.lock().is_none() {
-                self.lifecycle.wait_for(format!("the archive {} to answer", archive.url()));
-            }
-            let head = match has_log {
-                true => archive.head().await.and_then(|head| head.header),
-                false => archive.restorable().await,
+        let (has_log, seen) = (own.can_lead(), self.seen.end(own.lineage.history()));
+        let head =
+            if has_log && seen <= Some(own.rank()) && record.is_some_and(|record| record.vouches_for(own)) {
+                let late = |_| Err(Error::Unavailable("it does not answer".into()));
+                let head = timeout(PATIENCE, archive.restorable()).await.unwrap_or_else(late);
+                head.inspect_err(|error| tracing::warn!("starting without a look at the archive: {error}"))
+                    .ok()
+                    .flatten()
+            } else {
+                if self.failure.lock().is_none() {
+                    self.lifecycle.wait_for(format!("the archive {} to answer", archive.url()));
+                }
+                let head = match has_log {
+                    true => archive.head().await.and_then(|head| head.header),
+                    false => archive.restorable().await,
+                };
+                let head = head.and_then(|head| match head {
+                    // A new cluster would replace the record, without which the right archive is never restored.
+                    None if own.is_blank() => Err(Error::Unavailable(EMPTY.into())),
+                    None if seen.is_some() => Err(Error::Unavailable(VANISHED.into())),
+                    head => Ok(head),
+                });
+                match head {
+                    // The founding of the record's cluster was cut short, so nothing can be lost.
+                    Err(_) if own.is_blank() && self.witness.has_been_read().await == Ok(false) => None,
+                    head => head.map_err(|error| self.note_failure(error))?,
+                }
             };
-            let head = head.and_then(|head| match head {
-                // A new cluster would replace the record, without which the right archive is never restored.
-                None if own.is_blank() => Err(Error::Unavailable(EMPTY.into())),
-                head => Ok(head),
-            });
-            match head {
-                // The founding of the record's cluster was cut short, so nothing can be lost.
-                Err(_) if own.is_blank() && self.witness.has_been_read().await == Ok(false) => None,
-                head => head.map_err(|error| self.note_failure(error))?,
-            }
-        };
         match head.as_ref().map_or(Choice::Disk, |head| choose(head, own, record, source_address)) {
             Choice::Disk => Ok(None),
             Choice::Archive => Ok(head),
-            Choice::Disputed => Err(self.note_failure(Error::Refused(DISPUTED.into()))),
+            Choice::DisputedIfQuiet
+                if let Some(head) = &head
+                    && self.is_being_written(head).await.map_err(|error| self.note_failure(error))? =>
+            {
+                Ok(None)
+            }
+            Choice::Disputed | Choice::DisputedIfQuiet => {
+                Err(self.note_failure(Error::Refused(DISPUTED.into())))
+            }
         }
     }
 
@@ -114,21 +124,28 @@ impl Restorer {
         let may_be_ours =
             |head: &Header| head.source.address == *source_address && !own.is_foreign_to(&head.lineage);
         let Some(head) = archive.restorable().await?.filter(may_be_ours) else { return Ok(None) };
-        self.lifecycle.wait_for(format!("a sign that another cluster writes the archive {}", archive.url()));
+        Ok((!self.is_being_written(&head).await?).then_some(head))
+    }
+
+    async fn is_being_written(&self, head: &Header) -> Result<bool> {
+        let archive = &self.archiving.archive;
+        if self.failure.lock().is_none() {
+            self.lifecycle
+                .wait_for(format!("a sign that another cluster writes the archive {}", archive.url()));
+        }
         sleep(QUIET).await;
-        Ok((archive.head().await?.next == head.sequence + 1).then_some(head))
+        Ok(archive.head().await?.next > head.sequence + 1)
     }
 
     /// The node's nonce is spent, whatever the outcome. An outer error is a failure of the local log.
     pub async fn restore(&self, head: &Header) -> io::Result<std::result::Result<(), Obstacle>> {
         self.lifecycle.enter(Phase::Preparing(None));
         self.attempts.fetch_add(1, SeqCst);
-        self.is_unfinished.store(true, SeqCst);
+        self.seen.note(head).await?;
         let began = Instant::now();
         if let Err(error) = self.take(head).await? {
             return Ok(Err(self.note_failure(error)));
         }
-        self.is_unfinished.store(false, SeqCst);
         tracing::info!(index = head.end(), took = ?began.elapsed(), "restored from the archive");
         Ok(Ok(()))
     }

@@ -23,6 +23,7 @@ use super::status::Standing;
 use crate::host::{WallClock, Workers};
 use crate::identity::NodeIdentity;
 use crate::leases::Pins;
+use crate::membership::marks::MarkSchedule;
 use crate::membership::survey::Surveyor;
 use crate::peer::{NewImage, Peers, Reply, Request, TrafficClass, unexpected_reply};
 use crate::storage::Storage;
@@ -59,6 +60,7 @@ pub struct Uploader {
     pub workers: Arc<dyn Workers>,
     pub surveyor: Arc<Surveyor>,
     pub witness: Arc<dyn Witness>,
+    pub marks: Arc<MarkSchedule>,
     pub wall_clock: WallClock,
     /// The most log that may follow an image. It is less for a small machine.
     pub most_log_bytes: u64,
@@ -398,6 +400,7 @@ impl Uploader {
     }
 
     async fn append(&self, leader: &Leader, segment: &Segment) -> Result<()> {
+        self.marks.cover(segment.header.end()).await;
         // The log may change hands once the leadership is over.
         while !leader.is_ended() {
             match self.archive.append(segment).await {

@@ -25,6 +25,8 @@ use tokio::time::Instant;
 use self::stored::Stored;
 use crate::Zone;
 use crate::host::Workers;
+use crate::log::{Contents, Log, Manifest};
+use crate::types::{named, plain};
 
 /// A voter's name that leads here for this long is meant to, as it is longer than DNS is cached.
 const MOVE_TIME: Duration = Duration::from_secs(120);
@@ -196,6 +198,16 @@ impl NodeIdentity {
     /// Whether it was given no name and remembers no role, so that it could be any voter with a new disk.
     pub fn is_nameless(&self) -> bool {
         self.given.advertised.is_none() && self.names.lock().stored.is_none()
+    }
+
+    /// Whether the members in its log may be another deployment's, and so must not be called. A log that came from an archive
+    /// names its writer's, until the cold start that follows has replaced them.
+    pub fn has_borrowed_members(&self, log: &Log) -> bool {
+        let (membership, Manifest { lineage, contents, .. }) = (named(&log.membership()), log.manifest());
+        let is_new = self.names.lock().stored.is_none() && contents != Contents::SharedOnly;
+        let is_inherited = lineage.generation_of(log.last_id().map(plain)) < lineage.generation();
+        (is_new || is_inherited)
+            && !self.seeds().iter().chain(&self.name()).any(|it| membership.has_member(it))
     }
 
     /// The node is about to vote as `name`.

@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::Error;
 use crate::consensus::voter::Voter;
 use crate::log::Log;
+use crate::membership::marks::{MarkSchedule, marked};
 use crate::membership::survey::{Reach, Surveyor};
 use crate::peer::MembershipChange;
 use crate::types::{self, Payload, id_of, named, plain};
@@ -45,13 +46,19 @@ pub struct Reconfigurer {
     log: Arc<Log>,
     surveyor: Arc<Surveyor>,
     witness: Arc<WitnessClient>,
+    marks: Arc<MarkSchedule>,
     /// Held for the whole of a change.
     changing: Mutex<()>,
 }
 
 impl Reconfigurer {
-    pub fn new(log: Arc<Log>, surveyor: Arc<Surveyor>, witness: Arc<WitnessClient>) -> Self {
-        Self { log, surveyor, witness, changing: Mutex::default() }
+    pub fn new(
+        log: Arc<Log>,
+        surveyor: Arc<Surveyor>,
+        witness: Arc<WitnessClient>,
+        marks: Arc<MarkSchedule>,
+    ) -> Self {
+        Self { log, surveyor, witness, marks, changing: Mutex::default() }
     }
 
     fn membership(&self) -> Membership {
@@ -132,8 +139,10 @@ impl Reconfigurer {
         if old == voters {
             return Ok(());
         }
-        self.commit_membership(leader, |configs| (configs == [old.clone()]).then(|| vec![old, voters]))
-            .await?;
+        self.commit_membership(leader, BTreeSet::new(), |configs| {
+            (configs == [old.clone()]).then(|| vec![old, voters])
+        })
+        .await?;
         let finished = async {
             while let Err(error) = self.finish_change(leader).await {
                 if !leader.is_leader() {
@@ -154,26 +163,32 @@ impl Reconfigurer {
     /// Ends a joint membership, once the record names the side that stays.
     async fn finish_change(&self, leader: &Voter) -> Result<(), Error> {
         let record = self.witness.read().await.map_err(Error::Unavailable)?;
-        let Some(Owner { voters, .. }) = self.update_record(leader, record).await? else {
+        let Some(Owner { voters, learners, .. }) = self.update_record(leader, record).await? else {
             return Err(interrupted("a later start of the cluster owns the source"));
         };
         if self.membership().configs != [voters.clone()] {
             let names = list(&voters);
-            self.commit_membership(leader, |configs| configs.contains(&voters).then(|| vec![voters])).await?;
+            self.commit_membership(leader, learners, |configs| {
+                configs.contains(&voters).then(|| vec![voters])
+            })
+            .await?;
             tracing::info!(voters = names, "changed the voters");
         }
         Ok(())
     }
 
-    /// Commits the sets of voters that `next` makes of the present ones, unless it refuses them or they change first.
+    /// Commits the sets of voters that `next` makes of the present ones, unless it refuses them or they change first. A voter that goes
+    /// becomes a learner if it is among the `recorded_learners`.
     async fn commit_membership(
         &self,
         leader: &Voter,
+        recorded_learners: BTreeSet<String>,
         next: impl FnOnce(Vec<BTreeSet<String>>) -> Option<Vec<BTreeSet<String>>>,
     ) -> Result<(), Error> {
         let changed = || interrupted("the voters changed meanwhile");
         let present = self.log.position(self.log.range().end).ok_or_else(changed)?.last_membership;
-        let Membership { configs, learners } = named(present.membership());
+        let Membership { configs, mut learners } = named(present.membership());
+        learners.extend(configs.iter().flat_map(|voters| voters & &recorded_learners));
         let next = Membership { configs: next(configs).ok_or_else(changed)?, learners };
         let is_unchanged = Precondition::LastMembershipLogId { last_membership_log_id: *present.log_id() };
         let appended =
@@ -237,31 +252,47 @@ impl Reconfigurer {
         }
     }
 
-    /// Restores a record that was lost, and completes a change that was left halfway. Resolves if a later
+    /// Restores a record that was lost, keeps its marks, and completes a change that was left halfway. Resolves if a later
     /// incarnation owns the source.
     pub async fn keep_record(&self, leader: &Voter) {
+        self.marks.begin_leadership();
         loop {
-            match self.is_superseded(leader).await {
+            let (are_marks_due, began, end) =
+                (self.marks.take_due(), Instant::now(), self.log.progress().committed);
+            let outcome = self.is_superseded(leader, are_marks_due).await;
+            if are_marks_due {
+                self.marks.note_attempt(began, end);
+            }
+            match outcome {
                 Ok(true) => return,
                 Ok(false) if self.membership().configs.len() > 1 => {
                     if let Ok(_only) = self.changing.try_lock() {
                         let _ = self.finish_change(leader).await;
                     }
                 }
+                // It has made a cold start for the voters, and Raft would let it lead on.
+                Ok(false) if self.membership().learners.contains(leader.name()) => {
+                    _ = leader.hand_over().await
+                }
                 Ok(false) => {}
                 Err(error) => tracing::debug!(%error, "cannot check the source's record"),
             }
-            sleep(REVIEW_INTERVAL).await;
+            self.marks.pause(REVIEW_INTERVAL).await;
         }
     }
 
     /// Updates the record on the way.
-    async fn is_superseded(&self, leader: &Voter) -> Result<bool, Error> {
+    async fn is_superseded(&self, leader: &Voter, are_marks_due: bool) -> Result<bool, Error> {
         let record = self.witness.read().await.map_err(Error::Unavailable)?;
         if record.is_none() && !self.witness.is_in_use().await.map_err(Error::Unavailable)? {
             return Ok(false);
         }
-        Ok(self.update_record(leader, record).await?.is_none())
+        let Some(record) = self.update_record(leader, record).await? else { return Ok(true) };
+        // They stay true whoever leads by now, so no entry has to confirm this node.
+        if are_marks_due && let Some(new) = marked(&record, leader, &self.log).filter(|new| *new != record) {
+            self.witness.compare_and_set(Some(record), new).await.map_err(Error::Unavailable)?;
+        }
+        Ok(false)
     }
 }
 

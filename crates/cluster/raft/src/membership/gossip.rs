@@ -156,6 +156,9 @@ impl Gossip {
         let upstream = self.lifecycle.upstream();
         let voter = || {
             let mut voters = named(&self.log.membership()).voters();
+            if self.identity.has_borrowed_members(&self.log) {
+                voters.clear();
+            }
             upstream.iter().chain(&self.identity.name()).for_each(|name| _ = voters.remove(name));
             // The leader has the most to do, and hears every load from the voters.
             if voters.len() > 1 && self.lifecycle.voter().is_none() {

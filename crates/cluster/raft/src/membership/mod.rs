@@ -3,5 +3,6 @@
 pub mod change;
 pub mod gossip;
 pub mod leadership;
+pub mod marks;
 pub mod report;
 pub mod survey;

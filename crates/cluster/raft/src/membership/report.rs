@@ -103,6 +103,7 @@ impl Reporter {
             zone: status.zone.clone(),
             log_bytes: status.log_bytes,
             is_filling: status.fill.is_some(),
+            has_borrowed_members: self.identity.has_borrowed_members(self.storage.log()),
             date: (self.wall_clock)().duration_since(UNIX_EPOCH).ok(),
             revision: REVISION,
             status: Display::of(&status),

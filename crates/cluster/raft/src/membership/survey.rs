@@ -185,12 +185,18 @@ impl Surveyor {
     where
         F: Future<Output = (Result<(Report, Details), Error>, String)>,
     {
-        let known_to = |report: &Report, callers: &[String]| {
-            let callers = callers.iter().filter(|_| reach == Reach::Everyone).cloned();
-            report.membership.members().into_iter().chain(callers).collect::<Vec<_>>()
+        let known_to = |report: &Report, details: &Details| {
+            let callers = details.callers.iter().filter(|_| reach == Reach::Everyone).cloned();
+            report
+                .membership
+                .members()
+                .into_iter()
+                .filter(|_| !details.has_borrowed_members)
+                .chain(callers)
+                .collect::<Vec<_>>()
         };
         let own = self.reporter.report();
-        let mut names = known_to(&own, &self.reporter.callers());
+        let mut names = known_to(&own, &self.reporter.details());
         names.extend(self.identity.seeds().iter().cloned().chain(others));
         let (mut survey, mut all_details) = (Survey::default(), BTreeMap::new());
         let (mut asked, mut calls) = (BTreeSet::new(), FuturesUnordered::new());
@@ -200,7 +206,7 @@ impl Surveyor {
             }
             match calls.next().await {
                 Some((Ok((report, details)), name)) => {
-                    let known = known_to(&report, &details.callers);
+                    let known = known_to(&report, &details);
                     if survey.add(&own, name.clone(), report) {
                         names = known;
                     }

@@ -214,6 +214,9 @@ pub struct Details {
     /// Its own files are still arriving.
     #[serde(default)]
     pub is_filling: bool,
+    /// The members in its report may be another deployment's, and are not to be called.
+    #[serde(default)]
+    pub has_borrowed_members: bool,
     /// Its clock, since 1970.
     #[serde(default)]
     pub date: Option<Duration>,

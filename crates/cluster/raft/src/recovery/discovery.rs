@@ -58,7 +58,8 @@ impl Discovery {
     async fn investigate(&self, record: Option<Reading>, reach: Reach, late: LatePeers) -> Observations {
         let began = Instant::now();
         let owners = record.iter().flatten().flatten().flat_map(Owner::voters_to_call).cloned().collect();
-        let answers = self.surveyor.quick_survey(reach, owners, late).await;
+        let mut answers = self.surveyor.quick_survey(reach, owners, late).await;
+        answers.survey.set_rivals_aside(&answers.own, record.iter().flatten().flatten().next());
         let name = self.identity.confirmed_name().filter(|name| answers.survey.reports.contains_key(name));
         Observations { began, name, claimed: self.identity.claimed_name(), record, answers }
     }

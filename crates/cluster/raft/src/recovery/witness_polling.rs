@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use bucketsync_recovery::{Report, View};
+use bucketsync_recovery::View;
 use tokio::time::Instant;
 
 use crate::recovery::discovery::Observations;
@@ -15,7 +15,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct WitnessPolling {
     next: Instant,
-    /// The histories that had leaders at the last reading.
+    /// The incarnations that had leaders at the last reading.
     leaders: BTreeSet<u64>,
     waiting_since: Option<Instant>,
     has_read: bool,
@@ -41,7 +41,8 @@ impl WitnessPolling {
     pub fn is_due(&mut self, view: &View) -> bool {
         self.has_read |= view.record.is_ok() && !self.leaders.is_empty();
         let reports = view.survey.reports.values().chain(view.survey.strangers.values());
-        let leaders: BTreeSet<_> = reports.filter(|it| it.leads()).filter_map(Report::cluster).collect();
+        let leaders: BTreeSet<_> =
+            reports.filter(|it| it.leads()).filter_map(|it| it.lineage.incarnation()).collect();
         let is_due = !leaders.is_empty() && self.leaders != leaders || Instant::now() >= self.next;
         if is_due {
             (self.next, self.leaders) = (Instant::now() + GAP, leaders);

@@ -37,6 +37,11 @@ async fn a_stranger_at_a_dead_voters_address_leads_nobody_away() {
             }
             ours.start(at);
         }
+        if is_emptied {
+            // The stranger does not pass for the dead voter, which may hold what the emptied one has lost.
+            ours.waiting_for(2, "voters recover").await;
+            ours.at(2).recover().await.unwrap();
+        }
         ours.agree().await;
         ours.write(5).await;
         ours.agree().await;

@@ -40,6 +40,7 @@ impl Scene {
             voters: names("abc"),
             learners: names(""),
             as_of: Some(at(0)),
+            marks: None,
             may_be_copy: false,
         };
         let survey = Survey { reports, ..Survey::default() };
@@ -116,7 +117,9 @@ fn emptied_voters_start_afresh_beside_a_learner_only_if_they_are_told_to() {
 
 #[test]
 fn a_cold_start_needs_a_majority_and_the_record() {
-    Scene::new(&[0, 9]).expect("b", "start");
+    Scene::new(&[7, 9]).expect("b", "start");
+    Scene::new(&[0, 9]).expect("b", "c to take part, since a has lost data");
+    Scene::new(&[0, 9, 0]).expect("b", "start");
     Scene::new(&[7, 9]).expect("a", "b to start");
     Scene::new(&[9]).expect("a", "a leader, or else a majority");
     Scene::new(&[9, 9]).voting("b", 0).expect("a", "a leader, or else a majority");

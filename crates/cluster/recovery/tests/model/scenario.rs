@@ -122,6 +122,7 @@ impl Scenario {
             voters: ids(voters),
             learners,
             as_of: disk.last(),
+            marks: None,
             may_be_copy: false,
         };
         (world.record, world.observer.incarnations) = (Some(record.into()), 1);

@@ -56,6 +56,16 @@ impl Voter {
         self.is_cut_off.store(is_cut_off, Ordering::Relaxed);
     }
 
+    /// On the leader: the last entry that each member has acknowledged in this term.
+    pub fn acknowledged(&self) -> BTreeMap<String, LogId> {
+        self.metrics(|metrics| {
+            let member = |(id, matched): (&u64, &Option<LogId>)| {
+                Some((metrics.membership_config.get_node(id)?.addr.clone(), (*matched)?))
+            };
+            metrics.replication.iter().flatten().filter_map(member).collect()
+        })
+    }
+
     /// On the leader: the members that have answered lately, each with the end of what it is known to hold.
     pub fn answering(&self) -> BTreeMap<String, u64> {
         self.metrics(|metrics| {
