@@ -29,6 +29,8 @@ were visible before it count as visible. The existing wait for invisible commits
 
 ## No fix for other standbys
 
+[A later fix](bug-a-crash-beside-a-healthy-standby.md) covers those that keep up.
+
 The reproduction promotes a base backup that never connected to the primary. Up to the crash, the primary's every answer
 is the same as if there were no standby, and then commits must be published. After the crash the commit exists nowhere in
 Postgres, and keeping it on tablets would be a state that the source does not have.
@@ -46,4 +48,4 @@ ready.
 ## Tests
 
 `a_commit_that_postgres_shows_is_not_published_until_the_synchronous_standby_has_it` failed before, and runs on Postgres
-14, 15 and 18. `known_issue_a_failover_to_an_asynchronous_standby_takes_commits_back` shows what is left.
+14, 15 and 18. `known_issue_a_failover_to_a_standby_that_was_away_takes_commits_back` shows what is left.

@@ -4,7 +4,7 @@
 //! been reviewed. So no checkpoint holds a commit without the DDL that came before it, or in it. One read sees all that
 //! had committed by then, so a backlog needs none, and a stream that keeps up waits for one round trip.
 //!
-//! The same read says how far the synchronous standbys have got. No commit beyond that is applied, and no snapshot is read.
+//! The same read says how far the standbys have got. No commit beyond that is applied, and no snapshot is read.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -38,7 +38,7 @@ pub struct CatalogVersion {
     /// the scope has open names, none has been created and dropped. The fingerprint changes with it.
     pub passing_tables: u64,
     pub visibility: Visibility,
-    /// The synchronous standbys have every commit that starts before this. It is [`Position::MAX`] if none is waited for.
+    /// The standbys have every commit that starts before this. It is [`Position::MAX`] if none is waited for.
     pub replicated: Position,
     /// How long the server worked on it.
     pub cost: Duration,

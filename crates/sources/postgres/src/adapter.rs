@@ -192,7 +192,10 @@ impl source::Connection for Connection {
         let kept = self.check_dead_rows_kept(catalog.needs_dead_rows() || scope.has_open_names);
         // They share a round trip, and are sent in this order.
         let (version, ()) = futures::future::try_join(probe.version(scope, &mut catalog), kept).await?;
-        Ok(CatalogVersion { replicated: standbys.note_probe(&probe.standby_names, probe.wal_end), ..version })
+        Ok(CatalogVersion {
+            replicated: standbys.note_probe(&probe.standby_names, probe.wal_end, &probe.standbys),
+            ..version
+        })
     }
 
     /// A publication that leaves changes out would have us publish states that the source never had.

@@ -138,6 +138,6 @@ fn describe_stall(publish_gate: PublishGate) -> Option<&'static str> {
 
 fn describe_invisible(xid: u32) -> String {
     format!(
-        "Postgres has not yet made transaction {xid} visible; it may be waiting for a synchronous standby"
+        "Postgres has not yet made transaction {xid} visible, or a standby lacks it; it may be waiting for a synchronous standby"
     )
 }

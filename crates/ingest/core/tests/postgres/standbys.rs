@@ -8,6 +8,7 @@ use bucketsync_testkit::{Postgres, PostgresBuilder};
 use crate::support::{BY_LIST, Disks, ITEMS, ITEMS_BY_LIST, Rig, insert_items};
 
 const CANCEL_WAITS: &str = "SELECT count(pg_cancel_backend(pid)) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND application_name";
+const STANDBY_STATE: &str = "SELECT state FROM pg_stat_replication WHERE application_name = 'second'";
 
 async fn start(postgres: PostgresBuilder) -> (Rig, Postgres) {
     let rig = Rig::on(postgres.start().unwrap(), &format!("{ITEMS} {}", insert_items(1, 1)));
@@ -248,19 +249,97 @@ async fn checkpoints_go_on_once_commits_are_told_not_to_wait() {
     }
 }
 
-#[tokio::test]
-#[should_panic(expected = "known issue: a failover took back a published commit")]
-async fn known_issue_a_failover_to_an_asynchronous_standby_takes_commits_back() {
-    let (mut rig, mut standby) = start(Postgres::builder()).await;
-    standby.stop().unwrap();
-    rig.sql(&insert_items(2, 2));
-    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+async fn fail_over(rig: &mut Rig, mut standby: Postgres) {
     rig.postgres_mut().crash().unwrap();
     standby.restart().unwrap();
     standby.promote().unwrap();
     let primary = std::mem::replace(rig.postgres_mut(), standby);
     rig.postgres_mut().take_address_of(primary).unwrap();
     rig.comes_to_serve("by_list", ITEMS_BY_LIST).await;
+}
+
+/// Goes on with no more rights than `setup` adds to the least that will do.
+async fn use_plain_role(rig: &mut Rig, setup: &str) {
+    rig.stop().await;
+    rig.sql(&format!(
+        "CREATE ROLE plain LOGIN REPLICATION BYPASSRLS; GRANT SELECT ON items TO plain; {setup}"
+    ));
+    rig.source.connection.user = "plain".into();
+    rig.lead();
+    rig.catch_up().await;
+}
+
+#[tokio::test]
+async fn a_crash_beside_an_asynchronous_standby_takes_nothing_back() {
+    for has_slot in [false, true] {
+        let (mut rig, mut standby) = start(Postgres::builder()).await;
+        if has_slot {
+            rig.sql("SELECT pg_create_physical_replication_slot('second')");
+            standby.sql("ALTER SYSTEM SET primary_slot_name = second; SELECT pg_reload_conf()").unwrap();
+            until_sql(
+                &rig,
+                "SELECT restart_lsn IS NOT NULL FROM pg_replication_slots WHERE slot_name = 'second'",
+                "t",
+            )
+            .await;
+        }
+        until_sql(&rig, STANDBY_STATE, "streaming").await;
+        use_plain_role(&mut rig, if has_slot { "" } else { "GRANT pg_read_all_stats TO plain" }).await;
+        // The link fails a moment before the primary does.
+        standby.crash().unwrap();
+        rig.sql(&insert_items(2, 2));
+        let is_waiting =
+            || rig.handle().status().stopped_because.is_some_and(|why| why.contains("a standby lacks it"));
+        rig.until("the change", async || (served(&rig) > 1 || is_waiting()).then_some(())).await;
+        assert_eq!(served(&rig), 1, "a commit that the standby lacks was published");
+        fail_over(&mut rig, standby).await;
+    }
+}
+
+#[tokio::test]
+async fn an_asynchronous_standby_that_hangs_or_is_gone_does_not_stop_checkpoints() {
+    let check = async |fault: fn(&mut Postgres)| {
+        let (rig, mut standby) = start(Postgres::builder()).await;
+        until_sql(&rig, STANDBY_STATE, "streaming").await;
+        rig.catch_up().await;
+        fault(&mut standby);
+        rig.sql(&insert_items(2, 2));
+        rig.comes_to_serve("by_list", ITEMS_BY_LIST).await;
+    };
+    tokio::join!(check(|it| it.freeze().unwrap()), check(|it| it.stop().unwrap()));
+}
+
+#[tokio::test]
+async fn validation_asks_for_the_grant_that_shows_a_standby_with_no_slot() {
+    let (mut rig, _standby) = start(Postgres::builder()).await;
+    until_sql(&rig, STANDBY_STATE, "streaming").await;
+    use_plain_role(&mut rig, "").await;
+    let findings = bucketsync_ingest::validate(&*rig.as_source(), None).await.unwrap();
+    assert!(findings.iter().any(|it| it.problem.contains("how far standby second has got")), "{findings:?}");
+    rig.sql(&insert_items(2, 2));
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+}
+
+#[tokio::test]
+async fn the_synchronous_standby_is_waited_for_whatever_is_set_for_our_role() {
+    let (mut rig, mut standby) = start(Postgres::builder()).await;
+    use_plain_role(&mut rig, "ALTER ROLE plain SET synchronous_commit = local").await;
+    await_standbys(&rig, "second").await;
+    rig.sql(&insert_items(2, 2));
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+    standby.stop().unwrap();
+    rig.sql(&format!("SET synchronous_commit = local; {}", insert_items(3, 3)));
+    assert_holds_back(&rig).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a failover took back a published commit")]
+async fn known_issue_a_failover_to_a_standby_that_was_away_takes_commits_back() {
+    let (mut rig, mut standby) = start(Postgres::builder()).await;
+    standby.stop().unwrap();
+    rig.sql(&insert_items(2, 2));
+    rig.comes_to_serve("by_list", ITEMS_BY_LIST).await;
+    fail_over(&mut rig, standby).await;
     assert_eq!(served(&rig), 2, "known issue: a failover took back a published commit");
 }
 

@@ -9,6 +9,7 @@ use tokio_postgres::Statement;
 use super::hierarchy::Hierarchies;
 use super::passing_tables::{self, PassingTables};
 use super::{CatalogReader, named_objects, unsettled};
+use crate::standbys::senders::{self, Senders};
 use crate::{CatalogScope, CatalogVersion, Lsn, Result, Source, Visibility, net};
 
 /// The hash is of the `xmin` of every catalog row that `describe.sql` and `types.rs` read, bar those that cannot
@@ -40,9 +41,11 @@ pub struct CatalogProbe {
     statement: Statement,
     hierarchies: Hierarchies,
     passing_tables: PassingTables,
+    senders: Senders,
     /// As of the last version.
     pub(crate) standby_names: String,
     pub(crate) wal_end: Lsn,
+    pub(crate) standbys: senders::Reading,
 }
 
 impl Source {
@@ -52,8 +55,9 @@ impl Source {
         let unsettled = unsettled::edits(self.version, "c.oid = ANY ($1)");
         let sql = PROBE.replace("$schemas", schemas).replace("$unsettled", &unsettled);
         let prepare = net::within(self.timeout, async { Ok(self.client.prepare(&sql).await?) });
-        let (_, statement) = tokio::try_join!(self.query(SETTINGS), prepare)?;
-        let (hierarchies, passing_tables, standby_names, wal_end) = Default::default();
+        let senders = net::within(self.timeout, Senders::prepare(self));
+        let (_, statement, senders) = tokio::try_join!(self.query(SETTINGS), prepare, senders)?;
+        let (hierarchies, passing_tables, standby_names, wal_end, standbys) = Default::default();
         Ok(CatalogProbe {
             source: self.clone(),
             statement,
@@ -61,6 +65,8 @@ impl Source {
             passing_tables,
             standby_names,
             wal_end,
+            senders,
+            standbys,
         })
     }
 }
@@ -72,7 +78,16 @@ impl CatalogProbe {
         scope: &CatalogScope,
         catalog: &mut CatalogReader,
     ) -> Result<CatalogVersion> {
-        let Self { source, statement, hierarchies, passing_tables, standby_names, wal_end } = self;
+        let Self {
+            source,
+            statement,
+            hierarchies,
+            passing_tables,
+            senders,
+            standby_names,
+            wal_end,
+            standbys,
+        } = self;
         let listed = catalog.objects(scope.has_transient_objects);
         let queries = async {
             hierarchies.watch(source, catalog.hierarchies()).await?;
@@ -91,8 +106,9 @@ impl CatalogProbe {
             )
             .await
         };
-        let ((row, probed_at), hierarchy, dead_tables, dead_entries, objects) =
-            net::within(source.timeout, queries).await?;
+        let (((row, probed_at), hierarchy, dead_tables, dead_entries, objects), reading) =
+            net::within(source.timeout, futures::future::try_join(queries, senders.read(source))).await?;
+        *standbys = reading;
         // The server began on the other statements as soon as it had answered the first.
         let cost = Duration::try_from_secs_f64(row.try_get(3)?).unwrap_or_default() + probed_at.elapsed();
         (*standby_names, *wal_end) = (row.try_get(4)?, Lsn(row.try_get::<_, i64>(6)? as u64));

@@ -40,10 +40,12 @@ impl Barrier {
         Ok(Self { connection, options: options.clone() })
     }
 
-    /// By our role's `synchronous_commit`.
+    /// By `synchronous_commit`. A value that was set for our role alone says nothing of the application's commits.
     pub async fn commit_level(&mut self) -> Result<CommitLevel> {
-        let rows =
-            net::within(self.options.query_timeout, self.connection.query("SHOW synchronous_commit")).await?;
+        let level =
+            "SELECT CASE WHEN source IN ('user', 'database user', 'client') THEN 'on' ELSE setting END
+                     FROM pg_settings WHERE name = 'synchronous_commit'";
+        let rows = net::within(self.options.query_timeout, self.connection.query(level)).await?;
         Ok(match Row::first(&rows)?.get::<String>(0)?.as_str() {
             "off" | "local" => CommitLevel::Nothing,
             "remote_write" => CommitLevel::Write,

@@ -1,6 +1,6 @@
-//! Keeps a commit from being published before the synchronous standbys have it.
+//! Keeps a commit from being published before the standbys have it.
 //!
-//! A commit that waits for them is invisible, and ingest applies none that is. But a commit is visible without them if
+//! A commit that waits for synchronous ones is invisible, and ingest applies none that is. But a commit is visible without them if
 //! its wait was cancelled, if Postgres has restarted since, or if it asked not to wait. A failover could take any of those
 //! back. An ordinary role may not read how far a standby has got, so a [barrier] finds that out.
 //!
@@ -9,11 +9,15 @@
 //! | `names` | Reads `synchronous_standby_names` |
 //! | `barrier` | Our own commit, which waits for the standbys |
 //! | `feedback` | Keeps our acknowledgements from standing in for theirs |
+//! | `senders` | Reads how far each connected standby has got |
+//! | `asynchronous` | Where none is synchronous, waits for those that keep up |
 //! | `stranded` | Our slot on a former primary |
 
+mod asynchronous;
 pub(crate) mod barrier;
 mod feedback;
 mod names;
+pub(crate) mod senders;
 pub(crate) mod stranded;
 
 use std::time::Duration;
@@ -22,6 +26,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+use self::asynchronous::Asynchronous;
 use self::barrier::Barrier;
 pub(crate) use self::feedback::{Feedback, FeedbackLimit};
 pub(crate) use self::names::StandbyNames;
@@ -39,7 +44,7 @@ pub(crate) struct Standbys {
     slot_prefix: String,
     /// As of the last probe.
     names: StandbyNames,
-    /// Whether our role's commits wait for them.
+    /// Whether the database's commits wait for them.
     are_awaited: bool,
     /// No commit that starts before this needs a standby any more.
     confirmed: Lsn,
@@ -48,6 +53,7 @@ pub(crate) struct Standbys {
     waiting: Option<AbortOnDropHandle<Result<Passed>>>,
     /// When `are_awaited` was last asked, which is also done just before each barrier.
     asked_at: Instant,
+    asynchronous: Asynchronous,
 }
 
 /// The connection, and what its barrier has confirmed.
@@ -65,6 +71,7 @@ impl Standbys {
             idle: None,
             waiting: None,
             asked_at: Instant::now(),
+            asynchronous: Asynchronous::default(),
         }
     }
 
@@ -120,7 +127,7 @@ impl Standbys {
     }
 
     /// Takes what a probe has read. Returns [`CatalogVersion::replicated`](crate::CatalogVersion::replicated).
-    pub fn note_probe(&mut self, names: &str, wal_end: Lsn) -> Lsn {
+    pub fn note_probe(&mut self, names: &str, wal_end: Lsn, reading: &senders::Reading) -> Lsn {
         self.names = StandbyNames::parse(names);
         if self.names.is_empty() {
             (self.are_awaited, self.idle, self.waiting) = (true, None, None);
@@ -131,6 +138,10 @@ impl Standbys {
             (self.confirmed, self.waiting) = (self.confirmed.max(wal_end), None);
         }
         self.limit.send_replace(FeedbackLimit { position: self.confirmed, has_wildcard });
-        if are_awaited { self.confirmed } else { Lsn::MAX }
+        if are_awaited {
+            self.asynchronous = Asynchronous::default();
+            return self.confirmed;
+        }
+        self.asynchronous.note(reading, Instant::now())
     }
 }

@@ -1,9 +1,10 @@
-//! The synchronous standbys, and our slots on former primaries.
+//! The standbys, and our slots on former primaries.
 
 use super::Report;
 use crate::net::Row;
 use crate::slot::TERM_LABEL;
 use crate::standbys::barrier::Barrier;
+use crate::standbys::senders::IS_STANDBY;
 use crate::standbys::{StandbyNames, stranded};
 use crate::{ConnectOptions, Finding, Result, Source};
 
@@ -32,11 +33,30 @@ impl Source {
         Ok(report.findings)
     }
 
+    async fn check_visible(&self, report: &mut Report) -> Result<()> {
+        let hidden = format!(
+            "SELECT application_name, quote_ident(current_user) FROM pg_stat_get_wal_senders() w JOIN pg_stat_activity USING (pid)
+             WHERE w.state IS NULL AND {IS_STANDBY} AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE active_pid = pid)"
+        );
+        for standby in self.query(&hidden).await? {
+            let (name, role): (String, String) = (standby.get(0)?, standby.get(1)?);
+            report.warn(
+                None,
+                format!(
+                    "role {role} cannot see how far standby {name} has got, so each commit is held back for a second, \
+                     and a failover takes back any that took longer to reach it"
+                ),
+                format!("GRANT pg_read_all_stats TO {role};"),
+            );
+        }
+        Ok(())
+    }
+
     async fn check_connected(&self, options: &ConnectOptions, report: &mut Report) -> Result<()> {
         let setting: String = Row::first(&self.query("SHOW synchronous_standby_names").await?)?.get(0)?;
         let names = StandbyNames::parse(&setting);
         if names.is_empty() {
-            return Ok(());
+            return self.check_visible(report).await;
         }
         // Any role may read the senders' names, though not their states.
         let senders = format!(
