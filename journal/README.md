@@ -138,6 +138,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [Who uploads the image](who-uploads-the-image.md) | Current |
 | [A takeover in ten round trips](a-takeover-in-ten-round-trips.md) | Current |
 | [Restoring the archive when the source keeps no record](archive-without-a-record.md) | Current |
+| [Starting only on evidence](starting-only-on-evidence.md) | Current |
 
 ## Load and memory
 
@@ -391,6 +392,10 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [Wrong clocks made a cold start pick the older branch](bug-wrong-clocks-pick-the-older-branch.md)
 - [A claim that was no number hid other grants](bug-a-claims-word-hid-other-grants.md)
 - [An archive that was away for 2 s undid a deploy](bug-an-absent-archive-undid-a-deploy.md)
+- [A crash beside a healthy standby took commits back](bug-a-crash-beside-a-healthy-standby.md)
+- [A cold start left out the best disk](bug-a-cold-start-left-out-the-best-disk.md)
+- [A node followed a rival of its own history](bug-a-node-followed-a-rival-of-its-own-history.md)
+- [A restore passed over a sound archive](bug-a-restore-passed-over-a-sound-archive.md)
 - [Infinity was the end of 9999, and no claim could name a far date](bug-infinity-was-the-end-of-9999.md)
 - [Emptied voters started afresh beside a learner that had everything](bug-emptied-voters-ignored-a-learner.md)
 - [A revoked device got rows that were written after its revocation](bug-rows-after-a-revocation.md)
@@ -442,6 +447,12 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [An upload over a slow link never ended, and a download could change objects](bug-an-upload-over-a-slow-link-never-ended.md)
 - [Another cluster's record made old disks ignore their own archive](bug-another-clusters-record-hid-the-archive.md)
 - [No replay was proven on MySQL or MongoDB](bug-no-replay-was-proven-on-mysql-or-mongodb.md)
+- [Links outgrew an entry, and ingest stopped for good](bug-links-outgrew-an-entry.md)
+- [One statement outgrew the leader's memory](bug-one-statement-outgrew-the-leader.md)
+- [Savepoints stopped all sync, in two ways](bug-savepoints-stopped-sync.md)
+- [Work that grew with a square, or never ended](bug-work-that-grew-with-a-square.md)
+- [A write during a detach crashed Postgres four times](bug-a-detach-crashed-postgres-four-times.md)
+- [One name stopped every checkpoint in `EUC_JP`](bug-unconvertible-name-in-euc-jp.md)
 - [One hung upload gave the next two hours](bug-one-hung-upload-gave-the-next-two-hours.md)
 - [Tests raced with a proxy and a browser](bug-tests-raced-with-a-proxy.md)
 - [The judge held an early barrier to the archive](bug-the-judge-held-an-early-barrier-to-the-archive.md)
