@@ -473,3 +473,5 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [Snapshots went on after a revocation, in two ways](bug-snapshots-outlasted-revocations.md)
 - [The archive deleted on trust](bug-the-archive-deleted-on-trust.md)
 - [A device's next user waited for ever, if he had once chosen his numbers](bug-the-next-user-awaited-anothers-number.md)
+- [A lifted write checkpoint stood still, and released writes early](bug-a-lifted-number-stood-still.md)
+- [One refresh while the source was away stopped an app](bug-a-refresh-in-an-outage-stopped-sync.md)

@@ -27,6 +27,6 @@ pub use sum::{Checksum, Digest};
 pub use time::unix_micros;
 pub use value::{FarTime, Value, WideNumber};
 pub use write_checkpoint::{
-    LAST_WRITE_CHECKPOINT, WRITE_CHECKPOINT_PREFIX, WriteCheckpoint, WriteFloor, WriteRequest,
+    FIRST_CHOSEN, LAST_WRITE_CHECKPOINT, WRITE_CHECKPOINT_PREFIX, WriteCheckpoint, WriteFloor, WriteRequest,
     write_checkpoint_bucket,
 };

@@ -26,9 +26,14 @@ pub const LAST_WRITE_CHECKPOINT: u64 = i64::MAX as u64;
 /// The cluster never assigns a write checkpoint below this. Other services count from 1, and stay far below it.
 const LEAST_ASSIGNED: u64 = 1 << 40;
 
-/// A lifted number is a multiple of this, plus the small number that the client chose. A client that asks again before it
-/// has read the answer then gets a higher one for a new request, and the same for a repeated one.
+/// A lifted number is a multiple of this above the one that the client chose. An SDK takes it up only at its next connect, and
+/// counts on from its own until then. It still gets a higher one for a new request, and the same for a repeated one.
 const LIFT_STEP: u64 = 1 << 10;
+/// By how many later requests of such a client one may be overtaken. One that seems further behind follows a run of failed ones.
+const MOST_OVERTAKEN: u64 = 16;
+
+/// What a client posts as it connects, until it has asked for a number. Its first real request is higher.
+pub const FIRST_CHOSEN: u64 = 1;
 
 /// The bucket whose one live row holds a client's [`WriteCheckpoint`], as text in its `data`.
 pub fn write_checkpoint_bucket(user_id: &str, client_id: &str) -> String {
@@ -99,15 +104,17 @@ impl WriteCheckpoint {
 
     /// The lowest answer to a client that has chosen `number`. Only a repeated request may get one that was already carried.
     fn least_answer(self, number: u64, floor: WriteFloor) -> u64 {
-        let offset = if number < LIFT_STEP { number } else { 0 };
-        let may_be_lifted = LEAST_ASSIGNED..floor.number() + 2 * LIFT_STEP;
-        match self {
-            Self::Assigned(_) => {
-                ((self.carried(floor) + 1).next_multiple_of(LIFT_STEP) + offset).min(LAST_WRITE_CHECKPOINT)
+        let lifted = match self {
+            Self::Assigned(_) => (self.carried(floor) + 1).next_multiple_of(LIFT_STEP) + number % LIFT_STEP,
+            Self::Chosen(last) => {
+                let ahead = number.wrapping_sub(last) % LIFT_STEP;
+                let is_new = number > FIRST_CHOSEN && ahead < LIFT_STEP - MOST_OVERTAKEN;
+                // Each new request may add a step, so a lifted number can get well ahead of the floor.
+                let may_be_lifted = (LEAST_ASSIGNED..floor.number() + LEAST_ASSIGNED).contains(&last);
+                if is_new && may_be_lifted { last + ahead } else { last }
             }
-            Self::Chosen(last) if may_be_lifted.contains(&last) => last.max(last - last % LIFT_STEP + offset),
-            Self::Chosen(last) => last,
-        }
+        };
+        lifted.min(LAST_WRITE_CHECKPOINT)
     }
 
     /// The number that the client's checkpoints carry.
@@ -204,6 +211,21 @@ mod tests {
         });
         assert!(first > floor.number());
         assert_eq!([second, repeated, late], [first + 1; 3]);
+    }
+
+    #[test]
+    fn a_client_that_never_takes_up_its_lifted_number_gets_a_higher_one_for_each_new_request() {
+        let floor = WriteFloor::default().next(LEAST_ASSIGNED + 1_000_077);
+        // Requests that fail leave gaps.
+        for (first, gap) in [(2, 1), (5_000, 700), (LEAST_ASSIGNED + 5, 1), (floor.number(), 3)] {
+            let mut record = WriteCheckpoint::Assigned(floor.number());
+            for request in (0..5_000).map(|count| WriteRequest::Choose(first + count * gap)) {
+                let after = WriteCheckpoint::after(Some(record), request, floor);
+                assert!(after.carried(floor) > record.carried(floor), "{request:?}");
+                assert_eq!(WriteCheckpoint::after(Some(after), request, floor), after);
+                record = after;
+            }
+        }
     }
 
     #[test]

@@ -37,6 +37,20 @@ async fn while_the_source_is_away_a_request_is_answered_only_if_it_asks_for_noth
 }
 
 #[tokio::test]
+async fn a_number_that_was_refused_while_the_source_is_away_is_answered_at_a_later_connect_and_then_recorded()
+{
+    let (cluster, mut postgres) = start(1).await;
+    assert_eq!(choose(&cluster, 5).await, 5);
+    postgres.stop().unwrap();
+    assert_eq!(try_choose(&cluster, "ada", 6).await, None);
+    assert_eq!(wait_for("an answer", async || try_choose(&cluster, "ada", 6).await).await.unwrap(), 6);
+    let carried = async || first_carried(&cluster, br#"{"client_id": "tablet-1"}"#).await;
+    assert_eq!(carried().await, Some(5));
+    postgres.restart().unwrap();
+    wait_for("the number", async || carried().await.filter(|&number| number == 6)).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_user_who_once_chose_numbers_reaches_the_one_that_the_devices_last_user_awaited() {
     let (cluster, _postgres) = start(1).await;
     choose(&cluster, 1).await;

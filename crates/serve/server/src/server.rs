@@ -25,6 +25,7 @@ use crate::port::{self, Port};
 use crate::pump::Streaming;
 use crate::refusal::{Refusal, excerpt};
 use crate::registry::{End, Registry};
+use crate::repeated_request::RefusedNumbers;
 use crate::snapshot::Snapshots;
 use crate::{
     AuthOptions, Backend, Connection, Drain, InvalidOptions, Limits, Options, Stats, Timeouts, TlsOptions,
@@ -60,6 +61,7 @@ pub struct Shared {
     pub overload: Arc<Overload>,
     pub snapshots: Option<Snapshots>,
     pub enrollments: Enrollments,
+    pub refused_numbers: RefusedNumbers,
     pub metrics: Arc<Metrics>,
     pub credentials: Credentials,
     pub referrals: referral::Quota,
@@ -92,6 +94,7 @@ impl Server {
             registry: Registry::new(limits.remembered_connections),
             snapshots: snapshots.map(Snapshots::new).transpose()?,
             enrollments: Enrollments::default(),
+            refused_numbers: RefusedNumbers::default(),
             availability: Availability::new(backend.readiness(), timeouts.backend),
             streaming: Streaming {
                 timeouts: timeouts.clone(),
