@@ -475,3 +475,5 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A device's next user waited for ever, if he had once chosen his numbers](bug-the-next-user-awaited-anothers-number.md)
 - [A lifted write checkpoint stood still, and released writes early](bug-a-lifted-number-stood-still.md)
 - [One refresh while the source was away stopped an app](bug-a-refresh-in-an-outage-stopped-sync.md)
+- [Revoking one device kept the user's next from being emptied](bug-a-second-stolen-device-was-never-told.md)
+- [A token whose `iat` was far ahead outwaited its revocation](bug-a-token-outwaited-its-revocation.md)

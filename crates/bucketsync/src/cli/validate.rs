@@ -179,6 +179,9 @@ impl Validate {
                 let fix = settings::HOW_TO_MAKE_A_SECRET;
                 findings.plain(Severity::Error, "secrets", weakness, Some(fix.into()));
             }
+            for warning in auth.secret_warnings() {
+                findings.plain(Severity::Warning, "secrets", warning, None);
+            }
             if let Some(Err(error)) = settings::tls(config).map(|tls| tls.check()) {
                 findings.plain(Severity::Error, TLS, error.0, None);
             }

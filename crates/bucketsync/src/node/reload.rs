@@ -60,6 +60,7 @@ async fn apply(node: &Node) -> Result<Reloaded> {
     let load = turn.clone();
     let Loaded { config, notices } = blocking(move || load()).await?;
     settings::refuse_weak_secrets(&config)?;
+    settings::auth(&config).secret_warnings().iter().for_each(|warning| warn!("{warning}"));
     node.server.reload(settings::auth(&config), settings::tls(&config).as_ref())?;
     notices.iter().for_each(|notice| info!("{notice}"));
     let needs_restart = fixed_parts_that_differ(&node.config, &config);

@@ -60,6 +60,7 @@ pub fn serve(options: ServeOptions, admin: &'static dyn Admin) -> Result<()> {
     check_sync_config(&mut config)?;
     settings::auth(&config).check()?;
     settings::refuse_weak_secrets(&config)?;
+    settings::auth(&config).secret_warnings().iter().for_each(|warning| warn!("{warning}"));
     logging::exit_on_panic();
     notices.iter().for_each(|notice| info!("{notice}"));
     if let Err(error) = open_files::make_room() {

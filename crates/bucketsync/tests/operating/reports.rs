@@ -37,6 +37,8 @@ fn validate_and_serve_refuse_short_secrets_without_showing_them() {
             {"kty": "oct", "k": "A".repeat(43)},
             {"kty": "oct", "k": "A".repeat(42), "alg": "HS512"},
             {"kty": "oct", "k": "c2VjcmV0"},
+            {"kty": "oct", "k": "A".repeat(43), "alg": "HS512"},
+            {"kty": "oct", "k": "A".repeat(86), "alg": "HS512"},
         ]}},
     });
     std::fs::write(&file, config.to_string()).unwrap();
@@ -47,6 +49,8 @@ fn validate_and_serve_refuse_short_secrets_without_showing_them() {
     let expected = "client_auth.jwks.keys[1] client_auth.jwks.keys[2] client_auth.supabase_jwt_secret \
                     api.tokens[1] api.read_only_tokens[0]";
     assert_eq!(named.collect::<Vec<_>>().join(" "), expected);
+    let warned = said.lines().filter_map(|line| line.strip_prefix("warning: secrets: ")?.split(' ').next());
+    assert_eq!(Vec::from_iter(warned), ["client_auth.jwks.keys[3]"]);
     assert!(!output.status.success() && !said.contains("hunter"), "{said}");
 
     // No node could start with a file for its data directory, so this ends either way.

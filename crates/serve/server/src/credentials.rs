@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Mutex, RwLock};
 use rustls::ServerConfig;
 
-use crate::auth::{Authenticator, Fingerprint, Principal};
+use crate::auth::{Authenticator, Fingerprint, IssuerLeads, Principal};
 use crate::refusal::Refusal;
 use crate::{AuthOptions, InvalidOptions, Timeouts, TlsOptions, tls};
 
@@ -19,6 +19,7 @@ pub struct Credentials {
     cluster_secret: String,
     /// The keys that have verified a token, and so may have streams.
     used_keys: Mutex<HashSet<Fingerprint>>,
+    issuer_leads: IssuerLeads,
     refusal_logged: Mutex<Option<Instant>>,
 }
 
@@ -50,11 +51,18 @@ impl Credentials {
         timeouts: &Timeouts,
     ) -> Result<Self, InvalidOptions> {
         let current = Current::new(auth, tls, &cluster_secret, timeouts)?.into();
-        Ok(Self { current, cluster_secret, used_keys: Mutex::default(), refusal_logged: Mutex::default() })
+        Ok(Self {
+            current,
+            cluster_secret,
+            used_keys: Mutex::default(),
+            issuer_leads: IssuerLeads::default(),
+            refusal_logged: Mutex::default(),
+        })
     }
 
     pub async fn authenticate(&self, authorization: Option<&str>) -> Result<Principal, Refusal> {
-        let identity = self.authenticator().authenticate(authorization).await?;
+        let mut identity = self.authenticator().authenticate(authorization).await?;
+        self.issuer_leads.check(&mut identity)?;
         self.used_keys.lock().insert(identity.key);
         Ok(identity)
     }

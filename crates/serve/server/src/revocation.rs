@@ -2,7 +2,8 @@
 //!
 //! A revoked device gets an ordinary stream with no buckets, since only a checkpoint makes a client delete rows. An open
 //! stream becomes such a one, as its client may never get a token for another. After any other change of its standing, a stream
-//! is asked to connect again.
+//! is asked to connect again. That makes its client drop its token, so one whose token is refused is first paused for as long as
+//! a new token would be too. It can still be emptied meanwhile, if the next order names it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -40,9 +41,14 @@ pub fn is_revoked(store: &Store, client: (&str, &str), issued_unix_ms: u64) -> R
     judge(store.snapshot().revocations(), client, issued_unix_ms)
 }
 
-/// Whether a token that was issued now, with `iat` in whole seconds, would be let in.
+/// Whether a token that was issued now would be let in.
 pub fn takes_new_token(store: &Store, record: &StreamInfo) -> bool {
-    is_revoked(store, record.client(), unix_now().as_secs() * 1000).is_ok()
+    is_revoked(store, record.client(), new_token_unix_ms()).is_ok()
+}
+
+/// An `iat` is in whole seconds.
+fn new_token_unix_ms() -> u64 {
+    unix_now().as_secs() * 1000
 }
 
 /// Notes the standing of a registered stream that has passed the read barrier.
@@ -64,7 +70,7 @@ pub fn apply_changes(store: &Store, registry: &Registry) {
     let revocations = store.snapshot().revocations().cloned();
     for record in registry.open() {
         match change(revocations.as_ref(), &record) {
-            Some(Change::Revoked) => record.wake_session(),
+            Some(Change::Revoked | Change::Paused) => record.wake_session(),
             Some(Change::Other) => record.dismiss(End::RevocationChanged),
             None => {}
         }
@@ -73,7 +79,9 @@ pub fn apply_changes(store: &Store, registry: &Registry) {
 
 enum Change {
     Revoked,
-    /// It is no longer revoked, or its token is refused.
+    /// Its token is refused, as a new one would be.
+    Paused,
+    /// It is no longer revoked, or needs a new token.
     Other,
 }
 
@@ -83,6 +91,7 @@ fn change(revocations: Option<&Arc<Revocations>>, record: &StreamInfo) -> Option
     match judge(revocations, record.client(), record.token_issued_unix_ms) {
         Ok(is_revoked) if is_revoked == was_revoked => None,
         Ok(true) => Some(Change::Revoked),
+        Err(_) if judge(revocations, record.client(), new_token_unix_ms()).is_err() => Some(Change::Paused),
         _ => Some(Change::Other),
     }
 }
@@ -94,18 +103,25 @@ pub struct Watch {
     record: Arc<StreamInfo>,
     /// The store's count of changes, when the stream's standing was last found the same.
     seen: u64,
+    is_paused: bool,
 }
 
 impl Watch {
     /// For a stream that has been [checked](check), before its session's first step.
     pub fn new(store: Arc<Store>, record: Arc<StreamInfo>, session: &Session) -> Self {
         record.note_follower(session.follower());
-        Self { store, record, seen: 0 }
+        Self { store, record, seen: 0, is_paused: false }
     }
 
-    /// Brings the session into line with its standing. Returns false if the stream is dismissed instead.
+    /// Brings the session into line with its standing. Returns false if the stream is paused or dismissed instead.
     pub fn before_step(&mut self, session: &mut Session) -> bool {
-        match self.change() {
+        let change = self.change();
+        self.is_paused = matches!(change, Some(Change::Paused));
+        match change {
+            Some(Change::Paused) => {
+                session.stalled();
+                return false;
+            }
             Some(Change::Revoked) => {
                 session.unsubscribe_all();
                 self.record.set_revoked(true);
@@ -117,6 +133,11 @@ impl Watch {
             None => {}
         }
         true
+    }
+
+    /// How long to wait before the next step, if the last was not taken because the stream is paused.
+    pub fn pause(&self) -> Option<Duration> {
+        self.is_paused.then_some(POLL)
     }
 
     /// Fails if the step may have read past a change. The client keeps its token, which it needs to be told of a revocation.

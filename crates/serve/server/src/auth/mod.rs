@@ -1,5 +1,6 @@
 //! Turns an `Authorization` header into a user, or says which check failed.
 
+mod issuer_lead;
 mod jwks;
 mod key;
 mod key_set;
@@ -14,6 +15,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde_json::{Map, Value};
 
+pub use self::issuer_lead::IssuerLeads;
 use self::jwks::Jwks;
 pub use self::jwks::KeyHealth;
 pub use self::key::Fingerprint;
@@ -188,13 +190,29 @@ impl AuthOptions {
         Authenticator::new(self, &Timeouts::default()).map(drop)
     }
 
-    /// Names each shared secret that is short enough to be guessed.
-    pub fn short_secrets(&self) -> Vec<String> {
+    fn named_keys(&self) -> impl Iterator<Item = (String, Key)> {
         let keys = self.keys.iter().enumerate().filter_map(|(index, json)| {
             Some((format!("jwks.keys[{index}]"), Key::from_jwk(serde_json::from_str(json).ok()?).ok()?))
         });
         let supabase = self.supabase_jwt_secret.iter().filter(|secret| !secret.is_empty());
         let supabase = supabase.map(|secret| ("supabase_jwt_secret".into(), Key::hs256(secret.as_bytes())));
+        keys.chain(supabase)
+    }
+
+    /// Names each shared secret that is too long to be guessed, but shorter than RFC 7518 demands for its algorithm.
+    pub fn secret_warnings(&self) -> Vec<String> {
+        let warning = |(name, key): (String, Key)| {
+            let (bytes, algorithm) = (key.secret()?.len(), key.algorithm?);
+            let least = algorithm.hmac()?.digest_algorithm().output_len();
+            (LEAST_SECRET_BYTES..least).contains(&bytes).then(|| {
+                format!("client_auth.{name} is a secret of {bytes} bytes; {algorithm:?} needs {least} or more random bytes")
+            })
+        };
+        self.named_keys().filter_map(warning).collect()
+    }
+
+    /// Names each shared secret that is short enough to be guessed.
+    pub fn short_secrets(&self) -> Vec<String> {
         let fault = |(name, key): (String, Key)| {
             let bytes = key.secret()?.len();
             (bytes < LEAST_SECRET_BYTES).then(|| {
@@ -204,7 +222,7 @@ impl AuthOptions {
                 )
             })
         };
-        keys.chain(supabase).filter_map(fault).collect()
+        self.named_keys().filter_map(fault).collect()
     }
 }
 

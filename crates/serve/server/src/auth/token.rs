@@ -4,7 +4,6 @@ use std::time::{Duration, Instant, SystemTime};
 
 use aws_lc_rs::hmac;
 use base64::Engine;
-use bucketsync_model::Revocation;
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
@@ -106,13 +105,6 @@ impl<'a> Token<'a> {
                 expires - now
             );
             return Err(Reason::LifetimeTooLong.because(why));
-        }
-        // A revocation could not tell such a token from one that was issued after it.
-        let (lead, most) = (issued - now, Revocation::MAX_ISSUER_LEAD.as_secs_f64());
-        if lead > most {
-            return Err(Reason::ClaimInvalid.because(format!(
-                "The token's `iat` is {lead:.0} s ahead, and the limit is {most} s; it must be in seconds, by a clock that is right"
-            )));
         }
         let issuer = claims.get("iss").unwrap_or(&Value::Null);
         if !policy.issuers.is_empty() && !policy.issuers.iter().any(|accepted| issuer == accepted) {

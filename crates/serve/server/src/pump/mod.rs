@@ -127,6 +127,10 @@ impl Pump {
             };
             self.send(node, Some(reservation), timer.as_mut()).await?;
             self.note_completion(&node.metrics);
+            if let Some(pause) = self.output().revocations.pause() {
+                timer.as_mut().reset(Instant::now() + pause);
+                self.stream.unless_ended(timer.as_mut()).await?;
+            }
             match progress {
                 Progress::More => {
                     let bytes = self.output().body.plain_total() - before;

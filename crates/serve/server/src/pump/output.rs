@@ -74,7 +74,7 @@ impl SessionOutput {
     /// Afterwards the reservation covers just the body.
     pub(super) fn step(&mut self, reservation: &mut Reservation, step: Step) -> Result<Progress, Refusal> {
         if !self.revocations.before_step(&mut self.charged.session) {
-            return Ok(Progress::Idle);
+            return Ok(Progress::More);
         }
         let Step { bytes, may_block, long_line_bytes, may_make_long_line } = step;
         let reserve = &mut |bytes| (may_block || bytes <= LIVE_STEP_BYTES) && reservation.try_grow(bytes);

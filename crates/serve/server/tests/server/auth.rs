@@ -190,3 +190,26 @@ async fn a_token_is_refused_if_its_iat_is_further_ahead_than_a_revocation_reache
         assert_eq!(node.try_stream(&token).await.status, status, "{issued}");
     }
 }
+
+/// The status for a token that an issuer which is 60 s ahead gave out 40 s ago, just before a revocation.
+async fn status_of_a_token_that_has_come_of_age(node: &Node) -> u16 {
+    let ordered = now() - 40.0;
+    node.cluster.order("ann", Some("stolen"), Some((ordered as u64 + 30) * 1000));
+    node.try_stream(&Signer::usual().sign(&claims(json!({"sub": "ann", "iat": ordered + 50.0})))).await.status
+}
+
+#[tokio::test]
+async fn a_token_cannot_outwait_a_revocation_once_its_issuer_has_been_seen_to_be_ahead() {
+    let node = Node::start(options()).await;
+    let signed = |lead| Signer::usual().sign(&claims(json!({"sub": "bob", "iat": now() + lead})));
+    assert_eq!(node.try_stream(&signed(60.0)).await.status, 401);
+    assert_eq!(status_of_a_token_that_has_come_of_age(&node).await, 401);
+    assert_eq!(node.try_stream(&signed(0.0)).await.status, 200);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_a_token_outwaits_a_revocation_if_its_issuers_lead_is_unseen() {
+    let node = Node::start(options()).await;
+    assert_eq!(status_of_a_token_that_has_come_of_age(&node).await, 401, "known issue");
+}

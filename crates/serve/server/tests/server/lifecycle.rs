@@ -290,6 +290,50 @@ async fn a_revoked_user_is_sent_nothing_that_comes_after_the_revocation_in_the_l
         {
             device.tablet.receive(transport.format(), line).unwrap();
         }
+        // Each write checkpoint brings an emptied tablet a checkpoint, which follows the rows before it.
+        node.write(&user, 6..9, 100);
+        let path =
+            format!("GET /write-checkpoint2.json?client_id={}", node.server.connections(&user)[0].client_id);
+        let reply = node.call(&path, &token(&user), "").await;
+        let last = reply.body["data"]["write_checkpoint"].as_str().unwrap().parse().ok();
+        while let Ok(Some(line)) =
+            tokio::time::timeout(PATIENCE, device.connection.next_line()).await.unwrap()
+        {
+            if let Event::Complete(done) = device.tablet.receive(transport.format(), line).unwrap()
+                && done.write_checkpoint >= last
+            {
+                break;
+            }
+        }
+        assert_eq!(device.tablet.counters().puts, 3);
+    }
+}
+
+#[tokio::test]
+async fn a_stream_whose_token_is_refused_keeps_it_until_a_new_one_would_do_and_so_can_still_be_emptied() {
+    let mut options = options();
+    options.timeouts.keepalive = Duration::from_millis(300);
+    let node = Node::start(options).await;
+    for (number, transport) in every_transport().enumerate() {
+        let user = number.to_string();
+        node.write(&user, 0..3, 100);
+        let mut device = node.connect(&user, transport).await;
+        node.assert_catches_up(&mut device, &user).await;
+        node.cluster.order(&user, Some("the first"), Some(u64::MAX));
+        node.write(&user, 3..6, 100);
+        let mut keepalives = 0;
+        while keepalives < 3 {
+            let line = device.connection.next_line().await.unwrap().expect("the stream is open");
+            if let Event::TokenExpiresIn(seconds) = device.tablet.receive(transport.format(), line).unwrap() {
+                assert!(seconds > 30, "it is told to drop its token");
+                keepalives += 1;
+            }
+        }
+        assert_eq!(device.tablet.rows().count(), 3);
+        node.cluster.revoke(&user);
+        while device.tablet.rows().count() > 0 {
+            device.next_completion().await;
+        }
         assert_eq!(device.tablet.counters().puts, 3);
     }
 }
