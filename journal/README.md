@@ -477,3 +477,4 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [One refresh while the source was away stopped an app](bug-a-refresh-in-an-outage-stopped-sync.md)
 - [Revoking one device kept the user's next from being emptied](bug-a-second-stolen-device-was-never-told.md)
 - [A token whose `iat` was far ahead outwaited its revocation](bug-a-token-outwaited-its-revocation.md)
+- [A replica that had said goodbye was missed](bug-a-stopped-replica-was-missed.md)

@@ -40,7 +40,9 @@ pub async fn answer(node: &Arc<Node>, question: Question) -> Bytes {
             node.expected_replicas.note(presence);
             encode(Ok(()))
         }
-        Question::ExpectedReplicas => encode(Ok(node.expected_replicas.names(&node.cluster.status().voters))),
+        Question::ExpectedReplicas => {
+            encode(Ok(node.expected_replicas.last_words(&node.cluster.status().voters)))
+        }
         Question::Connected(devices) => {
             let server = node.server.clone();
             encode(Ok(blocking(move || server.connected_among(devices)).await))

@@ -2,9 +2,9 @@
 //!
 //! Each replica keeps telling every voter to expect it, and takes that back when it is stopped in good order.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -21,8 +21,25 @@ const MISSED_FOR: Duration = Duration::from_secs(15 * 60);
 pub struct Presence {
     name: String,
     process: u64,
+    /// By its own clock. A voter that was paused has an older word than the others, though it may have got it later.
+    said_at: SystemTime,
     has_left: bool,
     lasts: Duration,
+}
+
+impl Presence {
+    /// A goodbye outlasts the words before it, on whichever voter they are.
+    fn kept_for(&self) -> Duration {
+        if self.has_left { 2 * self.lasts } else { self.lasts }
+    }
+}
+
+/// The replicas whose latest word to any voter is not a goodbye.
+fn expected(mut words: Vec<Presence>) -> impl Iterator<Item = String> {
+    let gone = Vec::from_iter(words.iter().filter(|it| it.has_left).map(|it| it.process));
+    words.sort_by_key(|it| it.said_at);
+    let latest = BTreeMap::from_iter(words.into_iter().map(|it| (it.name, it.process)));
+    latest.into_iter().filter_map(move |(name, process)| (!gone.contains(&process)).then_some(name))
 }
 
 /// On a voter: each replica's last word, and when it came.
@@ -34,16 +51,16 @@ impl ExpectedReplicas {
         let mut all = self.0.lock();
         // Its goodbye may overtake an earlier word, and its name may change.
         if !all.values().any(|(old, _)| old.process == new.process && old.has_left) {
-            all.retain(|_, (old, at)| old.process != new.process && at.elapsed() < old.lasts);
+            all.retain(|_, (old, at)| old.process != new.process && at.elapsed() < old.kept_for());
             all.insert(new.name.clone(), (new, Instant::now()));
         }
     }
 
     /// A replica that has become one of the `voters` is known from the log.
-    pub fn names(&self, voters: &[String]) -> Vec<String> {
+    pub fn last_words(&self, voters: &[String]) -> Vec<Presence> {
         let mut all = self.0.lock();
-        all.retain(|name, (presence, at)| !voters.contains(name) && at.elapsed() < presence.lasts);
-        all.values().filter(|(it, _)| !it.has_left).map(|(it, _)| it.name.clone()).collect()
+        all.retain(|name, (presence, at)| !voters.contains(name) && at.elapsed() < presence.kept_for());
+        all.values().map(|(it, _)| it.clone()).collect()
     }
 }
 
@@ -65,7 +82,8 @@ async fn tell_voters(node: &Arc<Node>, has_left: bool) {
     let status = node.cluster.status();
     if !status.voters.contains(&status.name) {
         let lasts = node.config.serve_stale + MISSED_FOR;
-        let presence = Presence { name: status.name, process: node.nonce, has_left, lasts };
+        let presence =
+            Presence { name: status.name, process: node.nonce, said_at: SystemTime::now(), has_left, lasts };
         node.ask_each::<()>(&status.voters, Question::Presence(presence), ANSWER_LIMIT).await;
     }
 }
@@ -76,9 +94,9 @@ impl Node {
         let mut members = self.cluster.members().await;
         let voters = members.iter().filter(|it| it.voter && it.status.is_some()).map(|it| it.name.clone());
         let lists = self
-            .ask_each::<Vec<String>>(&Vec::from_iter(voters), Question::ExpectedReplicas, ANSWER_LIMIT)
+            .ask_each::<Vec<Presence>>(&Vec::from_iter(voters), Question::ExpectedReplicas, ANSWER_LIMIT)
             .await;
-        let mut missing: BTreeSet<_> = lists.into_iter().flatten().flatten().collect();
+        let mut missing = Vec::from_iter(expected(lists.into_iter().flatten().flatten().collect()));
         missing.retain(|name| members.iter().all(|member| member.name != *name));
         members.extend(missing.into_iter().map(|name| bucketsync_cluster::Member {
             name,

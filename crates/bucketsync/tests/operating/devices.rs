@@ -39,10 +39,8 @@ async fn assert_ends_without_a_checkpoint(device: &mut Device, mut connection: C
 /// It is emptied, unless the revocation came in the middle of a step, which ends the stream.
 async fn assert_gets_no_more_rows(device: &mut Device, mut connection: Connection) {
     let puts = device.tablet.counters().puts;
-    let read = async {
-        while !device.titles("jobs").is_empty() && device.complete(&mut connection).await.is_some() {}
-    };
-    tokio::time::timeout(Duration::from_secs(60), read).await.unwrap();
+    let next = tokio::time::timeout(Duration::from_secs(60), device.complete(&mut connection)).await;
+    assert!(next.unwrap().is_none() || device.tablet.rows().count() == 0, "a checkpoint left it its rows");
     assert_eq!(device.tablet.counters().puts, puts);
 }
 
@@ -295,4 +293,20 @@ async fn a_revocation_is_logged_without_waiting_for_a_hung_voter() {
         (logged < given + 2000).then_some(())
     };
     wait_for("an order that is logged within 2 s", is_prompt).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_replica_that_is_stopped_while_a_voter_is_paused_is_not_missed() {
+    let postgres = postgres();
+    let cluster = builder(&postgres, 3).replicas(1).start().await.unwrap();
+    let leader = cluster.leader().await.unwrap();
+    let (follower, replica) = (cluster.node((leader.index() + 1) % 3), cluster.node(3));
+    Device::new(&cluster).sync(replica, &postgres).await;
+    follower.pause().unwrap();
+    // Its connections must break, or the goodbye would wait for it in one of them.
+    tokio::time::sleep(Duration::from_secs(12)).await;
+    replica.stop().await.unwrap();
+    follower.resume().unwrap();
+    let is_healthy = async || (follower.status().await.ok()?["problems"] == json!([])).then_some(());
+    wait_for("no problem", is_healthy).await.unwrap();
 }
