@@ -68,6 +68,22 @@ describe.each(ALL)('$name', (client) => {
   });
 });
 
+test('tabs wait for the one that downloads, but their time limits do not add up', async () => {
+  const { user } = await knownUser(12_000);
+  const whole = await (await seededDevice(WEB_ON_OPFS, user)).link.downloaded();
+  const { app, link } = await newDevice(WEB_ON_OPFS, user);
+  const inTabs = (length: number, timeoutMs: number) =>
+    Promise.all(Array.from({ length }, () => app.downloadSnapshot({ timeoutMs })));
+
+  await link.degrade({ bytesPerSecond: 1 });
+  const began = performance.now();
+  for (const outcome of await inTabs(40, 1000)) expect(outcome).toMatch(/^failed.*nothing arrived/);
+  expect(performance.now() - began).toBeLessThan(30_000);
+
+  await link.degrade({ bytesPerSecond: Math.round(whole / 20) });
+  expect((await inTabs(2, 12_000)).sort()).toEqual(['exists', 'saved']);
+});
+
 test('a download that is cut off leaves a device free to sync as usual, or to try again', async () => {
   // Enough that some of the file has been stored by the time of the cut.
   const { user } = await knownUser(12_000);

@@ -11,7 +11,7 @@ import { PACKED_VERSION } from './unpack.js';
  * @typedef {{ status: number, id: string | undefined, body: AsyncIterator<Uint8Array> }} Reply
  */
 
-const DEFAULT_TIMEOUT_MS = 60_000;
+export const DEFAULT_TIMEOUT_MS = 60_000;
 /** A mobile link often dies without a word. A connection is replaced after this share of the timeout. */
 const STALL_SHARE = 1 / 3;
 const FIRST_PAUSE_MS = 100;

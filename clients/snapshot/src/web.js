@@ -1,18 +1,19 @@
-// Chooses the storage that the SDK will open, and lets one tab at a time download into it.
+// Chooses the storage that the SDK will open, and downloads into it.
 
 import { download } from './download.js';
 import { beginInIndexedDb } from './indexed-db.js';
 import { beginInOpfs } from './opfs.js';
+import { inTurn } from './turns.js';
 
-/** @type {import('./transfer.js').Post} */
-async function post(url, request) {
+/** @type {(noteBytes: () => void) => import('./transfer.js').Post} */
+const post = (noteBytes) => async (url, request) => {
   const response = await fetch(url, { method: 'POST', ...request });
   // Safari cannot iterate over a stream.
   const reader = (response.body ?? new Blob().stream()).getReader();
   return {
     status: response.status,
     id: response.headers.get('snapshot-id') ?? undefined,
-    body: { next: () => reader.read() },
+    body: { async next() { const next = await reader.read(); if (response.ok && !next.done) noteBytes(); return next; } },
   };
 }
 
@@ -25,8 +26,8 @@ export const downloadSnapshot = async (options) => {
     if (encryptionKey) throw new Error('a snapshot is not encrypted');
     // Both read the name as a URL.
     const path = new URL(dbFilename, 'file://').pathname;
-    const run = () => download(options, post, () => begin(path, dbFilename));
-    return await navigator.locks.request(`bucketsync-snapshot ${path}`, { signal: options.signal }, run);
+    return await inTurn(`bucketsync-snapshot ${path}`, options, (signal, noteBytes) =>
+      download({ ...options, signal }, post(noteBytes), () => begin(path, dbFilename)));
   } catch (error) {
     return { status: 'failed', error };
   }

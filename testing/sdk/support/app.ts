@@ -69,7 +69,7 @@ export class App {
   }
 
   /** Returns the result's status, and any error. */
-  async downloadSnapshot(options: Pick<NodeSnapshotOptions, 'subscriptions'> = {}) {
+  async downloadSnapshot(options: Pick<NodeSnapshotOptions, 'subscriptions' | 'timeoutMs'> = {}) {
     const connector = { fetchCredentials: () => this.backend.credentials() };
     const result = await this.sdk.downloadSnapshot({ ...options, schema: this.schema, connector });
     return result.status === 'failed' ? `failed: ${String(result.error)}` : result.status;
