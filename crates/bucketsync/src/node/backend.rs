@@ -38,6 +38,8 @@ fn may_serve(cluster: &Cluster, store: &Store, serve_stale: Duration) -> Result<
         "this node cannot fetch the data that it still lacks"
     } else if store.failure().is_some() {
         "this node's storage has failed"
+    } else if cluster.disk_hangs() {
+        "this node's disk does not answer"
     } else if !*cluster.in_sync().borrow() && cluster.stale_time_left(serve_stale).is_none() {
         "this node is not in touch with its cluster"
     } else if store.catalog().is_none() {

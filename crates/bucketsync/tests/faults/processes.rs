@@ -228,3 +228,28 @@ async fn a_lone_node_that_dies_in_mid_compaction_loses_nothing() {
     assert!(interrupted > 0);
     finish(rig).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_read_replica_or_a_lone_voter_is_not_ready_while_its_disk_hangs() {
+    let rig = Setup { voters: 1, replicas: 1, ..setup() }.start().await.unwrap();
+    for node in [1, 0].map(|index| rig.cluster.node(index)) {
+        rig.trouble(&node.data_dir(), DiskTrouble::Hung).unwrap();
+        wait_until("it to be unready", async || !node.is_ready().await).await;
+        rig.heal().await.unwrap();
+    }
+    assert_eq!(finish(rig).await.resets(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_sound_voters_get_over_a_restart_beside_one_whose_disk_hangs() {
+    let rig = setup().start().await.unwrap();
+    let (leader, hung) = (rig.cluster.leader().await.unwrap(), rig.follower().await.unwrap());
+    rig.hang_syncs(hung).await.unwrap();
+    wait_until("it to be unready", async || !hung.is_ready().await).await;
+    leader.kill();
+    leader.start().unwrap();
+    let later = rig.recorder.committed() + 2;
+    wait_until("a later commit", async || rig.recorder.seen() > later).await;
+    rig.heal().await.unwrap();
+    finish(rig).await;
+}

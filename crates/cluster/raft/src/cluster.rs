@@ -12,7 +12,9 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::consensus::phase::Phase;
-use crate::host::{Host, Network, Tcp, Threads, lock_dir};
+use crate::health::absence::WhileDiskWorks;
+use crate::health::disk::DiskWatch;
+use crate::host::{Host, LOCK_FILE, Network, Tcp, Threads, lock_dir};
 use crate::log::Contents;
 use crate::membership::change::check_name;
 use crate::peer::{MembershipChange, Reply, Request, TrafficClass, unexpected_reply};
@@ -37,6 +39,7 @@ const RECOVERY_TIME: Duration = Duration::from_secs(60);
 pub struct Cluster {
     node: Arc<Parts>,
     resources: Arc<Resources>,
+    disk: Arc<DiskWatch>,
 }
 
 /// What the last handle lets go of.
@@ -90,15 +93,17 @@ impl Cluster {
     /// Like [`Cluster::start`], with other sizes.
     pub fn start_tuned(options: Options, tuning: Tuning, machine: Arc<dyn Machine>) -> Result<Self, Error> {
         start::seeds(options.peering.as_ref())?;
-        let (dir, lock) = lock_dir(&options.dir)
-            .map_err(|error| Error::refused(format!("cannot use {}: {error}", options.dir.display())))?;
+        let cannot_use = |error| Error::refused(format!("cannot use {}: {error}", options.dir.display()));
+        let (dir, lock) = lock_dir(&options.dir).map_err(cannot_use)?;
         let ((handle, runtime), (bulk, copies)) =
             (OwnRuntime::start("cluster")?, OwnRuntime::start("copies")?);
+        let disk = DiskWatch::start(&handle, std::fs::File::open(dir.join(LOCK_FILE)).map_err(cannot_use)?);
         let bind = |peering: &crate::Peering| {
             let _inside = handle.enter();
             let cannot =
                 |error| Error::refused(format!("cannot listen for peers on {}: {error}", peering.listen));
-            Ok::<Arc<dyn Network>, Error>(Arc::new(Tcp::bind(peering.listen).map_err(cannot)?))
+            let inner = Tcp::bind(peering.listen).map_err(cannot)?;
+            Ok::<Arc<dyn Network>, Error>(Arc::new(WhileDiskWorks { inner, disk: disk.clone() }))
         };
         let network = options.peering.as_ref().map(bind).transpose()?;
         let workers = Arc::new(Threads(handle.clone()));
@@ -110,11 +115,8 @@ impl Cluster {
             wall_clock: Arc::new(std::time::SystemTime::now),
             direct_reads: None,
         };
-        Ok(Self::own(
-            start::start([handle, bulk], host, &options, tuning, machine)?,
-            vec![runtime, copies],
-            Some(lock),
-        ))
+        let parts = start::start([handle, bulk], host, &options, tuning, machine)?;
+        Ok(Self { disk, ..Self::own(parts, vec![runtime, copies], Some(lock)) })
     }
 
     /// Starts a node in the given surroundings, on the current runtime. `host` takes the place of the
@@ -135,7 +137,7 @@ impl Cluster {
     fn own(parts: Parts, runtimes: Vec<OwnRuntime>, lock: Option<std::fs::File>) -> Self {
         let node = Arc::new(parts);
         let resources = Resources { node: node.clone(), _runtimes: runtimes, directory_lock: lock.into() };
-        Self { node, resources: Arc::new(resources) }
+        Self { disk: Arc::default(), node, resources: Arc::new(resources) }
     }
 
     /// Holds a handle while this node leads, from when it has committed in its own term and applied
@@ -177,6 +179,11 @@ impl Cluster {
     /// node has been in sync.
     pub fn incarnation(&self) -> Option<u64> {
         self.node.storage.log().incarnation().filter(|_| self.node.sync_state.has_caught_up())
+    }
+
+    /// Whether a sync of this node's disk has not returned for 10 s.
+    pub fn disk_hangs(&self) -> bool {
+        self.disk.hangs()
     }
 
     /// Whether reads are waiting for the peer that this node fills from, and it has fallen silent.

@@ -12,7 +12,7 @@ pub use bucketsync_log::Workers;
 pub(crate) use bucketsync_transport::Tcp;
 pub use bucketsync_transport::{Network, Socket};
 
-const LOCK_FILE: &str = "lock";
+pub(crate) const LOCK_FILE: &str = "lock";
 pub(crate) const IDENTITY_FILE: &str = "identity";
 pub(crate) const AGE_FILE: &str = "age";
 pub(crate) const KNOWN_REPLICAS_FILE: &str = "replicas";
