@@ -30,7 +30,9 @@ export async function inTurn(name, { signal, timeoutMs = DEFAULT_TIMEOUT_MS }, r
   signal?.addEventListener('abort', abort);
   if (signal?.aborted) abort();
   try {
-    const result = await navigator.locks.request(name, { signal: given.signal }, () => run(given.signal, noteBytes));
+    const result = await navigator.locks.request(name, { signal: given.signal }, () =>
+      run(given.signal, noteBytes),
+    );
     if (result.status === 'failed' && !signal?.aborted) given.signal.throwIfAborted();
     return result;
   } finally {

@@ -13,9 +13,15 @@ const post = (noteBytes) => async (url, request) => {
   return {
     status: response.status,
     id: response.headers.get('snapshot-id') ?? undefined,
-    body: { async next() { const next = await reader.read(); if (response.ok && !next.done) noteBytes(); return next; } },
+    body: {
+      async next() {
+        const next = await reader.read();
+        if (response.ok && !next.done) noteBytes();
+        return next;
+      },
+    },
   };
-}
+};
 
 /** @type {typeof import('./web-api.js').downloadSnapshot} */
 export const downloadSnapshot = async (options) => {
@@ -27,7 +33,8 @@ export const downloadSnapshot = async (options) => {
     // Both read the name as a URL.
     const path = new URL(dbFilename, 'file://').pathname;
     return await inTurn(`bucketsync-snapshot ${path}`, options, (signal, noteBytes) =>
-      download({ ...options, signal }, post(noteBytes), () => begin(path, dbFilename)));
+      download({ ...options, signal }, post(noteBytes), () => begin(path, dbFilename)),
+    );
   } catch (error) {
     return { status: 'failed', error };
   }
