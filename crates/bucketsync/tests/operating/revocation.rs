@@ -118,6 +118,14 @@ async fn a_tablet_whose_lookup_is_held_sees_no_part_of_a_commit_before_the_rest(
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn renames_delay_no_revocation() {
+    let (_cluster, postgres, mut device, mut connection) = synced().await;
+    postgres.sql("ALTER TABLE keys RENAME lost TO gone; ALTER TABLE notices RENAME TO news; UPDATE keys SET gone = true").unwrap();
+    assert!(reaches(&mut device, &mut connection, |it| it.titles("tools").is_empty()).await);
+    assert_eq!(device.titles("notices").len(), 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_deploy_without_the_held_stream_lets_a_revocation_through() {
     let (cluster, postgres, mut device, mut connection) = synced().await;
     hold(&cluster, &postgres, "ALTER TABLE keys DROP lost").await;

@@ -37,10 +37,9 @@ impl Comparison<'_> {
         let is_only_a_stand_in = |table: &Table, evolution: &Evolution, number| {
             let mut plain = evolution.clone();
             plain.renames.clear();
-            rules
-                .usage(&table.outline(), &plain, is_continuing)
-                .columns(&table.columns)
-                .all(|it| it.number != number)
+            let index = table.columns.iter().position(|it| it.number == number).expect("it is one of them");
+            let mut readers = rules.bind_each(&table.outline(), &plain).filter(|(it, _)| is_continuing(it));
+            table.identity.key().is_some() && !readers.any(|(_, bound)| bound.reads()[index])
         };
 
         let (added, kept): (Vec<_>, Vec<_>) =

@@ -33,7 +33,7 @@ pub async fn connect(source: &dyn Source, driver: &mut Driver) -> Result<(Arc<dy
         let read = async { tokio::try_join!(connection.record(), connection.slot(), connection.era_mark()) };
         // All of these only read. The first one's failure explains those of the others.
         let (subscribed, publication, traces) =
-            tokio::join!(subscribe, connection.describe(&|_| false), read);
+            tokio::join!(subscribe, connection.describe(&|_, _| false), read);
         Ok::<_, Stop>((subscribed?, publication?, traces?, connection))
     };
     let ((mut subscription, server), publication, traces, connection) = driver.serve_during(reach).await??;
@@ -81,7 +81,7 @@ async fn take_up(
 ) -> Result {
     let mut found = Found { server, publication: publication.oid, keeps_table_oids: false };
     if let Some(earlier) = tables_before_upgrade(driver.pipeline.state(), server) {
-        let is_wanted = |name: &_| earlier.contains_key(name);
+        let is_wanted = |name: &_, _| earlier.contains_key(name);
         let now = driver.serve_during(connection.describe(&is_wanted)).await??;
         let kept = now.tables.iter().filter(|table| earlier.get(&table.name) == Some(&table.oid));
         found.keeps_table_oids = kept.count() == earlier.len();
@@ -120,7 +120,8 @@ async fn take_up(
 /// If this server is of a later version than the last, the OID that each followed table had there.
 fn tables_before_upgrade(state: &State, server: Server) -> Option<BTreeMap<TableName, ObjectId>> {
     let last = state.identity.recorded.reservations.as_ref()?.origin.database;
-    let tables = state.tables.values().flat_map(|it| &it.description).map(|it| (it.name.clone(), it.id));
+    let tables =
+        state.tables.values().filter_map(crate::described).map(|it| (it.present(&it.name).clone(), it.oid));
     matches!(last, Database::Numbered { major_version, .. } if server.major_version > major_version)
         .then(|| tables.collect())
 }

@@ -45,12 +45,23 @@ impl Comparison<'_> {
         let nullable = self.added().filter(|column| !column.is_backfilled);
         evolution.sparse_columns.extend(nullable.map(|column| column.name.clone()));
 
-        require(now.names().eq(then.names()), "it was renamed, attached or detached")?;
+        let [old_readers, readers] = [then, now].map(|table| {
+            let readers_of =
+                |name| self.rules.readers([name].into_iter()).map(move |it| (name, it.id, it.is_active));
+            BTreeSet::from_iter(table.renamed.iter().map(|(_, present)| present).flat_map(readers_of))
+        });
+        require(
+            (&now.name, &now.partition_of) == (&then.name, &then.partition_of)
+                && !readers.symmetric_difference(&old_readers).any(|&(.., is_active)| is_active),
+            "it was renamed, attached or detached",
+        )?;
         require(!now.was_republished_since(then), "the way it is published changed")?;
         let locales = then.money_locale.as_ref().zip(now.money_locale.as_ref());
         require(locales.is_none_or(|(then, now)| then == now), "lc_monetary changed")?;
         self.identity()?;
         let mut upkeep = Upkeep { check: self.options()?, ..Upkeep::default() };
+        (upkeep.outdates_copy, upkeep.extends_pending) =
+            (now.renamed != then.renamed, readers != old_readers);
         self.heaps(evolution, &mut upkeep)?;
         self.columns(&earlier, evolution, &mut upkeep)?;
         Ok(upkeep)

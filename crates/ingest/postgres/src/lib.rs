@@ -18,6 +18,7 @@ mod schema;
 mod session;
 mod shape;
 mod successors;
+mod table_names;
 mod tracker;
 mod transient;
 mod values;
@@ -54,7 +55,7 @@ impl SourceClient for Postgres {
     }
 
     async fn check(&self, wanted: &Wanted, _: Option<&Plan>) -> Result<(Vec<Finding>, Option<SourceSchema>)> {
-        let (findings, publication) = self.0.check(&|name| wanted.contains(name)).await?;
+        let (findings, publication) = self.0.check(&|name, _| wanted.contains(name)).await?;
         Ok((findings, publication.as_ref().map(schema_of)))
     }
 
@@ -106,7 +107,7 @@ impl SourceConnection for Connection {
     }
 
     async fn describe(&self, wanted: &Wanted) -> Result<SourceSchema> {
-        Ok(schema_of(&self.control.0.describe(&|name| wanted.contains(name)).await?))
+        Ok(schema_of(&self.control.0.describe(&|name, _| wanted.contains(name)).await?))
     }
 
     async fn snapshotter(&self) -> Result<Box<dyn Snapshotter>> {

@@ -19,6 +19,7 @@ use tokio::time::Instant;
 use crate::changeover::OlderWriters;
 use crate::connect::check_origin;
 use crate::review::CatalogJudge;
+use crate::table_names::KnownNames;
 use crate::transient::has_open_names;
 use crate::{described, schema_of};
 
@@ -41,6 +42,8 @@ pub struct Question {
     /// The commit that the stream waits at.
     pub awaited: Option<Position>,
     pub unless: Option<i64>,
+    /// Tables that are wanted whatever they are called now.
+    pub followed: Arc<KnownNames>,
 }
 
 pub struct Answer(pub CatalogVersion, pub Option<Publication>);
@@ -51,6 +54,7 @@ pub struct Probes {
     /// The time between reads, while nothing waits for one.
     interval: Duration,
     scope: Arc<CatalogScope>,
+    followed: Arc<KnownNames>,
     last: Option<CatalogVersion>,
     last_began: Instant,
     /// The fingerprint that the last review covers. A read that finds another one describes the catalog again.
@@ -93,6 +97,7 @@ impl Probes {
             publication: None,
             interval,
             scope: Arc::default(),
+            followed: Arc::default(),
             last: None,
             last_began: now,
             reviewed: None,
@@ -179,7 +184,11 @@ impl Probes {
         (must_describe || writer.now.instant >= self.latest).then(|| {
             self.reading = Some(Reading { began: writer.now.instant, idle: self.idle.take() });
             let awaited = self.waiting.as_ref().filter(|it| !it.is_barrier).map(|it| it.position);
+            if must_describe {
+                self.followed = KnownNames::of(writer.state()).into();
+            }
             Question {
+                followed: self.followed.clone(),
                 scope: self.scope.clone(),
                 awaited: awaited.or(has_unseen.then(|| logged_through(writer))),
                 unless: self.reviewed.filter(|_| !must_describe),
@@ -209,6 +218,7 @@ impl Probes {
         let mut schema = None;
         if let Some(mut publication) = described {
             self.reviewed = Some(version.fingerprint);
+            self.followed.restore(rules, &mut publication);
             choose_presumed_keys(writer, &mut publication);
             let has_open_names = has_open_names(rules, &publication);
             let has_transient_objects = include_transient_objects(writer, &mut publication);
@@ -271,6 +281,7 @@ impl Probes {
         };
         let schema = schema_of(&publication);
         review(writer, copies, rules, &schema, &judge)?;
+        self.followed = KnownNames::of(writer.state()).into();
         let changeovers = writer.state().tables.values().flat_map(|table| &table.changeover);
         self.awaited = changeovers.map(|it| it.writers.clone()).filter(|it| !it.is_empty()).collect();
         (self.publication, self.is_continuous) = (Some(publication.into()), true);

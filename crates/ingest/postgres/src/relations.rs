@@ -118,7 +118,7 @@ impl Relations {
     fn note_diversion(&self, writer: &mut Writer, copies: &mut Copies, root: ObjectId, partition: &Relation) {
         let root = &self.declared[&root].0.name;
         let is_diverted = |table: &Table| {
-            table.partition_of.contains(root)
+            table.names().skip(1).any(|it| it == root)
                 && table.is_in_partition_tree()
                 && table.heaps.iter().any(|heap| heap.oid == partition.oid)
         };
@@ -136,7 +136,12 @@ impl Relations {
         let (state, rules) = (writer.state(), &self.rules);
         // By number first: a table may have been written under another name, and been given its own back since.
         let by_oid = state.tables.iter().find(|(_, table)| table.description.iter().any(|it| it.id == oid));
-        let tracked = by_oid.or_else(|| state.tables.iter().find(|(_, table)| table.name == relation.name));
+        let has_left_name = |table: &Table| {
+            *table.present(&table.name) != table.name && !rules.wanted().contains(&table.name)
+        };
+        let mut by_name = state.tables.iter().filter(|(_, table)| table.name == relation.name);
+        let tracked =
+            by_oid.or_else(|| by_name.find(|(_, table)| !described(table).is_some_and(has_left_name)));
         // A table that no query reads any more can stay busy, and must not start the removal of its rows again each time.
         let is_unread = || {
             let exists = self.publication.as_ref().is_some_and(|it| it.existing.contains(&oid));
@@ -149,6 +154,7 @@ impl Relations {
                 let fit = |described: &Table| {
                     // The sender does not declare a partitioned table again when it is renamed.
                     let is_alias = described.is_partitioned()
+                        || *described.present(&described.name) == relation.name
                         || described.name != relation.name
                             && partition_names::is_alias(&relation.name, described, &table.evolution, rules);
                     let name = if is_alias { &described.name } else { &relation.name };

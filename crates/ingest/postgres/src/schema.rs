@@ -27,6 +27,14 @@ impl OwnForm for WholeTable {
         whole(table).heaps.iter().filter(|heap| heap.logged).map(|heap| (&heap.name, heap.oid)).collect()
     }
 
+    fn relations<'t>(&self, table: &'t source::Table) -> Vec<(ObjectId, &'t TableName)> {
+        whole(table).relations().collect()
+    }
+
+    fn renamed<'t>(&self, table: &'t source::Table) -> &'t [(TableName, TableName)] {
+        &whole(table).renamed
+    }
+
     fn is_filtered(&self, table: &source::Table) -> bool {
         whole(table).filtered_by.is_some()
     }

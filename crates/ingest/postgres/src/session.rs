@@ -28,12 +28,14 @@ pub struct SlotSession {
 #[async_trait]
 impl Session for SlotSession {
     async fn read_catalog(&self, probe: Probe, wanted: &Wanted) -> Result<Probe> {
-        let Question { scope, awaited, unless } = *probe.downcast().expect("Postgres's tracker has asked");
+        let Question { scope, awaited, unless, followed } =
+            *probe.downcast().expect("Postgres's tracker has asked");
         let version = self.connection.catalog_version(&scope, awaited).await?;
         if unless == Some(version.fingerprint) {
             return Ok(Box::new(Answer(version, None)));
         }
-        Ok(Box::new(Answer(version, Some(self.connection.describe(&|name| wanted.contains(name)).await?))))
+        let is_wanted = |name: &_, oid| wanted.contains(name) || followed.get(oid, name).is_some();
+        Ok(Box::new(Answer(version, Some(self.connection.describe(&is_wanted).await?))))
     }
 
     async fn watch(&self, monitor: Monitor) -> Result<Infallible, Stop> {

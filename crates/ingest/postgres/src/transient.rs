@@ -40,7 +40,8 @@ pub fn hold(
 
 /// Whether a definition would read a table that is created now.
 pub fn has_open_names(rules: &Rules, now: &Publication) -> bool {
-    let existing: BTreeSet<_> = now.tables.iter().flat_map(Table::names).collect();
+    let existing: BTreeSet<_> =
+        now.tables.iter().flat_map(|table| table.names().map(|it| table.present(it))).collect();
     rules.definitions().flat_map(|(it, _)| &it.tables).any(|pattern| is_open(pattern, &existing))
 }
 
@@ -63,7 +64,7 @@ fn open_definitions(tables: &Tables, rules: &Rules, now: &Publication) -> Vec<De
     let version = |table: &Table| (table.oid, table.version);
     let known: BTreeSet<_> = tables.values().filter_map(crate::described).map(version).collect();
     let untouched = now.tables.iter().filter(|it| !it.is_partitioned() && known.contains(&version(it)));
-    let untouched: BTreeSet<_> = untouched.map(|table| &table.name).collect();
+    let untouched: BTreeSet<_> = untouched.map(|table| table.present(&table.name)).collect();
     let is_open = |pattern| is_open(pattern, &untouched);
     rules.definitions().filter(|(it, _)| it.tables.iter().any(is_open)).map(|(_, target)| target.id).collect()
 }

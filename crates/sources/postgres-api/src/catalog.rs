@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{NamedObjects, ObjectId, Position, ReplicaIdentity, TableName, Type, Visibility};
 
-/// Whether a table of this name is of interest.
-pub type Wanted<'a> = &'a (dyn Fn(&TableName) -> bool + Sync);
+/// Whether a table of this name and OID is of interest.
+pub type Wanted<'a> = &'a (dyn Fn(&TableName, ObjectId) -> bool + Sync);
 
 /// What a [`CatalogVersion`] has to cover, besides which tables exist and are published.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -179,6 +179,12 @@ pub struct Table {
     pub version: Option<u32>,
     /// The tables that it is a partition of or inherits from, nearest first. Its rows are theirs too.
     pub partition_of: Vec<TableName>,
+    /// The OID of each of those.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ancestors: Vec<ObjectId>,
+    /// Each former name that ingest has put in `name` or `partition_of`, with the one in Postgres.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub renamed: Vec<(TableName, TableName)>,
     /// If it inherits, the columns of each of those tables. A query on one of them sees no others.
     #[serde(default)]
     pub inherited_columns: Vec<Vec<String>>,
@@ -309,7 +315,17 @@ pub struct Heap {
 impl Table {
     /// The names that queries may read it under, nearest first.
     pub fn names(&self) -> impl Iterator<Item = &TableName> + Clone {
-        std::iter::once(&self.name).chain(&self.partition_of)
+        std::iter::once(&self.name).chain(&self.partition_of).chain(self.renamed.iter().map(|(_, now)| now))
+    }
+
+    /// It and the tables above it.
+    pub fn relations(&self) -> impl Iterator<Item = (ObjectId, &TableName)> {
+        std::iter::once((self.oid, &self.name)).chain(self.ancestors.iter().copied().zip(&self.partition_of))
+    }
+
+    /// What Postgres calls the table that has one of its names.
+    pub fn present<'a>(&'a self, name: &'a TableName) -> &'a TableName {
+        self.renamed.iter().find(|(former, _)| former == name).map_or(name, |(_, now)| now)
     }
 
     /// The name and number of every column, streamed or not.

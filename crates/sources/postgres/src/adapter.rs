@@ -99,7 +99,7 @@ impl source::Source for Database {
 
     async fn check(&self, wanted: Wanted<'_>) -> Result<(Vec<Finding>, Option<Publication>)> {
         let sql = Source::connect(&self.connection).await?;
-        let mut found = sql.validate(&self.publication, wanted).await?;
+        let mut found = sql.validate(&self.publication, &|name| wanted(name, 0)).await?;
         let rest = async {
             found.extend(sql.check_capacity(NEEDS, &self.slot_prefix).await?);
             found.extend(sql.check_standbys(&self.connection, &self.slot_prefix).await?);

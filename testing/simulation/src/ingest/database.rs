@@ -182,6 +182,8 @@ impl FakeTable {
             oid,
             name: name.clone(),
             version: self.renamed,
+            ancestors: Vec::new(),
+            renamed: Vec::new(),
             partition_of: Vec::new(),
             inherited_columns: Vec::new(),
             columns: self.columns.iter().map(column).collect(),

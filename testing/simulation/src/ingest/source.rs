@@ -153,8 +153,10 @@ impl FakeServer {
 
     fn describe(&self, wanted: Wanted) -> Publication {
         let all = &self.shown().0.tables;
-        let (published, others): (Vec<_>, Vec<_>) =
-            all.iter().filter(|table| wanted(&table.table_name())).partition(|table| table.entry.is_some());
+        let (published, others): (Vec<_>, Vec<_>) = all
+            .iter()
+            .filter(|table| wanted(&table.table_name(), table.oid))
+            .partition(|table| table.entry.is_some());
         let unpublished = others.into_iter().map(|table| Unpublished {
             name: table.table_name(),
             ancestors: Vec::new(),

@@ -50,11 +50,16 @@ impl SchemaRecorder {
         }
         // Until then, no review has had the definitions that the recorded tables may hold.
         let has_config = rules.active_plan().is_some() && !writer.state().identity.recorded.awaits_config();
-        let State { schema, tables, .. } = writer.state();
+        let State { schema, tables, identity, .. } = writer.state();
         let wanted = SchemaRecord {
             pins: schema.masks.pins().to_vec(),
             tables: if has_config {
-                self.recorded.tables.updated(schema, tables)
+                self.recorded.tables.updated(
+                    schema,
+                    tables,
+                    rules,
+                    identity.recorded.logged_reservations().origin.database,
+                )
             } else {
                 self.recorded.tables.clone()
             },

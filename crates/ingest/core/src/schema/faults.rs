@@ -3,9 +3,10 @@
 //! A column can get another type, and a table can come after its query. A condition may then pass every row, or all rows
 //! may have one id. The definition is held, and its rows of that table stay as they were until the error is gone.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bucketsync_row_index::TableId;
+use bucketsync_source_api::{Column, Table};
 
 use crate::api::finding::Finding;
 use crate::index::record::DefinitionId;
@@ -13,7 +14,7 @@ use crate::rows::rules::Rules;
 use crate::schema::SourceSchema;
 use crate::schema::source_tables::source_tables;
 use crate::schema::tables::Tables;
-use crate::table::CopyReason;
+use crate::table::{CopyReason, SyncedTable};
 
 #[derive(Default)]
 pub(super) struct Verdict {
@@ -24,7 +25,10 @@ pub(super) struct Verdict {
 }
 
 pub(super) fn review(tables: &mut Tables, rules: &Rules, schema: &SourceSchema) -> Verdict {
-    let (faults, mut verdict) = (rules.faults(&source_tables(schema.tables())), Verdict::default());
+    let renamed: BTreeMap<_, _> =
+        tables.values().filter_map(|it| Some((&it.name, with_former_names(it)?))).collect();
+    let described = schema.tables().map(|it| renamed.get(&it.name).unwrap_or(it));
+    let (faults, mut verdict) = (rules.faults(&source_tables(described)), Verdict::default());
     for (id, table) in tables.iter_mut() {
         let faulty = faults.iter().filter(|(_, fault)| {
             table.names().any(|name| fault.tables.iter().any(|it| it.matches(&name.schema, &name.name)))
@@ -45,4 +49,13 @@ pub(super) fn review(tables: &mut Tables, rules: &Rules, schema: &SourceSchema) 
     let active = faults.into_iter().filter(|(target, _)| target.is_active);
     verdict.held.extend(active.map(|(target, fault)| (target.id, Finding::from(fault.error).to_string())));
     verdict
+}
+
+/// The table with each followed column once more, under the name that queries know. `None` if none is renamed.
+fn with_former_names(tracked: &SyncedTable) -> Option<Table> {
+    let mut table = tracked.description.as_ref().filter(|_| !tracked.evolution.renames.is_empty())?.0.clone();
+    for renamed in tracked.evolution.renamed(&table).into_iter().filter(|it| it.is_followed) {
+        table.columns.push(Column { name: renamed.from.into(), ..table.columns[renamed.column].clone() });
+    }
+    Some(table)
 }

@@ -5,6 +5,7 @@
 //! changed description changes rows is for the source's own [`Judge`] to say.
 
 mod faults;
+mod identities;
 pub mod masks;
 pub mod names;
 mod renames;

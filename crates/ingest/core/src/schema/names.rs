@@ -20,8 +20,8 @@ pub struct Unresolved {
 
 #[derive(PartialEq)]
 pub enum Subject {
-    /// A column that filters, groups, identifies or masks.
-    Column,
+    /// A column of this table that filters, groups, identifies or masks.
+    Column(TableName),
     /// A column of this table that is only passed through.
     Output(TableName),
     /// Nothing has this name.
@@ -94,7 +94,11 @@ fn missing_columns(
         let bound = plan.bind_views(&views, &[], &[], [definition]);
         found.extend(bound.missing_columns().iter().map(|column| {
             let decides = column.remedy == Remedy::None;
-            let subject = if decides { Subject::Column } else { Subject::Output(table.name.clone()) };
+            let subject = if decides {
+                Subject::Column(table.name.clone())
+            } else {
+                Subject::Output(table.name.clone())
+            };
             Unresolved { definition, subject, finding: missing_column(schema, table, column) }
         }));
     }

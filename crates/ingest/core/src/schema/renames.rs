@@ -1,6 +1,6 @@
 //! What a table's columns were called when the queries on it were deployed.
 //!
-//! A query that only passes a column through follows it under its former name, until another column takes that name. That
+//! A query follows a column under its former name, as a view does, until another column takes that name. That
 //! lasts until a deploy changes the query, and is a problem in `status` meanwhile.
 
 use std::collections::BTreeSet;
@@ -59,17 +59,21 @@ fn forget_unused(table: &mut SyncedTable, rules: &Rules) {
         return;
     };
     let mut used = BTreeSet::new();
-    for (target, bound) in rules.bind_each(description, &table.evolution) {
-        // A lookup that is held still reads its columns, to revoke.
-        let revokes = target.is_active && bound.object_types().next().is_none();
-        let followed = bound
-            .missing_columns()
-            .iter()
-            .filter(|it| revokes || it.remedy != Remedy::None || it.name == "id");
-        used.extend(followed.map(|it| it.name.clone()));
+    for (_, bound) in rules.bind_each(description, &table.evolution) {
+        used.extend(bound.missing_columns().iter().map(|it| it.name.clone()));
     }
     let is_unstreamed = |name: &String| description.unstreamed.iter().any(|(it, _)| it == name);
     table.evolution.renames.retain(|rename| used.contains(&rename.from) || is_unstreamed(&rename.to));
+}
+
+/// Each table with a renamed column, beside each definition that finds all the columns which decide its rows there.
+pub(super) fn followers<'t>(tables: &'t Tables, rules: &Rules) -> BTreeSet<(&'t TableName, DefinitionId)> {
+    let mut found = BTreeSet::new();
+    for table in tables.values().filter(|it| !it.evolution.renames.is_empty()) {
+        let readers = table.description.iter().flat_map(|it| rules.bind_each(it, &table.evolution));
+        found.extend(readers.filter(|(_, bound)| bound.is_sound()).map(|(it, _)| (&table.name, it.id)));
+    }
+    found
 }
 
 /// The active definitions that read a table by `*` and whose `id` has been renamed, each with the reason to hold it.
@@ -91,13 +95,20 @@ pub(super) fn without_id(tables: &Tables, rules: &Rules) -> Vec<(DefinitionId, S
     found
 }
 
-/// One message for each column that tablets get otherwise than the active config says.
+/// One message for each table or column that tablets get otherwise than the active config says.
 pub(super) fn problems(
     tables: &Tables,
     rules: &Rules,
     is_lacking: impl Fn(&SyncedTable) -> bool,
 ) -> Vec<String> {
     let mut messages = Vec::new();
+    for (former, now) in tables.values().flat_map(|it| &it.description).flat_map(|it| it.renamed()).unique() {
+        if rules.readers([former].into_iter()).any(|it| it.is_active) {
+            messages.push(format!(
+                "{former} is now {now}, and tablets get it under its former name. Fix: deploy a sync config that names {now}"
+            ));
+        }
+    }
     for table in tables.values().filter(|it| !it.evolution.renames.is_empty() || is_lacking(it)) {
         let Some(description) = &table.description else { continue };
         let (name, name_of) = (table.root(), |index: usize| &description.columns[index].name);
@@ -108,7 +119,7 @@ pub(super) fn problems(
                 messages.push(match column.remedy {
                     Remedy::Follow(index) => format!(
                         "line {line}: column {former} of {name} is now {now}, and tablets get it under its former name. \
-                         Fix: deploy a sync config that selects `{now}`, or `{now} AS {former}`",
+                         Fix: deploy a sync config that names `{now}`, or selects `{now} AS {former}`",
                         now = name_of(index)
                     ),
                     _ => format!(

@@ -1,7 +1,7 @@
 //! Brings the state in line with a description of the source.
 //!
 //! Nobody gains or loses a row because a name stopped resolving. A definition is held while a column that decides
-//! its rows is missing, and while a table that it had rows of lives on out of our reach. A table that is dropped takes its rows
+//! its rows has gone, and while a table that it had rows of lives on out of our reach. A table that is dropped takes its rows
 //! with it, so they are removed.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -111,7 +111,9 @@ impl Review<'_> {
             let id = tables.track(name.clone(), Some(description.clone()), rules)?;
             let table = tables.edit(id);
             table.changeover = self.judge.first_changeover(description);
-            table.evolution.renames = former_names.remove(&description.id).unwrap_or_default();
+            table.evolution.renames = former_names
+                .remove(&description.id)
+                .unwrap_or_else(|| state.served_before.identities.renames_in(description, self.database));
             outcome.changed.push(id);
         }
         self.limit_stars(state, tables, &mut outcome);
@@ -133,7 +135,7 @@ impl Review<'_> {
         outcome.missing_tables.extend(masks::problems(tables, self.rules));
     }
 
-    /// Deals with the columns that queries can do without.
+    /// Deals with the columns that queries name and the tables lack.
     fn follow_columns(
         &self,
         state: &mut SchemaState,
@@ -146,17 +148,27 @@ impl Review<'_> {
             state.abandoned_renames.clear();
         }
         let mut affected = renames::review(tables, self.rules, &outcome.changed, &state.abandoned_renames);
+        let followers = renames::followers(tables, self.rules);
+        for Unresolved { definition, subject, finding } in names {
+            if let (Subject::Column(table), Some(target)) = (subject, self.rules.active_target(*definition))
+                && !followers.contains(&(table, target.id))
+            {
+                state.hold(target.id, finding.to_string());
+            }
+        }
         for (id, why) in renames::without_id(tables, self.rules) {
             state.hold(id, why);
         }
         let is_released = |id| were_held.contains_key(&id) && !state.unresolved.contains_key(&id);
         let mut lacking = BTreeMap::new();
         for Unresolved { definition, subject, .. } in names {
-            if let (Subject::Output(table), Some(target)) = (subject, self.rules.active_target(*definition)) {
+            if let (Subject::Column(table) | Subject::Output(table), Some(target)) =
+                (subject, self.rules.active_target(*definition))
+            {
                 *lacking.entry(table).or_insert(false) |= is_released(target.id);
             }
         }
-        // Earlier releases held a definition for any missing column, and did not keep its rows up.
+        // Earlier releases held a definition for a missing or renamed column, and did not keep its rows up.
         for (id, table) in tables.iter_mut().filter(|(_, it)| lacking.get(&it.name) == Some(&true)) {
             table.require(CopyReason::Repair, "its readers were held while it lacked a column");
             affected.push(id);
@@ -210,7 +222,8 @@ impl Review<'_> {
                 |name| followed.get(name).copied().into_iter().chain(state.served_before.relations(name));
             let lives_on = |name| relations(name).any(&survives);
             let lost = match subject {
-                Subject::Column | Subject::Output(_) => Vec::new(),
+                // These wait until the columns' former names are known.
+                Subject::Column(_) | Subject::Output(_) => continue,
                 Subject::Table(name) => Vec::from_iter((was_lost(name) || lives_on(name)).then_some(name)),
                 Subject::Unpublished(names) => {
                     names.iter().filter(|name| was_lost(name) || relations(name).next().is_some()).collect()
@@ -218,7 +231,7 @@ impl Review<'_> {
             };
             // A denial must not take rows that are out of reach for absent.
             let denies = self.rules.active_plan().is_some_and(|it| it.definitions()[*definition].denies());
-            if *subject == Subject::Column || denies || !lost.is_empty() {
+            if denies || !lost.is_empty() {
                 let first = || UnresolvedDefinition { why: finding.to_string(), tables: BTreeSet::new() };
                 held.entry(target.id).or_insert_with(first).tables.extend(lost.into_iter().cloned());
             }

@@ -9,7 +9,10 @@ use bucketsync_source_api::{ObjectId, TableName};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::identities::Identities;
 use super::{SchemaState, SeenRenames};
+use crate::identity::Database;
+use crate::rows::rules::Rules;
 use crate::schema::tables::Tables;
 
 /// Names are hashed, since there may be thousands and the record is written whole. A collision can at worst hold a
@@ -19,18 +22,25 @@ pub struct ServedTables {
     followed: BTreeSet<(u32, ObjectId)>,
     /// Those that hold a definition.
     lost: BTreeSet<u32>,
-    /// As of the last change to the others.
+    /// As of the last change to those two.
     pub seen_renames: Option<SeenRenames>,
+    #[serde(default, skip_serializing_if = "Identities::is_empty")]
+    pub identities: Identities,
 }
 
 impl ServedTables {
     /// What the record should have in place of this.
-    pub fn updated(&self, schema: &SchemaState, tables: &Tables) -> Self {
+    pub fn updated(&self, schema: &SchemaState, tables: &Tables, rules: &Rules, database: Database) -> Self {
         let followed = hashed(tables);
         let lost = schema.unresolved.values().flat_map(|it| &it.tables).map(hash).collect();
         let is_same = (&followed, &lost) == (&self.followed, &self.lost);
         let seen_renames = if is_same { &self.seen_renames } else { &schema.seen_renames };
-        Self { followed, lost, seen_renames: seen_renames.clone() }
+        Self {
+            followed,
+            lost,
+            seen_renames: seen_renames.clone(),
+            identities: Identities::of(tables, rules, database),
+        }
     }
 
     /// The relations that held rows under this name.

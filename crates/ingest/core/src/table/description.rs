@@ -33,6 +33,12 @@ pub trait OwnForm: Debug + Sync {
     /// Those of a table's parts whose rows it has, by their own names.
     fn streamed_parts<'t>(&self, table: &'t Table) -> Vec<(&'t TableName, ObjectId)>;
 
+    /// A table and those above it, by ids that outlast their names.
+    fn relations<'t>(&self, table: &'t Table) -> Vec<(ObjectId, &'t TableName)>;
+
+    /// Those of them that are described under a former name, each with its name in the source.
+    fn renamed<'t>(&self, table: &'t Table) -> &'t [(TableName, TableName)];
+
     /// Whether only some of its rows are streamed.
     fn is_filtered(&self, table: &Table) -> bool;
 }
@@ -56,6 +62,14 @@ impl Description {
 
     pub fn streamed_parts(&self) -> Vec<(&TableName, ObjectId)> {
         if let Form::Own(form) = self.1 { form.streamed_parts(self) } else { Vec::new() }
+    }
+
+    pub fn relations(&self) -> Vec<(ObjectId, &TableName)> {
+        if let Form::Own(form) = self.1 { form.relations(self) } else { Vec::new() }
+    }
+
+    pub fn renamed(&self) -> &[(TableName, TableName)] {
+        if let Form::Own(form) = self.1 { form.renamed(self) } else { &[] }
     }
 
     pub fn is_filtered(&self) -> bool {

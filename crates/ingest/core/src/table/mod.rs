@@ -144,7 +144,8 @@ impl SyncedTable {
 
     /// The furthest table that it is a partition or child of, or else itself.
     pub fn root(&self) -> &TableName {
-        self.names().last().unwrap_or(&self.name)
+        let renamed = self.description.as_ref().map_or(&[][..], Description::renamed);
+        self.names().filter(|name| renamed.iter().all(|(_, now)| now != *name)).last().unwrap_or(&self.name)
     }
 
     /// These heaps have been compared with a snapshot, and are right as of the stream's position. Any that the table has

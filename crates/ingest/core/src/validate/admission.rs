@@ -117,7 +117,7 @@ fn assess(configs: &Configs, schema: Option<&SourceSchema>, plan: &Plan) -> Asse
         };
         // A misspelt table in an edited definition would take that definition's rows off every tablet.
         let blocks = match &name.subject {
-            Subject::Column | Subject::Output(_) => true,
+            Subject::Column(_) | Subject::Output(_) => true,
             _ if definition.denies() => true,
             Subject::Table(_) => replaces,
             Subject::Unpublished(tables) => replaces && tables.iter().any(is_whole_table),

@@ -59,8 +59,9 @@ async fn assert_stays_held(stream: &'static str, lapse: &str, remedy: &str) {
 }
 
 #[tokio::test]
-async fn a_renamed_table_stays_held() {
-    assert_stays_held("docs", RENAME, "ALTER TABLE old RENAME TO docs").await;
+async fn a_moved_table_stays_held() {
+    let lapse = "CREATE SCHEMA old; ALTER TABLE docs SET SCHEMA old";
+    assert_stays_held("docs", lapse, "ALTER TABLE old.docs SET SCHEMA public").await;
 }
 
 #[tokio::test]
@@ -83,13 +84,24 @@ async fn an_unpublished_match_of_a_wildcard_stays_held() {
 
 #[tokio::test]
 async fn a_missing_column_stays_held() {
-    assert_stays_held("docs", "ALTER TABLE docs RENAME level TO l", "ALTER TABLE docs RENAME l TO level")
-        .await;
+    assert_stays_held(
+        "docs",
+        "ALTER TABLE docs DROP level",
+        "BEGIN; ALTER TABLE docs ADD level int; UPDATE docs SET level = 4 * id; COMMIT",
+    )
+    .await;
 }
 
 #[tokio::test]
-async fn a_missing_id_stays_held() {
-    assert_stays_held("docs", "ALTER TABLE docs RENAME id TO n", "ALTER TABLE docs RENAME n TO id").await;
+async fn a_renamed_table_and_its_renamed_columns_are_still_followed() {
+    let mut rig = start().await;
+    let unseen = format!("{RENAME}; ALTER TABLE old RENAME id TO n; ALTER TABLE old RENAME level TO secrecy");
+    for meanwhile in [&unseen, "UPDATE old SET secrecy = 10 - secrecy"] {
+        lose_disks(&mut rig, meanwhile).await;
+        resume(&mut rig).await;
+        let rows = "SELECT '[]'::jsonb, to_jsonb(d) FROM (SELECT *, n AS id FROM old WHERE secrecy < 5) d";
+        rig.assert_serves("docs", rows).await;
+    }
 }
 
 #[tokio::test]

@@ -75,11 +75,6 @@ async fn a_name_that_stops_resolving_holds_its_definition_until_it_is_back() {
                 ALTER TABLE new RENAME TO docs; COMMIT";
     let mut lapses = vec![
         (
-            "ALTER TABLE docs RENAME private TO p",
-            "column private of public.docs",
-            "ALTER TABLE docs RENAME p TO private",
-        ),
-        (
             "ALTER TABLE docs DROP private",
             "column private of public.docs does not exist",
             "BEGIN; ALTER TABLE docs ADD private bool; UPDATE docs SET private = id = 2; COMMIT",
@@ -133,10 +128,10 @@ async fn a_value_that_was_kept_before_a_lapse_is_not_written_beside_a_new_guard(
 }
 
 #[tokio::test]
-async fn a_deploy_with_the_new_name_ends_a_hold() {
+async fn a_deploy_with_the_new_names_ends_the_problem() {
     let rig = guarded().await;
     rig.sql("ALTER TABLE docs RENAME TO papers; ALTER TABLE papers RENAME private TO p");
-    rig.has_problem("public.docs does not exist").await;
+    rig.has_problem("public.docs is now public.papers").await;
     rig.deploy(&GUARDED.replace("docs WHERE NOT private", "papers WHERE NOT p")).await;
     rig.assert_serves("docs", "SELECT '[]'::jsonb, to_jsonb(d) - 'p' FROM papers d WHERE NOT p").await;
     assert_eq!(rig.verify(false).await.problems, []);

@@ -29,6 +29,7 @@ mod random;
 mod random_copies;
 mod random_masks;
 mod random_migrations;
+mod renames;
 mod replays;
 mod restarts;
 mod rows;

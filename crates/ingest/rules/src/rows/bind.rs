@@ -175,7 +175,7 @@ impl<'a> Binder<'a> {
             values.into_iter().filter_map(|(name, value)| Some((name, value?))).collect();
         let has_star = members.iter().any(|member| !matches!(member, Member::Named(..)));
         if has_star && !values.contains_key("id") && self.renamed.iter().any(|it| it.from == "id") {
-            self.note_missing("id", Remedy::None);
+            values.insert("id", self.expr(&Expr::Leaf(Field::Column("id".into()))));
         }
         for value in values.values_mut().filter(|_| self.respells) {
             value.expr = value.expr.clone().respelt();
@@ -214,7 +214,7 @@ impl<'a> Binder<'a> {
         let mut is_whole = true;
         let expr = value.map_leaves(&mut |field| match field {
             Field::Column(column) if name != "id" && !masks.contains(&column.as_str()) => {
-                let passed = self.passed_column(column);
+                let passed = self.followed_column(column, Remedy::LeaveOut);
                 is_whole &= passed.is_some();
                 passed.unwrap_or(Expr::NULL)
             }
@@ -249,10 +249,7 @@ impl<'a> Binder<'a> {
 
     fn field(&mut self, field: &Field) -> Expr<Cell> {
         match field {
-            Field::Column(name) => self.column(name).unwrap_or_else(|| {
-                self.note_missing(name, Remedy::None);
-                Expr::NULL
-            }),
+            Field::Column(name) => self.followed_column(name, Remedy::None).unwrap_or(Expr::NULL),
             Field::Element(index) => Expr::Leaf(Cell::Element(*index)),
             Field::Schema => Expr::text(self.schema),
             Field::TableName => Expr::text(self.table),
@@ -265,8 +262,8 @@ impl<'a> Binder<'a> {
         field.or_else(|| self.columns.iter().position(|column| *column == name).map(|index| self.read(index)))
     }
 
-    /// A column that is only passed through may be found under a later name.
-    fn passed_column(&mut self, name: &str) -> Option<Expr<Cell>> {
+    /// A column may be found under a later name.
+    fn followed_column(&mut self, name: &str, otherwise: Remedy) -> Option<Expr<Cell>> {
         self.column(name).or_else(|| {
             let is_visible = |it: &Renamed| !self.columns[it.column].is_empty();
             let followed = self
@@ -274,7 +271,7 @@ impl<'a> Binder<'a> {
                 .iter()
                 .find(|it| it.is_followed && it.from == name && is_visible(it))
                 .map(|it| it.column);
-            self.note_missing(name, followed.map_or(Remedy::LeaveOut, Remedy::Follow));
+            self.note_missing(name, followed.map_or(otherwise, Remedy::Follow));
             followed.map(|index| self.read(index))
         })
     }

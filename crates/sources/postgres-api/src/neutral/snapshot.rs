@@ -1,5 +1,6 @@
 //! Postgres's snapshots, which know exactly which transactions they contain.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -40,7 +41,8 @@ impl source::Snapshot for Snapshot {
     }
 
     async fn estimated_rows(&self, tables: &[&source::Table]) -> Result<u64> {
-        self.0.estimated_rows(&tables.iter().map(|it| described(it)).collect::<Result<Vec<_>>>()?).await
+        let tables = tables.iter().map(|it| described(it)).collect::<Result<Vec<_>>>()?;
+        self.0.estimated_rows(&Vec::from_iter(tables.iter().map(|it| &**it))).await
     }
 
     async fn read(
@@ -48,7 +50,7 @@ impl source::Snapshot for Snapshot {
         &source::Selection { table, needed, extent }: &source::Selection<'_>,
         connections: usize,
     ) -> Result<BoxStream<'static, Result<Vec<Tuple>>>> {
-        self.0.read(&Selection { table: described(table)?, needed, extent }, connections).await
+        self.0.read(&Selection { table: &*described(table)?, needed, extent }, connections).await
     }
 
     async fn read_as(
@@ -60,7 +62,8 @@ impl source::Snapshot for Snapshot {
         columns: &[usize],
         visit: &mut (dyn for<'t> FnMut(usize, &'t Tuple) + Send),
     ) -> Result<()> {
-        self.0.read_as(role, claims, described(table)?, name, columns, visit).await
+        let name = table.decoder_as().map_or(name, |it: &Table| it.present(name));
+self.0.read_as(role, claims, &*described(table)?, name, columns, visit).await
     }
 
     async fn release(self: Box<Self>) -> Result<Box<dyn Snapshotter>> {
@@ -68,8 +71,14 @@ impl source::Snapshot for Snapshot {
     }
 }
 
-fn described(table: &source::Table) -> Result<&Table> {
-    table
-        .decoder_as()
-        .ok_or_else(|| Error::Transient(format!("{} has yet to be described by Postgres", table.name)))
+/// Under the name that Postgres knows it by.
+fn described(table: &source::Table) -> Result<Cow<'_, Table>> {
+    let undescribed = || Error::Transient(format!("{} has yet to be described by Postgres", table.name));
+    let table: &Table = table.decoder_as().ok_or_else(undescribed)?;
+    if table.renamed.is_empty() {
+        return Ok(Cow::Borrowed(table));
+    }
+    let (name, above) = (table.present(&table.name).clone(), table.partition_of.iter());
+    let partition_of = above.map(|it| table.present(it).clone()).collect();
+    Ok(Cow::Owned(Table { name, partition_of, renamed: Vec::new(), ..table.clone() }))
 }

@@ -15,6 +15,16 @@ impl From<Table> for source::Table {
 }
 
 impl Table {
+    /// A renamed parent has the same columns under both of its names.
+    fn alias_columns(&self) -> Vec<Vec<String>> {
+        let columns_of = |former: &_| match self.partition_of.iter().position(|it| it == former) {
+            Some(parent) => self.inherited_columns[parent].clone(),
+            None => self.columns.iter().map(|it| it.name.clone()).collect(),
+        };
+        let renamed = self.renamed.iter().filter(|_| !self.inherited_columns.is_empty());
+        self.inherited_columns.iter().cloned().chain(renamed.map(|(former, _)| columns_of(former))).collect()
+    }
+
     /// With no decoder.
     pub fn outline(&self) -> source::Table {
         // A rename writes the column's row in the catalog, so the rows that are as old as any have always had their names.
@@ -38,8 +48,8 @@ impl Table {
             has_documents: false,
             has_shifting_numbers: false,
             is_absent: false,
-            aliases: self.partition_of.clone(),
-            alias_columns: self.inherited_columns.clone(),
+            aliases: self.names().skip(1).cloned().collect(),
+            alias_columns: self.alias_columns(),
             unstreamed: unstreamed.map(|(name, number)| (name.into(), number)).collect(),
             is_key_presumed: self.is_key_presumed,
             parts: self.heaps.iter().map(|heap| heap.oid).collect(),

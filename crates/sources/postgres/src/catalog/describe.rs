@@ -17,7 +17,7 @@ use crate::{Error, Heap, Lsn, Oid, Publication, Result, Source, Visibility, Want
 impl Source {
     /// The publication and all its tables, or `None` if it does not exist.
     pub async fn describe(&self, publication: &str) -> Result<Option<Publication>> {
-        CatalogReader::new(self.clone(), publication).describe(&|_| true).await
+        CatalogReader::new(self.clone(), publication).describe(&|_, _| true).await
     }
 }
 

@@ -215,7 +215,9 @@ impl<'c> PgCatalog<'c> {
         let mut selection = Selection::default();
         for &relation in self.relations.values() {
             let ancestors = self.ancestors(relation);
-            if !wanted(&relation.name) && !ancestors.iter().any(|ancestor| wanted(&ancestor.name)) {
+            if !wanted(&relation.name, relation.oid)
+                && !ancestors.iter().any(|ancestor| wanted(&ancestor.name, ancestor.oid))
+            {
                 continue;
             }
             if relation.kind == Kind::Partitioned {
@@ -532,6 +534,8 @@ impl<'c> PgCatalog<'c> {
             oid: table.oid,
             name: table.name.clone(),
             version: Some(table.writer),
+            ancestors: ancestors.iter().map(|ancestor| ancestor.oid).collect(),
+            renamed: Vec::new(),
             partition_of: ancestors.iter().map(|ancestor| ancestor.name.clone()).collect(),
             inherited_columns: inherited_columns.collect(),
             is_key_presumed: presumed_key.is_some(),

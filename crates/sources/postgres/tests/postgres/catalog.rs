@@ -14,7 +14,7 @@ async fn a_reader_that_remembers_columns_describes_as_a_fresh_one_does() {
                   CREATE TABLE other (); CREATE PUBLICATION powersync FOR TABLE t";
     let db = Db::build(Postgres::builder(), schema).await;
     let mut reader = CatalogReader::new(db.source.clone(), PUBLICATION);
-    let mut tables = async || reader.describe(&|name| name.name == "t").await.unwrap().unwrap().tables;
+    let mut tables = async || reader.describe(&|name, _| name.name == "t").await.unwrap().unwrap().tables;
     let first = tables().await;
     db.sql("INSERT INTO t VALUES (1); VACUUM FREEZE; ANALYZE; CREATE INDEX ON t (n); GRANT SELECT ON t TO PUBLIC");
     db.sql("VACUUM FULL pg_publication_rel, pg_attribute; ALTER PUBLICATION powersync ADD TABLE other");
@@ -313,8 +313,8 @@ async fn dead_rows_are_not_trusted_once_the_slot_that_kept_them_has_gone() {
     let connection = database.connect(7).await.unwrap();
     let scope = CatalogScope { has_open_names: true, ..CatalogScope::default() };
     connection.catalog_version(&scope, None).await.unwrap();
-    assert!(connection.describe(&|_| true).await.unwrap().needs_dead_rows);
+    assert!(connection.describe(&|_, _| true).await.unwrap().needs_dead_rows);
     connection.drop_slot(7).await.unwrap();
     assert!(connection.catalog_version(&scope, None).await.is_err_and(|error| error.is_transient()));
-    assert!(connection.describe(&|_| true).await.is_err_and(|error| error.is_transient()));
+    assert!(connection.describe(&|_, _| true).await.is_err_and(|error| error.is_transient()));
 }

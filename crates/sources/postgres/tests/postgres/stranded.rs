@@ -24,7 +24,7 @@ async fn our_slot_on_a_former_primary_is_named_and_then_dropped() {
     let options = ConnectOptions { ssl_mode: SslMode::Disable, ..ConnectOptions::from_uri(&uri).unwrap() };
     let database = Database { slot_prefix: "test_".into(), ..Database::new(options) };
     let is_named = async || {
-        let (findings, _) = database.check(&|_| true).await.unwrap();
+        let (findings, _) = database.check(&|_, _| true).await.unwrap();
         findings.iter().any(|it| it.problem.contains(&format!("{} on standby", old.slot)))
     };
     let connection = database.connect(7).await.unwrap();

@@ -250,10 +250,9 @@ impl Run {
         let (last, expected) = (history.len() - 1, &history[history.len() - 1]);
         let is_settled = |published: &Published| {
             number(published) == Some(last)
-                && DEFINITIONS
-                    .iter()
-                    .zip(expected)
-                    .all(|((name, ..), it)| it.is_dropped || published.is_held(name) != it.resolves)
+                && DEFINITIONS.iter().zip(expected).all(|((name, ..), it)| {
+                    it.is_dropped || !it.followed.is_empty() || published.is_held(name) != it.resolves
+                })
         };
         let is_over = async || {
             let is_settled = is_settled(&self.rig.disks.model.lock().published);

@@ -22,6 +22,8 @@ pub struct Expected {
     pub is_dropped: bool,
     /// The rows without a renamed column, if ingest may never have seen that column under the name in the query.
     pub unfollowed: Option<Rows>,
+    /// While a name does not resolve, the rows by each table or column that has given it up.
+    pub followed: Vec<Rows>,
     /// What is expected once the commit with no number that came next is in. Checkpoints of this number may have it.
     pub next: Option<Box<Self>>,
 }
@@ -30,7 +32,11 @@ impl Expected {
     pub fn is_exactly(&self, served: &Rows) -> bool {
         match self.is_dropped {
             true => served.is_empty(),
-            false => self.rows == *served || self.unfollowed.as_ref() == Some(served),
+            false => {
+                self.rows == *served
+                    || self.unfollowed.as_ref() == Some(served)
+                    || self.followed.contains(served)
+            }
         }
     }
 }
@@ -47,6 +53,8 @@ pub struct Source {
     last_t: String,
     /// Whether `parent` has had a column `v` other than its first.
     has_replaced_v: bool,
+    /// Whether `v` may have been `revoked`.
+    has_swapped_columns: bool,
     pub history: History,
 }
 
@@ -66,6 +74,7 @@ impl Source {
             has_rivals: false,
             last_t: String::new(),
             has_replaced_v: false,
+            has_swapped_columns: false,
             history: History::default(),
         };
         source.begin().await;
@@ -94,6 +103,7 @@ impl Source {
             sql.split_whitespace().join(" "),
             if in_subtransaction { " -- in a savepoint" } else { "" }
         );
+        self.has_swapped_columns |= sql.contains("RENAME revoked TO v");
         self.observe().await;
         Outcome::Done
     }
@@ -133,6 +143,8 @@ impl Source {
             let (query, unfollowed) = self.follow_columns(table, query).await;
             self.now[index].unfollowed = unfollowed;
             let rows = self.rows(table, &query).await;
+            self.now[index].followed =
+                if rows.is_none() { self.followed_rows(table, &query).await } else { Vec::new() };
             let now = &mut self.now[index];
             now.resolves = rows.is_some();
             if let Some(rows) = rows {
@@ -165,6 +177,18 @@ impl Source {
         }
     }
 
+    async fn followed_rows(&self, table: &str, query: &str) -> Vec<Rows> {
+        let has_name = self.query(&format!("TABLE public.{table}"), "probe").await.is_some();
+        let name = if has_name { table.to_owned() } else { format!("{table}_away") };
+        let contents =
+            if table == "t" { self.published_part_of(&name).await } else { Some(format!("TABLE {name}")) };
+        let (Some(contents), mut all) = (contents, Vec::new()) else { return Vec::new() };
+        for column in &["hidden", "v", "w"][..if self.has_swapped_columns { 3 } else { 1 }] {
+            all.extend(self.rows_of(table, &contents, &query.replace("revoked", column)).await);
+        }
+        all
+    }
+
     async fn oids(&self, sql: &str) -> Vec<String> {
         self.query(sql, "probe").await.unwrap().iter().map(|row| row.get(0).unwrap().to_owned()).collect()
     }
@@ -172,7 +196,7 @@ impl Source {
     /// `None` if the query cannot be answered from what is published.
     async fn rows(&self, table: &str, query: &str) -> Option<Rows> {
         let published = match table {
-            "t" => self.published_part_of_t().await?,
+            "t" => self.published_part_of("t").await?,
             // It is only ever dropped, which takes its rows away.
             "k" if self.query("TABLE k", "probe").await.is_none() => return Some(Rows::new()),
             _ => format!("TABLE public.{table}"),
@@ -192,9 +216,12 @@ impl Source {
         Some(rows.iter().map(values).collect())
     }
 
-    async fn published_part_of_t(&self) -> Option<String> {
+    async fn published_part_of(&self, table: &str) -> Option<String> {
         let rows = self
-            .query("SELECT to_json(p) FROM pg_publication_tables p WHERE tablename = 't'", "probe")
+            .query(
+                &format!("SELECT to_json(p) FROM pg_publication_tables p WHERE tablename = '{table}'"),
+                "probe",
+            )
             .await?;
         let published: Value = serde_json::from_str(rows.first()?.get(0)?).unwrap();
         // Postgres 14 has neither. Postgres 15 lists dropped columns.
@@ -202,7 +229,7 @@ impl Source {
         let columns =
             names.map_or("*".to_owned(), |names| names.filter(|name| !name.starts_with('.')).join(", "));
         Some(format!(
-            "SELECT {columns} FROM public.t WHERE {}",
+            "SELECT {columns} FROM public.{table} WHERE {}",
             published["rowfilter"].as_str().unwrap_or("true")
         ))
     }

@@ -1,0 +1,97 @@
+//! Which tables and columns the queries' names stand for, as the source's record keeps them.
+//!
+//! Nodes that have lost their disks follow renames by them, even those that no node saw.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bucketsync_source_api::{ObjectId, Table, TableName};
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use crate::identity::{Database, DatabaseId};
+use crate::rows::rules::Rules;
+use crate::schema::tables::Tables;
+use crate::table::{Description, Evolution, Rename, SyncedTable};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Identities {
+    /// In another one, as after a dump, only the names count.
+    database: DatabaseId,
+    /// Each table that a query names, with its present name if that differs.
+    pub tables: BTreeSet<(ObjectId, TableName, Option<TableName>)>,
+    columns: Vec<NamedColumns>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct NamedColumns {
+    id: ObjectId,
+    table: TableName,
+    /// The number and the present name of each, by its name in queries.
+    columns: BTreeMap<String, (i16, String)>,
+}
+
+impl Identities {
+    pub(super) fn of(tables: &Tables, rules: &Rules, database: Database) -> Self {
+        let (mut found, named) = (Self { database: database.id(), ..Self::default() }, &rules.wanted().names);
+        for table in tables.values().flat_map(|it| &it.description) {
+            for (id, name) in table.relations().into_iter().filter(|(_, name)| named.contains(name)) {
+                let present = table.renamed().iter().find(|(former, _)| former == name);
+                found.tables.insert((id, name.clone(), present.map(|(_, now)| now.clone())));
+            }
+        }
+        // There may be thousands of partitions, or of a wildcard's matches. Relatives share their renames.
+        let is_listed = |it: &&SyncedTable| {
+            (!it.evolution.renames.is_empty() || it.names().any(|name| named.contains(name)))
+                && it.description.as_ref().is_some_and(|it| !it.relations().is_empty())
+        };
+        for tracked in tables.values().filter(is_listed).unique_by(|it| it.root()) {
+            found
+                .columns
+                .extend(tracked.description.iter().map(|it| NamedColumns::of(it, &tracked.evolution, rules)));
+        }
+        if found.is_empty() { Self::default() } else { found }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.tables.is_empty() && self.columns.is_empty()
+    }
+
+    /// Whether the ids and numbers mean the same there.
+    pub fn hold_in(&self, database: Database) -> bool {
+        self.database == database.id()
+    }
+
+    /// What has become of the names by which queries knew this table's columns.
+    pub(super) fn renames_in(&self, table: &Description, database: Database) -> Vec<Rename> {
+        let is_numbered = self.hold_in(database);
+        let known = self
+            .columns
+            .iter()
+            .filter(|it| if is_numbered { it.id == table.id } else { it.table == table.name });
+        let renames = known.flat_map(|it| &it.columns).filter_map(|(from, (number, name))| {
+            let is_same = |now: &&String| {
+                if is_numbered { table.number_of(now) == Some(*number) } else { *now == name }
+            };
+            let to = table.columns.iter().map(|it| &it.name).find(is_same).filter(|it| *it != from)?;
+            Some(Rename { from: from.clone(), to: to.clone(), is_followed: table.number_of(from).is_none() })
+        });
+        renames.collect()
+    }
+}
+
+impl NamedColumns {
+    fn of(table: &Table, evolution: &Evolution, rules: &Rules) -> Self {
+        // A table with no columns lacks just those that are named. `*` needs `id` too.
+        let mut names = BTreeSet::from(["id".to_owned()]);
+        for (_, bound) in
+            rules.bind_each(&Table { columns: Vec::new(), ..table.clone() }, &Evolution::default())
+        {
+            names.extend(bound.missing_columns().iter().map(|it| it.name.clone()));
+        }
+        let columns = names.iter().filter_map(|name| {
+            let present = evolution.present_name(name);
+            Some((name.clone(), (table.number_of(present)?, present.to_owned())))
+        });
+        Self { id: table.id, table: table.name.clone(), columns: columns.collect() }
+    }
+}

@@ -1,0 +1,107 @@
+//! Queries follow a renamed table or column, until another takes its name.
+
+use crate::support::Rig;
+
+const SCHEMA: &str = "CREATE TABLE docs (id int PRIMARY KEY, level int, other int, hidden bool, body text);
+    INSERT INTO docs VALUES (1, 1, 9, false, 'open'), (2, 9, 9, false, 'secret'), (3, 1, 1, true, 'secret')";
+const CONFIG: &str = "config: {edition: 3}
+streams: {docs: {query: 'SELECT id, iif(hidden, NULL, body) AS body FROM docs WHERE level < 5'}}";
+
+async fn start() -> Rig {
+    let rig = Rig::start(SCHEMA, CONFIG).await;
+    rig.at_every_checkpoint_held_or_not(|it| assert!(it.rows.values().all(|data| !data.contains("secret"))));
+    rig
+}
+
+async fn assert_serves(rig: &Rig, [table, level, hidden]: [&str; 3]) {
+    let row = format!("jsonb_build_object('id', id, 'body', CASE WHEN NOT {hidden} THEN body END)");
+    rig.assert_serves("docs", &format!("SELECT '[]'::jsonb, {row} FROM {table} WHERE {level} < 5")).await;
+}
+
+#[tokio::test]
+async fn a_filter_and_a_mask_follow_their_columns_until_others_take_the_names() {
+    let mut rig = start().await;
+    let ops = rig.ops();
+    rig.sql("ALTER TABLE docs RENAME level TO l; ALTER TABLE docs RENAME hidden TO h");
+    rig.sql("INSERT INTO docs VALUES (4, 1, 1, true, 'secret'), (5, 9, 9, false, 'secret')");
+    assert_serves(&rig, ["docs", "l", "h"]).await;
+    rig.change_leader().await;
+    rig.has_problem("column level of public.docs is now l").await;
+    assert_eq!(rig.ops(), ops + 1);
+
+    rig.sql("ALTER TABLE docs RENAME other TO level");
+    assert_serves(&rig, ["docs", "level", "h"]).await;
+    rig.sql("ALTER TABLE docs DROP level");
+    rig.has_problem("tablets that read `docs` wait").await;
+}
+
+#[tokio::test]
+async fn a_renamed_column_whose_new_type_does_not_fit_holds_its_readers() {
+    let rig = start().await;
+    rig.sql("BEGIN; ALTER TABLE docs RENAME level TO l; ALTER TABLE docs ALTER l TYPE text; COMMIT");
+    rig.has_problem("tablets that read `docs` wait").await;
+    rig.sql("UPDATE docs SET l = 9 WHERE id = 1; ALTER TABLE docs ALTER l TYPE int USING l::int");
+    assert_serves(&rig, ["docs", "l", "hidden"]).await;
+}
+
+#[tokio::test]
+async fn a_table_is_followed_through_renames_and_copies_until_another_takes_its_name() {
+    let mut rig = start().await;
+    let ops = rig.ops();
+    rig.sql("ALTER TABLE docs RENAME TO papers; DELETE FROM papers WHERE id = 3");
+    assert_serves(&rig, ["papers", "level", "hidden"]).await;
+    rig.stop().await;
+    rig.sql("ALTER TABLE papers RENAME TO files; ALTER TABLE files ALTER body TYPE text USING body || '.'");
+    rig.lead();
+    assert_serves(&rig, ["files", "level", "hidden"]).await;
+    rig.has_problem("public.docs is now public.files").await;
+    assert_eq!(rig.ops(), ops + 2);
+
+    rig.sql("CREATE TABLE docs (LIKE files INCLUDING ALL); INSERT INTO docs VALUES (7, 1, 1, false, 'new')");
+    assert_serves(&rig, ["docs", "level", "hidden"]).await;
+}
+
+#[tokio::test]
+async fn a_deploy_of_the_new_name_frees_the_former_one() {
+    let rig = start().await;
+    rig.sql("ALTER TABLE docs RENAME TO papers");
+    rig.has_problem("public.docs is now public.papers").await;
+    rig.deploy(&CONFIG.replace("FROM docs", "FROM papers")).await;
+    rig.sql("CREATE TABLE docs (LIKE papers INCLUDING ALL); INSERT INTO docs VALUES (7, 1, 1, false, 'new')");
+    rig.sql("UPDATE papers SET body = 'edited' WHERE id = 1");
+    assert_serves(&rig, ["papers", "level", "hidden"]).await;
+    assert_eq!(rig.verify(false).await.problems, []);
+}
+
+#[tokio::test]
+async fn tables_that_swap_names_are_read_by_name() {
+    let rig = start().await;
+    rig.sql("CREATE TABLE other (LIKE docs INCLUDING ALL); INSERT INTO other VALUES (7, 1, 1, false, 'new')");
+    rig.sql(
+        "BEGIN; ALTER TABLE docs RENAME TO swap; ALTER TABLE other RENAME TO docs; ALTER TABLE swap RENAME TO other;
+         UPDATE other SET level = 1; COMMIT",
+    );
+    assert_serves(&rig, ["docs", "level", "hidden"]).await;
+}
+
+#[tokio::test]
+async fn the_partitions_and_children_of_a_renamed_table_are_followed() {
+    let columns = "(id int PRIMARY KEY, level int, hidden bool, body text)";
+    let partitioned = format!(
+        "CREATE TABLE docs {columns} PARTITION BY RANGE (id); CREATE TABLE part PARTITION OF docs DEFAULT"
+    );
+    let inherited =
+        format!("CREATE TABLE docs {columns}; CREATE TABLE part (PRIMARY KEY (id)) INHERITS (docs)");
+    for (schema, via_root) in [(&partitioned, false), (&partitioned, true), (&inherited, false)] {
+        let rows = "INSERT INTO part VALUES (1, 1, false, 'open'), (2, 9, false, 'secret')";
+        let rig = Rig::start(&format!("{schema}; {rows}"), CONFIG).await;
+        rig.sql(&format!("ALTER PUBLICATION powersync SET (publish_via_partition_root = {via_root})"));
+        assert_serves(&rig, ["docs", "level", "hidden"]).await;
+        let ops = rig.ops();
+        rig.sql("ALTER TABLE docs RENAME TO papers; ALTER TABLE papers RENAME level TO l; UPDATE papers SET body = 'edited'");
+        assert_serves(&rig, ["papers", "l", "hidden"]).await;
+        rig.sql("ALTER TABLE papers ALTER body TYPE text USING body || '.'");
+        assert_serves(&rig, ["papers", "l", "hidden"]).await;
+        assert_eq!(rig.ops(), ops + 2);
+    }
+}

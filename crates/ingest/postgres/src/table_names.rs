@@ -1,0 +1,100 @@
+//! Follows a table through a new name by its OID, as a view does.
+//!
+//! It is described under the name that it had, with the present one as an alias. So its rows and their records stay as they are, both
+//! at the rename and at the deploy that catches up with it. Another relation that takes the former name wins.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bucketsync_ingest::extension::{Rules, State};
+use bucketsync_postgres_api::{Exclusion, ObjectId, Publication, Table, TableName};
+
+use crate::described;
+
+/// The names under which relations have been read.
+#[derive(Default)]
+pub struct KnownNames {
+    by_oid: BTreeMap<ObjectId, TableName>,
+    /// By the present name, where an OID may stand for another relation by now.
+    by_name: BTreeMap<TableName, TableName>,
+    /// Those that their relations are known to have given up.
+    former: BTreeSet<TableName>,
+}
+
+impl KnownNames {
+    pub fn of(state: &State) -> Self {
+        let (mut known, mut settled) = (Self::default(), BTreeSet::new());
+        for (_, tracked) in state.tables.with_parked().filter(|(_, it)| it.evolution.lineage.is_none()) {
+            settled.extend(tracked.description.iter().flat_map(|it| it.names()));
+        }
+        let recorded = &state.schema.served_before.identities;
+        let database = state.identity.recorded.reservations.as_ref().map(|it| it.origin.database);
+        for (oid, name, present) in recorded.tables.iter().filter(|(_, name, _)| !settled.contains(name)) {
+            match database.is_some_and(|it| recorded.hold_in(it)) {
+                true => known.by_oid.extend([(*oid, name.clone())]),
+                false => known.by_name.extend(present.clone().map(|it| (it, name.clone()))),
+            }
+        }
+        for tracked in state.tables.values() {
+            let Some(table) = described(tracked) else { continue };
+            known.former.extend(table.renamed.iter().map(|(former, _)| former.clone()));
+            match tracked.evolution.lineage {
+                None => known.by_oid.extend(table.relations().map(|(oid, name)| (oid, name.clone()))),
+                Some(_) => {
+                    known.by_name.extend(table.renamed.iter().cloned().map(|(former, now)| (now, former)))
+                }
+            }
+        }
+        known
+    }
+
+    pub fn get(&self, oid: ObjectId, present: &TableName) -> Option<&TableName> {
+        self.by_oid.get(&oid).or_else(|| self.by_name.get(present))
+    }
+
+    /// Gives their former names to the relations of a new description that are followed.
+    pub fn restore(&self, rules: &Rules, publication: &mut Publication) {
+        let former_names = self.followed(rules, publication);
+        if former_names.is_empty() {
+            return;
+        }
+        for table in &mut publication.tables {
+            for name in std::iter::once(&mut table.name).chain(&mut table.partition_of) {
+                if let Some(former) = former_names.get(name) {
+                    table.renamed.push((former.clone(), std::mem::replace(name, former.clone())));
+                }
+            }
+        }
+        let add_former = |names: &mut Vec<TableName>| {
+            names.extend(Vec::from_iter(names.iter().filter_map(|it| former_names.get(it).cloned())));
+        };
+        add_former(&mut publication.partitioned);
+        add_former(&mut publication.parents);
+        for part in &mut publication.unpublished {
+            add_former(&mut part.ancestors);
+            if let Exclusion::PartOf(whole) = &mut part.exclusion
+                && let Some(former) = former_names.get(whole)
+            {
+                *whole = former.clone();
+            }
+        }
+    }
+
+    /// Former names, by the present ones.
+    fn followed(&self, rules: &Rules, publication: &Publication) -> BTreeMap<TableName, TableName> {
+        let relations = publication.tables.iter().flat_map(Table::relations);
+        let renamed =
+            relations.filter_map(|(oid, now)| Some((now, self.get(oid, now).filter(|it| *it != now)?)));
+        let (mut renamed, wanted) = (BTreeMap::from_iter(renamed), rules.wanted());
+        renamed.retain(|now, former| {
+            let others = publication.unpublished.iter().map(|it| &it.name).chain(&publication.partitioned);
+            let mut taken = publication.tables.iter().flat_map(Table::names).chain(others);
+            let mut patterns = rules.definitions().flat_map(|(it, _)| &it.tables);
+            // A wildcard goes by names. Another schema may be published otherwise.
+            (wanted.contains(former) || self.former.contains(former) && wanted.contains(now))
+                && !patterns.any(|it| it.is_wildcard() && it.matches(&former.schema, &former.name))
+                && former.schema == now.schema
+                && !taken.any(|it| it == *former)
+        });
+        renamed.into_iter().map(|(now, former)| (now.clone(), former.clone())).collect()
+    }
+}
