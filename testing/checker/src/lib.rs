@@ -11,6 +11,7 @@ pub mod protocol;
 pub mod record;
 mod recorder;
 mod rig;
+pub mod shapes;
 pub mod source;
 
 pub use judge::{Period, Promise, Verdict, Violation, judge, judge_file};

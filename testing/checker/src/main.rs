@@ -91,7 +91,7 @@ impl Record {
             seed: self.seed,
             transactions_per_second: self.rate,
             roaming_tablets: self.tablets,
-            migrates: false,
+            ..Workload::default()
         };
         let recorder = Recorder::start(target, workload, &self.record).await?;
         let fold_later = async {

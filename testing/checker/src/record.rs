@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::{Id, Position};
+use crate::shapes::Shapes;
 use crate::source::{Change, State, Tick, User};
 
 pub const VERSION: u32 = 3;
@@ -49,6 +50,8 @@ pub enum Event {
         unix_seconds: f64,
         source: State,
     },
+    /// The sync config has these streams too.
+    Shapes(Shapes),
     /// About to be sent, and then sent again until it is known to have committed.
     Transaction {
         tick: Tick,

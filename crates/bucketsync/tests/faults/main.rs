@@ -15,6 +15,7 @@ mod overload;
 mod planted;
 mod postgres;
 mod processes;
+mod shapes;
 mod together;
 mod upgrade;
 mod voters;

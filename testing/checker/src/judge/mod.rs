@@ -28,6 +28,7 @@ use crate::device::{Checkpoint, Device, RowId};
 use crate::migration::config_of;
 use crate::protocol::Id;
 use crate::record::{self, Entry, Event, TabletId};
+use crate::shapes::Shapes;
 use crate::source::{Change, Team, Tick, User};
 
 /// Unless it is told to, a node folds no history that is younger than this.
@@ -64,6 +65,9 @@ struct Judge {
     bookmarks: Vec<(Arc<str>, Arc<str>, Tick)>,
     /// What the names of the teams' buckets have begun with.
     team_prefixes: HashSet<String>,
+    shapes: Option<Shapes>,
+    /// When each tick was begun, if there are shapes.
+    begun_at: HashMap<Tick, f64>,
 }
 
 #[derive(Default)]
@@ -102,7 +106,9 @@ impl Judge {
         self.seconds = seconds;
         match event {
             Event::Began { unix_seconds, .. } => self.verdict.began_unix_seconds = unix_seconds,
+            Event::Shapes(shapes) => self.shapes = Some(shapes),
             Event::Transaction { tick, changes } => {
+                self.begun_at.extend(self.shapes.map(|_| (tick, seconds)));
                 self.verdict.migrations +=
                     changes.iter().filter(|it| matches!(it, Change::Migrate(_))).count() as u64;
                 self.pace.begun(tick);
@@ -265,6 +271,11 @@ impl Judge {
         let comparison = Comparison { oracle: &self.oracle, device, user: *user, tick, teams: &teams };
         self.verdict.rows_compared +=
             comparison.run(previous.filter(|_| teams == tablet.teams), touched, breaches);
+        if let Some(shapes) = self.shapes {
+            let times = [self.begun_at.get(&tick).copied().unwrap_or(0.0), self.seconds];
+            self.verdict.ended_grants +=
+                comparison.run_shapes(shapes, times.map(|it| self.verdict.began_unix_seconds + it), breaches);
+        }
         tablet.teams = teams;
         self.pace.seen(tick, self.seconds, &mut self.verdict);
         tablet.tick = Some(tick);

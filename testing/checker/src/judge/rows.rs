@@ -1,12 +1,13 @@
 //! Compares what a device holds at a completed checkpoint with what the source held at that tick.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use serde_json::{Value, json};
 
 use super::Promise;
 use super::oracle::Oracle;
 use crate::device::{Device, RowId};
+use crate::shapes::{self, Shapes};
 use crate::source::{
     CLOCK_TABLE, FIXED_BUCKETS, ITEM_TABLE, Item, ItemId, TALLIES, TALLY_TABLE, TEAMS, Team, Tick, User,
 };
@@ -30,10 +31,10 @@ impl Comparison<'_> {
         breaches: &mut Vec<(Promise, String)>,
     ) -> u64 {
         let teams = self.teams;
-        let listed = self
-            .device
-            .target()
-            .map_or(0, |target| target.listings.len() - target.bookmarks().take(1).count());
+        let listed = self.device.target().map_or(0, |target| {
+            target.listings.keys().filter(|it| !it.contains(shapes::STREAM)).count()
+                - target.bookmarks().take(1).count()
+        });
         if listed != teams.len() + FIXED_BUCKETS {
             breaches.push((
                 Promise::Access,
@@ -45,12 +46,51 @@ impl Comparison<'_> {
             match (&*table, id.parse()) {
                 (ITEM_TABLE, Ok(id)) => _ = ids.insert(id),
                 (CLOCK_TABLE, Ok(1)) | (TALLY_TABLE, Ok(0..TALLIES)) => {}
+                (table, Ok(1..=shapes::LAST_ITEM)) if table.starts_with(shapes::STREAM) => {}
                 _ => breaches.push((Promise::ExactRows, format!("got {table}/{id}, which never existed"))),
             }
         }
         breaches.extend(ids.iter().filter_map(|id| self.compare(*id, teams)));
         breaches.extend(self.compare_tallies(teams));
         ids.len() as u64
+    }
+
+    /// The times are those at which the tick was begun and the checkpoint completed. A grant that ended between them may be in it
+    /// or not. Returns how many rows had to have gone with theirs.
+    pub fn run_shapes(
+        &self,
+        shapes: Shapes,
+        [begun, completed]: [f64; 2],
+        breaches: &mut Vec<(Promise, String)>,
+    ) -> u64 {
+        let (ids, mut ended) = (1..=shapes::LAST_ITEM, 0);
+        let items =
+            BTreeMap::from_iter(ids.clone().filter_map(|id| Some((id, self.oracle.item(id, self.tick)?))));
+        for id in ids {
+            let item = items.get(&id).copied();
+            for (name, mut is_given) in shapes::given(item, &items, self.teams) {
+                let row = (format!("{}_{name}", shapes::STREAM).into(), id.to_string().into());
+                let shown = self
+                    .device
+                    .shown(&row)
+                    .map(|data| serde_json::from_str::<Value>(data).unwrap_or_default());
+                if let Some(end) =
+                    item.filter(|_| name == "timed" && is_given).map(|it| shapes.end_of(it.team))
+                {
+                    ended += u64::from(end <= begun);
+                    is_given = begun < end && (completed < end || shown.is_some());
+                }
+                let truth = item.filter(|_| is_given).map(|it| json!({ "id": id, "stamp": it.stamp }));
+                if shown != truth {
+                    let what = format!(
+                        "at tick {}, shows {shown:?} for item {id} in `{name}`; the source had {truth:?}",
+                        self.tick
+                    );
+                    breaches.push((if is_given { Promise::ExactRows } else { Promise::Access }, what));
+                }
+            }
+        }
+        ended
     }
 
     /// Identical rows are one row to a tablet, for as long as any of them is left.

@@ -78,6 +78,8 @@ pub struct Verdict {
     /// Those from a node without a majority, which lacked what others had published.
     pub stale_checkpoints: u64,
     pub rows_compared: u64,
+    /// How often a row had to be absent because its timed grant had ended.
+    pub ended_grants: u64,
     /// Connections that brought at least one line.
     pub connections: u64,
     /// Those of them that ended between a data line and its checkpoint's completion.

@@ -25,6 +25,7 @@ use self::writer::Writer;
 use crate::migration::{self, Migration};
 use crate::protocol::Id;
 use crate::record::{self, Allowance, AllowanceId, Event, TabletId};
+use crate::shapes::Shapes;
 use crate::source::{self, Change, Tick};
 
 /// Only a hang should reach this, however busy the machine.
@@ -57,11 +58,13 @@ pub struct Workload {
     /// Whether to add [migrations and deploys](crate::migration), Sync Streams and a table with no key. The nodes must
     /// start with [`migration::sync_config`].
     pub migrates: bool,
+    /// More streams, for a run that migrates.
+    pub shapes: Option<Shapes>,
 }
 
 impl Default for Workload {
     fn default() -> Self {
-        Self { seed: 1, transactions_per_second: 100.0, roaming_tablets: 10, migrates: false }
+        Self { seed: 1, transactions_per_second: 100.0, roaming_tablets: 10, migrates: false, shapes: None }
     }
 }
 
@@ -164,7 +167,8 @@ impl Recorder {
             background.spawn(keep_compacting(run.clone(), url.clone(), StdRng::from_rng(&mut seeds)));
         }
         if workload.migrates {
-            background.spawn(keep_deploying(run.clone(), StdRng::from_rng(&mut seeds)));
+            workload.shapes.into_iter().for_each(|it| run.record.enter(Event::Shapes(it)));
+            background.spawn(keep_deploying(run.clone(), workload.shapes, StdRng::from_rng(&mut seeds)));
         }
         let mut recorder = Self { run, tablets: JoinSet::new(), background, next_tablet: 0, seeds };
         recorder.add_residents();
@@ -341,7 +345,7 @@ async fn keep_compacting(run: Arc<Run>, url: String, mut random: StdRng) {
 }
 
 /// A deploy may be refused, or overtaken by the next, or cut short by a fault.
-async fn keep_deploying(run: Arc<Run>, mut random: StdRng) {
+async fn keep_deploying(run: Arc<Run>, shapes: Option<Shapes>, mut random: StdRng) {
     let Target { urls, admin_token: Some(token), other_definitions: Some(others), .. } = &run.target else {
         return;
     };
@@ -349,7 +353,7 @@ async fn keep_deploying(run: Arc<Run>, mut random: StdRng) {
         sleep(Duration::from_millis(random.random_range(0..6000))).await;
         let (url, body) = (
             &urls[random.random_range(0..urls.len())],
-            json!({ "config": migration::sync_config(others, variant) }),
+            json!({ "config": migration::sync_config(others, variant, shapes) }),
         );
         let _ = timeout(DEPLOY_PATIENCE, http::call(&format!("{url}/admin/deploy"), token, Some(body))).await;
     }
