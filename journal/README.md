@@ -58,6 +58,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [Beside a mask, `*` is pinned](pinning-the-star.md) | Current |
 | [Serve held tablets the last checkpoint before the hold](serving-held-tablets.md) | Replaced by [held-tablets-wait](held-tablets-wait.md) |
 | [A held tablet gets an exact checkpoint, or waits](held-tablets-wait.md) | Current |
+| [Follow renames by identity](following-renames.md) | Current |
 
 ## Sync configs and deploys
 
