@@ -158,13 +158,13 @@ async fn a_standby_whose_column_goes_is_given_up_and_is_no_problem() {
     let (node, mut device) = (cluster.node(0), Device::new(&cluster));
     device.sync(node, &postgres).await;
     node.deploy(ONLY_NOTICES).await.unwrap();
-    postgres.sql("ALTER TABLE jobs RENAME crew TO team; UPDATE jobs SET title = 'renamed'").unwrap();
+    postgres.sql("ALTER TABLE jobs DROP crew; UPDATE jobs SET title = 'later'").unwrap();
     let is_gone =
         async || (!node.admin(&["config", "--history"]).await.ok()?.contains("standby")).then_some(());
     wait_for("the standby to go", is_gone).await.unwrap();
     node.admin(&["verify"]).await.unwrap();
 
-    postgres.sql("ALTER TABLE jobs RENAME team TO crew").unwrap();
+    postgres.sql("ALTER TABLE jobs ADD crew text").unwrap();
     node.admin(&["rollback"]).await.unwrap();
     device.sync(node, &postgres).await;
 }

@@ -138,7 +138,9 @@ async fn a_former_voter_keeps_no_row_index() {
 async fn it_refuses_while_a_definition_is_held_and_waits_for_a_replaced_config_to_go() {
     let (cluster, postgres) = start(1).await;
     let (node, secret) = (cluster.node(0), plant(&cluster, &postgres, 2, 1).await);
-    postgres.sql("ALTER TABLE jobs RENAME TO chores; DELETE FROM chores WHERE id = 2").unwrap();
+    postgres
+        .sql("CREATE SCHEMA away; ALTER TABLE jobs SET SCHEMA away; DELETE FROM away.jobs WHERE id = 2")
+        .unwrap();
     assert_has(&refused(node, &["erase"]).await, "nothing was erased: tablets that read");
 
     let config = tempfile::NamedTempFile::new().unwrap();

@@ -209,7 +209,7 @@ async fn a_denial_whose_table_is_out_of_reach_lets_no_row_through() {
             "DROP TABLE blocks",
             "CREATE TABLE blocks (id int PRIMARY KEY, who text, unit int); INSERT INTO blocks VALUES (0, 'ada', 4)",
         ),
-        ("ALTER TABLE blocks RENAME who TO whom", "ALTER TABLE blocks RENAME whom TO who"),
+        ("ALTER TABLE blocks DROP who", "ALTER TABLE blocks ADD who text DEFAULT 'ada'"),
         (
             "CREATE UNLOGGED TABLE more () INHERITS (blocks); INSERT INTO more TABLE blocks; DELETE FROM ONLY blocks",
             "INSERT INTO blocks TABLE more; DROP TABLE more",

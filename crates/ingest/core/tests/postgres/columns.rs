@@ -127,16 +127,18 @@ async fn a_column_that_masks_or_identifies_holds_its_definition() {
         ("name AS id, nick", "name"),
     ];
     for (columns, column) in cases {
-        for change in [format!("DROP {column}"), format!("RENAME {column} TO other")] {
-            let rig = start(PEOPLE, &config(columns)).await;
-            rig.sql(&format!("ALTER TABLE people {change}; UPDATE people SET id = id + 100"));
-            assert_is_held(&rig, &format!("column {column} of public.people")).await;
-        }
+        let rig = start(PEOPLE, &config(columns)).await;
+        rig.sql(&format!("ALTER TABLE people DROP {column}; UPDATE people SET id = id + 100"));
+        assert_is_held(&rig, &format!("column {column} of public.people")).await;
     }
+}
 
+#[tokio::test]
+async fn a_star_follows_a_renamed_id() {
     let rig = start(&format!("{PEOPLE} ALTER TABLE people DROP ssn"), &config("*")).await;
     rig.sql("ALTER TABLE people RENAME id TO number");
-    assert_is_held(&rig, "column id of public.people is now number").await;
+    rig.has_problem("column id of public.people is now number").await;
+    assert_serves(&rig, "number AS id, number, name, nick, private::int").await;
     rig.sql("UPDATE people SET name = 'new'; ALTER TABLE people RENAME number TO id");
     assert_serves(&rig, "id, name, nick, private::int").await;
 }

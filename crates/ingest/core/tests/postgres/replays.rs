@@ -46,6 +46,13 @@ async fn so_is_one_that_was_truncated_and_inserted_again() {
 
 #[tokio::test]
 async fn so_is_one_whose_table_is_away_for_a_while() {
+    replay(
+        "",
+        THERE_AND_BACK,
+        "CREATE SCHEMA away; ALTER TABLE items SET SCHEMA away",
+        "ALTER TABLE away.items SET SCHEMA public",
+    )
+    .await;
     replay("", THERE_AND_BACK, "ALTER TABLE items RENAME TO things", "ALTER TABLE things RENAME TO items")
         .await;
 }
@@ -54,4 +61,7 @@ async fn so_is_one_whose_table_is_away_for_a_while() {
 async fn so_is_one_whose_deciding_column_is_away_for_a_while() {
     let (away, back) = ("ALTER TABLE items RENAME list TO roll", "ALTER TABLE items RENAME roll TO list");
     replay("", THERE_AND_BACK, away, back).await;
+    let replace = "BEGIN; ALTER TABLE items ADD roll text; ALTER TABLE items ALTER roll TYPE text USING list;
+                   ALTER TABLE items DROP list; COMMIT";
+    replay("", THERE_AND_BACK, replace, back).await;
 }

@@ -127,9 +127,9 @@ async fn a_deploy_goes_on_waiting_for_its_migration_after_a_reboot() {
 }
 
 #[tokio::test]
-async fn the_readers_of_a_renamed_table_stay_held_after_a_reboot() {
+async fn the_readers_of_a_moved_table_stay_held_after_a_reboot() {
     let mut rig = start().await;
-    rig.sql("ALTER TABLE items RENAME TO things");
+    rig.sql("CREATE SCHEMA away; ALTER TABLE items SET SCHEMA away");
     let is_held = |status: &Status| status.problems.iter().any(|it| it.message.contains("`by_list` wait"));
     rig.status_until("the hold", is_held).await;
     let before = names(&rig);
@@ -139,7 +139,7 @@ async fn the_readers_of_a_renamed_table_stay_held_after_a_reboot() {
     assert!(rig.disks.model.lock().published.is_held("by_list"));
 
     rig.at_every_checkpoint(|it| assert_eq!(it.served("by_list").count(), 10));
-    rig.sql("ALTER TABLE things RENAME TO items");
+    rig.sql("ALTER TABLE away.items SET SCHEMA public");
     rig.comes_to_serve("by_list", ITEMS_BY_LIST).await;
 }
 

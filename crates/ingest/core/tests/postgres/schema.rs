@@ -62,11 +62,11 @@ async fn a_new_key_or_identity_is_followed() {
 }
 
 #[tokio::test]
-async fn tables_are_followed_through_renaming_dropping_and_recreating() {
+async fn tables_are_followed_through_moving_dropping_and_recreating() {
     let rig = with_items("").await;
-    rig.sql("ALTER TABLE items RENAME TO old; UPDATE old SET list = 'unseen' WHERE id = 1;");
+    rig.sql("CREATE SCHEMA away; ALTER TABLE items SET SCHEMA away; UPDATE away.items SET list = 'unseen' WHERE id = 1;");
     rig.has_problem("public.items does not exist").await;
-    rig.sql("ALTER TABLE old RENAME TO items");
+    rig.sql("ALTER TABLE away.items SET SCHEMA public");
     rig.comes_to_serve("by_list", ITEMS_BY_LIST).await;
 
     let before = rig.ops();

@@ -31,6 +31,7 @@ const PLAIN: &str = "
 const BY_NAME: &str = "CREATE PUBLICATION powersync FOR TABLE stamp, items";
 const NEXT_PHASE: &str = "UPDATE stamp SET phase = phase + 1";
 const ITEMS: &str = "SELECT to_jsonb(i) FROM items i";
+const OLD: &str = "SELECT to_jsonb(i) FROM old i";
 const NOTHING: &str = "SELECT NULL WHERE false";
 /// In place of a query: no tablet that reads `items` may complete a checkpoint.
 const HELD: &str = "SELECT '\"held\"'::jsonb";
@@ -139,7 +140,7 @@ async fn no_checkpoint_has_later_commits_beside_old_columns_or_values() {
 #[tokio::test(flavor = "multi_thread")]
 async fn no_checkpoint_has_later_commits_beside_a_table_that_came_or_went() {
     let steps = [
-        ("ALTER TABLE items RENAME TO old", HELD),
+        ("ALTER TABLE items RENAME TO old", OLD),
         ("ALTER TABLE old RENAME TO items", ITEMS),
         ("CREATE SCHEMA away; ALTER TABLE items SET SCHEMA away", HELD),
         (

@@ -118,7 +118,10 @@ async fn a_row_that_can_only_leave_has_no_draft_and_leaves_although_its_query_ha
         records.filter(|key| !rig.disks.index.get(key.drafts()).unwrap().is_empty()).count()
     };
     rig.until("drafts of only the rows that are yet to enter", async || (drafts() == 4).then_some(())).await;
-    rig.sql("ALTER TABLE posts RENAME until TO gone; UPDATE posts SET body = 'edited' WHERE id < 5");
+    rig.sql(
+        "ALTER TABLE posts ADD gone timestamptz; ALTER TABLE posts ALTER gone TYPE timestamptz USING until;
+             ALTER TABLE posts DROP until; UPDATE posts SET body = 'edited' WHERE id < 5",
+    );
     rig.write_checkpoint("tablet", None).await;
     clock.0.store(0, Relaxed);
     let has_left = || {

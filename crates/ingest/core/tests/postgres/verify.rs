@@ -103,7 +103,7 @@ async fn a_definition_that_lacks_a_column_is_not_compared() {
 
     // The held rows stay for when the column is back, and the hold is what fails the verification.
     let ops = rig.ops();
-    rig.sql("ALTER TABLE items RENAME list TO lost");
+    rig.sql("ALTER TABLE items DROP list");
     rig.has_problem("column list of public.items").await;
     rig.until("the table's repair", async || rig.handle().status().copy.is_none().then_some(())).await;
     assert_eq!((verified().await, rig.ops()), ((String::new(), 1), ops));

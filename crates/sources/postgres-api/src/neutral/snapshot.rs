@@ -63,7 +63,7 @@ impl source::Snapshot for Snapshot {
         visit: &mut (dyn for<'t> FnMut(usize, &'t Tuple) + Send),
     ) -> Result<()> {
         let name = table.decoder_as().map_or(name, |it: &Table| it.present(name));
-self.0.read_as(role, claims, &*described(table)?, name, columns, visit).await
+        self.0.read_as(role, claims, &*described(table)?, name, columns, visit).await
     }
 
     async fn release(self: Box<Self>) -> Result<Box<dyn Snapshotter>> {

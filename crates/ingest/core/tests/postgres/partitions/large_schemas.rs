@@ -58,12 +58,12 @@ async fn a_migration_of_many_tables_is_followed_wherever_its_leader_is_lost() {
 async fn many_tables_can_leave_the_publication_together_and_come_back() {
     let mut rig = start().await;
     rig.deploy(WITH_TRIPS).await;
-    rig.sql("ALTER TABLE trips RENAME TO journeys");
+    rig.sql("CREATE SCHEMA away; ALTER TABLE trips SET SCHEMA away");
     rig.sql(&insert_items(11, 20));
     rig.has_problem("trips").await;
     rig.change_leader().await;
-    rig.sql("INSERT INTO items VALUES (21, 'a'); UPDATE journeys SET zone = NULL WHERE id < 5");
-    rig.sql("ALTER TABLE journeys RENAME TO trips");
+    rig.sql("INSERT INTO items VALUES (21, 'a'); UPDATE away.trips SET zone = NULL WHERE id < 5");
+    rig.sql("ALTER TABLE away.trips SET SCHEMA public");
     rig.comes_to_serve("trips", TRIPS).await;
     rig.assert_serves("by_list", ITEMS_BY_LIST).await;
 }
