@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bucketsync_row_index::TableId;
-use bucketsync_source_api::{Column, Table};
+use bucketsync_rules::{SourceColumn, SourceTable};
 
 use crate::api::finding::Finding;
 use crate::index::record::DefinitionId;
@@ -14,7 +14,7 @@ use crate::rows::rules::Rules;
 use crate::schema::SourceSchema;
 use crate::schema::source_tables::source_tables;
 use crate::schema::tables::Tables;
-use crate::table::{CopyReason, SyncedTable};
+use crate::table::CopyReason;
 
 #[derive(Default)]
 pub(super) struct Verdict {
@@ -25,10 +25,7 @@ pub(super) struct Verdict {
 }
 
 pub(super) fn review(tables: &mut Tables, rules: &Rules, schema: &SourceSchema) -> Verdict {
-    let renamed: BTreeMap<_, _> =
-        tables.values().filter_map(|it| Some((&it.name, with_former_names(it)?))).collect();
-    let described = schema.tables().map(|it| renamed.get(&it.name).unwrap_or(it));
-    let (faults, mut verdict) = (rules.faults(&source_tables(described)), Verdict::default());
+    let (faults, mut verdict) = (rules.faults(&with_former_names(tables, schema)), Verdict::default());
     for (id, table) in tables.iter_mut() {
         let faulty = faults.iter().filter(|(_, fault)| {
             table.names().any(|name| fault.tables.iter().any(|it| it.matches(&name.schema, &name.name)))
@@ -51,11 +48,19 @@ pub(super) fn review(tables: &mut Tables, rules: &Rules, schema: &SourceSchema) 
     verdict
 }
 
-/// The table with each followed column once more, under the name that queries know. `None` if none is renamed.
-fn with_former_names(tracked: &SyncedTable) -> Option<Table> {
-    let mut table = tracked.description.as_ref().filter(|_| !tracked.evolution.renames.is_empty())?.0.clone();
-    for renamed in tracked.evolution.renamed(&table).into_iter().filter(|it| it.is_followed) {
-        table.columns.push(Column { name: renamed.from.into(), ..table.columns[renamed.column].clone() });
+/// The tables with each followed column once more, under the name that queries know.
+fn with_former_names(tables: &Tables, schema: &SourceSchema) -> Vec<SourceTable> {
+    let renames: BTreeMap<_, _> = tables.values().map(|it| (&it.name, &it.evolution.renames)).collect();
+    let mut all = Vec::new();
+    for table in schema.tables() {
+        for mut described in source_tables([table]) {
+            for rename in renames.get(&table.name).copied().into_iter().flatten().filter(|it| it.is_followed)
+            {
+                let column = described.columns.iter().find(|it| it.name == rename.to).cloned();
+                described.columns.extend(column.map(|it| SourceColumn { name: rename.from.clone(), ..it }));
+            }
+            all.push(described);
+        }
     }
-    Some(table)
+    all
 }
