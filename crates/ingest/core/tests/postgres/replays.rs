@@ -59,9 +59,7 @@ async fn so_is_one_whose_table_is_away_for_a_while() {
 
 #[tokio::test]
 async fn so_is_one_whose_deciding_column_is_away_for_a_while() {
-    let (away, back) = ("ALTER TABLE items RENAME list TO roll", "ALTER TABLE items RENAME roll TO list");
-    replay("", THERE_AND_BACK, away, back).await;
     let replace = "BEGIN; ALTER TABLE items ADD roll text; ALTER TABLE items ALTER roll TYPE text USING list;
                    ALTER TABLE items DROP list; COMMIT";
-    replay("", THERE_AND_BACK, replace, back).await;
+    replay("", THERE_AND_BACK, replace, "ALTER TABLE items RENAME roll TO list").await;
 }

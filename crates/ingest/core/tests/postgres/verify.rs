@@ -97,7 +97,7 @@ async fn a_definition_that_lacks_a_column_is_not_compared() {
     };
     assert_eq!(verified().await, ("bodies by_list".into(), 0));
 
-    rig.sql("ALTER TABLE items RENAME body TO text");
+    rig.sql("ALTER TABLE items DROP body");
     rig.catch_up().await;
     assert_eq!(verified().await, ("by_list".into(), 0));
 
