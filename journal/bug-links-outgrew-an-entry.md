@@ -24,7 +24,7 @@ due rows were all placed before any link's readers, so that list had no bound. A
 | Work links off between due rows | Not enough: a link's readers can be due parents themselves. |
 | **A stack of passes** | Chosen. 10,000 waiting links interrupt whatever pass made them. |
 
-A pass takes its links all at once, so a row that it has placed has followed them all, and is skipped. A cluster that is stuck has a list of almost 64 MB. That
+A pass takes its links all at once, so a row that it has placed has followed them all, and is skipped. A repair lets the links of a whole step gather for that. A cluster that is stuck has a list of almost 64 MB. That
 is worked off first, and not written again until it has halved.
 
 ## Cost
@@ -34,4 +34,4 @@ within its first 65,000 links, the list would be written again and might still n
 
 ## Tests
 
-In `bounds`: `a_row_may_read_more_links_than_an_entry_holds…`, `parents_that_expire_together…`, `a_list_of_links_that_has_outgrown_an_entry…` and `a_commit_places_a_row_once…`.
+In `bounds`: `a_row_may_read_more_links_than_an_entry_holds…`, `parents_that_expire_together…`, `a_list_of_links_that_has_outgrown_an_entry…`, `a_commit_places_a_row_once…` and `a_repair_does_not_place…`.

@@ -462,13 +462,16 @@ pub(super) fn paced<T>(
     items: Vec<T>,
     mut each: impl FnMut(&mut Writer, T) -> Result,
 ) -> Result<Vec<T>> {
+    // A row that has yet to follow its parent would look wrong. Those whose parents are among the items follow them all at once.
+    if !writer.place_served_rows()? {
+        return Ok(items);
+    }
     let mut items = items.into_iter();
-    // A row that has yet to follow its parent would look wrong.
-    while writer.place_served_rows()?
-        && writer.pace()
+    while writer.make_room()?
         && let Some(item) = items.next()
     {
         each(writer, item)?;
     }
+    writer.place_served_rows()?;
     Ok(items.collect())
 }

@@ -186,17 +186,33 @@ async fn a_dry_run_samples_fewer_tablets_than_would_outgrow_its_memory() {
     assert!(matches!(dry_run(16..17).await, Err(Refusal::Invalid(why)) if why.contains("tuning.memory_mb")));
 }
 
-/// Here and in the next test, the square of the size would take far longer than a test waits.
-#[tokio::test]
-async fn a_commit_places_a_row_once_for_all_its_parents() {
+async fn campaign() -> Rig {
     let schema = "CREATE TABLE assets (id int PRIMARY KEY, owner text); CREATE TABLE campaigns (id int PRIMARY KEY, assets int[]);
         INSERT INTO assets SELECT generate_series(1, 30000), 'ada'";
     let config = "{config: {edition: 3}, streams: {s: {query:
         SELECT id FROM campaigns WHERE assets && (SELECT id FROM assets WHERE owner = auth.user_id())}}}";
     let rig = Rig::start(schema, config).await;
-    rig.sql("INSERT INTO campaigns SELECT 1, array_agg(id) FROM assets; UPDATE assets SET owner = 'bo'");
-    rig.assert_serves("s", "SELECT jsonb_build_array('bo'), jsonb_build_object('id', id) FROM campaigns")
-        .await;
+    rig.sql("INSERT INTO campaigns SELECT 1, array_agg(id) FROM assets");
+    rig
+}
+
+const CAMPAIGNS: &str =
+    "SELECT jsonb_build_array(owner), jsonb_build_object('id', 1) FROM assets GROUP BY owner";
+
+/// Here and in the next tests, the square of the size would take far longer than a test waits.
+#[tokio::test]
+async fn a_commit_places_a_row_once_for_all_its_parents() {
+    let rig = campaign().await;
+    rig.sql("UPDATE assets SET owner = 'bo'");
+    rig.assert_serves("s", CAMPAIGNS).await;
+}
+
+#[tokio::test]
+async fn a_repair_does_not_place_a_row_for_each_of_its_parents() {
+    let rig = campaign().await;
+    rig.catch_up().await;
+    rig.sql("ALTER TABLE assets ALTER owner TYPE text USING 'bo'");
+    rig.comes_to_serve("s", CAMPAIGNS).await;
 }
 
 #[tokio::test]
@@ -207,7 +223,7 @@ async fn a_parent_with_many_members_is_updated_without_parsing_each_pair() {
     let config = "{config: {edition: 3}, streams: {s: {query:
         SELECT id FROM messages WHERE channel IN (SELECT id FROM channels WHERE auth.user_id() IN members)}}}";
     let rig = Rig::start(schema, config).await;
-    rig.sql(&"UPDATE channels SET id = id;".repeat(2000));
+    rig.sql(&"UPDATE channels SET members = members[2:] || members[1];".repeat(2000));
     rig.catch_up().await;
     assert_eq!(rig.verify(false).await.rows_differing, 0);
 }
