@@ -97,3 +97,13 @@ async fn no_wildcard_stands_for_the_record_on_mysql() {
     row(&mut device, &cluster, "8").await;
     assert_eq!(device.rows().keys().join(" "), "7 8");
 }
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_wildcard_passes_over_a_view_on_mysql() {
+    let mysql = crate::support::mysql();
+    mysql.sql("CREATE VIEW jobs_seen AS SELECT 9000 AS id, 1 AS crew").unwrap();
+    let rules = crate::support::RULES.replace("FROM jobs", r#"FROM "job%" AS jobs"#);
+    let cluster = Cluster::builder(BINARY, &mysql, &rules).voters(1).start().await.unwrap();
+    assert_eq!(Device::new().sync(&cluster, &mysql).await, 200);
+}

@@ -220,6 +220,19 @@ async fn on_mongodb_a_document_that_cannot_be_read_lifts_no_denial() {
 
 #[tokio::test]
 #[ignore = "needs MongoDB"]
+async fn on_mongodb_a_deploy_with_a_misspelt_collection_is_refused() {
+    let (server, app) = filled().await;
+    let cluster = start(&server, MY_JOBS).await;
+    let (node, mut device) = (cluster.node(0), Device::new(&cluster));
+    let refusal = node.deploy(&config(&MY_JOBS.replace("jobs", "jbos AS jobs"))).await.unwrap_err();
+    assert_has(&format!("{refusal:#}"), "app.jbos does not exist");
+    // One that only adds a stream takes no row away.
+    node.deploy(&(config(MY_JOBS) + "  later:\n    query: SELECT _id AS id FROM later\n")).await.unwrap();
+    sync(&mut device, &cluster, &adas_titles(&app).await).await;
+}
+
+#[tokio::test]
+#[ignore = "needs MongoDB"]
 async fn on_mongodb_a_denial_whose_collection_is_gone_holds_its_readers() {
     let (server, app) = filled().await;
     let unless =

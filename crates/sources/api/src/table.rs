@@ -38,13 +38,15 @@ pub struct Catalog {
     pub unusable: Vec<Unusable>,
 }
 
-/// A table that exists and cannot be synced. If tablets have its rows, they are held until it can.
+/// A table that exists and cannot be synced. Its readers are held until it can.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Unusable {
     pub name: TableName,
     /// It follows the name, as in "has no primary key".
     pub problem: String,
     pub fix: String,
+    /// A wildcard passes over it.
+    pub is_view: bool,
 }
 
 /// Ingest stores the last description of each table that it follows, but for the decoder.

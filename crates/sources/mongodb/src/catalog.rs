@@ -156,7 +156,12 @@ pub async fn describe(client: &Arc<Client>, hello: &Hello, wanted: &Wanted) -> R
                 "copy its data to an ordinary collection",
             ),
         };
-        catalog.unusable.push(Unusable { name: name.clone(), problem: problem.into(), fix: fix.into() });
+        catalog.unusable.push(Unusable {
+            name: name.clone(),
+            problem: problem.into(),
+            fix: fix.into(),
+            is_view: listed.get(name).is_some_and(|it| it.kind == "view"),
+        });
     }
     Ok(catalog)
 }

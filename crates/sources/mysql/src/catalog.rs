@@ -20,6 +20,7 @@ use crate::server::{LogStatus, Server};
 use crate::wire::{Client, Row, code, identifier};
 
 pub const RECORD_TABLE: &str = "_bucketsync";
+const IS_VIEW: &str = "is a view";
 const MAX_NAME: usize = 64;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -197,9 +198,12 @@ impl Reading {
                 )
             });
             match table.problem.clone().or(twin).or_else(|| self.hidden_ancestor(table)) {
-                Some((problem, fix)) => {
-                    catalog.unusable.push(Unusable { name: table.name.clone(), problem, fix })
-                }
+                Some((problem, fix)) => catalog.unusable.push(Unusable {
+                    name: table.name.clone(),
+                    is_view: problem == IS_VIEW,
+                    problem,
+                    fix,
+                }),
                 None => catalog.tables.push(table.describe()),
             }
         }
@@ -295,7 +299,7 @@ async fn read(client: &mut Client, wanted: &Wanted) -> Result<BTreeMap<TableName
         let (mut table, sql_name) = (Definition::empty(name.clone()), quoted(name));
         match kind[0].text(2) {
             "InnoDB" => {}
-            "" => table.refuse("is a view", "query its tables instead".into()),
+            "" => table.refuse(IS_VIEW, "query its tables instead".into()),
             other => table
                 .refuse(format!("is stored by {other}"), format!("ALTER TABLE {sql_name} ENGINE = InnoDB")),
         }
@@ -440,7 +444,7 @@ pub async fn add_hidden(
 ) -> Result<()> {
     for name in known - &names(catalog) {
         if let Some((problem, fix)) = explain_absence(client, &name).await?.and_then(|it| it.problem) {
-            catalog.unusable.push(Unusable { name, problem, fix });
+            catalog.unusable.push(Unusable { name, problem, fix, is_view: false });
         }
     }
     Ok(())

@@ -40,6 +40,7 @@ impl Renames {
                     name: name.clone(),
                     problem: format!("was renamed to {now}"),
                     fix,
+                    is_view: false,
                 });
             }
         }

@@ -34,13 +34,13 @@ impl DefaultSchema {
 
     pub fn schema_of(&self, Catalog { tables, unusable }: Catalog) -> SourceSchema {
         let aliases = |name: &TableName| Vec::from_iter(self.alias_of(name));
-        let excluded = |Unusable { name, problem, fix }| Excluded {
+        let excluded = |Unusable { name, problem, fix, is_view }| Excluded {
             aliases: aliases(&name),
             name,
             problem,
             fix,
             part_of: None,
-            is_view: false,
+            is_view,
         };
         let is_public_an_alias = self.0 != UNQUALIFIED;
         SourceSchema {
@@ -51,6 +51,7 @@ impl DefaultSchema {
                 .collect(),
             excluded: unusable.into_iter().map(excluded).collect(),
             default_schema: Some(self.0.clone()),
+            wildcards_match_excluded: true,
             missing_table_fix: "correct the name, or create the table and let the login read it",
             ..SourceSchema::default()
         }

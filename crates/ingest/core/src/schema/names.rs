@@ -82,6 +82,21 @@ pub fn unresolved(plan: &Plan, schema: &SourceSchema) -> Vec<Unresolved> {
     found
 }
 
+/// The collections that queries name, and that are read as empty since they do not exist.
+pub fn absent(plan: &Plan, schema: &SourceSchema) -> Vec<Unresolved> {
+    let mut found = Vec::new();
+    for table in schema.tables().filter(|it| it.is_absent) {
+        let is_read = |it: &&TablePattern| table.names().any(|name| it.matches(&name.schema, &name.name));
+        for (definition, reader) in plan.definitions().iter().enumerate().filter(|(_, it)| !it.denies()) {
+            let Some(pattern) = reader.tables.iter().find(is_read) else { continue };
+            let problem = format!("{} does not exist", table.name);
+            let finding = missing_table(pattern, problem, "check its spelling, or create it".into());
+            found.push(Unresolved { definition, subject: Subject::Table(table.name.clone()), finding });
+        }
+    }
+    found
+}
+
 fn missing_columns(
     plan: &Plan,
     readers: &ReaderIndex,

@@ -1,7 +1,7 @@
 //! Brings the state in line with a description of the source.
 //!
 //! Nobody gains or loses a row because a name stopped resolving. A definition is held while a column that decides
-//! its rows has gone, and while a table that it had rows of lives on out of our reach. A table that is dropped takes its rows
+//! its rows has gone, and while a table that it reads lives on out of our reach. A table that is dropped takes its rows
 //! with it, so they are removed.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -221,12 +221,15 @@ impl Review<'_> {
             let relations =
                 |name| followed.get(name).copied().into_iter().chain(state.served_before.relations(name));
             let lives_on = |name| relations(name).any(&survives);
+            let patterns =
+                self.rules.active_plan().map_or(&[][..], |it| &it.definitions()[*definition].tables);
             let lost = match subject {
                 // These wait until the columns' former names are known.
                 Subject::Column(_) | Subject::Output(_) => continue,
                 Subject::Table(name) => Vec::from_iter((was_lost(name) || lives_on(name)).then_some(name)),
                 Subject::Unpublished(names) => {
-                    names.iter().filter(|name| was_lost(name) || relations(name).next().is_some()).collect()
+                    let was_served = |name| was_lost(name) || relations(name).next().is_some();
+                    names.iter().filter(|it| was_served(it) || self.schema.is_needed(it, patterns)).collect()
                 }
             };
             // A denial must not take rows that are out of reach for absent.

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bucketsync_rules::TablePattern;
 use bucketsync_source_api::{ObjectId, Table, TableName};
 
 use crate::table::Description;
@@ -27,6 +28,8 @@ pub struct SourceSchema {
     pub unstreamed: BTreeMap<(ObjectId, String), (&'static str, &'static str)>,
     /// The schema that [`UNQUALIFIED`] stands for, if it is another. Its tables have an alias there.
     pub default_schema: Option<String>,
+    /// Whether a wildcard also stands for the excluded tables. Where a publication chooses the tables, it does not.
+    pub wildcards_match_excluded: bool,
     /// What to do about a table that does not exist.
     pub missing_table_fix: &'static str,
 }
@@ -48,6 +51,12 @@ pub struct Excluded {
 impl SourceSchema {
     pub fn tables(&self) -> impl Iterator<Item = &Table> + Clone {
         self.tables.iter().map(|it| &it.0)
+    }
+
+    /// Whether queries of these patterns would lack rows, were they served without this excluded table.
+    pub fn is_needed(&self, excluded: &TableName, patterns: &[TablePattern]) -> bool {
+        let mut patterns = patterns.iter().filter(|it| self.wildcards_match_excluded || !it.is_wildcard());
+        patterns.any(|it| it.matches(&excluded.schema, &excluded.name))
     }
 
     /// A name from a query, as the source knows it.

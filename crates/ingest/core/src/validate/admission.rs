@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 
 use bucketsync_rules::Plan;
-use bucketsync_source_api::{Severity, Table, TableName};
+use bucketsync_source_api::{Severity, Table};
 use itertools::Itertools;
 
 use crate::Refusal;
 use crate::api::finding::Finding;
 use crate::config::deployed::Configs;
 use crate::schema::SourceSchema;
-use crate::schema::names::{Subject, unresolved};
+use crate::schema::names::{Subject, absent, unresolved};
 use crate::validate::check_plan;
 
 /// The state holds up to four configs, and has to fit in an entry along with much else.
@@ -110,17 +110,16 @@ fn assess(configs: &Configs, schema: Option<&SourceSchema>, plan: &Plan) -> Asse
 
     // What is missing from an active definition is no worse after the switch.
     let (mut names, mut blocking) = (BTreeSet::new(), BTreeSet::new());
-    for name in unresolved(plan, schema) {
+    let absent = absent(plan, schema);
+    for name in unresolved(plan, schema).iter().chain(&absent) {
         let definition = &plan.definitions()[name.definition];
-        let is_whole_table = |table: &TableName| {
-            definition.tables.iter().any(|it| (&it.schema, &it.table) == (&table.schema, &table.name))
-        };
         // A misspelt table in an edited definition would take that definition's rows off every tablet.
         let blocks = match &name.subject {
             Subject::Column(_) | Subject::Output(_) => true,
             _ if definition.denies() => true,
             Subject::Table(_) => replaces,
-            Subject::Unpublished(tables) => replaces && tables.iter().any(is_whole_table),
+            // Its readers would be held from the switch on.
+            Subject::Unpublished(tables) => tables.iter().any(|it| schema.is_needed(it, &definition.tables)),
         };
         if blocks && !active.contains(&definition.fingerprint) {
             blocking.insert(name.finding.to_string());
@@ -128,7 +127,8 @@ fn assess(configs: &Configs, schema: Option<&SourceSchema>, plan: &Plan) -> Asse
         names.insert(name.finding.to_string());
     }
     let mut assessment = Assessment::default();
-    for finding in check_plan(plan, schema) {
+    let absent = absent.into_iter().map(|it| it.finding).unique_by(ToString::to_string);
+    for finding in check_plan(plan, schema).into_iter().chain(absent) {
         let text = finding.to_string();
         match finding.severity {
             _ if blocking.contains(&text) => assessment.missing.push(finding),

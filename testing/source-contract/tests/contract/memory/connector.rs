@@ -157,6 +157,7 @@ impl Database for MemoryConnector {
         {
             match stored.is_unusable {
                 true => catalog.unusable.push(Unusable {
+                    is_view: false,
                     name: name(table),
                     problem: "has no key".into(),
                     fix: "add one".into(),

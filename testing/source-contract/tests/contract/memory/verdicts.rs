@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bucketsync_ingest::validate;
+use bucketsync_ingest::{Refusal, Request, validate};
 use bucketsync_rules::Plan;
 use bucketsync_source_api::Event;
 use bucketsync_source_contract::{Disks, Leader, Migration, Row, Subject, Write};
@@ -81,6 +81,28 @@ async fn a_table_that_becomes_unusable_holds_only_its_readers_and_comes_back_by_
     set_unusable(false);
     leader.catch_up().await;
     assert_eq!((leader.ops() - ops, bodies(&leader).len()), (1, 100));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_table_that_is_unusable_from_the_start_is_never_served_as_empty() {
+    for table in ["items", r#""item%" AS items"#] {
+        let (memory, mut leader) = (Memory::new(true), Leader::new(Disks::holding(&[]), 1));
+        memory.migrate(Migration::Create("items")).await;
+        memory.migrate(Migration::Create("tags")).await;
+        memory.commit(&[put(1, "first")]).await;
+        let set_unusable = |is_so| memory.server.lock().tables.get_mut("items").unwrap().is_unusable = is_so;
+        set_unusable(true);
+        leader.lead_on(memory.source());
+        leader.active(leader.offer(&config(table), None).await.version).await;
+        leader.write_checkpoint("client", None).await;
+        assert_eq!(["all", "other"].map(|it| leader.disks.model.lock().published.is_held(it)), [true, false]);
+        let config = config(table) + "\n  added: {data: [SELECT id FROM items]}";
+        assert!(matches!(leader.ask(Request::Deploy { config }).await, Err(Refusal::Invalid(_))));
+
+        set_unusable(false);
+        leader.catch_up().await;
+        assert_eq!(bodies(&leader), ["first"]);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
