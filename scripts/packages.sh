@@ -64,5 +64,6 @@ install_mysql() {
 
 # The build of version 8 there is a debug build.
 install_mongodb() {
-  [[ -x ${MONGOBIN:-}/mongod ]] || install_server mongodb7.0 mongod mongodb=7.0
+  [[ -x ${MONGOBIN:-}/mongod ]] || install_server mongodb7.0 mongod mongodb=7.0 || return
+  install_server mongodb8.0 mongod mongodb=8.0
 }

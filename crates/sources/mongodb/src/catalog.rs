@@ -8,7 +8,7 @@ use bucketsync_source_api::{
 };
 use mongodb::bson::{Bson, Document, Regex, doc};
 
-use crate::client::{Client, Hello, malformed, raw};
+use crate::client::{Client, Hello, NO_TIME_LIMIT, malformed, raw};
 use crate::control::{OWN_COLLECTION, POWERSYNC_COLLECTION};
 use crate::value::Decoder;
 
@@ -68,8 +68,31 @@ pub struct Listed {
     /// `collection`, `view` or `timeseries`.
     pub kind: String,
     pub has_post_images: bool,
-    is_capped: bool,
+    pub is_capped: bool,
+    pub is_clustered: bool,
     folding: Folding,
+}
+
+impl Listed {
+    /// Why it cannot be synced, and the fix.
+    pub fn problem(&self, hello: &Hello) -> Option<(&'static str, &'static str)> {
+        Some(match &*self.kind {
+            _ if self.is_capped && !hello.has_snapshots_of_capped => (
+                "is capped, and MongoDB 7 has no snapshot of such a collection",
+                "upgrade to MongoDB 8, or use a TTL index",
+            ),
+            "collection" => return None,
+            "view" => ("is a view, which has no change stream", "query the collection under it"),
+            _ => (
+                "is a time series collection, which has no change stream",
+                "copy its data to an ordinary collection",
+            ),
+        })
+    }
+}
+
+pub async fn find(client: &Arc<Client>, name: &TableName) -> Result<Option<Listed>> {
+    Ok(list(client, &Wanted { names: [name.clone()].into(), ..Wanted::default() }).await?.remove(name))
 }
 
 /// The wanted collections that exist.
@@ -81,7 +104,7 @@ pub async fn list(client: &Arc<Client>, wanted: &Wanted) -> Result<BTreeMap<Tabl
     }
     for (database, written) in places.iter().filter(|(it, _)| name_problem(it, "any").is_none()) {
         let filter = doc! {"name": name_filter(wanted, written, &[])};
-        let command = doc! {"listCollections": 1, "filter": filter};
+        let command = doc! {"listCollections": 1, "filter": filter, "maxTimeMS": NO_TIME_LIMIT};
         let mut batches = client.read(database, raw(&command)?, 1000);
         while let Some(batch) = batches.next().await? {
             for found in batch.documents()? {
@@ -94,6 +117,8 @@ pub async fn list(client: &Arc<Client>, wanted: &Wanted) -> Result<BTreeMap<Tabl
                 let has_post_images = images.and_then(|it| it.get_bool("enabled")).unwrap_or(false);
                 let is_capped =
                     found.get_document("options").and_then(|it| it.get_bool("capped")).unwrap_or(false);
+                let is_clustered =
+                    found.get_document("options").is_ok_and(|it| it.get_document("clusteredIndex").is_ok());
                 let collation = found.get_document("options").and_then(|it| it.get_document("collation"));
                 let folding = match collation.and_then(|it| it.get_i32("strength")) {
                     Ok(1) => Folding::CaseAndAccents,
@@ -102,7 +127,10 @@ pub async fn list(client: &Arc<Client>, wanted: &Wanted) -> Result<BTreeMap<Tabl
                 };
                 if !is_internal(name) {
                     let name = TableName { schema: database.into(), name: name.into() };
-                    all.insert(name, Listed { kind: kind.into(), has_post_images, is_capped, folding });
+                    all.insert(
+                        name,
+                        Listed { kind: kind.into(), has_post_images, is_capped, is_clustered, folding },
+                    );
                 }
             }
         }
@@ -132,29 +160,21 @@ pub async fn describe(client: &Arc<Client>, hello: &Hello, wanted: &Wanted) -> R
     let mut sharing = BTreeMap::new();
     names.iter().for_each(|name| *sharing.entry(id(name)).or_insert(0) += 1);
     for name in names {
-        let (problem, fix) = match listed.get(name).map_or("collection", |it| &it.kind) {
+        let (problem, fix) = match listed.get(name).and_then(|it| it.problem(hello)) {
             _ if let Some(problem) = name_problem(&name.schema, &name.name) => {
                 (problem, "query another collection")
             }
             _ if sharing[&id(name)] > 1 => {
                 ("has the same hash as another collection's name", "rename one of them")
             }
-            _ if listed.get(name).is_some_and(|it| it.is_capped) && !hello.has_snapshots_of_capped => (
-                "is capped, and MongoDB 7 has no snapshot of such a collection",
-                "upgrade to MongoDB 8, or use a TTL index",
-            ),
-            "collection" => {
+            Some(problem) => problem,
+            None => {
                 catalog.tables.push(Table {
                     is_absent: !listed.contains_key(name),
                     ..table(name, listed.get(name).map(|it| it.folding).unwrap_or_default())
                 });
                 continue;
             }
-            "view" => ("is a view, which has no change stream", "query the collection under it"),
-            _ => (
-                "is a time series collection, which has no change stream",
-                "copy its data to an ordinary collection",
-            ),
         };
         catalog.unusable.push(Unusable {
             name: name.clone(),

@@ -5,13 +5,13 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use bucketsync_source_api::{Error, Position, Result};
+use bucketsync_source_api::{Error, Position, Result, TableName};
 use mongodb::ClientSession;
-use mongodb::bson::{Document, RawDocument, RawDocumentBuf, Timestamp, doc};
+use mongodb::bson::{Bson, Document, RawDocument, RawDocumentBuf, Timestamp, doc};
 use mongodb::error::ErrorKind;
 use mongodb::event::EventHandler;
 use mongodb::event::cmap::CmapEvent;
-use mongodb::options::ServerAddress;
+use mongodb::options::{ReadConcern, ReadPreference, ServerAddress};
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -20,6 +20,10 @@ use crate::runtime::{clean_up, driven};
 
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(10);
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
+/// For how many of those a change stream may be silent, if its server will not say whether it is at work.
+const UNEXPLAINED_SILENCES: u32 = 10;
+/// As a `maxTimeMS`, it undoes the server's `defaultMaxTimeMS`, which counts all of a cursor's batches together.
+pub const NO_TIME_LIMIT: i32 = 0;
 /// That of MongoDB 7.0.
 const MIN_WIRE_VERSION: i32 = 21;
 /// That of 8.0.
@@ -70,6 +74,7 @@ pub struct Failure {
 
 impl Failure {
     pub const UNAUTHORIZED: i32 = 13;
+    const LOCK_TIMEOUT: i32 = 24;
     const CURSOR_NOT_FOUND: i32 = 43;
     pub const SNAPSHOT_TOO_OLD: i32 = 239;
     const SNAPSHOT_UNAVAILABLE: i32 = 246;
@@ -147,6 +152,7 @@ pub struct Client {
 }
 
 /// What a server says of itself.
+#[derive(Clone)]
 pub struct Hello {
     pub host: String,
     /// Of the server's process.
@@ -222,12 +228,53 @@ impl Client {
         }
     }
 
+    /// Whether a command has this collection to itself. Only a read in a transaction heeds that lock.
+    pub async fn is_locked(&self, name: &TableName) -> Result<bool, Failure> {
+        let mut session = driven(self.driver.start_session().into_future()).await?;
+        driven(
+            session
+                .start_transaction()
+                .read_concern(ReadConcern::local())
+                .selection_criteria(ReadPreference::Primary.into())
+                .into_future(),
+        )
+        .await?;
+        let read =
+            raw(&doc! {"find": &name.name, "limit": 1, "singleBatch": true, "projection": {"_id": 1}})?;
+        let reply = self.send(&name.schema, read, Some(&mut session), COMMAND_TIMEOUT).await;
+        clean_up(async move { _ = tokio::time::timeout(COMMAND_TIMEOUT, session.abort_transaction()).await });
+        match reply {
+            Err(Failure { code: Some(Failure::LOCK_TIMEOUT), .. }) => Ok(true),
+            reply => reply.map(|_| false),
+        }
+    }
+
+    /// Ends once a session's request has long gone unanswered, and the server is not at work on it. Its connection is then
+    /// lost, which the driver would never notice. A change stream is rightly silent while it skips other collections' changes.
+    async fn silence(&self, session: Option<Bson>) -> Error {
+        let pipeline = [doc! {"$currentOp": {}}, doc! {"$match": {"lsid.id": session}}, doc! {"$count": "n"}];
+        let mut unexplained = 0;
+        while unexplained < UNEXPLAINED_SILENCES {
+            tokio::time::sleep(READ_TIMEOUT).await;
+            match self
+                .run("admin", doc! {"aggregate": 1, "pipeline": &pipeline[..], "cursor": {}})
+                .await
+                .map(Batch)
+            {
+                Ok(found) if found.documents().is_ok_and(|mut it| it.next().is_some()) => {}
+                Err(Failure { code: Some(_), .. }) => unexplained += 1,
+                _ => break,
+            }
+        }
+        Error::Transient("a connection to MongoDB has gone silent".into())
+    }
+
     /// Runs a command that opens a cursor.
     pub fn read(self: &Arc<Self>, database: &str, command: RawDocumentBuf, batch_size: i32) -> Batches {
         self.open(database, command, doc! {"batchSize": batch_size}, READ_TIMEOUT)
     }
 
-    /// The same for a change stream. Its server is silent for as long as it skips the changes of other collections.
+    /// The same for a change stream, which is waited for as long as [its server is at work](Self::silence).
     pub fn follow(self: &Arc<Self>, database: &str, command: RawDocumentBuf, batch_size: i32) -> Batches {
         self.open(database, command, doc! {"batchSize": batch_size, "maxTimeMS": 1000}, Duration::MAX)
     }
@@ -328,7 +375,12 @@ impl Cursor {
         let session = self.client.driver.start_session().causal_consistency(false);
         self.session = Some(driven(session.into_future()).await?);
         loop {
-            let reply = self.client.send(&self.database, command, self.session.as_mut(), patience).await?;
+            let session = self.session.as_ref().and_then(|it| it.id().get("id").cloned());
+            let reply = tokio::select! {
+                biased;
+                reply = self.client.send(&self.database, command, self.session.as_mut(), patience) => reply?,
+                error = self.client.silence(session) => return Err(error.into()),
+            };
             let cursor = reply.get_document("cursor").map_err(malformed)?;
             let (id, namespace) =
                 (cursor.get_i64("id").map_err(malformed)?, cursor.get_str("ns").map_err(malformed)?);

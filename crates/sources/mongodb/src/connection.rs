@@ -15,8 +15,11 @@ use crate::client::{Client, Hello, malformed};
 use crate::control::{self, Control};
 use crate::lease::{self, Lease};
 use crate::privileges::Privileges;
+use crate::reach::Reach;
 use crate::snapshot::Snapshotter;
 use crate::{ConnectOptions, catalog, stream, validate};
+
+const REGRANTED: &str = "the privileges of MongoDB's user have changed";
 
 pub struct MongoDb(pub ConnectOptions);
 
@@ -99,7 +102,7 @@ impl api::Connection for Connection {
     }
 
     async fn resume(&self, from: Resume) -> Result<Resumed> {
-        let resumed = stream::resume(&self.control, from).await?;
+        let resumed = stream::resume(&self.control, &self.hello, from).await?;
         let presumed_id = self.presumed_id.lock().take();
         match (presumed_id, matches!(resumed, Resumed::Stream(_))) {
             (None, _) => {}
@@ -117,7 +120,20 @@ impl api::Database for Connection {
     }
 
     async fn describe(&self, wanted: &Wanted) -> Result<Catalog> {
-        catalog::describe(&self.control.client, &self.hello, wanted).await
+        let Control { client, reach, .. } = &self.control;
+        let own = &client.options.database;
+        if catalog::databases(wanted).iter().all(|it| it == own) {
+            return catalog::describe(client, &self.hello, wanted).await;
+        }
+        let privileges = Privileges::of(client).await?;
+        if Reach::of(&privileges, own) != *reach {
+            client.end(REGRANTED);
+            return Err(Error::Transient(REGRANTED.into()));
+        }
+        let (within, beyond) = reach.divide(&privileges, wanted);
+        let mut catalog = catalog::describe(client, &self.hello, &within).await?;
+        catalog.unusable.extend(beyond);
+        Ok(catalog)
     }
 
     async fn snapshotter(&self) -> Result<Box<dyn api::Snapshotter>> {

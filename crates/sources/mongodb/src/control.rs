@@ -8,6 +8,7 @@ use serde_json::Value;
 
 use crate::client::{Client, Failure, Time, malformed};
 use crate::privileges::Privileges;
+use crate::reach::Reach;
 
 pub const OWN_COLLECTION: &str = "_bucketsync";
 /// The only one that a user who is set up for PowerSync Service may write to.
@@ -24,6 +25,7 @@ pub const BARRIER: &str = "bucketsync.barrier";
 pub struct Control {
     pub client: Arc<Client>,
     pub collection: &'static str,
+    pub reach: Reach,
 }
 
 impl Control {
@@ -32,7 +34,7 @@ impl Control {
         let database = &client.options.database;
         let [own, theirs] = [OWN_COLLECTION, POWERSYNC_COLLECTION].map(|collection| {
             let is_writable = privileges.missing(database, collection, &ACTIONS).is_empty();
-            (Self { client: client.clone(), collection }, is_writable)
+            (Self { client: client.clone(), collection, reach: Reach::of(privileges, database) }, is_writable)
         });
         for (control, _) in [&own, &theirs] {
             let is_readable = privileges.missing(database, control.collection, &["find"]).is_empty();

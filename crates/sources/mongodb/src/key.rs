@@ -18,14 +18,14 @@ pub fn of(document: &RawDocument) -> Result<String> {
     for element in document.iter_elements() {
         let element = element.map_err(malformed)?;
         if element.key().as_str() == "_id" {
-            return text(&element, document).map_err(malformed);
+            return Ok(text(&element, document));
         }
     }
     Err(Error::protocol("a document has no `_id`"))
 }
 
 /// The usual kinds of id are written as people write them. A string is in quotes if it could be taken for another kind.
-fn text(element: &RawElement, parent: &RawDocument) -> mongodb::bson::error::Result<String> {
+fn text(element: &RawElement, parent: &RawDocument) -> String {
     use RawBsonRef as B;
     let opaque = || {
         let name = element.key().as_str();
@@ -36,7 +36,7 @@ fn text(element: &RawElement, parent: &RawDocument) -> mongodb::bson::error::Res
             hex::encode(&parent.as_bytes()[start..][..element.size()])
         )
     };
-    Ok(match element.value() {
+    match element.value() {
         Ok(B::ObjectId(id)) => id.to_hex(),
         Ok(B::String(string) | B::Symbol(string)) if is_plain(string) => string.to_owned(),
         Ok(B::String(string) | B::Symbol(string)) => format!("\"{string}\""),
@@ -48,17 +48,19 @@ fn text(element: &RawElement, parent: &RawDocument) -> mongodb::bson::error::Res
         }
         Ok(B::Decimal128(decimal)) => number(&decimal.to_string()),
         Ok(B::Binary(binary)) => uuid(binary).unwrap_or_else(opaque),
-        Ok(B::Document(document)) => format!("{{{}}}", members(document)?),
-        Ok(B::Array(array)) => format!("{{[{}]}}", members(RawDocument::from_bytes(array.as_bytes())?)?),
+        Ok(B::Document(document)) => members(document).map_or_else(|_| opaque(), |it| format!("{{{it}}}")),
+        Ok(B::Array(array)) => RawDocument::from_bytes(array.as_bytes())
+            .and_then(members)
+            .map_or_else(|_| opaque(), |it| format!("{{[{it}]}}")),
         _ => opaque(),
-    })
+    }
 }
 
 fn members(document: &RawDocument) -> mongodb::bson::error::Result<String> {
     let mut members = Vec::new();
     for element in document.iter_elements() {
         let element = element?;
-        let (name, value) = (element.key().as_str(), text(&element, document)?);
+        let (name, value) = (element.key().as_str(), text(&element, document));
         // With their lengths, no name or value can pass for two.
         members.push(format!("{}:{name}={}:{value}", name.len(), value.len()));
     }

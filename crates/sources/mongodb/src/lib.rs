@@ -11,6 +11,7 @@ mod key;
 mod lease;
 mod options;
 mod privileges;
+mod reach;
 mod runtime;
 mod snapshot;
 mod stream;

@@ -13,10 +13,10 @@ use bucketsync_source_api::{
 use futures::stream::{self, BoxStream, StreamExt};
 use mongodb::bson::{RawDocument, RawDocumentBuf, Timestamp, cstr, doc, rawdoc};
 
-use crate::client::{Batch, Batches, Failure, Time, malformed, raw};
+use crate::client::{Batch, Batches, Failure, NO_TIME_LIMIT, Time, malformed, raw};
 use crate::control::Control;
-use crate::key;
 use crate::stream::ContainedBy;
+use crate::{catalog, key};
 
 const BATCH_SIZE: i32 = 4000;
 const CHUNK_ROWS: usize = 1000;
@@ -26,7 +26,10 @@ const TOO_OLD: &str = "MongoDB no longer has the snapshot; raise its `minSnapsho
 /// The start of a command that reads a collection at this time.
 pub fn find(collection: &str, time: Time) -> RawDocumentBuf {
     let time = Timestamp::from(time);
-    rawdoc! {"find": collection, "readConcern": {"level": "snapshot", "atClusterTime": time}, "batchSize": BATCH_SIZE}
+    rawdoc! {
+        "find": collection, "readConcern": {"level": "snapshot", "atClusterTime": time},
+        "batchSize": BATCH_SIZE, "maxTimeMS": NO_TIME_LIMIT,
+    }
 }
 
 pub struct Snapshotter(pub Control);
@@ -65,6 +68,23 @@ impl Snapshot {
     fn latest(&self) -> Time {
         Time(self.latest.load(Ordering::SeqCst))
     }
+
+    async fn renew(&self) -> Result<()> {
+        self.latest.fetch_max(self.control.barrier().await?.0, Ordering::SeqCst);
+        Ok(())
+    }
+
+    /// `cloneCollectionAsCapped` fills its collection under a lock, by inserts that no stream shows. A copy must be as of their end.
+    async fn pass_cloning(&self, name: &TableName) -> Result<()> {
+        let client = &self.control.client;
+        if !catalog::find(client, name).await?.is_some_and(|it| it.is_capped) {
+            return Ok(());
+        }
+        if client.is_locked(name).await? {
+            return Err(Error::Busy(format!("{name} is locked, as while it is being cloned")));
+        }
+        self.renew().await
+    }
 }
 
 #[async_trait]
@@ -97,6 +117,9 @@ impl api::Snapshot for Snapshot {
         selection: &Selection<'_>,
         _: usize,
     ) -> Result<BoxStream<'static, Result<Vec<Tuple>>>> {
+        if self.when_awaited == WhenAwaited::Renew {
+            self.pass_cloning(&selection.table.name).await?;
+        }
         let (mut filter, mut keys) = (doc! {}, None);
         if let RowScope::Keys(wanted) = selection.extent {
             match wanted.iter().flatten().map(|it| key::candidates(it)).collect::<Option<Vec<_>>>() {
@@ -149,9 +172,7 @@ impl Scan {
                     });
                 }
                 Err(_) => {
-                    self.snapshot
-                        .latest
-                        .fetch_max(self.snapshot.control.barrier().await?.0, Ordering::SeqCst);
+                    self.snapshot.renew().await?;
                     (self.batches, self.is_fruitless) = (None, true);
                 }
             }

@@ -76,7 +76,7 @@ fn check_grants(control: &Control, privileges: &Privileges, wanted: &Wanted) -> 
 }
 
 /// Makes a role for these privileges alone, and gives it to the user.
-fn grant(privileges: &Privileges, database: &str, collection: &str, actions: &[&str]) -> String {
+pub fn grant(privileges: &Privileges, database: &str, collection: &str, actions: &[&str]) -> String {
     let role = format!("bucketsync_{database}_{collection}_{}", actions.join("_"));
     let resource = json!({"db": database, "collection": collection});
     let created =

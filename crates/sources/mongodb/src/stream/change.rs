@@ -43,6 +43,8 @@ pub enum Kind {
     Updated(String, RawDocumentBuf),
     Deleted(String),
     Created,
+    /// It may be a clone, whose documents no event shows.
+    CreatedCapped,
     Dropped,
     Renamed(TableName),
     /// One of our own writes, which is alone at its time. A barrier, or a renewal of the lease, has no content.
@@ -79,6 +81,7 @@ struct Fields<'a> {
     key: Option<&'a RawDocument>,
     document: Option<&'a RawDocument>,
     is_in_transaction: bool,
+    is_capped: bool,
     /// Whether more fragments follow.
     is_partial: bool,
     bytes: usize,
@@ -99,6 +102,9 @@ impl<'a> Fields<'a> {
                 ("to", B::Document(target)) => self.target = Some(target),
                 ("documentKey", B::Document(key)) => self.key = Some(key),
                 ("fullDocument", B::Document(document)) => self.document = Some(document),
+                ("operationDescription", B::Document(options)) => {
+                    self.is_capped = options.get_bool("capped").unwrap_or(false)
+                }
                 ("txnNumber", _) => self.is_in_transaction = true,
                 ("splitEvent", B::Document(split)) => {
                     self.is_partial = split.get_i32("fragment")? < split.get_i32("of")?
@@ -126,6 +132,7 @@ impl<'a> Fields<'a> {
                 Kind::Updated(key::of(id()?)?, id()?.to_owned())
             }
             ("delete", _) => Kind::Deleted(key::of(id()?)?),
+            ("create", _) if self.is_capped => Kind::CreatedCapped,
             ("create", _) => Kind::Created,
             ("drop", _) => Kind::Dropped,
             ("rename", _) if self.target.is_some() => {

@@ -24,7 +24,7 @@ use self::reader::{Anchor, Reader};
 pub use self::transactions::ContainedBy;
 use self::transactions::Transactions;
 use crate::PostImages;
-use crate::client::Time;
+use crate::client::{Hello, Time};
 use crate::control::Control;
 
 /// How long the last transaction waits for the app's next write, before we make one.
@@ -39,10 +39,13 @@ pub async fn start(control: &Control) -> Result<(Position, Cursor)> {
     Ok((anchor.time.next().into(), Cursor::new(anchor)))
 }
 
-pub async fn resume(control: &Control, from: Resume) -> Result<Resumed> {
+pub async fn resume(control: &Control, hello: &Hello, from: Resume) -> Result<Resumed> {
     let Ok(anchor) = serde_json::from_str::<Anchor>(&from.cursor) else {
         return Ok(Resumed::Gap("the stored position is not one of MongoDB's".into()));
     };
+    if !control.reach.watches(&anchor.name.schema) {
+        return Ok(Resumed::Gap(format!("the user may no longer read the last change, to {}", anchor.name)));
+    }
     let barrier = control.barrier().await?;
     let wanted = from.wanted.borrow().clone();
     let opened = match barrier > anchor.time {
@@ -60,7 +63,14 @@ pub async fn resume(control: &Control, from: Resume) -> Result<Resumed> {
     let follower = Follower {
         configurer: configures.then(|| Configurer::start(control.clone(), from.wanted.clone())),
         control: control.clone(),
-        transactions: Transactions::new(control.clone(), sender.clone(), anchor, from.unfinished, barrier),
+        transactions: Transactions::new(
+            control.clone(),
+            hello.clone(),
+            sender.clone(),
+            anchor,
+            from.unfinished,
+            barrier,
+        ),
         reader,
         wanted: from.wanted,
         barrier,

@@ -116,7 +116,8 @@ fn judge(failure: Failure) -> Error {
 /// The filter names only collections, so that the server can apply it to the oplog, before it makes events.
 fn watch(control: &Control, wanted: &Wanted, anchored: &TableName, from: Time) -> Result<Batches> {
     let own = &*control.client.options.database;
-    let all = BTreeSet::from_iter(databases(wanted).into_iter().chain([own, &anchored.schema]));
+    let watched = databases(wanted).into_iter().filter(|it| control.reach.watches(it));
+    let all = BTreeSet::from_iter(watched.chain([own, &anchored.schema]));
     let mut filters = Vec::new();
     for &database in &all {
         let more = [(own, control.collection), (&anchored.schema, &anchored.name)];

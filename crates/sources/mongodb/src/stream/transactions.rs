@@ -15,13 +15,16 @@ use tokio::sync::mpsc;
 
 use super::change::{Change, Kind};
 use super::reader::Anchor;
-use crate::client::{Failure, Time};
+use crate::client::{Failure, Hello, Time};
 use crate::control::Control;
 use crate::{catalog, key, snapshot};
 
 const MAX_BATCH_BYTES: usize = 1 << 20;
 /// Of the ids in one query.
 const MAX_QUERY_BYTES: usize = 1 << 20;
+const QUERIES_AT_ONCE: usize = 16;
+/// One collection may put off everybody's commit this often. It is then copied, for which only its own readers wait.
+const MAX_RENEWALS: u32 = 8;
 
 /// A transaction's id is the second in which it ends, if that is known at its start.
 const END_UNKNOWN: u32 = 0;
@@ -42,6 +45,16 @@ impl Contents for ContainedBy {
 /// The `{_id}` of each document, by its key.
 type Ids = HashMap<String, RawDocumentBuf>;
 
+/// How a collection's updated documents are read.
+#[derive(Clone, Copy, PartialEq)]
+enum Lookup {
+    Together,
+    /// In a clustered collection, one query would scan from its lowest id to its highest.
+    Singly,
+    /// It cannot be synced as it is now.
+    Never,
+}
+
 pub struct Transactions {
     control: Control,
     sender: mpsc::Sender<Result<Vec<Event>>>,
@@ -56,12 +69,18 @@ pub struct Transactions {
     limit: Option<Time>,
     declared: HashMap<ObjectId, Arc<TableName>>,
     opened_at: Time,
+    hello: Hello,
+    /// By the catalog, as it was some time after the last DDL that the stream has shown.
+    lookups: HashMap<TableName, Lookup>,
+    /// How many lookups of each collection have moved the open transaction's horizon.
+    renewals: HashMap<TableName, u32>,
 }
 
 impl Transactions {
     /// `now` is the time of an event that is later than all that an earlier leader can have read.
     pub fn new(
         control: Control,
+        hello: Hello,
         sender: mpsc::Sender<Result<Vec<Event>>>,
         anchor: Anchor,
         unfinished: Option<CommitId>,
@@ -78,6 +97,9 @@ impl Transactions {
             anchor,
             declared: HashMap::new(),
             opened_at: now,
+            hello,
+            lookups: HashMap::new(),
+            renewals: HashMap::new(),
         }
     }
 
@@ -140,6 +162,7 @@ impl Transactions {
     fn close(&mut self) {
         let (end, cursor) = (self.anchor.time.next().into(), Some(Cursor::new(self.anchor.clone())));
         self.limit = None;
+        self.renewals.clear();
         self.events.push(match std::mem::take(&mut self.is_open) {
             true => Event::Commit { end, cursor },
             false => Event::Idle { position: end, cursor },
@@ -170,6 +193,9 @@ impl Transactions {
             if !std::mem::replace(&mut self.is_open, true) {
                 self.events.push(Event::Begin(begin));
             }
+            if matches!(kind, Kind::Created | Kind::CreatedCapped | Kind::Dropped | Kind::Renamed(_)) {
+                self.lookups.clear();
+            }
             table.inspect(|&table| self.declare(table, &name));
             match (kind, table) {
                 (Kind::Marker(Some(content)), _) => self.events.push(Event::Marker { content, time: wall }),
@@ -182,6 +208,10 @@ impl Transactions {
                     self.events.push(Event::Recopy { tables: table.map(|_| vec![(*name).clone()]), reason });
                 }
                 (Kind::Created, _) => self.events.push(Event::SchemaChanged),
+                (Kind::CreatedCapped, _) => {
+                    self.events.push(Event::SchemaChanged);
+                    self.recopy(&name, "it may have been made with its documents".into());
+                }
                 // It was dropped or renamed.
                 (_, table) => {
                     self.events.extend(table.map(|table| Event::Truncate { tables: vec![table] }));
@@ -220,42 +250,84 @@ impl Transactions {
     /// If the server has forgotten the horizon's time, the transaction must go on until the present. One with a limit
     /// cannot, and has the collection copied.
     async fn look_up(&mut self, name: &TableName, mut ids: Ids) -> Result<()> {
-        let mut ids_at_renewal = None;
+        let lookup = self.lookup_of(name).await?;
+        if lookup == Lookup::Never {
+            self.recopy(name, "its updated documents cannot be read".into());
+            return Ok(());
+        }
+        let (mut ids_at_renewal, renewals) = (None, self.renewals.get(name).copied().unwrap_or(0));
         while !ids.is_empty() {
-            match self.look_up_some(name, &mut ids).await {
+            match self.look_up_some(name, lookup, &mut ids).await {
                 Ok(()) => {}
                 Err(failure) if !failure.is_of_snapshot() => return Err(failure.into()),
                 Err(failure)
-                    if self.limit.is_some() || ids_at_renewal.replace(ids.len()) == Some(ids.len()) =>
+                    if self.limit.is_some()
+                        || renewals == MAX_RENEWALS
+                        || ids_at_renewal.replace(ids.len()) == Some(ids.len()) =>
                 {
-                    let reason = format!("its updated documents cannot be read: {}", Error::from(failure));
-                    self.events.push(Event::Recopy { tables: Some(vec![name.clone()]), reason });
+                    self.recopy(
+                        name,
+                        format!("its updated documents cannot be read: {}", Error::from(failure)),
+                    );
                     break;
                 }
-                Err(_) => self.horizon = self.control.barrier().await?,
+                Err(_) => {
+                    self.renewals.insert(name.clone(), renewals + 1);
+                    self.horizon = self.control.barrier().await?;
+                }
             }
         }
         Ok(())
     }
 
-    async fn look_up_some(&mut self, name: &TableName, ids: &mut Ids) -> Result<(), Failure> {
-        let (table, mut asked, mut values) = (catalog::id(name), Vec::new(), RawArrayBuf::new());
+    fn recopy(&mut self, name: &TableName, reason: String) {
+        self.events.push(Event::Recopy { tables: Some(vec![name.clone()]), reason });
+    }
+
+    async fn lookup_of(&mut self, name: &TableName) -> Result<Lookup> {
+        if let Some(&known) = self.lookups.get(name) {
+            return Ok(known);
+        }
+        let lookup = match catalog::find(&self.control.client, name).await? {
+            Some(listed) if listed.problem(&self.hello).is_some() => Lookup::Never,
+            Some(listed) if listed.is_clustered => Lookup::Singly,
+            _ => Lookup::Together,
+        };
+        self.lookups.insert(name.clone(), lookup);
+        Ok(lookup)
+    }
+
+    async fn look_up_some(&mut self, name: &TableName, lookup: Lookup, ids: &mut Ids) -> Result<(), Failure> {
+        let (table, mut asked, mut queries) = (catalog::id(name), Vec::new(), Vec::<RawArrayBuf>::new());
         for (key, id) in &*ids {
-            if values.as_bytes().len() < MAX_QUERY_BYTES {
-                asked.push(key.clone());
-                id.get("_id").into_iter().flatten().for_each(|id| values.push(id));
+            if lookup == Lookup::Singly || queries.is_empty() {
+                queries.push(RawArrayBuf::new());
+            }
+            let values = queries.last_mut().expect("one was pushed");
+            asked.push(key.clone());
+            id.get("_id").into_iter().flatten().for_each(|id| values.push(id));
+            if values.as_bytes().len() >= MAX_QUERY_BYTES || queries.len() == QUERIES_AT_ONCE {
+                break;
             }
         }
-        let mut command = snapshot::find(&name.name, self.horizon);
-        command.append(cstr!("filter"), rawdoc! {"_id": {"$in": values}});
-        let mut batches = self.control.client.read(&name.schema, command, asked.len() as i32);
-        while let Some(batch) = batches.next().await? {
-            for document in batch.documents()? {
-                let document = document?;
-                let (key, bytes) = (key::of(document)?, document.as_bytes());
-                ids.remove(&key);
-                self.events.push(Event::Update { table, old: None, new: Tuple::with_document(&key, bytes) });
-                self.count(bytes.len()).await?;
+        let cursors = Vec::from_iter(queries.into_iter().map(|values| {
+            let mut command = snapshot::find(&name.name, self.horizon);
+            command.append(cstr!("filter"), rawdoc! {"_id": {"$in": values}});
+            self.control.client.read(&name.schema, command, asked.len() as i32)
+        }));
+        for mut batches in cursors {
+            while let Some(batch) = batches.next().await? {
+                for document in batch.documents()? {
+                    let document = document?;
+                    let (key, bytes) = (key::of(document)?, document.as_bytes());
+                    ids.remove(&key);
+                    self.events.push(Event::Update {
+                        table,
+                        old: None,
+                        new: Tuple::with_document(&key, bytes),
+                    });
+                    self.count(bytes.len()).await?;
+                }
             }
         }
         let gone = asked.iter().filter(|key| ids.remove(*key).is_some());

@@ -6,3 +6,4 @@ mod post_images;
 mod runtime;
 mod stream;
 mod support;
+mod troubles;
