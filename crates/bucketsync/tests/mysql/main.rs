@@ -4,6 +4,7 @@ mod archive;
 mod commands;
 mod generated;
 mod hidden;
+mod long_rows;
 mod random;
 mod recovery;
 mod support;

@@ -1,15 +1,14 @@
 //! Reads the binlog as whole transactions, and knows how far it has come.
 
-use std::io::{self, BufRead, BufReader};
 use std::time::Duration;
 
-use bytes::buf::Reader;
-use bytes::{Buf, BufMut, Bytes};
+use bytes::{BufMut, Bytes};
 use tokio::time::{Instant, timeout_at};
 
-use super::event::{self, Event, HEADER, Start};
+use super::event::{self, Event, HEADER, Needs, Start};
+use super::inflater::{Inflater, MAX_EVENT};
 use crate::gtid::GtidSet;
-use crate::wire::{self, Client, Refusal, Take};
+use crate::wire::{self, Client, Frame, Refusal, Take};
 use crate::{Error, Result};
 
 const COM_BINLOG_DUMP_GTID: u8 = 0x1E;
@@ -18,7 +17,6 @@ const SETUP: &str = "SET @master_binlog_checksum = 'NONE', @source_binlog_checks
                      @master_heartbeat_period = 500000000, @source_heartbeat_period = 500000000";
 const SILENCE: Duration = Duration::from_secs(15);
 const FIRST_EVENT: u64 = 4;
-const MAX_EVENT: usize = 1 << 30;
 
 /// A place in one server's binlog.
 #[derive(
@@ -57,8 +55,8 @@ pub struct Dump {
     started_at: Offset,
     /// How many bytes the current transaction has left.
     left: Option<u64>,
-    /// The events of a compressed transaction, which are inflated one at a time.
-    inflating: Option<BufReader<zstd::Decoder<'static, Reader<Bytes>>>>,
+    inflating: Option<Inflater>,
+    long: Option<Long>,
 }
 
 impl Dump {
@@ -90,6 +88,7 @@ impl Dump {
             started_at: offset,
             left: None,
             inflating: None,
+            long: None,
         })
     }
 
@@ -114,32 +113,42 @@ impl Dump {
     }
 
     /// The next item, if it has arrived.
-    pub fn buffered(&mut self) -> Result<Option<Item>> {
+    pub fn buffered(&mut self, needs: Needs) -> Result<Option<Item>> {
         loop {
-            if let Some(event) = self.inflate() {
+            if let Some(event) = self.inflate(needs) {
                 return Ok(Some(Item::Event(event)));
             }
-            if self.left.take_if(|left| *left == 0).is_some() {
+            if self.long.is_none() && self.left.take_if(|left| *left == 0).is_some() {
                 return Ok(Some(Item::End));
             }
-            let Some(packet) = self.client.buffered()? else { return Ok(None) };
-            if let Some(item) = self.read(packet)? {
-                return Ok(Some(item));
+            let Some(frame) = self.client.frame() else { return Ok(None) };
+            let item = match self.long.take() {
+                Some(long) => self.go_on(long, frame)?,
+                None => self.read(frame, needs)?,
+            };
+            if item.is_some() {
+                return Ok(item);
             }
         }
     }
 
-    fn read(&mut self, packet: Bytes) -> Result<Option<Item>> {
+    fn read(&mut self, Frame { bytes: packet, is_last }: Frame, needs: Needs) -> Result<Option<Item>> {
         if let Some(refusal) = Refusal::of(&packet) {
             return Err(refusal.into());
         }
         if wire::is_end(&packet) {
             return Err(Error::Transient("MySQL has ended the binlog's stream".into()));
         }
-        let mut header = (&packet[..]).bytes(1 + HEADER)?;
-        let (_status_and_time, kind, _server) = (header.bytes(5)?, header.little(1)? as u8, header.bytes(4)?);
-        let (size, end) = (header.little(4)?, header.little(4)?);
-        let body = self.body(kind, packet.slice(1..))?;
+        let header = packet.get(1..).and_then(<[u8]>::first_chunk::<HEADER>);
+        let header = header.ok_or_else(|| Error::protocol("an event has no header"))?;
+        let (kind, size, end) = (header[4], (&header[9..]).little(4)?, (&header[13..]).little(4)?);
+        // Each file's first event says whether the others have checksums.
+        if kind == event::FORMAT {
+            self.has_checksums = packet[packet.len() - 5] == 1;
+        }
+        let length = if is_last { packet.len() - 1 } else { size as usize };
+        let mut rest = Body::new(header, length, self.has_checksums && kind != event::FORMAT);
+        let body = rest.take(Frame { bytes: packet.slice(1 + HEADER..), is_last })?;
         match kind {
             event::ROTATE => {
                 let mut rest = &body[..];
@@ -169,64 +178,96 @@ impl Dump {
             (_, None) => Err(broken(&format!("an event of type {kind} outside any transaction"))),
             (_, Some(left)) => {
                 self.left = Some(left.checked_sub(size).ok_or_else(|| broken("an overlong transaction"))?);
-                Ok(match kind {
+                let (fate, event) = match kind {
                     event::PAYLOAD => {
-                        self.start_inflating(body).err().map(|why| Item::Event(Event::unreadable(why)))
+                        let started = Inflater::new(body).map(|it| self.inflating = Some(it));
+                        (Fate::Inflated, started.err().map(Event::unreadable))
                     }
-                    _ => packet[1..].first_chunk().map(|header| Item::Event(Event::parse(header, body))),
-                })
+                    _ if is_last => return Ok(Some(Item::Event(Event::parse(header, body)))),
+                    _ if let Some(event) = Event::skip(&packet[1..], size as usize, needs) => {
+                        (Fate::Dropped, Some(event))
+                    }
+                    _ if size as usize > MAX_EVENT => return Err(broken("an event of over 1 GB")),
+                    _ => {
+                        let mut bytes = Vec::with_capacity(size as usize);
+                        bytes.extend_from_slice(&body);
+                        (Fate::Gathered(*header, bytes), None)
+                    }
+                };
+                self.long = (!is_last).then_some(Long { body: rest, fate });
+                Ok(event.map(Item::Event))
             }
         }
     }
 
-    /// Without the header and the checksum.
-    fn body(&mut self, kind: u8, mut event: Bytes) -> Result<Bytes> {
-        // Each file's first event says whether the others have checksums.
-        if kind == event::FORMAT {
-            self.has_checksums = event[event.len() - 5] == 1;
-        } else if self.has_checksums {
-            let stored = event.split_off(event.len().saturating_sub(4).max(HEADER));
-            if stored[..] != crc32fast::hash(&event).to_le_bytes() {
-                return Err(broken("an event that fails its checksum"));
-            }
+    /// Takes the next frame of an event that has several.
+    fn go_on(&mut self, mut long: Long, frame: Frame) -> Result<Option<Item>> {
+        let (is_last, part) = (frame.is_last, long.body.take(frame)?);
+        match (&mut long.fate, &mut self.inflating) {
+            (Fate::Gathered(_, bytes), _) => bytes.extend_from_slice(&part),
+            (Fate::Inflated, Some(inflater)) => inflater.feed(part),
+            _ => {}
         }
-        event.advance(HEADER);
-        Ok(event)
+        if !is_last {
+            self.long = Some(long);
+        } else if let Fate::Gathered(header, bytes) = long.fate {
+            return Ok(Some(Item::Event(Event::parse(&header, bytes.into()))));
+        }
+        Ok(None)
     }
 
-    fn start_inflating(&mut self, body: Bytes) -> Result<()> {
-        const COMPRESSION: usize = 2;
-        const ZSTD: &[u8] = &[0];
-        let mut rest = &body[..];
-        while let field @ 1.. = rest.length()? {
-            if rest.counted()? != ZSTD && field == COMPRESSION {
-                return Err(Error::protocol("an unknown compression"));
-            }
-        }
-        let decoder = zstd::Decoder::with_buffer(body.slice_ref(rest).reader());
-        self.inflating = Some(BufReader::new(decoder.map_err(|why| Error::protocol(why.to_string()))?));
-        Ok(())
-    }
-
-    fn inflate(&mut self) -> Option<Event> {
-        let input = self.inflating.as_mut()?;
-        let mut next = || -> io::Result<_> {
-            if input.fill_buf()?.is_empty() {
-                return Ok(None);
-            }
-            let mut header = [0; HEADER];
-            io::Read::read_exact(input, &mut header)?;
-            let size = (&header[9..]).get_u32_le() as usize;
-            let length = size.checked_sub(HEADER).filter(|&it| it <= MAX_EVENT);
-            let mut body = vec![0; length.ok_or(io::ErrorKind::InvalidData)?];
-            io::Read::read_exact(input, &mut body)?;
-            Ok(Some(Event::parse(&header, body.into())))
+    fn inflate(&mut self, needs: Needs) -> Option<Event> {
+        let inflater = self.inflating.as_mut()?;
+        let failure = match inflater.next(needs) {
+            Ok(event) if event.is_some() || self.long.is_some() => return event,
+            Ok(_) => inflater.is_midway().then(|| Event::unreadable("compressed data ends too early")),
+            Err(why) => Some(Event::unreadable(why)),
         };
-        let outcome = next();
-        if !matches!(outcome, Ok(Some(_))) {
-            self.inflating = None;
+        self.inflating = None;
+        failure
+    }
+}
+
+/// An event that has more frames to come. It may have a gigabyte.
+struct Long {
+    body: Body,
+    fate: Fate,
+}
+
+enum Fate {
+    Gathered([u8; HEADER], Vec<u8>),
+    Inflated,
+    Dropped,
+}
+
+/// Tells an event's body from its checksum, and checks that at the last frame.
+struct Body {
+    left: usize,
+    checksum: Option<crc32fast::Hasher>,
+    /// The last four bytes that followed the body, and how many did.
+    trailer: (u32, usize),
+}
+
+impl Body {
+    fn new(header: &[u8; HEADER], size: usize, has_checksum: bool) -> Self {
+        let checksum = has_checksum.then(|| crc32fast::Hasher::new_with_initial(crc32fast::hash(header)));
+        Self { left: size.saturating_sub(HEADER + 4 * usize::from(has_checksum)), checksum, trailer: (0, 0) }
+    }
+
+    fn take(&mut self, Frame { mut bytes, is_last }: Frame) -> Result<Bytes> {
+        let length = self.left.min(bytes.len());
+        for &byte in &bytes[length..] {
+            self.trailer = (self.trailer.0 >> 8 | u32::from(byte) << 24, self.trailer.1 + 1);
         }
-        outcome.unwrap_or_else(|why| Some(Event::unreadable(why)))
+        bytes.truncate(length);
+        self.left -= length;
+        self.checksum.iter_mut().for_each(|it| it.update(&bytes));
+        if is_last
+            && (self.left > 0 || self.trailer != self.checksum.take().map_or((0, 0), |it| (it.finalize(), 4)))
+        {
+            return Err(broken("an event that fails its checksum"));
+        }
+        Ok(bytes)
     }
 }
 

@@ -69,6 +69,8 @@ pub enum Event {
     Statement(Statement),
     TableMap(TableMap),
     Rows(RowsEvent),
+    /// Rows of this many bytes, which the reader has [no need](Needs) of.
+    Skipped(usize),
     /// Ends the first half of an XA transaction, or the whole of one that commits in one phase.
     XaPrepare {
         commits: bool,
@@ -79,7 +81,18 @@ pub enum Event {
     Unreadable(String),
 }
 
+/// Tells from a table map's id and a size whether long rows are to be read. A binlog has those of every database.
+pub type Needs<'a> = &'a dyn Fn(u64, usize) -> bool;
+
 impl Event {
+    /// What stands for a long event that starts so, if the rest of it can be dropped.
+    pub(super) fn skip(start: &[u8], size: usize, needs: Needs) -> Option<Self> {
+        match (*start.get(4)?, start.get(HEADER..)?) {
+            (ROWS_QUERY, _) => Some(Self::Note),
+            (kind, body) => (!needs(RowsEvent::table_of(kind, body)?, size)).then_some(Self::Skipped(size)),
+        }
+    }
+
     pub(super) fn parse(header: &[u8; HEADER], body: Bytes) -> Self {
         let (kind, flags) = (header[4], u16::from_le_bytes([header[17], header[18]]));
         let event = match kind {

@@ -2,6 +2,7 @@
 
 mod dump;
 mod event;
+mod inflater;
 mod rows;
 mod statement;
 

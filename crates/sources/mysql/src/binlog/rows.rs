@@ -92,6 +92,11 @@ fn bit(bitmap: &[u8], index: usize) -> bool {
 }
 
 impl RowsEvent {
+    /// From the start of a body. `None` for another kind of event.
+    pub(super) fn table_of(kind: u8, mut body: &[u8]) -> Option<u64> {
+        body.little(6).ok().filter(|_| matches!(kind, WRITE | UPDATE | DELETE | PARTIAL_UPDATE))
+    }
+
     pub(super) fn parse(kind: u8, body: Bytes) -> Result<Self> {
         let change = match kind {
             WRITE => Change::Insert,

@@ -116,7 +116,7 @@ async fn open(options: &ConnectOptions, uuid: &str, applied: &GtidSet) -> Result
 async fn pass_transaction(dump: &mut Dump) -> Result<Start> {
     let mut start = None;
     loop {
-        match dump.buffered()? {
+        match dump.buffered(&|_, _| false)? {
             Some(Item::Start(it)) => start = Some(it),
             Some(Item::Event(_)) => {}
             Some(Item::End) => return start.ok_or_else(|| Error::protocol("a transaction has no start")),

@@ -85,7 +85,8 @@ impl Reader {
         loop {
             let mut is_drained = false;
             while !is_drained && self.output.bytes < BATCH_BYTES {
-                match self.dump.buffered()? {
+                let item = self.dump.buffered(&|table, size| self.transaction.needs(table, size))?;
+                match item {
                     Some(Item::Start(start)) => {
                         // In this order, a table's copy contains any transaction that began before it was wanted.
                         self.output.begin(start);

@@ -37,6 +37,15 @@ pub struct Transaction {
     xa: Option<(String, Held)>,
 }
 
+impl Transaction {
+    pub fn needs(&self, table: u64, bytes: usize) -> bool {
+        match self.xa {
+            Some(_) => bytes <= PREPARED_BYTES,
+            None => !matches!(self.maps.get(&table), Some(Mapped::Ignored)),
+        }
+    }
+}
+
 /// An XA transaction's events.
 #[derive(Default)]
 struct Held {
@@ -121,6 +130,10 @@ impl Reader {
                 held.bytes += rows.byte_len();
                 Event::Rows(rows.detached())
             }
+            Event::Skipped(bytes) => {
+                held.bytes += bytes;
+                event
+            }
             Event::Note | Event::Statement(Statement::Harmless | Statement::Savepoint) => return,
             Event::Statement(Statement::RollbackToSavepoint) => event,
             _ => {
@@ -153,7 +166,7 @@ impl Reader {
             },
             Event::Statement(statement) => self.apply_statement(statement).await?,
             Event::Unreadable(reason) => self.alter_all(&reason).await?,
-            Event::Note | Event::XaPrepare { .. } => {}
+            Event::Note | Event::Skipped(_) | Event::XaPrepare { .. } => {}
         }
         Ok(())
     }

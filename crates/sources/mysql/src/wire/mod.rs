@@ -11,7 +11,7 @@ use bytes::Bytes;
 use tokio::time::timeout;
 
 use self::packet::Packets;
-pub use self::packet::{Take, fields};
+pub use self::packet::{Frame, Take, fields};
 use crate::{ConnectOptions, Error, Result};
 
 /// The longest that a server may be silent while we wait for it.
@@ -192,9 +192,9 @@ impl Client {
         timeout(SILENCE, self.packets.command(code, body)).await.map_err(|_| silent())?
     }
 
-    /// The next packet, if it has arrived.
-    pub fn buffered(&mut self) -> Result<Option<Bytes>> {
-        self.packets.buffered()
+    /// The next frame, if it has arrived.
+    pub fn frame(&mut self) -> Option<Frame> {
+        self.packets.frame()
     }
 
     /// Waits for more bytes. Nothing is lost if it is cancelled.
@@ -204,7 +204,7 @@ impl Client {
 
     async fn read(&mut self) -> Result<Bytes> {
         loop {
-            if let Some(packet) = self.buffered()? {
+            if let Some(packet) = self.packets.buffered()? {
                 return Ok(packet);
             }
             self.fill().await?;

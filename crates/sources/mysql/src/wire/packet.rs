@@ -17,6 +17,12 @@ const NULL: u8 = 0xFB;
 pub trait Socket: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Socket for T {}
 
+/// Up to 16 MB of a packet.
+pub struct Frame {
+    pub bytes: Bytes,
+    pub is_last: bool,
+}
+
 pub struct Packets<S = Box<dyn Socket>> {
     socket: S,
     input: BytesMut,
@@ -35,25 +41,30 @@ impl<S: Socket> Packets<S> {
         (self.socket, self.sequence)
     }
 
+    /// The next frame, if it has arrived.
+    pub fn frame(&mut self) -> Option<Frame> {
+        let &[a, b, c, sequence] = self.input.first_chunk()?;
+        let length = u32::from_le_bytes([a, b, c, 0]) as usize;
+        if self.input.len() < 4 + length {
+            self.input.reserve(4 + length - self.input.len());
+            return None;
+        }
+        self.input.advance(4);
+        self.sequence = sequence.wrapping_add(1);
+        Some(Frame { bytes: self.input.split_to(length).freeze(), is_last: length < FULL_FRAME })
+    }
+
     /// The next packet, if it has arrived.
     pub fn buffered(&mut self) -> Result<Option<Bytes>> {
-        while let Some(&[a, b, c, sequence]) = self.input.first_chunk() {
-            let length = u32::from_le_bytes([a, b, c, 0]) as usize;
-            if self.input.len() < 4 + length {
-                self.input.reserve(4 + length - self.input.len());
-                break;
+        while let Some(Frame { bytes, is_last }) = self.frame() {
+            if is_last && self.unfinished.is_empty() {
+                return Ok(Some(bytes));
             }
-            self.input.advance(4);
-            self.sequence = sequence.wrapping_add(1);
-            let frame = self.input.split_to(length);
-            if length < FULL_FRAME && self.unfinished.is_empty() {
-                return Ok(Some(frame.freeze()));
-            }
-            if self.unfinished.len() + length > MAX_PACKET {
+            if self.unfinished.len() + bytes.len() > MAX_PACKET {
                 return Err(Error::protocol("a packet is larger than 1 GB"));
             }
-            self.unfinished.extend_from_slice(&frame);
-            if length < FULL_FRAME {
+            self.unfinished.extend_from_slice(&bytes);
+            if is_last {
                 return Ok(Some(std::mem::take(&mut self.unfinished).freeze()));
             }
         }
