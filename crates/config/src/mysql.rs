@@ -44,14 +44,10 @@ impl Reader<'_> {
         tls.client_cert_pem = self.text(&keys.client_certificate);
         tls.client_key_pem = self.text(&keys.client_private_key).map(Secret);
         tls.server_name = self.text(&keys.tls_servername);
-        // The key comes first, and then the URI. The certificate that MySQL makes for itself has no host's name.
-        tls.mode =
-            self.ssl_mode(keys).unwrap_or(match (&tls.ca_pem, &tls.client_cert_pem, &tls.server_name) {
-                _ if tls.mode != SslMode::Prefer => tls.mode,
-                (None, None, None) => SslMode::Prefer,
-                (Some(_), _, None) => SslMode::VerifyCa,
-                _ => SslMode::VerifyFull,
-            });
+        // The key comes first, and then the URI, unless that only has the default of MySQL's own clients.
+        let of_uri = Some(tls.mode).filter(|&mode| mode != SslMode::Prefer);
+        options.tls.mode = self.ssl_mode(keys).or(of_uri).unwrap_or(options.default_ssl_mode());
+        let tls = &options.tls;
         if tls.client_cert_pem.is_some() != tls.client_key_pem.is_some() {
             self.error::<()>(at, "`client_certificate` and `client_private_key` go together");
         }

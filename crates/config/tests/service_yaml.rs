@@ -319,8 +319,11 @@ fn a_mysql_source_takes_powersyncs_keys() {
     let plain = source("      server_id: 7\n      binlog_queue_memory_limit: 50\n");
     assert_eq!(
         (plain.label(), &*plain.password.0, plain.tls.mode),
-        ("db:3306/shop".into(), "p@ss", SslMode::Prefer)
+        ("db:3306/shop".into(), "p@ss", SslMode::VerifyFull)
     );
+    for key in ["hostname: localhost", "hostname: 127.0.0.1", "sslmode: prefer"] {
+        assert_eq!(source(&format!("      {key}\n")).tls.mode, SslMode::Prefer, "{key}");
+    }
     let verified = source("      port: 3307\n      cacert: PEM\n");
     assert_eq!((verified.port, verified.tls.mode), (3307, SslMode::VerifyCa));
     assert_eq!(source("      cacert: PEM\n      tls_servername: x\n").tls.mode, SslMode::VerifyFull);

@@ -1,5 +1,6 @@
 //! Reaching a source, and getting from a stored position to a stream that is proven to continue it.
 
+use std::net::IpAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -25,6 +26,11 @@ pub trait Connector: Send + Sync + 'static {
     async fn check(&self, wanted: &Wanted, plan: Option<&Plan>) -> Result<Vec<Finding>>;
 
     async fn connect(&self) -> Result<Arc<dyn Connection>>;
+}
+
+/// Whether a connection to this host stays on the machine. Any other defaults to verified TLS.
+pub fn is_loopback(host: &str) -> bool {
+    host.eq_ignore_ascii_case("localhost") || host.parse().is_ok_and(|it: IpAddr| it.is_loopback())
 }
 
 /// What can be asked of a source without following its changes. Calls may overlap.

@@ -29,7 +29,7 @@ mod tuple;
 mod wanted;
 
 pub use bucketsync_rules::{Collation, ColumnType, Folding, Nuance, Plan, ValueOptions};
-pub use connector::{Connection, Connector, Database, Identity, Resume, Resumed, Standing};
+pub use connector::{Connection, Connector, Database, Identity, Resume, Resumed, Standing, is_loopback};
 pub use control::{ControlRecord, ControlStore, ReaderLock};
 pub use decoder::RowDecoder;
 pub use error::{Error, Result};

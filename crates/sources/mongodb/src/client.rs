@@ -28,6 +28,8 @@ pub const NO_TIME_LIMIT: i32 = 0;
 const MIN_WIRE_VERSION: i32 = 21;
 /// That of 8.0.
 const CAPPED_SNAPSHOTS_WIRE_VERSION: i32 = 25;
+const PRESUMED_TLS: &str =
+    "TLS is on by default, so `uri` may need `tlsCAFile=...`, or `tls=false` for a server with none";
 const UNINITIATED: &str = "MongoDB's replica set has not been initiated, or this server is no longer a member of it; \
                            run `rs.initiate()` in mongosh, or correct `uri`";
 
@@ -180,7 +182,12 @@ impl Client {
         let driver =
             driven(async { mongodb::Client::with_options(settings) }).await.map_err(Failure::from)?;
         let client = Self { driver, options: options.clone(), end };
-        let hello = Hello::of(&client.run("admin", doc! {"hello": 1}).await?)?;
+        let hello = match client.run("admin", doc! {"hello": 1}).await {
+            Err(Failure { code: None, error: Error::Transient(why) }) if options.presumes_tls => {
+                return Err(Error::Transient(format!("{why}; {PRESUMED_TLS}")));
+            }
+            reply => Hello::of(&reply?)?,
+        };
         // A server that is reached directly may know itself by another address.
         _ = primary.set(ServerAddress::parse(&hello.host).ok().filter(|_| !is_direct));
         Ok((Arc::new(client), hello))

@@ -3,7 +3,10 @@
 use std::fmt;
 use std::time::Duration;
 
-use mongodb::options::{AuthMechanism, ClientOptions, ConnectionString, HostInfo};
+use bucketsync_source_api::is_loopback;
+use mongodb::options::{
+    AuthMechanism, ClientOptions, ConnectionString, HostInfo, ServerAddress, Tls, TlsOptions,
+};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -24,6 +27,8 @@ pub enum PostImages {
 #[derive(Clone, PartialEq)]
 pub struct ConnectOptions {
     uri: Box<ConnectionString>,
+    /// Whether TLS is on only because the URI does not turn it off.
+    pub(crate) presumes_tls: bool,
     pub database: String,
     pub post_images: PostImages,
 }
@@ -40,7 +45,7 @@ impl ConnectOptions {
         if uri.to_ascii_uppercase().contains("AUTHMECHANISM=MONGODB-AWS") {
             return Err(unsupported("MONGODB-AWS"));
         }
-        let uri = ConnectionString::parse(&uri).map_err(|error| match *error.kind {
+        let mut uri = ConnectionString::parse(&uri).map_err(|error| match *error.kind {
             mongodb::error::ErrorKind::InvalidArgument { message, .. } => {
                 format!("`uri` is not valid: {message}")
             }
@@ -54,7 +59,14 @@ impl ConnectOptions {
         if ["admin", "config", "local"].contains(&&*database) {
             return Err(format!("MongoDB has no change stream of `{database}`: set `database` to the app's"));
         }
-        Ok(Self { uri: uri.into(), database, post_images: PostImages::Off })
+        let is_remote =
+            |it: &ServerAddress| matches!(it, ServerAddress::Tcp { host, .. } if !is_loopback(host));
+        let presumes_tls = uri.tls.is_none()
+            && matches!(&uri.host_info, HostInfo::HostIdentifiers(hosts) if hosts.iter().any(is_remote));
+        if presumes_tls {
+            uri.tls = Some(Tls::Enabled(TlsOptions::default()));
+        }
+        Ok(Self { uri: uri.into(), presumes_tls, database, post_images: PostImages::Off })
     }
 
     pub fn address(&self) -> String {
@@ -136,6 +148,23 @@ mod tests {
             ["new", "p@ss/:%", "admin"]
         );
         assert_eq!(options.address(), "mongodb://a:1,b:27017/other");
+    }
+
+    #[test]
+    fn a_host_on_another_machine_defaults_to_verified_tls() {
+        let verified = Some(Tls::Enabled(TlsOptions::default()));
+        for (rest, tls) in [
+            ("db/app", verified.clone()),
+            ("localhost,db/app", verified),
+            ("db/app?tls=false", Some(Tls::Disabled)),
+            ("localhost,127.0.0.1:2,[::1]/app", None),
+        ] {
+            assert_eq!(
+                ConnectOptions::new(&format!("mongodb://{rest}"), None, None, None).unwrap().uri.tls,
+                tls,
+                "{rest}"
+            );
+        }
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bucketsync_source_api::is_loopback;
 use bucketsync_source_tls::{Secret, SslMode, TlsOptions};
 use percent_encoding::percent_decode_str;
 use url::Url;
@@ -75,6 +76,15 @@ impl ConnectOptions {
             }
         }
         Ok((options, ignored))
+    }
+
+    /// The mode for when none is given. The certificate that MySQL makes for itself has no host's name.
+    pub fn default_ssl_mode(&self) -> SslMode {
+        match (&self.tls.ca_pem, &self.tls.client_cert_pem, &self.tls.server_name) {
+            (None, None, None) if is_loopback(&self.host) => SslMode::Prefer,
+            (Some(_), _, None) => SslMode::VerifyCa,
+            _ => SslMode::VerifyFull,
+        }
     }
 
     /// With no secret: `host:3306/app`.

@@ -26,54 +26,43 @@ const PASSWORD_NEEDED: u8 = 4;
 const SEND_KEY: u8 = 2;
 
 pub async fn connect(options: &ConnectOptions) -> Result<Packets> {
-    let mut mode = options.tls.mode;
-    loop {
-        let mut plain = Packets::new(open(options).await?, 0);
-        let greeting = plain.read().await?;
-        if let Some(refusal) = Refusal::of(&greeting) {
-            return Err(refusal.into());
-        }
-        let greeting: HandshakePacket = ParseBuf(&greeting)
-            .parse(())
-            .map_err(|_| Error::Lasting(format!("what answers at {} is not MySQL", options.label())))?;
-        check_product(&greeting.server_version_str())?;
-        let is_encrypted = mode != SslMode::Disable && greeting.capabilities().contains(Can::CLIENT_SSL);
-        if !is_encrypted && !matches!(mode, SslMode::Disable | SslMode::Prefer) {
-            return Err(Error::Lasting(
-                "MySQL does not offer TLS; turn it on there, or set sslmode: disable".into(),
-            ));
-        }
-        let mut can = Can::CLIENT_PROTOCOL_41
-            | Can::CLIENT_LONG_PASSWORD
-            | Can::CLIENT_TRANSACTIONS
-            | Can::CLIENT_SECURE_CONNECTION
-            | Can::CLIENT_PLUGIN_AUTH
-            | Can::CLIENT_PLUGIN_AUTH_LENENC_CLIENT_DATA;
-        can.set(Can::CLIENT_SSL, is_encrypted);
-        if is_encrypted {
-            plain.write(&serialized(SslRequest::new(can, MAX_PACKET, UTF8MB4_GENERAL_CI))).await?;
-        }
-        let (tcp, sequence) = plain.into_parts();
-        let socket = match is_encrypted {
-            true => options
-                .tls
-                .handshake(tcp, &options.host, "MySQL")
-                .await
-                .map(|it| Box::new(it) as Box<dyn Socket>),
-            false => Ok(Box::new(tcp) as Box<dyn Socket>),
-        };
-        match socket.map_err(tls_failure) {
-            Ok(socket) => {
-                let mut packets = Packets::new(socket, sequence);
-                let is_verified = matches!(mode, SslMode::VerifyCa | SslMode::VerifyFull);
-                Login { options, is_encrypted, is_verified }.run(&mut packets, &greeting, can).await?;
-                return Ok(packets);
-            }
-            // Such as a certificate of X.509 version 1, which the server's manual shows how to make.
-            Err(Error::Lasting(_)) if mode == SslMode::Prefer => mode = SslMode::Disable,
-            Err(error) => return Err(error),
-        }
+    let mode = options.tls.mode;
+    let mut plain = Packets::new(open(options).await?, 0);
+    let greeting = plain.read().await?;
+    if let Some(refusal) = Refusal::of(&greeting) {
+        return Err(refusal.into());
     }
+    let greeting: HandshakePacket = ParseBuf(&greeting)
+        .parse(())
+        .map_err(|_| Error::Lasting(format!("what answers at {} is not MySQL", options.label())))?;
+    check_product(&greeting.server_version_str())?;
+    let is_encrypted = mode != SslMode::Disable && greeting.capabilities().contains(Can::CLIENT_SSL);
+    if !is_encrypted && !matches!(mode, SslMode::Disable | SslMode::Prefer) {
+        return Err(Error::Lasting(
+            "MySQL does not offer TLS; turn it on there, or set sslmode: disable".into(),
+        ));
+    }
+    let mut can = Can::CLIENT_PROTOCOL_41
+        | Can::CLIENT_LONG_PASSWORD
+        | Can::CLIENT_TRANSACTIONS
+        | Can::CLIENT_SECURE_CONNECTION
+        | Can::CLIENT_PLUGIN_AUTH
+        | Can::CLIENT_PLUGIN_AUTH_LENENC_CLIENT_DATA;
+    can.set(Can::CLIENT_SSL, is_encrypted);
+    if is_encrypted {
+        plain.write(&serialized(SslRequest::new(can, MAX_PACKET, UTF8MB4_GENERAL_CI))).await?;
+    }
+    let (tcp, sequence) = plain.into_parts();
+    let socket = match is_encrypted {
+        true => {
+            options.tls.handshake(tcp, &options.host, "MySQL").await.map(|it| Box::new(it) as Box<dyn Socket>)
+        }
+        false => Ok(Box::new(tcp) as Box<dyn Socket>),
+    };
+    let mut packets = Packets::new(socket.map_err(tls_failure)?, sequence);
+    let is_verified = matches!(mode, SslMode::VerifyCa | SslMode::VerifyFull);
+    Login { options, is_encrypted, is_verified }.run(&mut packets, &greeting, can).await?;
+    Ok(packets)
 }
 
 async fn open(options: &ConnectOptions) -> Result<TcpStream> {

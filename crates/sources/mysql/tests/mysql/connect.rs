@@ -99,6 +99,8 @@ async fn certificates_are_verified_as_the_mode_says_on_mysql() -> Result<()> {
     assert!(is_lasting(attempt(SslMode::VerifyFull, own, "elsewhere", false).await, "tls_servername"));
     assert!(is_lasting(attempt(SslMode::VerifyCa, &other, "localhost", false).await, "set cacert"));
     assert!(is_lasting(attempt(SslMode::Disable, own, "localhost", false).await, "insecure transport"));
+    // A second attempt in the clear would get the answer above.
+    assert!(is_lasting(attempt(SslMode::Prefer, own, "not a name", false).await, "TLS server name"));
     mysql.sql("ALTER USER sync REQUIRE X509")?;
     assert!(is_lasting(attempt(SslMode::VerifyCa, own, "localhost", false).await, "Access denied"));
     Ok(attempt(SslMode::VerifyCa, own, "localhost", true).await?)
