@@ -251,7 +251,7 @@ impl Database for Session {
 
     async fn snapshotter(&self) -> Result<Box<dyn bucketsync_source_api::Snapshotter>> {
         let server = Server::connect_to(&self.options, &self.uuid).await?;
-        Ok(Box::new(Snapshotter { server, current: self.current.clone() }))
+        Ok(Box::new(Snapshotter { options: self.options.clone(), server, current: self.current.clone() }))
     }
 }
 

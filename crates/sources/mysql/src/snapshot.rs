@@ -5,6 +5,7 @@
 //! and keeps the snapshot. The stream then says whether DDL came in between.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bucketsync_source_api::{Contents, Field, Position, RowScope, Selection, Table, Tuple, WhenAwaited};
@@ -22,14 +23,15 @@ use crate::progress::{Current, Executed, Progress};
 use crate::server::{Server, another_server};
 use crate::stream::Tuples;
 use crate::value::print_double;
-use crate::wire::{fields, identifier, literal};
-use crate::{Error, Result};
+use crate::wire::{Client, fields, identifier, literal};
+use crate::{ConnectOptions, Error, Result};
 
 const CHUNK_ROWS: usize = 1000;
 const CHUNK_BYTES: usize = 512 << 10;
 /// A page aims at half of this many chunks. It then fits in the queue, and its lock does not wait for ingest.
 const CHUNKS_AHEAD: usize = 16;
 const KEYS_AT_ONCE: usize = 500;
+const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 pub const UNLOCK: &str = "ROLLBACK TO SAVEPOINT unlocked";
 
 /// Starts a snapshot that has at least the transactions in `applied`, and returns those that it surely has.
@@ -41,6 +43,7 @@ pub async fn begin(server: &mut Server, applied: &GtidSet) -> Result<GtidSet> {
 }
 
 pub struct Snapshotter {
+    pub options: Arc<ConnectOptions>,
     pub server: Server,
     pub current: Current,
 }
@@ -48,7 +51,7 @@ pub struct Snapshotter {
 #[async_trait]
 impl AnySnapshotter for Snapshotter {
     async fn snapshot(self: Box<Self>, _: WhenAwaited) -> Result<Box<dyn AnySnapshot>> {
-        let Self { mut server, current } = *self;
+        let Self { options, mut server, current } = *self;
         let stream = current.lock().upgrade().filter(|stream| stream.is_open());
         if stream.as_ref().is_some_and(|stream| stream.uuid != server.uuid()) {
             return Err(another_server());
@@ -59,11 +62,18 @@ impl AnySnapshotter for Snapshotter {
             .map(|it| (it.applied.clone(), it.statements))
             .unwrap_or_default();
         let contents = Arc::new(Executed { set: begin(&mut server, &applied).await?, stream });
-        Ok(Box::new(Snapshot { server: Arc::new(Mutex::new(Some(server))), current, contents, statements }))
+        Ok(Box::new(Snapshot {
+            options,
+            server: Arc::new(Mutex::new(Some(server))),
+            current,
+            contents,
+            statements,
+        }))
     }
 }
 
 struct Snapshot {
+    options: Arc<ConnectOptions>,
     /// Shared with the task of each read.
     server: Arc<Mutex<Option<Server>>>,
     current: Current,
@@ -109,16 +119,26 @@ impl AnySnapshot for Snapshot {
         let conditions = scan.conditions(selection.extent)?;
         let (server, stream, statements) =
             (self.server.clone(), self.contents.stream.clone(), self.statements);
+        let options = self.options.clone();
         let (chunks, mut receiver) = mpsc::channel(CHUNKS_AHEAD);
         let task = AbortOnDropHandle::new(tokio::spawn(async move {
             let mut server = server.lock().await;
-            let outcome = async {
+            let keeps_lock = conditions.is_none() && !scan.can_page();
+            let read = async {
                 let server = server.as_mut().ok_or_else(released)?;
                 scan.send(server, conditions, &chunks).await?;
                 scan.check_unaltered(server, stream.as_deref(), statements).await
             };
+            let outcome = tokio::select! {
+                outcome = read => outcome,
+                busy = scan.blocks_others(&options), if keeps_lock => {
+                    // Closing the connection ends its query.
+                    *server = None;
+                    Err(busy)
+                }
+            };
             // The end is marked, so that a task that has died does not pass for a whole table.
-            _ = chunks.send(outcome.await.map(|()| None)).await;
+            _ = chunks.send(outcome.map(|()| None)).await;
         }));
         let mut has_ended = false;
         Ok(futures::stream::poll_fn(move |context| {
@@ -138,7 +158,7 @@ impl AnySnapshot for Snapshot {
     async fn release(self: Box<Self>) -> Result<Box<dyn AnySnapshotter>> {
         let mut server = self.server.lock().await.take().ok_or_else(released)?;
         server.client.query("ROLLBACK").await?;
-        Ok(Box::new(Snapshotter { server, current: self.current }))
+        Ok(Box::new(Snapshotter { options: self.options, server, current: self.current }))
     }
 }
 
@@ -228,6 +248,26 @@ impl Scan {
             _ => false,
         };
         self.table.is_key_sorted && self.table.key.iter().all(follows_order)
+    }
+
+    /// Ends once other sessions cannot read the table, as when they queue behind DDL that waits for us.
+    async fn blocks_others(&self, options: &ConnectOptions) -> Error {
+        let probe = format!("SELECT 1 FROM {} LIMIT 0", quoted(&self.table.name));
+        let mut client = None::<Client>;
+        loop {
+            tokio::time::sleep(PROBE_INTERVAL).await;
+            let Some(connected) = &mut client else {
+                client = Client::connect(options).await.ok();
+                continue;
+            };
+            match connected.query(&probe).await {
+                Ok(_) => {}
+                Err(Error::Busy(_)) => {
+                    return Error::Busy(format!("the read of {} has made way for DDL", self.table.name));
+                }
+                Err(_) => client = None,
+            }
+        }
     }
 
     /// For a few rows. `rest` follows the table's name.

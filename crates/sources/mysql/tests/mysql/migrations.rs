@@ -1,7 +1,9 @@
 //! DDL and foreign keys that change rows which the binlog does not show, or that only seem to.
 
 use anyhow::Result;
+use bucketsync_source_api::{Error, RowScope, Selection};
 use bucketsync_testkit::{MySql, wait_for};
+use futures::TryStreamExt;
 
 use crate::support::Follower;
 
@@ -130,5 +132,23 @@ async fn the_stream_does_not_queue_behind_ddl_on_a_child_table_on_mysql() -> Res
     job.wait()?;
     ddl.wait()?;
     assert!(has_passed);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs MySQL"]
+async fn a_copy_that_cannot_be_paged_makes_way_for_ddl_on_mysql() -> Result<()> {
+    let (mysql, follower) = following(
+        "CREATE TABLE t (id double PRIMARY KEY, body mediumtext);
+         INSERT INTO t WITH RECURSIVE s (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s WHERE n < 600)
+         SELECT n, REPEAT('x', 100000) FROM s",
+    )
+    .await?;
+    let (table, snapshot) = (follower.table("t").await?, follower.snapshot().await?);
+    let selection = Selection { table: &table, needed: &[true, true], extent: &RowScope::Whole };
+    let mut chunks = snapshot.read(&selection, 1).await?;
+    chunks.try_next().await?;
+    mysql.sql("SET lock_wait_timeout = 40; ALTER TABLE t ADD n int")?;
+    assert!(matches!(chunks.try_concat().await, Err(Error::Busy(_))));
     Ok(())
 }
