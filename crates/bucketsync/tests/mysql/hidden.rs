@@ -107,3 +107,21 @@ async fn a_wildcard_passes_over_a_view_on_mysql() {
     let cluster = Cluster::builder(BINARY, &mysql, &rules).voters(1).start().await.unwrap();
     assert_eq!(Device::new().sync(&cluster, &mysql).await, 200);
 }
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+#[should_panic(expected = "known issue")]
+async fn known_issue_a_row_that_closely_follows_unlogged_ddl_is_misread_on_mysql() {
+    let mysql = MySql::start().unwrap();
+    mysql.sql("CREATE TABLE jobs (id int PRIMARY KEY, a int, b int)").unwrap();
+    let rules = rules("SELECT id, a FROM jobs");
+    let cluster = Cluster::builder(BINARY, &mysql, &rules).voters(1).start().await.unwrap();
+    let mut device = Device::new();
+    // A read of the catalog may happen to come in time.
+    for (id, first) in (0..20).zip(["b", "a"].iter().cycle()) {
+        let unlogged =
+            format!("SET sql_log_bin = 0; ALTER TABLE jobs MODIFY {first} int AFTER id; SET sql_log_bin = 1");
+        mysql.sql(&format!("{unlogged}; INSERT INTO jobs (id, a, b) VALUES ({id}, 1, 2)")).unwrap();
+        assert_eq!(row(&mut device, &cluster, &id.to_string()).await, "a=1", "known issue");
+    }
+}

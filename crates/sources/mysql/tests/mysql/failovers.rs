@@ -99,3 +99,16 @@ async fn no_marker_is_placed_on_a_primary_that_has_just_been_demoted_on_mysql() 
     old.sql("SET GLOBAL read_only = OFF")?;
     wait_for("it to be left", async || follower.connection.emit_marker(b"late").await.err()).await.map(drop)
 }
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+#[should_panic(expected = "known issue")]
+async fn known_issue_a_replica_confirms_a_write_that_it_has_not_received_on_mysql() {
+    let mut primary = MySql::start().unwrap();
+    primary.sql("CREATE TABLE t (id int PRIMARY KEY)").unwrap();
+    let replica = primary.replica().unwrap();
+    replica.sql("STOP REPLICA IO_THREAD; SET GLOBAL read_only = ON").unwrap();
+    let mut follower = Follower::start(&replica, &["t"]).await.unwrap();
+    primary.sql("INSERT INTO t VALUES (1)").unwrap();
+    assert_ne!(follower.story().await.unwrap(), "", "known issue: the marker came before the write");
+}
