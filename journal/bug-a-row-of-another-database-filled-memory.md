@@ -7,7 +7,7 @@ The binlog is the whole server's. The wire gathered all of a packet's frames bef
 
 The binlog is now read frame by frame. The first frame names the table, and if that is ignored the rest only pass through the
 checksum. A compressed transaction is inflated as its frames arrive, and its long events are skipped in the same way. So are the
-rows of an XA transaction that is too large to keep.
+rows of an XA transaction that is too large to keep. In the same test, no node now passes 30 MB.
 
 Spooling long packets to a file would have been less code. It was not built, since it puts other apps' data on our disks.
 

@@ -8,7 +8,7 @@ Found by a model, in the test of the connectors.
 | A deploy of `FROM jbos` on MongoDB emptied tablets | An absent collection is described as an empty table, so nothing was missing | Admission counts it as missing. A running config still reads it as empty. |
 
 A deploy that only adds a query of an unusable table was admitted with a warning. With the hold it would stop that stream's
-subscribers, so it is now refused.
+subscribers, so it is now refused, unless it is the cluster's first.
 
 ## Wildcards
 

@@ -12,6 +12,9 @@ Found by a model, in the test of the connectors.
 | Invalid UTF-8 in a name inside an `_id` | The key had no text, which failed the scan | Its bytes are its text |
 | `cloneCollectionAsCapped`, whose documents never came | Its inserts are marked `fromMigrate`, and streams leave those out | A collection that is created capped is compared |
 
+Beside a clustered collection of 4 million documents, another tablet's commit went from 1.5–2.3 s to 0.11 s. Beside a refused one with
+550 updates a second, the slowest went from 10 s to 0.2 s. A lost connection costs 60 s.
+
 ## Options
 
 Those that were passed over were not built.

@@ -62,7 +62,7 @@ install_mysql() {
   install_server "mysql$1" mysqld "mysql-server=$1" "mysql-client=$1"
 }
 
-# The build of version 8 there is a debug build.
+# The build of version 8 there is a debug build, so only the tests of its own features use it.
 install_mongodb() {
   [[ -x ${MONGOBIN:-}/mongod ]] || install_server mongodb7.0 mongod mongodb=7.0 || return
   install_server mongodb8.0 mongod mongodb=8.0

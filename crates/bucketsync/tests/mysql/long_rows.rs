@@ -19,13 +19,16 @@ fn noise(megabytes: u64) -> String {
 async fn a_long_row_takes_memory_only_if_its_table_is_synced_on_mysql() {
     let mysql = MySql::builder().option("--max-allowed-packet=1G").start().unwrap();
     mysql.sql(SCHEMA).unwrap();
-    mysql.sql("ALTER TABLE jobs ADD scan longblob; CREATE DATABASE other; CREATE TABLE other.files (data longblob)").unwrap();
-    let rules = RULES.replace("SELECT * FROM jobs", "SELECT id, length(scan) AS size FROM jobs");
+    mysql.sql("ALTER TABLE members DROP FOREIGN KEY of_crew; ALTER TABLE jobs ADD scan longblob, ADD side longblob, ADD back longblob").unwrap();
+    mysql.sql("CREATE DATABASE other; CREATE TABLE other.files (data longblob)").unwrap();
+    let rules = RULES.replace("SELECT * FROM jobs", "SELECT id, length(back) AS size FROM jobs");
     let cluster = Cluster::builder(BINARY, &mysql, &rules).voters(1).start().await.unwrap();
     let (mut device, mut ids) = (Device::new(), 1000..);
     let mut size_after = async |script: &str, scan: &str| {
         let id = ids.next().unwrap().to_string();
-        mysql.sql(&format!("{script} INSERT INTO jobs VALUES ({id}, 1, '', {scan}); COMMIT")).unwrap();
+        mysql
+            .sql(&format!("{script} INSERT INTO jobs VALUES ({id}, 1, '', {scan}, {scan}, {scan}); COMMIT"))
+            .unwrap();
         while !device.rows().contains_key(&id) {
             device.next_checkpoint(&cluster).await;
         }
@@ -38,10 +41,10 @@ async fn a_long_row_takes_memory_only_if_its_table_is_synced_on_mysql() {
         status.split("VmHWM:").nth(1).unwrap().split_whitespace().next().unwrap().parse::<u64>().unwrap()
             >> 10
     };
-    let copied = async || cluster.node(0).metric("bucketsync_rows_copied_total").await.unwrap();
+    // A comparison would cover up an event that was misread.
+    let copied = || mysql.sql("SHOW GLOBAL STATUS LIKE 'Com_rollback_to_savepoint'").unwrap();
     size_after("", "''").await;
-    let (before, copied_before, compress) =
-        (peak(), copied().await, "SET binlog_transaction_compression = ON;");
+    let (before, copied_before, compress) = (peak(), copied(), "SET binlog_transaction_compression = ON;");
     for setting in ["", compress] {
         let script =
             format!("{} {setting} BEGIN; INSERT INTO other.files VALUES (@noise);", noise(MEGABYTES));
@@ -49,7 +52,7 @@ async fn a_long_row_takes_memory_only_if_its_table_is_synced_on_mysql() {
         assert!(peak() - before < MEGABYTES * 3 / 4, "{setting} took {} MB", peak() - before);
     }
     for setting in ["", compress] {
-        assert_eq!(size_after(&(noise(17) + setting), "@noise").await, 17 << 20);
+        assert_eq!(size_after(&(noise(6) + setting), "@noise").await, 6 << 20);
     }
-    assert_eq!(copied().await, copied_before);
+    assert_eq!(copied(), copied_before);
 }

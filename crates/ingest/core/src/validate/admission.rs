@@ -118,7 +118,8 @@ fn assess(configs: &Configs, schema: Option<&SourceSchema>, plan: &Plan) -> Asse
             Subject::Column(_) | Subject::Output(_) => true,
             _ if definition.denies() => true,
             Subject::Table(_) => replaces,
-            // Its readers would be held from the switch on.
+            // Its readers would be held from the switch on, which costs nothing only if nobody is served yet.
+            Subject::Unpublished(_) if active.is_empty() && !replaces => false,
             Subject::Unpublished(tables) => tables.iter().any(|it| schema.is_needed(it, &definition.tables)),
         };
         if blocks && !active.contains(&definition.fingerprint) {
