@@ -487,3 +487,4 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A replica that had said goodbye was missed](bug-a-stopped-replica-was-missed.md)
 - [The tabs' time limits for a snapshot added up](bug-the-tabs-time-limits-added-up.md)
 - [A node whose disk hung counted as working](bug-a-hung-disk-counted-as-working.md)
+- [Wrong clocks gave rows out, and took them away](bug-three-clocks-decided-grants.md)

@@ -16,4 +16,4 @@ pub mod source;
 
 pub use judge::{Period, Promise, Verdict, Violation, judge, judge_file};
 pub use recorder::{Permit, Recorder, Target, Workload};
-pub use rig::{ArchiveFault, Damage, DiskTrouble, Fault, Part, Rig, Server, Setup, Victims};
+pub use rig::{ArchiveFault, Damage, DiskTrouble, Fault, Part, Rig, Server, Setup, Shim, Victims};

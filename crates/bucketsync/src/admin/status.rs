@@ -21,6 +21,8 @@ const PEER_LIMIT: Duration = Duration::from_secs(1);
 /// A node that is further behind the source than this has a problem. Ingest's heartbeat alone accounts for up to 1.5 s,
 /// and an election for some more.
 const STALE_SECONDS: f64 = 5.0;
+/// A smaller error decides no grant, even without a correction.
+const WRONG_CLOCK_SECONDS: i64 = 3;
 
 /// One node, as it sees itself.
 #[derive(Clone, Serialize, Deserialize)]
@@ -44,6 +46,8 @@ pub struct Report {
     /// Only the leader knows of one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub archive_problem: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub clock_problem: Option<String>,
     /// Which tablets a limit on their user keeps from syncing.
     #[serde(default)]
     pub lockouts: Vec<String>,
@@ -70,10 +74,17 @@ impl Report {
             keys: node.server.key_health(),
             storage_problems: node.machine.store.troubles(),
             archive_problem: node.cluster.archive_status().and_then(|archive| archive.problem),
+            clock_problem: bucketsync_stream::clock_lead_seconds().and_then(clock_problem),
             lockouts: node.server.lockouts(),
             joins_that_would_pay: node.hub.joins_that_would_pay(),
         }
     }
+}
+
+fn clock_problem(lead_seconds: i64) -> Option<String> {
+    let (seconds, side) = (lead_seconds.abs(), if lead_seconds > 0 { "ahead of" } else { "behind" });
+    (seconds >= WRONG_CLOCK_SECONDS)
+        .then(|| format!("its clock is {seconds} s {side} the source's; set the one that is wrong"))
 }
 
 #[derive(Serialize, Deserialize)]
@@ -200,7 +211,9 @@ fn problems(own: &Report, source: Option<&ingest::Status>, nodes: &[Member]) -> 
     let others = others.map(|member| (&member.name, member.report.as_ref()));
     for (name, report) in others.chain([(&own.cluster.name, Some(own))]) {
         let mut problem = |text: &str| problems.push(format!("{name}: {text}"));
-        let Some(Report { not_ready, checkpoint, cluster, figures, archive_problem, .. }) = report else {
+        let Some(Report { not_ready, checkpoint, cluster, figures, archive_problem, clock_problem, .. }) =
+            report
+        else {
             problem("does not answer");
             continue;
         };
@@ -232,7 +245,7 @@ fn problems(own: &Report, source: Option<&ingest::Status>, nodes: &[Member]) -> 
                 "it is short of {resource}, and new tablets wait {wait:.0} s; add read replicas"
             ));
         }
-        archive_problem.iter().for_each(|text| problem(text));
+        archive_problem.iter().chain(clock_problem).for_each(|text| problem(text));
         if figures.compaction_failed_proofs > 0 {
             problem("a rewrite failed its proof and was thrown away; see the log");
         }

@@ -117,6 +117,9 @@ async fn poll(node: &Node) -> Option<OpId> {
         _ => None,
     };
     let checkpoint = source.as_ref().map(|source| source.checkpoint);
+    if let Some(time) = source.as_ref().and_then(|source| source.source_time) {
+        bucketsync_stream::note_source_time(time.after(Duration::ZERO, asked.elapsed()));
+    }
     node.freshness.hear(source, asked);
     checkpoint
 }

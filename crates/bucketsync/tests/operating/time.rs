@@ -323,3 +323,28 @@ async fn explain_the_dry_run_and_a_deploy_know_the_time() {
     assert_eq!(snapshot(&cluster, 0).await, (1, expected(&postgres, &[&window(30)]).await));
     node.admin(&["verify"]).await.unwrap();
 }
+
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_whose_clock_is_wrong_gives_the_sources_answer_and_is_named() {
+    let conditions = [GRANTED, UNBLOCKED];
+    for (lead, side) in [(300, "s ahead of the source's"), (-25, "s behind the source's")] {
+        let (postgres, dir) = (Postgres::start().unwrap(), tempfile::tempdir().unwrap());
+        let script = "UPDATE grants SET until = now() + interval '280 s' WHERE id = 1;
+            UPDATE blocks SET since = now() + interval '280 s' WHERE id = 2";
+        postgres.sql(&format!("{SCHEMA}{script}")).unwrap();
+        let shim = bucketsync_checker::Shim::compile(dir.path()).unwrap();
+        let builder = shim.preload(Cluster::builder(BINARY, &postgres, &config(&conditions)));
+        let cluster = builder.voters(1).replicas(1).start().await.unwrap();
+        shim.shift_clock(cluster.node(1), lead).unwrap();
+        postgres.sql("UPDATE grants SET since = now(); UPDATE commits SET title = 1").unwrap();
+        let truth = expected(&postgres, &conditions).await;
+        assert!(has_unit(&truth, "q0", 1) && has_unit(&truth, "q1", 2));
+        assert_eq!(*Follower::new(&cluster).reach(&cluster, 1).await, truth);
+        let is_named = async || {
+            let status = cluster.node(0).admin(&["status"]).await;
+            status.unwrap_or_else(|error| format!("{error:#}")).contains(side).then_some(())
+        };
+        bucketsync_testkit::wait_for("status to name the clock", is_named).await.unwrap();
+    }
+}

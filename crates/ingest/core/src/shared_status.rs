@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bucketsync_model::SourceTime;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -22,6 +23,7 @@ struct Figures {
     /// With the time since which there has been one, of any kind.
     delay: Option<(Delay, Instant)>,
     source_lsn: Option<u64>,
+    source_time: Option<(SourceTime, Instant)>,
     findings: Vec<String>,
     blockers: Vec<String>,
 }
@@ -48,7 +50,9 @@ impl SharedStatus {
         let is_late =
             |&(_, since): &(_, Instant)| figures.fresh_as_of.unwrap_or(since).max(since).elapsed() >= LATE;
         let delay = figures.delay.filter(|_| status.stopped_because.is_none());
+        let source_time = figures.source_time.map(|(time, then)| (time, then.elapsed()));
         Status {
+            source_time: source_time.filter(|(_, age)| *age < LATE).map(|(time, age)| time.after(age, age)),
             late_because: delay.filter(is_late).map(|(delay, _)| delay.to_string()),
             warnings: figures.findings.iter().chain(&figures.blockers).cloned().collect(),
             lag_bytes: figures.source_lsn.map(|lsn| lsn.saturating_sub(figures.status.committed_lsn)),
@@ -78,6 +82,10 @@ impl SharedStatus {
         let mut figures = self.0.lock();
         figures.fresh_as_of = Some(sent);
         figures.status.heartbeat_latency_ms = Some(sent.elapsed().as_secs_f64() * 1000.0);
+    }
+
+    pub fn source_time(&self, time: SourceTime, now: Instant) {
+        self.0.lock().source_time = Some((time, now));
     }
 
     pub fn safe_wal_bytes(&self) -> Option<u64> {

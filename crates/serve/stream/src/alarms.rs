@@ -4,20 +4,16 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use bucketsync_model::unix_micros;
 use bucketsync_store::{BucketKey, Follower};
 use parking_lot::Mutex;
 
+pub(crate) use crate::clock::now;
 use crate::following::Following;
 
 /// The clock is polled, since it may be set.
 const TICK: Duration = Duration::from_millis(200);
 /// A clock that has gone back by more than these microseconds may have ended grants that still hold.
 const SET_BACK: i64 = 1_000_000;
-
-pub(crate) fn now() -> i64 {
-    unix_micros(std::time::SystemTime::now())
-}
 
 /// By time, and then by the follower's address.
 type Queue = Mutex<BTreeMap<(i64, usize), Arc<Follower>>>;

@@ -14,6 +14,7 @@ mod allowance;
 mod announcement;
 mod bookmark;
 mod buckets;
+mod clock;
 mod contents;
 mod crowding;
 mod cuts;
@@ -38,6 +39,7 @@ mod traffic;
 mod write_checkpoint;
 
 pub use allowance::Allowance;
+pub use clock::{clock_lead_seconds, note_source_time};
 pub use contents::{Contents, Meaning};
 pub use error::Error;
 pub use explain::Grant;

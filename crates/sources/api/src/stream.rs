@@ -112,6 +112,8 @@ pub enum Event {
         content: Bytes,
         time: SystemTime,
     },
+    /// The open transaction takes in later commits of the source, up to this time. It comes before their changes.
+    Time(SystemTime),
     /// For the source's own schema tracker, if ingest has one.
     Native(Arc<dyn Any + Send + Sync>),
 }

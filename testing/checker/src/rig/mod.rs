@@ -19,8 +19,7 @@ use self::archive::Folder;
 pub use self::disk::{Damage, Part};
 pub use self::fault::{Fault, Victims};
 pub use self::server::Server;
-pub use self::shim::DiskTrouble;
-use self::shim::Shim;
+pub use self::shim::{DiskTrouble, Shim};
 use crate::source::{self, ItemId};
 use crate::{Recorder, Target, Verdict, Workload, judge_file, migration};
 

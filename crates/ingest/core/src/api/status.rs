@@ -1,6 +1,6 @@
 //! What ingest is doing, for operators.
 
-use bucketsync_model::OpId;
+use bucketsync_model::{OpId, SourceTime};
 use serde::{Deserialize, Serialize};
 
 use crate::{Problem, ProblemKind};
@@ -58,6 +58,9 @@ pub struct Status {
     pub heartbeat_latency_ms: Option<f64>,
     /// The published checkpoint holds all that the source had committed this long ago.
     pub staleness_ms: Option<u64>,
+    /// Known while heartbeats return. Nodes check their clocks against it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source_time: Option<SourceTime>,
     pub counters: Counters,
     /// The database that the last connection was allowed to read.
     #[serde(skip)]

@@ -153,7 +153,7 @@ impl StreamReader {
                             let marker = CommitId { position: writer.progress.position, id: 0, time: *time };
                             writer.note_waypoint(marker.position);
                             writer.progress.last_commit = Some(marker);
-                            super::time::begin_transaction(writer, self.rows.rules(), *time);
+                            super::time::reach(writer, self.rows.rules(), *time);
                         }
                         if pass_marker(writer, copies, content)? { Outcome::Applied } else { Outcome::Later }
                     }
@@ -231,7 +231,7 @@ impl StreamReader {
         (progress.last_commit, self.changes_seen, self.tables_seen) = (Some(begun), Some(0), 0);
         self.readings.begin_transaction();
         copies.begin_transaction(begun);
-        super::time::begin_transaction(writer, self.rows.rules(), begun.time);
+        super::time::reach(writer, self.rows.rules(), begun.time);
         Ok(Outcome::Applied)
     }
 
@@ -261,6 +261,7 @@ impl StreamReader {
                 Some(unfinished) if unfinished.position < *position => return Err(transaction_lost()),
                 _ => tracker.reach_idle(writer, *position, cursor.clone()),
             },
+            Event::Time(time) => super::time::reach(writer, self.rows.rules(), *time),
             Event::Refetch { .. } | Event::Recopy { .. } if self.changes_seen.is_none() => {
                 return Err(outside_transaction());
             }

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
-use bucketsync_model::unix_micros;
+use bucketsync_model::{SourceTime, unix_micros};
 use bucketsync_rules::{Definition, DefinitionKind};
 
 use crate::index::record::DefinitionId;
@@ -13,18 +13,18 @@ use crate::rows::rules::Rules;
 use crate::writer::Writer;
 
 const SECOND: i64 = 1_000_000;
-/// The source's clock counts while it is at most this far ahead of ours.
-const TRUSTED_LEAD: i64 = 2 * SECOND;
-/// Past this lead of the source's clock, what it ends at its `now()` could go on for over 10 s.
-const MAX_LEAD: i64 = 8 * SECOND;
+/// The source's clock counts while it is at most this far ahead of ours. Past that, what a commit ends at its `now()` would not
+/// have ended in its checkpoint, so readers are held.
+const MAX_LEAD: i64 = 2 * SECOND;
 /// Past this lag, it may be the wrong one, and rows would stay too long.
 const MAX_LAG: i64 = 60 * SECOND;
 /// If both clocks have gone back by less, `now()` only waits for them.
 const MAX_SETBACK: i64 = 5 * SECOND;
 
-/// Call it before the transaction's changes, so that a grant which it ends at `now()` has ended by its checkpoint.
-pub fn begin_transaction(writer: &mut Writer, rules: &Rules, committed_at: SystemTime) {
+/// Call it before a commit's changes, so that a grant which it ends at `now()` has ended by its checkpoint.
+pub fn reach(writer: &mut Writer, rules: &Rules, committed_at: SystemTime) {
     let (source, ours) = (unix_micros(committed_at), writer.now.unix.as_micros() as i64);
+    writer.source_clock = Some(source);
     advance(writer, source, ours);
     // The next marker would come too late for this commit.
     if source > ours + MAX_LEAD
@@ -36,8 +36,7 @@ pub fn begin_transaction(writer: &mut Writer, rules: &Rules, committed_at: Syste
 }
 
 fn advance(writer: &mut Writer, source: i64, ours: i64) {
-    writer.progress.clock =
-        writer.progress.clock.max(if source <= ours + TRUSTED_LEAD { source } else { ours });
+    writer.progress.clock = writer.progress.clock.max(if source <= ours + MAX_LEAD { source } else { ours });
 }
 
 /// Whether a copy has to wait for the stream's first commit. Until then, `now()` may be far behind a snapshot.
@@ -47,11 +46,14 @@ pub fn is_awaited(writer: &Writer, rules: &Rules) -> bool {
 
 /// Compares the clocks, at a marker that we sent this long ago.
 pub fn check_clocks(writer: &mut Writer, rules: &Rules, age: Duration) {
-    let Some(marker) = writer.progress.last_commit else { return };
-    let (source, ours) = (unix_micros(marker.time), writer.now.unix.as_micros() as i64);
+    let Some(source) = writer.source_clock else { return };
+    let ours = writer.now.unix.as_micros() as i64;
     let agree = (ours - age.as_micros() as i64 - MAX_LAG..=ours + MAX_LEAD).contains(&source);
     // Ours may have been set since the marker began.
     advance(writer, source, ours);
+    // A source may round its times down to a second.
+    let at_marker = SourceTime { earliest: source.min(ours), latest: source + SECOND };
+    writer.report_source_time(at_marker.after(Duration::ZERO, age));
     hold(writer, if agree { BTreeSet::new() } else { served_by_the_clock(rules) }, source - ours);
     if agree && source.max(ours) + MAX_SETBACK < writer.progress.clock {
         set_back(writer, rules, source.min(ours));

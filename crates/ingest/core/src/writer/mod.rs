@@ -16,7 +16,7 @@ mod window;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use bucketsync_model::{AncestryEntry, BatchBuilder, Event, Holds, OpId, Revocations};
+use bucketsync_model::{AncestryEntry, BatchBuilder, Event, Holds, OpId, Revocations, SourceTime};
 use bucketsync_row_index::{Changes, Key, ScratchSpace, TableId, Value};
 use bucketsync_source_api::{Cursor, Position};
 use rand::Rng;
@@ -59,6 +59,8 @@ pub struct Writer {
     pub takeover_watch: Watch,
     /// Of the event that is being handled.
     pub now: Now,
+    /// The last time that the stream has given, in microseconds since 1970.
+    pub source_clock: Option<i64>,
     state: State,
     state_changed: bool,
     state_writer: StateWriter,
@@ -123,6 +125,7 @@ impl Writer {
             is_reviewed: false,
             takeover_watch: Watch::default(),
             now,
+            source_clock: None,
             state_changed: state.is_none() || state_writer.is_unsettled(),
             state_writer,
             state: state.unwrap_or_else(|| State::new(rng)),
@@ -150,6 +153,10 @@ impl Writer {
             status,
             scratch: Default::default(),
         })
+    }
+
+    pub fn report_source_time(&self, time: SourceTime) {
+        self.status.source_time(time, self.now.instant);
     }
 
     pub fn state(&self) -> &State {

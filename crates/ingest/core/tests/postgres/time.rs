@@ -178,3 +178,19 @@ async fn the_first_commit_after_a_jump_is_held() {
     clock.0.store(0, Relaxed);
     rig.assert_serves("all", &truth()).await;
 }
+
+#[tokio::test]
+async fn a_lead_of_a_few_seconds_serves_no_row_that_has_ended() {
+    let (mut rig, clock) = (Rig::start(POSTS, &config()).await, Arc::new(Skewed::default()));
+    rig.host = clock.clone();
+    rig.change_leader().await;
+    rig.catch_up().await;
+    rig.at_every_checkpoint(|published| assert_eq!(published.served("all").count(), 0));
+    for lead in [3, 5, 7] {
+        clock.0.store(-lead, Relaxed);
+        rig.sql(&format!("INSERT INTO posts VALUES ({lead}, 'ended', '-infinity', now() - interval '1 us')"));
+        rig.write_checkpoint("tablet", None).await;
+    }
+    clock.0.store(0, Relaxed);
+    rig.assert_serves("all", &truth()).await;
+}

@@ -173,6 +173,7 @@ impl Transactions {
         let (Some(first), Some(last)) = (changes.first(), changes.last()) else { return Ok(()) };
         let begin = CommitId { position: first.time.into(), id, time: last.wall };
         self.horizon = self.horizon.max(last.time);
+        self.events.extend(self.is_open.then_some(Event::Time(last.wall)));
         let (mut lacking, mut current) = (BTreeMap::<_, Ids>::new(), None::<(Arc<TableName>, _)>);
         for Change { name, kind, wall, bytes, .. } in changes {
             if !current.as_ref().is_some_and(|(current, _)| Arc::ptr_eq(current, &name)) {

@@ -336,3 +336,21 @@ async fn on_mongodb_other_traffic_is_left_on_the_server_and_markers_keep_their_p
     assert_eq!(order, "row the same ".repeat(3) + "last ");
     assert!(sent(&rig).await - before < 1 << 20);
 }
+
+/// The log checks each document's `written`.
+#[tokio::test]
+#[ignore = "needs MongoDB"]
+async fn on_mongodb_a_transaction_that_takes_in_later_commits_takes_their_time() {
+    let mut rig = Rig::on(short_history().await, &["t"]).await;
+    let table = rig.table("t");
+    table.insert_many(accounts(0..2, 10)).await.unwrap();
+    rig.catch_up().await;
+    rig.stream = None;
+    transfer(&table, 0..2).await;
+    table.insert_many(accounts(2..9000, 1000)).await.unwrap();
+    rig.outlast_history().await;
+    let stamp = table.update_one(doc! {"_id": -1}, doc! {"$currentDate": {"written": true}});
+    stamp.upsert(true).await.unwrap();
+    rig.resume().await;
+    rig.assert_holds("t").await;
+}

@@ -71,6 +71,8 @@ pub struct Log {
     pub recopies: Vec<String>,
     pub schema_changes: usize,
     pub open: Option<CommitId>,
+    /// The last that the stream has given.
+    time: Option<std::time::SystemTime>,
     position: Position,
     cursor: String,
     names: HashMap<ObjectId, String>,
@@ -225,15 +227,21 @@ impl Log {
         match event {
             Event::Begin(begin) => {
                 assert!(begin.position >= self.position);
-                self.open = Some(begin);
+                (self.open, self.time) = (Some(begin), Some(begin.time));
             }
+            Event::Time(time) => self.time = Some(time),
             Event::Commit { end: position, cursor } | Event::Idle { position, cursor } => {
                 assert!(position > self.open.map_or(self.position, |begin| begin.position));
                 (self.position, self.cursor) = (position, cursor.unwrap().to_string());
                 self.commits.extend(self.open.take().map(|_| self.tables.clone()));
             }
             Event::Declare { table, name, .. } => _ = self.names.insert(table, name.name),
-            Event::Update { table, new, .. } => self.table(table).extend([row(&new)]),
+            Event::Update { table, new, .. } => {
+                let (key, document) = row(&new);
+                let written = document.get_datetime("written").ok().map(|it| it.to_system_time());
+                assert!(written <= self.time, "a change of {written:?} came under {:?}", self.time);
+                self.table(table).insert(key, document);
+            }
             Event::Delete { table, old } => _ = self.table(table).remove(&key(old.tuple())),
             Event::Truncate { tables } => tables.into_iter().for_each(|table| self.table(table).clear()),
             Event::Recopy { tables, .. } => {
