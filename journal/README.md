@@ -488,3 +488,4 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [The tabs' time limits for a snapshot added up](bug-the-tabs-time-limits-added-up.md)
 - [A node whose disk hung counted as working](bug-a-hung-disk-counted-as-working.md)
 - [Wrong clocks gave rows out, and took them away](bug-three-clocks-decided-grants.md)
+- [Limits counted the wrong copies](bug-limits-counted-the-wrong-copies.md)

@@ -236,6 +236,13 @@ impl Deploys {
         let (now_ms, deadline) = (writer.now.unix_ms(), standby::deadline(writer, self.standby_time));
         let (takeovers, mut repaired) = std::mem::take(&mut self.takeovers).carry_out(writer);
         repaired.extend(upgrade::repair_kept_buckets(writer, &self.rules));
+        for id in writer.state_mut().left_out.take_crowded() {
+            if writer.state().tables.contains_key(&id) {
+                let table = writer.state_mut().tables.edit(id);
+                table.require(CopyReason::Repair, "a large row had no room under both sync configs at once");
+                repaired.push(id);
+            }
+        }
         let catalog = writer.state_mut().configs.activate(&takeovers, now_ms, deadline);
         let catalog = catalog.expect("a config is pending");
         self.switch = Some((catalog.version, repaired));

@@ -90,6 +90,11 @@ impl<'a> Draft<'a> {
         self.object_type.unwrap_or(table)
     }
 
+    pub(super) fn has_same_row(&self, other: &Self) -> bool {
+        (self.object_type, self.object_id) == (other.object_type, other.object_id)
+            && (std::ptr::eq(self.data, other.data) || self.data == other.data)
+    }
+
     /// Sorts as an [`OutputKey`](crate::index::record::OutputKey) does.
     pub(super) fn place(&self, parameters: &'a str) -> (DefinitionId, &'a str, Option<&'a str>, &'a str) {
         (self.definition, parameters, self.object_type, self.object_id)

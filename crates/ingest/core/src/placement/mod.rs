@@ -8,6 +8,7 @@ mod drafts;
 mod links;
 
 use std::cell::OnceCell;
+use std::collections::BTreeSet;
 
 use bucketsync_model::Period;
 use bucketsync_row_index::{Key, Value};
@@ -18,8 +19,8 @@ pub use self::links::{Link, Links, unfinished_rows};
 use crate::IndexError;
 use crate::index::marks::{Mark, Marks};
 use crate::index::record::DefinitionId;
-use crate::rows::layout::Room;
 use crate::rows::outputs::Outputs;
+use crate::rows::room::{Room, TOO_LARGE};
 use crate::rows::rules::Rules;
 
 /// A user's first grants each give the bucket of what is shared, which all who share it read. Later ones copy its rows into the
@@ -29,6 +30,8 @@ const DIRECT_GRANTS: u64 = 64;
 const MAX_SHARES: usize = 250;
 const MAX_SHARED_ROWS: u64 = 100;
 const MAX_SHARED_BYTES: usize = 4 << 20;
+/// What a byte of a copy's names counts for among those, since a row has less room for names.
+const NAME_WEIGHT: usize = 4;
 /// Under one key, which should have one.
 const MAX_PARENTS: usize = 1000;
 /// That one row reads. Its record names each, in 17 bytes, and has to fit an entry.
@@ -37,7 +40,6 @@ const MAX_LINKS: usize = 250_000;
 const TOO_MANY_LINKS: &str = "its joins lead through over 250,000 different keys";
 const TOO_MANY_PARENTS: &str = "over 1,000 different rows have the key by which children find it";
 const TOO_LONG: &str = "its bucket's parameters are over 8 KiB";
-const TOO_LARGE: &str = "its copies in all its buckets add up to over 30 MiB, or 4 MiB of names";
 
 type Result<T = ()> = std::result::Result<T, IndexError>;
 
@@ -66,6 +68,8 @@ pub struct Placement {
     pub results: Vec<(Key, String)>,
     /// The shares that this row has made too costly to copy.
     pub closes: Vec<(DefinitionId, Key)>,
+    /// What shares have had copied so far, for the other configs and for the active one.
+    shared_bytes: [usize; 2],
     /// Why some outputs are left out, and of which definitions.
     pub failures: Vec<(&'static str, DefinitionId)>,
 }
@@ -73,7 +77,8 @@ pub struct Placement {
 impl Placer<'_> {
     /// The drafts must be sorted.
     pub fn place(&self, drafts: &[Draft], mut room: Room) -> Result<Placement> {
-        let (mut placement, mut placed) = (Placement::default(), Vec::new());
+        let (mut placement, mut placed) = (Placement::default(), Vec::<(&Draft, String, _)>::new());
+        let mut last_in = foldhash::HashMap::default();
         for draft in drafts.iter().filter(|it| it.period.contains(self.clock)) {
             let Some(target) = self.rules.target(draft.definition) else { continue };
             let is_full = placement.failures.last() == Some(&(TOO_LARGE, draft.definition))
@@ -81,7 +86,22 @@ impl Placer<'_> {
             if !self.is_filed(draft, drafts, &mut placement)? || is_full {
                 continue;
             }
-            for parameters in self.follow(draft, &mut placement)? {
+            let (config, hops) = (
+                usize::from(target.is_active),
+                &self.rules.joins().query(draft.definition, draft.query).hops,
+            );
+            let is_shared = hops.iter().any(|(definition, _)| self.is_share(*definition));
+            for parameters in self.follow(draft, placement.shared_bytes[config], &mut placement)? {
+                // The drafts of an array's elements may lead to one bucket.
+                if drafts.len() > 1 && !hops.is_empty() {
+                    let earlier = last_in.insert((draft.definition, draft.query, parameters.clone()), draft);
+                    if earlier.is_some_and(|it| it.has_same_row(draft)) {
+                        continue;
+                    }
+                }
+                if is_shared {
+                    placement.shared_bytes[config] += cost_of_copy(draft, &parameters);
+                }
                 let names = [&target.prefix, &parameters, draft.object_type(self.table), draft.object_id];
                 // A denial must not miss a row of its lookup.
                 if parameters.len() > MAX_PARAMETER_BYTES {
@@ -121,11 +141,11 @@ impl Placer<'_> {
     }
 
     /// The parameters of each bucket that the draft's joins lead to.
-    fn follow(&self, draft: &Draft, placement: &mut Placement) -> Result<Vec<String>> {
+    fn follow(&self, draft: &Draft, shared_bytes: usize, placement: &mut Placement) -> Result<Vec<String>> {
         let mut reached = vec![draft.parameters.to_owned()];
         for (definition, hop) in &self.rules.joins().query(draft.definition, draft.query).hops {
-            let is_share = self.rules.joins().role(*definition) != Some(Role::Parent);
-            let (mut next, mut room) = (Vec::new(), Room::default());
+            let is_share = self.is_share(*definition);
+            let (mut next, mut room, mut bytes) = (BTreeSet::new(), Room::default(), shared_bytes);
             for parameters in &reached {
                 let key = Key::link(self.seed, *definition, &hop.key(parameters));
                 if !placement.links.has_room(key, MAX_LINKS) {
@@ -135,27 +155,33 @@ impl Placer<'_> {
                 placement.marks.push(Mark::Reads(key));
                 let link = self.link(key, &mut placement.links)?;
                 let readers = link.count + u64::from(!self.marks.has(Mark::Reads(key)));
-                let is_costly =
-                    readers > MAX_SHARED_ROWS || link.results.len() * draft.data.len() > MAX_SHARED_BYTES;
+                let cost = || link.results.iter().map(|(it, _)| cost_of_copy(draft, it)).sum::<usize>();
                 if link.is_closed || link.results.is_empty() {
                     continue;
                 }
-                if is_share && is_costly {
+                if is_share && (readers > MAX_SHARED_ROWS || bytes + cost() > MAX_SHARED_BYTES) {
                     placement.closes.push((*definition, key));
-                } else {
-                    let start = next.len();
-                    next.extend(link.results.iter().flat_map(|(result, _)| hop.apply(parameters, result)));
-                    if !next[start..].iter().all(|it| room.take([it], "")) {
+                    continue;
+                }
+                for found in link.results.iter().flat_map(|(result, _)| hop.apply(parameters, result)) {
+                    if next.contains(&found) {
+                        continue;
+                    }
+                    if !room.take([&found], "") {
                         placement.failures.push((TOO_LARGE, draft.definition));
                         return Ok(Vec::new());
                     }
+                    bytes += cost_of_copy(draft, &found);
+                    next.insert(found);
                 }
             }
-            next.sort_unstable();
-            next.dedup();
-            reached = next;
+            reached = Vec::from_iter(next);
         }
         Ok(reached)
+    }
+
+    fn is_share(&self, link: DefinitionId) -> bool {
+        self.rules.joins().role(link) != Some(Role::Parent)
     }
 
     /// Whether the draft goes into its definition. If that is a link, it becomes a member.
@@ -288,4 +314,9 @@ impl Placer<'_> {
     fn link<'l>(&self, key: Key, links: &'l mut Links) -> Result<&'l Link> {
         links.get(key, self.read)
     }
+}
+
+/// Towards [`MAX_SHARED_BYTES`]. Its bucket's prefix and its op's own bytes are taken to be 100.
+fn cost_of_copy(draft: &Draft, parameters: &str) -> usize {
+    draft.data.len() + NAME_WEIGHT * (100 + parameters.len() + draft.object_id.len())
 }

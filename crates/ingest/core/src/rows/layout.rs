@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use bucketsync_model::Period;
 use bucketsync_row_index::{Key, TableId};
 use bucketsync_rules::Scratch;
 use bucketsync_rules::{MAX_PARAMETER_BYTES, UNKNOWN_KEY, UNKNOWN_ROW};
@@ -18,17 +19,12 @@ use crate::rows::decode::decode_row;
 use crate::rows::left_out::Omission;
 use crate::rows::new_row::NewRow;
 use crate::rows::outputs::{Output, Outputs};
+use crate::rows::room::{CROWDED, DraftRoom, Room, TOO_LARGE};
 use crate::rows::rules::{Binding, Rules};
 use crate::table::SyncedTable;
 
-// One row's ops and index changes must fit in one entry of 64 MiB: its data, its kept values, and its names
-// three times over (the PUTs, the REMOVEs of its last version, and its record).
 const MAX_VALUE_BYTES: usize = 15 << 20;
 const MAX_KEPT_BYTES: usize = 16 << 20;
-const MAX_DATA_BYTES: usize = 30 << 20;
-const MAX_NAME_BYTES: usize = 4 << 20;
-/// Roughly what an op takes besides its strings.
-const OP_OVERHEAD_BYTES: usize = 64;
 
 /// Postgres moves values out of line, largest first, once a row passes 2 kB. We guess from the text, with a
 /// margin; [`SyncedTable::keeps_every_value`] covers a wrong guess.
@@ -123,36 +119,6 @@ impl Evaluated {
             omission,
             lapsed,
         }
-    }
-}
-
-/// What a row's further outputs may take.
-pub struct Room {
-    data_bytes: usize,
-    name_bytes: usize,
-}
-
-impl Default for Room {
-    fn default() -> Self {
-        Self { data_bytes: MAX_DATA_BYTES, name_bytes: MAX_NAME_BYTES }
-    }
-}
-
-impl Room {
-    /// Returns false, and takes nothing, if the output does not fit.
-    pub fn take<const N: usize>(&mut self, names: [&str; N], data: &str) -> bool {
-        let name_bytes = OP_OVERHEAD_BYTES + names.map(str::len).iter().sum::<usize>();
-        let fits = data.len() <= self.data_bytes && name_bytes <= self.name_bytes;
-        if fits {
-            self.data_bytes -= data.len();
-            self.name_bytes -= name_bytes;
-        }
-        fits
-    }
-
-    /// For the row's drafts, which count as a copy.
-    pub fn set_aside(&mut self, bytes: usize) {
-        self.data_bytes = self.data_bytes.saturating_sub(bytes);
     }
 }
 
@@ -306,12 +272,16 @@ impl Layout {
             self.columns[index].is_read && (is_unkeyed || kept(fields.all[index]) == Some(Kept::Oversized))
         };
         let oversized: SmallVec<[usize; 4]> = (0..self.columns.len()).filter(is_oversized).collect();
-        let (mut failure, mut room) = (None, Room::default());
+        let (mut failure, mut is_crowded, mut room) = (None, false, Default::default());
         let unknown: SmallVec<[usize; 4]> = oversized.iter().chain(&fields.missing).copied().collect();
+        // The active config comes first, so no other takes its room.
         for binding in &self.bindings {
             if let Err(why) = self.run_queries(binding, key, fields, &unknown, &mut room, scratch, out)
                 && !fields.missing.iter().any(|&index| binding.table.reads()[index])
             {
+                let waits = !binding.is_active && self.bindings.len() > 1 && why == TOO_LARGE;
+                let why = if waits { CROWDED.into() } else { why };
+                is_crowded |= waits;
                 let (_, definitions) = failure.get_or_insert((why, Vec::new()));
                 definitions.extend(binding.definitions());
             }
@@ -319,7 +289,7 @@ impl Layout {
         let omission = failure.map(|(why, definitions)| {
             let why = if is_unkeyed { "its key is not valid text".into() } else { why };
             let message = format!("{} is left out: {why}", self.describe_row(fields));
-            Box::new(Omission { message, definitions })
+            Box::new(Omission { message, definitions, is_crowded })
         });
         let kept = self.values_to_keep(fields);
         let is_hashed = self.keeps_values
@@ -378,7 +348,7 @@ impl Layout {
         key: Key,
         fields: &Fields,
         unknown: &[usize],
-        room: &mut Room,
+        (room, draft_room): &mut (Room, DraftRoom),
         scratch: &mut Scratch,
         out: &mut Outputs,
     ) -> Result<(), String> {
@@ -400,10 +370,14 @@ impl Layout {
         let evaluated = table.evaluate_for_all_time(&row, unknown, scratch, |period, output| {
             let Some(target) = &targets[output.definition] else { return };
             let names = [&target.prefix, output.parameters, output.object_type, output.object_id];
+            let mut fits = || match output.is_joined || period != Period::ALWAYS {
+                true => draft_room.take(names, output.data, out.ends_with(output.data)),
+                false => room.take(names, output.data),
+            };
             if output.data.len() > MAX_VALUE_BYTES || output.parameters.len() > MAX_PARAMETER_BYTES {
                 outcome = Err("its data is over 15 MiB, or its bucket's parameters are over 8 KiB");
-            } else if !room.take(names, output.data) {
-                outcome = Err("its copies in all its buckets add up to over 30 MiB, or 4 MiB of names");
+            } else if !fits() {
+                outcome = Err(TOO_LARGE);
             } else {
                 return out.push_during(period, key, &self.name.name, target, output);
             }

@@ -21,6 +21,8 @@ pub struct Omission {
     pub message: String,
     /// The definitions that it may be missing from.
     pub definitions: Vec<DefinitionId>,
+    /// Whether a config that is not active found no room beside another.
+    pub is_crowded: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -33,16 +35,25 @@ struct TableRows {
     named: BTreeMap<u128, String>,
     /// Every definition that one of the rows may be missing from.
     definitions: BTreeSet<DefinitionId>,
+    /// As [`Omission::is_crowded`], for any of the rows. Absent if release 0.4.0 left them out, which counted some copies twice.
+    #[serde(default)]
+    is_crowded: Option<bool>,
 }
 
 impl LeftOut {
     /// Follows a row whose record did or did not say that it was left out. Returns whether anything changed.
     pub fn update(&mut self, key: Key, was_left_out: bool, now: Option<&Omission>) -> bool {
-        let rows = self.0.entry(key.table()).or_default();
+        let rows = self
+            .0
+            .entry(key.table())
+            .or_insert_with(|| TableRows { is_crowded: Some(false), ..TableRows::default() });
         rows.count = (rows.count + u64::from(now.is_some())).saturating_sub(was_left_out.into());
         let mut is_changed = was_left_out != now.is_some();
         let name = rows.named.remove(&key.bits());
-        if let Some(Omission { message, definitions }) = now {
+        if let Some(Omission { message, definitions, is_crowded }) = now {
+            if *is_crowded && rows.is_crowded == Some(false) {
+                (rows.is_crowded, is_changed) = (Some(true), true);
+            }
             for &definition in definitions {
                 is_changed |= rows.definitions.insert(definition);
             }
@@ -57,10 +68,12 @@ impl LeftOut {
         is_changed
     }
 
-    /// A table with a row that was left out of a definition which is gone. The row may be whole in those that remain.
+    /// A table with a row that was left out of a definition which is gone, or by an earlier count. It may fit now.
     pub fn outdated(&self, exists: impl Fn(DefinitionId) -> bool) -> Option<TableId> {
         let mut tables = self.0.iter();
-        tables.find(|(_, rows)| !rows.definitions.iter().all(|&id| exists(id))).map(|(&table, _)| table)
+        tables
+            .find(|(_, rows)| rows.is_crowded.is_none() || !rows.definitions.iter().all(|&id| exists(id)))
+            .map(|(&table, _)| table)
     }
 
     /// Whether a row may be missing from this definition.
@@ -70,7 +83,16 @@ impl LeftOut {
 
     /// Forgets which definitions a table's rows are missing from. All its rows must be due to be evaluated again.
     pub fn forget_definitions(&mut self, table: TableId) {
-        self.0.entry(table).and_modify(|rows| rows.definitions.clear());
+        self.0.entry(table).and_modify(|rows| {
+            rows.definitions.clear();
+            rows.is_crowded.get_or_insert(false);
+        });
+    }
+
+    /// The tables of which a config that was not active may lack rows that fit it. They must be due to be evaluated again.
+    pub fn take_crowded(&mut self) -> Vec<TableId> {
+        let tables = self.0.iter_mut().map(|(&table, rows)| (table, rows.is_crowded.replace(false)));
+        tables.filter(|(_, was_crowded)| *was_crowded != Some(false)).map(|(table, _)| table).collect()
     }
 
     /// A table that is no longer tracked has no rows to miss.

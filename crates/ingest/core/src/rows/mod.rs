@@ -10,4 +10,5 @@ pub mod new_row;
 pub mod outputs;
 pub mod overlaps;
 pub mod prepare;
+pub mod room;
 pub mod rules;

@@ -93,9 +93,7 @@ impl Outputs {
     ) {
         // A row that goes to several buckets usually has the same data in each.
         let data = match self.spans.last() {
-            Some(last) if slice(&self.text, last.data.start, last.data.end) == output.data => {
-                last.data.clone()
-            }
+            Some(last) if self.ends_with(output.data) => last.data.clone(),
             _ => self.append(output.data),
         };
         let [prefix, parameters, object_type, object_id] =
@@ -117,6 +115,11 @@ impl Outputs {
         };
         spans.digest = spans.view(&self.text).row.digest();
         self.spans.push(spans);
+    }
+
+    /// Whether the last output has this data.
+    pub fn ends_with(&self, data: &str) -> bool {
+        self.spans.last().is_some_and(|last| slice(&self.text, last.data.start, last.data.end) == data)
     }
 
     /// Ends the row whose first output was number `start`, and returns its outputs' numbers.

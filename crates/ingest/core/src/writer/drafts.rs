@@ -4,6 +4,7 @@ use std::mem::take;
 use std::sync::Arc;
 
 use bucketsync_row_index::{Key, Value};
+use bucketsync_rules::DefinitionKind;
 use itertools::Itertools;
 use smallvec::SmallVec;
 
@@ -12,10 +13,10 @@ use super::{EarlierRecords, Writer};
 use crate::index::marks::{Mark, Marks};
 use crate::index::record::{DefinitionId, RowRecord};
 use crate::placement::{Draft, Placement, Placer};
-use crate::rows::layout::Room;
 use crate::rows::left_out::Omission;
 use crate::rows::new_row::NewRow;
 use crate::rows::outputs::Output;
+use crate::rows::room::{CROWDED, DraftRoom, Room, TOO_LARGE};
 use crate::rows::rules::Rules;
 use crate::stop::Result;
 
@@ -57,8 +58,43 @@ impl Writer {
         stored: &RowRecord,
         new: NewRow<'a, impl Iterator<Item = Output<'a>>>,
     ) -> Result<PlacedRow<'a>> {
+        let NewRow { outputs, kept, omission, lapsed, .. } = new;
+        let outputs = Vec::from_iter(outputs.filter(|it| rules.joins().has(it.place.definition)));
+        let place = |unplaced| {
+            let new = NewRow { kept, omission, lapsed, ..NewRow::none() };
+            self.place_without(rules, table, key, stored, new.with_outputs(outputs.iter().copied()), unplaced)
+        };
+        let placed = place(&[])?;
+        if placed.placement.failures.iter().all(|(why, _)| *why != TOO_LARGE)
+            && DraftRoom::holds(placed.drafts.len())
+        {
+            return Ok(placed);
+        }
+        // The data of other configs gives way to that of the active one.
+        let synced = outputs.iter().filter(|it| !it.row.object_type.is_empty()).map(|it| it.place.definition);
+        let drafted = placed.marks.drafted.iter().map(|&(definition, _)| definition);
+        let is_data = |id: &_| rules.definition(*id).is_some_and(|(_, it)| it.kind == DefinitionKind::Data);
+        let (served, others): (Vec<_>, Vec<_>) = (synced.chain(drafted).sorted().dedup().filter(is_data))
+            .partition(|&id| rules.target(id).is_some_and(|it| it.is_active));
+        let crowded = Vec::from_iter(others.iter().map(|&id| (CROWDED, id)));
+        let placed = if crowded.is_empty() { placed } else { place(&crowded)? };
+        let all = Vec::from_iter(served.iter().map(|&id| (TOO_LARGE, id)).chain(crowded.iter().copied()));
+        if DraftRoom::holds(placed.drafts.len()) { Ok(placed) } else { place(&all) }
+    }
+
+    /// `unplaced` are the definitions that the row is left out of, each after the reason.
+    fn place_without<'a>(
+        &self,
+        rules: &Rules,
+        table: &str,
+        key: Key,
+        stored: &RowRecord,
+        new: NewRow<'a, impl Iterator<Item = Output<'a>>>,
+        unplaced: &[(&'static str, DefinitionId)],
+    ) -> Result<PlacedRow<'a>> {
+        let is_placed = |definition| unplaced.iter().all(|it| it.1 != definition);
         let (joins, clock, earlier) = (rules.joins(), self.progress.clock, Marks::decode(stored.marks)?);
-        let mut plain = Vec::from_iter(new.outputs.filter(|it| joins.has(it.place.definition)));
+        let mut plain = Vec::from_iter(new.outputs.filter(|it| is_placed(it.place.definition)));
         // The drafts of definitions that were not evaluated go on following their parents.
         let (mut carried, mut untouched): (Vec<DefinitionId>, Vec<_>) =
             new.lapsed.iter().partition(|it| earlier.hash_of(**it).is_some());
@@ -72,7 +108,9 @@ impl Writer {
         let mut edited = Vec::new();
         let mut drafts = Draft::decode(&stored_drafts, joins, &mut edited)?;
         untouched.extend(edited.iter().filter(|it| carried.contains(it)));
-        drafts.retain(|it| carried.contains(&it.definition) && !edited.contains(&it.definition));
+        drafts.retain(|it| {
+            carried.contains(&it.definition) && is_placed(it.definition) && !edited.contains(&it.definition)
+        });
 
         // A rival's copy may have to be put again whenever another is.
         let is_contested =
@@ -87,7 +125,11 @@ impl Writer {
         drafts = drafts.into_iter().filter_map(|it| it.after(clock)).collect();
         drafts.sort_unstable();
 
-        let mut marks = Marks { is_contested, is_left_out: new.omission.is_some(), ..Marks::default() };
+        let mut marks = Marks {
+            is_contested,
+            is_left_out: new.omission.is_some() || !unplaced.is_empty(),
+            ..Marks::default()
+        };
         marks
             .drafted
             .extend(earlier.drafted.iter().copied().filter(|it| ends.iter().any(|end| end.0 == it.0)));
@@ -107,7 +149,7 @@ impl Writer {
         plain
             .iter()
             .for_each(|it| _ = room.take([it.bucket, it.row.object_type, it.row.object_id], it.row.data));
-        room.set_aside(kept.len());
+        room.set_aside(kept.len() + new.kept.len());
 
         let read = &|key: Key| self.overlay.get(key.into());
         let placer = Placer {
@@ -130,15 +172,18 @@ impl Writer {
             marks.marks.dedup();
         }
         let mut omission = new.omission.cloned();
-        for &(why, definition) in &placement.failures {
-            let name = drafts.iter().find(|it| it.definition == definition);
+        for &(why, definition) in placement.failures.iter().chain(unplaced) {
+            let name = drafts.iter().find(|it| it.definition == definition).or(drafts.first());
             let name =
                 name.map_or("", |it| if it.object_id.is_empty() { it.parameters } else { it.object_id });
             let omit = || Omission {
                 message: format!("row ({name:.200}) of {table} is left out: {why}"),
                 definitions: Vec::new(),
+                is_crowded: false,
             };
-            omission.get_or_insert_with(omit).definitions.push(definition);
+            let omission = omission.get_or_insert_with(omit);
+            omission.definitions.push(definition);
+            omission.is_crowded |= why == CROWDED;
         }
         Ok(PlacedRow { plain, placement, earlier, marks, drafts: kept, omission, untouched })
     }
@@ -170,7 +215,7 @@ impl Writer {
         let drafted = Marks::decode(stored.marks)?.drafted.into_iter().map(|(definition, _)| definition);
         let all = Vec::from_iter(drafted.chain(stored.outputs.iter().map(|it| it.place.definition)).dedup());
         let mut row = self.place(rules, &table, key, &stored, NewRow { lapsed: &all, ..NewRow::none() })?;
-        row.marks.is_left_out = row.earlier.is_left_out;
+        row.marks.is_left_out |= row.earlier.is_left_out;
         let record = RowRecord { outputs: SmallVec::new(), ..stored };
         let marks = row.marks.marks.len();
         self.write_placed(rules, &table, key, &stored, (record, &[]), row).map(|_| marks)

@@ -123,3 +123,78 @@ async fn a_value_that_cannot_be_printed_leaves_out_only_its_row() {
         assert_eq!(messages(&rig), [""; 0]);
     }
 }
+
+const WIDELY_READ: &str = "
+    CREATE TABLE members (id serial PRIMARY KEY, who text, crew int);
+    CREATE TABLE orders (id int PRIMARY KEY, crew int);
+    CREATE TABLE shares (id serial PRIMARY KEY, folder int, crew int);
+    CREATE TABLE filings (id serial PRIMARY KEY, folder int, note int);
+    CREATE TABLE notes (id int PRIMARY KEY, order_id int, readers text[], folders int[], title text, body text,
+        until timestamptz);
+    INSERT INTO orders VALUES (1, 1);";
+const MY_CREWS: &str = "crew IN (SELECT crew FROM members WHERE who = auth.user_id())";
+
+fn notes_where(columns: &str, condition: &str) -> String {
+    format!(
+        "config: {{edition: 3}}\nstreams:\n  notes:\n    query: SELECT {columns} FROM notes WHERE {condition}\n"
+    )
+}
+
+fn note(readers: u32, bytes: u32) -> String {
+    format!(
+        "INSERT INTO notes SELECT 1, 1, array_agg('u' || n), array_agg(n), 'title', repeat('x', {bytes}),
+             now() + interval '9 min' FROM generate_series(1, {readers}) n;"
+    )
+}
+
+/// How many copies of the note are served, once none is said to be left out.
+async fn copies(rig: &Rig) -> usize {
+    rig.catch_up().await;
+    assert_eq!(messages(rig), [""; 0]);
+    rig.disks.model.lock().published.served("notes").filter(|(_, row)| row["id"] == 1).count()
+}
+
+#[tokio::test]
+async fn a_timed_row_is_counted_by_the_copies_that_it_has_at_once() {
+    let config = notes_where("id, body", "auth.user_id() IN readers AND until > now()");
+    for (readers, bytes) in [(500, 25_000), (1, 11_000_000), (8000, 1)] {
+        let rig = Rig::start(&format!("{WIDELY_READ}{}", note(readers, bytes)), &config).await;
+        assert_eq!(copies(&rig).await, readers as usize);
+    }
+}
+
+#[tokio::test]
+async fn many_paths_to_a_bucket_count_as_one_copy() {
+    let shares = "INSERT INTO shares (folder, crew) SELECT f, c FROM generate_series(1, 300) f, generate_series(1, 240) c;";
+    let config = notes_where("id", &format!("folders && (SELECT folder FROM shares WHERE {MY_CREWS})"));
+    let rig = Rig::start(&format!("{WIDELY_READ}{shares}"), &config).await;
+    rig.sql(&note(300, 1));
+    assert_eq!(copies(&rig).await, 300 + 240);
+}
+
+#[tokio::test]
+async fn a_chain_of_shares_stops_copying_before_it_runs_out_of_room() {
+    let shares = "INSERT INTO shares (folder, crew) SELECT n % 12, n FROM generate_series(1, 360) n;
+        INSERT INTO filings (folder, note) SELECT n, 1 FROM generate_series(0, 11) n;";
+    let condition = format!(
+        "id IN (SELECT note FROM filings WHERE folder IN (SELECT folder FROM shares WHERE {MY_CREWS}))"
+    );
+    let rig = Rig::start(&format!("{WIDELY_READ}{shares}"), &notes_where("id, body", &condition)).await;
+    rig.sql(&note(1, 100_000));
+    assert!((1..100).contains(&copies(&rig).await));
+}
+
+#[tokio::test]
+async fn a_deploy_keeps_a_row_that_fits_each_config_but_not_both() {
+    let joined = format!("order_id IN (SELECT id FROM orders WHERE {MY_CREWS})");
+    for (condition, bytes, count) in [("auth.user_id() IN readers", 40_000, 500), (&joined, 14_000_000, 1)] {
+        let schema = format!("{WIDELY_READ}{}", note(500, bytes));
+        let rig = Rig::start(&schema, &notes_where("id, body", condition)).await;
+        assert_eq!(copies(&rig).await, count);
+        rig.at_every_checkpoint(move |it| assert_eq!(it.served("notes").count(), count));
+        rig.deploy(&notes_where("id, body, title", condition)).await;
+        rig.status_until("no problem", |it| it.problems.is_empty() && it.copy.is_none()).await;
+        assert_eq!(copies(&rig).await, count);
+        assert!(rig.disks.model.lock().published.served("notes").all(|(_, row)| row["title"] == "title"));
+    }
+}
