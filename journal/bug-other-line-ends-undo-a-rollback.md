@@ -15,3 +15,12 @@ texts are gone, and disagrees with older nodes during an upgrade.
 line breaks. That is 109 hashes for a lookup, when a node starts or a cluster is founded. No stored format changes.
 
 **Test.** `a_file_that_differs_only_in_line_ends_does_not_undo_a_rollback`.
+
+## What that fix missed
+A model that tested it found three gaps. It had taught only a node's offer about spellings.
+
+- `deploy` and the history still compared bytes. A restart with `!file` and a deploy of the same file made two versions, and `rollback` went from one to the other. Both now use `is_same_text`.
+- The fix made a leak of its own. An ignored respelling became the node's previous file, which then no longer matched the last deploy, so an edit back was ignored. The cluster now notes such spellings.
+- A lost config was matched by its exact hash if the offer came before the recovery's plan. `ConfigMark::is_of` knows spellings, so the offer no longer rewrites the hash.
+
+Hashing a normal form everywhere would be simpler, but nodes and the source's record keep the hashes of released versions. The test is `another_spelling_is_no_new_version_and_can_be_edited_back`.

@@ -17,7 +17,7 @@ const MAX_FINAL_LINE_BREAKS: usize = 8;
 /// The hashes by which a text may be known, its own first. Editors, checkouts, shells and `!file` change its line ends, its
 /// byte order mark and the line breaks at its end, none of which has a meaning.
 pub fn spellings(config: &str) -> Vec<u64> {
-    let bare = config.trim_start_matches('\u{feff}').trim_end_matches(['\r', '\n']);
+    let bare = bare(config);
     let unix = bare.replace("\r\n", "\n");
     let windows = unix.replace('\n', "\r\n");
     let mut hashes = vec![config_hash(config)];
@@ -29,6 +29,15 @@ pub fn spellings(config: &str) -> Vec<u64> {
         }
     }
     hashes
+}
+
+/// Whether two texts are [spellings] of one config.
+pub fn is_same_text(a: &str, b: &str) -> bool {
+    bare(a).lines().eq(bare(b).lines())
+}
+
+fn bare(config: &str) -> &str {
+    config.trim_start_matches('\u{feff}').trim_end_matches(['\r', '\n'])
 }
 
 /// A node's file, as its [hash](config_hash).
@@ -51,6 +60,9 @@ pub struct ConfigFiles {
     /// The hash and the version of the last deploy, if a node's file made it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub file_deploy: Option<(u64, u64)>,
+    /// The other spellings of that text which nodes have offered since.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    respellings: Vec<u64>,
     /// Whether `file_deploy` is known.
     #[serde(default)]
     pub keeps_file_deploy: bool,
@@ -77,7 +89,8 @@ impl ConfigFiles {
         // A node that was away may go from the same text to one that has since been undone. One that last started under an
         // earlier release has kept no version.
         let undoes = |(hash, version)| {
-            (previous == hash || was_refused(previous)) && previous_version.is_none_or(|it| it >= version)
+            (previous == hash || self.respellings.contains(&previous) || was_refused(previous))
+                && previous_version.is_none_or(|it| it >= version)
         };
         was_refused(file)
             || previous != file && (!self.known.contains(&file) || self.file_deploy.is_some_and(undoes))
@@ -103,6 +116,15 @@ impl ConfigFiles {
         self.note(hash);
         self.file_deploy = file_version.map(|version| (hash, version));
         self.keeps_file_deploy = true;
+        self.respellings.clear();
+    }
+
+    /// A node keeps the hash of this text as its previous file, although nothing was deployed.
+    pub fn note_offer(&mut self, config: &str) {
+        let hashes = spellings(config);
+        if self.file_deploy.is_some_and(|(hash, _)| hash != hashes[0] && hashes.contains(&hash)) {
+            remember(&mut self.respellings, hashes[0]);
+        }
     }
 
     pub fn note_refusal(&mut self, file: u64) {

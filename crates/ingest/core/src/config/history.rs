@@ -7,6 +7,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::config::deployed::{Configs, config_hash};
+use crate::config::files::is_same_text;
 use crate::index::json::{decode, encode};
 use crate::{IndexError, RowIndex};
 
@@ -56,7 +57,8 @@ impl ConfigHistory {
         }
         versions.sort_by_key(|it| std::cmp::Reverse(it.version));
         // Any later deploy has replaced the text that the leader went back to.
-        let replaced = versions.iter().find(|it| it.config != versions[0].config).map(|it| &it.version);
+        let replaced =
+            versions.iter().find(|it| !is_same_text(&it.config, &versions[0].config)).map(|it| &it.version);
         let is_last_deploy_undone = configs.undone_versions.iter().max() > replaced;
         Ok(Self { active, pending, lost, is_last_deploy_undone, versions })
     }
@@ -71,7 +73,7 @@ impl ConfigHistory {
         let (newest, earlier) = self.versions.split_first().filter(|_| self.lost.is_none())?;
         let mut called_off = None;
         for each in earlier {
-            match (each.is_unfinished, each.config == newest.config) {
+            match (each.is_unfinished, is_same_text(&each.config, &newest.config)) {
                 (true, true) => {}
                 (true, false) => called_off = called_off.or(Some(each)),
                 (false, true) if called_off.is_none() => {}

@@ -30,7 +30,7 @@ use tokio::time::Instant;
 use self::takeover::Takeovers;
 use crate::api::request::Responder;
 use crate::config::deployed::Configs;
-use crate::config::files::{Offer, spellings};
+use crate::config::files::{Offer, is_same_text, spellings};
 use crate::recorder::Recorder;
 use crate::rows::definition_diff::{Count, DefinitionDiff};
 use crate::rows::rules::{ReaderIndex, Rules};
@@ -302,6 +302,7 @@ impl Deploys {
         let lost = writer.state().identity.recorded.required_config;
         if !lost.map_or(is_news, |lost| spellings(config).contains(&lost.hash)) {
             let version = configs.newest().map_or(0, |newest| newest.version);
+            writer.state_mut().configs.files.note_offer(config);
             if is_news {
                 writer.state_mut().configs.files.note(file);
             }
@@ -312,9 +313,6 @@ impl Deploys {
             );
         }
         let outcome = self.start_deploy(writer, config, IfMissing::Wait);
-        if let (Ok(_), Some(lost)) = (&outcome, &mut writer.state_mut().identity.recorded.required_config) {
-            lost.hash = file;
-        }
         let Configs { files, unchecked_deploys, .. } = &mut writer.state_mut().configs;
         if let (Ok(_), Some(unchecked)) = (&outcome, unchecked_deploys.last_mut()) {
             unchecked.file = Some(file);
@@ -336,7 +334,7 @@ impl Deploys {
         let plan = compile(&writer.state().configs, config, !self.has_earlier_nodes)?;
         let mut warnings = admit(&writer.state().configs, self.schema.as_deref(), &plan, if_missing)?;
         if let Some(newest) = writer.state().configs.newest()
-            && newest.config == config
+            && is_same_text(&newest.config, config)
             && newest.language_revision == plan.revision() as u32
             && self.broken_config.is_none()
         {

@@ -71,7 +71,7 @@ impl ConfigMark {
     }
 
     pub fn is_of(&self, catalog: Option<&Catalog>) -> bool {
-        catalog.is_some_and(|catalog| config_hash(&catalog.config) == self.hash)
+        catalog.is_some_and(|catalog| spellings(&catalog.config).contains(&self.hash))
     }
 }
 

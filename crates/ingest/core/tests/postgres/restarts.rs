@@ -275,3 +275,15 @@ async fn a_file_that_differs_only_in_line_ends_does_not_undo_a_rollback() {
     }
     assert!(rig.offer(WIDE, Some(BY_LIST)).await.started);
 }
+
+#[tokio::test]
+async fn another_spelling_is_no_new_version_and_can_be_edited_back() {
+    let (rig, respelt) = (start_from_file().await, format!("{WIDE}\r\n"));
+    rig.active(rig.offer(WIDE, Some(BY_LIST)).await.version).await;
+    assert!(!rig.offer(&respelt, Some(WIDE)).await.started);
+    let back = rig.offer(BY_LIST, Some(&respelt)).await;
+    assert!(back.started);
+    rig.active(back.version).await;
+    assert!(!rig.begin_deploy(&format!("{BY_LIST}\n")).await.started);
+    assert_eq!(history(&rig).await.previous().unwrap().config, WIDE);
+}
