@@ -489,3 +489,4 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A node whose disk hung counted as working](bug-a-hung-disk-counted-as-working.md)
 - [Wrong clocks gave rows out, and took them away](bug-three-clocks-decided-grants.md)
 - [Limits counted the wrong copies](bug-limits-counted-the-wrong-copies.md)
+- [The archive took a mount point, or a gateway, for its store](bug-the-archive-trusted-what-stood-before-it.md)

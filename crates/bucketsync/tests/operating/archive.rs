@@ -51,7 +51,11 @@ impl Bucket {
             s3.link.refuse(is_away);
             return s3.link.cut();
         }
-        let target = self.path(if is_away { "no-folder" } else { "objects" });
+        self.mount(&self.path(if is_away { "no-folder" } else { "objects" }));
+    }
+
+    /// Has a folder's URL lead here.
+    pub fn mount(&self, target: &std::path::Path) {
         std::os::unix::fs::symlink(target, self.path("next")).unwrap();
         fs::rename(self.path("next"), self.path("link")).unwrap();
     }

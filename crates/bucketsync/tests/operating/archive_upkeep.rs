@@ -86,3 +86,22 @@ async fn the_image_of_a_restore_is_kept_while_a_voter_is_silent() {
     leader.admin(&RESET).await.unwrap();
     assert!(!is_kept());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_share_that_is_unmounted_for_a_while_gets_no_gap() {
+    let bucket = Bucket::folder();
+    let ((cluster, _postgres), mount_point) = (bucket.start(1).await, tempfile::tempdir().unwrap());
+    let newest = || bucket.objects("log").pop().map(|(path, _)| path);
+    bucket.mount(mount_point.path());
+    let is_written = async || {
+        let mut folders = fs::read_dir(&mount_point).unwrap().flatten().map(|it| it.path());
+        let count = |path: &std::path::Path| fs::read_dir(path.join("log")).map_or(0, Iterator::count);
+        (count(mount_point.path()) > 1 || folders.any(|it| count(&it) > 1)).then_some(())
+    };
+    wait_for("segments under the mount point", is_written).await.unwrap();
+    let before = newest();
+    bucket.set_away(false);
+    wait_for("the next segment", async || (newest() != before).then_some(())).await.unwrap();
+    cluster.node(0).kill();
+    bucket.assert_sound(&cluster);
+}

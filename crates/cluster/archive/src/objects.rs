@@ -142,7 +142,7 @@ impl Archive {
         let (mut bytes, mut wanted) = (Vec::new(), GetOptions::new().with_range(wanted));
         loop {
             let found = match self.store()?.get_opts(&name.into(), wanted).await {
-                Err(object_store::Error::NotFound { .. }) => return Err(missing(name)),
+                Err(error) if self.says_missing(&error) => return Err(missing(name)),
                 found => found.map_err(unavailable)?,
             };
             let (Range { start, end }, mut reached) = (found.range.clone(), found.range.start);
@@ -158,6 +158,25 @@ impl Archive {
                 Err(_) if start < reached && reached < end => wanted = same.with_range(Some(reached..end)),
                 Err(error) => return Err(unavailable(error)),
             }
+        }
+    }
+
+    /// A gateway that has lost its route answers 404 too, but without the store's own code.
+    fn says_missing(&self, error: &object_store::Error) -> bool {
+        let has_code = || ["NoSuchKey", "BlobNotFound"].iter().any(|code| error.to_string().contains(code));
+        matches!(error, object_store::Error::NotFound { .. }) && (self.0.uploads.is_none() || has_code())
+    }
+
+    /// A share that has gone leaves a folder that can be written to. So a folder has to show what was last put there.
+    pub(crate) async fn check_is_mounted(&self, last_written: &str) -> Result<()> {
+        if !self.url().starts_with("file://") {
+            return Ok(());
+        }
+        match self.store()?.get_opts(&last_written.into(), GetOptions::new().with_head(true)).await {
+            Err(error) if self.says_missing(&error) => Err(Error::Unavailable(format!(
+                "{last_written} has vanished; check that its share is mounted"
+            ))),
+            found => found.map(drop).map_err(unavailable),
         }
     }
 
@@ -296,6 +315,23 @@ mod tests {
         assert!(matches!(breaking_store(250, 90).get("a").await, Err(Error::Unavailable(_))));
     }
 
+    const NO_SUCH_KEY: &str = "<Error><Code>NoSuchKey</Code></Error>";
+
+    fn reply(status: u16, body: &str) -> Vec<u8> {
+        let length = body.len();
+        format!(
+            "HTTP/1.1 {status} X\r\nconnection: close\r\netag: a\r\ncontent-length: {length}\r\n\r\n{body}"
+        )
+        .into()
+    }
+
+    #[tokio::test]
+    async fn only_the_store_itself_can_say_that_an_object_is_missing() {
+        let get = async |body| fake_store(move |_| reply(404, body)).get("a").await;
+        assert!(matches!(get(NO_SUCH_KEY).await, Err(Error::Damaged(_))));
+        assert!(matches!(get("404 page not found").await, Err(Error::Unavailable(_))));
+    }
+
     #[tokio::test]
     async fn a_chunk_that_is_turned_away_with_a_conflict_is_sent_again() {
         let mut was_missed = false;
@@ -309,7 +345,7 @@ mod tests {
             } else {
                 409
             };
-            format!("HTTP/1.1 {status} X\r\nconnection: close\r\netag: a\r\ncontent-length: 0\r\n\r\n").into()
+            reply(status, if is_read { NO_SUCH_KEY } else { "" })
         });
         archive.put_chunk(0, "chunk".into(), &Default::default()).await.unwrap();
         assert!(archive.uploaded_bytes() > 0);

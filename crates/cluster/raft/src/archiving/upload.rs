@@ -217,7 +217,13 @@ impl Uploader {
             Chain { head: watch::Sender::new(head.filter(|_| is_continued)), new_image: new_image.into() };
         tokio::select! {
             Err(error) = self.ship(leader, &chain, next, source, is_reset) => match error {
-                Error::Fenced if is_reset && chain.head.borrow().is_none() => Err(still_written()),
+                Error::Fenced if is_reset && chain.head.borrow().is_none() => match self.archive.head().await?.header {
+                    // A segment that we had sent before the order has arrived after it.
+                    Ok(Some(head)) if head.lineage == self.storage.log().manifest().lineage && head.term == leader.term() => {
+                        Err(Error::Unavailable("its last segment was still on its way".into()))
+                    }
+                    _ => Err(still_written()),
+                },
                 error => Err(error),
             },
             never = self.renew_when_due(&chain, next) => match never {},
@@ -321,6 +327,9 @@ impl Uploader {
             let new_image = chain.new_image.lock().take_if(|it| it.image.machine_end <= end);
             if end > start || new_image.is_some() || written_at.is_none_or(|at| at.elapsed() >= IDLE_INTERVAL)
             {
+                if let Some(head) = &head {
+                    self.archive.check_has_segment(head.sequence).await?;
+                }
                 starts.push_back((sequence, start));
                 let mut log_bytes = head.as_ref().map_or(0, |head| head.log_bytes) + bytes;
                 let image = new_image.as_ref().map(|PendingImage { image, log_bytes: covered, .. }| {
