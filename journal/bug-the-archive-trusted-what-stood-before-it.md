@@ -3,7 +3,7 @@
 A model found the first two while it tested the archive's upkeep.
 
 **A share that went for 7 s left a gap.** The library makes missing folders, so segments landed under the mount point, and the next went to the share again. Until the audit a minute later, nothing could be
-restored. Before each segment, a folder now has to show the last one. If it does not, the leader reads the head again and goes on from that.
+restored. Before each segment, a folder now has to show the last one. If it does not, the leader reads the head again and goes on from that. I first looked only for its name, and the test failed: both folders had a segment of that number.
 
 Waiting for the share would write nothing under the mount point, but a folder that was really emptied would then never be mended. So the leader writes a whole archive there, as at a first start.
 `erase` does not reach that copy once the share is back, so make the mount point read-only. The test is `a_share_that_is_unmounted_for_a_while_gets_no_gap`.

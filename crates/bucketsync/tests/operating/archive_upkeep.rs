@@ -93,11 +93,7 @@ async fn a_share_that_is_unmounted_for_a_while_gets_no_gap() {
     let ((cluster, _postgres), mount_point) = (bucket.start(1).await, tempfile::tempdir().unwrap());
     let newest = || bucket.objects("log").pop().map(|(path, _)| path);
     bucket.mount(mount_point.path());
-    let is_written = async || {
-        let mut folders = fs::read_dir(&mount_point).unwrap().flatten().map(|it| it.path());
-        let count = |path: &std::path::Path| fs::read_dir(path.join("log")).map_or(0, Iterator::count);
-        (count(mount_point.path()) > 1 || folders.any(|it| count(&it) > 1)).then_some(())
-    };
+    let is_written = async || fs::read_dir(mount_point.path().join("log")).ok()?.nth(1).map(drop);
     wait_for("segments under the mount point", is_written).await.unwrap();
     let before = newest();
     bucket.set_away(false);

@@ -167,19 +167,6 @@ impl Archive {
         matches!(error, object_store::Error::NotFound { .. }) && (self.0.uploads.is_none() || has_code())
     }
 
-    /// A share that has gone leaves a folder that can be written to. So a folder has to show what was last put there.
-    pub(crate) async fn check_is_mounted(&self, last_written: &str) -> Result<()> {
-        if !self.url().starts_with("file://") {
-            return Ok(());
-        }
-        match self.store()?.get_opts(&last_written.into(), GetOptions::new().with_head(true)).await {
-            Err(error) if self.says_missing(&error) => Err(Error::Unavailable(format!(
-                "{last_written} has vanished; check that its share is mounted"
-            ))),
-            found => found.map(drop).map_err(unavailable),
-        }
-    }
-
     /// What `parse` makes of each object's name and size. It passes over the objects that are not ours.
     pub(crate) async fn list<T: Send, C: Default + Extend<T>>(
         &self,

@@ -65,6 +65,20 @@ impl Archive {
         self.list(SEGMENTS, |name, _| sequence_of(name)).await
     }
 
+    /// A share that has gone leaves a folder that can be written to. So a folder has to show the segment that the next is to follow.
+    pub async fn check_is_mounted(&self, last: &Header) -> Result<()> {
+        if !self.url().starts_with("file://") {
+            return Ok(());
+        }
+        match self.segment(last.sequence).await {
+            Ok(found) if found.header == *last => Ok(()),
+            Err(error @ Error::Unavailable(_)) => Err(error),
+            _ => Err(Error::Unavailable(
+                "its last segment has vanished; check that its share is mounted".into(),
+            )),
+        }
+    }
+
     async fn segment(&self, sequence: u64) -> Result<Segment> {
         Segment::decode(sequence, &self.get(&segment_name(sequence)).await?)
     }

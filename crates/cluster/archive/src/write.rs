@@ -41,11 +41,6 @@ impl Archive {
         if self.sequences().await?.last() == Some(&sequence) { Ok(()) } else { Err(Error::Fenced) }
     }
 
-    /// Fails if the next segment would not lie beside this one, and so leave a gap.
-    pub async fn check_has_segment(&self, sequence: u64) -> Result<()> {
-        self.check_is_mounted(&segment_name(sequence)).await
-    }
-
     /// Deletes all that is older than `head`, and that it does not need. It must have passed [`Archive::check_head`], but may
     /// have been overtaken since. Nothing is deleted unless the same listings show all that it needs.
     pub async fn collect(&self, head: &Header) -> Result<()> {

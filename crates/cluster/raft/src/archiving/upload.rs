@@ -328,7 +328,7 @@ impl Uploader {
             if end > start || new_image.is_some() || written_at.is_none_or(|at| at.elapsed() >= IDLE_INTERVAL)
             {
                 if let Some(head) = &head {
-                    self.archive.check_has_segment(head.sequence).await?;
+                    self.archive.check_is_mounted(head).await?;
                 }
                 starts.push_back((sequence, start));
                 let mut log_bytes = head.as_ref().map_or(0, |head| head.log_bytes) + bytes;

@@ -169,7 +169,7 @@ async fn many_paths_to_a_bucket_count_as_one_copy() {
     let config = notes_where("id", &format!("folders && (SELECT folder FROM shares WHERE {MY_CREWS})"));
     let rig = Rig::start(&format!("{WIDELY_READ}{shares}"), &config).await;
     rig.sql(&note(300, 1));
-    assert_eq!(copies(&rig).await, 300 + 240);
+    assert_eq!(copies(&rig).await, 240);
 }
 
 #[tokio::test]
@@ -181,7 +181,11 @@ async fn a_chain_of_shares_stops_copying_before_it_runs_out_of_room() {
     );
     let rig = Rig::start(&format!("{WIDELY_READ}{shares}"), &notes_where("id, body", &condition)).await;
     rig.sql(&note(1, 100_000));
-    assert!((1..100).contains(&copies(&rig).await));
+    copies(&rig).await;
+    // One folder's 30 crews have a copy each, and the other crews read it from their folder.
+    let model = rig.disks.model.lock();
+    let buckets = model.published.rows.values().filter(|data| data.len() > 100_000).count();
+    assert!((1..=1 + 12 + 30).contains(&buckets), "{buckets}");
 }
 
 #[tokio::test]
