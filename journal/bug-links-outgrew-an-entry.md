@@ -27,6 +27,8 @@ due rows were all placed before any link's readers, so that list had no bound. A
 A pass takes its links all at once, so a row that it has placed has followed them all, and is skipped. A repair lets the links of a whole step gather for that. A cluster that is stuck has a list of almost 64 MB. That
 is worked off first, and not written again until it has halved.
 
+For 140,000 orders that expire together, a node now writes 104 MB where it wrote 508, and 529 MB for 500,000 (single runs).
+
 ## Cost
 
 A row's record names each link that it reads, so there is a new limit of 250,000 of those. The stuck list takes about 130 MB of memory once. If a share were closed

@@ -112,3 +112,15 @@ async fn a_session_that_the_spool_ends_passes_its_connection_on() {
     };
     rig.until("the rows", has_all).await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a new leader waits for a lock on large objects")]
+async fn known_issue_a_new_leader_waits_for_a_lock_on_large_objects() {
+    let mut rig = Rig::start(ITEMS, BY_LIST).await;
+    rig.stop().await;
+    let locker = rig.postgres.client().await.unwrap();
+    locker.batch_execute("BEGIN; LOCK pg_largeobject").await.unwrap();
+    rig.lead();
+    let caught_up = tokio::time::timeout(std::time::Duration::from_secs(15), rig.catch_up()).await;
+    assert!(caught_up.is_ok(), "known issue: a new leader waits for a lock on large objects");
+}
