@@ -1,7 +1,7 @@
-//! Postgres and the node are restored from one cold backup, which they cannot tell from a reboot.
+//! Postgres and the node are restored together. If that is from images of their disks, they cannot tell it from a reboot.
 
 use bucketsync_client::{Event, Transport};
-use bucketsync_testkit::{Cluster, Node, Postgres};
+use bucketsync_testkit::{Cluster, Node, Postgres, wait_for};
 
 use crate::support::*;
 use crate::upgrade::copy;
@@ -102,4 +102,75 @@ async fn known_issue_a_restore_of_both_sides_undoes_a_deploy() {
     let _postgres = restore(node, postgres, backup).await;
     let active = node.admin(&["config"]).await.unwrap();
     assert!(active.trim() == narrow.trim(), "known issue: the deploy was undone");
+}
+
+/// Deploys a narrower config, and restores the node to before that, beside what `restored` gives in place of Postgres.
+async fn assert_restore_waits_for_a_deploy(
+    cluster: Cluster,
+    lost: Postgres,
+    restored: impl AsyncFnOnce(&Postgres) -> Postgres,
+) {
+    let (node, disk) = (cluster.node(0), tempfile::tempdir().unwrap());
+    node.stop().await.unwrap();
+    copy(&node.data_dir(), disk.path());
+    let mut postgres = restored(&lost).await;
+    node.start().unwrap();
+    node.wait_ready().await.unwrap();
+    let (file, narrow) = (
+        cluster.config_path().with_file_name("narrow.yaml"),
+        RULES.replace("SELECT * FROM jobs", "SELECT id FROM jobs"),
+    );
+    std::fs::write(&file, &narrow).unwrap();
+    node.admin(&["deploy", file.to_str().unwrap()]).await.unwrap();
+
+    node.wipe().unwrap();
+    copy(disk.path(), &node.data_dir());
+    postgres.take_address_of(lost).unwrap();
+    // A restart does not end the wait.
+    for _ in 0..2 {
+        node.kill();
+        node.start().unwrap();
+        let asks = async || {
+            assert!(!node.is_ready().await, "the earlier config is served");
+            node.status().await.ok()?.to_string().contains("seems to have been restored").then_some(())
+        };
+        wait_for("status to ask for a deploy", asks).await.unwrap();
+    }
+    node.admin(&["deploy", file.to_str().unwrap()]).await.unwrap();
+    node.wait_ready().await.unwrap();
+    assert_eq!(node.admin(&["config"]).await.unwrap().trim(), narrow.trim());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_of_both_sides_from_a_base_backup_undoes_no_deploy() {
+    let (cluster, postgres) = start(1).await;
+    assert_restore_waits_for_a_deploy(cluster, postgres, async |it| it.base_backup().unwrap()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_of_both_sides_to_a_point_in_time_undoes_no_deploy() {
+    let (cluster, postgres) = start(1).await;
+    let recover = async |primary: &Postgres| {
+        let target = [("recovery_target_name", "before"), ("recovery_target_action", "promote")];
+        let mut copy = primary.standby_with(&target).unwrap();
+        primary.sql("SELECT pg_create_restore_point('before'); SELECT pg_switch_wal()").unwrap();
+        let has_ended = async || copy.sql("SELECT pg_is_in_recovery()").ok().filter(|it| it == "f");
+        wait_for("the recovery", has_ended).await.unwrap();
+        copy.stop().unwrap();
+        copy
+    };
+    assert_restore_waits_for_a_deploy(cluster, postgres, recover).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_failover_while_the_node_is_down_needs_no_operator() {
+    let (cluster, primary) = start(1).await;
+    let node = cluster.node(0);
+    node.kill();
+    let mut postgres = primary.standby().unwrap();
+    postgres.promote().unwrap();
+    postgres.take_address_of(primary).unwrap();
+    node.start().unwrap();
+    node.wait_ready().await.unwrap();
+    Device::new(&cluster).sync(node, &postgres).await;
 }

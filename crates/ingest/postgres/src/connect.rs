@@ -37,7 +37,16 @@ pub async fn connect(source: &dyn Source, driver: &mut Driver) -> Result<(Arc<dy
         Ok::<_, Stop>((subscribed?, publication?, traces?, connection))
     };
     let ((mut subscription, server), publication, traces, connection) = driver.serve_during(reach).await??;
-    take_up(source, driver, &connection, server, &publication, traces).await?;
+    // A restart keeps our slot. A base backup has none, nor has a standby or what `pg_upgrade` makes.
+    let seems_restored = match driver.pipeline.state().identity.slot.map(|it| it.timeline) {
+        Some(Timeline { system_id, timeline })
+            if traces.1.is_none() && system_id == server.wal_id.system_id =>
+        {
+            !driver.serve_during(subscription.is_promoted_from(WalId { system_id, timeline })).await??
+        }
+        _ => false,
+    };
+    take_up(source, driver, &connection, server, &publication, traces, seems_restored).await?;
 
     if driver.pipeline.state().identity.slot.is_none() {
         let clear = async {
@@ -78,6 +87,7 @@ async fn take_up(
     server: Server,
     publication: &Publication,
     (record, slot, era_mark): (Record, Option<SlotStatus>, Option<u32>),
+    seems_restored: bool,
 ) -> Result {
     let mut found = Found { server, publication: publication.oid, keeps_table_oids: false };
     if let Some(earlier) = tables_before_upgrade(driver.pipeline.state(), server) {
@@ -97,6 +107,7 @@ async fn take_up(
         address: connection.address(),
         acknowledged: slot.as_ref().and_then(|slot| slot.confirmed_flush),
         has_our_slot: slot.is_some_and(|slot| !slot.lost),
+        seems_restored,
         reservations: record::reservations(&record)?,
         era_mark: era_mark.map(Era),
     };

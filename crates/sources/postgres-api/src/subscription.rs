@@ -15,6 +15,9 @@ pub trait Subscription: Send {
     /// Whether this server's log contains everything up to `position` of `earlier`.
     async fn continuity(&mut self, earlier: WalId, position: Position) -> Result<Continuity>;
 
+    /// Whether this server went on from `earlier` by promotions alone, with no recovery to a point in time among them.
+    async fn is_promoted_from(&mut self, earlier: WalId) -> Result<bool>;
+
     /// Any later snapshot sees every transaction that commits below the position that is returned. It may wait for open
     /// transactions, however long they take; dropping the future gives up.
     async fn create_slot(&mut self) -> Result<Position>;

@@ -314,6 +314,10 @@ impl source::Subscription for Subscription {
         Ok(self.replication.continuity(earlier, position).await?)
     }
 
+    async fn is_promoted_from(&mut self, earlier: WalId) -> Result<bool> {
+        Ok(self.replication.is_promoted_from(earlier).await?)
+    }
+
     async fn create_slot(&mut self) -> Result<Lsn> {
         Ok(self.replication.create_slot(&self.slot).await?)
     }

@@ -41,6 +41,11 @@ pub(crate) struct Prospect {
     pub may_crash: bool,
 }
 
+struct TimelineEnd {
+    position: Lsn,
+    is_promotion: bool,
+}
+
 impl Replication {
     /// `term` goes into `application_name`, for [`Source::fence`](crate::Source::fence).
     pub async fn connect(options: &ConnectOptions, term: u64) -> Result<Self> {
@@ -125,7 +130,9 @@ impl Replication {
         let end = match now.timeline.cmp(&earlier.timeline) {
             std::cmp::Ordering::Less => None,
             std::cmp::Ordering::Equal => Some(flushed),
-            std::cmp::Ordering::Greater => self.ancestors(now.timeline).await?.remove(&earlier.timeline),
+            std::cmp::Ordering::Greater => {
+                self.ancestors(now.timeline).await?.remove(&earlier.timeline).map(|end| end.position)
+            }
         };
         Ok(match end {
             Some(end) if position <= end => Continuity::Proven,
@@ -140,22 +147,38 @@ impl Replication {
         })
     }
 
+    /// Whether this server went on from `earlier` by promotions alone, with no recovery to a point in time among them.
+    pub(crate) async fn is_promoted_from(&mut self, earlier: WalId) -> Result<bool> {
+        let ends = self.ancestors(self.wal_id().timeline).await?.split_off(&earlier.timeline);
+        Ok(ends.contains_key(&earlier.timeline) && ends.values().all(|end| end.is_promotion))
+    }
+
     /// Where the server was last promoted, or zero.
     pub(crate) async fn timeline_start(&mut self) -> Result<Lsn> {
-        Ok(self.ancestors(self.wal_id().timeline).await?.into_values().max().unwrap_or_default())
+        Ok(self
+            .ancestors(self.wal_id().timeline)
+            .await?
+            .into_values()
+            .map(|end| end.position)
+            .max()
+            .unwrap_or_default())
     }
 
     /// Where each timeline that this one descends from ended.
-    async fn ancestors(&mut self, timeline: u32) -> Result<BTreeMap<u32, Lsn>> {
+    async fn ancestors(&mut self, timeline: u32) -> Result<BTreeMap<u32, TimelineEnd>> {
         if timeline == 1 {
             return Ok(BTreeMap::new());
         }
         let history: String =
             Row::first(&self.query(&format!("TIMELINE_HISTORY {timeline}")).await?)?.get(1)?;
-        // A line has a number, an end and a reason.
+        // A line has a number, an end and a reason, which is never translated.
         let ancestors = history.lines().filter_map(|line| {
+            let is_promotion = line.ends_with("no recovery target specified");
             let mut words = line.split_whitespace();
-            Some((words.next()?.parse().ok()?, words.next()?.parse().ok()?))
+            Some((
+                words.next()?.parse().ok()?,
+                TimelineEnd { position: words.next()?.parse().ok()?, is_promotion },
+            ))
         });
         Ok(ancestors.collect())
     }

@@ -432,6 +432,10 @@ impl Subscription for FakeSubscription {
         self.wire.call(|_| Continuity::Proven).await
     }
 
+    async fn is_promoted_from(&mut self, earlier: WalId) -> Result<bool> {
+        Ok(self.server().await?.wal_id.timeline > earlier.timeline)
+    }
+
     async fn create_slot(&mut self) -> Result<Position> {
         let oldest = |server: &mut FakeServer| server.open.iter().map(|it| it.xid).min();
         let last = self.wire.call(|server| server.last_xid).await?;

@@ -255,6 +255,17 @@ impl Postgres {
         Ok(copy)
     }
 
+    /// A stopped server with a base backup of this one, which has no slots.
+    pub fn base_backup(&self) -> Result<Self> {
+        let copy =
+            Self::unfilled(self.installation.clone(), self.password.clone(), self.certificates.clone())?;
+        run(self
+            .client_program("pg_basebackup")
+            .args(["--checkpoint=fast", "--no-sync", "--pgdata"])
+            .arg(copy.data_dir()))?;
+        Ok(copy)
+    }
+
     /// Restarts the server as if all transaction ids below this one had been used. It must be a multiple of 2²⁰.
     pub fn skip_to_transaction(&mut self, next: u32) -> Result<()> {
         self.stop()?;

@@ -140,6 +140,7 @@ async fn take_up(driver: &mut Driver, connected: &Connected) -> stop::Result {
         keeps_record,
         address: connection.address(),
         settings: None,
+        seems_restored: false,
         has_our_slot: true,
         acknowledged: None,
         reservations: match keeps_record {

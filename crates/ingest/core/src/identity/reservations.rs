@@ -62,6 +62,9 @@ pub struct ConfigMark {
 }
 
 impl ConfigMark {
+    /// Of a deploy that nothing remembers. No file has it, so only an operator can stand in for it.
+    pub const UNKNOWN_HASH: u64 = 0;
+
     /// The mark once `catalog` is the newest config.
     pub fn advanced(self, catalog: &Catalog, is_active: bool) -> Self {
         let hash = config_hash(&catalog.config);
@@ -134,6 +137,8 @@ pub struct Successor<'a> {
     pub is_slot_ahead: bool,
     /// Whether an earlier cold start has yet to see its stream continue, so that its ids may have been used before.
     pub is_unproven: bool,
+    /// Whether the source seems to be a backup, and there is no archive to know of what came after that.
+    pub may_have_forgotten: bool,
     /// Whether this leader has yet to number an op.
     pub is_new_term: bool,
     /// What release 0.1 left on this server.
@@ -178,8 +183,9 @@ impl Successor<'_> {
             }
         };
         let theirs = found.filter(|_| is_cold_start).map(|found| (found, self.comparable_mark(found)));
-        let required_config =
-            theirs.map_or(self.required_config, |(found, mark)| self.required_config(found, mark));
+        let required_config = self.forgotten_config(found).filter(|_| is_cold_start).or_else(|| {
+            theirs.map_or(self.required_config, |(found, mark)| self.required_config(found, mark))
+        });
         let all_doubts = copies().map(Reservations::all_doubts).max().unwrap_or(0) + u64::from(is_in_doubt);
         let renamings = if self.is_founder { all_doubts } else { self.logged.map_or(0, |it| it.renamings) };
         let reservations = Reservations {
@@ -268,6 +274,21 @@ impl Successor<'_> {
         let version =
             if theirs.hash == ours.hash { ours.version } else { theirs.version.max(ours.version + 1) };
         ConfigMark { version, ..theirs }
+    }
+
+    /// Stands for any deploy that both sides have lost, if no cluster has run on this server since it may have been restored.
+    fn forgotten_config(&self, found: Option<&Reservations>) -> Option<ConfigMark> {
+        let is_new_run = self
+            .logged
+            .into_iter()
+            .chain(found)
+            .all(|it| Some(it.server_started_us) != self.server_started_us);
+        let hash = self.early_deploy.unwrap_or(ConfigMark::UNKNOWN_HASH);
+        (self.may_have_forgotten && is_new_run).then(|| ConfigMark {
+            version: self.own_mark().version + 1,
+            is_active: true,
+            hash,
+        })
     }
 
     /// The config that must be active before anything is published, given the source's mark.

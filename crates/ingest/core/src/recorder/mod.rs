@@ -40,6 +40,8 @@ pub struct SourceFacts {
     pub settings: Option<Settings>,
     /// True for a source that needs none.
     pub has_our_slot: bool,
+    /// Whether it lacks something that a restart keeps, and a backup does not.
+    pub seems_restored: bool,
     /// How far our slot has been acknowledged.
     pub acknowledged: Option<Position>,
     /// The reservations in the source's record, which may be of another history than ours.
@@ -78,6 +80,7 @@ pub struct Recorder {
     /// Where the source keeps no record, a write goes to the log. This is the entry that has it.
     keeps_record: bool,
     promised_in: Option<EntryNumber>,
+    has_archive: bool,
     unsent: Option<Box<ReservationWrite>>,
     eras: Eras,
     branches: Branches,
@@ -102,6 +105,7 @@ impl Recorder {
             is_writing: false,
             keeps_record: true,
             promised_in: None,
+            has_archive: options.archive_wal_bytes.is_some(),
             unsent: None,
             eras: Eras::new(options.era_length, options.first_reservation),
             branches: Branches::new(branch),
@@ -267,6 +271,7 @@ impl Recorder {
                     || !facts.has_our_slot && Some(slot.timeline) == facts.database.timeline()
             }),
             is_unproven: state.identity.recorded.is_unproven,
+            may_have_forgotten: facts.seems_restored && !self.has_archive,
             is_new_term: self.is_new_term,
             era_mark: facts.era_mark,
             now_ms: writer.now.unix_ms(),
@@ -517,6 +522,15 @@ fn account_for(writer: &mut Writer, mark: ConfigMark, required: Option<ConfigMar
 pub fn ensure_config_is_current(writer: &mut Writer) -> Result {
     let state = writer.state();
     match state.identity.recorded.required_config.filter(|required| !required.is_of(state.configs.newest())) {
+        Some(required) if required.hash == ConfigMark::UNKNOWN_HASH => Err(await_operator(
+            writer,
+            format!(
+                "the source seems to have been restored while the nodes were down. If they were restored too, what came after \
+                 sync config {} is lost: deploys, revocations of devices and changes of voters. Nobody is served until you run \
+                 `bucketsync deploy` with the current config. First make sure that no other nodes still serve",
+                state.configs.newest().map_or(0, |it| it.version)
+            ),
+        )),
         Some(required) => Err(await_operator(
             writer,
             format!(

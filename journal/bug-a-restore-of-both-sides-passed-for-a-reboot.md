@@ -1,0 +1,27 @@
+# A restore of both sides passed for a reboot
+
+**Found by** models, in tests of restores. The manual admitted it.
+
+**How it showed.** Postgres and the nodes were restored to before a deploy that had narrowed access, and the wider config was served again. Restored to before a
+change of voters, a former voter served beside the real cluster, which was cut off.
+
+**Cause.** [We had held](bug-what-a-cold-start-cannot-know.md#a-second-cluster) that such a restore has the bytes of a reboot. That is true only of disk images. A base
+backup leaves out `pg_replslot`, and a timeline's history says whether it began at a recovery target.
+
+| Wait for an operator at a cold start, if Postgres | Verdict |
+| --- | --- |
+| Has restarted | Every power cut would need a person. |
+| Has restarted and lacks our slot | So would a power cut under Patroni, which promotes, and a single node that restarts with its standby's address. |
+| Lacks commits that the log has | It misses a backup of Postgres that is younger than that of the disks. |
+| **Has restarted and lacks our slot, other than by a promotion or an upgrade** | Chosen. |
+
+**Fix.** The leader then notes a lost deploy of unknown text, and the existing wait for a lost deploy does the rest. With an archive it does not, since the cold start has
+read that. A former voter waits likewise, so only one cluster serves.
+
+**Cost.** One `deploy`, if Postgres alone is restored while the nodes are down, or if it restarts and the slot is dropped meanwhile.
+
+**What is left.** Disk images have a reboot's bytes, and a backup that is promoted with no target has a failover's. MySQL and MongoDB keep nothing for us that a
+backup leaves out. `known_issue_a_restore_of_both_sides_undoes_a_deploy` and `known_issue_a_former_voter_starts_a_second_cluster_…` stay for those.
+
+**Tests.** `a_restore_of_both_sides_from_a_base_backup_undoes_no_deploy`, `a_restore_of_both_sides_to_a_point_in_time_undoes_no_deploy` and
+`a_failover_while_the_node_is_down_needs_no_operator`.
