@@ -395,6 +395,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [An archive that was away for 2 s undid a deploy](bug-an-absent-archive-undid-a-deploy.md)
 - [A crash beside a healthy standby took commits back](bug-a-crash-beside-a-healthy-standby.md)
 - [A restore of both sides passed for a reboot](bug-a-restore-of-both-sides-passed-for-a-reboot.md)
+- [A write checkpoint that was chosen above the clock went back](bug-a-high-write-checkpoint-went-back.md)
 - [A cold start left out the best disk](bug-a-cold-start-left-out-the-best-disk.md)
 - [A node followed a rival of its own history](bug-a-node-followed-a-rival-of-its-own-history.md)
 - [A restore passed over a sound archive](bug-a-restore-passed-over-a-sound-archive.md)

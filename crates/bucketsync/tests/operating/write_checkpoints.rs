@@ -178,13 +178,50 @@ async fn a_first_choice_is_above_an_assigned_number_that_was_lost() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a number of which a loss leaves no sign goes back")]
-async fn known_issue_a_number_of_which_a_loss_leaves_no_sign_goes_back() {
+async fn a_number_above_the_clock_outlasts_every_disk_and_lifts_no_other_user() {
     let (cluster, postgres) = start(1).await;
     let (node, mut device) = (cluster.node(0), Device::new(&cluster));
-    let had = choose(&cluster, 1 << 62).await;
+    let mut had = choose(&cluster, 1 << 62).await;
+    for _ in 0..2 {
+        device.sync(node, &postgres).await;
+        restart(node, || fs::remove_dir_all(node.data_dir()).unwrap()).await;
+        let carried = first_carried(&cluster, &device.tablet.connect()).await.unwrap();
+        assert!(carried >= had, "the number went back from {had} to {carried}");
+        had = choose(&cluster, had + 1).await;
+        assert!(had > carried, "the next number was reached early");
+    }
+    assert!(try_choose(&cluster, "bo", 1).await.unwrap() < 1 << 62);
+}
+
+/// What a client's stream carries after a restore to before it chose 2⁶².
+async fn carried_after_a_lost_choice(was_assigned: bool) -> u64 {
+    let (cluster, postgres) = start(1).await;
+    let (node, mut device, backup) = (cluster.node(0), Device::new(&cluster), tempfile::tempdir().unwrap());
+    choose(&cluster, 1).await;
+    if was_assigned {
+        let ask =
+            reqwest::Client::new().get(format!("{}/write-checkpoint2.json?client_id=tablet-1", node.url()));
+        ask.bearer_auth(cluster.token("ada")).send().await.unwrap().error_for_status().unwrap();
+    }
+    restart(node, || copy(&node.data_dir(), backup.path())).await;
+    choose(&cluster, 1 << 62).await;
     device.sync(node, &postgres).await;
-    restart(node, || fs::remove_dir_all(node.data_dir()).unwrap()).await;
-    let carried = first_carried(&cluster, &device.tablet.connect()).await;
-    assert!(carried >= Some(had), "known issue: a number of which a loss leaves no sign goes back");
+    let restore = || {
+        fs::remove_dir_all(node.data_dir()).unwrap();
+        copy(backup.path(), &node.data_dir());
+    };
+    restart(node, restore).await;
+    first_carried(&cluster, &device.tablet.connect()).await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_number_above_the_clock_outlasts_a_restore() {
+    assert!(carried_after_a_lost_choice(false).await >= 1 << 62);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a number of which a loss leaves no sign goes back")]
+async fn known_issue_a_number_of_which_a_loss_leaves_no_sign_goes_back() {
+    let carried = carried_after_a_lost_choice(true).await;
+    assert!(carried >= 1 << 62, "known issue: a number of which a loss leaves no sign goes back");
 }

@@ -217,6 +217,11 @@ impl SourceLink {
                     .await
                     .map(Event::WriteCeilingRaised)
             }),
+            Action::RaiseUserCeilings(wanted) => self.call(async move {
+                record::raise_user_ceilings(connection.control(), incarnation, &wanted)
+                    .await
+                    .map(Event::UserCeilingsRaised)
+            }),
             Action::WriteRevocations(orders) => self.call(async move {
                 let keeps_record = connection.control().keeps_record();
                 record::merge_revocations(connection.control(), incarnation, &orders).await?;

@@ -12,6 +12,7 @@ use crate::identity::Reservations;
 use crate::recorder::{OWNER_FIELD, SchemaRecord};
 use crate::schema::masks::MaskedColumn;
 use crate::stop::{Result, Stop};
+use crate::write_checkpoints::UserCeilings;
 
 const RESERVATIONS_FIELD: &str = "watermarks";
 const SCHEMA_FIELD: &str = "schema";
@@ -19,6 +20,7 @@ const SCHEMA_FIELD: &str = "schema";
 const MASKS_FIELD: &str = "masks";
 const REVOCATIONS_FIELD: &str = "revocations";
 const WRITE_CEILING_FIELD: &str = "write_ceiling";
+const USER_CEILINGS_FIELD: &str = "user_write_ceilings";
 
 #[derive(Deserialize)]
 struct Owner {
@@ -45,6 +47,10 @@ pub fn reservations(record: &ControlRecord) -> Result<Option<Reservations>> {
 
 pub fn write_ceiling(record: &ControlRecord) -> Result<u64> {
     Ok(record.get(WRITE_CEILING_FIELD)?.unwrap_or(0))
+}
+
+pub fn user_ceilings(record: &ControlRecord) -> Result<UserCeilings> {
+    Ok(record.get(USER_CEILINGS_FIELD)?.unwrap_or_default())
 }
 
 /// A record travels with a dump, so its masks are of the database that its reservations name.
@@ -123,13 +129,22 @@ fn extra_reservation(record: &ControlRecord) -> u64 {
     bytes.saturating_sub(USUAL_BYTES) as u64 * MICROS_PER_BYTE
 }
 
+pub async fn raise_user_ceilings(
+    control: &dyn ControlStore,
+    incarnation: u64,
+    wanted: &UserCeilings,
+) -> Result<UserCeilings> {
+    update(control, incarnation, USER_CEILINGS_FIELD, |record| Ok(user_ceilings(record)?.merged(wanted)))
+        .await
+}
+
 /// Leaves the record with no owner, unless another history than this one has taken the source over.
 pub async fn release(control: &dyn ControlStore, history: Option<u64>) -> Result {
     while control.keeps_record() {
         let record = read(control).await?;
         let Some(found) = reservations(&record)? else { return Ok(control.drop_record().await?) };
         // Whoever starts next must be able to read the rest.
-        schema(&record).and(write_ceiling(&record)).and(revocations(&record))?;
+        schema(&record).and(write_ceiling(&record)).and(user_ceilings(&record)).and(revocations(&record))?;
         let (field, value) = match found.with_ids_renewed() {
             _ if history.is_some_and(|history| history != found.history) => return Ok(()),
             Some(renewed) => (RESERVATIONS_FIELD, serde_json::json!(renewed.to_record())),

@@ -12,6 +12,7 @@ use crate::rows::rules::Rules;
 use crate::schema::masks::MaskedColumn;
 use crate::state::State;
 use crate::stop::Result;
+use crate::write_checkpoints::UserCeilings;
 
 const REMEMBERED_SERVERS: usize = 100;
 
@@ -88,6 +89,13 @@ impl Pipeline {
     /// Takes the record's ceiling of write checkpoints. Returns a higher one if the record must have that first.
     pub fn take_up_write_ceiling(&mut self, found: u64) -> Result<Option<u64>> {
         self.write_checkpoints.take_up(&self.writer, found, self.recorder.is_serving(&self.writer))
+    }
+
+    pub fn note_user_ceilings(&mut self, recorded: UserCeilings) {
+        self.write_checkpoints
+            .users
+            .note_recorded(recorded)
+            .for_each(|pending| self.markers.await_write(pending));
     }
 
     pub fn note_write_ceiling(&mut self, ceiling: u64) {

@@ -19,6 +19,7 @@ use crate::rows::definition_diff::{Count, DefinitionDiff};
 use crate::rows::keys::KeyColumns;
 use crate::rows::prepare::{Changes, Layouts};
 use crate::rows::rules::Rules;
+use crate::write_checkpoints::UserCeilings;
 
 pub enum Event {
     /// The time of [`Pipeline::alarm`](super::Pipeline::alarm) has come.
@@ -42,6 +43,7 @@ pub enum Event {
     MarkerSent,
     ReservationsWritten(Reservations),
     WriteCeilingRaised(u64),
+    UserCeilingsRaised(UserCeilings),
     SchemaWritten,
     RevocationsWritten {
         keeps_record: bool,
@@ -77,6 +79,7 @@ pub enum Action {
     WriteReservations(Box<ReservationWrite>),
     /// Raise the record's ceiling of write checkpoints to at least this.
     RaiseWriteCeiling(u64),
+    RaiseUserCeilings(UserCeilings),
     /// Replace the schema's past in the source's record.
     WriteSchema(SchemaRecord),
     /// Merge these into the revocations in the source's record.

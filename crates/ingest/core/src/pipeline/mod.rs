@@ -282,6 +282,7 @@ impl Pipeline {
             (Event::MarkerSent, _) => copies.note_marked(markers.note_sent()),
             (Event::ReservationsWritten(marks), _) => recorder.note_written(writer, marks),
             (Event::WriteCeilingRaised(ceiling), _) => self.write_checkpoints.note_raised(ceiling),
+            (Event::UserCeilingsRaised(recorded), _) => self.note_user_ceilings(recorded),
             (Event::RevocationsWritten { keeps_record }, _) => self.revoker.note_written(keeps_record),
             (Event::SchemaWritten, _) => self.schema.note_written(),
             (Event::ChangedTables(tables), Some(session)) => {
@@ -298,6 +299,7 @@ impl Pipeline {
             if writer.is_reviewed {
                 actions.extend(self.schema.tend(writer, deploys.rules()).map(Action::WriteSchema));
             }
+            actions.extend(write_checkpoints.users.take_raise().map(Action::RaiseUserCeilings));
             actions.extend(self.revoker.take_write(writer)?.map(Action::WriteRevocations));
             session.follow_rules(deploys.rules(), copies, writer.now.instant, actions);
             tend_eras(recorder, writer, actions)?;

@@ -54,6 +54,11 @@ impl WriteCeiling {
         self.least > 1
     }
 
+    /// Whether every number that is assigned after a cold start will be above this one.
+    pub fn covers(&self, number: u64) -> bool {
+        number < WriteFloor(None).next(self.ceiling).number()
+    }
+
     /// The number after `floor`, if it is reserved. If not, ask again after [`Self::note_raised`].
     pub fn number_after(&mut self, floor: WriteFloor, is_serving: bool, now: Now) -> Option<WriteFloor> {
         if let Some(since) = self.raising_since {

@@ -6,6 +6,7 @@
 
 mod ceiling;
 mod quota;
+mod user_ceilings;
 
 use bucketsync_model::codec::Malformed;
 use bucketsync_model::{
@@ -16,6 +17,8 @@ use bucketsync_row_index::{Key, TableId};
 
 use self::ceiling::WriteCeiling;
 use self::quota::{Cost, Quotas, WaitingPermit};
+pub use self::user_ceilings::UserCeilings;
+use self::user_ceilings::UserReservations;
 use crate::api::request::Responder;
 use crate::index::record::RowRecord;
 use crate::rows::new_row::NewRow;
@@ -37,6 +40,8 @@ pub struct Pending {
     request: WriteRequest,
     responder: Responder,
     place: WaitingPermit,
+    /// Its user's ceiling when it came, if the client's record may have been lost. Otherwise 0.
+    lost_ceiling: u64,
 }
 
 impl Pending {
@@ -77,6 +82,7 @@ pub struct WriteCheckpoints {
     clients_per_user: u32,
     quotas: Quotas,
     ceiling: WriteCeiling,
+    pub users: UserReservations,
     /// The rules of no config. They have the one definition that every record belongs to.
     rules: Rules,
 }
@@ -84,7 +90,13 @@ pub struct WriteCheckpoints {
 impl WriteCheckpoints {
     pub fn new(clients_per_user: u32) -> Self {
         let rules = Rules::compile(&Default::default()).expect("there is no config to fail");
-        Self { clients_per_user, quotas: Quotas::default(), ceiling: WriteCeiling::default(), rules }
+        Self {
+            clients_per_user,
+            quotas: Quotas::default(),
+            ceiling: WriteCeiling::default(),
+            users: UserReservations::default(),
+            rules,
+        }
     }
 
     /// Takes the ceiling that a new connection has `found` in the source's record. Returns a higher one that the record must
@@ -117,7 +129,7 @@ impl WriteCheckpoints {
         self.raise_floor(writer, next).map(|()| Some(next))
     }
 
-    /// Refuses a request at once, or returns it to wait for a marker.
+    /// Refuses a request at once, keeps it until its number is reserved, or returns it to wait for a marker.
     pub fn admit(
         &mut self,
         writer: &Writer,
@@ -127,39 +139,41 @@ impl WriteCheckpoints {
         responder: Responder,
     ) -> Result<Option<Pending>> {
         let bucket = write_checkpoint_bucket(&user_id, client_id);
+        let record = client_record(writer, &bucket)?;
         let admitted = if user_id.len().max(client_id.len()) > MAX_ID_BYTES {
             Err(Refusal::Invalid(format!("a user or client id is over {MAX_ID_BYTES} bytes")))
         } else if let WriteRequest::Choose(0 | CHOSEN_BIT..) = request {
             Err(Refusal::Invalid(format!("a checkpoint request must be from 1 to {LAST_WRITE_CHECKPOINT}")))
         } else {
-            let cost = match (client_record(writer, &bucket)?, request) {
+            let cost = match (record, request) {
                 (Some(_), _) => Cost::Request,
                 (None, WriteRequest::Enroll | WriteRequest::Renew(_)) => Cost::Enrollment,
                 (None, _) => Cost::NewClient,
             };
             self.quotas.admit(&user_id, cost, writer.now.instant.into_std())
         };
-        match admitted {
-            Ok(place) => {
-                return Ok(Some(Pending {
-                    user_id,
-                    client_id: client_id.into(),
-                    bucket,
-                    request,
-                    responder,
-                    place,
-                }));
+        let place = match admitted {
+            Ok(place) => place,
+            Err(refusal) => {
+                _ = responder.send(Err(refusal));
+                return Ok(None);
             }
-            Err(refusal) => _ = responder.send(Err(refusal)),
-        }
-        Ok(None)
+        };
+        let ceiling = self.users.ceiling(&user_id);
+        let is_in_doubt = ceiling > 0 && (record.is_none() || matches!(request, WriteRequest::Renew(_)));
+        let lost_ceiling = if is_in_doubt && has_lost_records(writer)? { ceiling } else { 0 };
+        let chosen = if let WriteRequest::Choose(number) = request { number } else { 0 };
+        let highest = record.map_or(0, |it| it.carried(WriteFloor(None))).max(chosen).max(lost_ceiling);
+        let pending =
+            Pending { user_id, client_id: client_id.into(), bucket, request, responder, place, lost_ceiling };
+        Ok(if self.ceiling.covers(highest) { Some(pending) } else { self.users.reserve(pending, highest) })
     }
 
     /// Carries out a request whose marker has come, and answers it once that is published.
     pub fn record(
         &self,
         writer: &mut Writer,
-        Pending { user_id, client_id, bucket, request, responder, place }: Pending,
+        Pending { user_id, client_id, bucket, request, responder, place, lost_ceiling }: Pending,
         floor: WriteFloor,
     ) -> Result {
         let (before, key) = (client_record(writer, &bucket)?, key_of(writer, Entry::Client(&bucket)));
@@ -181,11 +195,16 @@ impl WriteCheckpoints {
         };
         let presumed = match (before, request) {
             (None, WriteRequest::Choose(_)) if has_lost_records(writer)? => {
-                Some(WriteCheckpoint::Assigned(floor.number()))
+                Some(WriteCheckpoint::Assigned(floor.number().max(lost_ceiling)))
             }
             _ => before,
         };
-        let after = WriteCheckpoint::after(presumed, request, floor);
+        let mut after = WriteCheckpoint::after(presumed, request, floor);
+        if after.carried(floor) < lost_ceiling
+            && (before.is_none() || matches!(request, WriteRequest::Renew(_)))
+        {
+            after = WriteCheckpoint::Assigned(lost_ceiling);
+        }
         let is_repeated =
             before == Some(after) && matches!(request, WriteRequest::Choose(_) | WriteRequest::Renew(_));
         if before.is_none() {
