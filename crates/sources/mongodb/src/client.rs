@@ -202,10 +202,18 @@ impl Client {
         self.send(database, raw(&command)?, None, COMMAND_TIMEOUT).await
     }
 
-    /// Returns once a majority has the write.
+    /// Whether the set shows a write only once a majority has it on disk. `None` if our user may not ask.
+    pub async fn journals_commits(&self) -> Option<bool> {
+        let set = self.run("admin", doc! {"replSetGetConfig": 1}).await.ok()?;
+        set.get_document("config").ok()?.get_bool("writeConcernMajorityJournalDefault").ok()
+    }
+
+    /// Returns once a majority has the write on disk, and so all earlier ones.
     pub async fn write(&self, mut command: Document) -> Result<RawDocumentBuf, Failure> {
-        command
-            .insert("writeConcern", doc! {"w": "majority", "wtimeout": COMMAND_TIMEOUT.as_millis() as i64});
+        command.insert(
+            "writeConcern",
+            doc! {"w": "majority", "j": true, "wtimeout": COMMAND_TIMEOUT.as_millis() as i64},
+        );
         let reply = self.run(&self.options.database, command).await?;
         let first = reply.get_array("writeErrors").ok().and_then(|errors| errors.get_document(0).ok());
         if let Some(error) = first.or(reply.get_document("writeConcernError").ok()) {

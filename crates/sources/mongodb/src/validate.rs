@@ -134,14 +134,5 @@ async fn check_settings(client: &Client) -> Vec<Finding> {
             "on each member, db.adminCommand({\"setParameter\":1,\"minSnapshotHistoryWindowInSeconds\":300})";
         findings.push(finding(Severity::Warning, format!("snapshots last for only {seconds} seconds"), fix));
     }
-    let set = client.run("admin", doc! {"replSetGetConfig": 1}).await;
-    let is_journaled =
-        set.map(|it| it.get_document("config")?.get_bool("writeConcernMajorityJournalDefault"));
-    if let Ok(Ok(false)) = is_journaled {
-        let problem =
-            "a write that a majority has acknowledged can be lost in a crash, after tablets have got it";
-        let fix = "c = rs.conf(); c.writeConcernMajorityJournalDefault = true; rs.reconfig(c)";
-        findings.push(finding(Severity::Warning, problem, fix));
-    }
     findings
 }

@@ -18,7 +18,7 @@ use bucketsync_source_api::{
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
-use self::change::Change;
+use self::change::{Change, Kind};
 use self::post_images::Configurer;
 use self::reader::{Anchor, Reader};
 pub use self::transactions::ContainedBy;
@@ -109,6 +109,7 @@ struct Follower {
 
 impl Follower {
     async fn run(mut self) -> Result<std::convert::Infallible> {
+        let is_journaled = self.control.client.journals_commits().await == Some(true);
         let (mut waiting, mut last) = (Vec::<Change>::new(), None);
         loop {
             let is_unclosed = last.is_some_and(|time| time >= self.barrier);
@@ -130,6 +131,11 @@ impl Follower {
             }
             let Some(newest) = arrived.last() else { continue };
             last = (!newest.is_last_of_its_time()).then_some(newest.time);
+            // A crash could still take back what the stream has shown. A barrier needs none, or each would call for the next.
+            let is_unsafe = |it: &Change| it.time > self.barrier && !matches!(it.kind, Kind::Marker(None));
+            if !is_journaled && arrived.iter().any(is_unsafe) {
+                self.barrier = self.control.barrier().await?;
+            }
             self.configurer.iter().for_each(|it| it.note(&arrived));
             waiting.extend(arrived);
             let whole = waiting.partition_point(|change| last.is_none_or(|time| change.time < time));

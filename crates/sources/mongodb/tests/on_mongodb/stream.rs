@@ -354,3 +354,25 @@ async fn on_mongodb_a_transaction_that_takes_in_later_commits_takes_their_time()
     rig.resume().await;
     rig.assert_holds("t").await;
 }
+
+#[tokio::test]
+#[ignore = "needs MongoDB"]
+async fn on_mongodb_a_crash_takes_nothing_back_even_if_a_majority_need_not_journal() {
+    let server = MongoDb::builder().parameter("journalCommitInterval", 500).start().await.unwrap();
+    let mut set =
+        server.admin(doc! {"replSetGetConfig": 1}).await.unwrap().get_document("config").unwrap().clone();
+    set.insert("writeConcernMajorityJournalDefault", false);
+    server.admin(doc! {"replSetReconfig": set, "force": true}).await.unwrap();
+    let mut rig = Rig::on(server, &["t"]).await;
+    for id in 0..3 {
+        rig.catch_up().await;
+        rig.table("t").insert_one(doc! {"_id": id}).await.unwrap();
+        rig.until(|log| log.rows("t").len() > id as usize).await;
+        rig.server.crash().unwrap();
+        rig.server.restart().await.unwrap();
+        let kept = wait_for("an answer", async || rig.table("t").find_one(doc! {"_id": id}).await.ok()).await;
+        assert!(kept.unwrap().is_some(), "the crash took back a commit that was delivered");
+        rig.reconnect().await;
+        rig.resume().await;
+    }
+}
