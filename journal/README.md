@@ -397,6 +397,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A restore of both sides passed for a reboot](bug-a-restore-of-both-sides-passed-for-a-reboot.md)
 - [A write checkpoint that was chosen above the clock went back](bug-a-high-write-checkpoint-went-back.md)
 - [Sources that show a commit which they may yet lose](bug-sources-that-show-what-they-may-lose.md)
+- [A passing read error lost every disk](bug-a-passing-read-error-lost-every-disk.md)
 - [A cold start left out the best disk](bug-a-cold-start-left-out-the-best-disk.md)
 - [A node followed a rival of its own history](bug-a-node-followed-a-rival-of-its-own-history.md)
 - [A restore passed over a sound archive](bug-a-restore-passed-over-a-sound-archive.md)

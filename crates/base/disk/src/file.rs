@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::{fmt, io};
 
 use crate::error::{at, synced};
+use crate::outage::outlast;
 use crate::{Dir, FileHandle, Result};
 
 /// A bulk write is synced in pieces of this size. A default cloud volume takes 8 ms to write this much.
@@ -40,9 +41,9 @@ impl File {
         at(&self.path, self.handle.allocated_size())
     }
 
-    /// Reads exactly `len` bytes, or fails with `UnexpectedEof`.
+    /// Reads exactly `len` bytes, or fails with `UnexpectedEof`. It waits while the whole disk fails.
     pub fn read_at(&self, offset: u64, len: usize) -> Result<Vec<u8>> {
-        at(&self.path, self.handle.read_at(offset, len))
+        at(&self.path, outlast(&self.path, || self.handle.read_at(offset, len)))
     }
 
     /// Reads as [`File::read_at`] does, but only from the page cache. Returns `None` instead of waiting or failing.

@@ -14,6 +14,7 @@ mod fill;
 pub mod frame;
 mod nameless;
 mod os;
+mod outage;
 pub mod paged;
 
 use std::io;
