@@ -188,7 +188,13 @@ impl<N: Name> View<'_, N> {
     /// The voters of that incarnation, if `name` is a learner that holds entries which they have lost. It hands over to them by
     /// joint consensus.
     fn membership_of_stand_in(&self, name: &N) -> Option<Membership<N>> {
-        let (record, (_, best)) = (self.record.ok()??, self.survey.most_advanced()?);
+        let record = self.record.ok()??;
+        // A restored log may be from when the roles were the other way round.
+        let is_voter = |(name, it): &(&N, &Report<N>)| {
+            record.voters.contains(name) || it.membership.has_voter(name) && !record.learners.contains(name)
+        };
+        let voters = self.survey.reports.iter().filter(is_voter).map(|(_, it)| it);
+        let best = voters.filter(|it| it.can_lead()).max_by_key(|it| it.rank())?;
         self.learner_ahead_of(best).filter(|(learner, _)| *learner == name)?;
         let mut membership =
             Membership { configs: vec![record.voters.clone()], learners: record.learners.clone() };

@@ -359,3 +359,15 @@ fn emptied_voters_do_not_go_back_to_the_seeds_from_before_a_change_of_voters() {
     assert_eq!(check_forced_start(&scene.view("a")), Ok(()));
     assert_eq!(voters(View { is_forced: true, ..scene.view("a") }), [names("ab")]);
 }
+
+#[test]
+fn a_learner_that_holds_more_starts_even_if_its_restored_log_calls_it_the_voter() {
+    let was_voter = |it: &mut Report| it.membership = Membership::of(names("a"));
+    let scene = Scene::new(&[9, 5]).report("a", was_voter).report("b", was_voter).record(|it| {
+        (it.voters, it.learners, it.as_of) = (names("b"), names("a"), Some(at(20)));
+        let committed = (1, Some(at(20)));
+        it.marks = Some(crate::Marks { committed, held: [("b".into(), committed)].into() });
+    });
+    scene.expect("b", "a to start");
+    scene.expect("a", "start");
+}
