@@ -400,6 +400,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A passing read error lost every disk](bug-a-passing-read-error-lost-every-disk.md)
 - [A cold start left out the best disk](bug-a-cold-start-left-out-the-best-disk.md)
 - [A voter and a learner waited for each other](bug-a-voter-and-a-learner-waited-for-each-other.md)
+- [The listing of a folder hid its errors](bug-a-listing-hid-its-errors.md)
 - [A node followed a rival of its own history](bug-a-node-followed-a-rival-of-its-own-history.md)
 - [A restore passed over a sound archive](bug-a-restore-passed-over-a-sound-archive.md)
 - [Infinity was the end of 9999, and no claim could name a far date](bug-infinity-was-the-end-of-9999.md)

@@ -173,6 +173,15 @@ impl Archive {
         folder: &str,
         parse: fn(&str, u64) -> Option<T>,
     ) -> Result<C> {
+        if let Some(root) = self.url().strip_prefix("file://") {
+            let path = std::path::Path::new(root).join(folder);
+            let files =
+                tokio::task::spawn_blocking(move || list_files(&path)).await.map_err(io::Error::from)?;
+            let (files, mut found) =
+                (files.map_err(|error| Error::Unavailable(error.to_string()))?, C::default());
+            found.extend(files.iter().filter_map(|(name, size)| parse(&format!("{folder}/{name}"), *size)));
+            return Ok(found);
+        }
         let (mut objects, mut found) = (self.store()?.list(Some(&folder.into())), C::default());
         while let Some(object) = objects.try_next().await.map_err(unavailable)? {
             found.extend(parse(object.location.as_ref(), object.size));
@@ -216,6 +225,26 @@ impl Archive {
         let outcome = tokio::task::spawn_blocking(delete).await.map_err(io::Error::from)?;
         outcome.map_err(|error| Error::Unavailable(error.to_string()))
     }
+}
+
+/// The names and sizes of the finished objects. `object_store` would pass over a file at any error, and show an older archive or none.
+fn list_files(folder: &std::path::Path) -> io::Result<Vec<(String, u64)>> {
+    let is_absent = |error: &io::Error| error.kind() == io::ErrorKind::NotFound;
+    let entries = match fs::read_dir(folder) {
+        Err(error) if is_absent(&error) => return Ok(Vec::new()),
+        entries => entries?,
+    };
+    let mut files = Vec::new();
+    for entry in entries {
+        let entry = entry?;
+        let file = match fs::metadata(entry.path()) {
+            Err(error) if is_absent(&error) => continue,
+            file => file?,
+        };
+        let name = entry.file_name().display().to_string();
+        files.extend((file.is_file() && !name.contains('#')).then_some((name, file.len())));
+    }
+    Ok(files)
 }
 
 pub(crate) fn missing(name: &str) -> Error {
@@ -285,6 +314,23 @@ mod tests {
             );
             head.bytes().chain((first..stuck.min(last + 1)).take(30)).collect()
         })
+    }
+
+    #[tokio::test]
+    async fn an_error_in_a_listing_does_not_pass_for_an_empty_archive() {
+        let root = tempfile::tempdir().unwrap();
+        let folder = Archive::open(&format!("file://{}", root.path().display())).unwrap();
+        fs::create_dir(root.path().join("log")).unwrap();
+        std::os::unix::fs::symlink("loop", root.path().join("log/loop")).unwrap();
+        let failing = |status| {
+            fake_store(move |_| {
+                format!("HTTP/1.1 {status} X\r\nconnection: close\r\ncontent-length: 0\r\n\r\n").into()
+            })
+        };
+        for archive in [200, 403, 404, 503].map(failing).into_iter().chain([folder]) {
+            let listed: Result<Vec<u64>> = archive.list("log", |_, size| Some(size)).await;
+            assert!(matches!(listed, Err(Error::Unavailable(_))), "{}: {listed:?}", archive.url());
+        }
     }
 
     #[tokio::test]
