@@ -412,6 +412,11 @@ impl Log {
         .await
     }
 
+    /// Stores the manifest as it is, and so fails where a change of it would.
+    pub async fn check_writable(self: &Arc<Self>) -> io::Result<()> {
+        self.write(|log, _| log.manifest().store(&log.dir)).await
+    }
+
     /// Empties the log, and starts it again after the base of `manifest`. Must not run beside an append.
     pub async fn reset(self: &Arc<Self>, manifest: Manifest) -> io::Result<()> {
         self.write(move |log, files| {

@@ -238,10 +238,12 @@ pub fn should_leave<N: Name>(view: &View<N>) -> bool {
                 let accepts =
                     |it: AdmissionPoint| it.incarnation == incarnation && it.is_reached_by(candidate.last);
                 let invitation = voter.nonce().and_then(|nonce| survey.invitation(nonce));
-                let offered = invitation
-                    .filter(|_| view.waited < LONG_GRACE)
-                    .map(|(.., it)| it.admission.admission_point());
-                voter.admission_point().or(offered).is_some_and(accepts) && voter.last <= candidate.last
+                let offered = invitation.map(|(.., it)| it.admission.admission_point());
+                // One that is outside Raft casts no vote, and a copy may keep it there for hours.
+                let is_awaited = matches!(voter.state, State::Voting { .. }) || view.waited < LONG_GRACE;
+                is_awaited
+                    && voter.admission_point().or(offered).is_some_and(accepts)
+                    && voter.last <= candidate.last
             })
         };
         candidate.membership.has_voter(name) && would_vote(name) && candidate.membership.is_quorum(would_vote)

@@ -154,6 +154,8 @@ impl Coordinator {
         let voters = answers.details.iter().filter(|(name, _)| start.membership.has_voter(name));
         let start = start.dated(voters.filter_map(|(_, details)| details.date).chain(source_date).collect());
 
+        // A node that changed the record and then failed would undo the others' start, each time that it was restarted.
+        self.storage.log().check_writable().await?;
         // Whoever reads the new record must not then find this node recovering, with its log as it was.
         self.lifecycle.enter(Phase::Preparing(None));
         let paused = self.storage.applier().pause().await;

@@ -335,6 +335,14 @@ fn restored_voters_do_not_start_beside_one_that_holds_a_later_cluster_of_theirs(
 }
 
 #[test]
+fn a_voter_does_not_wait_long_for_the_vote_of_one_that_takes_a_copy() {
+    let copies = |it: &mut Report| it.state = State::Preparing(it.admission_point());
+    let scene = Scene::new(&[9, 9, 0]).voting("a", 0).voting("c", 8).report("c", copies);
+    assert!(should_leave(&scene.view("a")));
+    assert!(!should_leave(&scene.with(|it| it.waited = GRACE).view("a")));
+}
+
+#[test]
 fn a_voter_whose_cluster_has_been_replaced_leaves_raft_to_say_so() {
     assert!(should_leave(&estranged(Scene::new(&[9, 9, 9]).voting("a", 0), "bc").view("a")));
 }
