@@ -149,7 +149,7 @@ impl Importer {
         };
         self.lifecycle.wait_for(format!("a copy of the data from {source}"));
         let total_bytes = offer.files.iter().map(|file| file.bytes).fold(0, u64::saturating_add);
-        self.make_room(&offer.files).await?;
+        self.make_room(&offer.files, contents).await?;
         let may_fill = contents == Contents::SharedOnly && total_bytes >= self.tuning.fill_from_bytes;
         if let Some(root) = offer.root.filter(|_| may_fill) {
             // The node would serve until the disk was full, and then begin again.
@@ -236,7 +236,7 @@ impl Importer {
     }
 
     /// Deletes the backlog, and the machine too if the disk cannot hold the copy beside it. A voter's data goes only if that is enough.
-    async fn make_room(&self, files: &[Listed]) -> io::Result<()> {
+    async fn make_room(&self, files: &[Listed], wanted: Contents) -> io::Result<()> {
         self.storage.log().trim_backlog(|_, _| false).await?;
         let (machine, lacking) = (self.storage.applier().machine(), self.lacking_bytes(files).await);
         let is_dear =
@@ -248,7 +248,8 @@ impl Importer {
         tracing::warn!(
             "the disk has no room for a copy beside this node's old data, which is therefore deleted first"
         );
-        self.storage.clear().await
+        self.storage.clear().await?;
+        if wanted == Contents::SharedOnly { self.storage.clear_log().await } else { Ok(()) }
     }
 
     /// Stages the files of an export.

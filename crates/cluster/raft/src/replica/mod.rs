@@ -34,6 +34,8 @@ const CHECK_IN: Duration = Duration::from_secs(1);
 const WRITE_INTERVAL: Duration = Duration::from_secs(1);
 /// How many writes' worth of entries may wait for a busy disk, before the feed does.
 const WRITES_BEHIND: u64 = 16;
+/// The same for a busy applier. One batch is always fetched while the last is applied.
+const WRITES_UNAPPLIED: u64 = 2;
 const RETRY: Duration = Duration::from_millis(50);
 /// Replicas that start together fill the feeders that a survey shows, and become feeders themselves. So each surveys
 /// this many times before it turns to the leader, or to a node that is full.
@@ -235,6 +237,7 @@ impl Replica {
             path.insert(0, feeder.to_owned());
             self.lifecycle.enter(Phase::Following { path, leader });
             let entries = entries.into_iter().map(EntryRecord::into_entry).collect::<io::Result<_>>();
+            let start = log.range().end;
             let unwritten = entries.and_then(|it| log.append_committed(it)).map_err(Error::unavailable)?;
             // Entries are applied at once and written in bulk: what a crash loses is fetched again. One write runs
             // while the next is gathered, and a failed one interrupts through the log's fault.
@@ -246,6 +249,11 @@ impl Replica {
                 }
                 (written_at, writing) = (Instant::now(), Some((log.range().end, log.write_behind())));
             }
+            // Only what has been applied can be trimmed, so a backlog would otherwise fill the disk.
+            self.storage
+                .applier()
+                .reach(log.start_of_newest(WRITES_UNAPPLIED * self.write_bytes).min(start))
+                .await;
             pulled = self.call(feeder, next()).await?;
         }
     }

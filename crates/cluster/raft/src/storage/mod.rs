@@ -127,6 +127,14 @@ impl Storage {
         Ok(())
     }
 
+    /// Deletes the entries of a read replica that has given up its machine. No cold start asks for them.
+    pub async fn clear_log(&self) -> io::Result<()> {
+        let (_paused, manifest) = (self.applier.pause().await, self.log.manifest());
+        assert_eq!(manifest.contents, Contents::Void, "a machine needs its log");
+        let Some(base) = self.log.position(self.log.range().end) else { return Ok(()) };
+        self.log.reset(Manifest { base, ..manifest }).await
+    }
+
     /// Replaces the machine with what has been staged and checked. The outer error is a failure of the log.
     pub async fn import(&self, workers: &Arc<dyn Workers>, manifest: Manifest) -> io::Result<io::Result<()>> {
         let (applier, with_voter_part) = (self.applier.clone(), manifest.contents == Contents::Whole);

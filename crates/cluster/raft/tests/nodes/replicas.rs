@@ -126,3 +126,20 @@ async fn a_replica_whose_disk_hangs_does_not_count_as_cut_off() {
     nodes.kill(0).await;
     eventually("it to be cut off", || nodes.at(1).stale_time_left(std::time::Duration::MAX)).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_takes_in_no_more_log_than_it_is_about_to_apply() {
+    let mut nodes = Nodes::started(1, 1).await;
+    nodes.write(5).await;
+    nodes.agree().await;
+    eventually("it to be in sync", || nodes.at(1).status().in_sync.then_some(())).await;
+    nodes.nodes[1].list.hangs.store(true, Ordering::SeqCst);
+    for _ in 0..200 {
+        nodes.write(20).await;
+    }
+    eventually("it to fall out of sync", || (!nodes.at(1).status().in_sync).then_some(())).await;
+    let bytes = nodes.at(1).status().log_bytes;
+    nodes.nodes[1].list.hangs.store(false, Ordering::SeqCst);
+    assert!(bytes < 8 * nodes.tuning.batch_bytes as u64, "{bytes} bytes of log");
+    nodes.agree().await;
+}
