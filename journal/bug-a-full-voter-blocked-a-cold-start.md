@@ -8,6 +8,6 @@
 
 **Options.** Refusing to start on a full disk would also stop a node that can make room by deleting its backlog.
 
-**Fix.** A coordinator first stores its manifest as it is. The others then wait for it for at most 15 s. A cold start costs one more small durable write.
+**Fix.** A coordinator that has other voters first stores its manifest as it is. The others then wait for it for at most 15 s. A cold start costs one more small durable write.
 
 **Test.** `a_voter_that_cannot_write_its_disk_leaves_the_record_to_the_others`.

@@ -232,15 +232,21 @@ pub fn should_leave<N: Name>(view: &View<N>) -> bool {
         let is_member = view.name.is_some_and(|name| leader.membership.has_member(name));
         return leader.lineage.incarnation() != Some(incarnation) || !is_member && leader.last >= own.last;
     }
+    // A voter casts no vote while it takes a copy, which may last for hours. It is awaited if the rest cannot start without it.
+    let is_preparing = |it: &Report<N>| matches!(it.state, State::Preparing(_));
+    let could_start =
+        |name: &N| survey.reports.get(name).is_some_and(|it| it.can_lead() && !is_preparing(it));
+    let awaits_copies = view.waited < LONG_GRACE || !own.membership.is_quorum(could_start);
     let could_win = |(name, candidate): (&N, &Report<N>)| {
         let would_vote = |voter: &N| {
             survey.reports.get(voter).is_some_and(|voter| {
                 let accepts =
                     |it: AdmissionPoint| it.incarnation == incarnation && it.is_reached_by(candidate.last);
                 let invitation = voter.nonce().and_then(|nonce| survey.invitation(nonce));
-                let offered = invitation.map(|(.., it)| it.admission.admission_point());
-                // One that is outside Raft casts no vote, and a copy may keep it there for hours.
-                let is_awaited = matches!(voter.state, State::Voting { .. }) || view.waited < LONG_GRACE;
+                let offered = invitation
+                    .filter(|_| view.waited < LONG_GRACE)
+                    .map(|(.., it)| it.admission.admission_point());
+                let is_awaited = awaits_copies || !is_preparing(voter);
                 is_awaited
                     && voter.admission_point().or(offered).is_some_and(accepts)
                     && voter.last <= candidate.last

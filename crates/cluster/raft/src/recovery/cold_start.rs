@@ -155,7 +155,9 @@ impl Coordinator {
         let start = start.dated(voters.filter_map(|(_, details)| details.date).chain(source_date).collect());
 
         // A node that changed the record and then failed would undo the others' start, each time that it was restarted.
-        self.storage.log().check_writable().await?;
+        if start.membership.sole_voter().is_none() {
+            self.storage.log().check_writable().await?;
+        }
         // Whoever reads the new record must not then find this node recovering, with its log as it was.
         self.lifecycle.enter(Phase::Preparing(None));
         let paused = self.storage.applier().pause().await;

@@ -340,6 +340,8 @@ fn a_voter_does_not_wait_long_for_the_vote_of_one_that_takes_a_copy() {
     let scene = Scene::new(&[9, 9, 0]).voting("a", 0).voting("c", 8).report("c", copies);
     assert!(should_leave(&scene.view("a")));
     assert!(!should_leave(&scene.with(|it| it.waited = GRACE).view("a")));
+    let needs_it = Scene::new(&[9, 0]).voting("a", 0).voting("b", 8).report("b", copies);
+    assert!(!should_leave(&needs_it.view("a")));
 }
 
 #[test]
