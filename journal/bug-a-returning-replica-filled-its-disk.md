@@ -9,6 +9,7 @@
 
 **Options.** Demanding room for the whole backlog would turn many returns into copies.
 
-**Fix.** It pulls no more while over two batches wait to be applied. Making room deletes a replica's log with its store.
+**Fix.** It pulls no more while over two batches wait to be applied. Making room deletes a replica's log with its store. With those two alone, the first case still ran out of room, in a
+flush of the store. So a replica now also wants up to 128 MB more room for garbage, or else takes a copy. That is a margin, and no proven bound.
 
 **Test.** `a_replica_takes_in_no_more_log_than_it_is_about_to_apply`.

@@ -52,6 +52,8 @@ struct Sizes {
     stretch: u64,
     /// Not yet durable in the machine.
     replay: u64,
+    /// The least garbage to expect in a catch-up. A read replica's is not slowed by a row index, and outruns the merges.
+    garbage: u64,
 }
 
 impl Sizes {
@@ -63,12 +65,13 @@ impl Sizes {
             retain: if contents == Contents::Whole { retain } else { retain.min(retain_bytes / 8) },
             stretch: STRETCH * retain,
             replay: (machine_bytes / 4).clamp(replay_bytes / 8, replay_bytes),
+            garbage: if contents == Contents::Whole { 0 } else { replay_bytes },
         }
     }
 
     /// What applying that much log at full speed takes for a while: the log itself, and garbage that merges have yet to free.
     fn room_to_catch_up(self, missed_bytes: u64, machine_bytes: u64) -> u64 {
-        missed_bytes.min(self.retain + self.replay) + missed_bytes.min(machine_bytes / 2)
+        missed_bytes.min(self.retain + self.replay) + missed_bytes.min(self.garbage + machine_bytes / 2)
     }
 }
 
@@ -169,7 +172,8 @@ mod tests {
     #[test]
     fn the_log_grows_with_the_machine_within_bounds() {
         let megabytes = |machine: u64, contents| {
-            let Sizes { retain, stretch, replay } = Sizes::of(&Tuning::default(), machine << 20, contents);
+            let Sizes { retain, stretch, replay, .. } =
+                Sizes::of(&Tuning::default(), machine << 20, contents);
             [retain, stretch, replay].map(|bytes| bytes >> 20)
         };
         assert_eq!(megabytes(0, Contents::Whole), [16, 256, 16]);

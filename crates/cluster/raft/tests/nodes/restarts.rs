@@ -287,14 +287,16 @@ async fn entries_expire_on_a_node_that_restarts_more_often_than_that() {
 
 #[tokio::test]
 async fn a_voter_that_cannot_write_its_disk_leaves_the_record_to_the_others() {
-    let mut nodes = Nodes::started(1, 0).await;
+    let mut nodes = Nodes::started(3, 0).await;
+    let [best, laggard, other] = nodes.by_role().await;
+    nodes.kill(laggard).await;
     nodes.write(5).await;
-    nodes.kill(0).await;
+    nodes.kill(other).await;
+    nodes.kill(best).await;
     let record = nodes.witness.record();
-    nodes.witness.set_down(true);
-    nodes.start(0);
-    std::fs::create_dir(nodes.nodes[0].options.dir.join("manifest.draft")).unwrap();
-    nodes.witness.set_down(false);
-    nodes.at(0).failed().await;
+    nodes.start(best);
+    std::fs::create_dir(nodes.nodes[best].options.dir.join("manifest.draft")).unwrap();
+    nodes.start(laggard);
+    nodes.at(best).failed().await;
     assert_eq!(nodes.witness.record(), record);
 }
