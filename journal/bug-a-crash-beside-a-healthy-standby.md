@@ -19,6 +19,10 @@ two choices, to wait for every slot for ever or for none. It missed a third.
 standbys had confirmed, so nothing above the source changed.
 
 - A standby that disconnects is waited for too, since a link often fails before its primary does. The 10 s cover its next attempt to connect.
+- The first version forgot them with its connection. A model showed that a plain restart of Postgres then left 5 s unguarded, since we return sooner than a standby
+  does. The record now lists them, with the timeline. Waiting 10 s after every connect would have slowed clusters that have no standby.
+- It also took any sender of the same name for the one that had gone, although most are called `walreceiver`. A default name now proves nothing, so such a standby's
+  return costs the whole 10 s.
 - One that was given up must keep up for 6 s. Otherwise a receiver that reports only at the end of each segment would stall the fleet each time.
 - A flush that ends with a page may end inside a commit record. It counts only up to the last record boundary that a probe has seen.
 - The role of the old manual sees a standby's position only through a slot. Refusing to run would stop those clusters at their upgrade, so such a standby gets a
@@ -28,7 +32,7 @@ standbys had confirmed, so nothing above the source changed.
 
 **Cost.** One more prepared statement in each probe. Beside standbys, each checkpoint waits for the slowest one's flush, and for 10 s once when one goes.
 
-**What is left.** A standby that has been given up, or that went before this leader connected, can be promoted without the last commits. One that is gone must not stop the
+**What is left.** A standby that has been given up can be promoted without the last commits. One that is gone must not stop the
 fleet, so those were published, and afterwards no server has them. A promoted base backup that never connected is the same.
 `known_issue_a_failover_to_a_standby_that_was_away_takes_commits_back` shows it.
 

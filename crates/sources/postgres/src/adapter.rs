@@ -12,6 +12,7 @@ use serde_json::Value;
 use tokio::sync::{Mutex, OnceCell, watch};
 
 use crate::head_start::Login;
+use crate::standbys::roster::Roster;
 use crate::standbys::{FeedbackLimit, Standbys, stranded};
 use crate::{
     Acknowledger, CatalogProbe, CatalogReader, CatalogScope, CatalogVersion, Claim, Claimant, CommitId,
@@ -94,6 +95,7 @@ impl source::Source for Database {
             has_probed: false.into(),
             feedback_limit: standbys.feedback_limit(),
             standbys: Mutex::new(standbys),
+            roster: Roster::default(),
         }))
     }
 
@@ -126,6 +128,7 @@ struct Connection {
     prepared_probe: Arc<PreparedProbe>,
     has_probed: AtomicBool,
     standbys: Mutex<Standbys>,
+    roster: Roster,
     feedback_limit: watch::Receiver<FeedbackLimit>,
 }
 
@@ -192,10 +195,10 @@ impl source::Connection for Connection {
         let kept = self.check_dead_rows_kept(catalog.needs_dead_rows() || scope.has_open_names);
         // They share a round trip, and are sent in this order.
         let (version, ()) = futures::future::try_join(probe.version(scope, &mut catalog), kept).await?;
-        Ok(CatalogVersion {
-            replicated: standbys.note_probe(&probe.standby_names, probe.wal_end, &probe.standbys),
-            ..version
-        })
+        standbys.asynchronous.expect(self.roster.found());
+        let replicated = standbys.note_probe(&probe.standby_names, probe.wal_end, &probe.standbys);
+        self.roster.keep(&self.sql, &self.database.slot_prefix, standbys.asynchronous.awaited()).await;
+        Ok(CatalogVersion { replicated, ..version })
     }
 
     /// A publication that leaves changes out would have us publish states that the source never had.
@@ -223,7 +226,9 @@ impl source::Connection for Connection {
     }
 
     async fn record(&self) -> Result<source::Record> {
-        Ok(self.sql.record(&self.database.slot_prefix).await?.contents)
+        let record = self.sql.record(&self.database.slot_prefix).await?.contents;
+        self.roster.note_record(&record);
+        Ok(record)
     }
 
     async fn update_record(&self, read: &source::Record, field: &str, value: Value) -> Result<bool> {
@@ -279,6 +284,7 @@ impl source::Connection for Connection {
             Some(login) => Replication::begin(login.finish().await?, options, rank).await?,
             None => Replication::connect(options, rank).await?,
         };
+        self.roster.note_timeline(replication.wal_id().timeline);
         replication.source = Some(self.sql.clone());
         replication.feedback_limit = self.feedback_limit.clone();
         let (database, slot, sql) = (self.database.clone(), self.slot.clone(), self.sql.clone());

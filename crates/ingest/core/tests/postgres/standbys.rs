@@ -297,6 +297,20 @@ async fn a_crash_beside_an_asynchronous_standby_takes_nothing_back() {
 }
 
 #[tokio::test]
+async fn a_new_leader_waits_a_while_for_an_asynchronous_standby_that_has_just_gone() {
+    let (mut rig, mut standby) = start(Postgres::builder()).await;
+    until_sql(&rig, STANDBY_STATE, "streaming").await;
+    rig.sql(&insert_items(2, 2));
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+    rig.stop().await;
+    standby.crash().unwrap();
+    rig.sql(&insert_items(3, 3));
+    rig.lead();
+    assert_holds_back(&rig).await;
+    rig.comes_to_serve("by_list", ITEMS_BY_LIST).await;
+}
+
+#[tokio::test]
 async fn an_asynchronous_standby_that_hangs_or_is_gone_does_not_stop_checkpoints() {
     let check = async |fault: fn(&mut Postgres)| {
         let (rig, mut standby) = start(Postgres::builder()).await;

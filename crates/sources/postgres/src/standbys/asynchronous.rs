@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use super::roster::Awaited;
 use super::senders::{Reading, Sender};
 use crate::Lsn;
 
@@ -41,9 +42,32 @@ pub(crate) struct Asynchronous {
     /// The oldest is the last that is older than [`PATIENCE`].
     samples: VecDeque<Sample>,
     standbys: Vec<Standby>,
+    has_begun: bool,
+}
+
+/// Any number of standbys may have Postgres's default name, or Debian's, such as `17/main`.
+fn is_distinctive(name: &str) -> bool {
+    name != "walreceiver" && !name.contains('/')
 }
 
 impl Asynchronous {
+    /// Takes over those that the last connection waited for. Only the first call counts.
+    pub fn expect(&mut self, awaited: &[(i32, String)]) {
+        if !std::mem::replace(&mut self.has_begun, true) {
+            let unheard = |(pid, name)| Standby { pid, name, has: Lsn(0), lagged_at: None };
+            self.standbys.extend(awaited.iter().cloned().map(unheard));
+        }
+    }
+
+    pub fn awaited(&self) -> Awaited {
+        self.standbys.iter().filter(|it| it.lagged_at.is_none()).map(|it| (it.pid, it.name.clone())).collect()
+    }
+
+    pub fn forget(&mut self) {
+        self.samples.clear();
+        self.standbys.clear();
+    }
+
     /// Returns a position such that the standbys which keep up have every commit that starts before it.
     pub fn note(&mut self, reading: &Reading, now: Instant) -> Lsn {
         self.samples.push_back(Sample { at: now, flushed: reading.flushed, end: reading.end });
@@ -55,7 +79,11 @@ impl Asynchronous {
         for Sender { pid, name, flushed } in &reading.senders {
             let Some(flushed) = *flushed else { continue };
             let (pid, has) = (*pid, self.whole_records(flushed));
-            let reconnected = || self.standbys.iter().position(|it| it.name == *name && !is_connected(it));
+            let reconnected = || {
+                self.standbys
+                    .iter()
+                    .position(|it| it.name == *name && is_distinctive(name) && !is_connected(it))
+            };
             if let Some(known) = self.standbys.iter().position(|it| it.pid == pid).or_else(reconnected) {
                 let known = &mut self.standbys[known];
                 (known.pid, known.has) = (pid, known.has.max(has));
@@ -148,6 +176,17 @@ mod tests {
         assert_eq!(note(6, 20, &[(2, Some(0))]), 10);
         assert_eq!(note(7, 30, &[(2, Some(20))]), 20);
         assert_eq!(note(17, 30, &[]), NONE);
+    }
+
+    #[test]
+    fn one_standby_does_not_stand_in_for_another_of_the_default_name() {
+        let (mut standbys, name) = (Asynchronous::default(), String::from("walreceiver"));
+        standbys.expect(&[(1, name.clone())]);
+        let senders = vec![Sender { pid: 2, name, flushed: Some(Lsn(10)) }];
+        assert_eq!(
+            standbys.note(&Reading { flushed: Lsn(10), end: Lsn(10), senders }, Instant::now()),
+            Lsn(0)
+        );
     }
 
     #[test]

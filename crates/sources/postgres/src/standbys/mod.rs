@@ -11,12 +11,14 @@
 //! | `feedback` | Keeps our acknowledgements from standing in for theirs |
 //! | `senders` | Reads how far each connected standby has got |
 //! | `asynchronous` | Where none is synchronous, waits for those that keep up |
+//! | `roster` | Keeps those in the record |
 //! | `stranded` | Our slot on a former primary |
 
 mod asynchronous;
 pub(crate) mod barrier;
 mod feedback;
 mod names;
+pub(crate) mod roster;
 pub(crate) mod senders;
 pub(crate) mod stranded;
 
@@ -53,7 +55,7 @@ pub(crate) struct Standbys {
     waiting: Option<AbortOnDropHandle<Result<Passed>>>,
     /// When `are_awaited` was last asked, which is also done just before each barrier.
     asked_at: Instant,
-    asynchronous: Asynchronous,
+    pub asynchronous: Asynchronous,
 }
 
 /// The connection, and what its barrier has confirmed.
@@ -139,7 +141,7 @@ impl Standbys {
         }
         self.limit.send_replace(FeedbackLimit { position: self.confirmed, has_wildcard });
         if are_awaited {
-            self.asynchronous = Asynchronous::default();
+            self.asynchronous.forget();
             return self.confirmed;
         }
         self.asynchronous.note(reading, Instant::now())
