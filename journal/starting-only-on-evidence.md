@@ -50,5 +50,5 @@ the copy closes one round trip of a window that lasts for the whole import. `kno
 ## Tests that changed
 
 Seven started a cluster from an emptied voter and one other. They now give the command first, or expect the wait, and check the same afterwards.
-`one_voter_makes_the_images_…` assumed that a follower's log reaches back to the archive's end. It held 22 entries, and the archive was up to 26 behind, so it had
-passed by the phase of the uploads. It now hands over just after one.
+`one_voter_makes_the_images_…` assumed that a follower's log reaches back to the archive's end. It held 22 entries, and the archive was up to 26 behind, so it
+passes by the phase of the uploads. Handing over just after one hid that, and was undone. A new leader that falls short makes an image itself, and loses nothing.

@@ -5,9 +5,16 @@ use bucketsync_checker::{Damage, DiskTrouble, Part, Victims};
 
 use super::*;
 
-/// The third voter may hold what `forgetful` has lost, so an operator has to give it up. Only a backup that is younger than the
-/// record's marks goes unnoticed.
-pub async fn serve_without_the_third(forgetful: &Node, other: &Node, is_empty: bool) {
+/// Commits go on through several of the record's marks.
+async fn outlast_the_marks(rig: &Rig) {
+    for _ in 0..3 {
+        run_for(rig, 10).await;
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    }
+}
+
+/// The third voter may hold what `forgetful` has lost, so an operator has to give it up.
+pub async fn serve_without_the_third(forgetful: &Node, other: &Node) {
     let serve = async || forgetful.is_ready().await && other.is_ready().await;
     let asks = async |node: &Node| {
         let status = node.status().await.unwrap_or_default();
@@ -26,7 +33,7 @@ pub async fn serve_without_the_third(forgetful: &Node, other: &Node, is_empty: b
         serve().await
     })
     .await;
-    assert!(has_asked || !is_empty, "an emptied voter stood in for an absent one");
+    assert!(has_asked, "a voter that has lost data stood in for an absent one");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -49,6 +56,7 @@ async fn a_node_that_forgot_commits_and_one_that_never_had_them_serve_without_go
         rig.cut_off(lagging, true, true).unwrap();
         run_for(&rig, 50).await;
         wait_until("the lagging voter to notice", async || !lagging.is_ready().await).await;
+        outlast_the_marks(&rig).await;
 
         leader.kill();
         if is_empty {
@@ -58,7 +66,7 @@ async fn a_node_that_forgot_commits_and_one_that_never_had_them_serve_without_go
         }
         rig.reconnect().unwrap();
         forgetful.start().unwrap();
-        serve_without_the_third(forgetful, lagging, is_empty).await;
+        serve_without_the_third(forgetful, lagging).await;
         rig.recorder.advance_under_fault().await.unwrap();
         rig.heal().await.unwrap();
     }
@@ -69,12 +77,21 @@ async fn a_node_that_forgot_commits_and_one_that_never_had_them_serve_without_go
 async fn a_node_that_forgot_commits_and_one_that_has_them_all_reset_no_tablet() {
     let rig = setup().start().await.unwrap();
     // A tie between logs goes by name, so the old disk is tried on either side.
-    for (is_empty, is_first) in [(false, true), (false, false), (true, true)] {
+    for (has_lost, is_empty, is_first) in [
+        (false, false, true),
+        (false, false, false),
+        (true, false, true),
+        (true, false, false),
+        (true, true, true),
+    ] {
         let leader = rig.cluster.leader().await.unwrap();
         let mut others = [1, 2].map(|offset| (leader.index() + offset) % 3);
         others.sort_by_key(|index| if is_first { *index } else { 2 - index });
         let [forgetful, complete] = others.map(|index| rig.cluster.node(index));
-        rig.back_up(forgetful).unwrap();
+        if has_lost {
+            rig.back_up(forgetful).unwrap();
+            outlast_the_marks(&rig).await;
+        }
         // From here on nothing commits without the third voter.
         forgetful.kill();
         run_for(&rig, 50).await;
@@ -82,14 +99,19 @@ async fn a_node_that_forgot_commits_and_one_that_has_them_all_reset_no_tablet() 
         leader.kill();
         if is_empty {
             forgetful.wipe().unwrap()
-        } else {
+        } else if has_lost {
             rig.restore(forgetful).unwrap()
         }
         // A voter that kept running would be the first to coordinate, whatever its log.
         complete.kill();
         complete.start().unwrap();
         forgetful.start().unwrap();
-        serve_without_the_third(forgetful, complete, is_empty).await;
+        if has_lost {
+            serve_without_the_third(forgetful, complete).await;
+        } else {
+            wait_until("the two to serve", async || forgetful.is_ready().await && complete.is_ready().await)
+                .await;
+        }
         rig.recorder.advance_under_fault().await.unwrap();
         rig.heal().await.unwrap();
     }
@@ -136,8 +158,7 @@ async fn a_download_that_was_cut_off_gets_the_rows_that_a_lost_log_had_supersede
     rig.cluster.node(forgetful).wipe().unwrap();
     rig.reconnect().unwrap();
     rig.cluster.node(forgetful).start().unwrap();
-    serve_without_the_third(rig.cluster.node(forgetful), rig.cluster.node(3 - leader - forgetful), true)
-        .await;
+    serve_without_the_third(rig.cluster.node(forgetful), rig.cluster.node(3 - leader - forgetful)).await;
     rig.recorder.advance_under_fault().await.unwrap();
     rig.recorder.release_tablets();
     finish(rig).await;

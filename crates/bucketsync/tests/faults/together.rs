@@ -60,7 +60,7 @@ async fn an_empty_node_that_stale_dns_gave_another_voters_name_votes_under_its_o
         node.set_peer_address(address);
         node.start().unwrap();
     }
-    super::disks::serve_without_the_third(empty, third, true).await;
+    super::disks::serve_without_the_third(empty, third).await;
     assert!(name_of(empty).await.contains(&other.host_name()));
 
     rig.heal().await.unwrap();

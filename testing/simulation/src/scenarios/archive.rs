@@ -81,8 +81,7 @@ fn one_voter_makes_the_images_whoever_leads_until_it_is_gone() {
     for mut world in archived_with(3, 0, |it| {
         (it.retain_bytes, it.retain_time) = (64 << 10, Tuning::default().retain_time)
     }) {
-        let (first, sequence) = (world.leader().unwrap(), world.audit.head().unwrap().sequence);
-        time_until(&mut world, |world| world.audit.head().unwrap().sequence > sequence);
+        let first = world.leader().unwrap();
         world.nodes[first].process.as_ref().unwrap().spawn(|it| async move { it.cluster.hand_over().await });
         time_until(&mut world, |world| world.leader().is_some_and(|it| it != first));
         assert_eq!([(); 3].map(|()| next_imager(&mut world)), [first; 3]);
