@@ -257,6 +257,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A clone dropped production's slot, and a failed `teardown` stopped replication](bug-a-clone-drops-productions-slot.md)
 - [A cluster gave itself away](bug-a-cluster-gives-itself-away.md)
 - [A copy from a hung disk never ended](bug-a-copy-from-a-hung-disk.md)
+- [A deploy left the wrong query on top](bug-a-deploy-left-the-wrong-query-on-top.md)
 - [A deploy that came while Postgres was away was never refused](bug-a-deploy-with-no-source-is-unchecked.md)
 - [A deposed leader's op ids were used twice](bug-a-deposed-leaders-ids.md)
 - [A stopping node waited for a whole merge](bug-a-drain-waited-for-a-merge.md)

@@ -29,24 +29,33 @@ struct Query {
     table: TablePattern,
     alias: Option<String>,
     columns: u64,
+    /// The same in every definition that has the query.
+    contents: u64,
 }
 
 impl Order {
     /// `ids` has one for each of the plan's definitions that has buckets.
     pub fn new(plan: &Plan, ids: &[Option<DefinitionId>], is_active: bool) -> Self {
         let definitions = plan.definitions().iter().zip(ids).filter_map(|(it, id)| Some((it, (*id)?)));
-        let queries = definitions.flat_map(|(it, id)| it.synced_queries().map(move |query| (id, query)));
-        let queries = queries.sorted_by_key(|(_, query)| query.order).map(|(id, query)| Query {
+        let queries = definitions.flat_map(|(it, id)| {
+            let contents = it.query_plans().map(|it| it.id).collect_vec();
+            it.synced_queries().map(move |query| (id, contents[query.query], query))
+        });
+        let queries = queries.sorted_by_key(|(.., query)| query.order).map(|(id, contents, query)| Query {
             id: (id, query.query),
             table: query.table.clone(),
             alias: query.alias.map(str::to_owned),
             columns: query.columns,
+            contents,
         });
         Self { is_active, queries: queries.collect() }
     }
 
     /// The queries on a table with these names that differ from another for the same table of the client.
-    fn rivals(&self, names: &[&TableName]) -> Vec<(DefinitionId, u64)> {
+    ///
+    /// Each is known by its definition and its columns. Where that leaves several, their equal outputs are stored as one, in the place of
+    /// the last. So a change to any of them can move the others' rows, and each is also known by its contents and theirs.
+    fn rivals(&self, names: &[&TableName]) -> Vec<(DefinitionId, u64, Vec<u64>)> {
         let readers = self.queries.iter().filter_map(|query| {
             let name = names.iter().find(|name| query.table.matches(&name.schema, &name.name))?;
             Some((query.alias.as_ref().unwrap_or(&name.name), query))
@@ -55,7 +64,17 @@ impl Order {
         let has_rival = |(into, query): &&(_, &Query)| {
             readers.iter().any(|(also_into, other)| also_into == into && other.columns != query.columns)
         };
-        readers.iter().filter(has_rival).map(|(_, query)| (query.id.0, query.columns)).collect()
+        let alike =
+            readers.iter().map(|(_, it)| ((it.id.0, it.columns), it.contents)).sorted().into_group_map();
+        let rivals = readers.iter().filter(has_rival).map(|(_, query)| {
+            let all = &alike[&(query.id.0, query.columns)];
+            (
+                query.id.0,
+                query.columns,
+                if all.len() > 1 { [&[query.contents], &all[..]].concat() } else { Vec::new() },
+            )
+        });
+        rivals.collect()
     }
 }
 

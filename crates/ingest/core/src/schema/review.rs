@@ -187,13 +187,15 @@ impl Review<'_> {
         outcome.outdated.extend(affected);
     }
 
-    /// Has each table compared with the source if an earlier release may have misread its values. Only a table that has been
-    /// described again says enough of its types.
+    /// Has each table compared with the source if an earlier release may have misread its values, or left the wrong query's copy
+    /// of a row on top. Only a table that has been described again says enough of its types.
     fn check_earlier_meanings(&self, tables: &mut Tables, outcome: &mut Outcome) {
         for (id, table) in tables.iter_mut().filter(|(_, it)| !it.heeds_types) {
             let Some(description) = &table.description else { continue };
             let mut readers = self.rules.bind_each(description, &table.evolution);
-            if readers.any(|(_, bound)| bound.depends_on_types()) {
+            if readers.any(|(_, bound)| bound.depends_on_types())
+                || self.rules.overlaps().concern(&Vec::from_iter(table.names()))
+            {
                 table.require(CopyReason::Check, "an earlier release may have misread its values");
                 outcome.changed.push(id);
             }

@@ -207,3 +207,13 @@ async fn with_stored_text_swapped(mut first: Rig, [a, b]: [&str; 2]) -> Rig {
     rig.incarnation = first.incarnation;
     rig
 }
+
+#[tokio::test]
+async fn the_last_query_wins_when_one_of_two_with_the_same_columns_changes() {
+    let before = [(0, vec![(0, 1), (1, 2), (0, 3)])];
+    for after in [vec![(0, 1), (1, 2)], vec![(0, 1), (1, 2), (0, 4)], vec![(0, 3), (1, 2), (0, 1)]] {
+        let (rig, after) = (Rig::start(USERS, &config(&before)).await, [(0, after)]);
+        rig.deploy(&config(&after)).await;
+        assert_last_query_shows(&rig, &after).await;
+    }
+}
