@@ -312,6 +312,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [An erasure made a running download start over](bug-erase-restarts-a-download.md)
 - [The browser example merged two entries into one wrong row](bug-example-merges-entries.md)
 - [A node with a damaged row index could exit without marking its data](bug-exit-before-damage-is-marked.md)
+- [`explain` awaited a share with no holder](bug-explain-awaited-a-share-with-no-holder.md)
 - [Explain answered another question than the one asked](bug-explain-form.md)
 - [A failover took back published commits](bug-failover-takes-commits-back.md)
 - [A double in a request was read one unit off](bug-float-parameter.md)
@@ -375,6 +376,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [The backlog fills its reader's disk](bug-the-backlog-fills-its-readers-disk.md)
 - [The bookmark's position went back within a round](bug-the-bookmark-went-back.md)
 - [The deploy after the loss of every disk was not checked](bug-the-deploy-after-lost-disks-is-unchecked.md)
+- [The dry run ignored the order of queries](bug-the-dry-run-ignored-the-order-of-queries.md)
 - [The end of an upgrade was assumed](bug-the-end-of-an-upgrade-was-assumed.md)
 - [The barrier for synchronous standbys, and standing in for one](bug-the-standby-barrier.md)
 - [Timed grants outlived their time](bug-timed-grants-outlived-their-time.md)

@@ -231,3 +231,18 @@ async fn an_offline_device_may_still_have_a_row_until_it_has_been_sent_the_remov
         wait_for(change, async || about(key).await.contains(pending).then_some(())).await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn a_share_that_nobody_holds_is_not_on_its_way() {
+    let postgres = postgres();
+    postgres
+        .sql("ALTER TABLE jobs ADD holder text, ADD job_id int; UPDATE jobs SET job_id = 2 WHERE id = 1")
+        .unwrap();
+    let query = "SELECT * FROM jobs WHERE id IN (SELECT job_id FROM jobs AS o WHERE holder = auth.user_id())";
+    let streams = json!({"s": {"auto_subscribe": true, "join_at_ingest": "all", "query": query}});
+    let config = json!({"config": {"edition": 3}, "streams": streams}).to_string();
+    let cluster = Cluster::builder(BINARY, &postgres, &config).voters(1).start().await.unwrap();
+    let said =
+        cluster.node(0).admin(&["explain", "--user", "ada", "--table", "jobs", "--key", "1"]).await.unwrap();
+    assert!(!said.contains("not arrived") && !said.contains("on its way"), "{said}");
+}

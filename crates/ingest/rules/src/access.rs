@@ -1,7 +1,7 @@
 //! Proves that one config gives nobody more than another does, whatever the rows and whoever asks.
 //!
 //! A query is covered by one of the other config that goes to the same users, has no condition that it lacks, and sends each
-//! of its columns as it does. Anything else may give more.
+//! of its columns as it does. No later query may replace its rows there that does not here. Anything else may give more.
 
 use std::collections::{BTreeSet, HashMap};
 
@@ -47,6 +47,7 @@ impl Plan {
     pub fn excess_over(&self, other: &Self, schema: Schema) -> Vec<Excess> {
         let mut theirs = HashMap::<_, Vec<_>>::new();
         other.offers().for_each(|offer| theirs.entry(offer.key()).or_default().push(offer));
+        let [all_ours, all_theirs] = [self, other].map(|it| Vec::from_iter(it.offers()));
         let excess = self.offers().map(|ours| {
             let has_readers = |theirs: &&Offer| {
                 ours.lookups.iter().zip(&theirs.lookups).all(|(&a, &b)| self.finds_no_more(a, other, b))
@@ -56,7 +57,24 @@ impl Plan {
                 |it: &&Offer| self.options == other.options && is_within(ours.selection, it.selection);
             let wider = Vec::from_iter(alike.iter().copied().filter(has_rows));
             let nearest = if wider.is_empty() { &alike } else { &wider };
-            let columns = unmatched_columns(ours.selection, nearest, schema);
+            let mut columns = unmatched_columns(ours.selection, nearest, schema);
+            let lost_to = |offer: &Offer| unmatched_columns(ours.selection, &[offer], schema);
+            let cover =
+                nearest.iter().filter(|it| lost_to(it).is_empty()).max_by_key(|it| it.selection.order);
+            for rival in all_theirs.iter().filter(|it| cover.is_some_and(|cover| it.replaces(cover))) {
+                let here = all_ours.iter().filter(|it| {
+                    it.replaces(&ours)
+                        && it.route == rival.route
+                        && is_within(rival.selection, it.selection)
+                        && rival
+                            .lookups
+                            .iter()
+                            .zip(&it.lookups)
+                            .all(|(&a, &b)| other.finds_no_more(a, self, b))
+                });
+                let lost_here = Vec::from_iter(here.flat_map(lost_to));
+                columns.extend(lost_to(rival).into_iter().filter(|it| !lost_here.contains(it)));
+            }
             Excess {
                 definition: ours.definition,
                 readers: alike.is_empty(),
@@ -95,6 +113,11 @@ impl Plan {
 }
 
 impl Offer<'_> {
+    /// Whether an app that gets a row from both shows this one's copy.
+    fn replaces(&self, other: &Offer) -> bool {
+        self.selection.order > other.selection.order && self.selection.is_rival_of(other.selection)
+    }
+
     fn key(&self) -> [String; 3] {
         let table = &self.selection.table;
         [&self.route, &table.schema, &table.table].map(String::clone)

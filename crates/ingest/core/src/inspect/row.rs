@@ -102,7 +102,14 @@ impl Inspector {
         if let SourceRow::Present { buckets: expected, .. } = &mut source {
             let (plan, catalog) = active_plan(&state)?;
             let prefix = |definition: usize| &*catalog.prefixes[&plan.definitions()[definition].fingerprint];
+            let all = expected.clone();
             for (own, definition) in plan.definitions().iter().enumerate() {
+                // One that nobody holds is in neither.
+                if let Some(Role::Share { direct, .. }) = definition.role()
+                    && !all.iter().any(|it| bucket_prefix(it) == prefix(direct))
+                {
+                    expected.retain(|it| bucket_prefix(it) != prefix(own));
+                }
                 if let Some(Role::Share { direct: twin, .. } | Role::Direct { share: twin, .. }) =
                     definition.role()
                     && buckets.iter().any(|it| bucket_prefix(&it.bucket) == prefix(twin))

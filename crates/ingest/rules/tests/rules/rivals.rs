@@ -77,3 +77,18 @@ fn a_third_query_counts_only_if_every_user_of_the_other_two_gets_it() {
         assert_eq!(plan.warnings().iter().any(|it| it.message.contains("loses")), warns, "{condition}");
     }
 }
+
+#[test]
+fn a_column_that_the_order_of_queries_hides_counts_as_lost() {
+    let lost = |before: &[&str], after: &[&str]| {
+        let [before, after] = [before, after].map(|queries| {
+            let queries = queries.iter().map(|it| format!("      - SELECT {it}\n")).join("");
+            compile(&format!("config: {{edition: 3}}\nstreams:\n  s:\n    queries:\n{queries}"))
+        });
+        let excess = before.excess_over(&after, bucketsync_rules::Schema { tables: &[], limits: &[] });
+        excess.iter().flat_map(|it| &it.columns).join(" ")
+    };
+    assert_eq!(lost(&[CREW, PAYROLL], &[CREW, PAYROLL]), "");
+    assert_eq!(lost(&[CREW, PAYROLL], &[PAYROLL, CREW]), "staff.salary");
+    assert_eq!(lost(&[CREW], &[CREW, PAYROLL]), "staff.phone");
+}
