@@ -24,3 +24,6 @@ A model that tested it found three gaps. It had taught only a node's offer about
 - A lost config was matched by its exact hash if the offer came before the recovery's plan. `ConfigMark::is_of` knows spellings, so the offer no longer rewrites the hash.
 
 Hashing a normal form everywhere would be simpler, but nodes and the source's record keep the hashes of released versions. The test is `another_spelling_is_no_new_version_and_can_be_edited_back`.
+
+The next tester found that `spellings` cannot list a text with mixed line ends, which `is_same_text` accepts. Respellings now go by the latter, and such a text is also known by its even form
+(`evening_out_mixed_line_ends…`).

@@ -24,6 +24,9 @@ A heartbeat is a round trip to the source. It gives the leader bounds on the sou
 When readings stop, the monotonic clock carries them on. That clock may stand still in a suspended machine, so after 5 s the later of two accounts counts: the bounds, or the wall clock less its last known lead.
 A clock that jumps ahead during an outage therefore still ends grants early. Nothing can tell that from a suspension, and it fails closed.
 
+A model that tested this found a leak that it had made: when Postgres's clock alone went back an hour, nodes followed it, and ended grants returned. The upper bound now never falls below `now()`, and takes in the
+leader's clock while the two disagree (`nodes_are_not_sent_back_to_a_source_that_lags_far`).
+
 The cost is a read lock and a second reading of a clock at each checkpoint of a tablet, only under a config that reads the clock.
 
 ## Tests

@@ -119,11 +119,18 @@ impl ConfigFiles {
         self.respellings.clear();
     }
 
-    /// A node keeps the hash of this text as its previous file, although nothing was deployed.
-    pub fn note_offer(&mut self, config: &str) {
-        let hashes = spellings(config);
-        if self.file_deploy.is_some_and(|(hash, _)| hash != hashes[0] && hashes.contains(&hash)) {
-            remember(&mut self.respellings, hashes[0]);
+    /// A node has offered the last deploy's text under this hash, and keeps that as its previous file.
+    pub fn note_respelling(&mut self, file: u64) {
+        if self.file_deploy.is_some_and(|(hash, _)| hash != file) {
+            remember(&mut self.respellings, file);
+        }
+    }
+
+    /// No text has one with mixed line ends among its [`spellings`], so that is known by an even one too.
+    pub fn note_mixed_line_ends(&mut self, config: &str) {
+        let even = bare(config).replace("\r\n", "\n");
+        if !spellings(&even).contains(&config_hash(config)) {
+            self.note(config_hash(&even));
         }
     }
 

@@ -236,13 +236,7 @@ impl Deploys {
         let (now_ms, deadline) = (writer.now.unix_ms(), standby::deadline(writer, self.standby_time));
         let (takeovers, mut repaired) = std::mem::take(&mut self.takeovers).carry_out(writer);
         repaired.extend(upgrade::repair_kept_buckets(writer, &self.rules));
-        for id in writer.state_mut().left_out.take_crowded() {
-            if writer.state().tables.contains_key(&id) {
-                let table = writer.state_mut().tables.edit(id);
-                table.require(CopyReason::Repair, "a large row had no room under both sync configs at once");
-                repaired.push(id);
-            }
-        }
+        repaired.extend(repair_crowded_tables(writer.state_mut()));
         let catalog = writer.state_mut().configs.activate(&takeovers, now_ms, deadline);
         let catalog = catalog.expect("a config is pending");
         self.switch = Some((catalog.version, repaired));
@@ -295,6 +289,9 @@ impl Deploys {
     }
 
     fn offer(&mut self, writer: &mut Writer, config: &str, offer: Offer, responder: Responder) {
+        if writer.state().configs.newest().is_some_and(|it| is_same_text(&it.config, config)) {
+            writer.state_mut().configs.files.note_respelling(offer.file);
+        }
         let (configs, file) = (&writer.state().configs, offer.file);
         let is_news =
             configs.newest().is_none() || configs.files.is_edit(configs.files.recognize(config, offer));
@@ -302,7 +299,6 @@ impl Deploys {
         let lost = writer.state().identity.recorded.required_config;
         if !lost.map_or(is_news, |lost| spellings(config).contains(&lost.hash)) {
             let version = configs.newest().map_or(0, |newest| newest.version);
-            writer.state_mut().configs.files.note_offer(config);
             if is_news {
                 writer.state_mut().configs.files.note(file);
             }
@@ -351,6 +347,7 @@ impl Deploys {
         if self.broken_config.take().is_some() {
             state.abandon_configs();
         }
+        state.configs.files.note_mixed_line_ends(config);
         let displaced = state.configs.pending.as_ref().map(|pending| pending.config.clone());
         let (version, new) = state.configs.propose(config, &plan, &renamed, &mut self.rng);
         if self.schema.is_none() && state.configs.active.is_some() {
@@ -439,4 +436,17 @@ impl Deploys {
 
 fn answer(writer: &mut Writer, outcome: Result<DeployReply, Refusal>, responder: Responder) {
     writer.when_committed(|_| _ = responder.send(outcome.map(Reply::Deploy)));
+}
+
+/// Call it as definitions become active. Returns the tables of which they may lack a large row.
+fn repair_crowded_tables(state: &mut State) -> Vec<TableId> {
+    let mut crowded = state.left_out.take_crowded();
+    crowded.retain(|id| state.tables.contains_key(id));
+    for &id in &crowded {
+        state
+            .tables
+            .edit(id)
+            .require(CopyReason::Repair, "a large row had no room in its old and new buckets at once");
+    }
+    crowded
 }

@@ -81,6 +81,7 @@ pub fn finish(writer: &mut Writer, rules: &Rules, rng: &mut StdRng) -> Option<Ca
         in_pending_config(writer, rules, rng, &readers, DAMAGED);
         writer.state_mut().configs.keep_standbys(0);
     }
+    super::repair_crowded_tables(writer.state_mut());
     let now_ms = writer.now.unix_ms();
     let catalog = writer.state_mut().configs.finish_rebuilds(&complete, now_ms);
     Some(catalog.expect("only active definitions are rebuilt"))

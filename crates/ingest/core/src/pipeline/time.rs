@@ -52,8 +52,10 @@ pub fn check_clocks(writer: &mut Writer, rules: &Rules, age: Duration) {
     // Ours may have been set since the marker began.
     advance(writer, source, ours);
     // A source may round its times down to a second.
-    let at_marker = SourceTime { earliest: source.min(ours), latest: source + SECOND };
-    writer.report_source_time(at_marker.after(Duration::ZERO, age));
+    let latest = source + SECOND + age.as_micros() as i64;
+    // No node may follow the source's clock alone back to a grant that has ended.
+    let floor = if agree { writer.progress.clock } else { ours };
+    writer.report_source_time(SourceTime { earliest: source.min(ours), latest: latest.max(floor) });
     hold(writer, if agree { BTreeSet::new() } else { served_by_the_clock(rules) }, source - ours);
     if agree && source.max(ours) + MAX_SETBACK < writer.progress.clock {
         set_back(writer, rules, source.min(ours));

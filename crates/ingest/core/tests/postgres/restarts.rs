@@ -287,3 +287,18 @@ async fn another_spelling_is_no_new_version_and_can_be_edited_back() {
     assert!(!rig.begin_deploy(&format!("{BY_LIST}\n")).await.started);
     assert_eq!(history(&rig).await.previous().unwrap().config, WIDE);
 }
+
+#[tokio::test]
+async fn evening_out_mixed_line_ends_neither_hides_an_edit_nor_undoes_a_rollback() {
+    let (mixed, even) = (format!("# For\r\n# all.\n{WIDE}"), format!("# For\n# all.\n{WIDE}"));
+    let rig = start_from_file().await;
+    rig.active(rig.offer(&mixed, Some(BY_LIST)).await.version).await;
+    assert!(!rig.offer(&even, Some(&mixed)).await.started);
+    assert!(rig.offer(BY_LIST, Some(&even)).await.started);
+
+    let rig = start_from_file().await;
+    for config in [&mixed, BY_LIST] {
+        rig.active(rig.begin_deploy(config).await.version).await;
+    }
+    assert!(!rig.offer(&even, Some(BY_LIST)).await.started);
+}

@@ -194,3 +194,15 @@ async fn a_lead_of_a_few_seconds_serves_no_row_that_has_ended() {
     clock.0.store(0, Relaxed);
     rig.assert_serves("all", &truth()).await;
 }
+
+#[tokio::test]
+async fn nodes_are_not_sent_back_to_a_source_that_lags_far() {
+    let (mut rig, clock) = (Rig::start(POSTS, &config()).await, Arc::new(Skewed(3600.into())));
+    rig.host = clock.clone();
+    let ours = clock.unix_time().as_micros() as i64;
+    rig.change_leader().await;
+    rig.status_until("bounds that hold both clocks", |status| {
+        status.source_time.is_some_and(|it| (it.earliest..=it.latest).contains(&ours))
+    })
+    .await;
+}
