@@ -333,6 +333,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A migration brings about what a deploy would refuse](bug-migration-opens-filter.md)
 - [MongoDB's binary ids and references became one](bug-mongodb-binaries-became-one.md)
 - [MySQL's bits, wide numbers, zero dates and empty sets were misread](bug-mysql-values-were-misread.md)
+- [Buckets' names showed hidden values](bug-names-showed-hidden-values.md)
 - [Limits on `numeric` and `money` passed rows](bug-numerics-passed-limits.md)
 - [Old minor releases of Postgres passed `validate`, and then lost deletes or never started](bug-old-minor-releases.md)
 - [One row took every leader past its memory, or stalled it](bug-one-row-stops-the-cluster.md)

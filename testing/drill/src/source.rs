@@ -117,6 +117,7 @@ impl Source {
         let fingerprints = plan.definitions().iter().map(|definition| definition.fingerprint);
         let catalog = Catalog {
             joins: plan.joins(),
+            seals: plan.seals().clone(),
             version: 1,
             config: CONFIG.into(),
             language_revision: plan.revision() as u32,

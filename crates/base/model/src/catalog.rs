@@ -26,6 +26,29 @@ pub struct Catalog {
     pub prefixes: BTreeMap<Fingerprint, String>,
     #[serde(default, skip_serializing_if = "Joins::is_default")]
     pub joins: Joins,
+    #[serde(default, skip_serializing_if = "Seals::is_empty")]
+    pub seals: Seals,
+}
+
+/// The parts of buckets' names that are keyed hashes, because tablets must not learn their values.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seals {
+    /// A secret of the nodes.
+    pub key: String,
+    /// By a definition's fingerprint before it is sealed: for each of its queries, the positions of those parts.
+    pub hidden: BTreeMap<Fingerprint, Vec<BTreeSet<usize>>>,
+}
+
+impl Seals {
+    pub fn is_empty(&self) -> bool {
+        self.hidden.is_empty()
+    }
+}
+
+impl std::fmt::Debug for Seals {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.hidden.fmt(f)
+    }
 }
 
 /// The joins of a config that ingest keeps.

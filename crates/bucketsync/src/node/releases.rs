@@ -1,9 +1,10 @@
-//! Looks out for nodes of release 0.3, which know no bookmarks.
+//! Looks out for nodes of release 0.3, which know no bookmarks, and of 0.4.0, which know no sealed names.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketsync_ingest::Request;
+use bucketsync_cluster::Cluster;
+use bucketsync_ingest::{Handle, Request};
 use tokio::time::sleep;
 
 use super::Node;
@@ -14,7 +15,28 @@ const SURVEY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Never returns.
 pub async fn track(node: &Arc<Node>) {
-    tokio::join!(tell_ingest(node), withhold_bookmarks(node));
+    tokio::join!(tell_ingest(node), withhold_bookmarks(node), allow_seals_each_term(node));
+}
+
+/// Returns whether ingest has been told that it may seal buckets' names.
+pub async fn allow_seals(cluster: &Cluster, ingest: &Handle) -> bool {
+    cluster.node_before(2).await.is_none() && ingest.request(Request::AllowSeals).await.is_ok()
+}
+
+async fn allow_seals_each_term(node: &Node) {
+    let (mut leadership, mut told) = (node.cluster.leadership(), None);
+    loop {
+        let next =
+            leadership.wait_for(|it| it.as_ref().is_some_and(|it| !it.is_ended() && told != Some(it.term())));
+        let Some(term) = next.await.ok().and_then(|it| Some(it.as_ref()?.term())) else { return };
+        // Only this survey is sure to reach the read replicas.
+        node.cluster.revisions().await;
+        match node.ingest.local() {
+            Some(ingest) if allow_seals(&node.cluster, &ingest).await => told = Some(term),
+            Some(_) => sleep(SURVEY_INTERVAL).await,
+            None => sleep(PAUSE).await,
+        }
+    }
 }
 
 /// Once a cluster has lost checkpoints, an old node takes each bookmark for a lost position, and has an era opened for it.

@@ -287,15 +287,24 @@ impl Cluster {
         self.node.surveyor.revisions(names.into_iter().collect()).await
     }
 
-    /// Some node that runs the previous release, or a voter that did before it went away.
+    /// Some node that runs release 0.3, or a voter that did before it went away.
     pub async fn earlier_node(&self) -> Option<String> {
+        self.node_before(1).await
+    }
+
+    /// The same, for any release before that of this [`REVISION`](crate::REVISION).
+    pub async fn node_before(&self, revision: u32) -> Option<String> {
         // This survey is quick even if a voter hangs, and notes the release of each node that answers.
         self.members().await;
         if self.node.surveyor.earlier_nodes.is_empty() {
             return None;
         }
         let answers = self.revisions().await;
-        self.node.surveyor.earlier_nodes.find(answers, &named(&self.node.storage.log().membership()).voters())
+        self.node.surveyor.earlier_nodes.find(
+            revision,
+            answers,
+            &named(&self.node.storage.log().membership()).voters(),
+        )
     }
 
     async fn known_replicas(&self, gone: &[String]) -> BTreeSet<String> {

@@ -164,8 +164,7 @@ impl Selection {
 
     /// The fields without which it may give less than it would if they were NULL.
     fn missed_fields(&self) -> BTreeSet<&str> {
-        let results = if let Shape::Tuple(values) = &self.shape { &values[..] } else { &[] };
-        let values = self.keys.iter().chain(&self.expansions).chain(results).map(|it| (it, false));
+        let values = self.keys.iter().chain(&self.expansions).chain(self.results()).map(|it| (it, false));
         let mut missed = BTreeSet::new();
         for (expr, is_filter) in values.chain(self.filters.iter().map(|it| (it, true))) {
             let mut fields = Vec::new();
@@ -253,8 +252,7 @@ fn check_collation(selection: &Selection, tables: &[SourceTable]) -> Option<Diag
     let own = tables.iter().filter(|it| selection.denies && selection.table.matches(&it.schema, &it.name));
     own.flat_map(|it| &it.columns)
         .find(|it| matches!(it.nuance, Nuance::Collated(it) if it.folding != Folding::None))?;
-    let results = if let Shape::Tuple(values) = &selection.shape { &values[..] } else { &[] };
-    selection.keys.iter().chain(results).any(is_path).then(|| Diagnostic {
+    selection.keys.iter().chain(selection.results()).any(is_path).then(|| Diagnostic {
         severity: Severity::Error,
         message: "this collection's collation ignores case, but a denial matches its fields case-sensitively"
             .into(),

@@ -4,6 +4,7 @@
 //! *link*: a lookup that is keyed from the row's side.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bucketsync_model::{Catalog, Fingerprint, Joins, Value};
 use xxhash_rust::xxh3::xxh3_64;
@@ -11,6 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::compile::{Buckets, Joining, compile, compile_knowing};
 use crate::encode::{push_key, read_tuple};
 use crate::expr::{Expr, Function, json};
+use crate::seal::Seal;
 use crate::selection::{Field, Selection};
 use crate::{Definition, Diagnostics, Plan, Revision, TablePattern};
 
@@ -24,6 +26,8 @@ pub struct Hop {
     pub(crate) key: Vec<usize>,
     /// Whether the link's last result is an array of a timed grant's slots, in each of which the row is filed.
     pub(crate) gives_slots: bool,
+    /// That of the definition, if this is the last hop.
+    pub(crate) seal: Option<Arc<Seal>>,
 }
 
 /// What a lookup is to a join. `D` stands for a definition.
@@ -86,7 +90,8 @@ impl Hop {
             text.push_str(if text.len() > 1 { "," } else { "" });
             push_key(&mut text, value);
         }
-        Some(text + "]")
+        text.push(']');
+        Some(self.seal.as_ref().map(|it| it.apply(&text)).unwrap_or(text))
     }
 }
 
@@ -107,7 +112,7 @@ pub(crate) fn parts(parameters: &str) -> Vec<&str> {
     parts
 }
 
-fn array<'a>(parts: impl Iterator<Item = &'a str>) -> String {
+pub(crate) fn array<'a>(parts: impl Iterator<Item = &'a str>) -> String {
     // Enough for a UUID.
     let mut text = String::with_capacity(48) + "[";
     for (nth, part) in parts.enumerate() {
@@ -180,7 +185,8 @@ impl Plan {
     /// Compiles a config that is to replace the `active` one. A stream that is in service unjoined stays so, and so keeps its
     /// buckets, even if it is edited or renamed.
     pub fn compile_after(config: &str, active: &Catalog) -> Result<Self, Diagnostics> {
-        let (unjoined, plain) = (Self::unjoined_streams(active), Self::compile(config)?);
+        let unsealed = Catalog { seals: Default::default(), ..active.clone() };
+        let (unjoined, plain) = (Self::unjoined_streams(&unsealed), Self::compile(config)?);
         let in_service = BTreeSet::from_iter(unjoined.values().flatten());
         compile(config, None, &|name, asked| {
             let is_new =
@@ -268,10 +274,12 @@ impl Plan {
         names.map(|name| (name.to_owned(), stored.granted(name).collect())).collect()
     }
 
-    /// The same config with no join, which gives everyone the same rows. `None` if that is this plan.
+    /// The same config with no join and no seal, which gives everyone the same rows. `None` if that is this plan.
     pub fn unjoined(&self) -> Option<Self> {
         let unjoined = || compile(self.queries.config(), Some(self.revision), &|_, _| Joining::Never).ok();
-        self.definitions.iter().any(Definition::is_joined).then(unjoined).flatten()
+        (self.definitions.iter().any(Definition::is_joined) || !self.seals.is_empty())
+            .then(unjoined)
+            .flatten()
     }
 
     /// The same config with no join, and with no definition that two of its lines share.

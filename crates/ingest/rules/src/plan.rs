@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
-use bucketsync_model::{Catalog, Fingerprint};
+use bucketsync_model::{Catalog, Fingerprint, Seals};
 use indexmap::IndexMap;
 use serde::Serialize;
 
@@ -29,6 +29,7 @@ pub struct Plan {
     pub(crate) queries: Queries,
     pub(crate) ambiguous_keys: BTreeSet<String>,
     pub(crate) reads_clock: bool,
+    pub(crate) seals: Seals,
 }
 
 /// Which release's reading of the language a config gets. A stored config keeps the one that it was deployed with,
@@ -58,6 +59,11 @@ impl Plan {
     /// Compiles a config that has been deployed, as it was compiled then. What a deploy would now refuse is among its
     /// [`Plan::faults`].
     pub fn compile_stored(catalog: &Catalog) -> Result<Self, Diagnostics> {
+        Ok(Self::compile_unsealed(catalog)?.sealed(catalog.seals.clone()))
+    }
+
+    /// The same, with every value in its buckets' names.
+    pub fn compile_unsealed(catalog: &Catalog) -> Result<Self, Diagnostics> {
         let mut revisions =
             [Revision::Original, Revision::Editions, Revision::Joins, Revision::Deadlines, Revision::Current]
                 .into_iter();
@@ -205,7 +211,7 @@ pub struct Stream {
 }
 
 /// One way in which a stream gives out buckets of one definition.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Grant {
     pub definition: usize,
     pub priority: u32,

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::sync::Arc;
 
 use bucketsync_model::Fingerprint;
 
 use crate::expr::Expr;
+use crate::seal::Seal;
 use crate::{Hop, Place, Role, ValueOptions};
 
 /// Part of every fingerprint. Raise it with any change that gives an unchanged selection other output: every
@@ -79,6 +81,7 @@ pub struct Selection {
     /// What ingest makes of the keys, to get the bucket's parameters.
     pub hops: Vec<Hop>,
     pub role: Option<Role>,
+    pub seal: Option<Arc<Seal>>,
 }
 
 #[derive(Clone, Debug)]
@@ -133,6 +136,7 @@ impl Selection {
             self.hops.iter().map(|it| format!(" JOIN {} ON {:?}", it.contents, it.key)).collect();
         let optional: String =
             self.table.optional_fields.iter().map(|it| format!(" OPTIONAL {}", Quoted(it))).collect();
+        let seal = self.seal.as_ref().map_or(String::new(), |it| format!(" SEALED {}", it.id));
         let role = match self.role {
             None => "",
             Some(Role::Parent) => " PARENT",
@@ -140,7 +144,7 @@ impl Selection {
             Some(Role::Direct { .. }) => " DIRECT",
         };
         format!(
-            "{} FROM {}.{} EACH {} WHERE {} KEY {}{hops}{role}{repeat}{denies}{optional};",
+            "{} FROM {}.{} EACH {} WHERE {} KEY {}{hops}{role}{repeat}{denies}{optional}{seal};",
             self.shape.canonical(),
             Quoted(&self.table.schema),
             Quoted(&self.table.table),
@@ -148,6 +152,16 @@ impl Selection {
             filters.join(", "),
             texts(&self.keys).join(", "),
         )
+    }
+
+    /// What it gives, if it is a lookup.
+    pub fn results(&self) -> &[Expr<Field>] {
+        if let Shape::Tuple(values) = &self.shape { values } else { &[] }
+    }
+
+    pub fn shares_a_table_with(&self, other: &Self) -> bool {
+        let (ours, theirs) = (&self.table, &other.table);
+        ours.matches(&theirs.schema, &theirs.table) || theirs.matches(&ours.schema, &ours.table)
     }
 
     pub fn place_of(&self, column: &str) -> Place {

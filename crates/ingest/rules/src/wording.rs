@@ -136,6 +136,7 @@ impl Querier {
                     let trace = Trace {
                         words,
                         walk,
+                        definition: &plan.definitions[definition],
                         connection: &self.connection_values,
                         subscription: instance.values,
                     };
@@ -256,6 +257,7 @@ impl Words<'_> {
 struct Trace<'a> {
     words: Words<'a>,
     walk: Walk<'a>,
+    definition: &'a crate::Definition,
     connection: &'a [InputValue],
     subscription: &'a [InputValue],
 }
@@ -351,15 +353,22 @@ impl Trace<'_> {
                 _ => paths = next,
             }
         }
-        let is_wanted =
-            |path: &&Path| self.key(&route.parameters, path).is_some_and(|key| wanted.contains(&key));
+        let is_wanted = |path: &&Path| {
+            self.key(&route.parameters, path)
+                .is_some_and(|key| wanted.contains(&self.definition.name_for(key)))
+        };
         if let Some(denial) = paths.iter().filter(is_wanted).find_map(|path| path.denial.clone()) {
             return denial;
         }
         self.unfit_parameter(wanted, &paths, |_| true, &searched).unwrap_or_else(|| {
             let given = paths.iter().filter_map(|path| self.key(&route.parameters, path)).collect();
             let parameters = self.words.all(&route.parameters);
-            format!("the row is under {}, and together `{parameters}` give {}", list(wanted), list(&given))
+            let only = if self.definition.is_sealed() { " other values than are sealed there:" } else { "" };
+            format!(
+                "the row is under {}, and together `{parameters}` give{only} {}",
+                list(wanted),
+                list(&given)
+            )
         })
     }
 
@@ -373,26 +382,33 @@ impl Trace<'_> {
         searched: &BTreeMap<usize, String>,
     ) -> Option<String> {
         let route = self.words.route;
-        route.parameters.iter().enumerate().filter(|(_, expr)| is_known(expr)).find_map(|(nth, expr)| {
-            let alone = std::slice::from_ref(expr);
-            let given: BTreeSet<_> = paths.iter().filter_map(|path| self.key(alone, path)).collect();
-            let needed: BTreeSet<_> = wanted.iter().filter_map(|key| part_of_key(key, nth)).collect();
-            if given.is_empty() {
-                return Some(self.null_in(alone, &paths[0]));
-            }
-            let gives = match *expr {
-                _ if !given.is_disjoint(&needed) => return None,
-                Expr::Leaf(Slot::Produced { step, .. }) if let Some(lookup) = searched.get(&step) => {
-                    let chosen = self.words.app_parameters(&route.steps[..=step]);
-                    format!("the lookup of {lookup} gives {}{chosen}", list(&given))
+        let is_sealed = |nth: &usize| self.definition.seal().is_some_and(|it| it.hidden.contains(nth));
+        route.parameters.iter().enumerate().filter(|(nth, expr)| is_known(expr) && !is_sealed(nth)).find_map(
+            |(nth, expr)| {
+                let alone = std::slice::from_ref(expr);
+                let given: BTreeSet<_> = paths.iter().filter_map(|path| self.key(alone, path)).collect();
+                let needed: BTreeSet<_> = wanted.iter().filter_map(|key| part_of_key(key, nth)).collect();
+                if given.is_empty() {
+                    return Some(self.null_in(alone, &paths[0]));
                 }
-                _ => format!("`{}` gives {}", self.words.expr(expr), list(&given)),
-            };
-            Some(match route.parameters.len() {
-                1 => format!("the row is under {}, and {gives}", list(wanted)),
-                _ => format!("the row is under {}, which needs {}, and {gives}", list(wanted), list(&needed)),
-            })
-        })
+                let gives = match *expr {
+                    _ if !given.is_disjoint(&needed) => return None,
+                    Expr::Leaf(Slot::Produced { step, .. }) if let Some(lookup) = searched.get(&step) => {
+                        let chosen = self.words.app_parameters(&route.steps[..=step]);
+                        format!("the lookup of {lookup} gives {}{chosen}", list(&given))
+                    }
+                    _ => format!("`{}` gives {}", self.words.expr(expr), list(&given)),
+                };
+                Some(match route.parameters.len() {
+                    1 => format!("the row is under {}, and {gives}", list(wanted)),
+                    _ => format!(
+                        "the row is under {}, which needs {}, and {gives}",
+                        list(wanted),
+                        list(&needed)
+                    ),
+                })
+            },
+        )
     }
 
     fn eval<'a>(&'a self, expr: &'a Expr<Slot>, path: &'a Path) -> Outcome<'a> {

@@ -31,6 +31,7 @@ fn log() -> Vec<(Bytes, OpId, Rows)> {
         if round == 0 {
             batch.event(Event::Activate(Catalog {
                 joins: Default::default(),
+                seals: Default::default(),
                 version: 1,
                 config: "{}".into(),
                 language_revision: 0,

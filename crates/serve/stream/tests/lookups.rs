@@ -62,6 +62,7 @@ impl Node {
         let mut batch = BatchBuilder::new(Era::FIRST.start());
         batch.event(Event::Activate(Catalog {
             joins: Default::default(),
+            seals: Default::default(),
             version: 1,
             config: CONFIG.into(),
             language_revision: plan.revision() as u32,

@@ -6,7 +6,7 @@ use bucketsync_cluster::Cluster;
 use bucketsync_ingest::{Handle, Refusal, Request};
 use bucketsync_rules::{Plan, Revision};
 
-use crate::node::blocking;
+use crate::node::{blocking, releases};
 
 pub fn proposed_config(request: &Request) -> Option<&str> {
     match request {
@@ -21,6 +21,7 @@ pub fn proposed_config(request: &Request) -> Option<&str> {
 /// A config that does not compile passes, since the leader says what is wrong with it. One that only could be joined at ingest passes
 /// too, and ingest is told whether it may be.
 pub async fn check(cluster: &Cluster, ingest: &Handle, config: String) -> Result<(), Refusal> {
+    releases::allow_seals(cluster, ingest).await;
     let is_current = |plan: Result<Plan, _>| plan.is_ok_and(|plan| plan.revision() == Revision::Current);
     let needs = move || is_current(Plan::compile_joined(&config)).then(|| is_current(Plan::compile(&config)));
     let Some(needs_current) = blocking(needs).await else { return Ok(()) };

@@ -14,8 +14,8 @@ use crate::leases::Leases;
 use crate::packed::{Data, Packed};
 use crate::types::{LogEntry, Payload};
 
-/// Rises with each release. It is 0 for release 0.3.
-pub const REVISION: u32 = 1;
+/// Rises with each release. It is 0 for release 0.3, and 1 for 0.4.0.
+pub const REVISION: u32 = 2;
 
 /// For how long the verdict on a process is remembered.
 pub const VERDICT_LIFETIME: Duration = Duration::from_secs(3600);
@@ -23,14 +23,14 @@ pub const VERDICT_LIFETIME: Duration = Duration::from_secs(3600);
 /// For how long a voter that is away is taken to run the release that it last did.
 const MEMORY: Duration = Duration::from_secs(24 * 3600);
 
-/// The nodes that ran the previous release when they last answered.
+/// The nodes that ran an earlier release when they last answered, with its revision.
 #[derive(Default)]
-pub struct EarlierNodes(Leases<()>);
+pub struct EarlierNodes(Leases<u32>);
 
 impl EarlierNodes {
     pub fn note(&self, name: &str, revision: u32) {
         match revision < REVISION {
-            true => self.0.renew(name, (), MEMORY),
+            true => self.0.renew(name, revision, MEMORY),
             false => _ = self.0.remove(name),
         }
     }
@@ -39,11 +39,18 @@ impl EarlierNodes {
         self.0.current().is_empty()
     }
 
-    /// Picks one from a survey's answers. A silent read replica does not count, since it may have gone for good.
-    pub fn find(&self, answers: BTreeMap<String, Option<u32>>, voters: &BTreeSet<String>) -> Option<String> {
+    /// Picks one with a revision below `least` from a survey's answers. A silent read replica does not count, since it may have gone for good.
+    pub fn find(
+        &self,
+        least: u32,
+        answers: BTreeMap<String, Option<u32>>,
+        voters: &BTreeSet<String>,
+    ) -> Option<String> {
         let known = self.0.current();
         let is_earlier = |(name, revision): &(String, Option<u32>)| {
-            revision.map_or(voters.contains(name) && known.contains_key(name), |it| it < REVISION)
+            revision
+                .or(known.get(name).copied().filter(|_| voters.contains(name)))
+                .is_some_and(|it| it < least)
         };
         answers.into_iter().find(is_earlier).map(|(name, _)| name)
     }
@@ -104,7 +111,8 @@ mod tests {
     #[test]
     fn a_voter_that_is_away_counts_as_the_release_that_it_last_ran() {
         let (nodes, voters) = (EarlierNodes::default(), BTreeSet::from(["voter".to_owned()]));
-        let find = |name: &str, answer| nodes.find([(name.to_owned(), answer)].into(), &voters).is_some();
+        let find =
+            |name: &str, answer| nodes.find(REVISION, [(name.to_owned(), answer)].into(), &voters).is_some();
         assert!(!find("voter", None));
         nodes.note("voter", 0);
         nodes.note("replica", 0);

@@ -70,6 +70,8 @@ pub enum Request {
     NoteUpgraded,
     /// Whether some node runs release 0.3 now. If so, deploys add no join at ingest. Answered with [`Reply::Noted`].
     NoteEarlierNodes(bool),
+    /// No node runs release 0.4, so buckets' names may be sealed. Answered with [`Reply::Noted`].
+    AllowSeals,
     /// Builds the definitions with these prefixes again under new names, because their buckets do not hold what the row
     /// index says. Answered with [`Reply::Noted`] once that is recorded.
     Rebuild { prefixes: BTreeSet<String> },

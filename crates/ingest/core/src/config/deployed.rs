@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bucketsync_model::{Catalog, Fingerprint};
+use bucketsync_model::{Catalog, Fingerprint, Seals};
 use bucketsync_rules::Plan;
 use itertools::Itertools;
 use rand::Rng;
@@ -134,6 +134,16 @@ impl Configs {
         ids
     }
 
+    /// Has a plan that is to be deployed keep what it hides out of its buckets' names. All configs share one key, and so can share buckets.
+    pub fn seal(&self, plan: Plan, rng: &mut impl Rng) -> Plan {
+        let hidden = plan.hidden_parts(&self.catalogs().collect_vec());
+        if hidden.is_empty() {
+            return plan;
+        }
+        let known = self.catalogs().find(|it| !it.seals.is_empty()).map(|it| it.seals.key.clone());
+        plan.sealed(Seals { key: known.unwrap_or_else(|| format!("{:032x}", rng.random::<u128>())), hidden })
+    }
+
     /// Numbers later configs above this version.
     pub fn skip_versions(&mut self, version: u64) {
         self.last_version = self.last_version.max(version);
@@ -167,6 +177,7 @@ impl Configs {
             language_revision: plan.revision() as u32,
             prefixes: BTreeMap::new(),
             joins: plan.joins(),
+            seals: plan.seals().clone(),
         };
         let all = plan.definitions().iter().map(|it| it.fingerprint).enumerate();
         let fresh = all.filter(|(index, it)| renamed.contains(index) || self.prefix_of(*it).is_none());

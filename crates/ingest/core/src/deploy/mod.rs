@@ -85,6 +85,10 @@ pub struct Deploys {
     takeovers: Takeovers,
     /// Whether some node runs a release that knows no joins.
     pub has_earlier_nodes: bool,
+    /// Whether every node is known to read sealed names.
+    pub may_seal: bool,
+    /// The version of the active config, once it has been looked over for names that show too much.
+    checked_for_seals: Option<u64>,
     /// The version that has become active, while its readers wait for the repair of these tables.
     switch: Option<(u64, Vec<TableId>)>,
     /// Whether the last review found that a standby reads something that is gone.
@@ -117,6 +121,8 @@ impl Deploys {
             better_plan: None,
             takeovers: Takeovers::default(),
             has_earlier_nodes: false,
+            may_seal: false,
+            checked_for_seals: None,
             switch: None,
             standby_lost_a_name: false,
             reviewed: (Arc::default(), writer.now.instant),
@@ -196,7 +202,11 @@ impl Deploys {
             return Ok(());
         }
         if let Some(plan) = self.better_plan.take() {
+            let plan = self.seal(writer, plan);
             self.replace_plan(writer, &plan);
+            return Ok(());
+        }
+        if self.may_seal && self.seal_active_config(writer) {
             return Ok(());
         }
         let (rules, rng) = (&self.rules, &mut self.rng);
@@ -229,6 +239,32 @@ impl Deploys {
             }
         }
         Ok(())
+    }
+
+    /// No node of release 0.4 can have been serving a config that has seals.
+    fn seal(&mut self, writer: &Writer, plan: Plan) -> Plan {
+        let configs = &writer.state().configs;
+        let has_seals = configs.active.iter().chain(&configs.pending).any(|it| !it.seals.is_empty());
+        if self.may_seal || has_seals { configs.seal(plan, &mut self.rng) } else { plan }
+    }
+
+    /// Deploys the active config again if an earlier release left hidden values in its names. Returns whether it did.
+    fn seal_active_config(&mut self, writer: &mut Writer) -> bool {
+        let Configs { active: Some(active), pending: None, .. } = &writer.state().configs else {
+            return false;
+        };
+        if writer.state().identity.recorded.awaits_config()
+            || self.checked_for_seals.replace(active.version) == Some(active.version)
+        {
+            return false;
+        }
+        let plan = Plan::compile_unsealed(active).map(|plan| self.seal(writer, plan));
+        let Some(plan) = plan.ok().filter(|it| *it.seals() != active.seals) else { return false };
+        let config = active.config.clone();
+        let renamed = Vec::from_iter(standby::make_way_for(writer, &self.rules, &plan));
+        let (version, new) = writer.state_mut().configs.propose(&config, &plan, &renamed, &mut self.rng);
+        self.start_copies(writer, &plan, version, &new);
+        true
     }
 
     /// Switches to the pending config. Every table that it reads must be complete, or postponed.
@@ -332,6 +368,7 @@ impl Deploys {
         if_missing: IfMissing,
     ) -> Result<DeployReply, Refusal> {
         let plan = compile(&writer.state().configs, config, !self.has_earlier_nodes)?;
+        let plan = self.seal(writer, plan);
         let mut warnings = admit(&writer.state().configs, self.schema.as_deref(), &plan, if_missing)?;
         if let Some(newest) = writer.state().configs.newest()
             && is_same_text(&newest.config, config)

@@ -96,6 +96,10 @@ impl Inspector {
         let schema =
             connection.describe(&wanted_by(old.iter().chain([&new]).flat_map(Plan::definitions))).await?;
         let new = admission::replan(&state.configs, &schema, &new).unwrap_or(new);
+        // Its names go to nobody, so any key will do.
+        let new = state.configs.seal(new, &mut <rand::rngs::StdRng as rand::SeedableRng>::seed_from_u64(0));
+        let if_missing = if request.before_migration { IfMissing::Wait } else { IfMissing::Refuse };
+        let warnings = admission::admit(&state.configs, Some(&schema), &new, if_missing)?;
 
         let (old_unjoined, new_unjoined) = (old.as_ref().and_then(Plan::unjoined), new.unjoined());
         let mut joined = old_unjoined.as_ref().or(new_unjoined.as_ref()).map(|_| sides(old.as_ref(), &new));
@@ -104,8 +108,6 @@ impl Inspector {
         let (old, new) = (old_unjoined.as_ref().or(old.as_ref()), new_unjoined.as_ref().unwrap_or(&new));
         let plans = sides(old, new);
 
-        let if_missing = if request.before_migration { IfMissing::Wait } else { IfMissing::Refuse };
-        let warnings = admission::admit(&state.configs, Some(&schema), new, if_missing)?;
         let snapshot = connection.snapshotter().await?.snapshot(WhenAwaited::GiveUp).await?;
         let mut comparison = Comparison { plans, schema, snapshot, now: self.now().await? };
 

@@ -1,6 +1,6 @@
-//! What a deploy costs where it changes a join that ingest keeps.
+//! What a deploy costs where it changes a join that ingest keeps, or a seal.
 //!
-//! A join changes which buckets a row is in, and not who gets it. So a dry run compares the two configs unjoined, and this adds the
+//! Either changes which buckets a row is in, and not who gets it. So a dry run compares the two configs unjoined, and this adds the
 //! rows that tablets would download again.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,7 +18,7 @@ pub struct Regrouping {
 
 #[derive(Default)]
 struct Cost {
-    /// Whether its stream is joined on both sides, so that it may take over its buckets.
+    /// Whether its stream is joined and sealed alike on both sides, so that it may take over its buckets.
     is_edit: bool,
     rows: u64,
     /// One copy of its rows, and what the sampled tablets read of them.
@@ -27,17 +27,23 @@ struct Cost {
 
 impl Regrouping {
     pub fn new(old: &Plan, new: &Plan, new_unjoined: &Plan) -> Self {
-        let ([was, is], mut costs) = ([old, new].map(|plan| plan.joins().streams), BTreeMap::new());
+        let mut costs = BTreeMap::new();
+        let grouping = |plan: &Plan, stream| {
+            [Definition::is_joined, Definition::is_sealed].map(|test| plan.definitions_of(stream).any(test))
+        };
         let in_service = BTreeSet::from_iter(old.definitions().iter().map(|it| it.fingerprint));
         let tables = |it: &Definition| BTreeSet::from_iter(it.tables.iter().map(ToString::to_string));
-        for stream in was.union(&is) {
+        for stream in new.stream_names() {
+            let [was, is] = [old, new].map(|plan| grouping(plan, stream));
+            if !was.contains(&true) && !is.contains(&true) {
+                continue;
+            }
             let fresh = new.definitions_of(stream).filter(|it| !in_service.contains(&it.fingerprint));
             let copied = BTreeSet::from_iter(fresh.flat_map(tables));
             let is_copied =
                 |it: &&Definition| it.kind == DefinitionKind::Data && !tables(it).is_disjoint(&copied);
             for definition in new_unjoined.definitions_of(stream).filter(is_copied) {
-                let is_edit = was.contains(stream) && is.contains(stream);
-                costs.insert(definition.fingerprint, Cost { is_edit, ..Cost::default() });
+                costs.insert(definition.fingerprint, Cost { is_edit: was == is, ..Cost::default() });
             }
         }
         Self { costs }

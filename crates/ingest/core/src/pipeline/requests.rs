@@ -48,6 +48,10 @@ impl Pipeline {
                 self.deploys.has_earlier_nodes = are_there;
                 _ = responder.send(Ok(Reply::Noted));
             }
+            (Request::AllowSeals, _) => {
+                self.deploys.may_seal = true;
+                _ = responder.send(Ok(Reply::Noted));
+            }
             (Request::Revoke(request), _) => self.revoker.order(writer, request, responder)?,
             (Request::Teardown, _) => {
                 self.teardown = Some(responder);

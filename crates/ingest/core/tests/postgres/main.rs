@@ -34,6 +34,7 @@ mod replays;
 mod restarts;
 mod rows;
 mod schema;
+mod seals;
 mod silent_ddl;
 mod standbys;
 mod support;

@@ -93,6 +93,7 @@ fn attempt(
             revision => revision,
         },
         reads_clock: report.reads_clock,
+        seals: Default::default(),
         queries,
         ambiguous_keys: config.ambiguous_keys.clone(),
         dialect: config.dialect,

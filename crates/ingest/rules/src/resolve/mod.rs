@@ -563,7 +563,11 @@ impl<'a> Search<'a> {
             None => {
                 self.weigh(walk, &walk.grant.route.parameters, outer)?;
                 if let Ok(Some(parameters)) = walk.key(&walk.grant.route.parameters, outer) {
-                    self.grant(walk, parameters, outer)?;
+                    self.grant(
+                        walk,
+                        walk.plan.definitions[walk.grant.definition].name_for(parameters),
+                        outer,
+                    )?;
                 }
             }
         }

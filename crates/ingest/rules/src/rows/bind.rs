@@ -137,6 +137,7 @@ impl<'a> Binder<'a> {
             shape,
             denies: self.selection.denies,
             is_joined: !self.selection.hops.is_empty() || self.selection.role.is_some(),
+            seal: self.selection.seal.clone().filter(|_| self.selection.hops.is_empty()),
             shared: Vec::new(),
         };
         bound.hoist();

@@ -152,6 +152,8 @@ struct BoundSelection {
     keys: Vec<Bound>,
     shape: BoundShape,
     denies: bool,
+    /// That of its definition, unless a hop applies it.
+    seal: Option<std::sync::Arc<crate::seal::Seal>>,
     is_joined: bool,
     /// For each level, what it works out once for the loops inside it.
     shared: Vec<Vec<Expr<Part>>>,

@@ -296,6 +296,9 @@ impl<'t, 'r> Run<'t, 'r> {
             text.truncate(start);
             return Ok(());
         }
+        if let Some(seal) = &selection.seal {
+            text.replace_range(start.., &seal.apply(&text[start..]));
+        }
         let parameters = start..text.len();
         let payload = match &selection.shape {
             BoundShape::Object(index) => match &mut objects[*index] {

@@ -34,6 +34,7 @@ fn stored(config: &str, plan: &Plan) -> Catalog {
         config: config.into(),
         language_revision: plan.revision() as u32,
         joins: plan.joins(),
+        seals: plan.seals().clone(),
         ..Catalog::default()
     }
 }

@@ -17,6 +17,7 @@ mod repeats;
 mod review;
 mod rivals;
 mod robustness;
+mod seals;
 mod streams;
 mod time;
 mod trees;

@@ -196,6 +196,7 @@ impl Cluster {
         let mut batch = BatchBuilder::new(self.store.published().max(Era::FIRST.start()));
         batch.event(Event::Activate(Catalog {
             joins: Default::default(),
+            seals: Default::default(),
             version,
             config: config.into(),
             language_revision: plan.revision() as u32,

@@ -83,7 +83,7 @@ impl Builder<'_> {
                 }
             }
             let gives_slots = ending.as_ref().is_some_and(|it| it.has_spares);
-            selection.hops.push(Hop { link, contents, key, gives_slots });
+            selection.hops.push(Hop { link, contents, key, gives_slots, seal: None });
             width = kept + reverse.keys.len();
         }
         let routes = match links.last() {
