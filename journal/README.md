@@ -286,13 +286,16 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A definition that an upgrade had suspended was served from its fallback](bug-a-suspended-definition-was-served.md)
 - [A wildcard matched the default database](bug-a-wildcard-matched-the-default-database.md)
 - [`--against-rls` passed leaks](bug-against-rls-passed-leaks.md)
+- [An absent field of a grant lifted a denial](bug-an-absent-field-of-a-grant-lifted-a-denial.md)
 - [An archive that was not mounted yet cost the fleet every bucket](bug-an-empty-archive-started-a-new-cluster.md)
 - [An event trigger kept a cluster from starting](bug-an-event-trigger-stops-the-first-start.md)
 - [A leader of release 0.3 sent a column that a pin left out](bug-an-old-leader-unpins-the-star.md)
 - [A deploy that was undone still changed what came next](bug-an-undone-deploy-leaves-traces.md)
 - [After an upgrade, a file that went back to the earlier config was ignored](bug-an-upgrade-forgets-which-file-was-deployed.md)
+- [An upgrade skipped the lookups on MongoDB](bug-an-upgrade-skipped-lookups-on-mongodb.md)
 - [In a rolling upgrade, each bookmark that met an old node cost an era](bug-bookmarks-spend-eras-in-an-upgrade.md)
 - [A checkpoint shows a later commit without an earlier migration](bug-checkpoint-without-a-migration.md)
+- [Collations were all read as one, and denials followed none](bug-collations-were-all-read-as-one.md)
 - [Conditions passed rows that Postgres would not](bug-comparisons-unlike-postgres.md)
 - [A concurrent detach brought its rows back](bug-concurrent-detach.md)
 - [Checks of a config that could not fail](bug-config-checks-that-could-not-fail.md)

@@ -29,7 +29,4 @@ Wrong guesses:
 - That constants in `coalesce` and `CASE` need no judging. The source gives them the column's type.
 - That passing the real stake would do for MySQL's collations. It would refuse `status != 'private'`, so that compares by sort keys.
 
-## Left
-
-A denial's tie on text that ignores case is refused, since the request's side cannot know how to fold its key. With `lower` on both sides it still
-heeds accents. Making it work takes the collation in the stored catalog, as ambiguous keys are.
+How denials follow a collation has [its own entry](bug-collations-were-all-read-as-one.md).

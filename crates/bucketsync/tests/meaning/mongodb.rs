@@ -151,20 +151,32 @@ async fn a_query_gives_the_documents_that_the_source_gives_on_mongodb() {
 async fn a_collections_collation_hides_what_it_hides_in_the_source_on_mongodb() {
     let server = MongoDb::start().await.unwrap();
     let app = server.database().await.unwrap();
-    app.run_command(doc! {"create": "t", "collation": {"locale": "en", "strength": 2}}).await.unwrap();
-    let collection = app.collection::<Document>("t");
-    let documents = ["private", "Private", "prívate", "open"]
-        .into_iter()
-        .zip(0..)
-        .map(|(it, id)| doc! {"_id": id, "state": it});
-    collection.insert_many(documents).await.unwrap();
-    let copied = copy(&server).await;
-    let served = copied.serve("SELECT _id AS id FROM t WHERE state != 'private'").unwrap();
-    assert_eq!(Some(served.ids), ask(&collection, doc! {"state": {"$ne": "private"}}).await);
-
-    let denied = |test| {
-        copied.serve(&format!("SELECT _id AS id FROM t WHERE NOT EXISTS (SELECT 1 FROM t AS o WHERE {test})"))
-    };
-    assert!(denied("o.state = auth.user_id()").is_none());
-    assert!(denied("lower(o.state) = lower(auth.user_id())").is_some());
+    let words = ["muller", "Muller", "müller", "myller", "mul-ler", "muller1", "muller01"];
+    let collations = [
+        (doc! {"locale": "en", "strength": 1}, true),
+        (doc! {"locale": "en", "strength": 2}, true),
+        (doc! {"locale": "sv", "strength": 1}, false),
+        (doc! {"locale": "de@collation=phonebook", "strength": 1}, false),
+        (doc! {"locale": "en", "strength": 1, "caseLevel": true}, false),
+        (doc! {"locale": "en", "alternate": "shifted", "numericOrdering": true}, false),
+    ];
+    for (collation, may_deny) in collations {
+        let collection = app.collection::<Document>("t");
+        collection.drop().await.unwrap();
+        app.run_command(doc! {"create": "t", "collation": &collation}).await.unwrap();
+        collection
+            .insert_many(words.into_iter().zip(0..).map(|(it, id)| doc! {"_id": id, "name": it}))
+            .await
+            .unwrap();
+        let copied = copy(&server).await;
+        for (id, word) in words.into_iter().enumerate() {
+            let source = ask(&collection, doc! {"name": {"$ne": word}}).await;
+            let served = |test: String| {
+                copied.serve(&format!("SELECT _id AS id FROM t WHERE {test}")).map(|it| it.ids)
+            };
+            assert_eq!(served(format!("name != '{word}'")), source, "{collation} {word}");
+            let denial = format!("NOT EXISTS (SELECT 1 FROM t AS o WHERE o._id = {id} AND o.name = t.name)");
+            assert_eq!(served(denial), source.filter(|_| may_deny), "{collation} {word}");
+        }
+    }
 }

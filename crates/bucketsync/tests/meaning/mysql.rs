@@ -1,5 +1,6 @@
 use bucketsync_mysql::ConnectOptions;
 use bucketsync_testkit::MySql;
+use itertools::Itertools;
 
 use crate::draw::{ARITHMETIC, Draw, Family, OF_TEXT, family, items};
 use crate::judge::{Copied, Ids, Tally};
@@ -90,6 +91,65 @@ async fn a_query_gives_the_rows_that_the_source_gives_or_is_refused_on_mysql() {
         let served = copied.serve(&query);
         let source = served.as_ref().and_then(|_| ask(&mysql, &query));
         tally.judge(&query, served, source, grants_by_text(&query));
+    }
+    tally.finish();
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn each_collation_hides_what_it_hides_in_the_source_on_mysql() {
+    let words = items("ann; Ann; ánn; muller; müller; myller; mueller; straße; strase; strasse; søn; son");
+    let collations = items(
+        "utf8mb4_0900_ai_ci; utf8mb4_0900_as_ci; utf8mb4_bin; utf8mb4_general_ci; utf8mb3_general_ci; utf8mb4_unicode_ci;
+         utf8mb4_unicode_520_ci; latin1_swedish_ci; latin1_german2_ci; utf8mb4_sv_0900_ai_ci",
+    );
+    let columns = collations.iter().map(|it| format!("c_{it} varchar(9) COLLATE {it}")).join(", ");
+    let rows = words
+        .iter()
+        .chain(&["ann "])
+        .enumerate()
+        .map(|(id, it)| format!("({id}{})", format!(", '{it}'").repeat(collations.len())))
+        .join(", ");
+    let mysql = MySql::start().unwrap();
+    mysql
+        .sql(&format!(
+            "SET NAMES utf8mb4; CREATE TABLE t (id int PRIMARY KEY, {columns}); INSERT INTO t VALUES {rows}"
+        ))
+        .unwrap();
+    let copied =
+        Copied::from(bucketsync_mysql::MySql::new(ConnectOptions::from_uri(&mysql.sync_url()).unwrap().0))
+            .await;
+
+    let mut tally = Tally::default();
+    for ((nth, collation), (id, word)) in
+        collations.iter().enumerate().cartesian_product(words.iter().enumerate())
+    {
+        let column = format!("c_{collation}");
+        let of_one_row = [
+            format!("SELECT id FROM t WHERE {column} != '{word}'"),
+            format!("SELECT id FROM t WHERE {column} NOT LIKE 'mu%'"),
+            format!("SELECT id, CASE WHEN {column} = '{word}' THEN 'shown' ELSE 'hidden' END AS v FROM t"),
+        ];
+        for query in of_one_row {
+            assert_eq!(copied.serve(&query).expect(&query).ids, ask(&mysql, &query).unwrap(), "{query}");
+        }
+        let denials = [
+            format!("NOT EXISTS (SELECT 1 FROM t AS o WHERE o.id = {id} AND o.{column} = t.{column})"),
+            format!(
+                "NOT EXISTS (SELECT 1 FROM t AS o WHERE o.id = {id} AND lower(o.{column}) = lower(t.{column}))"
+            ),
+            format!("NOT EXISTS (SELECT 1 FROM t AS o WHERE o.id = {id} AND o.{column} = auth.user_id())"),
+            format!(
+                "{column} NOT IN (SELECT {column} FROM t AS o WHERE o.id = {id} AND o.{column} = auth.user_id())"
+            ),
+        ];
+        for query in denials.map(|it| format!("SELECT id FROM t WHERE {it}")) {
+            let (served, source) =
+                (copied.serve(&query), ask(&mysql, &query.replace("auth.user_id()", "'ann'")));
+            assert_eq!((served.is_some(), source.is_some()), (nth < 7, true), "{query}");
+            // Only the leader has the weights of these, so a denial holds for any accent.
+            tally.judge(&query, served, source, nth >= 3 && id >= 3);
+        }
     }
     tally.finish();
 }

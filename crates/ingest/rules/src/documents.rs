@@ -9,6 +9,7 @@ use bucketsync_model::Value;
 
 use crate::expr::{ABSENT, Expr, Function, is_true};
 use crate::masks::{is_condition, kind_of};
+use crate::plan::{Route, Slot, Step};
 use crate::selection::{Field, Member, Selection, Shape};
 use crate::{Diagnostic, Fault, Folding, MaskKind, Nuance, Plan, Severity, SourceTable};
 
@@ -247,21 +248,47 @@ fn check_names(selection: &Selection, config: &str) -> Vec<Diagnostic> {
     folded.chain(no_id).collect()
 }
 
-/// A lookup's keys match exactly, so a denial would miss what the collection's collation takes for the same text.
-fn check_collation(selection: &Selection, tables: &[SourceTable]) -> Option<Diagnostic> {
-    let own = tables.iter().filter(|it| selection.denies && selection.table.matches(&it.schema, &it.name));
-    own.flat_map(|it| &it.columns)
-        .find(|it| matches!(it.nuance, Nuance::Collated(it) if it.folding != Folding::None))?;
-    selection.keys.iter().chain(selection.results()).any(is_path).then(|| Diagnostic {
-        severity: Severity::Error,
-        message: "this collection's collation ignores case, but a denial matches its fields case-sensitively"
-            .into(),
-        fix: "put both sides in `lower(…)`".into(),
-        place: selection.table.place.clone(),
+/// Whether a route compares a result of this lookup in another way than as a key.
+fn tests_a_result(route: &Route, lookup: usize) -> bool {
+    let is_result = |slot: &Slot| matches!(*slot, Slot::Produced { step, .. } if matches!(route.steps[step], Step::Lookup { definition, .. } if definition == lookup));
+    route.steps.iter().any(|step| match step {
+        Step::Require(tests) => tests.iter().any(|it| !it.reads_clock() && it.any_leaf(is_result)),
+        Step::Unless(denials) => denials.iter().any(|it| tests_a_result(&it.route, lookup)),
+        Step::Tree(tree) => tree.seeds.iter().chain(&tree.rounds).any(|it| tests_a_result(it, lookup)),
+        Step::Each(_) | Step::Lookup { .. } => false,
     })
 }
 
 impl Plan {
+    /// Refuses a denial that would miss what its collection's collation takes for the same text.
+    fn check_collation(
+        &self,
+        definition: usize,
+        selection: &Selection,
+        tables: &[SourceTable],
+    ) -> Option<Diagnostic> {
+        let own =
+            tables.iter().filter(|it| selection.denies && selection.table.matches(&it.schema, &it.name));
+        let folding = own.flat_map(|it| &it.columns).find_map(|it| match it.nuance {
+            Nuance::Collated(it) if it.folding != Folding::None => Some(it.folding),
+            _ => None,
+        })?;
+        let mut grants = self.streams.values().flat_map(|it| &it.grants);
+        let may_be_text = |it: &Expr<Field>| {
+            !matches!(
+                it,
+                Expr::Call(Function::Hex | Function::CastInteger | Function::CastNumeric | Function::Is, _)
+            )
+        };
+        let misses = !folding.can_be_looked_up() || grants.any(|it| tests_a_result(&it.route, definition));
+        (misses && selection.keys.iter().chain(selection.results()).any(may_be_text)).then(|| Diagnostic {
+            severity: Severity::Error,
+            message: "this denial would miss text that the collection's collation takes for equal".into(),
+            fix: "tie it only by `=`, and keep it in a collection with no collation or with the locale `en`; to compare bytes, put both sides in `hex(…)`".into(),
+            place: selection.table.place.clone(),
+        })
+    }
+
     /// The errors in the queries, given that they read documents.
     pub(crate) fn document_faults(&self, tables: &[SourceTable]) -> Vec<Fault> {
         let mut faults = Vec::new();
@@ -275,7 +302,7 @@ impl Plan {
                     diagnostic(Severity::Error, selection, name, message, fix)
                 });
                 let errors = masks
-                    .chain(check_collation(selection, tables))
+                    .chain(self.check_collation(definition, selection, tables))
                     .chain(check_names(selection, self.queries.config()))
                     .filter(|it| it.severity == Severity::Error);
                 faults.extend(errors.map(|error| Fault {

@@ -93,6 +93,14 @@ pub enum Folding {
     None,
     Case,
     CaseAndAccents,
+    Tailored(crate::Tailoring),
+}
+
+impl Folding {
+    /// Whether a denial can find the rows whose text it takes for equal to another table's, or to a claim.
+    pub(crate) fn can_be_looked_up(self) -> bool {
+        !matches!(self, Self::Tailored(it) if !it.is_near_default)
+    }
 }
 
 impl SourceTable {

@@ -120,11 +120,7 @@ pub async fn list(client: &Arc<Client>, wanted: &Wanted) -> Result<BTreeMap<Tabl
                 let is_clustered =
                     found.get_document("options").is_ok_and(|it| it.get_document("clusteredIndex").is_ok());
                 let collation = found.get_document("options").and_then(|it| it.get_document("collation"));
-                let folding = match collation.and_then(|it| it.get_i32("strength")) {
-                    Ok(1) => Folding::CaseAndAccents,
-                    Ok(2) => Folding::Case,
-                    _ => Folding::None,
-                };
+                let folding = collation.map_or(Folding::None, crate::collation::folding);
                 if !is_internal(name) {
                     let name = TableName { schema: database.into(), name: name.into() };
                     all.insert(
@@ -198,7 +194,12 @@ fn table(name: &TableName, folding: Folding) -> Table {
             may_be_renamed: false,
         },
     );
-    let revision = if folding == Folding::None { REVISION.into() } else { format!("{REVISION} {folding:?}") };
+    let revision = match folding {
+        Folding::None => REVISION.into(),
+        // Its number differs from process to process.
+        Folding::Tailored(_) => format!("{REVISION} Tailored"),
+        _ => format!("{REVISION} {folding:?}"),
+    };
     let table =
         Table::new(id(name), name.clone(), revision, columns.into(), vec![0], Arc::new(Decoder(folding)));
     Table { has_documents: true, ..table }

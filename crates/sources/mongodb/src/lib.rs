@@ -5,6 +5,7 @@
 
 mod catalog;
 mod client;
+mod collation;
 mod connection;
 mod control;
 mod key;

@@ -304,6 +304,11 @@ async fn read(client: &mut Client, wanted: &Wanted) -> Result<BTreeMap<TableName
                 .refuse(format!("is stored by {other}"), format!("ALTER TABLE {sql_name} ENGINE = InnoDB")),
         }
         add_columns(&mut table, columns.remove(name).unwrap_or_default(), kind[0].text(3))?;
+        for column in &table.columns {
+            if let Type::Text { charset, collation, .. } = &column.ty {
+                crate::collation::load(client, &charset.name, collation).await?;
+            }
+        }
         let rows = |groups: &'_ BTreeMap<TableName, Vec<Row>>| groups.get(name).cloned().unwrap_or_default();
         choose_key(&mut table, &rows(&indexes));
         table.foreign_keys =

@@ -113,14 +113,7 @@ impl Column {
                 Nuance::Collated(Collation { folding: Folding::Case, ignores_padding: false })
             }
             Type::Date | Type::DateTime { .. } => Nuance::DigitDate { is_zero_null: self.not_null },
-            Type::Text { collation, .. } => Nuance::Collated(Collation {
-                folding: match collation {
-                    _ if collation.ends_with("_as_ci") => Folding::Case,
-                    _ if collation.contains("_ci") => Folding::CaseAndAccents,
-                    _ => Folding::None,
-                },
-                ignores_padding: !collation.contains("_0900_"),
-            }),
+            Type::Text { collation, .. } => Nuance::Collated(crate::collation::named(collation)),
             _ => Nuance::None,
         }
     }

@@ -18,6 +18,7 @@
 
 mod binlog;
 mod catalog;
+mod collation;
 mod column;
 mod connector;
 mod generated;

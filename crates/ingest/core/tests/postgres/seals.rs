@@ -11,13 +11,21 @@ use crate::support::Rig;
 /// The served buckets that have a report.
 fn names(rig: &Rig) -> BTreeSet<String> {
     let published = &rig.disks.model.lock().published;
-    let is_served = |name| published.catalog.iter().flat_map(|it| it.prefixes.values()).any(|it| it == bucket_prefix(name));
-    published.rows.keys().filter(|key| key[1] == "reports" && is_served(&key[0])).map(|key| key[0].clone()).collect()
+    let is_served = |name| {
+        published.catalog.iter().flat_map(|it| it.prefixes.values()).any(|it| it == bucket_prefix(name))
+    };
+    published
+        .rows
+        .keys()
+        .filter(|key| key[1] == "reports" && is_served(&key[0]))
+        .map(|key| key[0].clone())
+        .collect()
 }
 
 #[tokio::test]
 async fn names_are_sealed_once_every_node_can_read_them() {
-    let schema = "CREATE TABLE bans (author text PRIMARY KEY); CREATE TABLE reports (id int PRIMARY KEY, author text);
+    let schema =
+        "CREATE TABLE bans (author text PRIMARY KEY); CREATE TABLE reports (id int PRIMARY KEY, author text);
         INSERT INTO reports VALUES (1, 'bob@'), (2, 'bob@')";
     let config = "config: {edition: 3}\nstreams:\n  s:\n    auto_subscribe: true
     query: SELECT id FROM reports WHERE NOT EXISTS (SELECT 1 FROM bans WHERE bans.author = reports.author)";
@@ -25,7 +33,8 @@ async fn names_are_sealed_once_every_node_can_read_them() {
     assert!(names(&rig).first().unwrap().contains("bob@"));
 
     rig.handle().request(Request::AllowSeals).await.unwrap();
-    let sealed = async || Some(names(&rig)).filter(|it| it.len() == 1 && !it.first().unwrap().contains("bob@"));
+    let sealed =
+        async || Some(names(&rig)).filter(|it| it.len() == 1 && !it.first().unwrap().contains("bob@"));
     let sealed = wait_for("a sealed name", sealed).await.unwrap();
 
     rig.change_leader().await;

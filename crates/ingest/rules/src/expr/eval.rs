@@ -119,6 +119,15 @@ fn call<'a, Leaf>(
             }
             otherwise.first().map_or(Ok(Value::Null), |result| result.eval_at(clock, read))
         }
+        Function::CollatedLike => {
+            let mut next = || values.next().unwrap_or(Ok(Value::Null)).map(far::as_text);
+            let (folding, text, pattern) = (scalar::as_integer(&next()?), next()?, next()?);
+            let escape = if arguments.len() > 3 { next()? } else { Value::Text("".into()) };
+            if [&text, &pattern, &escape].contains(&&Value::Null) {
+                return Ok(Value::Null);
+            }
+            text::like_by(text, &pattern, escape, |a, b| collation::are_alike(a, b, folding)).map(boolean)
+        }
         Function::InList => {
             let needle = values.next().transpose()?.unwrap_or_default();
             let mut result = boolean(false);
@@ -217,11 +226,7 @@ fn apply<'a>(function: Function, a: Value<'a>, b: Option<Value<'a>>, c: Option<V
         F::DaysBetween => time::days_between(&text::of(a), &text::of(second.borrowed()))?,
         F::Number => untyped::number(a)?,
         F::IsSet => untyped::is_set(&a),
-        F::WithoutCase | F::WithoutAccents => collation::key(a, function == F::WithoutCase),
-        F::LikeWithoutCase | F::LikeWithoutAccents => {
-            let are_alike = |a, b| collation::are_alike(a, b, function == F::LikeWithoutCase);
-            boolean(text::like_by(a, second, c.unwrap_or_default(), are_alike)?)
-        }
+        F::Collated => collation::key(a, scalar::as_integer(second)),
         F::Abs if let Some(wide) = WideNumber::of(&a) => decimal::abs(wide),
         F::Abs => scalar::abs(&a)?,
         F::CastText => Value::Text(text::of(a)),

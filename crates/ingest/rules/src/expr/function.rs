@@ -112,11 +112,10 @@ functions! {
     Number = "number", Syntax;
     /// Whether a flag of any type is set.
     IsSet = "is_set", Syntax;
-    /// What texts share that differ only in case, or in case and accents.
-    WithoutCase = "without_case", Syntax;
-    WithoutAccents = "without_accents", Syntax;
-    LikeWithoutCase = "like_without_case", Syntax;
-    LikeWithoutAccents = "like_without_accents", Syntax;
+    /// A value and the code of a collation: what the texts share that it takes for equal.
+    Collated = "collated", Syntax;
+    /// The arguments of [`Function::Like`], after such a code.
+    CollatedLike = "collated_like", Syntax;
     /// As [`Function::Field`], with any blob that its JSON leaves out.
     WholeField = "whole_field", Syntax;
     /// A document and a name: that field as it is synced, as conditions see it, and 1. All are NULL if it is absent.
@@ -244,7 +243,7 @@ impl Function {
     pub fn knows_stand_ins(self) -> bool {
         use Function::*;
         self.knows_far_times()
-            || matches!(self, Abs | Number | WithoutCase | WithoutAccents)
+            || matches!(self, Abs | Number | Collated)
             || matches!(self, BitAnd | BitOr | ShiftLeft | ShiftRight)
     }
 
@@ -253,8 +252,8 @@ impl Function {
         use Function::*;
         matches!(self, ExactAdd | ExactSubtract | ExactMultiply | ExactDivide | ExactRemainder)
             || matches!(self, Round | RoundToEven | Single | Unsigned | Utf8 | DaysBetween)
-            || matches!(self, IfComparable | Number | IsSet | WholeField)
-            || matches!(self, WithoutCase | WithoutAccents | LikeWithoutCase | LikeWithoutAccents)
+            || matches!(self, IfComparable | Number | IsSet | TestedField | WholeField)
+            || matches!(self, Collated | CollatedLike)
     }
 
     pub fn gives_time(self) -> bool {

@@ -26,12 +26,11 @@ use std::hash::{Hash, Hasher};
 use bucketsync_model::Value;
 pub use calendar::{Kind, Time};
 pub use clock::{COMMON_SLOT, Clock, LASTING_SLOT, MAX_STRETCHES, TOO_MANY_STRETCHES, check_constant};
+pub use collation::{IcuRules, Tailoring, loose};
 pub use document::ABSENT;
 pub use function::{Function, Notation};
 pub use interval::Interval;
-#[cfg(test)]
-pub use scalar::compare;
-pub use scalar::{as_real, as_text, exact_integer, is_true, read};
+pub use scalar::{as_real, as_text, compare, exact_integer, is_true, read};
 pub use stake::Stake;
 pub use text::like;
 

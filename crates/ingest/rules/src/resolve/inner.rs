@@ -3,14 +3,16 @@
 //! Each comes to a set of results. A failure on the way leaves that set in doubt, and with it every set around it. A denial
 //! in doubt holds.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use bucketsync_model::Value;
 use indexmap::IndexMap;
 
-use super::{BYTES_PER_STEP, Frame, LimitError, LookupRow, Search, Walk, trail};
+use super::{BYTES_PER_STEP, Frame, LimitError, LookupRow, Search, Walk, frames, trail};
 use crate::encode::{MAX_PARAMETER_BYTES, UNKNOWN_KEY, push_key};
 use crate::expr::{Expr, Failure, Outcome};
+use crate::notes::{self, Match};
 use crate::plan::{Denial, Route, Slot, Tree};
 
 /// Of a longer way through a tree, an explanation has the start and the end.
@@ -21,7 +23,11 @@ pub(crate) struct Results {
     /// By their [`identity`], in the order in which they were found.
     pub rows: IndexMap<String, Row>,
     /// Whether there may be others.
-    is_in_doubt: bool,
+    pub is_in_doubt: bool,
+    /// The loose spellings of those that only a doubtful row leads to.
+    doubtful: BTreeSet<String>,
+    /// Those that have a collation, by their loose spelling: the place of each among the rows, and its [digits](notes::digit).
+    collated: BTreeMap<String, BTreeMap<usize, Vec<u8>>>,
 }
 
 #[derive(Clone)]
@@ -48,6 +54,31 @@ fn identity(values: &[Value]) -> String {
     text
 }
 
+fn loosely(identity: &str) -> String {
+    let key = format!("[{}]", identity.trim_end_matches(','));
+    notes::loose_key(&key).unwrap_or(key)
+}
+
+/// The digit of a value that comes straight from a lookup.
+fn digit_of(value: &Expr<Slot>, frame: Option<&Frame>) -> Option<u8> {
+    let Expr::Leaf(Slot::Produced { step, column }) = *value else { return None };
+    notes::digits(frames(frame).find(|it| it.step == step)?.notes)?.get(column).copied()
+}
+
+impl Results {
+    /// The row that comes nearest to these values, which have this identity.
+    fn find(&self, identity: &str, values: &[Value]) -> Option<(Match, &Row)> {
+        if let Some(row) = self.rows.get(identity) {
+            return Some((Match::Yes, row));
+        }
+        let alike = Some(&self.collated).filter(|it| !it.is_empty())?.get(&loosely(identity))?;
+        let rows = alike
+            .iter()
+            .map(|(&nth, digits)| (notes::matches(digits, &self.rows[nth].values, values), &self.rows[nth]));
+        rows.max_by_key(|it| it.0)
+    }
+}
+
 impl<'a> Walk<'a> {
     fn inner(&self, route: &'a Route, arguments: &'a [Value<'a>]) -> Self {
         Self { route, arguments: Some(arguments), fresh_start: None, ..*self }
@@ -63,12 +94,21 @@ impl Search<'_> {
             while let Some(Row { values, trail }) =
                 search.results.rows.get_index(followed).map(|(_, row)| row.clone())
             {
-                let start = Frame { step: usize::MAX, values: &[], source: None, trail: &trail, outer: None };
+                let start = Frame {
+                    step: usize::MAX,
+                    values: &[],
+                    notes: &[],
+                    is_doubtful: false,
+                    source: None,
+                    trail: &trail,
+                    outer: None,
+                };
                 tree.rounds
                     .iter()
                     .try_for_each(|round| search.follow(&walk.inner(round, &values), 0, Some(&start)))?;
                 followed += 1;
             }
+            search.results.is_in_doubt |= !search.results.doubtful.is_empty();
             Ok(())
         })
     }
@@ -91,10 +131,17 @@ impl Search<'_> {
         let results = self.gather((std::ptr::from_ref(denial).addr(), given), |search| {
             search.follow(&walk.inner(&denial.route, &arguments), 0, None)
         })?;
-        Ok(match results.rows.get(&wanted) {
-            Some(row) => Verdict::Denied(row.trail.clone()),
-            None if results.is_in_doubt => Verdict::InDoubt,
-            None => Verdict::Passes,
+        Ok(match results.find(&wanted, &probe) {
+            Some((Match::Yes, row)) => Verdict::Denied(row.trail.clone()),
+            found
+                if matches!(found, Some((Match::Perhaps, _)))
+                    || !results.doubtful.is_empty() && results.doubtful.contains(&loosely(&wanted)) =>
+            {
+                self.results.is_in_doubt = true;
+                Verdict::InDoubt
+            }
+            _ if results.is_in_doubt => Verdict::InDoubt,
+            _ => Verdict::Passes,
         })
     }
 
@@ -126,6 +173,16 @@ impl Search<'_> {
         let Some(values) = self.certain(values.collect::<Result<Vec<_>, _>>()) else { return Ok(()) };
         let identity = identity(&values);
         self.spend(walk, identity.len() / BYTES_PER_STEP)?;
+        if frames(frame).any(|it| it.is_doubtful) {
+            self.results.doubtful.insert(loosely(&identity));
+            return Ok(());
+        }
+        let digits = || walk.route.parameters.iter().map(|it| digit_of(it, frame));
+        if digits().any(|it| it.is_some()) {
+            let nth = self.results.rows.get_index_of(&identity).unwrap_or(self.results.rows.len());
+            let digits = digits().map(|it| it.unwrap_or(notes::digit(Default::default())));
+            self.results.collated.entry(loosely(&identity)).or_default().insert(nth, digits.collect());
+        }
         self.results.rows.entry(identity).or_insert_with(|| {
             let mut trail = trail(frame.filter(|_| self.reasons.is_some()));
             if trail.len() > MAX_TRAIL {

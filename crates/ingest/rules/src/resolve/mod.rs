@@ -15,8 +15,9 @@ use serde::{Deserialize, Serialize};
 use self::inner::Results;
 pub(crate) use self::inner::Verdict;
 use crate::compile::looked_up_ends;
-use crate::encode::{UNKNOWN_ROW, push_keys, read_tuple};
-use crate::expr::{Clock, Expr, Failure, Outcome, is_true, json};
+use crate::encode::{MAX_PARAMETER_BYTES, UNKNOWN_ROW, push_keys, read_tuple};
+use crate::expr::{ABSENT, Clock, Expr, Failure, Outcome, is_true, json};
+use crate::notes::{self, LACKS_A_FIELD, Match};
 use crate::plan::{Grant, Route, Slot, Step};
 use crate::querier::{InputValue, Instance};
 use crate::{Plan, Querier, Reference};
@@ -309,6 +310,8 @@ pub(crate) struct Search<'a> {
     lookup: Lookup<'a>,
     /// The rows of each lookup, and the paths that lead to it.
     looked_up: BTreeMap<BucketRef, (Rc<BTreeSet<String>>, u32)>,
+    /// How many of those are second looks, under a loose spelling. They do not count towards the limit.
+    second_looks: usize,
     /// How many paths the one being followed stands for.
     weight: u32,
     /// The keys that the current walk has followed from its [`fresh_start`], each with the further paths that came to it.
@@ -344,6 +347,10 @@ pub(crate) struct Walk<'a> {
 struct Frame<'a> {
     step: usize,
     values: &'a [Value<'a>],
+    /// What a lookup's row [says after them](crate::notes).
+    notes: &'a [Value<'a>],
+    /// Whether that row only [perhaps](Match::Perhaps) has the key.
+    is_doubtful: bool,
     /// The lookup bucket and the row that the values are from.
     source: Option<(&'a BucketRef, &'a str)>,
     /// For a row of a tree, the lookup rows that led to it.
@@ -385,6 +392,16 @@ impl Walk<'_> {
         })
     }
 
+    /// Fails if it reads a NULL that stands for an absent field.
+    fn eval_strictly<'a>(&'a self, expr: &'a Expr<Slot>, frame: Option<&'a Frame<'a>>) -> Outcome<'a> {
+        let is_absent = |frame: &Frame| {
+            frame.notes == [LACKS_A_FIELD] && expr.any_leaf(|slot| {
+                matches!(*slot, Slot::Produced { step, column } if step == frame.step && frame.values[column] == Value::Null)
+            })
+        };
+        if frames(frame).any(is_absent) { Err(ABSENT) } else { self.eval(expr, frame) }
+    }
+
     fn key(&self, values: &[Expr<Slot>], frame: Option<&Frame>) -> Result<Option<String>, Failure> {
         // Enough for a UUID.
         let mut key = String::with_capacity(40);
@@ -405,6 +422,7 @@ impl<'a> Search<'a> {
             only_through: None,
             lookup,
             looked_up: BTreeMap::new(),
+            second_looks: 0,
             weight: 1,
             repeats: BTreeMap::new(),
             found: Found::new(),
@@ -504,10 +522,9 @@ impl<'a> Search<'a> {
         match walk.route.steps.get(step) {
             Some(Step::Require(conditions)) => {
                 self.weigh(walk, conditions, outer)?;
-                if conditions
-                    .iter()
-                    .all(|each| self.certain(walk.eval(each, outer)).is_some_and(|value| is_true(&value)))
-                {
+                if conditions.iter().all(|each| {
+                    self.certain(walk.eval_strictly(each, outer)).is_some_and(|value| is_true(&value))
+                }) {
                     self.follow(walk, step + 1, outer)?;
                 }
             }
@@ -518,7 +535,15 @@ impl<'a> Search<'a> {
                     self.follow(
                         walk,
                         step + 1,
-                        Some(&Frame { step, values: &[element], source: None, trail: &[], outer }),
+                        Some(&Frame {
+                            step,
+                            values: &[element],
+                            notes: &[],
+                            is_doubtful: false,
+                            source: None,
+                            trail: &[],
+                            outer,
+                        }),
                     )?;
                 }
             }
@@ -527,6 +552,7 @@ impl<'a> Search<'a> {
                 let Some(key) = self.certain(walk.key(key, outer)).flatten() else { return Ok(()) };
                 if walk.arguments.is_some() {
                     self.note_unfiled_rows(walk, *definition, &key)?;
+                    self.follow_loose_rows(walk, step, (*definition, &key), outer)?;
                 }
                 let may_repeat = walk.fresh_start == Some((step, *definition)) && outer.is_some();
                 let lookup = (*definition, key);
@@ -547,13 +573,24 @@ impl<'a> Search<'a> {
                     self.follow(
                         walk,
                         step + 1,
-                        Some(&Frame { step, values: &row.values, source: None, trail: &row.trail, outer }),
+                        Some(&Frame {
+                            step,
+                            values: &row.values,
+                            notes: &[],
+                            is_doubtful: false,
+                            source: None,
+                            trail: &row.trail,
+                            outer,
+                        }),
                     )?;
                 }
             }
             Some(Step::Unless(denials)) => {
                 for denial in denials {
-                    if !matches!(self.judge(walk, denial, |it| walk.eval(it, outer))?, Verdict::Passes) {
+                    if !matches!(
+                        self.judge(walk, denial, |it| walk.eval_strictly(it, outer))?,
+                        Verdict::Passes
+                    ) {
                         return Ok(());
                     }
                 }
@@ -581,13 +618,55 @@ impl<'a> Search<'a> {
         bucket: &BucketRef,
         outer: Option<&Frame>,
     ) -> Result<(), LimitError> {
+        self.follow_rows_with_key(walk, step, (bucket, &bucket.1), outer)
+    }
+
+    /// Finds the rows of a denial that spell this key in another way.
+    fn follow_loose_rows(
+        &mut self,
+        walk: &Walk,
+        step: usize,
+        (definition, key): (usize, &str),
+        outer: Option<&Frame>,
+    ) -> Result<(), LimitError> {
+        let loose = walk.plan.definitions[definition].denies().then(|| notes::loose_key(key)).flatten();
+        let Some(bucket) = loose.map(|it| (definition, it)) else { return Ok(()) };
+        self.results.is_in_doubt |= bucket.1.len() > MAX_PARAMETER_BYTES;
+        self.second_looks += usize::from(!self.looked_up.contains_key(&bucket));
+        self.follow_rows_with_key(walk, step, (&bucket, key), outer)?;
+        self.count_path(&bucket, outer);
+        Ok(())
+    }
+
+    fn follow_rows_with_key(
+        &mut self,
+        walk: &Walk,
+        step: usize,
+        (bucket, key): (&BucketRef, &str),
+        outer: Option<&Frame>,
+    ) -> Result<(), LimitError> {
+        let width = walk.plan.definitions[bucket.0].selections[0].results().len();
+        let exactly = if bucket.1 == key { Match::Yes } else { Match::No };
         for row in self.rows(walk, bucket)?.iter() {
             let values = if row == UNKNOWN_ROW { Err("it is not known") } else { read_tuple(row) };
             let Some(values) = &self.certain(values) else { continue };
+            let (values, notes) = values.split_at(width.min(values.len()));
+            let found = notes::has_key(notes, key).unwrap_or(exactly);
+            if found == Match::No {
+                continue;
+            }
             self.follow(
                 walk,
                 step + 1,
-                Some(&Frame { step, values, source: Some((bucket, row)), trail: &[], outer }),
+                Some(&Frame {
+                    step,
+                    values,
+                    notes,
+                    is_doubtful: found == Match::Perhaps,
+                    source: Some((bucket, row)),
+                    trail: &[],
+                    outer,
+                }),
             )?;
         }
         Ok(())
@@ -602,7 +681,7 @@ impl<'a> Search<'a> {
         }
         self.keep(walk, bucket.1.len())?;
         let limit = self.limits.lookup_results;
-        walk.check(self.looked_up.len() + 1, limit, "lookups")?;
+        walk.check(self.looked_up.len() + 1 - self.second_looks, limit, "lookups")?;
         let (mut rows, mut steps, steps_left) = (BTreeSet::new(), 0, self.limits.most_steps() - self.steps);
         (self.lookup)(bucket.0, &bucket.1, &mut |row| {
             if rows.len() <= limit && steps <= steps_left && rows.insert(row.to_owned()) {

@@ -10,7 +10,7 @@ use crate::encode::push_string;
 use crate::expr::{Expr, Function, Stake};
 use crate::masks::find_masks;
 use crate::selection::{Field, Member, Selection, Shape};
-use crate::{Plan, StarLimit};
+use crate::{Collation, Plan, StarLimit, notes};
 
 impl Plan {
     /// Prepares to evaluate rows of one table, whose values will come in the order of `columns`.
@@ -117,9 +117,10 @@ impl<'a> Binder<'a> {
                 levels[level_of(&filter.expr)].filters.push(filter);
             }
         }
+        let (notes, required) = (self.collation_notes(), self.required_results());
         let shape = match shape {
             Shape::Tuple(values) => {
-                BoundShape::Tuple(values.iter().map(|value| self.condition(value)).collect())
+                BoundShape::Tuple(values.iter().chain(&notes).map(|value| self.condition(value)).collect())
             }
             Shape::Object { rename, members } => {
                 let object = self.object(rename.as_deref().unwrap_or(self.table), members);
@@ -136,12 +137,37 @@ impl<'a> Binder<'a> {
             keys,
             shape,
             denies: self.selection.denies,
+            is_collated: !notes.is_empty(),
+            required,
             is_joined: !self.selection.hops.is_empty() || self.selection.role.is_some(),
             seal: self.selection.seal.clone().filter(|_| self.selection.hops.is_empty()),
             shared: Vec::new(),
         };
         bound.hoist();
         bound
+    }
+
+    /// The [notes](crate::notes) of a denial's lookup, unless all of its text is compared exactly.
+    fn collation_notes(&mut self) -> Vec<Expr<Field>> {
+        let selection = self.selection;
+        let values = selection.results().iter().chain(&selection.keys).filter(|_| selection.denies);
+        let digits = String::from_iter(values.map(|value| {
+            let value = self.expr(value).expr;
+            char::from(notes::digit(self.tester.collation(self.tester.sort(&value))))
+        }));
+        if digits.bytes().all(|it| it == notes::digit(Collation::default())) {
+            return Vec::new();
+        }
+        [vec![Expr::text(&digits)], selection.keys.clone()].concat()
+    }
+
+    /// The results of a grant's lookup that are NULL for an absent field, in a form that fails for one.
+    fn required_results(&mut self) -> Vec<Bound> {
+        let selection = self.selection;
+        let is_grant = self.document.is_some() && !selection.denies && selection.role.is_none();
+        let results = selection.results().iter().filter(|it| is_grant && !it.reads_clock());
+        let strict = results.map(|it| Bound { expr: self.strict(it, &|_| true), ..self.expr(it) });
+        strict.collect()
     }
 
     fn object(&mut self, object_type: &str, members: &[Member]) -> Object {

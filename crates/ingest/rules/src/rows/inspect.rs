@@ -46,7 +46,7 @@ impl BoundTable {
             .selections
             .iter()
             .flatten()
-            .any(|it| it.levels[0].filters.iter().any(|it| it.expr == Expr::NULL))
+            .any(|it| it.is_collated || it.levels[0].filters.iter().any(|it| it.expr == Expr::NULL))
     }
 
     /// With the selected values, which may have masks.

@@ -59,7 +59,11 @@ impl BoundSelection {
             level.expands.iter_mut().for_each(|array| hoist(array, nth, true));
         }
         let results = if let BoundShape::Tuple(values) = &mut self.shape { &mut values[..] } else { &mut [] };
-        self.keys.iter_mut().chain(results).for_each(|value| hoist(value, innermost, true));
+        self.keys
+            .iter_mut()
+            .chain(results)
+            .chain(&mut self.required)
+            .for_each(|value| hoist(value, innermost, true));
         self.shared = shared;
     }
 }

@@ -152,6 +152,10 @@ struct BoundSelection {
     keys: Vec<Bound>,
     shape: BoundShape,
     denies: bool,
+    /// Whether its rows are also filed under the [loose spelling](crate::notes) of their keys.
+    is_collated: bool,
+    /// A row is noted as lacking a field if one of these fails for that reason.
+    required: Vec<Bound>,
     /// That of its definition, unless a hop applies it.
     seal: Option<std::sync::Arc<crate::seal::Seal>>,
     is_joined: bool,

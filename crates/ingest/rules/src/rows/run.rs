@@ -11,7 +11,10 @@ use super::{
     BoundSelection, BoundShape, BoundTable, Entry, EvalError, Failed, Object, OtherFields, Output, Row,
 };
 use crate::encode::{UNKNOWN_KEY, UNKNOWN_ROW, push_column, push_keys, push_string, push_value};
-use crate::expr::{Clock, Failure, MAX_STRETCHES, TOO_MANY_STRETCHES, as_text, document, is_true, json};
+use crate::expr::{
+    ABSENT, Clock, Failure, MAX_STRETCHES, TOO_MANY_STRETCHES, as_text, document, is_true, json,
+};
+use crate::notes::{LACKS_A_FIELD, loose_key};
 
 /// How many combinations of array elements one query may try on one row.
 const MAX_COMBINATIONS: usize = 100_000;
@@ -220,7 +223,7 @@ impl<'t, 'r> Run<'t, 'r> {
 
     /// Leaves a sign of the row under its key, so that a denial does not take it for absent.
     fn output_unknown(&mut self, selection: &BoundSelection) {
-        let Scratch { text, outputs, .. } = &mut *self.scratch;
+        let text = &mut self.scratch.text;
         let start = text.len();
         let keys = selection.keys.iter().map(|key| match level_of(&key.expr) {
             0 => key.eval(self.row).map_err(drop),
@@ -234,6 +237,19 @@ impl<'t, 'r> Run<'t, 'r> {
         let parameters = start..text.len();
         text.push_str(UNKNOWN_ROW);
         let payload = Payload { data: parameters.end..text.len(), ..Payload::default() };
+        self.file(selection, parameters, payload);
+    }
+
+    #[inline]
+    fn file(&mut self, selection: &BoundSelection, parameters: Range<usize>, payload: Payload) {
+        let Scratch { text, outputs, .. } = &mut *self.scratch;
+        if selection.is_collated
+            && let Some(loose) = loose_key(&text[parameters.clone()])
+        {
+            let parameters = text.len()..text.len() + loose.len();
+            text.push_str(&loose);
+            outputs.push(Made { parameters, payload: payload.clone(), selection: self.selection });
+        }
         outputs.push(Made { parameters, payload, selection: self.selection });
     }
 
@@ -290,7 +306,7 @@ impl<'t, 'r> Run<'t, 'r> {
     }
 
     fn output(&mut self, selection: &'t BoundSelection, frame: &Frame) -> Result<(), Failed<'t>> {
-        let Scratch { object_text, objects, text, outputs, .. } = &mut *self.scratch;
+        let Scratch { object_text, objects, text, .. } = &mut *self.scratch;
         let start = text.len();
         if !push_keys(text, selection.keys.iter().map(|key| frame.eval(key)))? {
             text.truncate(start);
@@ -318,11 +334,15 @@ impl<'t, 'r> Run<'t, 'r> {
                     text.push_str(if nth > 0 { "," } else { "" });
                     push_value(text, &frame.eval(value)?);
                 }
+                if selection.required.iter().any(|it| matches!(frame.eval(it), Err((_, ABSENT)))) {
+                    text.push(',');
+                    push_value(text, &LACKS_A_FIELD);
+                }
                 text.push(']');
                 Payload { data: parameters.end..text.len(), ..Payload::default() }
             }
         };
-        outputs.push(Made { parameters, payload, selection: self.selection });
+        self.file(selection, parameters, payload);
         Ok(())
     }
 }

@@ -200,18 +200,19 @@ impl Tester<'_> {
             return guarded(F::Numerically, sides, Some(function == F::NotEqual));
         }
         let collation = sorts.iter().map(|it| self.collation(*it)).max().unwrap_or_default();
-        let (key, like) = match collation.folding {
-            Folding::None => (None, F::Like),
-            Folding::Case => (Some(F::WithoutCase), F::LikeWithoutCase),
-            Folding::CaseAndAccents => (Some(F::WithoutAccents), F::LikeWithoutAccents),
-        };
-        if function == F::Like {
-            return Expr::Call(like, sides);
+        let code = (collation.folding != Folding::None).then(|| Expr::integer(collation.folding.code()));
+        if collation.ignores_padding && function != F::Like {
+            sides = each(F::Rtrim, sides);
         }
-        for conversion in collation.ignores_padding.then_some(F::Rtrim).into_iter().chain(key) {
-            sides = each(conversion, sides);
+        match (function, code) {
+            (_, None) => Expr::Call(function, sides),
+            (F::Like, Some(code)) => Expr::Call(F::CollatedLike, [vec![code], sides].concat()),
+            (_, Some(code)) => {
+                let keys =
+                    sides.into_iter().map(|it| folded(Expr::Call(F::Collated, vec![it, code.clone()])));
+                Expr::Call(function, keys.collect())
+            }
         }
-        Expr::Call(function, sides)
     }
 }
 

@@ -261,3 +261,32 @@ fn a_named_id_wins_over_a_field_of_that_name() {
     let documents = json!({"t": [{"_id": "a", "id": 1}, {"_id": "b", "id": 1}]});
     assert_eq!(world(&stream("SELECT _id AS id, * FROM t"), documents).ids(&user("ada")), "a b");
 }
+
+#[test]
+fn an_absent_field_of_a_grant_lifts_no_denial() {
+    let config = stream(
+        "SELECT _id AS id FROM t WHERE crew IN (SELECT crew FROM members WHERE who = auth.user_id() \
+         AND NOT EXISTS (SELECT 1 FROM bans WHERE bans.role = members.role))",
+    );
+    let members = json!([
+        {"who": "ada", "crew": 1, "renamed": "temp"},
+        {"who": "bo", "crew": 1, "role": "temp"},
+        {"who": "cy", "crew": 1, "role": null},
+    ]);
+    let world = world(
+        &config,
+        json!({"t": [{"_id": "a", "crew": 1}], "bans": [{"role": "temp"}], "members": members}),
+    );
+    assert_eq!(["ada", "bo", "cy"].map(|it| world.ids(&user(it))), ["", "", "a"]);
+}
+
+/// Release 0.4.0 filed a decimal as text. A lookup that stayed so would no longer meet the rows that it grants or denies.
+#[test]
+fn an_upgrade_checks_a_collection_that_only_a_lookup_reads() {
+    let plan = compile(&stream(
+        "SELECT _id AS id FROM t WHERE crew IN (SELECT crew FROM members WHERE who = auth.user_id())",
+    ));
+    let columns = vec![("_id", Star::Always), ("document", Star::Fields)];
+    let views = [View { schema: "public", table: "members", columns, ..Default::default() }];
+    assert!(plan.bind_views(&views, &[], &[], 0..plan.definitions().len()).depends_on_types());
+}

@@ -41,6 +41,7 @@ struct Operand<'a> {
     is_bare: bool,
     /// Whether the whole comparison [is of one row](Typed::is_of_one_row).
     is_of_one_row: bool,
+    is_tie: bool,
 }
 
 impl<'a> From<&'a Typed<'_, 'a>> for Operand<'a> {
@@ -52,6 +53,7 @@ impl<'a> From<&'a Typed<'_, 'a>> for Operand<'a> {
             is_claim,
             is_bare,
             is_of_one_row: false,
+            is_tie: false,
         }
     }
 }
@@ -79,6 +81,8 @@ pub type Verdict = (Flaw, &'static str, &'static str);
 pub struct Judge<'a, 'r> {
     pub options: ValueOptions,
     pub span: &'a Span,
+    /// Whether the next comparison ties a denial to a lookup's row, and so heeds that one's collation.
+    pub is_tie: bool,
     pub report: &'a mut Report<'r>,
 }
 
@@ -151,13 +155,18 @@ impl Judge<'_, '_> {
         list: &[Typed],
         is_of_one_row: bool,
     ) {
+        let is_tie = std::mem::take(&mut self.is_tie);
         let [firsts, seconds] = [a, b].map(|side| {
             // Choices of several types have none together.
             let mut columns = side.choices();
             columns.retain(|it| side.of.class.is_none() && it.of.column.is_some());
             columns.sort_by_key(|it| it.of.column.map(std::ptr::from_ref));
             columns.dedup_by_key(|it| (it.of.column.map(std::ptr::from_ref), it.of.class));
-            Vec::from_iter(columns.into_iter().chain([side]).map(|it| Operand { is_of_one_row, ..it.into() }))
+            Vec::from_iter(columns.into_iter().chain([side]).map(|it| Operand {
+                is_of_one_row,
+                is_tie,
+                ..it.into()
+            }))
         });
         for &first in &firsts {
             seconds.iter().for_each(|&second| self.compare(how, stake, first, second));
@@ -234,7 +243,7 @@ impl Judge<'_, '_> {
         match (found, a.of.sort().zip(b.of.sort())) {
             // An equality that grants is exact by design.
             (Some((column, (Flaw::Misses, ..))), _)
-                if column.is(&ColumnType::FoldedText) && matches!(stake, Stake::True | Stake::Neither) => {}
+                if is_folded(column) && matches!(stake, Stake::True | Stake::Neither) => {}
             (Some((column, verdict)), _) => self.blame(column, verdict, stake),
             (None, Some((a, b))) if a != b && how != Comparison::Pattern => self.record(
                 "this compares values of two types, which are never equal and sort by type alone".into(),
@@ -280,7 +289,14 @@ impl Judge<'_, '_> {
 }
 
 fn element_of<'a>(array: &Typed<'_, 'a>) -> Operand<'a> {
-    Operand { of: array.of.element(), constant: None, is_claim: false, is_bare: false, is_of_one_row: false }
+    Operand {
+        of: array.of.element(),
+        constant: None,
+        is_claim: false,
+        is_bare: false,
+        is_of_one_row: false,
+        is_tie: false,
+    }
 }
 
 /// Postgres gives a JSON member, or a boolean that is cast, as its text. Here each is a number, where it can be one.
@@ -356,12 +372,24 @@ fn judge(how: Comparison, Operand { of: column, is_bare, .. }: Operand, other: O
         (C::CaselessText | C::LooseText, ..) => {
             (inexact, "which ignores case, but queries compare it case-sensitively", IN_LOWER_CASE)
         }
-        (C::FoldedText, Equality | Pattern, text)
-            if !other.is_of_one_row
+        (_, Equality | Pattern, text)
+            if is_folded(column)
+                && !other.is_of_one_row
+                && !(other.is_tie
+                    && matches!(column.nuance(), Nuance::Collated(it) if it.folding.can_be_looked_up()))
                 && !matches!(sorts.1, Some(NUMBER | BLOB))
                 && text.is_none_or(|text| text.chars().any(char::is_alphabetic)) =>
         {
-            (Misses, "whose collation ignores case, but this compares it case-sensitively", IN_LOWER_CASE)
+            let fix = match other.is_tie {
+                true => {
+                    "give the column one of utf8mb4's `0900`, `unicode` or `general` collations, or a `_bin` one"
+                }
+                false => {
+                    "write a denial whose own column equals the other side, as in `NOT EXISTS (… WHERE COLUMN = …)`; \
+                          to compare bytes, put both sides in `hex(…)`"
+                }
+            };
+            (Misses, "whose collation ignores case and may ignore accents, but this compares it exactly", fix)
         }
         (C::PaddedText(length), Equality | Pattern, Some(text)) if text.chars().count() == *length => {
             return None;
@@ -469,6 +497,13 @@ fn judge(how: Comparison, Operand { of: column, is_bare, .. }: Operand, other: O
         }
         _ => return None,
     })
+}
+
+/// In MySQL, `lower` keeps the collation, which may ignore more than case.
+fn is_folded(of: Type) -> bool {
+    use ColumnType as C;
+    matches!(of.class, Some(C::FoldedText | C::CollatedText))
+        && of.column.is_some_and(|it| it.class == C::FoldedText)
 }
 
 fn are_written_unlike(a: Type, b: Type) -> bool {

@@ -156,7 +156,7 @@ fn review_query<'q, 't>(
     // One side of an OR is a branch of its own here, which the other's failure does not reach.
     let has_branches = branches.len() > 1;
     let mut review = |typed: &Typed, role, stake, is_optional, span| {
-        Judge { options: query.options, span, report }.check(typed, role, stake);
+        Judge { options: query.options, span, is_tie: false, report }.check(typed, role, stake);
         differences::check_expression(typed, role, is_optional, query, span, report);
     };
     for test in branches.iter().flat_map(|branch| &branch.tests) {
@@ -199,7 +199,9 @@ fn review_query<'q, 't>(
 fn review_inner(query: &Query, inner: &Inner, typing: &Typing, report: &mut Report) {
     let (options, stake) = (query.options, if inner.is_negated { Stake::False } else { Stake::True });
     for test in &inner.branch.tests {
-        let (mut judge, typed) = (Judge { options, span: &test.span, report }, typing.of(&test.value));
+        let typed = typing.of(&test.value);
+        let is_tie = inner.is_negated && is_tie(&typed, inner.branch);
+        let mut judge = Judge { options, span: &test.span, is_tie, report };
         judge.check(&typed, Role::Condition, stake);
         if inner.is_negated {
             judge.check_denying(&typed);
@@ -207,12 +209,27 @@ fn review_inner(query: &Query, inner: &Inner, typing: &Typing, report: &mut Repo
     }
     for (values, span) in inner.selected.iter() {
         for value in *values {
-            Judge { options, span, report }.check(&typing.of(value), Role::Compared, Stake::Either);
+            Judge { options, span, is_tie: false, report }.check(
+                &typing.of(value),
+                Role::Compared,
+                Stake::Either,
+            );
         }
     }
     if !inner.is_negated {
         missing_claims::check(query, inner.branch, typing, report);
     }
+}
+
+/// Whether it is an equality in which each side that reads the branch's own sources is a collated value of one row. Whichever is looked
+/// up last, its [notes](crate::notes) then have the collation.
+fn is_tie(test: &Typed, branch: &Branch) -> bool {
+    let is_own =
+        |side: &&Typed| side.expr.any_leaf(|it| it.source().is_some_and(|id| branch.sources.contains(&id)));
+    let own = Vec::from_iter(test.arguments.iter().filter(is_own));
+    test.function() == Some(Function::Equal)
+        && !own.is_empty()
+        && own.iter().all(|it| it.is_of_one_row() && matches!(it.of.nuance(), crate::Nuance::Collated(_)))
 }
 
 impl Role {

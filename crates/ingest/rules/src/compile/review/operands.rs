@@ -136,9 +136,7 @@ fn misread_others(function: F, call: &Typed, stake: Stake) -> Option<(&'static s
     let texts = || call.arguments.iter().filter(|it| it.of.sort() == Some(TEXT));
     if let Some(first) = texts().find_map(|it| it.find_column(&is_collated)).filter(|_| !grants)
         && texts().any(|it| it.find_column(&|it| is_collated(it) && it.nuance != first.nuance).is_some())
-        && !texts().all(|it| {
-            it.function() == Some(F::Hex) || !call.is_of_one_row() && it.function() == Some(F::Lower)
-        })
+        && !texts().all(|it| it.function() == Some(F::Hex))
     {
         return Some((
             "this compares text of two collations, of which MySQL chooses one",

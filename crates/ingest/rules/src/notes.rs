@@ -1,0 +1,96 @@
+//! What a lookup's row says after its results, since the nodes that follow routes know no types. Release 0.4.0 ignores it.
+//!
+//! | Note | Means |
+//! | --- | --- |
+//! | 0 | Its document lacks a field, so a NULL among its results may stand for anything |
+//! | A digit for each result and key, and then the keys | A denial reads it, and those values have collations |
+//!
+//! The second kind of row is filed under its key, and also under that one's [loose] spelling. A denial looks under both.
+
+use bucketsync_model::Value;
+
+use crate::encode::{push_string, read_tuple};
+use crate::expr::{compare, json, loose};
+use crate::joins::{array, parts};
+use crate::{Collation, Folding};
+
+pub const LACKS_A_FIELD: Value<'static> = Value::Integer(0);
+
+/// Whether the source takes two lists of values for equal.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Match {
+    No,
+    /// Only the leader has the collation's weights.
+    Perhaps,
+    Yes,
+}
+
+/// The digit that stands for a collation.
+pub fn digit(Collation { folding, ignores_padding }: Collation) -> u8 {
+    let folding = match folding {
+        Folding::None => b'0',
+        Folding::Case => b'2',
+        Folding::CaseAndAccents => b'4',
+        Folding::Tailored(_) => b'6',
+    };
+    folding + u8::from(ignores_padding)
+}
+
+/// The digits of a row's results and keys, if it has any.
+pub fn digits<'v>(notes: &'v [Value]) -> Option<&'v [u8]> {
+    if let Value::Text(digits) = notes.first()? { Some(digits.as_bytes()) } else { None }
+}
+
+/// Whether a row with these notes belongs under the key. `None` if it has no collation.
+pub fn has_key(notes: &[Value], key: &str) -> Option<Match> {
+    let (digits, own) = (digits(notes)?, &notes[1..]);
+    let of_keys = &digits[digits.len().saturating_sub(own.len())..];
+    // A key has spelt out any stand-in.
+    let mut spelt = String::new();
+    _ = crate::encode::push_keys::<()>(&mut spelt, own.iter().map(|it| Ok(it.borrowed())));
+    let both = read_tuple(&spelt).ok().zip(read_tuple(key).ok());
+    Some(both.map_or(Match::Perhaps, |(own, wanted)| matches(of_keys, &own, &wanted)))
+}
+
+/// The two must have the same loose spelling.
+pub fn matches(digits: &[u8], ours: &[Value], theirs: &[Value]) -> Match {
+    let each = digits.iter().zip(ours.iter().zip(theirs)).map(|(digit, pair)| {
+        let is_equal = match pair {
+            (Value::Text(a), Value::Text(b)) => {
+                let [a, b] = [a, b].map(|it| if digit & 1 == 1 { it.trim_end_matches(' ') } else { it });
+                match digit & !1 {
+                    b'0' => a == b,
+                    b'2' => Folding::Case.equates(a, b),
+                    b'4' => Folding::CaseAndAccents.equates(a, b),
+                    _ if a.eq_ignore_ascii_case(b) => true,
+                    _ if a.is_ascii()
+                        && b.is_ascii()
+                        && !a.chars().chain(b.chars()).any(char::is_control) =>
+                    {
+                        false
+                    }
+                    _ => return Match::Perhaps,
+                }
+            }
+            (a, b) => compare(a, b).is_some_and(|it| it.is_eq()),
+        };
+        if is_equal { Match::Yes } else { Match::No }
+    });
+    each.min().unwrap_or(Match::Yes)
+}
+
+/// A key with each text in its loose spelling. `None` if that is the same key.
+pub fn loose_key(key: &str) -> Option<String> {
+    if !key.contains('"') {
+        return None;
+    }
+    let spelt = Vec::from_iter(parts(key).into_iter().map(|part| {
+        let (true, Ok(Value::Text(text))) = (part.starts_with('"'), json::to_value(part)) else {
+            return part.to_owned();
+        };
+        let mut quoted = String::new();
+        push_string(&mut quoted, &loose(&text));
+        quoted
+    }));
+    Some(array(spelt.iter().map(String::as_str))).filter(|it| it != key)
+}
