@@ -68,6 +68,15 @@ pub fn definitions_with_other_columns(writer: &Writer, rules: &Rules, plan: &Pla
 /// Their readers are held meanwhile, and so go from the old config to the new at one checkpoint.
 pub fn repair_kept_buckets(writer: &mut Writer, rules: &Rules) -> Vec<TableId> {
     let (tables, mut repaired) = (tracked_tables(writer.state()), Vec::new());
+    let configs = &writer.state().configs;
+    if configs.active.as_ref().map(|it| &it.config) != configs.pending.as_ref().map(|it| &it.config) {
+        for (id, table) in writer.state_mut().tables.iter_mut().filter(|(_, it)| it.evolution.has_synced_keys)
+        {
+            table.evolution.has_synced_keys = false;
+            table.require(CopyReason::Check, "the end of 9999 no longer stands for `infinity`");
+            repaired.push(id);
+        }
+    }
     let [active, pending] = rules.plans().collect::<Vec<_>>()[..] else { return repaired };
     for definition in rules.kept_definitions().filter(|it| pending.may_write_otherwise(active, it, &tables)) {
         for (id, table) in

@@ -400,6 +400,7 @@ pub fn views(table: &Table, star: impl Fn(&str) -> Star) -> Vec<View<'_>> {
             table: &name.name,
             columns: columns.collect(),
             types: types.clone(),
+            has_synced_keys: false,
             named_by: match nth {
                 _ if !table.is_public_an_alias || name.schema != UNQUALIFIED => NamedBy::Any,
                 0 => NamedBy::Wildcard,
@@ -412,7 +413,12 @@ pub fn views(table: &Table, star: impl Fn(&str) -> Star) -> Vec<View<'_>> {
 
 /// The [`views`], with what `*` makes of each column.
 fn views_for<'t>(table: &'t Table, evolution: &Evolution) -> Vec<View<'t>> {
-    views(table, |name| if evolution.sparse_columns.contains(name) { Star::UnlessNull } else { Star::Always })
+    let views =
+        views(
+            table,
+            |name| if evolution.sparse_columns.contains(name) { Star::UnlessNull } else { Star::Always },
+        );
+    views.into_iter().map(|it| View { has_synced_keys: evolution.has_synced_keys, ..it }).collect()
 }
 
 /// Whether a definition reads a table that has any of these names.

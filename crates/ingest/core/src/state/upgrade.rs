@@ -64,6 +64,9 @@ impl State {
         }
         let is_filed_anew = replace(&mut self.upgrades.is_filed_anew, true);
         let has_exact_times = replace(&mut self.upgrades.has_exact_times, true);
+        for (_, table) in self.tables.iter_mut().filter(|_| !has_exact_times) {
+            table.evolution.has_synced_keys = may_confuse_stand_ins(table, rules);
+        }
         self.tables.require(
             CopyReason::Check,
             "an earlier release may have filed its rows otherwise",

@@ -40,6 +40,9 @@ pub struct Evolution {
     /// Whether a row may have named a transient object, such as an index.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub names_transient_objects: bool,
+    /// As in a [`View`](bucketsync_rules::View). It is set from an upgrade of release 0.3 until the next deploy.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub has_synced_keys: bool,
     /// Set from a break in the source's history until the table is next described.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub lineage: Option<Lineage>,

@@ -3,14 +3,14 @@
 use indexmap::{IndexMap, IndexSet};
 
 use super::loops::level_of;
-use super::tested::Tester;
+use super::tested::{Tester, as_synced};
 use super::{Bound, BoundSelection, BoundShape, BoundTable, Cell, Entry, Level, Object};
 use super::{HiddenColumn, MissingColumn, Remedy, Renamed, Star, View};
 use crate::encode::push_string;
 use crate::expr::{Expr, Function, Stake};
 use crate::masks::find_masks;
 use crate::selection::{Field, Member, Selection, Shape};
-use crate::{Collation, Plan, StarLimit, notes};
+use crate::{Collation, ColumnType, Plan, StarLimit, notes};
 
 impl Plan {
     /// Prepares to evaluate rows of one table, whose values will come in the order of `columns`.
@@ -46,6 +46,13 @@ impl Plan {
             let selections: Vec<_> = (self.definitions[index].selections.iter().enumerate())
                 .filter_map(|(query, selection)| {
                     let view = views.iter().find(|it| selection.table.matches(it.schema, it.table))?;
+                    let is_time = |nth: usize| view.types.get(nth).is_some_and(|it| matches!(it.0, ColumnType::Date | ColumnType::Timestamp | ColumnType::LocalTimestamp));
+                    let reads_time = |field: &Field| matches!(field, Field::Column(name) if view.columns.iter().position(|it| it.0 == name).is_some_and(is_time));
+                    let is_filed_twice = view.has_synced_keys && selection.keys.iter().any(|it| it.any_leaf(reads_time)) && self.is_keyed_by_requests(index);
+                    Some([false].into_iter().chain(is_filed_twice.then_some(true)).map(move |it| (query, selection, view, it)))
+                })
+                .flatten()
+                .map(|(query, selection, view, has_synced_keys)| {
                     let (columns, stars): (Vec<_>, Vec<_>) = view.columns.iter().copied().unzip();
                     let binder = Binder {
                         schema: view.schema,
@@ -61,7 +68,7 @@ impl Plan {
                         respells: self.dialect.respells_numbers(),
                         into: &mut bound,
                     };
-                    Some(binder.bind(query))
+                    binder.bind(query, has_synced_keys)
                 })
                 .collect();
             if !selections.is_empty() {
@@ -70,6 +77,17 @@ impl Plan {
             }
         }
         bound
+    }
+
+    /// Whether no other row's value leads to a definition's buckets.
+    fn is_keyed_by_requests(&self, definition: usize) -> bool {
+        let mut grants = self.streams.values().flat_map(|it| &it.grants);
+        let own = &self.definitions[definition];
+        !own.is_joined()
+            && own.role().is_none()
+            && grants.all(|it| {
+                !it.route.lookups().into_iter().chain([it.definition]).skip(1).any(|it| it == definition)
+            })
     }
 }
 
@@ -96,7 +114,7 @@ impl<'a> Binder<'a> {
         columns.filter(|(_, star)| is_wanted(**star)).map(|(name, _)| *name).collect()
     }
 
-    fn bind(mut self, query: usize) -> BoundSelection {
+    fn bind(mut self, query: usize, has_synced_keys: bool) -> BoundSelection {
         let Selection { expansions, filters, keys, shape, order, .. } = self.selection;
         let expands = expansions.iter().map(|array| Some(self.condition(array))).chain([None]);
         let mut levels: Vec<_> = expands.map(|expands| Level { filters: Vec::new(), expands }).collect();
@@ -127,7 +145,10 @@ impl<'a> Binder<'a> {
                 BoundShape::Object(self.into.objects.insert_full(object).0)
             }
         };
-        let keys = keys.iter().map(|key| self.condition(key)).collect();
+        let keys = keys.iter().map(|key| self.condition(key));
+        let keys = keys
+            .map(|it| if has_synced_keys { Bound { expr: as_synced(it.expr), ..it } } else { it })
+            .collect();
         let (line, order) = (self.selection.table.place.line, *order);
         let mut bound = BoundSelection {
             line,

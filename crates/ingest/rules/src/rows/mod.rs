@@ -82,6 +82,8 @@ pub struct View<'a> {
     /// One for each column. If there are none, every operator means what it does in SQLite.
     pub types: Vec<(&'a ColumnType, Nuance)>,
     pub named_by: NamedBy,
+    /// Whether a request also finds an infinite time by the text that tablets get for it, as under release 0.3.
+    pub has_synced_keys: bool,
 }
 
 /// Which patterns can name a [`View`]'s schema. Queries write `public` for the source's default schema, whatever that is called.

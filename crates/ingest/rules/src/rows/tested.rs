@@ -286,7 +286,7 @@ fn tests_synced_text(function: F, arguments: &[Expr<Cell>]) -> bool {
 }
 
 /// Has an operand see infinities as tablets do. The conditions within it still decide for themselves.
-fn as_synced(value: Expr<Cell>) -> Expr<Cell> {
+pub(super) fn as_synced(value: Expr<Cell>) -> Expr<Cell> {
     match value {
         Expr::Literal(_) => value,
         Expr::Call(function, arguments)

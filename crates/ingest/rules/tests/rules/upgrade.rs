@@ -94,3 +94,25 @@ fn no_random_config_changes_its_rows_unnamed() {
     }
     assert!(named > seeds().end / 10 && alike > seeds().end / 2, "{named} named, {alike} alike");
 }
+
+#[test]
+fn a_claim_of_9999_finds_infinity_until_the_deploy_after_release_0_3() {
+    use bucketsync_model::{FarTime, Value};
+    use bucketsync_rules::{ColumnType, Scratch, Star, View};
+    let keys = |wanted, has_synced_keys| {
+        let plan = Plan::compile(&stream(&format!("SELECT 1 AS id FROM t WHERE until {wanted}"))).unwrap();
+        let (columns, types) = (vec![("until", Star::Always)], vec![(&ColumnType::Date, Default::default())]);
+        let views =
+            [View { schema: "public", table: "t", columns, types, has_synced_keys, ..View::default() }];
+        let (row, mut keys) = (
+            [Value::Text("9999-12-31".into()), FarTime { text: "infinity", synced: "9999-12-31" }.value()],
+            String::new(),
+        );
+        let bound = plan.bind_views(&views, &[], &[], 0..plan.definitions().len());
+        bound.evaluate(&row, &mut Scratch::default(), |it| keys += it.parameters).unwrap();
+        keys
+    };
+    assert_eq!(keys("= auth.parameter('until')", true), r#"["9999-12-31"]["infinity"]"#);
+    assert_eq!(keys("= auth.parameter('until')", false), r#"["infinity"]"#);
+    assert_eq!(keys("IN (SELECT day FROM grants)", true), r#"["infinity"]"#);
+}
