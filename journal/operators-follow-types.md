@@ -22,6 +22,9 @@ reported, or by the two rules in docs/types.md: an exact grant, and an order bet
 
 When every known case passed, it still found 28 differences on Postgres and 81 on MySQL. After those were mended it found 1 and 20, and then none.
 
+Seeds 2 and 3 then found eight more. Seven are now refused: `lower` under a nondeterministic collation (three), JSON beside a constant, a time against
+text, `position` in text of two collations, and a year of two digits. In the eighth the judge had rewritten `json_extract`, and the query as written agrees.
+
 Wrong guesses:
 
 - That MySQL subtracts dates as days. It subtracts the numbers `20260401 - 20260331`, so there the form is refused.

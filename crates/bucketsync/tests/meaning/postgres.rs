@@ -118,6 +118,7 @@ async fn a_query_gives_the_rows_that_postgres_gives_or_is_refused() {
             "{query}"
         );
     }
+    assert!(copied.serve("SELECT id FROM t WHERE short != lower(nick)").is_none());
     for _ in 0..draw.count {
         let query = draw.query();
         tally.judge(&query, copied.serve(&query), ask(&client, &query).await, false);

@@ -200,7 +200,7 @@ impl Judge<'_, '_> {
                 && other.constant_text().is_some()
                 && own.of.column.is_some_and(|it| it.class == ColumnType::IsoTimestamp);
         if varying.iter().any(|it| are_written_unlike(own.of, it.of) || are_written_unlike(it.of, own.of))
-            || becomes_text && constants.iter().any(|it| it.constant_text().is_some())
+            || becomes_text && constants.iter().any(|it| it.of.sort().is_some())
         {
             let message = "the source would convert these choices to one type, and queries do not";
             self.record(message.into(), "compare each by itself".into(), Flaw::Strays, stake);
@@ -360,6 +360,8 @@ fn judge(how: Comparison, Operand { of: column, is_bare, .. }: Operand, other: O
     let is_ordering = matches!(how, Below | Above);
     let inexact = if is_ordering { Strays } else { Misses };
     const IN_LOWER_CASE: &str = "write `lower(COLUMN)`, and put the other side in lower case too";
+    let heeds_collation = other.is_of_one_row
+        || other.is_tie && matches!(column.nuance(), Nuance::Collated(it) if it.folding.can_be_looked_up());
     let has_the_same_digits =
         || matches!(column.nuance(), Nuance::Scale(_)) && column.nuance() == other.of.nuance();
     Some(match (class, how, other.constant) {
@@ -369,14 +371,18 @@ fn judge(how: Comparison, Operand { of: column, is_bare, .. }: Operand, other: O
         {
             return None;
         }
-        (C::CaselessText | C::LooseText, ..) => {
+        // `lower` keeps the collation.
+        (C::LooseText | C::CollatedText, ..) if column.column?.class == C::LooseText => (
+            inexact,
+            "whose collation ignores case and may ignore accents, but queries compare it exactly",
+            "to ignore case alone, put both sides in `hex(lower(…))`",
+        ),
+        (C::CaselessText, ..) => {
             (inexact, "which ignores case, but queries compare it case-sensitively", IN_LOWER_CASE)
         }
         (_, Equality | Pattern, text)
             if is_folded(column)
-                && !other.is_of_one_row
-                && !(other.is_tie
-                    && matches!(column.nuance(), Nuance::Collated(it) if it.folding.can_be_looked_up()))
+                && !heeds_collation
                 && !matches!(sorts.1, Some(NUMBER | BLOB))
                 && text.is_none_or(|text| text.chars().any(char::is_alphabetic)) =>
         {
@@ -624,7 +630,8 @@ fn judge_time(how: Comparison, column: Type, other: Operand, options: ValueOptio
             "which queries see as text, so it sorts above any claim that is a number",
             "write `unixepoch(COLUMN)`, and put the claim in `unixepoch(…)` too if it is text",
         )),
-        (None, None) => None,
+        // MySQL reads the text as a time.
+        (None, None) => otherwise.filter(|_| matches!(other.of.nuance(), Nuance::Collated(_))),
         (None, Some(C::Date)) if *class != C::Date => against_a_part,
         // The other side is judged in its turn, if it is a column.
         (None, Some(other_class)) if *class == C::Date => {

@@ -4,7 +4,7 @@ use bucketsync_model::Value;
 
 use super::comparisons::{Flaw, Judge};
 use super::types::{ColumnType as C, INTEGER, Nuance, REAL, SourceColumn, TEXT, Typed, of_days};
-use crate::expr::{Function as F, Kind, Stake, Time};
+use crate::expr::{Function as F, Kind, Stake, Time, as_real};
 
 impl Judge<'_, '_> {
     pub fn check_operands(&mut self, call: &Typed, stake: Stake) {
@@ -112,6 +112,18 @@ fn misread_numbers(function: F, call: &Typed) -> Option<(&'static str, &'static 
                 "write the number without quotes",
             ))
         }
+        _ if (function.is_comparison() || matches!(function, F::InList | F::Nullif))
+            && sides.iter().any(|it| {
+                it.function().is_none() && it.of.column.is_some_and(|it| it.type_name == "year")
+            })
+            && sides
+                .iter()
+                .filter_map(|it| it.expr.as_literal())
+                .map(as_real)
+                .any(|it| 0.0 < it && it < 100.0) =>
+        {
+            Some(("MySQL reads this constant as a year from 1970 to 2069", "write all four digits"))
+        }
         _ if sides.iter().any(is_huge)
             && reads(|it| matches!(it.nuance, Nuance::DividesExactly | Nuance::Scale(_))) =>
         {
@@ -128,7 +140,7 @@ fn misread_others(function: F, call: &Typed, stake: Stake) -> Option<(&'static s
     let grants = match function {
         F::Equal | F::Is | F::InList | F::Like => stake == Stake::True,
         F::NotEqual => stake == Stake::False,
-        _ if function.is_comparison() || matches!(function, F::CompareTimes | F::Nullif) => false,
+        _ if function.is_comparison() || matches!(function, F::CompareTimes | F::Nullif | F::Instr) => false,
         _ => return None,
     };
     let is_collated =
