@@ -301,6 +301,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A concurrent detach brought its rows back](bug-concurrent-detach.md)
 - [Checks of a config that could not fail](bug-config-checks-that-could-not-fail.md)
 - [Copies spread one flipped bit to every node](bug-copies-spread-damage.md)
+- [Distinct `cp932` keys became one](bug-cp932-keys-became-one.md)
 - [Dates subtracted as years](bug-dates-subtracted-as-years.md)
 - [Half of a transaction, while DDL waited for a standby](bug-ddl-awaiting-a-standby.md)
 - [Denials missed values that the source calls equal](bug-denials-missed-equal-values.md)

@@ -170,6 +170,27 @@ async fn each_collation_hides_what_it_hides_in_the_source_on_mysql() {
     tally.finish();
 }
 
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn codes_that_are_one_character_in_unicode_stay_apart_on_mysql() {
+    let mysql = MySql::start().unwrap();
+    mysql
+        .sql(
+            "CREATE TABLE t (id varchar(9) CHARACTER SET cp932 PRIMARY KEY, n int);
+        INSERT INTO t VALUES (_cp932 X'61FBFC', 1), (_cp932 X'61EEE0', 2)",
+        )
+        .unwrap();
+    let copied =
+        Copied::from(bucketsync_mysql::MySql::new(ConnectOptions::from_uri(&mysql.sync_url()).unwrap().0))
+            .await;
+    let ids = copied.serve("SELECT id FROM t").unwrap().ids;
+    assert!(ids.len() == 2 && ids.contains("a髙"), "{ids:?}");
+    for n in [1, 2] {
+        let query = format!("SELECT n AS id FROM t WHERE t.id IN (SELECT o.id FROM t AS o WHERE o.n = {n})");
+        assert_eq!(Some(copied.serve(&query).unwrap().ids), ask(&mysql, &query));
+    }
+}
+
 /// Whether an equality of text gives the rows. That is exact by design, whatever the collation.
 fn grants_by_text(query: &str) -> bool {
     let negations =

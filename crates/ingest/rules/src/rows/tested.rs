@@ -69,7 +69,7 @@ impl Tester<'_> {
                         .collect(),
                 )
             }
-            _ if self.may_be_wide(&value) => self.key(value),
+            _ if self.may_be_wide(&value) || matches!(self.sort(&value), Sort::Text(_)) => self.key(value),
             _ => value,
         }
     }

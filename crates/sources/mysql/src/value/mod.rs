@@ -39,7 +39,7 @@ impl Type {
     #[inline]
     pub fn text<'a>(&self, printed: &'a [u8]) -> Cow<'a, str> {
         match self {
-            Self::Text { charset, .. } => charset.decode(printed),
+            Self::Text { charset, .. } => charset.decode_apart(printed),
             Self::Binary { .. } | Self::Blob | Self::Bit { .. } | Self::Geometry => {
                 hex::encode(printed).into()
             }
@@ -98,12 +98,14 @@ impl Type {
             }
             Self::Set { .. } => serde_json::to_string(&text.split(',').collect_vec()).ok().map(owned),
             Self::Geometry => hex::decode(text).ok().and_then(|it| geometry::to_json(&it)).map(owned),
-            Self::Date | Self::Time { .. } | Self::Text { .. } | Self::Enum { .. } | Self::Json => None,
+            Self::Text { charset, .. } => charset.merged(text).map(owned),
+            Self::Date | Self::Time { .. } | Self::Enum { .. } | Self::Json => None,
         };
         decoded.unwrap_or(Value::Text(text.into()))
     }
 
-    /// What conditions and keys read for a number that a real would round, a date that does not exist, and an empty set.
+    /// What conditions and keys read for a number that a real would round, a date that does not exist, an empty set, and text
+    /// that Unicode does not tell from another.
     #[inline]
     pub fn stand_in(&self, text: &str, options: ValueOptions) -> Option<Value<'static>> {
         let whole = match self {
@@ -111,6 +113,7 @@ impl Type {
                 return WideNumber::stand_in(text).filter(|it| !matches!(it, Value::Integer(_)));
             }
             Self::Decimal { .. } => return WideNumber::stand_in(text),
+            Self::Text { charset, .. } if charset.merged(text).is_some() => text.into(),
             Self::Set { .. } if text.is_empty() => "[]".into(),
             Self::Date if !starts_with_date(text) => text.into(),
             Self::DateTime { .. } | Self::Timestamp { .. } if !starts_with_date(text) => {

@@ -1,0 +1,8 @@
+# Distinct `cp932` keys became one
+
+- **Found by** a model, in the test of what queries mean.
+- **Showed:** Two crews whose names have different codes for `髙` shared a bucket, and two such rows shared an id.
+- **Cause:** Unicode has one character for both, and rows are known by their decoded text.
+- **Fix:** The rarer code decodes to a private character, which keys, conditions and ids keep. Synced columns get the usual one. Refusing the character set would have
+  stopped tables that have no such key.
+- **Test:** `codes_that_are_one_character_in_unicode_stay_apart_on_mysql`.
