@@ -28,8 +28,8 @@ mod table;
 mod tuple;
 mod wanted;
 
-pub use connector::{Connection, Connector, Database, Identity, Resume, Resumed, Standing, is_loopback};
 pub use bucketsync_rules::{Collation, ColumnType, Folding, IcuRules, Nuance, Plan, Tailoring, ValueOptions};
+pub use connector::{Connection, Connector, Database, Identity, Resume, Resumed, Standing, is_loopback};
 pub use control::{ControlRecord, ControlStore, ReaderLock};
 pub use decoder::RowDecoder;
 pub use error::{Error, Result};
