@@ -286,17 +286,22 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A definition that an upgrade had suspended was served from its fallback](bug-a-suspended-definition-was-served.md)
 - [A wildcard matched the default database](bug-a-wildcard-matched-the-default-database.md)
 - [`--against-rls` passed leaks](bug-against-rls-passed-leaks.md)
+- [An absent field of a grant lifted a denial](bug-an-absent-field-of-a-grant-lifted-a-denial.md)
 - [An archive that was not mounted yet cost the fleet every bucket](bug-an-empty-archive-started-a-new-cluster.md)
 - [An event trigger kept a cluster from starting](bug-an-event-trigger-stops-the-first-start.md)
 - [A leader of release 0.3 sent a column that a pin left out](bug-an-old-leader-unpins-the-star.md)
 - [A deploy that was undone still changed what came next](bug-an-undone-deploy-leaves-traces.md)
 - [After an upgrade, a file that went back to the earlier config was ignored](bug-an-upgrade-forgets-which-file-was-deployed.md)
+- [An upgrade skipped the lookups on MongoDB](bug-an-upgrade-skipped-lookups-on-mongodb.md)
+- [An upgrade unmatched a claim of 9999](bug-an-upgrade-unmatched-a-claim-of-9999.md)
 - [In a rolling upgrade, each bookmark that met an old node cost an era](bug-bookmarks-spend-eras-in-an-upgrade.md)
 - [A checkpoint shows a later commit without an earlier migration](bug-checkpoint-without-a-migration.md)
+- [Collations were all read as one, and denials followed none](bug-collations-were-all-read-as-one.md)
 - [Conditions passed rows that Postgres would not](bug-comparisons-unlike-postgres.md)
 - [A concurrent detach brought its rows back](bug-concurrent-detach.md)
 - [Checks of a config that could not fail](bug-config-checks-that-could-not-fail.md)
 - [Copies spread one flipped bit to every node](bug-copies-spread-damage.md)
+- [Distinct `cp932` keys became one](bug-cp932-keys-became-one.md)
 - [Dates subtracted as years](bug-dates-subtracted-as-years.md)
 - [Half of a transaction, while DDL waited for a standby](bug-ddl-awaiting-a-standby.md)
 - [Denials missed values that the source calls equal](bug-denials-missed-equal-values.md)
@@ -333,6 +338,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A migration brings about what a deploy would refuse](bug-migration-opens-filter.md)
 - [MongoDB's binary ids and references became one](bug-mongodb-binaries-became-one.md)
 - [MySQL's bits, wide numbers, zero dates and empty sets were misread](bug-mysql-values-were-misread.md)
+- [Buckets' names showed hidden values](bug-names-showed-hidden-values.md)
 - [Limits on `numeric` and `money` passed rows](bug-numerics-passed-limits.md)
 - [Old minor releases of Postgres passed `validate`, and then lost deletes or never started](bug-old-minor-releases.md)
 - [One row took every leader past its memory, or stalled it](bug-one-row-stops-the-cluster.md)

@@ -3,14 +3,14 @@
 use indexmap::{IndexMap, IndexSet};
 
 use super::loops::level_of;
-use super::tested::Tester;
+use super::tested::{Tester, as_synced};
 use super::{Bound, BoundSelection, BoundShape, BoundTable, Cell, Entry, Level, Object};
 use super::{HiddenColumn, MissingColumn, Remedy, Renamed, Star, View};
 use crate::encode::push_string;
 use crate::expr::{Expr, Function, Stake};
 use crate::masks::find_masks;
 use crate::selection::{Field, Member, Selection, Shape};
-use crate::{Plan, StarLimit};
+use crate::{Collation, ColumnType, Plan, StarLimit, notes};
 
 impl Plan {
     /// Prepares to evaluate rows of one table, whose values will come in the order of `columns`.
@@ -46,6 +46,13 @@ impl Plan {
             let selections: Vec<_> = (self.definitions[index].selections.iter().enumerate())
                 .filter_map(|(query, selection)| {
                     let view = views.iter().find(|it| selection.table.matches(it.schema, it.table))?;
+                    let is_time = |nth: usize| view.types.get(nth).is_some_and(|it| matches!(it.0, ColumnType::Date | ColumnType::Timestamp | ColumnType::LocalTimestamp));
+                    let reads_time = |field: &Field| matches!(field, Field::Column(name) if view.columns.iter().position(|it| it.0 == name).is_some_and(is_time));
+                    let is_filed_twice = view.has_synced_keys && selection.keys.iter().any(|it| it.any_leaf(reads_time)) && self.is_keyed_by_requests(index);
+                    Some([false].into_iter().chain(is_filed_twice.then_some(true)).map(move |it| (query, selection, view, it)))
+                })
+                .flatten()
+                .map(|(query, selection, view, has_synced_keys)| {
                     let (columns, stars): (Vec<_>, Vec<_>) = view.columns.iter().copied().unzip();
                     let binder = Binder {
                         schema: view.schema,
@@ -61,7 +68,7 @@ impl Plan {
                         respells: self.dialect.respells_numbers(),
                         into: &mut bound,
                     };
-                    Some(binder.bind(query))
+                    binder.bind(query, has_synced_keys)
                 })
                 .collect();
             if !selections.is_empty() {
@@ -70,6 +77,17 @@ impl Plan {
             }
         }
         bound
+    }
+
+    /// Whether no other row's value leads to a definition's buckets.
+    fn is_keyed_by_requests(&self, definition: usize) -> bool {
+        let mut grants = self.streams.values().flat_map(|it| &it.grants);
+        let own = &self.definitions[definition];
+        !own.is_joined()
+            && own.role().is_none()
+            && grants.all(|it| {
+                !it.route.lookups().into_iter().chain([it.definition]).skip(1).any(|it| it == definition)
+            })
     }
 }
 
@@ -96,7 +114,7 @@ impl<'a> Binder<'a> {
         columns.filter(|(_, star)| is_wanted(**star)).map(|(name, _)| *name).collect()
     }
 
-    fn bind(mut self, query: usize) -> BoundSelection {
+    fn bind(mut self, query: usize, has_synced_keys: bool) -> BoundSelection {
         let Selection { expansions, filters, keys, shape, order, .. } = self.selection;
         let expands = expansions.iter().map(|array| Some(self.condition(array))).chain([None]);
         let mut levels: Vec<_> = expands.map(|expands| Level { filters: Vec::new(), expands }).collect();
@@ -117,16 +135,20 @@ impl<'a> Binder<'a> {
                 levels[level_of(&filter.expr)].filters.push(filter);
             }
         }
+        let (notes, required) = (self.collation_notes(), self.required_results());
         let shape = match shape {
             Shape::Tuple(values) => {
-                BoundShape::Tuple(values.iter().map(|value| self.condition(value)).collect())
+                BoundShape::Tuple(values.iter().chain(&notes).map(|value| self.condition(value)).collect())
             }
             Shape::Object { rename, members } => {
                 let object = self.object(rename.as_deref().unwrap_or(self.table), members);
                 BoundShape::Object(self.into.objects.insert_full(object).0)
             }
         };
-        let keys = keys.iter().map(|key| self.condition(key)).collect();
+        let keys = keys.iter().map(|key| self.condition(key));
+        let keys = keys
+            .map(|it| if has_synced_keys { Bound { expr: as_synced(it.expr), ..it } } else { it })
+            .collect();
         let (line, order) = (self.selection.table.place.line, *order);
         let mut bound = BoundSelection {
             line,
@@ -136,11 +158,37 @@ impl<'a> Binder<'a> {
             keys,
             shape,
             denies: self.selection.denies,
+            is_collated: !notes.is_empty(),
+            required,
             is_joined: !self.selection.hops.is_empty() || self.selection.role.is_some(),
+            seal: self.selection.seal.clone().filter(|_| self.selection.hops.is_empty()),
             shared: Vec::new(),
         };
         bound.hoist();
         bound
+    }
+
+    /// The [notes](crate::notes) of a denial's lookup, unless all of its text is compared exactly.
+    fn collation_notes(&mut self) -> Vec<Expr<Field>> {
+        let selection = self.selection;
+        let values = selection.results().iter().chain(&selection.keys).filter(|_| selection.denies);
+        let digits = String::from_iter(values.map(|value| {
+            let value = self.expr(value).expr;
+            char::from(notes::digit(self.tester.collation(self.tester.sort(&value))))
+        }));
+        if digits.bytes().all(|it| it == notes::digit(Collation::default())) {
+            return Vec::new();
+        }
+        [vec![Expr::text(&digits)], selection.keys.clone()].concat()
+    }
+
+    /// The results of a grant's lookup that are NULL for an absent field, in a form that fails for one.
+    fn required_results(&mut self) -> Vec<Bound> {
+        let selection = self.selection;
+        let is_grant = self.document.is_some() && !selection.denies && selection.role.is_none();
+        let results = selection.results().iter().filter(|it| is_grant && !it.reads_clock());
+        let strict = results.map(|it| Bound { expr: self.strict(it, &|_| true), ..self.expr(it) });
+        strict.collect()
     }
 
     fn object(&mut self, object_type: &str, members: &[Member]) -> Object {

@@ -82,6 +82,8 @@ pub struct View<'a> {
     /// One for each column. If there are none, every operator means what it does in SQLite.
     pub types: Vec<(&'a ColumnType, Nuance)>,
     pub named_by: NamedBy,
+    /// Whether a request also finds an infinite time by the text that tablets get for it, as under release 0.3.
+    pub has_synced_keys: bool,
 }
 
 /// Which patterns can name a [`View`]'s schema. Queries write `public` for the source's default schema, whatever that is called.
@@ -152,6 +154,12 @@ struct BoundSelection {
     keys: Vec<Bound>,
     shape: BoundShape,
     denies: bool,
+    /// Whether its rows are also filed under the [loose spelling](crate::notes) of their keys.
+    is_collated: bool,
+    /// A row is noted as lacking a field if one of these fails for that reason.
+    required: Vec<Bound>,
+    /// That of its definition, unless a hop applies it.
+    seal: Option<std::sync::Arc<crate::seal::Seal>>,
     is_joined: bool,
     /// For each level, what it works out once for the loops inside it.
     shared: Vec<Vec<Expr<Part>>>,
