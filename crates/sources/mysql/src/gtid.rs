@@ -31,6 +31,13 @@ pub struct Gtid {
 pub struct GtidSet(BTreeMap<Origin, Vec<(u64, u64)>>);
 
 impl GtidSet {
+    /// Those that were first committed on this server.
+    pub fn written_by(&self, uuid: &str) -> Self {
+        let (mut own, uuid) = (self.clone(), u128::from_str_radix(&uuid.replace('-', ""), 16));
+        own.0.retain(|origin, _| Ok(origin.uuid) == uuid);
+        own
+    }
+
     /// The ids of the servers that have committed its transactions, with the busiest first.
     pub fn servers(&self) -> Vec<String> {
         let busiest =

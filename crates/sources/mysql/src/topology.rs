@@ -58,6 +58,14 @@ pub async fn standing(server: &mut Server, place: Option<&Place>, servers: &[Str
              RESET REPLICA ALL; SET GLOBAL read_only = OFF"
         )));
     }
+    let has_errant = |it: &Place| !it.applied.includes(&executed.written_by(&uuid));
+    if !is_last && servers.contains(&uuid) && may_catch_up && place.is_some_and(has_errant) {
+        return Err(Error::Transient(format!(
+            "the MySQL server {uuid} is a former primary, with transactions that its successor may never have had. \
+             Point the address at the primary. If this is to be it again: STOP REPLICA; RESET REPLICA ALL; \
+             SET GLOBAL read_only = OFF"
+        )));
+    }
     if let Some(place) = place.filter(|it| it.server.0 == uuid && !it.applied.includes(&executed))
         && !inflow.is_replicating
         && place.server.1 != server.started().await?

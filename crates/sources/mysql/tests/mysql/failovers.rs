@@ -112,3 +112,20 @@ async fn known_issue_a_replica_confirms_a_write_that_it_has_not_received_on_mysq
     primary.sql("INSERT INTO t VALUES (1)").unwrap();
     assert_ne!(follower.story().await.unwrap(), "", "known issue: the marker came before the write");
 }
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_former_primarys_own_commits_wait_until_it_takes_writes_on_mysql() -> Result<()> {
+    let mysql = MySql::start()?;
+    mysql.sql(TABLE)?;
+    let follower = Follower::start(&mysql, &["t"]).await?;
+    let servers = [standing(&mysql, &follower, &[]).await?.server, "its successor".into()];
+    mysql.sql("SET GLOBAL read_only = ON")?;
+    assert_eq!(standing(&mysql, &follower, &servers).await?.objection, None);
+    mysql.sql("DELETE FROM t")?;
+    let wait = standing(&mysql, &follower, &servers).await;
+    assert!(wait.as_ref().is_err_and(|it| it.to_string().contains("former primary")), "{wait:?}");
+    mysql.sql("SET GLOBAL read_only = OFF")?;
+    assert_eq!(standing(&mysql, &follower, &servers).await?.objection, None);
+    Ok(())
+}
