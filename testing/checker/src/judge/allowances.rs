@@ -32,9 +32,10 @@ impl Allowances {
     }
 
     /// For a tablet whose last checkpoint was at `tick`. One that `was_cut_off` since has ops from before and after that.
-    pub fn may_reset(&self, tick: Tick, was_cut_off: bool) -> bool {
+    /// A fold before that checkpoint can only spoil its download of a bucket that `is_new` since.
+    pub fn may_reset(&self, tick: Tick, was_cut_off: bool, is_new: bool) -> bool {
         self.grants.values().any(|grant| match grant.allowance {
-            Allowance::Fold => was_cut_off || grant.covers(tick),
+            Allowance::Fold => was_cut_off && is_new || grant.covers(tick),
             Allowance::Loss { from } => grant.covers(tick) && (was_cut_off || tick >= from),
             Allowance::Stale => false,
         })
@@ -50,5 +51,19 @@ impl Allowances {
         self.grants
             .values()
             .any(|it| it.allowance == Allowance::Stale && it.lapse.is_none_or(|(at, _)| at >= since))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_old_fold_excuses_no_reset_of_a_bucket_that_was_completed_since() {
+        let mut allowances = Allowances::default();
+        allowances.grant(0, Allowance::Fold);
+        allowances.lapse(0, 1.0, 10);
+        assert!(!allowances.may_reset(11, true, false));
+        assert!(allowances.may_reset(11, true, true) && allowances.may_reset(10, false, false));
     }
 }

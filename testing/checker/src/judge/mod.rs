@@ -81,6 +81,8 @@ struct Tablet {
     completed: Option<Id>,
     /// A connection has ended in the middle of a checkpoint since then.
     was_cut_off: bool,
+    /// The buckets of that checkpoint which every announcement since has listed.
+    settled: HashSet<Arc<str>>,
     /// The last checkpoint of each history.
     announced: HashMap<Arc<str>, Id>,
     connection: Connection,
@@ -180,13 +182,14 @@ impl Judge {
         self.pace.downloaded(id, effect.row_ops, effect.reset.is_some());
         let tick = tablet.tick.unwrap_or(0);
         if let Some(bucket) = effect.reset.filter(|_| self.seconds < UNFOLDED_SECONDS)
-            && !self.allowances.may_reset(tick, tablet.was_cut_off)
+            && !self.allowances.may_reset(tick, tablet.was_cut_off, !tablet.settled.contains(&bucket))
         {
             let what =
                 format!("must download {bucket} again, though its tick {tick} was neither folded nor lost");
             breaches.push((Promise::NoRepeats, what));
         }
         if let Some(target) = tablet.device.target().filter(|_| effect.announced) {
+            tablet.settled.retain(|bucket| target.listings.contains_key(bucket));
             let history = self.history_of(target);
             if let Some(history) = &history {
                 breaches.extend(self.published.announce(history, target));
@@ -238,6 +241,7 @@ impl Judge {
         };
         let (previous, history) = (tablet.tick, self.history_of(checkpoint).unwrap_or_default());
         tablet.completed = Some(checkpoint.id);
+        tablet.settled.extend(checkpoint.listings.keys().cloned());
         let floor =
             connection.floor.max(previous.unwrap_or(0)).max(self.published.floor(&history, checkpoint.id));
         let tick = self.oracle.tick_of(reading, floor);
