@@ -474,3 +474,10 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [Snapshots went on after a revocation, in two ways](bug-snapshots-outlasted-revocations.md)
 - [The archive deleted on trust](bug-the-archive-deleted-on-trust.md)
 - [A device's next user waited for ever, if he had once chosen his numbers](bug-the-next-user-awaited-anothers-number.md)
+- [A lifted write checkpoint stood still, and released writes early](bug-a-lifted-number-stood-still.md)
+- [One refresh while the source was away stopped an app](bug-a-refresh-in-an-outage-stopped-sync.md)
+- [Revoking one device kept the user's next from being emptied](bug-a-second-stolen-device-was-never-told.md)
+- [A token whose `iat` was far ahead outwaited its revocation](bug-a-token-outwaited-its-revocation.md)
+- [A replica that had said goodbye was missed](bug-a-stopped-replica-was-missed.md)
+- [The tabs' time limits for a snapshot added up](bug-the-tabs-time-limits-added-up.md)
+- [A node whose disk hung counted as working](bug-a-hung-disk-counted-as-working.md)
