@@ -20,6 +20,7 @@ A model showed it by renaming a column of the news and taking a user out of her 
 - A table is followed by its OID, and so is a partitioned root or a parent. Any relation that has the former name wins, which covers swaps. A wildcard goes by names.
 - A move to another schema still holds, since that schema may be published otherwise.
 - The source's record has the OID of each table that a query names, and the number of each column. Partitions share one entry. In another database, as after a dump, only renames that were seen count, by their names.
+- `*` gives a column that its query cannot do without under the former name. We first gave it the new one, and a model's record of checkpoints showed apps losing that column.
 - Masks beside `*` keep their own list, so a renamed column stays out of `*`.
 
 MySQL and MongoDB have no such identities, so a rename holds there as before.

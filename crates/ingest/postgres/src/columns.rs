@@ -35,11 +35,10 @@ impl Comparison<'_> {
         self.check_stand_ins(&before, &after)?;
         // A rename changes no row if, before it or after it, the column is read only as a stand-in.
         let is_only_a_stand_in = |table: &Table, evolution: &Evolution, number| {
-            let mut plain = evolution.clone();
-            plain.renames.clear();
             let index = table.columns.iter().position(|it| it.number == number).expect("it is one of them");
-            let mut readers = rules.bind_each(&table.outline(), &plain).filter(|(it, _)| is_continuing(it));
-            table.identity.key().is_some() && !readers.any(|(_, bound)| bound.reads()[index])
+            let mut readers =
+                rules.bind_each(&table.outline(), evolution).filter(|(it, _)| is_continuing(it));
+            table.identity.key().is_some() && !readers.any(|(_, bound)| bound.reads_by_name()[index])
         };
 
         let (added, kept): (Vec<_>, Vec<_>) =
@@ -51,6 +50,11 @@ impl Comparison<'_> {
             let keeps_name = now.name == then.name
                 || is_only_a_stand_in(self.now, evolution, now.number)
                 || is_only_a_stand_in(self.then, earlier, then.number);
+            // `*` leaves out a sparse column's NULLs, and goes by its name in that.
+            let is_sparse = [now, then].iter().any(|it| evolution.sparse_columns.contains(&it.name));
+            if is_sparse && now.name != then.name {
+                upkeep.check = Some("a column was renamed");
+            }
             let is_same = keeps_name && now.number == then.number && now.ty.extends(&then.ty);
             require(is_same && prints_alike(now.type_oid, then.type_oid), COLUMNS)?;
             let is_untouched = |(oid, version)| now.type_versions.get(oid) == Some(version);

@@ -138,7 +138,7 @@ async fn a_star_follows_a_renamed_id() {
     let rig = start(&format!("{PEOPLE} ALTER TABLE people DROP ssn"), &config("*")).await;
     rig.sql("ALTER TABLE people RENAME id TO number");
     rig.has_problem("column id of public.people is now number").await;
-    assert_serves(&rig, "number AS id, number, name, nick, private::int").await;
+    assert_serves(&rig, "number AS id, name, nick, private::int").await;
     rig.sql("UPDATE people SET name = 'new'; ALTER TABLE people RENAME number TO id");
     assert_serves(&rig, "id, name, nick, private::int").await;
 }

@@ -99,7 +99,7 @@ async fn a_renamed_table_and_its_renamed_columns_are_still_followed() {
     for meanwhile in [&unseen, "UPDATE old SET secrecy = 10 - secrecy"] {
         lose_disks(&mut rig, meanwhile).await;
         resume(&mut rig).await;
-        let rows = "SELECT '[]'::jsonb, to_jsonb(d) FROM (SELECT *, n AS id FROM old WHERE secrecy < 5) d";
+        let rows = "SELECT '[]'::jsonb, to_jsonb(d) FROM (SELECT n AS id, secrecy AS level FROM old WHERE secrecy < 5) d";
         rig.assert_serves("docs", rows).await;
     }
 }

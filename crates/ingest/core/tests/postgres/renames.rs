@@ -105,3 +105,19 @@ async fn the_partitions_and_children_of_a_renamed_table_are_followed() {
         assert_eq!(rig.ops(), ops + 2);
     }
 }
+
+#[tokio::test]
+async fn a_star_gives_a_filters_column_under_its_former_name() {
+    let rig = Rig::start(
+        SCHEMA,
+        "config: {edition: 3}\nstreams: {docs: {query: 'SELECT * FROM docs WHERE level < 5'}}",
+    )
+    .await;
+    let ops = rig.ops();
+    rig.sql("ALTER TABLE docs RENAME level TO l; UPDATE docs SET l = 2 WHERE id = 1");
+    let rows = "SELECT id, l AS level, other, hidden::int, body FROM docs WHERE l < 5";
+    rig.assert_serves("docs", &format!("SELECT '[]'::jsonb, to_jsonb(d) FROM ({rows}) d")).await;
+    rig.sql("ALTER TABLE docs RENAME l TO level");
+    rig.catch_up().await;
+    assert_eq!(rig.ops(), ops + 1);
+}

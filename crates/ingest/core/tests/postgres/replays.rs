@@ -59,8 +59,10 @@ async fn so_is_one_whose_table_is_away_for_a_while() {
 
 #[tokio::test]
 async fn so_is_one_whose_deciding_column_is_away_for_a_while() {
+    let (away, back) = ("ALTER TABLE items RENAME list TO roll", "ALTER TABLE items RENAME roll TO list");
+    replay("", THERE_AND_BACK, away, back).await;
     let replace = "BEGIN; ALTER TABLE items ADD roll text, ADD last text;
         ALTER TABLE items ALTER roll TYPE text USING list, ALTER last TYPE text USING body;
         ALTER TABLE items DROP list, DROP body; ALTER TABLE items RENAME last TO body; COMMIT";
-    replay("", THERE_AND_BACK, replace, "ALTER TABLE items RENAME roll TO list").await;
+    replay("", THERE_AND_BACK, replace, back).await;
 }

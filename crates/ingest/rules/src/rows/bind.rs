@@ -38,6 +38,7 @@ impl Plan {
             selections: Vec::new(),
             objects: IndexSet::new(),
             reads: vec![false; views[0].columns.len()],
+            reads_by_name: vec![false; views[0].columns.len()],
             misread: views[0].misread_columns(),
             missing: Vec::new(),
             hidden: Vec::new(),
@@ -94,6 +95,41 @@ impl<'a> Binder<'a> {
     fn starred(&self, is_wanted: impl Fn(Star) -> bool) -> Vec<&'a str> {
         let columns = self.columns.iter().zip(&self.stars);
         columns.filter(|(_, star)| is_wanted(**star)).map(|(name, _)| *name).collect()
+    }
+
+    /// What `*` gives. A renamed column that the query cannot do without keeps its name there too, as it does in a view.
+    fn star_names(&self, members: &[Member]) -> Vec<&'a str> {
+        let mut names = self.starred(|star| star != Star::Never);
+        for renamed in self.renamed.iter().filter(|it| it.is_followed && self.needs(it.from, members)) {
+            names
+                .iter_mut()
+                .filter(|it| **it == self.columns[renamed.column])
+                .for_each(|it| *it = renamed.from);
+        }
+        names
+    }
+
+    /// Whether the column filters, groups, identifies or masks.
+    fn needs(&self, column: &str, members: &[Member]) -> bool {
+        let is_in = |expr: &Expr<Field>| {
+            let mut is_named = false;
+            expr.map_leaves(&mut |field| -> Expr<Cell> {
+                is_named |= matches!(field, Field::Column(name) if name == column);
+                Expr::NULL
+            });
+            is_named
+        };
+        let (Selection { expansions, filters, keys, .. }, mut masks, mut id) =
+            (self.selection, Vec::new(), None);
+        for member in members {
+            if let Member::Named(name, value) = member {
+                find_masks(value, &mut masks);
+                id = id.or((name == "id").then_some(value));
+            }
+        }
+        masks.contains(&column)
+            || id.map_or(column == "id", is_in)
+            || expansions.iter().chain(filters).chain(keys).any(is_in)
     }
 
     fn bind(mut self, query: usize) -> BoundSelection {
@@ -154,12 +190,12 @@ impl<'a> Binder<'a> {
             match member {
                 Member::Named(name, value) => values.extend([(name.as_str(), self.member(name, value))]),
                 Member::AllColumns => {
-                    for name in self.starred(|star| star != Star::Never) {
+                    for name in self.star_names(members) {
                         values.insert(name, Some(self.expr(&Expr::Leaf(Field::Column(name.to_owned())))));
                     }
                 }
                 Member::OtherColumns => {
-                    let starred = self.starred(|star| star != Star::Never);
+                    let starred = self.star_names(members);
                     for name in starred.into_iter().filter(|name| !name.starts_with('_')) {
                         let column = self.expr(&Expr::Leaf(Field::Column(name.to_owned())));
                         let value = values.entry(name).or_insert_with(|| Some(column.clone()));
@@ -272,12 +308,14 @@ impl<'a> Binder<'a> {
                 .find(|it| it.is_followed && it.from == name && is_visible(it))
                 .map(|it| it.column);
             self.note_missing(name, followed.map_or(otherwise, Remedy::Follow));
-            followed.map(|index| self.read(index))
+            followed
+                .inspect(|&index| self.into.reads[index] = true)
+                .map(|index| Expr::Leaf(Cell::Column(index)))
         })
     }
 
     pub(super) fn read(&mut self, index: usize) -> Expr<Cell> {
-        self.into.reads[index] = true;
+        (self.into.reads[index], self.into.reads_by_name[index]) = (true, true);
         Expr::Leaf(Cell::Column(index))
     }
 

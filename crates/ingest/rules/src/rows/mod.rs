@@ -30,6 +30,7 @@ pub struct BoundTable {
     selections: Vec<Vec<BoundSelection>>,
     objects: IndexSet<Object>,
     reads: Vec<bool>,
+    reads_by_name: Vec<bool>,
     /// The columns whose values release 0.4 gave to conditions otherwise.
     misread: Vec<usize>,
     missing: Vec<MissingColumn>,
@@ -50,7 +51,7 @@ pub enum Remedy {
     None,
     /// The query only passes the column through, and leaves out the values that are made from it.
     LeaveOut,
-    /// The query only passes the column through, and reads it at this index, where it has another name.
+    /// The query reads it at this index, where it has another name.
     Follow(usize),
 }
 
@@ -233,6 +234,11 @@ impl BoundTable {
     /// For each column, whether a query reads it. A column that is not read may be given as NULL.
     pub fn reads(&self) -> &[bool] {
         &self.reads
+    }
+
+    /// The same, leaving out reads under a former name.
+    pub fn reads_by_name(&self) -> &[bool] {
+        &self.reads_by_name
     }
 
     /// Columns that queries name and the table lacks.
