@@ -294,7 +294,6 @@ fn hashes<'a>(part: &Part, state: &'a State) -> impl Iterator<Item = u64> + use<
             (_, "ids") | (LIST, "notes") | (LIST | BODY, "extras") => None,
             (BODY, "all items" | "some items" | "bare notes") => None,
             (BODY, _) => Some(("body", value)),
-            (LIST, "items") => Some((state.tables[ITEMS].columns[1].name, value)),
             (LIST, _) => Some(("list", value)),
             _ => ["items", "extras", "tags"].contains(&name).then_some(("extra", value)),
         });
