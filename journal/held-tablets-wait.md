@@ -38,3 +38,6 @@ We first ended timed grants by the last checkpoint that the tablet was *announce
 The session now counts a checkpoint that had no news for it, and a returning tablet is tried at the last one before the hold.
 
 We also forgot the checkpoints before a hold whenever the floor of write checkpoints rose. Any tablet's write raises it, so a returning tablet kept an ended grant for the whole hold. The floor is now kept with them.
+
+And we relied on a session's pin to keep its checkpoint readable. A pin covers only the buckets that the session still follows, so in a model's record of a cluster under constant compaction a grant ended 13 s late.
+A held session with a timed grant now keeps that checkpoint's lookups and heads in memory.

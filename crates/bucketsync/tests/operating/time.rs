@@ -226,16 +226,22 @@ async fn filed_grants_end_while_the_source_is_away_and_the_other_rows_stay() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_held_tablet_loses_only_the_children_of_the_timed_parent_that_has_ended() {
-    assert_held_tablets_lose(FILED_GRANTS[1], "units", 4).await;
+    assert_held_tablets_lose(FILED_GRANTS[1], "units", 4, &[]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_held_tablet_loses_a_grant_whose_end_was_moved_with_no_checkpoint_for_it() {
-    assert_held_tablets_lose(GRANTED, "grants", 1).await;
+    assert_held_tablets_lose(GRANTED, "grants", 1, &[]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_held_tablet_loses_a_timed_grant_after_compaction_has_passed_its_lookups() {
+    let meanwhile = ["DELETE FROM grants WHERE id = 2", "DELETE FROM units WHERE parent = 2"];
+    assert_held_tablets_lose(IN_MY_TREE, "grants", 1, &meanwhile).await;
 }
 
 /// Has one row's grant end after a hold has begun.
-async fn assert_held_tablets_lose(condition: &str, table: &str, unit: u32) {
+async fn assert_held_tablets_lose(condition: &str, table: &str, unit: u32, meanwhile: &[&str]) {
     for seconds in [4, 15, 45] {
         let postgres = Postgres::start().unwrap();
         postgres.sql(&format!("{SCHEMA} UPDATE units SET until = now() + id * interval '1 day'")).unwrap();
@@ -244,19 +250,23 @@ async fn assert_held_tablets_lose(condition: &str, table: &str, unit: u32) {
         let (mut tablet, end) = (Follower::new(&cluster), tick() / 2 + seconds);
         let before = tablet.reach(&cluster, 0).await.clone();
         postgres.sql(&format!("UPDATE {table} SET until = to_timestamp({end}) WHERE id = {unit}")).unwrap();
+        let truth =
+            expected(&postgres, &[&condition.replace("now()", &format!("to_timestamp({end} + 1)"))]).await;
         let hold = async {
             until_published(&cluster).await;
             postgres.sql(HOLD).unwrap();
             until_published(&cluster).await;
+            for change in meanwhile {
+                postgres.sql(change).unwrap();
+                until_published(&cluster).await;
+                cluster.node(0).admin(&["compact"]).await.unwrap();
+            }
             tick() / 2 < end
         };
         let (is_in_time, rows) =
             tokio::join!(hold, tablet.follow_until(&cluster, 0, |_, rows| *rows != before));
         if is_in_time {
-            return assert_eq!(
-                *rows,
-                expected(&postgres, &[&format!("{condition} AND unit != {unit}")]).await
-            );
+            return assert_eq!(*rows, truth);
         }
     }
     panic!("the hold always came too late");

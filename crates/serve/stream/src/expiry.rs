@@ -4,6 +4,7 @@
 //! shows that checkpoint's rows, less those whose time is over, and is sent no row that it does not show already.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
 use bucketsync_model::{Holds, OpId, bucket_prefix};
 use bucketsync_rules::{Bucket, Reached};
@@ -27,6 +28,40 @@ pub(crate) struct Expiry<'a> {
     pub holds: &'a Holds,
     /// When the answer may next change.
     pub until: Option<i64>,
+    pub past: &'a mut Past,
+}
+
+/// What has been read of a held tablet's checkpoint, by that and by bucket. Compaction may pass it before a grant ends.
+#[derive(Default)]
+pub(crate) struct Past {
+    lookups: BTreeMap<(OpId, String), Vec<String>>,
+    heads: BTreeMap<(OpId, String), Option<Head>>,
+    pub bytes: usize,
+}
+
+impl Past {
+    fn head(&mut self, hub: &Hub, view: &View, at: OpId, name: &str) -> Result<Option<Head>, Error> {
+        match self.heads.entry((at, name.to_owned())) {
+            Entry::Occupied(known) => Ok(*known.get()),
+            Entry::Vacant(unknown) => {
+                self.bytes += name.len() + size_of::<(OpId, String, Option<Head>)>();
+                Ok(*unknown.insert(view.head_at(hub.store(), &BucketKey::new(name), at)?))
+            }
+        }
+    }
+
+    fn rows(&mut self, hub: &Hub, view: &View, at: OpId, name: String) -> Result<Option<&[String]>, Error> {
+        let unknown = match self.lookups.entry((at, name)) {
+            Entry::Occupied(known) => return Ok(Some(known.into_mut())),
+            Entry::Vacant(unknown) => unknown,
+        };
+        let (name, mut rows) = (&unknown.key().1, Vec::new());
+        if !view.rows_at(hub.store(), &BucketKey::new(&**name), at, |row| rows.push(row.data.to_owned()))? {
+            return Ok(None);
+        }
+        self.bytes += rows.iter().chain([name]).map(|it| it.len() + size_of::<String>()).sum::<usize>();
+        Ok(Some(unknown.insert(rows)))
+    }
 }
 
 /// The buckets that a tablet keeps, with their heads by name.
@@ -37,6 +72,9 @@ impl Expiry<'_> {
     /// `None` if no grant has ended, if the tablet lacks some of the checkpoint, or if compaction has passed that.
     pub fn kept(&mut self) -> Result<Option<Kept>, Error> {
         let Some(mut granted) = self.granted_then()? else { return Ok(None) };
+        for name in granted.keys().filter(|_| self.until.is_some()) {
+            self.past.head(self.hub, self.view, self.checkpoint, name)?;
+        }
         let (rules, positions) = (self.grants.rules(), std::mem::take(&mut self.positions));
         let shown = positions.iter().filter(|(_, position)| **position != TabletPosition::EMPTY);
         let mut ended = Vec::from_iter(shown.map(|(name, _)| name).filter(|it| !granted.contains_key(*it)));
@@ -66,7 +104,7 @@ impl Expiry<'_> {
         for name in granted.keys() {
             let position = positions.get(name).unwrap_or(&TabletPosition::EMPTY);
             let is_at = |head: &Head| position.has(head) && position.op() <= self.checkpoint;
-            match self.view.head_at(self.hub.store(), &BucketKey::new(&**name), self.checkpoint)? {
+            match self.past.head(self.hub, self.view, self.checkpoint, name)? {
                 Some(head) if is_at(&head) || spares.binary_search(name).is_ok() => {
                     heads.insert(name.clone(), head)
                 }
@@ -77,11 +115,12 @@ impl Expiry<'_> {
     }
 
     fn granted_then(&mut self) -> Result<Option<Granted>, Error> {
-        let (Self { hub, view, checkpoint, grants, .. }, mut is_read) = (&*self, Ok(true));
+        let (Self { hub, view, checkpoint, grants, past, .. }, mut is_read) = (&mut *self, Ok(true));
         let reached = grants.querier().reach(&grants.rules().plan, hub.limits, |definition, key, visit| {
             if matches!(is_read, Ok(true)) {
-                let key = BucketKey::new(grants.rules().bucket_name(definition, key));
-                is_read = view.rows_at(hub.store(), &key, *checkpoint, |row| visit(row.data));
+                let rows = past.rows(hub, view, *checkpoint, grants.rules().bucket_name(definition, key));
+                rows.iter().flatten().copied().flatten().for_each(|row| visit(row));
+                is_read = rows.map(|it| it.is_some());
             }
         });
         Ok(if is_read? { Some(self.by_name(reached?)) } else { None })

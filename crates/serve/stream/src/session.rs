@@ -12,7 +12,7 @@ use serde_json::Value;
 use crate::announcement::{Announcement, News};
 use crate::bookmark::Bookmark;
 use crate::buckets::Buckets;
-use crate::expiry::Expiry;
+use crate::expiry::{Expiry, Past};
 use crate::following::Following;
 use crate::grants::{Grants, asker};
 use crate::lines::Sender;
@@ -48,6 +48,7 @@ struct Hold {
     expires_at: Option<i64>,
     /// While the buckets' heads are those of the tablet's own checkpoint, the version of its config.
     served_config: Option<u64>,
+    past: Past,
 }
 
 pub struct Session {
@@ -242,7 +243,8 @@ impl Session {
 
     /// It takes time in proportion to the buckets.
     pub fn footprint(&self) -> Footprint {
-        Footprint::own(size_of::<Self>()) + self.grants.footprint() + self.buckets.footprint()
+        let own = size_of::<Self>() + self.hold.as_ref().map_or(0, |hold| hold.past.bytes);
+        Footprint::own(own) + self.grants.footprint() + self.buckets.footprint()
     }
 
     /// Whether the tablet reads a held definition.
@@ -361,7 +363,9 @@ impl Session {
         }
         if !is_granted || holds.as_ref().is_some_and(|holds| self.buckets.any_is_held(holds)) {
             let expires_at = self.grants.reads_clock().then_some(i64::MIN);
-            self.hold.get_or_insert_with(|| Box::new(Hold { expires_at, served_config: None }));
+            self.hold.get_or_insert_with(|| {
+                Box::new(Hold { expires_at, served_config: None, past: Past::default() })
+            });
         } else {
             self.hold = None;
         }
@@ -477,8 +481,17 @@ impl Session {
         for (checkpoint, floor) in candidates {
             let (positions, is_returning, until) =
                 (buckets.positions(), self.announced.is_none(), hold.expires_at);
-            let mut expiry =
-                Expiry { hub, checkpoint, grants: &grants, positions, is_returning, view, holds, until };
+            let mut expiry = Expiry {
+                hub,
+                checkpoint,
+                grants: &grants,
+                positions,
+                is_returning,
+                view,
+                holds,
+                until,
+                past: &mut hold.past,
+            };
             found = expiry.kept()?.map(|kept| (checkpoint, floor, kept));
             hold.expires_at = expiry.until;
             if found.is_some() {
