@@ -64,6 +64,8 @@ struct World {
     /// How often a tablet completed a checkpoint in a hold or as its first after one, and how often one was seen to wait.
     completions: usize,
     waits: usize,
+    /// Those of the completions that were in a hold.
+    unheld_readers: usize,
 }
 
 fn require(holds: bool, otherwise: &str) -> Outcome {
@@ -86,6 +88,7 @@ impl World {
             untold,
             completions: 0,
             waits: 0,
+            unheld_readers: 0,
         }
     }
 
@@ -175,6 +178,7 @@ impl World {
         )?;
         let mut since = self.history.range(std::mem::replace(completed, checkpoint)..);
         self.completions += usize::from(since.any(|(_, state)| !state.holds.is_empty()));
+        self.unheld_readers += usize::from(!self.now.holds.is_empty());
         Ok(true)
     }
 
@@ -233,13 +237,15 @@ impl World {
 #[test]
 fn every_checkpoint_is_exact_and_only_the_readers_of_a_held_definition_wait() {
     let seeds = std::env::var("PROPTEST_CASES").ok().and_then(|cases| cases.parse().ok()).unwrap_or(40);
-    let (mut completions, mut waits) = (0, 0);
+    let (mut completions, mut waits, mut unheld_readers) = (0, 0, 0);
     for seed in 0..seeds {
         let world = World::new(seed, None).run().unwrap_or_else(|breach| panic!("seed {seed}, {breach}"));
         (completions, waits) = (completions + world.completions, waits + world.waits);
+        unheld_readers += world.unheld_readers;
     }
     println!("{completions} completions, {waits} waits");
     assert!(completions > 20 * seeds as usize && waits > 5 * seeds as usize);
+    assert!(unheld_readers > 10 * seeds as usize, "{unheld_readers}");
 }
 
 #[test]

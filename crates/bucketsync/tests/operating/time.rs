@@ -240,6 +240,51 @@ async fn a_held_tablet_loses_a_timed_grant_after_compaction_has_passed_its_looku
     assert_held_tablets_lose(IN_MY_TREE, "grants", 1, &meanwhile).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tablet_that_returns_in_a_hold_after_a_restart_loses_its_timed_grant() {
+    assert!(returning_tablet_loses_its_grant(async |cluster| cluster.node(0).restart().unwrap()).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the grant stays")]
+async fn known_issue_a_timed_grant_waits_for_a_tablet_that_returns_in_a_hold() {
+    let deploy = async |cluster: &Cluster| {
+        _ = cluster
+            .node(0)
+            .deploy(&config(&[GRANTED]).replacen(
+                "\"streams\":{",
+                r#""streams":{"more":{"query":"SELECT id FROM units"},"#,
+                1,
+            ))
+            .await
+            .unwrap()
+    };
+    assert!(returning_tablet_loses_its_grant(deploy).await, "known issue: the grant stays");
+}
+
+async fn returning_tablet_loses_its_grant(meanwhile: impl AsyncFn(&Cluster)) -> bool {
+    for seconds in [4, 15, 45] {
+        let postgres = Postgres::start().unwrap();
+        postgres.sql(SCHEMA).unwrap();
+        let cluster =
+            Cluster::builder(BINARY, &postgres, &config(&[GRANTED])).voters(1).start().await.unwrap();
+        let (mut tablet, end) = (Follower::new(&cluster), tick() / 2 + seconds);
+        let shorten = format!("UPDATE grants SET until = to_timestamp({end}) WHERE id = 1");
+        postgres.sql(&format!("{shorten}; UPDATE commits SET title = 1")).unwrap();
+        tablet.reach(&cluster, 1).await;
+        tablet.connection = None;
+        postgres.sql(HOLD).unwrap();
+        until_published(&cluster).await;
+        if tick() / 2 < end {
+            meanwhile(&cluster).await;
+            cluster.wait_ready().await.unwrap();
+            let ended = tablet.follow_until(&cluster, 0, |_, rows| !has_unit(rows, "q0", 1));
+            return tokio::time::timeout(Duration::from_secs(seconds + 14), ended).await.is_ok();
+        }
+    }
+    panic!("the hold always came too late");
+}
+
 /// Has one row's grant end after a hold has begun.
 async fn assert_held_tablets_lose(condition: &str, table: &str, unit: u32, meanwhile: &[&str]) {
     for seconds in [4, 15, 45] {

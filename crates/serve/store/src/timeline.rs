@@ -115,7 +115,9 @@ impl Timeline {
         (self.published, self.published_ms) = (batch.last_id(), batch.time_ms);
         let (mut concerns_all, was_held) = (false, self.holds.is_some());
         for event in std::mem::take(&mut self.unpublished_events) {
-            if matches!(event, Event::Activate(_) | Event::ConfirmIncarnation { .. }) {
+            if matches!(event, Event::Activate(_))
+                || matches!(event, Event::ConfirmIncarnation { lost_before, .. } if lost_before > self.lost_before)
+            {
                 self.unheld = None;
             }
             match event {

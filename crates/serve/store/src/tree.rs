@@ -383,7 +383,7 @@ impl CheckpointGuard<'_> {
         self.0.timeline.holds.as_ref()
     }
 
-    /// The first and last of the latest run of checkpoints that held nothing, if it had this one's catalog and incarnation.
+    /// The first and last of the latest run of checkpoints that held nothing, unless a deploy or a loss has come since.
     pub fn unheld(&self) -> Option<[(OpId, WriteFloor); 2]> {
         self.0.timeline.unheld
     }

@@ -59,6 +59,8 @@ pub(crate) struct Bookmark {
     is_terse: bool,
     /// Whether checkpoints leave it out, until the next cold start.
     is_withheld: bool,
+    /// Where the request's stood, if this history has that. It may be of an earlier branch.
+    pub claimed: OpId,
     handover: Option<Box<Handover>>,
 }
 
@@ -92,6 +94,7 @@ impl Bookmark {
             priority: DEFAULT_PRIORITY,
             is_terse,
             is_withheld: false,
+            claimed: known.map_or(OpId::ZERO, |(_, place)| place.aim),
             handover: is_needed.then(|| Box::new(handover)),
             history,
         })

@@ -463,7 +463,7 @@ impl Session {
     /// grants and write checkpoint.
     fn end_timed_grants(&mut self) -> Result<Option<(Grants, Option<u64>)>, Error> {
         let Self { following, buckets, hold: Some(hold), .. } = self else { return Ok(None) };
-        let (hub, claimed) = (&*following.hub, self.bookmark.place().aim);
+        let (hub, claimed) = (&*following.hub, self.bookmark.claimed);
         let snapshot = hub.store().snapshot();
         let is_current = snapshot.catalog().is_some_and(|it| Arc::ptr_eq(it, self.grants.catalog()));
         let unheld =
