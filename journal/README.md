@@ -257,6 +257,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A clone dropped production's slot, and a failed `teardown` stopped replication](bug-a-clone-drops-productions-slot.md)
 - [A cluster gave itself away](bug-a-cluster-gives-itself-away.md)
 - [A copy from a hung disk never ended](bug-a-copy-from-a-hung-disk.md)
+- [A deploy left the wrong query on top](bug-a-deploy-left-the-wrong-query-on-top.md)
 - [A deploy that came while Postgres was away was never refused](bug-a-deploy-with-no-source-is-unchecked.md)
 - [A deposed leader's op ids were used twice](bug-a-deposed-leaders-ids.md)
 - [A stopping node waited for a whole merge](bug-a-drain-waited-for-a-merge.md)
@@ -311,6 +312,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [An erasure made a running download start over](bug-erase-restarts-a-download.md)
 - [The browser example merged two entries into one wrong row](bug-example-merges-entries.md)
 - [A node with a damaged row index could exit without marking its data](bug-exit-before-damage-is-marked.md)
+- [`explain` awaited a share with no holder](bug-explain-awaited-a-share-with-no-holder.md)
 - [Explain answered another question than the one asked](bug-explain-form.md)
 - [A failover took back published commits](bug-failover-takes-commits-back.md)
 - [A double in a request was read one unit off](bug-float-parameter.md)
@@ -374,6 +376,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [The backlog fills its reader's disk](bug-the-backlog-fills-its-readers-disk.md)
 - [The bookmark's position went back within a round](bug-the-bookmark-went-back.md)
 - [The deploy after the loss of every disk was not checked](bug-the-deploy-after-lost-disks-is-unchecked.md)
+- [The dry run ignored the order of queries](bug-the-dry-run-ignored-the-order-of-queries.md)
 - [The end of an upgrade was assumed](bug-the-end-of-an-upgrade-was-assumed.md)
 - [The barrier for synchronous standbys, and standing in for one](bug-the-standby-barrier.md)
 - [Timed grants outlived their time](bug-timed-grants-outlived-their-time.md)
@@ -394,7 +397,13 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A claim that was no number hid other grants](bug-a-claims-word-hid-other-grants.md)
 - [An archive that was away for 2 s undid a deploy](bug-an-absent-archive-undid-a-deploy.md)
 - [A crash beside a healthy standby took commits back](bug-a-crash-beside-a-healthy-standby.md)
+- [A restore of both sides passed for a reboot](bug-a-restore-of-both-sides-passed-for-a-reboot.md)
+- [A write checkpoint that was chosen above the clock went back](bug-a-high-write-checkpoint-went-back.md)
+- [Sources that show a commit which they may yet lose](bug-sources-that-show-what-they-may-lose.md)
+- [A passing read error lost every disk](bug-a-passing-read-error-lost-every-disk.md)
 - [A cold start left out the best disk](bug-a-cold-start-left-out-the-best-disk.md)
+- [A voter and a learner waited for each other](bug-a-voter-and-a-learner-waited-for-each-other.md)
+- [The listing of a folder hid its errors](bug-a-listing-hid-its-errors.md)
 - [A node followed a rival of its own history](bug-a-node-followed-a-rival-of-its-own-history.md)
 - [A restore passed over a sound archive](bug-a-restore-passed-over-a-sound-archive.md)
 - [Infinity was the end of 9999, and no claim could name a far date](bug-infinity-was-the-end-of-9999.md)
@@ -423,6 +432,12 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [`verify` counted a row that returned to its window](bug-verify-counted-a-row-that-returned-to-its-window.md)
 - [Turning on post-images aborted the app's transactions](mongodb-collmod-aborted-transactions.md)
 - [MySQL: three caveats that could be closed](mysql-three-caveats-closed.md)
+- [MySQL and MongoDB: what stays open](mysql-and-mongodb-what-stays-open.md)
+- [A copy of a MySQL table blocked the app](bug-a-mysql-copy-blocked-the-app.md)
+- [MySQL and MongoDB were reached without verified TLS](bug-mysql-and-mongodb-trusted-any-server.md)
+- [A row of another MySQL database filled the leader's memory](bug-a-row-of-another-database-filled-memory.md)
+- [One MongoDB collection or connection stopped everyone](bug-one-mongodb-collection-stopped-everyone.md)
+- [A table that could not be read was served as empty](bug-an-unreadable-table-was-served-as-empty.md)
 - [A renamed MySQL table emptied tablets](bug-a-renamed-mysql-table-emptied-tablets.md)
 - [MySQL's failovers took published commits back](bug-mysql-failovers-took-commits-back.md)
 - [DDL on one MySQL table stalled tablets](bug-mysql-ddl-stalled-every-tablet.md)
@@ -481,3 +496,9 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A replica that had said goodbye was missed](bug-a-stopped-replica-was-missed.md)
 - [The tabs' time limits for a snapshot added up](bug-the-tabs-time-limits-added-up.md)
 - [A node whose disk hung counted as working](bug-a-hung-disk-counted-as-working.md)
+- [Wrong clocks gave rows out, and took them away](bug-three-clocks-decided-grants.md)
+- [Limits counted the wrong copies](bug-limits-counted-the-wrong-copies.md)
+- [The archive took a mount point, or a gateway, for its store](bug-the-archive-trusted-what-stood-before-it.md)
+- [A voter that took a copy kept the others from starting](bug-a-copying-voter-blocked-a-restart.md)
+- [A voter with a full disk kept the others from starting](bug-a-full-voter-blocked-a-cold-start.md)
+- [A returning read replica filled its own disk](bug-a-returning-replica-filled-its-disk.md)

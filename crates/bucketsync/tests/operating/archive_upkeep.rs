@@ -86,3 +86,18 @@ async fn the_image_of_a_restore_is_kept_while_a_voter_is_silent() {
     leader.admin(&RESET).await.unwrap();
     assert!(!is_kept());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_share_that_is_unmounted_for_a_while_gets_no_gap() {
+    let bucket = Bucket::folder();
+    let ((cluster, _postgres), mount_point) = (bucket.start(1).await, tempfile::tempdir().unwrap());
+    let newest = || bucket.objects("log").pop().map(|(path, _)| path);
+    bucket.mount(mount_point.path());
+    let is_written = async || fs::read_dir(mount_point.path().join("log")).ok()?.nth(1).map(drop);
+    wait_for("segments under the mount point", is_written).await.unwrap();
+    let before = newest();
+    bucket.set_away(false);
+    wait_for("the next segment", async || (newest() != before).then_some(())).await.unwrap();
+    cluster.node(0).kill();
+    bucket.assert_sound(&cluster);
+}

@@ -142,7 +142,7 @@ impl Archive {
         let (mut bytes, mut wanted) = (Vec::new(), GetOptions::new().with_range(wanted));
         loop {
             let found = match self.store()?.get_opts(&name.into(), wanted).await {
-                Err(object_store::Error::NotFound { .. }) => return Err(missing(name)),
+                Err(error) if self.says_missing(&error) => return Err(missing(name)),
                 found => found.map_err(unavailable)?,
             };
             let (Range { start, end }, mut reached) = (found.range.clone(), found.range.start);
@@ -161,12 +161,27 @@ impl Archive {
         }
     }
 
+    /// A gateway that has lost its route answers 404 too, but without the store's own code.
+    fn says_missing(&self, error: &object_store::Error) -> bool {
+        let has_code = || ["NoSuchKey", "BlobNotFound"].iter().any(|code| error.to_string().contains(code));
+        matches!(error, object_store::Error::NotFound { .. }) && (self.0.uploads.is_none() || has_code())
+    }
+
     /// What `parse` makes of each object's name and size. It passes over the objects that are not ours.
     pub(crate) async fn list<T: Send, C: Default + Extend<T>>(
         &self,
         folder: &str,
         parse: fn(&str, u64) -> Option<T>,
     ) -> Result<C> {
+        if let Some(root) = self.url().strip_prefix("file://") {
+            let path = std::path::Path::new(root).join(folder);
+            let files =
+                tokio::task::spawn_blocking(move || list_files(&path)).await.map_err(io::Error::from)?;
+            let (files, mut found) =
+                (files.map_err(|error| Error::Unavailable(error.to_string()))?, C::default());
+            found.extend(files.iter().filter_map(|(name, size)| parse(&format!("{folder}/{name}"), *size)));
+            return Ok(found);
+        }
         let (mut objects, mut found) = (self.store()?.list(Some(&folder.into())), C::default());
         while let Some(object) = objects.try_next().await.map_err(unavailable)? {
             found.extend(parse(object.location.as_ref(), object.size));
@@ -210,6 +225,26 @@ impl Archive {
         let outcome = tokio::task::spawn_blocking(delete).await.map_err(io::Error::from)?;
         outcome.map_err(|error| Error::Unavailable(error.to_string()))
     }
+}
+
+/// The names and sizes of the finished objects. `object_store` would pass over a file at any error, and show an older archive or none.
+fn list_files(folder: &std::path::Path) -> io::Result<Vec<(String, u64)>> {
+    let is_absent = |error: &io::Error| error.kind() == io::ErrorKind::NotFound;
+    let entries = match fs::read_dir(folder) {
+        Err(error) if is_absent(&error) => return Ok(Vec::new()),
+        entries => entries?,
+    };
+    let mut files = Vec::new();
+    for entry in entries {
+        let entry = entry?;
+        let file = match fs::metadata(entry.path()) {
+            Err(error) if is_absent(&error) => continue,
+            file => file?,
+        };
+        let name = entry.file_name().display().to_string();
+        files.extend((file.is_file() && !name.contains('#')).then_some((name, file.len())));
+    }
+    Ok(files)
 }
 
 pub(crate) fn missing(name: &str) -> Error {
@@ -282,6 +317,23 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn an_error_in_a_listing_does_not_pass_for_an_empty_archive() {
+        let root = tempfile::tempdir().unwrap();
+        let folder = Archive::open(&format!("file://{}", root.path().display())).unwrap();
+        fs::create_dir(root.path().join("log")).unwrap();
+        std::os::unix::fs::symlink("loop", root.path().join("log/loop")).unwrap();
+        let failing = |status| {
+            fake_store(move |_| {
+                format!("HTTP/1.1 {status} X\r\nconnection: close\r\ncontent-length: 0\r\n\r\n").into()
+            })
+        };
+        for archive in [200, 403, 404, 503].map(failing).into_iter().chain([folder]) {
+            let listed: Result<Vec<u64>> = archive.list("log", |_, size| Some(size)).await;
+            assert!(matches!(listed, Err(Error::Unavailable(_))), "{}: {listed:?}", archive.url());
+        }
+    }
+
+    #[tokio::test]
     async fn a_download_that_is_broken_off_goes_on_for_as_long_as_it_gains() {
         assert_eq!(breaking_store(250, 250).get("a").await.unwrap(), Vec::from_iter(0..250));
         assert_eq!(
@@ -294,6 +346,23 @@ mod tests {
     #[tokio::test]
     async fn a_download_does_not_go_on_in_another_object_of_the_same_name() {
         assert!(matches!(breaking_store(250, 90).get("a").await, Err(Error::Unavailable(_))));
+    }
+
+    const NO_SUCH_KEY: &str = "<Error><Code>NoSuchKey</Code></Error>";
+
+    fn reply(status: u16, body: &str) -> Vec<u8> {
+        let length = body.len();
+        format!(
+            "HTTP/1.1 {status} X\r\nconnection: close\r\netag: a\r\ncontent-length: {length}\r\n\r\n{body}"
+        )
+        .into()
+    }
+
+    #[tokio::test]
+    async fn only_the_store_itself_can_say_that_an_object_is_missing() {
+        let get = async |body| fake_store(move |_| reply(404, body)).get("a").await;
+        assert!(matches!(get(NO_SUCH_KEY).await, Err(Error::Damaged(_))));
+        assert!(matches!(get("404 page not found").await, Err(Error::Unavailable(_))));
     }
 
     #[tokio::test]
@@ -309,7 +378,7 @@ mod tests {
             } else {
                 409
             };
-            format!("HTTP/1.1 {status} X\r\nconnection: close\r\netag: a\r\ncontent-length: 0\r\n\r\n").into()
+            reply(status, if is_read { NO_SUCH_KEY } else { "" })
         });
         archive.put_chunk(0, "chunk".into(), &Default::default()).await.unwrap();
         assert!(archive.uploaded_bytes() > 0);

@@ -5,13 +5,13 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use bucketsync_source_api::{Error, Position, Result};
+use bucketsync_source_api::{Error, Position, Result, TableName};
 use mongodb::ClientSession;
-use mongodb::bson::{Document, RawDocument, RawDocumentBuf, Timestamp, doc};
+use mongodb::bson::{Bson, Document, RawDocument, RawDocumentBuf, Timestamp, doc};
 use mongodb::error::ErrorKind;
 use mongodb::event::EventHandler;
 use mongodb::event::cmap::CmapEvent;
-use mongodb::options::ServerAddress;
+use mongodb::options::{ReadConcern, ReadPreference, ServerAddress};
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -20,10 +20,16 @@ use crate::runtime::{clean_up, driven};
 
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(10);
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
+/// For how many of those a change stream may be silent, if its server will not say whether it is at work.
+const UNEXPLAINED_SILENCES: u32 = 10;
+/// As a `maxTimeMS`, it undoes the server's `defaultMaxTimeMS`, which counts all of a cursor's batches together.
+pub const NO_TIME_LIMIT: i32 = 0;
 /// That of MongoDB 7.0.
 const MIN_WIRE_VERSION: i32 = 21;
 /// That of 8.0.
 const CAPPED_SNAPSHOTS_WIRE_VERSION: i32 = 25;
+const PRESUMED_TLS: &str =
+    "TLS is on by default, so `uri` may need `tlsCAFile=...`, or `tls=false` for a server with none";
 const UNINITIATED: &str = "MongoDB's replica set has not been initiated, or this server is no longer a member of it; \
                            run `rs.initiate()` in mongosh, or correct `uri`";
 
@@ -70,6 +76,7 @@ pub struct Failure {
 
 impl Failure {
     pub const UNAUTHORIZED: i32 = 13;
+    const LOCK_TIMEOUT: i32 = 24;
     const CURSOR_NOT_FOUND: i32 = 43;
     pub const SNAPSHOT_TOO_OLD: i32 = 239;
     const SNAPSHOT_UNAVAILABLE: i32 = 246;
@@ -147,6 +154,7 @@ pub struct Client {
 }
 
 /// What a server says of itself.
+#[derive(Clone)]
 pub struct Hello {
     pub host: String,
     /// Of the server's process.
@@ -174,7 +182,12 @@ impl Client {
         let driver =
             driven(async { mongodb::Client::with_options(settings) }).await.map_err(Failure::from)?;
         let client = Self { driver, options: options.clone(), end };
-        let hello = Hello::of(&client.run("admin", doc! {"hello": 1}).await?)?;
+        let hello = match client.run("admin", doc! {"hello": 1}).await {
+            Err(Failure { code: None, error: Error::Transient(why) }) if options.presumes_tls => {
+                return Err(Error::Transient(format!("{why}; {PRESUMED_TLS}")));
+            }
+            reply => Hello::of(&reply?)?,
+        };
         // A server that is reached directly may know itself by another address.
         _ = primary.set(ServerAddress::parse(&hello.host).ok().filter(|_| !is_direct));
         Ok((Arc::new(client), hello))
@@ -189,10 +202,18 @@ impl Client {
         self.send(database, raw(&command)?, None, COMMAND_TIMEOUT).await
     }
 
-    /// Returns once a majority has the write.
+    /// Whether the set shows a write only once a majority has it on disk. `None` if our user may not ask.
+    pub async fn journals_commits(&self) -> Option<bool> {
+        let set = self.run("admin", doc! {"replSetGetConfig": 1}).await.ok()?;
+        set.get_document("config").ok()?.get_bool("writeConcernMajorityJournalDefault").ok()
+    }
+
+    /// Returns once a majority has the write on disk, and so all earlier ones.
     pub async fn write(&self, mut command: Document) -> Result<RawDocumentBuf, Failure> {
-        command
-            .insert("writeConcern", doc! {"w": "majority", "wtimeout": COMMAND_TIMEOUT.as_millis() as i64});
+        command.insert(
+            "writeConcern",
+            doc! {"w": "majority", "j": true, "wtimeout": COMMAND_TIMEOUT.as_millis() as i64},
+        );
         let reply = self.run(&self.options.database, command).await?;
         let first = reply.get_array("writeErrors").ok().and_then(|errors| errors.get_document(0).ok());
         if let Some(error) = first.or(reply.get_document("writeConcernError").ok()) {
@@ -222,12 +243,53 @@ impl Client {
         }
     }
 
+    /// Whether a command has this collection to itself. Only a read in a transaction heeds that lock.
+    pub async fn is_locked(&self, name: &TableName) -> Result<bool, Failure> {
+        let mut session = driven(self.driver.start_session().into_future()).await?;
+        driven(
+            session
+                .start_transaction()
+                .read_concern(ReadConcern::local())
+                .selection_criteria(ReadPreference::Primary.into())
+                .into_future(),
+        )
+        .await?;
+        let read =
+            raw(&doc! {"find": &name.name, "limit": 1, "singleBatch": true, "projection": {"_id": 1}})?;
+        let reply = self.send(&name.schema, read, Some(&mut session), COMMAND_TIMEOUT).await;
+        clean_up(async move { _ = tokio::time::timeout(COMMAND_TIMEOUT, session.abort_transaction()).await });
+        match reply {
+            Err(Failure { code: Some(Failure::LOCK_TIMEOUT), .. }) => Ok(true),
+            reply => reply.map(|_| false),
+        }
+    }
+
+    /// Ends once a session's request has long gone unanswered, and the server is not at work on it. Its connection is then
+    /// lost, which the driver would never notice. A change stream is rightly silent while it skips other collections' changes.
+    async fn silence(&self, session: Option<Bson>) -> Error {
+        let pipeline = [doc! {"$currentOp": {}}, doc! {"$match": {"lsid.id": session}}, doc! {"$count": "n"}];
+        let mut unexplained = 0;
+        while unexplained < UNEXPLAINED_SILENCES {
+            tokio::time::sleep(READ_TIMEOUT).await;
+            match self
+                .run("admin", doc! {"aggregate": 1, "pipeline": &pipeline[..], "cursor": {}})
+                .await
+                .map(Batch)
+            {
+                Ok(found) if found.documents().is_ok_and(|mut it| it.next().is_some()) => {}
+                Err(Failure { code: Some(_), .. }) => unexplained += 1,
+                _ => break,
+            }
+        }
+        Error::Transient("a connection to MongoDB has gone silent".into())
+    }
+
     /// Runs a command that opens a cursor.
     pub fn read(self: &Arc<Self>, database: &str, command: RawDocumentBuf, batch_size: i32) -> Batches {
         self.open(database, command, doc! {"batchSize": batch_size}, READ_TIMEOUT)
     }
 
-    /// The same for a change stream. Its server is silent for as long as it skips the changes of other collections.
+    /// The same for a change stream, which is waited for as long as [its server is at work](Self::silence).
     pub fn follow(self: &Arc<Self>, database: &str, command: RawDocumentBuf, batch_size: i32) -> Batches {
         self.open(database, command, doc! {"batchSize": batch_size, "maxTimeMS": 1000}, Duration::MAX)
     }
@@ -328,7 +390,12 @@ impl Cursor {
         let session = self.client.driver.start_session().causal_consistency(false);
         self.session = Some(driven(session.into_future()).await?);
         loop {
-            let reply = self.client.send(&self.database, command, self.session.as_mut(), patience).await?;
+            let session = self.session.as_ref().and_then(|it| it.id().get("id").cloned());
+            let reply = tokio::select! {
+                biased;
+                reply = self.client.send(&self.database, command, self.session.as_mut(), patience) => reply?,
+                error = self.client.silence(session) => return Err(error.into()),
+            };
             let cursor = reply.get_document("cursor").map_err(malformed)?;
             let (id, namespace) =
                 (cursor.get_i64("id").map_err(malformed)?, cursor.get_str("ns").map_err(malformed)?);

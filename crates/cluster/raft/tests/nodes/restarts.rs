@@ -284,3 +284,19 @@ async fn entries_expire_on_a_node_that_restarts_more_often_than_that() {
     }
     panic!("the first entries are still there");
 }
+
+#[tokio::test]
+async fn a_voter_that_cannot_write_its_disk_leaves_the_record_to_the_others() {
+    let mut nodes = Nodes::started(3, 0).await;
+    let [best, laggard, other] = nodes.by_role().await;
+    nodes.kill(laggard).await;
+    nodes.write(5).await;
+    nodes.kill(other).await;
+    nodes.kill(best).await;
+    let record = nodes.witness.record();
+    nodes.start(best);
+    std::fs::create_dir(nodes.nodes[best].options.dir.join("manifest.draft")).unwrap();
+    nodes.start(laggard);
+    nodes.at(best).failed().await;
+    assert_eq!(nodes.witness.record(), record);
+}

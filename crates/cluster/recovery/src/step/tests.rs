@@ -335,6 +335,16 @@ fn restored_voters_do_not_start_beside_one_that_holds_a_later_cluster_of_theirs(
 }
 
 #[test]
+fn a_voter_does_not_wait_long_for_the_vote_of_one_that_takes_a_copy() {
+    let copies = |it: &mut Report| it.state = State::Preparing(it.admission_point());
+    let scene = Scene::new(&[9, 9, 0]).voting("a", 0).voting("c", 8).report("c", copies);
+    assert!(should_leave(&scene.view("a")));
+    assert!(!should_leave(&scene.with(|it| it.waited = GRACE).view("a")));
+    let needs_it = Scene::new(&[9, 0]).voting("a", 0).voting("b", 8).report("b", copies);
+    assert!(!should_leave(&needs_it.view("a")));
+}
+
+#[test]
 fn a_voter_whose_cluster_has_been_replaced_leaves_raft_to_say_so() {
     assert!(should_leave(&estranged(Scene::new(&[9, 9, 9]).voting("a", 0), "bc").view("a")));
 }
@@ -358,4 +368,16 @@ fn emptied_voters_do_not_go_back_to_the_seeds_from_before_a_change_of_voters() {
     scene.expect("a", "a leader, or else every voter (c)");
     assert_eq!(check_forced_start(&scene.view("a")), Ok(()));
     assert_eq!(voters(View { is_forced: true, ..scene.view("a") }), [names("ab")]);
+}
+
+#[test]
+fn a_learner_that_holds_more_starts_even_if_its_restored_log_calls_it_the_voter() {
+    let was_voter = |it: &mut Report| it.membership = Membership::of(names("a"));
+    let scene = Scene::new(&[9, 5]).report("a", was_voter).report("b", was_voter).record(|it| {
+        (it.voters, it.learners, it.as_of) = (names("b"), names("a"), Some(at(20)));
+        let committed = (1, Some(at(20)));
+        it.marks = Some(crate::Marks { committed, held: [("b".into(), committed)].into() });
+    });
+    scene.expect("b", "a to start");
+    scene.expect("a", "start");
 }

@@ -18,13 +18,13 @@ use bucketsync_source_api::{
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
-use self::change::Change;
+use self::change::{Change, Kind};
 use self::post_images::Configurer;
 use self::reader::{Anchor, Reader};
 pub use self::transactions::ContainedBy;
 use self::transactions::Transactions;
 use crate::PostImages;
-use crate::client::Time;
+use crate::client::{Hello, Time};
 use crate::control::Control;
 
 /// How long the last transaction waits for the app's next write, before we make one.
@@ -39,10 +39,13 @@ pub async fn start(control: &Control) -> Result<(Position, Cursor)> {
     Ok((anchor.time.next().into(), Cursor::new(anchor)))
 }
 
-pub async fn resume(control: &Control, from: Resume) -> Result<Resumed> {
+pub async fn resume(control: &Control, hello: &Hello, from: Resume) -> Result<Resumed> {
     let Ok(anchor) = serde_json::from_str::<Anchor>(&from.cursor) else {
         return Ok(Resumed::Gap("the stored position is not one of MongoDB's".into()));
     };
+    if !control.reach.watches(&anchor.name.schema) {
+        return Ok(Resumed::Gap(format!("the user may no longer read the last change, to {}", anchor.name)));
+    }
     let barrier = control.barrier().await?;
     let wanted = from.wanted.borrow().clone();
     let opened = match barrier > anchor.time {
@@ -60,7 +63,14 @@ pub async fn resume(control: &Control, from: Resume) -> Result<Resumed> {
     let follower = Follower {
         configurer: configures.then(|| Configurer::start(control.clone(), from.wanted.clone())),
         control: control.clone(),
-        transactions: Transactions::new(control.clone(), sender.clone(), anchor, from.unfinished, barrier),
+        transactions: Transactions::new(
+            control.clone(),
+            hello.clone(),
+            sender.clone(),
+            anchor,
+            from.unfinished,
+            barrier,
+        ),
         reader,
         wanted: from.wanted,
         barrier,
@@ -99,6 +109,7 @@ struct Follower {
 
 impl Follower {
     async fn run(mut self) -> Result<std::convert::Infallible> {
+        let is_journaled = self.control.client.journals_commits().await == Some(true);
         let (mut waiting, mut last) = (Vec::<Change>::new(), None);
         loop {
             let is_unclosed = last.is_some_and(|time| time >= self.barrier);
@@ -120,6 +131,11 @@ impl Follower {
             }
             let Some(newest) = arrived.last() else { continue };
             last = (!newest.is_last_of_its_time()).then_some(newest.time);
+            // A crash could still take back what the stream has shown. A barrier needs none, or each would call for the next.
+            let is_unsafe = |it: &Change| it.time > self.barrier && !matches!(it.kind, Kind::Marker(None));
+            if !is_journaled && arrived.iter().any(is_unsafe) {
+                self.barrier = self.control.barrier().await?;
+            }
             self.configurer.iter().for_each(|it| it.note(&arrived));
             waiting.extend(arrived);
             let whole = waiting.partition_point(|change| last.is_none_or(|time| change.time < time));

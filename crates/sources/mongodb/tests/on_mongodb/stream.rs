@@ -336,3 +336,43 @@ async fn on_mongodb_other_traffic_is_left_on_the_server_and_markers_keep_their_p
     assert_eq!(order, "row the same ".repeat(3) + "last ");
     assert!(sent(&rig).await - before < 1 << 20);
 }
+
+/// The log checks each document's `written`.
+#[tokio::test]
+#[ignore = "needs MongoDB"]
+async fn on_mongodb_a_transaction_that_takes_in_later_commits_takes_their_time() {
+    let mut rig = Rig::on(short_history().await, &["t"]).await;
+    let table = rig.table("t");
+    table.insert_many(accounts(0..2, 10)).await.unwrap();
+    rig.catch_up().await;
+    rig.stream = None;
+    transfer(&table, 0..2).await;
+    table.insert_many(accounts(2..9000, 1000)).await.unwrap();
+    rig.outlast_history().await;
+    let stamp = table.update_one(doc! {"_id": -1}, doc! {"$currentDate": {"written": true}});
+    stamp.upsert(true).await.unwrap();
+    rig.resume().await;
+    rig.assert_holds("t").await;
+}
+
+#[tokio::test]
+#[ignore = "needs MongoDB"]
+async fn on_mongodb_a_crash_takes_nothing_back_even_if_a_majority_need_not_journal() {
+    let server = MongoDb::builder().parameter("journalCommitInterval", 500).start().await.unwrap();
+    let mut set =
+        server.admin(doc! {"replSetGetConfig": 1}).await.unwrap().get_document("config").unwrap().clone();
+    set.insert("writeConcernMajorityJournalDefault", false);
+    server.admin(doc! {"replSetReconfig": set, "force": true}).await.unwrap();
+    let mut rig = Rig::on(server, &["t"]).await;
+    for id in 0..3 {
+        rig.catch_up().await;
+        rig.table("t").insert_one(doc! {"_id": id}).await.unwrap();
+        rig.until(|log| log.rows("t").len() > id as usize).await;
+        rig.server.crash().unwrap();
+        rig.server.restart().await.unwrap();
+        let kept = wait_for("an answer", async || rig.table("t").find_one(doc! {"_id": id}).await.ok()).await;
+        assert!(kept.unwrap().is_some(), "the crash took back a commit that was delivered");
+        rig.reconnect().await;
+        rig.resume().await;
+    }
+}
