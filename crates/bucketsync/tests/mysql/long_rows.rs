@@ -54,5 +54,5 @@ async fn a_long_row_takes_memory_only_if_its_table_is_synced_on_mysql() {
     for setting in ["", compress] {
         assert_eq!(size_after(&(noise(6) + setting), "@noise").await, 6 << 20);
     }
-    assert_eq!(copied(), copied_before);
+    assert_eq!(copied(), copied_before, "{}", cluster.node(0).log());
 }
