@@ -315,6 +315,8 @@ async fn joined_and_timed_rows_leave_their_drafts_and_the_snapshots_that_had_the
 #[tokio::test(flavor = "multi_thread")]
 async fn an_open_transaction_keeps_no_file_and_still_commits_whole() {
     let postgres = postgres();
+    // Before Postgres 17, the server's own setting decides when an open transaction is sent.
+    postgres.sql("ALTER ROLE ALL SET logical_decoding_work_mem = '8MB'").unwrap();
     let cluster = builder(&postgres, 1).start().await.unwrap();
     let (node, session) = (cluster.node(0), postgres.client().await.unwrap());
     let nameless_files = || {

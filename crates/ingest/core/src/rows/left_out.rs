@@ -36,7 +36,7 @@ struct TableRows {
     /// Every definition that one of the rows may be missing from.
     definitions: BTreeSet<DefinitionId>,
     /// As [`Omission::is_crowded`], for any of the rows. Absent if release 0.4.0 left them out, which counted some copies twice.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     is_crowded: Option<bool>,
 }
 

@@ -19,6 +19,8 @@ pub struct Inflater {
     skipping: usize,
     /// Whether the compressed data has come to an end.
     is_whole: bool,
+    /// Whether the last step got no further. zstd takes many such calls in a row for an error.
+    is_dry: bool,
 }
 
 impl Inflater {
@@ -33,7 +35,7 @@ impl Inflater {
             }
         }
         let (decoder, input) = (Decoder::new().map_err(unreadable)?, body.slice_ref(rest));
-        Ok(Self { decoder, input, output: BytesMut::new(), skipping: 0, is_whole: false })
+        Ok(Self { decoder, input, output: BytesMut::new(), skipping: 0, is_whole: false, is_dry: false })
     }
 
     /// Only once [`Self::next`] has run dry.
@@ -76,6 +78,9 @@ impl Inflater {
 
     /// Returns whether it got any further.
     fn step(&mut self) -> Result<bool> {
+        if self.is_dry && self.input.is_empty() {
+            return Ok(false);
+        }
         let start = self.output.len();
         self.output.resize(start + STEP, 0);
         let status =
@@ -83,6 +88,7 @@ impl Inflater {
         self.output.truncate(start + status.bytes_written);
         self.input.advance(status.bytes_read);
         let has_advanced = status.bytes_read + status.bytes_written > 0;
+        self.is_dry = !has_advanced;
         if has_advanced {
             self.is_whole = status.remaining == 0;
         }

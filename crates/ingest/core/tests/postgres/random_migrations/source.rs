@@ -183,7 +183,7 @@ impl Source {
         let contents =
             if table == "t" { self.published_part_of(&name).await } else { Some(format!("TABLE {name}")) };
         let (Some(contents), mut all) = (contents, Vec::new()) else { return Vec::new() };
-        for column in &["hidden", "v", "w"][..if self.has_swapped_columns { 3 } else { 1 }] {
+        for column in &["revoked", "hidden", "v", "w"][..if self.has_swapped_columns { 4 } else { 2 }] {
             all.extend(self.rows_of(table, &contents, &query.replace("revoked", column)).await);
         }
         all
