@@ -29,6 +29,8 @@ async fn validate_names_each_fault_with_its_fix_on_mysql() {
     assert!(is_valid && !text.contains("`at` has"), "{text}");
     let denial = times.replace("title != 'Secret'", "auth.user_id() NOT IN (SELECT title FROM visits)");
     std::fs::write(cluster.sync_config_path(), format!("{RULES}{denial}")).unwrap();
+    assert!(offline(&cluster, &["validate"]).0, "a denial follows the default collation");
+    mysql.sql("ALTER TABLE visits MODIFY title text COLLATE latin1_swedish_ci").unwrap();
     let (is_valid, text) = offline(&cluster, &["validate"]);
     assert!(!is_valid);
     assert_has(&text, "lower(title)");
