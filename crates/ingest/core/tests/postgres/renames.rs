@@ -121,3 +121,22 @@ async fn a_star_gives_a_filters_column_under_its_former_name() {
     rig.catch_up().await;
     assert_eq!(rig.ops(), ops + 1);
 }
+
+#[tokio::test]
+#[should_panic(expected = "the renamed root is served as empty")]
+async fn known_issue_a_root_is_renamed_before_its_first_partition_is_seen() {
+    let schema =
+        "CREATE TABLE docs (id int PRIMARY KEY, level int, hidden bool, body text) PARTITION BY RANGE (id)";
+    let mut rig = Rig::start(schema, CONFIG).await;
+    rig.catch_up().await;
+    rig.stop().await;
+    rig.sql("CREATE TABLE part PARTITION OF docs DEFAULT; INSERT INTO docs VALUES (1, 1)");
+    rig.sql("ALTER TABLE docs RENAME TO papers");
+    rig.lead();
+    rig.write_checkpoint("tablet", None).await;
+    let is_right = {
+        let published = &rig.disks.model.lock().published;
+        published.is_held("docs") || published.served("docs").count() == 1
+    };
+    assert!(is_right, "the renamed root is served as empty");
+}
