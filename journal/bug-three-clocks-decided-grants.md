@@ -27,6 +27,9 @@ A clock that jumps ahead during an outage therefore still ends grants early. Not
 A model that tested this found a leak that it had made: when Postgres's clock alone went back an hour, nodes followed it, and ended grants returned. The upper bound now never falls below `now()`, and takes in the
 leader's clock while the two disagree (`nodes_are_not_sent_back_to_a_source_that_lags_far`).
 
+The replica's test then failed in a full run: the node had become ready before any poll had brought the time. Waiting for the first answer was not enough, since that can precede the first heartbeat.
+Under a config that reads the clock, it waits for an answer that has the time, or that it asked for under that config. After a cold start, a wrong clock can still count for one poll, or 250 ms.
+
 The cost is a read lock and a second reading of a clock at each checkpoint of a tablet, only under a config that reads the clock.
 
 ## Tests

@@ -34,12 +34,18 @@ struct Known {
     claims: VecDeque<(OpId, Instant)>,
     fresh_as_of: Option<Instant>,
     ready_since: Option<Instant>,
+    has_heard: bool,
 }
 
 impl Freshness {
     /// What the leader last said, unless it has stopped answering.
     pub fn source(&self) -> Option<Status> {
         self.0.lock().source.clone()
+    }
+
+    /// Whether a leader has told this process the time, or had none to tell under a config that reads it.
+    pub fn has_heard(&self) -> bool {
+        self.0.lock().has_heard
     }
 
     /// Absent until this process has first been known to be fresh.
@@ -111,7 +117,7 @@ pub async fn track(node: &Node) {
 
 /// Returns the leader's checkpoint.
 async fn poll(node: &Node) -> Option<OpId> {
-    let asked = Instant::now();
+    let (asked, needs_time) = (Instant::now(), !node.freshness.has_heard() && node.hub.reads_clock());
     let source = match timeout(POLL_LIMIT, node.ingest.request(Request::Status)).await {
         Ok(Ok(Reply::Status(status))) => Some(*status),
         _ => None,
@@ -120,6 +126,8 @@ async fn poll(node: &Node) -> Option<OpId> {
     if let Some(time) = source.as_ref().and_then(|source| source.source_time) {
         bucketsync_stream::note_source_time(time.after(Duration::ZERO, asked.elapsed()));
     }
+    node.freshness.0.lock().has_heard |=
+        source.as_ref().is_some_and(|it| needs_time || it.source_time.is_some());
     node.freshness.hear(source, asked);
     checkpoint
 }

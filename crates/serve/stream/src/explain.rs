@@ -83,6 +83,11 @@ impl Hub {
         Ok(last)
     }
 
+    /// Whether the active config has a condition on the clock.
+    pub fn reads_clock(&self) -> bool {
+        self.active_rules().is_ok_and(|rules| rules.plan.reads_clock())
+    }
+
     fn active_rules(&self) -> Result<Arc<Rules>, Error> {
         self.rules.of(&self.store().catalog().ok_or(Error::NoConfig)?)
     }
