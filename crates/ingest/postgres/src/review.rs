@@ -162,7 +162,13 @@ impl<'a> CatalogJudge<'a> {
         state
             .seen_renames
             .iter()
-            .chain(state.served_before.seen_renames.iter().filter(|_| !state.served_before.is_within(tables)))
+            .chain(
+                state
+                    .served_before
+                    .seen_renames
+                    .iter()
+                    .filter(|_| !state.served_before.is_within(state, tables)),
+            )
             .flat_map(|seen| successors::later(seen, self.publication))
             .any(|oid| !known.contains(&oid))
     }

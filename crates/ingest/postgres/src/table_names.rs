@@ -26,6 +26,7 @@ impl KnownNames {
         for (_, tracked) in state.tables.with_parked().filter(|(_, it)| it.evolution.lineage.is_none()) {
             settled.extend(tracked.description.iter().flat_map(|it| it.names()));
         }
+        settled.extend(state.schema.containers.iter().map(|(_, name, _)| name));
         let recorded = &state.schema.served_before.identities;
         let database = state.identity.recorded.reservations.as_ref().map(|it| it.origin.database);
         for (oid, name, present) in recorded.tables.iter().filter(|(_, name, _)| !settled.contains(name)) {
@@ -34,6 +35,7 @@ impl KnownNames {
                 false => known.by_name.extend(present.clone().map(|it| (it, name.clone()))),
             }
         }
+        known.by_oid.extend(state.schema.containers.iter().map(|(oid, name, _)| (*oid, name.clone())));
         for tracked in state.tables.values() {
             let Some(table) = described(tracked) else { continue };
             known.former.extend(table.renamed.iter().map(|(former, _)| former.clone()));
@@ -67,7 +69,10 @@ impl KnownNames {
         let add_former = |names: &mut Vec<TableName>| {
             names.extend(Vec::from_iter(names.iter().filter_map(|it| former_names.get(it).cloned())));
         };
-        add_former(&mut publication.partitioned);
+        let roots = publication.partitioned.iter();
+        let roots =
+            Vec::from_iter(roots.filter_map(|(oid, now)| Some((*oid, former_names.get(now)?.clone()))));
+        publication.partitioned.extend(roots);
         add_former(&mut publication.parents);
         for part in &mut publication.unpublished {
             add_former(&mut part.ancestors);
@@ -81,12 +86,14 @@ impl KnownNames {
 
     /// Former names, by the present ones.
     fn followed(&self, rules: &Rules, publication: &Publication) -> BTreeMap<TableName, TableName> {
-        let relations = publication.tables.iter().flat_map(Table::relations);
+        let roots = || publication.partitioned.iter().map(|(oid, name)| (*oid, name));
+        let relations = publication.tables.iter().flat_map(Table::relations).chain(roots());
         let renamed =
             relations.filter_map(|(oid, now)| Some((now, self.get(oid, now).filter(|it| *it != now)?)));
         let (mut renamed, wanted) = (BTreeMap::from_iter(renamed), rules.wanted());
         renamed.retain(|now, former| {
-            let others = publication.unpublished.iter().map(|it| &it.name).chain(&publication.partitioned);
+            let others =
+                publication.unpublished.iter().map(|it| &it.name).chain(roots().map(|(_, name)| name));
             let mut taken = publication.tables.iter().flat_map(Table::names).chain(others);
             let mut patterns = rules.definitions().flat_map(|(it, _)| &it.tables);
             // A wildcard goes by names. Another schema may be published otherwise.

@@ -77,7 +77,7 @@ pub struct Publication {
     /// The relations that hold rows, and whose changes do not arrive under their own OIDs.
     pub unpublished: Vec<Unpublished>,
     /// The partitioned tables that exist, published or not.
-    pub partitioned: Vec<TableName>,
+    pub partitioned: Vec<(ObjectId, TableName)>,
     /// The other tables that have had children, and may have still.
     pub parents: Vec<TableName>,
     /// Every table and view of the database, wanted or not.

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::identity::{Database, DatabaseId};
 use crate::rows::rules::Rules;
+use crate::schema::SchemaState;
 use crate::schema::tables::Tables;
 use crate::table::{Description, Evolution, Rename, SyncedTable};
 
@@ -31,8 +32,9 @@ struct NamedColumns {
 }
 
 impl Identities {
-    pub(super) fn of(tables: &Tables, rules: &Rules, database: Database) -> Self {
+    pub(super) fn of(schema: &SchemaState, tables: &Tables, rules: &Rules, database: Database) -> Self {
         let (mut found, named) = (Self { database: database.id(), ..Self::default() }, &rules.wanted().names);
+        found.tables.extend(schema.containers.iter().cloned());
         for table in tables.values().flat_map(|it| &it.description) {
             for (id, name) in table.relations().into_iter().filter(|(_, name)| named.contains(name)) {
                 let present = table.renamed().iter().find(|(former, _)| former == name);

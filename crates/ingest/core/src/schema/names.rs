@@ -45,7 +45,8 @@ pub fn unresolved(plan: &Plan, schema: &SourceSchema) -> Vec<Unresolved> {
 
     let streamed: BTreeSet<_> = schema.tables().flat_map(Table::names).collect();
     let by_name: BTreeMap<_, _> = schema.tables().map(|table| (&table.name, table)).collect();
-    let mut existing: BTreeSet<_> = streamed.iter().copied().chain(&schema.containers).collect();
+    let mut existing: BTreeSet<_> =
+        streamed.iter().copied().chain(schema.containers.iter().map(|(_, name)| name)).collect();
     for relation in &schema.excluded {
         existing.insert(&relation.name);
         existing.extend(relation.aliases.iter().filter(|&it| schema.resolved(it.clone()) == relation.name));

@@ -12,6 +12,7 @@ use itertools::Itertools;
 
 use crate::index::record::DefinitionId;
 use crate::rows::rules::Rules;
+use crate::schema::SchemaState;
 use crate::schema::tables::Tables;
 use crate::table::{CopyReason, Rename, SyncedTable};
 
@@ -97,12 +98,15 @@ pub(super) fn without_id(tables: &Tables, rules: &Rules) -> Vec<(DefinitionId, S
 
 /// One message for each table or column that tablets get otherwise than the active config says.
 pub(super) fn problems(
+    state: &SchemaState,
     tables: &Tables,
     rules: &Rules,
     is_lacking: impl Fn(&SyncedTable) -> bool,
 ) -> Vec<String> {
     let mut messages = Vec::new();
-    for (former, now) in tables.values().flat_map(|it| &it.description).flat_map(|it| it.renamed()).unique() {
+    let renamed = tables.values().flat_map(|it| &it.description).flat_map(|it| it.renamed());
+    let containers = state.containers.iter().filter_map(|(_, former, now)| Some((former, now.as_ref()?)));
+    for (former, now) in renamed.map(|(former, now)| (former, now)).chain(containers).unique() {
         if rules.readers([former].into_iter()).any(|it| it.is_active) {
             messages.push(format!(
                 "{former} is now {now}, and tablets get it under its former name. Fix: deploy a sync config that names {now}"

@@ -87,6 +87,7 @@ impl Review<'_> {
         let names = rules.active_plan().map(|plan| unresolved(plan, self.schema)).unwrap_or_default();
         let held = self.definitions_to_hold(state, tables, &names);
         let were_held = std::mem::replace(&mut state.unresolved, held);
+        state.containers = self.named_containers();
         let mut outcome = Outcome { missing_tables: missing_tables(&names), ..Outcome::default() };
 
         let wanted = self.schema.tables.iter().filter(|table| rules.readers(table.names()).next().is_some());
@@ -126,6 +127,13 @@ impl Review<'_> {
             tables.outdate_layouts();
         }
         Ok(outcome)
+    }
+
+    fn named_containers(&self) -> Vec<(ObjectId, TableName, Option<TableName>)> {
+        let (all, named) = (&self.schema.containers, &self.rules.wanted().names);
+        let present = |id| all.iter().find(|it| it.0 == id).map(|it| it.1.clone());
+        let found = all.iter().rev().filter(|(_, name)| named.contains(name)).unique_by(|it| it.0);
+        found.map(|(id, name)| (*id, name.clone(), present(*id).filter(|it| it != name))).collect()
     }
 
     fn limit_stars(&self, state: &mut SchemaState, tables: &mut Tables, outcome: &mut Outcome) {
@@ -177,7 +185,7 @@ impl Review<'_> {
         outcome.outdated.extend(affected);
         outcome
             .missing_tables
-            .extend(renames::problems(tables, self.rules, |it| lacking.contains_key(&it.name)));
+            .extend(renames::problems(state, tables, self.rules, |it| lacking.contains_key(&it.name)));
     }
 
     fn hold_faulty_definitions(&self, state: &mut SchemaState, tables: &mut Tables, outcome: &mut Outcome) {
@@ -213,7 +221,7 @@ impl Review<'_> {
         if names.is_empty() {
             return held;
         }
-        let (followed, survives) = (followed_names(tables), self.judge.survivors(state, tables));
+        let (followed, survives) = (followed_names(state, tables), self.judge.survivors(state, tables));
         for Unresolved { definition, subject, finding } in names {
             let Some(target) = self.rules.active_target(*definition) else { continue };
             let was_lost = |name| {

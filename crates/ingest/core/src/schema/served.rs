@@ -31,7 +31,7 @@ pub struct ServedTables {
 impl ServedTables {
     /// What the record should have in place of this.
     pub fn updated(&self, schema: &SchemaState, tables: &Tables, rules: &Rules, database: Database) -> Self {
-        let followed = hashed(tables);
+        let followed = hashed(schema, tables);
         let lost = schema.unresolved.values().flat_map(|it| &it.tables).map(hash).collect();
         let is_same = (&followed, &lost) == (&self.followed, &self.lost);
         let seen_renames = if is_same { &self.seen_renames } else { &schema.seen_renames };
@@ -39,7 +39,7 @@ impl ServedTables {
             followed,
             lost,
             seen_renames: seen_renames.clone(),
-            identities: Identities::of(tables, rules, database),
+            identities: Identities::of(schema, tables, rules, database),
         }
     }
 
@@ -49,8 +49,8 @@ impl ServedTables {
     }
 
     /// Whether the log knows of them all, and so of the renames since.
-    pub fn is_within(&self, tables: &Tables) -> bool {
-        self.followed.is_subset(&hashed(tables))
+    pub fn is_within(&self, schema: &SchemaState, tables: &Tables) -> bool {
+        self.followed.is_subset(&hashed(schema, tables))
     }
 
     pub(super) fn was_lost(&self, name: &TableName) -> bool {
@@ -58,17 +58,20 @@ impl ServedTables {
     }
 }
 
-fn hashed(tables: &Tables) -> BTreeSet<(u32, ObjectId)> {
-    followed_names(tables).into_iter().map(|(name, id)| (hash(name), id)).collect()
+fn hashed(schema: &SchemaState, tables: &Tables) -> BTreeSet<(u32, ObjectId)> {
+    followed_names(schema, tables).into_iter().map(|(name, id)| (hash(name), id)).collect()
 }
 
 fn hash(name: &TableName) -> u32 {
     xxh3_64(format!("{}\0{}", name.schema, name.name).as_bytes()) as u32
 }
 
-/// Each name under which rows have been followed, with a relation that held them.
-pub(super) fn followed_names(tables: &Tables) -> BTreeMap<&TableName, ObjectId> {
-    let mut names = BTreeMap::new();
+/// Each name under which rows have been followed, with a relation that held them or would have.
+pub(super) fn followed_names<'a>(
+    schema: &'a SchemaState,
+    tables: &'a Tables,
+) -> BTreeMap<&'a TableName, ObjectId> {
+    let mut names: BTreeMap<_, _> = schema.containers.iter().map(|(id, name, _)| (name, *id)).collect();
     for table in tables.with_parked().flat_map(|(_, it)| &it.description) {
         names.extend(table.names().map(|name| (name, table.id)));
         names.extend(table.streamed_parts());

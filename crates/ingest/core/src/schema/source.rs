@@ -15,8 +15,8 @@ pub struct SourceSchema {
     /// Those that are wanted, and streamed.
     pub tables: Vec<Description>,
     pub excluded: Vec<Excluded>,
-    /// The tables that exist and hold no rows of their own.
-    pub containers: Vec<TableName>,
+    /// The tables that exist and hold no rows of their own. One that is followed comes again, under its former name.
+    pub containers: Vec<(ObjectId, TableName)>,
     /// Every table that is known to exist, wanted or not.
     pub existing: BTreeSet<ObjectId>,
     /// From statistics, so it may be far off.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bucketsync_source_api::{Position, TableName};
+use bucketsync_source_api::{ObjectId, Position, TableName};
 use serde::{Deserialize, Serialize};
 
 use super::masks::Masks;
@@ -27,6 +27,10 @@ pub struct SchemaState {
     /// From the source's record, between a connect and the first review of the active config.
     #[serde(skip)]
     pub served_before: ServedTables,
+    /// The [containers](super::SourceSchema::containers) that queries name, each with its present name if that differs.
+    /// One with no partition is known in no other way.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub containers: Vec<(ObjectId, TableName, Option<TableName>)>,
     unseen: Vec<u32>,
     #[serde(default)]
     pub restart_stream_at: Option<Position>,
@@ -144,6 +148,8 @@ impl SchemaState {
 
     /// The source does not simply continue the one that the tables were described in.
     pub fn note_break(&mut self, tables: &mut Tables, then: Database, now: Database) {
+        // The source's record has those of its own history.
+        self.containers.clear();
         let is_related = then.id() == now.id();
         let lineage = if is_related { Lineage::Branched } else { Lineage::Unrelated };
         for (_, table) in tables.with_parked_mut() {

@@ -122,21 +122,40 @@ async fn a_star_gives_a_filters_column_under_its_former_name() {
     assert_eq!(rig.ops(), ops + 1);
 }
 
+const ROOT: &str = "CREATE SCHEMA away;
+    CREATE TABLE docs (id int PRIMARY KEY, level int, hidden bool, body text) PARTITION BY RANGE (id)";
+const FIRST_PARTITION: &str =
+    "CREATE TABLE part PARTITION OF docs DEFAULT; INSERT INTO docs VALUES (1, 1, false, 'open')";
+
 #[tokio::test]
-#[should_panic(expected = "the renamed root is served as empty")]
-async fn known_issue_a_root_is_renamed_before_its_first_partition_is_seen() {
-    let schema =
-        "CREATE TABLE docs (id int PRIMARY KEY, level int, hidden bool, body text) PARTITION BY RANGE (id)";
-    let mut rig = Rig::start(schema, CONFIG).await;
+async fn a_root_that_is_renamed_before_its_first_partition_is_seen_is_followed() {
+    let mut rig = Rig::start(ROOT, CONFIG).await;
     rig.catch_up().await;
     rig.stop().await;
-    rig.sql("CREATE TABLE part PARTITION OF docs DEFAULT; INSERT INTO docs VALUES (1, 1)");
+    rig.sql(FIRST_PARTITION);
     rig.sql("ALTER TABLE docs RENAME TO papers");
     rig.lead();
-    rig.write_checkpoint("tablet", None).await;
-    let is_right = {
-        let published = &rig.disks.model.lock().published;
-        published.is_held("docs") || published.served("docs").count() == 1
-    };
-    assert!(is_right, "the renamed root is served as empty");
+    assert_serves(&rig, ["papers", "level", "hidden"]).await;
+}
+
+#[tokio::test]
+async fn a_root_with_no_partition_is_followed() {
+    let rig = Rig::start(ROOT, CONFIG).await;
+    rig.sql("ALTER TABLE docs RENAME TO papers");
+    rig.has_problem("public.docs is now public.papers").await;
+    rig.sql(&FIRST_PARTITION.replace("docs", "papers"));
+    assert_serves(&rig, ["papers", "level", "hidden"]).await;
+}
+
+#[tokio::test]
+async fn a_root_that_is_moved_away_before_its_first_partition_is_seen_holds_its_readers() {
+    let mut rig = Rig::start(ROOT, CONFIG).await;
+    rig.catch_up().await;
+    rig.stop().await;
+    rig.sql(FIRST_PARTITION);
+    rig.sql("ALTER TABLE docs SET SCHEMA away");
+    rig.lead();
+    rig.has_problem("tablets that read `docs` wait").await;
+    rig.sql("ALTER TABLE away.docs SET SCHEMA public");
+    assert_serves(&rig, ["docs", "level", "hidden"]).await;
 }

@@ -143,7 +143,7 @@ pub(super) struct Selection {
     /// Those, and all others whose columns their descriptions need.
     pub relations: BTreeSet<Oid>,
     unpublished: Vec<Unpublished>,
-    partitioned: Vec<TableName>,
+    partitioned: Vec<(Oid, TableName)>,
     parents: Vec<TableName>,
     /// The OIDs of the last two.
     pub hierarchies: Vec<Oid>,
@@ -221,7 +221,7 @@ impl<'c> PgCatalog<'c> {
                 continue;
             }
             if relation.kind == Kind::Partitioned {
-                selection.partitioned.push(relation.name.clone());
+                selection.partitioned.push((relation.oid, relation.name.clone()));
             } else if relation.has_had_children {
                 selection.parents.push(relation.name.clone());
             }
