@@ -1,6 +1,7 @@
 import { describe, expect, test } from 'vitest';
 import { CLIENTS } from './support/clients.ts';
 import type { Device } from './support/device.ts';
+import { syncInPieces } from './support/pieces.ts';
 import { BUCKET_DEFINITIONS, NOISE_BYTES } from './support/source.ts';
 import { useCluster } from './support/world.ts';
 
@@ -62,17 +63,15 @@ describe.each(CLIENTS)('$name', (client) => {
     'keeps its progress through a download that is cut again and again',
     async () => {
       const [{ user }, other] = [await source.user(6000), await source.user(1)];
-      await syncedDevice(CLIENTS[0], other.user);
+      const witness = await syncedDevice(CLIENTS[0], other.user);
       const device = await newDevice(client, user);
-      // An SDK discards what it has not stored when a link breaks, so the cut must not come with the first line.
-      await device.link.degrade({ cutAfter: 250_000, bytesPerSecond: 250_000 });
+      await device.link.goOffline();
       await device.connect();
       // Each connection then aims at a later checkpoint, and so moves the bookmark.
-      const hasSynced = async () => {
+      await syncInPieces(device, 250_000, async () => {
         await source.churn(other.list, 1);
-        return (await device.app.status())?.hasSynced;
-      };
-      await expect.poll(hasSynced).toBe(true);
+        await witness.expectSynced();
+      });
 
       const [{ moves }] = await device.app.query(
         `SELECT count_at_last AS moves FROM ps_buckets WHERE ${IS_BOOKMARK}`,

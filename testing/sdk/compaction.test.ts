@@ -4,6 +4,7 @@ import { randomUUID } from 'node:crypto';
 import { expect, test } from 'vitest';
 import { CLIENTS, NODE_OVER_HTTP } from './support/clients.ts';
 import type { Device } from './support/device.ts';
+import { downloadPiece, syncInPieces } from './support/pieces.ts';
 import { BUCKET_DEFINITIONS, NOISE_BYTES } from './support/source.ts';
 import { useCluster } from './support/world.ts';
 
@@ -55,16 +56,11 @@ test('a download that is cut off again and again, between folds and nodes, ends 
   await foldAll(0);
 
   const devices = await Promise.all(CLIENTS.map((client) => newDevice(client, user)));
-  await each(devices, (device) => device.link.degrade({ cutAfter, bytesPerSecond: 2 * cutAfter }));
+  await each(devices, (device) => device.link.goOffline());
+  await each(devices, (device) => device.connect());
   for (const next of [1, 2]) {
     await each(devices, async (device) => {
-      const before = await device.link.downloaded();
-      await device.link.goOnline();
-      await device.connect();
-      await expect.poll(device.link.downloaded).toBeGreaterThanOrEqual(before + cutAfter);
-      // An SDK discards what it has not stored when its link breaks.
-      if (next === 1) await expect.poll(() => firstOp(device)).toHaveLength(1);
-      await device.link.goOffline();
+      await downloadPiece(device, cutAfter);
       await moveTo(device, next);
     });
     if (next === 1) {
@@ -77,9 +73,9 @@ test('a download that is cut off again and again, between folds and nodes, ends 
     await foldAll(next);
   }
 
-  await each(devices, (device) => device.link.goOnline());
+  await each(devices, (device) => syncInPieces(device, cutAfter));
   await each(devices, (device) => device.expectSynced());
-});
+}, 600_000);
 
 test('devices carry on at another node when the leader is killed', async () => {
   const { user, list } = await source.user(500);

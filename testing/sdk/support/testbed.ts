@@ -82,8 +82,8 @@ export class Testbed {
       retarget: (target: string) => this.ask('retarget', { proxy, target }),
       goOffline: () => this.ask('refuse', { proxy, refusing: true }),
       goOnline: () => this.ask('refuse', { proxy, refusing: false }),
-      /** Slows the link, and cuts each connection after so many bytes. */
-      degrade: (limits: { bytesPerSecond?: number; cutAfter?: number }) =>
+      /** Slows the link, and cuts or stalls each connection after so many bytes. */
+      degrade: (limits: { bytesPerSecond?: number; cutAfter?: number; stallAfter?: number }) =>
         this.ask('degrade', { proxy, ...limits }),
       downloaded: () => this.ask<number>('downloaded', { proxy }),
     };

@@ -24,6 +24,7 @@ struct Conditions {
     /// Bytes a second for all downloads together, and the delay of each request.
     shared_link: Option<(u64, Duration)>,
     cut_after: Option<u64>,
+    stall_after: Option<u64>,
     round_trip: Option<Duration>,
 }
 
@@ -52,6 +53,7 @@ impl Proxy {
             bytes_per_second: None,
             shared_link: None,
             cut_after: None,
+            stall_after: None,
             round_trip: None,
         });
         let downloaded = Arc::default();
@@ -87,6 +89,11 @@ impl Proxy {
     /// Closes each new connection once it has passed this many bytes to its client.
     pub fn cut_after(&self, bytes: Option<u64>) {
         self.conditions.send_modify(|now| now.cut_after = bytes);
+    }
+
+    /// Has each new connection pass no more than this many bytes to its client, and stay open.
+    pub fn stall_after(&self, bytes: Option<u64>) {
+        self.conditions.send_modify(|now| now.stall_after = bytes);
     }
 
     /// While set, connections are closed, both the open ones and new ones.
@@ -169,10 +176,12 @@ impl Link {
                     delay(from_server, to_client, one_way)
                 );
             }
-            tokio::try_join!(
-                self.pump(from_client, to_server, None, None),
-                self.pump(from_server, to_client, start.cut_after, Some(&self.downloaded)),
-            )
+            let download = async {
+                let limit = start.stall_after.or(start.cut_after);
+                let ended = self.pump(from_server, to_client, limit, Some(&self.downloaded)).await;
+                if start.stall_after.is_some() { std::future::pending().await } else { ended }
+            };
+            tokio::try_join!(self.pump(from_client, to_server, None, None), download)
         };
         let mut conditions = self.conditions.clone();
         tokio::select! {

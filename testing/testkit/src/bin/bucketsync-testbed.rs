@@ -85,6 +85,7 @@ enum Request {
         proxy: usize,
         bytes_per_second: Option<u64>,
         cut_after: Option<u64>,
+        stall_after: Option<u64>,
     },
     Downloaded {
         proxy: usize,
@@ -197,7 +198,8 @@ impl Testbed {
                 json!(self.proxy(proxy)?.cut())
             }
             Request::Refuse { proxy, refusing } => json!(self.proxy(proxy)?.refuse(refusing)),
-            Request::Degrade { proxy, bytes_per_second, cut_after } => {
+            Request::Degrade { proxy, bytes_per_second, cut_after, stall_after } => {
+                self.proxy(proxy)?.stall_after(stall_after);
                 self.proxy(proxy)?.throttle(bytes_per_second);
                 json!(self.proxy(proxy)?.cut_after(cut_after))
             }
