@@ -61,11 +61,10 @@ struct World {
     devices: Vec<Device>,
     /// A planted bug: a hold that the nodes are not told of.
     untold: Option<Definition>,
-    /// How often a tablet completed a checkpoint in a hold or as its first after one, and how often one was seen to wait.
+    /// How often a tablet completed a checkpoint in a hold, completed its first after being held, and was seen to wait.
     completions: usize,
+    resumptions: usize,
     waits: usize,
-    /// Those of the completions that were in a hold.
-    unheld_readers: usize,
 }
 
 fn require(holds: bool, otherwise: &str) -> Outcome {
@@ -87,8 +86,8 @@ impl World {
             devices: (0..USERS).map(Device::new).collect(),
             untold,
             completions: 0,
+            resumptions: 0,
             waits: 0,
-            unheld_readers: 0,
         }
     }
 
@@ -177,8 +176,8 @@ impl World {
             "a checkpoint is older than one published before the tablet connected",
         )?;
         let mut since = self.history.range(std::mem::replace(completed, checkpoint)..);
-        self.completions += usize::from(since.any(|(_, state)| !state.holds.is_empty()));
-        self.unheld_readers += usize::from(!self.now.holds.is_empty());
+        self.resumptions += usize::from(since.any(|(_, state)| state.holds_up(user)));
+        self.completions += usize::from(!self.now.holds.is_empty());
         Ok(true)
     }
 
@@ -223,7 +222,7 @@ impl World {
     }
 
     fn run(mut self) -> Outcome<Self> {
-        for step in 0..1200 {
+        for step in 0..2400 {
             self.step().map_err(|breach| format!("step {step}: {breach}; {:?}", self.now))?;
         }
         for replica in &self.replicas {
@@ -236,16 +235,17 @@ impl World {
 
 #[test]
 fn every_checkpoint_is_exact_and_only_the_readers_of_a_held_definition_wait() {
-    let seeds = std::env::var("PROPTEST_CASES").ok().and_then(|cases| cases.parse().ok()).unwrap_or(40);
-    let (mut completions, mut waits, mut unheld_readers) = (0, 0, 0);
-    for seed in 0..seeds {
+    let setting = |name| std::env::var(name).ok().and_then(|it| it.parse().ok());
+    let (first, seeds) = (setting("FIRST_SEED").unwrap_or(0), setting("PROPTEST_CASES").unwrap_or(40));
+    let (mut completions, mut resumptions, mut waits) = (0, 0, 0);
+    for seed in first..first + seeds {
         let world = World::new(seed, None).run().unwrap_or_else(|breach| panic!("seed {seed}, {breach}"));
-        (completions, waits) = (completions + world.completions, waits + world.waits);
-        unheld_readers += world.unheld_readers;
+        completions += world.completions;
+        resumptions += world.resumptions;
+        waits += world.waits;
     }
-    println!("{completions} completions, {waits} waits");
-    assert!(completions > 20 * seeds as usize && waits > 5 * seeds as usize);
-    assert!(unheld_readers > 10 * seeds as usize, "{unheld_readers}");
+    println!("{completions} completions in a hold, {resumptions} after one, {waits} waits");
+    assert!(completions.min(resumptions).min(waits) > 20 * seeds as usize);
 }
 
 #[test]

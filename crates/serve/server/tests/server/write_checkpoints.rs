@@ -139,7 +139,7 @@ async fn a_device_that_missed_a_deploy_is_served_while_the_source_is_away() {
 
 /// Ann's own bucket is held, she writes, and she returns without a list that she has had.
 #[tokio::test]
-async fn a_write_in_a_hold_is_released_by_the_first_checkpoint_that_the_tablet_gets() {
+async fn a_write_in_a_hold_is_released_by_the_first_checkpoint_after_it_and_no_number_comes_before() {
     let node = start().await;
     node.write("ann", 0..1, 50);
     assign(&node, "ann").await;
@@ -149,6 +149,11 @@ async fn a_write_in_a_hold_is_released_by_the_first_checkpoint_that_the_tablet_g
     let buckets = [&Node::bucket("ann"), "asked#t[7]"].map(|name| json!({"name": name, "after": after}));
     let request = json!({"client_id": "tablet-1", "buckets": buckets}).to_string();
     let mut stream = node.open(&token("ann"), request.as_bytes(), Transport::default()).await.unwrap();
+    for _ in 0..2 {
+        let line = tokio::time::timeout(PATIENCE, stream.next_line()).await.unwrap();
+        let line: Value = serde_json::from_slice(line.unwrap().unwrap()).unwrap();
+        assert!(line.get("token_expires_in").is_some(), "a held tablet got {line}");
+    }
     node.cluster.hold("unread#t");
     assert_eq!(carried(&mut stream).await, Some(awaited));
 }
