@@ -511,3 +511,4 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A returning read replica filled its own disk](bug-a-returning-replica-filled-its-disk.md)
 - [Three fixes failed when the full suite first ran on them](bug-three-fixes-met-the-full-suite.md)
 - [A partitioned table with no partition was not followed](bug-an-empty-root-is-not-followed.md)
+- [A tablet that returned in a hold kept a timed grant](bug-a-returning-tablet-kept-a-timed-grant.md)

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
+use bucketsync_client::{Connection, Event, Transport};
 use bucketsync_testkit::{Cluster, Postgres};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -45,6 +46,8 @@ const SHARED_FOR_A_TIME: &str =
     "id IN (SELECT unit FROM blocks WHERE until > now() AND who = auth.user_id())";
 
 const HOLD: &str = "ALTER PUBLICATION powersync DROP TABLE commits";
+const EDIT: &str = "UPDATE jobs SET title = 'edited'";
+const REVOKE: &str = "DELETE FROM grants WHERE id = 2";
 
 /// Counts half seconds. The times that random changes write lie between those.
 fn tick() -> u64 {
@@ -242,61 +245,145 @@ async fn a_held_tablet_loses_a_timed_grant_after_compaction_has_passed_its_looku
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_tablet_that_returns_in_a_hold_after_a_restart_loses_its_timed_grant() {
-    assert!(returning_tablet_loses_its_grant(async |cluster| cluster.node(0).restart().unwrap()).await);
+    assert_returning_tablet_loses_its_grant(&[], &["restart"]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the grant stays")]
-async fn known_issue_a_timed_grant_waits_for_a_tablet_that_returns_in_a_hold() {
-    let deploy = async |cluster: &Cluster| {
-        _ = cluster
-            .node(0)
-            .deploy(&config(&[GRANTED]).replacen(
-                "\"streams\":{",
-                r#""streams":{"more":{"query":"SELECT id FROM units"},"#,
-                1,
-            ))
-            .await
-            .unwrap()
-    };
-    assert!(returning_tablet_loses_its_grant(deploy).await, "known issue: the grant stays");
+async fn a_tablet_that_returns_in_a_hold_after_a_deploy_loses_its_timed_grant() {
+    assert_returning_tablet_loses_its_grant(&[], &["deploy", "restart"]).await;
 }
 
-async fn returning_tablet_loses_its_grant(meanwhile: impl AsyncFn(&Cluster)) -> bool {
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tablet_that_returns_in_a_hold_after_a_compaction_loses_its_timed_grant() {
+    assert_returning_tablet_loses_its_grant(&[], &[EDIT, REVOKE, "compact"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tablet_that_returns_in_a_second_hold_loses_its_timed_grant() {
+    let end = "ALTER PUBLICATION powersync ADD TABLE commits";
+    assert_returning_tablet_loses_its_grant(&[HOLD, EDIT, end, "sync", "compact"], &[]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the grant stays")]
+async fn known_issue_a_timed_grant_waits_for_a_tablet_that_returns_in_a_hold() {
+    assert_returning_tablet_loses_its_grant(&[EDIT, REVOKE, "compact"], &[]).await;
+}
+
+/// Ada goes away, a hold begins between these steps, and she returns. All that may change is that her first grant ends.
+async fn assert_returning_tablet_loses_its_grant(before: &[&str], after: &[&str]) {
     for seconds in [4, 15, 45] {
         let postgres = Postgres::start().unwrap();
         postgres.sql(SCHEMA).unwrap();
-        let cluster =
-            Cluster::builder(BINARY, &postgres, &config(&[GRANTED])).voters(1).start().await.unwrap();
+        let config = config(&[GRANTED]);
+        let cluster = Cluster::builder(BINARY, &postgres, &config).voters(1).start().await.unwrap();
         let (mut tablet, end) = (Follower::new(&cluster), tick() / 2 + seconds);
         let shorten = format!("UPDATE grants SET until = to_timestamp({end}) WHERE id = 1");
         postgres.sql(&format!("{shorten}; UPDATE commits SET title = 1")).unwrap();
+        let truth = expected_after(&postgres, &[GRANTED], end).await;
         tablet.reach(&cluster, 1).await;
         tablet.connection = None;
-        postgres.sql(HOLD).unwrap();
-        until_published(&cluster).await;
-        if tick() / 2 < end {
-            meanwhile(&cluster).await;
+        let (node, mut is_in_time) = (cluster.node(0), false);
+        for step in [before, &[HOLD], after].concat() {
+            match step {
+                "restart" => node.restart().unwrap(),
+                "compact" => _ = node.admin(&["compact"]).await.unwrap(),
+                "sync" => _ = Follower::new(&cluster).reach(&cluster, 1).await,
+                "deploy" => {
+                    let more = r#""streams":{"more":{"auto_subscribe":true,"query":"SELECT * FROM jobs"},"#;
+                    node.deploy(&config.replacen(r#""streams":{"#, more, 1)).await.unwrap();
+                }
+                sql => _ = postgres.sql(sql).unwrap(),
+            }
             cluster.wait_ready().await.unwrap();
+            until_published(&cluster).await;
+            is_in_time = if step == HOLD { tick() / 2 < end } else { is_in_time };
+        }
+        if is_in_time {
             let ended = tablet.follow_until(&cluster, 0, |_, rows| !has_unit(rows, "q0", 1));
-            return tokio::time::timeout(Duration::from_secs(seconds + 14), ended).await.is_ok();
+            let rows = tokio::time::timeout(Duration::from_secs(seconds + 14), ended).await;
+            return assert_eq!(*rows.expect("the grant stays"), truth);
         }
     }
     panic!("the hold always came too late");
 }
 
+async fn expected_after(postgres: &Postgres, conditions: &[&str], end: u64) -> Rows {
+    let later =
+        Vec::from_iter(conditions.iter().map(|it| it.replace("now()", &format!("to_timestamp({end} + 1)"))));
+    expected(postgres, &Vec::from_iter(later.iter().map(String::as_str))).await
+}
+
+async fn assign_write_checkpoint(cluster: &Cluster, user: &str) -> u64 {
+    _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
+    let url = format!("{}/write-checkpoint2.json?client_id=tablet-1", cluster.node(0).url());
+    let reply = reqwest::Client::new().get(url).bearer_auth(cluster.token(user)).send().await.unwrap();
+    let reply: serde_json::Value = serde_json::from_slice(&reply.bytes().await.unwrap()).unwrap();
+    reply["data"]["write_checkpoint"].as_str().expect("an answer").parse().unwrap()
+}
+
+/// Reads up to a checkpoint that `is_done` by its write checkpoint and by whether it has the first job. Returns the former.
+async fn carried_by(
+    device: &mut Device,
+    connection: &mut Connection,
+    is_done: impl Fn(Option<u64>, bool) -> bool,
+) -> Option<u64> {
+    loop {
+        let line = connection.next_line().await.unwrap().unwrap();
+        if let Event::Complete(done) = device.tablet.receive(Transport::default().format(), line).unwrap()
+            && is_done(done.write_checkpoint, device.titles("q0").contains_key("1"))
+        {
+            return done.write_checkpoint;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_end_of_a_held_grant_takes_no_write_checkpoint_back_and_releases_no_write_that_it_lacks() {
+    'cases: for returns in [false, true] {
+        for seconds in [4, 15, 45] {
+            let postgres = Postgres::start().unwrap();
+            postgres.sql(SCHEMA).unwrap();
+            let cluster =
+                Cluster::builder(BINARY, &postgres, &config(&[GRANTED])).voters(1).start().await.unwrap();
+            let (mut device, url, end) = (Device::new(&cluster), cluster.node(0).url(), tick() / 2 + seconds);
+            postgres.sql(&format!("UPDATE grants SET until = to_timestamp({end}) WHERE id = 1")).unwrap();
+            let had = Some(assign_write_checkpoint(&cluster, "ada").await);
+            let mut connection = device.connect(&url).await.unwrap();
+            carried_by(&mut device, &mut connection, |number, _| number >= had).await;
+            postgres.sql(HOLD).unwrap();
+            until_published(&cluster).await;
+            postgres.sql(EDIT).unwrap();
+            let awaited = Some(assign_write_checkpoint(&cluster, "ada").await);
+            until_published(&cluster).await;
+            if returns {
+                drop(connection);
+                cluster.node(0).admin(&["compact"]).await.unwrap();
+                connection = device.connect(&url).await.unwrap();
+            }
+            if tick() / 2 < end {
+                let ended = carried_by(&mut device, &mut connection, |_, has_job| !has_job);
+                let carried = tokio::time::timeout(Duration::from_secs(seconds + 60), ended).await.unwrap();
+                assert!((had..awaited).contains(&carried), "{carried:?} is not in {had:?}..{awaited:?}");
+                continue 'cases;
+            }
+        }
+        panic!("the hold always came too late");
+    }
+}
+
 /// Has one row's grant end after a hold has begun.
 async fn assert_held_tablets_lose(condition: &str, table: &str, unit: u32, meanwhile: &[&str]) {
+    let conditions = [condition, "since IS NOT NULL"];
     for seconds in [4, 15, 45] {
         let postgres = Postgres::start().unwrap();
         postgres.sql(&format!("{SCHEMA} UPDATE units SET until = now() + id * interval '1 day'")).unwrap();
         let cluster =
-            Cluster::builder(BINARY, &postgres, &config(&[condition])).voters(1).start().await.unwrap();
+            Cluster::builder(BINARY, &postgres, &config(&conditions)).voters(1).start().await.unwrap();
         let (mut tablet, end) = (Follower::new(&cluster), tick() / 2 + seconds);
         let before = tablet.reach(&cluster, 0).await.clone();
         postgres.sql(&format!("UPDATE {table} SET until = to_timestamp({end}) WHERE id = {unit}")).unwrap();
-        let truth =
-            expected(&postgres, &[&condition.replace("now()", &format!("to_timestamp({end} + 1)"))]).await;
+        let truth = expected_after(&postgres, &conditions, end).await;
         let hold = async {
             until_published(&cluster).await;
             postgres.sql(HOLD).unwrap();
@@ -343,10 +430,7 @@ async fn grants_end_while_their_lookups_are_held() {
         let is_held = async || status().await?.to_string().contains("tablets that read").then_some(());
         bucketsync_testkit::wait_for("the hold", is_held).await.unwrap();
         // Another tablet's write raises the floor of write checkpoints.
-        _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
-        let ask = reqwest::Client::new()
-            .get(format!("{}/write-checkpoint2.json?client_id=other", cluster.node(0).url()));
-        ask.bearer_auth(cluster.token("bo")).send().await.unwrap().error_for_status().unwrap();
+        assign_write_checkpoint(cluster, "bo").await;
     })
     .await;
 }

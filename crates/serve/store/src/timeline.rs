@@ -7,6 +7,8 @@ use bucketsync_model::codec::Malformed;
 use bucketsync_model::{Batch, Catalog, Era, Event, Holds, OpId, Revocations, WireId, WriteFloor};
 use serde::{Deserialize, Serialize};
 
+use crate::stretches::Stretches;
+
 /// Each new leader skips ids. Past this many gaps inside eras, an old one is forgotten.
 /// A tablet that still holds an id from it then finds its checksum wrong, and starts that bucket over by itself.
 const MAX_GAPS: usize = 1024;
@@ -34,9 +36,8 @@ pub(crate) struct Timeline {
     pub catalog: Option<Arc<Catalog>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub holds: Option<Arc<Holds>>,
-    /// As [`CheckpointGuard::unheld`](crate::CheckpointGuard::unheld).
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub unheld: Option<[(OpId, WriteFloor); 2]>,
+    #[serde(default)]
+    pub stretches: Stretches,
     #[serde(rename = "vouched")] // Its stored name.
     pub confirmed_incarnation: Option<u64>,
     /// The checkpoint that carried the last [`Event::ConfirmIncarnation`].
@@ -113,15 +114,13 @@ impl Timeline {
             return false;
         }
         (self.published, self.published_ms) = (batch.last_id(), batch.time_ms);
-        let (mut concerns_all, was_held) = (false, self.holds.is_some());
+        let (mut concerns_all, earlier_holds) = (false, self.holds.clone());
         for event in std::mem::take(&mut self.unpublished_events) {
-            if matches!(event, Event::Activate(_))
-                || matches!(event, Event::ConfirmIncarnation { lost_before, .. } if lost_before > self.lost_before)
-            {
-                self.unheld = None;
-            }
             match event {
                 Event::Activate(catalog) => {
+                    if let Some(replaced) = self.catalog.take().filter(|it| **it != catalog) {
+                        self.stretches.note_replaced(replaced);
+                    }
                     self.catalog = Some(Arc::new(catalog));
                     concerns_all = true;
                 }
@@ -129,7 +128,10 @@ impl Timeline {
                     concerns_all |= self.holds.as_ref().is_some_and(|earlier| !earlier.0.is_subset(&holds.0));
                     self.holds = (!holds.is_empty()).then(|| Arc::new(holds));
                 }
-                Event::DropBuckets { prefix } => self.dropped.push(prefix),
+                Event::DropBuckets { prefix } => {
+                    self.stretches.note_dropped(&prefix);
+                    self.dropped.push(prefix);
+                }
                 Event::ConfirmIncarnation { incarnation, lost_before } => {
                     (self.confirmed_incarnation, self.confirmed_at) = (Some(incarnation), self.published);
                     self.lost_before = self.lost_before.max(lost_before);
@@ -138,10 +140,9 @@ impl Timeline {
                 Event::Revoke(_) => {}
             }
         }
-        if self.holds.is_none() {
-            let last = (self.published, self.write_floor);
-            self.unheld = Some([self.unheld.filter(|_| !was_held).map_or(last, |[first, _]| first), last]);
-        }
+        let (checkpoint, none) = ((self.published, self.write_floor), Holds::default());
+        let holds = self.holds.as_deref().unwrap_or(&none);
+        self.stretches.note_checkpoint(checkpoint, holds, self.holds != earlier_holds);
         concerns_all
     }
 

@@ -21,6 +21,7 @@ use crate::maintenance::Bell;
 use crate::memtable::{Memtable, WARMED_TOGETHER};
 use crate::placement::Readings;
 use crate::read::Prefetched;
+use crate::stretches::EarlierCheckpoint;
 use crate::timeline::Timeline;
 use crate::version::{Version, heads_of};
 
@@ -383,9 +384,11 @@ impl CheckpointGuard<'_> {
         self.0.timeline.holds.as_ref()
     }
 
-    /// The first and last of the latest run of checkpoints that held nothing, unless a deploy or a loss has come since.
-    pub fn unheld(&self) -> Option<[(OpId, WriteFloor); 2]> {
-        self.0.timeline.unheld
+    /// The checkpoints that a held tablet may have if it last heard of `claimed`, the latest first. It is not told of those
+    /// that bring it no news. One whose config is no longer known is left out.
+    pub fn checkpoints_from(&self, claimed: OpId) -> Vec<EarlierCheckpoint> {
+        let catalog = self.catalog().filter(|_| claimed > OpId::ZERO);
+        catalog.map_or_else(Vec::new, |it| self.0.timeline.stretches.checkpoints_from(claimed, it))
     }
 
     /// Whether this history has published the id. One that was lost may have published it too.

@@ -102,6 +102,8 @@ pub(crate) struct Buckets {
     /// For the names and references of the granted buckets.
     granted_bytes: usize,
     wants_live_rows: bool,
+    /// Whether the heads are [earlier ones](Buckets::set_heads) that do not tell their live rows.
+    has_outlines: bool,
     /// Whether lines may leave out what the client does not read, or assumes.
     pub is_terse: bool,
 }
@@ -118,11 +120,13 @@ impl Buckets {
             prefetched: Prefetched::default(),
             granted_bytes: 0,
             wants_live_rows,
+            has_outlines: false,
             is_terse,
         }
     }
 
     pub fn refresh(&mut self, snapshot: &CheckpointGuard, changes: ChangedBuckets) {
+        self.has_outlines = false;
         for (at, _) in self.bits.iter().enumerate().filter(|(_, bit)| changes.has(**bit)) {
             if self.all[at].watched.refresh(snapshot, changes) {
                 self.all[at].is_changed = true;
@@ -362,7 +366,8 @@ impl Buckets {
     }
 
     /// Puts buckets back to an earlier checkpoint. The next refresh must then be of them all.
-    pub fn set_heads(&mut self, heads: &BTreeMap<String, Head>) {
+    pub fn set_heads(&mut self, heads: &BTreeMap<String, Head>, has_outlines: bool) {
+        self.has_outlines = has_outlines;
         for Bucket { watched, is_changed, .. } in &mut self.all {
             if let Some(head) = heads.get(&*watched.name()) {
                 (watched.head, *is_changed) = (*head, true);
@@ -422,8 +427,7 @@ impl Buckets {
             count: head.fresh_op_count(),
             priority: Some(*priority).filter(|&priority| !self.is_terse || priority != DEFAULT_PRIORITY),
             subscriptions: &self.reasons[*reasons as usize],
-            live: self
-                .wants_live_rows
+            live: (self.wants_live_rows && !self.has_outlines)
                 .then_some(LiveRows { rows: head.live_rows.into(), digest: head.digest }),
         }
     }

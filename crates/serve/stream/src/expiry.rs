@@ -16,8 +16,10 @@ use crate::{Error, Hub};
 
 pub(crate) struct Expiry<'a> {
     pub hub: &'a Hub,
-    /// The tablet's. Nothing that it reads was held there.
+    /// One that the tablet may have.
     pub checkpoint: OpId,
+    /// The definitions whose buckets mean nothing there.
+    pub unreadable: &'a Holds,
     /// By that checkpoint's config.
     pub grants: &'a Grants,
     pub positions: BTreeMap<String, TabletPosition>,
@@ -37,6 +39,8 @@ pub(crate) struct Past {
     lookups: BTreeMap<(OpId, String), Vec<String>>,
     heads: BTreeMap<(OpId, String), Option<Head>>,
     pub bytes: usize,
+    /// Whether some head's rows were gone, so that only its last op and checksum are right.
+    pub has_outlines: bool,
 }
 
 impl Past {
@@ -45,7 +49,10 @@ impl Past {
             Entry::Occupied(known) => Ok(*known.get()),
             Entry::Vacant(unknown) => {
                 self.bytes += name.len() + size_of::<(OpId, String, Option<Head>)>();
-                Ok(*unknown.insert(view.head_at(hub.store(), &BucketKey::new(name), at)?))
+                let (store, key) = (hub.store(), BucketKey::new(name));
+                let head = view.head_at(store, &key, at)?;
+                self.has_outlines |= head.is_none();
+                Ok(*unknown.insert(if head.is_some() { head } else { view.outline_at(store, &key, at)? }))
             }
         }
     }
@@ -69,7 +76,7 @@ pub(crate) type Kept = (Vec<Bucket>, BTreeMap<String, Head>);
 type Granted = BTreeMap<String, Bucket>;
 
 impl Expiry<'_> {
-    /// `None` if no grant has ended, if the tablet lacks some of the checkpoint, or if compaction has passed that.
+    /// `None` if no grant has ended, if the tablet lacks some of the checkpoint, or if that can no longer be read.
     pub fn kept(&mut self) -> Result<Option<Kept>, Error> {
         let Some(mut granted) = self.granted_then()? else { return Ok(None) };
         for name in granted.keys().filter(|_| self.until.is_some()) {
@@ -96,7 +103,7 @@ impl Expiry<'_> {
         let uncommon = ended.iter().filter(|name| rules.common_buckets([**name]).is_empty());
         granted.extend(uncommon.filter_map(|name| newest.remove_entry(*name)));
         ended.retain(|name| !granted.contains_key(*name));
-        if ended.is_empty() {
+        if ended.is_empty() || granted.keys().any(|name| self.unreadable.covers(name)) {
             return Ok(None);
         }
 
@@ -104,10 +111,10 @@ impl Expiry<'_> {
         for name in granted.keys() {
             let position = positions.get(name).unwrap_or(&TabletPosition::EMPTY);
             let is_at = |head: &Head| position.has(head) && position.op() <= self.checkpoint;
+            let is_sendable = spares.binary_search(name).is_ok()
+                && self.view.head_at(self.hub.store(), &BucketKey::new(&**name), self.checkpoint)?.is_some();
             match self.past.head(self.hub, self.view, self.checkpoint, name)? {
-                Some(head) if is_at(&head) || spares.binary_search(name).is_ok() => {
-                    heads.insert(name.clone(), head)
-                }
+                Some(head) if is_at(&head) || is_sendable => heads.insert(name.clone(), head),
                 _ => return Ok(None),
             };
         }
@@ -115,12 +122,14 @@ impl Expiry<'_> {
     }
 
     fn granted_then(&mut self) -> Result<Option<Granted>, Error> {
-        let (Self { hub, view, checkpoint, grants, past, .. }, mut is_read) = (&mut *self, Ok(true));
+        let (Self { hub, view, checkpoint, unreadable, grants, past, .. }, mut is_read) =
+            (&mut *self, Ok(true));
         let reached = grants.querier().reach(&grants.rules().plan, hub.limits, |definition, key, visit| {
             if matches!(is_read, Ok(true)) {
                 let rows = past.rows(hub, view, *checkpoint, grants.rules().bucket_name(definition, key));
                 rows.iter().flatten().copied().flatten().for_each(|row| visit(row));
-                is_read = rows.map(|it| it.is_some());
+                is_read =
+                    rows.map(|it| it.is_some() && !unreadable.covers(grants.rules().prefix(definition)));
             }
         });
         Ok(if is_read? { Some(self.by_name(reached?)) } else { None })

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use bucketsync_model::{OpId, WriteFloor, write_checkpoint_bucket};
+use bucketsync_model::{Holds, OpId, WriteFloor, write_checkpoint_bucket};
 use bucketsync_rules::JsonObject;
 use bucketsync_store::{BucketKey, ChangedBuckets, Follower, Head, prefetch};
 use bucketsync_wire::{Body, Mark, StreamRequest};
@@ -463,27 +463,27 @@ impl Session {
     /// grants and write checkpoint.
     fn end_timed_grants(&mut self) -> Result<Option<(Grants, Option<u64>)>, Error> {
         let Self { following, buckets, hold: Some(hold), .. } = self else { return Ok(None) };
-        let (hub, claimed) = (&*following.hub, self.bookmark.claimed);
+        let (hub, is_returning) = (&*following.hub, self.announced.is_none());
         let snapshot = hub.store().snapshot();
-        let is_current = snapshot.catalog().is_some_and(|it| Arc::ptr_eq(it, self.grants.catalog()));
-        let unheld =
-            snapshot.unheld().filter(|[_, last]| is_current && OpId::ZERO < claimed && claimed <= last.0);
+        let earlier =
+            if is_returning { snapshot.checkpoints_from(self.bookmark.claimed) } else { Vec::new() };
         let (view, holds) = (&snapshot.view(), &snapshot.holds().cloned().unwrap_or_default());
         drop(snapshot);
         hold.expires_at = None;
-        // A checkpoint that only moves the end of a grant is not announced, so a returning tablet may be past its claim.
-        let candidates = match (self.announced, unheld) {
-            (Some((announced, _)), _) => vec![(announced, WriteFloor::default())],
-            (None, Some([(first, floor), last])) => vec![last, (claimed.max(first), floor)],
-            (None, None) => return Ok(None),
-        };
-        let (grants, mut found) = (self.grants.under(self.announced_rules.clone())?, None);
-        for (checkpoint, floor) in candidates {
-            let (positions, is_returning, until) =
-                (buckets.positions(), self.announced.is_none(), hold.expires_at);
+        let announced = self
+            .announced
+            .map(|(id, _)| (id, WriteFloor::default(), Holds::default(), self.announced_rules.clone()));
+        let earlier = earlier.into_iter().filter_map(|it| {
+            Some((it.id, it.write_floor, it.unreadable, Some(hub.rules.of(&it.catalog).ok()?)))
+        });
+        let mut found = None;
+        for (checkpoint, floor, unreadable, rules) in announced.into_iter().chain(earlier) {
+            let (grants, positions, until) =
+                (self.grants.under(rules.clone())?, buckets.positions(), hold.expires_at);
             let mut expiry = Expiry {
                 hub,
                 checkpoint,
+                unreadable: &unreadable,
                 grants: &grants,
                 positions,
                 is_returning,
@@ -492,13 +492,14 @@ impl Session {
                 until,
                 past: &mut hold.past,
             };
-            found = expiry.kept()?.map(|kept| (checkpoint, floor, kept));
+            let kept = expiry.kept()?;
             hold.expires_at = expiry.until;
-            if found.is_some() {
+            if let Some(kept) = kept {
+                found = Some((checkpoint, floor, grants, rules, kept));
                 break;
             }
         }
-        let Some((checkpoint, floor, (kept, heads))) = found else { return Ok(None) };
+        let Some((checkpoint, floor, grants, rules, (kept, heads))) = found else { return Ok(None) };
         let carried = match self.announced {
             Some((_, carried)) => carried,
             None => self.write_record.carried_at(following, view, (checkpoint, floor))?,
@@ -507,7 +508,8 @@ impl Session {
         following.checkpoint = checkpoint;
         following.follower.pin(checkpoint);
         buckets.grant(kept, grants.rules(), following, view)?;
-        buckets.set_heads(&heads);
+        buckets.set_heads(&heads, hold.past.has_outlines);
+        self.announced_rules = rules;
         self.grants.invalidate();
         hold.served_config = Some(grants.catalog().version);
         (self.news, self.is_aimed) = (News::Everything, false);

@@ -126,13 +126,19 @@ struct LeftBehind {
     reader: Option<(Weak<Follower>, OpId)>,
     /// Otherwise the ops that superseded it were unpublished at this checkpoint.
     sealed: OpId,
+    /// Or they were lookups' rows, which lay before these holds.
+    before_holds: Vec<OpId>,
 }
 
 impl LeftBehind {
     fn garbage(&self, version: &Version) -> u64 {
         let still_holds = match &self.reader {
             Some((reader, target)) => reader.upgrade().is_some_and(|reader| reader.target() == *target),
-            None => version.sealed() == self.sealed,
+            None => {
+                version.sealed() == self.sealed
+                    || !self.before_holds.is_empty()
+                        && self.before_holds == version.timeline.stretches.before_holds()
+            }
         };
         if still_holds { self.garbage } else { 0 }
     }
@@ -282,7 +288,8 @@ impl Compactor {
         }
         let Merging { lane, policy, last_reader: reader, has_left_garbage, .. } = merging;
         let garbage = if has_left_garbage { 0 } else { merging.garbage };
-        self.left_behind[lane] = LeftBehind { garbage, reader, sealed: policy.horizon };
+        let before_holds = parts.tree.version().timeline.stretches.before_holds();
+        self.left_behind[lane] = LeftBehind { garbage, reader, sealed: policy.horizon, before_holds };
         if let Some(sweep) = self.sweep.as_mut().filter(|sweep| sweep.next_lane == lane) {
             sweep.next_lane += usize::from(policy.effort != Effort::Upkeep && !has_left_garbage);
         }

@@ -7,13 +7,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bucketsync_model::{Era, OpId, WireId};
+use bucketsync_model::{Era, OpId, Row, WireId};
 use foldhash::HashMap;
 
 use super::Parts;
 use super::input::{Input, Need, Parsed, ParsedPage};
 use super::policy::{Effort, Policy};
 use super::proof::{Disproof, Proof};
+use crate::codec::BucketContext;
 use crate::disk::files::Urgency;
 use crate::disk::page::{Entry, Marker, Point, Weight};
 use crate::disk::page_builder::PageBuilder;
@@ -147,6 +148,13 @@ impl<'a> Rewriter<'a> {
         } else {
             Pins::NONE
         };
+        let mut before_holds = self.version.timeline.stretches.before_holds();
+        before_holds.retain(|it| *it < heads.newest.last_op);
+        if !before_holds.is_empty() && is_lookup(&input, &bucket, first, self.version)? {
+            pins.targets.extend(before_holds);
+            pins.targets.sort_unstable();
+            pins.targets.dedup();
+        }
         pins.targets.retain(|target| target.era() >= erased_before);
         pins.targets
             .retain(|target| records.iter().all(|record| record.header.horizons.has_rows_of(*target)));
@@ -190,6 +198,22 @@ impl<'a> Rewriter<'a> {
         input.visit(Need::All, |page| copy.page(page).map(|()| true))?;
         copy.finish(key, first.name(), Header { is_whole, heads, ..Header::default() })
     }
+}
+
+/// Whether its rows are of no table. Those stay as they were before a hold, since they tell when held tablets' grants end.
+fn is_lookup(input: &Input, bucket: &BucketKey, first: &BucketRecord, version: &Version) -> Result<bool> {
+    let mut bytes = Vec::new();
+    input.visit(Need::All, |page| {
+        if let Some(entry) = page.entries.first() {
+            let context = BucketContext::of(bucket.name());
+            version
+                .dictionary
+                .unpack(page.row(0), entry.row_len as usize, context, &mut bytes)
+                .at(first.file.path())?;
+        }
+        Ok::<_, Error>(page.entries.is_empty())
+    })?;
+    Ok(Row::decode(&bytes).is_ok_and(|row| row.object_type.is_empty()))
 }
 
 /// The first pass. It puts the victims in order, completes `strip`, and returns the last op that superseded one.

@@ -43,6 +43,13 @@ impl View {
         store.past_heads.0.get_or_insert_with(&cached_as, add_up).map(Some)
     }
 
+    /// The newest head, with the last op and the checksum that it had then. Those last until they are folded.
+    pub fn outline_at(&self, store: &Store, key: &BucketKey, past: OpId) -> Result<Option<Head>> {
+        let (newest, nothing) = (self.head(store, key)?, Prefetched::default());
+        let point = BucketLog::whole(&self.layers, key, &nothing).and_then(|log| log.point_at(past, newest));
+        Ok(store.note(point)?.map(|point| Head { last_op: point.id, checksum: point.sum, ..newest }))
+    }
+
     /// Visits the rows that were live then. Returns false if compaction has passed that checkpoint.
     pub fn rows_at(
         &self,

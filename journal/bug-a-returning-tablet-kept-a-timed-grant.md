@@ -1,0 +1,35 @@
+# A tablet that returned in a hold kept a timed grant
+
+A model found it, in a test of [the change that made held tablets wait](held-tablets-wait.md). Release 0.4.0 did not have it.
+
+## How it showed
+
+A tablet connected during a hold, after a deploy, a compaction or an earlier hold. It still had the rows of a pass 27 s after that had ended, when the test gave up.
+
+## Cause
+
+A grant is ended at the checkpoint that the tablet has. That takes the config, the lookups and the checksums of that checkpoint. The store knew only the latest run of
+checkpoints with no hold, and forgot it at a deploy or a loss. And a checksum counted as lost as soon as compaction had stripped one row.
+
+## Fix
+
+| What is needed | Where it now comes from |
+| --- | --- |
+| The config, and what was held | The store keeps the last 64 changes of holds, and three earlier configs. A loss forgets none, since the bookmark already tells whether the tablet's checkpoint is ours. |
+| The lookups | Compaction keeps them as they were before each hold that lasts, for up to four holds. `erase` does not. |
+| The checksums | The markers of stripped rows have them. The count and digest of live rows are left out of that one checkpoint. |
+
+| Other design | Why not |
+| --- | --- |
+| Go by the newest lookups | They cannot tell a grant that ran out from one that a commit replaced, so a tablet would show half of that commit. |
+| Keep every bucket as it was before the hold, as 0.4.0 did | It keeps deleted rows for as long as the hold lasts, and does nothing for a tablet that was behind. |
+
+## What is left
+
+The grant stays until the hold ends if the tablet's checkpoint cannot be read: it was lost, its buckets were folded or dropped, or the tablet had missed a change
+to its lookups that was compacted before the hold. No checkpoint that it would accept can then be made, short of emptying it.
+
+## Tests
+
+`a_tablet_that_returns_in_a_hold_after_a_deploy_loses_its_timed_grant` was the known issue's test. Two beside it have a compaction and a second hold.
+`the_end_of_a_held_grant_takes_no_write_checkpoint_back_and_releases_no_write_that_it_lacks` covers the number that comes with it.
