@@ -220,6 +220,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [Disasters in the simulation and the checker](simulating-disasters.md) | Current |
 | [Which tests of disasters could fail](tests-of-disasters-that-could-not-fail.md) | Current |
 | [The promises of 0.4.0, and how each was checked](promises-of-0-4-0.md) | Current |
+| [Second readings of changed tests](second-readings.md) | Current |
 
 ## Words
 

@@ -1,0 +1,47 @@
+# Second readings of changed tests
+
+A test that is changed after a failure must stay as strict, and may excuse only a delay or a refusal. These changes had had no such check.
+A model that did not write them read each diff and the code around it, at a0bb0a82. It ran nothing, so each verdict rests on reading alone.
+
+## Looser
+
+| Test | Why | Mend |
+| --- | --- | --- |
+| `random_migrations` (f9c23c74) | While a name does not resolve, the definition may be held or not. If it is not, it may show the rows from before the rename. So a table that silently stops syncing passes, and so does an endless hold. Before, it had to end held. | An unheld definition must end with followed rows. Count the renames that were followed, and set a floor. |
+| The oracle on Postgres (483eecc1) | `é` left the values of every text column, because `lower` and `upper` differ from Postgres's under the collation `C`. That difference can give out rows. No accent is drawn for any other collation either. | Draw accents under ICU, and show the difference under `C` by a test that is expected to fail. |
+| The oracle on MySQL: `grants_by_text` | It is meant for an equality of text. But it excuses missing rows in any filter that names a text column and has an even number of kinds of negation, even `length(text_bin) > 1` or `text_ai IS NULL`. | Excuse only a comparison by equality or `LIKE`, and none of lengths. |
+| The oracle's `is_reported` (483eecc1) | Any warning excuses every missing row, and that now includes the compiler's, which are about the query's form. One row that cannot be evaluated excuses all the others. Extra rows are never excused. | Leave out the compiler's warnings. In a query of one table, excuse only the rows that failed. |
+| `a_tablet_that_waited_for_a_lost_peer_is_no_failure_of_the_replica` (41502b12) | The new order drops no assertion. But a starved replica can end the stream 2 s before the read fails, so the error never reaches the code that would log it. | Test that the error of an unfilled store becomes `NotReady`. |
+| `a_copy_that_outlasts_the_log_is_taken_only_once` (89a74c69) | Its assertions are the same, but it turns fills off. So it no longer covers how a replica takes a large copy. | Add the same case for a fill. |
+| `a_denial_whose_table_is_out_of_reach_lets_no_row_through` (138504fc) | The drop tests the hold as strictly. But a renamed column of a denial is now followed, and none of the new tests of renames has a denial. | Add that rename, and demand the same rows with no hold. |
+| `compaction.test.ts`, the download that is cut (9c352aca) | `downloadPiece` also returns if the device has synced, so nothing shows that the second fold comes in mid-download. The time limit rose from 180 to 600 s, though each piece has 60 s and there are at most 60. | Demand after both pieces that no device shows a row. |
+| Peers of release 0.1 (1c5a64ca) | To refuse them is allowed, so their test could go. But no test of that refusal was found. | Add one. |
+| The previous release's program, and a really full disk | Neither test is ignored for failing, but `scripts/test` runs neither. Fixtures and simulated disks do not cover a cluster of two releases. | Build the previous release in a stage of `scripts/test`. |
+
+## As strict
+
+| Test | Why |
+| --- | --- |
+| `a_record_that_is_changed_cut_repeated_or_out_of_order_yields_nothing` (82515ec4) | It allows more for three bytes of the header, in TLS 1.3 alone, but only the very text that was sent, followed by an error. No altered text passes. |
+| The triggers of the fault tests (6316e7f9) | Each adds a wait or a round, and no floor is lowered. The test of the first copy tries five times, but judges every run, and repeats only if its kill came too late. |
+| The checker's rules for holds (f58cfa0f) | Both excuses were narrowed, and a planted bug guards one. The excuse for holds has since been deleted. |
+| Two races (309691c4) | One waits for a learner to rejoin, and still demands an exact count of rows. The other gives each build its own folder. |
+| Two moved tests of upgrades (11f9c339) | The test of files keeps its three assertions. That of lagging columns now also demands the repair, and that a second upgrade changes nothing. |
+| The grown load's wait (7070bca8) | It comes before the measurement and is still bounded. A verdict now follows each job. |
+| A denial by a wildcard (d20f99a5) | A leak became a refusal, which is demanded in four forms. A wildcard elsewhere in the query must still compile. |
+| `a_cold_start_in_doubt_serves_all_but_the_definition_that_is_held` (dee81c07) | It demands bookmarks and the same names, where it demanded new names. Its checks of leaks, the hold and the rows are unchanged. |
+| `snapshot-forms.test.ts` (9634f9ee) | The count of buckets is still exact, with the bookmark. Both forms must still have equal contents. |
+| `bookmark.test.ts` and `pieces.ts` (2488a28e, 7b6106b4, 9c352aca) | Every assertion stays, and each piece must now move the stored position. It no longer cuts a device that has stored nothing, which has no progress to keep. |
+| The simulation's judge (63c62143) | A barrier may lack an archived entry only if it began earlier, is on that entry's chain, and has all that was seen before it. The demand then stands, and a unit test breaks each condition. The change was first reported as 3744bd48, which is not in this history. |
+| The oracle on MySQL: `json_extract` (4573cb6e) | It allows one more answer, but that must be exactly MySQL's own for the query as written, and have no extra row. |
+| The oracle on MongoDB | It excuses missing documents only where values of mixed types are ordered. It shares `is_reported`. |
+| MongoDB's collations (1a87cbcd) | Six collations and seven words replace one of each. A denial must give the source's documents, or be refused where that is listed. Only the check that a denial by `lower(…)` is accepted has gone. |
+| MySQL's `validate` (e2fbbdd3, db38fe13) | A warning gave way to right rows. A denial that cannot be followed must fail and name its fix, and `each_collation_hides…` compares the accepted ones with MySQL. |
+| `an_inequality_hides_every_spelling…` | It compares a tablet's rows with MySQL's, copied and streamed, where only a warning was demanded. |
+| `a_renamed_table_keeps_its_rows_and_a_dropped_one_does_not_on_mysql` (250b9165) | A hold is a delay. After it the rows must be the source's, by an exact count of ops. It has no fresh tablet during the hold, which would be worth adding. |
+| Postgres's `crashes.rs` | Two cases have no detach pending, since one crash during a detach now costs the slot on purpose. That costs a repair and no rows. The rule of three crashes keeps a test, and a real Postgres must now crash just once. |
+| Other holds by a drop or a move (138504fc, f9c23c74) | Each keeps its assertions. Renames of a table, an id, a filter's column and a mask's must now give the source's rows. A missing id is no longer tried with empty disks, and the standby's rollback now compares no rows, since its column returns empty. |
+| `known_issue_a_failover_to_a_standby_that_was_away…` (2a6b04c5) | It has the same case and assertion under a narrower name. A standby that keeps up has a test that must pass. |
+| `known_issue_a_number_of_which_a_loss…` (ba3eb056), `known_issue_a_tablet_ahead_of_the_archive…` (3e8c2d8f) | What was fixed has tests that must pass, and what is left still demands the full promise. |
+| `known_issue_a_backup_younger_than_the_marks…` (b4848d2c) | It has the same assertion. An emptied disk and a backup of 3 s have a test that must pass. |
+| `known_issue_a_revocation_waits_for_the_end_of_a_hold` (1191146f) | One test replaces four, because the issue grew: a plain revocation now waits in any hold. It demands the revocation, and excuses nothing. |
