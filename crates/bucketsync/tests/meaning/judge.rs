@@ -80,9 +80,13 @@ impl Copied {
         }
         let rows = |definition, key: &str| buckets.get(&(definition, key.to_owned())).into_iter().flatten();
         let querier = plan.querier(json!({"sub": "ann"}).as_object().unwrap(), None, true, &[]);
-        let granted = querier.resolve(&plan, Limits::default(), |definition, key, visit| {
-            rows(definition, key).for_each(|(_, data)| visit(data));
-        });
+        let granted = querier.resolve(
+            &plan,
+            Limits { buckets: 1 << 20, lookup_results: 1 << 20 },
+            |definition, key, visit| {
+                rows(definition, key).for_each(|(_, data)| visit(data));
+            },
+        );
         let granted = granted.unwrap();
         let shown = granted
             .iter()

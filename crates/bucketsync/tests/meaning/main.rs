@@ -3,6 +3,7 @@
 //!
 //! `MEANING_SEED` draws other conditions, and `MEANING_DRAWS` says how many.
 
+mod collations;
 mod draw;
 mod judge;
 mod mongodb;

@@ -41,12 +41,12 @@ fn kinds() -> Vec<(&'static str, Vec<Bson>)> {
     ]
 }
 
-async fn ask(collection: &Collection<Document>, filter: Document) -> Option<Ids> {
+pub async fn ask(collection: &Collection<Document>, filter: Document) -> Option<Ids> {
     let found: Vec<_> = collection.find(filter).await.ok()?.try_collect().await.ok()?;
     Some(found.iter().map(|it| it.get_i32("_id").unwrap().to_string()).collect())
 }
 
-async fn copy(server: &MongoDb) -> Copied {
+pub async fn copy(server: &MongoDb) -> Copied {
     Copied::from(bucketsync_mongodb::MongoDb(ConnectOptions::new(&server.url(), None, None, None).unwrap()))
         .await
 }

@@ -63,7 +63,11 @@ const SPELLINGS: [(&str, &str); 5] = [
     (" IS NOT DISTINCT FROM ", " <=> "),
 ];
 
-fn ask(mysql: &MySql, query: &str) -> Option<Ids> {
+pub async fn copy(mysql: &MySql) -> Copied {
+    Copied::from(bucketsync_mysql::MySql::new(ConnectOptions::from_uri(&mysql.sync_url()).unwrap().0)).await
+}
+
+pub fn ask(mysql: &MySql, query: &str) -> Option<Ids> {
     let query = SPELLINGS.iter().fold(query.to_owned(), |query, (ours, theirs)| query.replace(ours, theirs));
     let rows = mysql.sql(&format!("SET NAMES utf8mb4, sql_mode = 'PIPES_AS_CONCAT'; {query}")).ok()?;
     let shown = rows.lines().filter(|row| !row.ends_with("hidden"));
@@ -75,9 +79,7 @@ fn ask(mysql: &MySql, query: &str) -> Option<Ids> {
 async fn a_query_gives_the_rows_that_the_source_gives_or_is_refused_on_mysql() {
     let (mysql, mut draw, mut tally) = (MySql::start().unwrap(), Draw::new(FAMILIES), Tally::default());
     mysql.sql(&format!("SET NAMES utf8mb4, sql_mode = ''; {}", draw.table())).unwrap();
-    let copied =
-        Copied::from(bucketsync_mysql::MySql::new(ConnectOptions::from_uri(&mysql.sync_url()).unwrap().0))
-            .await;
+    let copied = copy(&mysql).await;
 
     let ids = ["serial", "CAST(serial AS text)", "wide"]
         .map(|it| format!("SELECT {it} AS id FROM t WHERE {it} IS NOT NULL"));
@@ -132,9 +134,7 @@ async fn each_collation_hides_what_it_hides_in_the_source_on_mysql() {
             "SET NAMES utf8mb4; CREATE TABLE t (id int PRIMARY KEY, {columns}); INSERT INTO t VALUES {rows}"
         ))
         .unwrap();
-    let copied =
-        Copied::from(bucketsync_mysql::MySql::new(ConnectOptions::from_uri(&mysql.sync_url()).unwrap().0))
-            .await;
+    let copied = copy(&mysql).await;
 
     let mut tally = Tally::default();
     for ((nth, collation), (id, word)) in
@@ -180,9 +180,7 @@ async fn codes_that_are_one_character_in_unicode_stay_apart_on_mysql() {
         INSERT INTO t VALUES (_cp932 X'61FBFC', 1), (_cp932 X'61EEE0', 2)",
         )
         .unwrap();
-    let copied =
-        Copied::from(bucketsync_mysql::MySql::new(ConnectOptions::from_uri(&mysql.sync_url()).unwrap().0))
-            .await;
+    let copied = copy(&mysql).await;
     let ids = copied.serve("SELECT id FROM t").unwrap().ids;
     assert!(ids.len() == 2 && ids.contains("a髙"), "{ids:?}");
     for n in [1, 2] {

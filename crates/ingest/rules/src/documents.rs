@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use bucketsync_model::Value;
 
-use crate::expr::{ABSENT, Expr, Function, is_true};
+use crate::expr::{ABSENT, Expr, Function, Stake, is_true};
 use crate::masks::{is_condition, kind_of};
 use crate::plan::{Route, Slot, Step};
 use crate::selection::{Field, Member, Selection, Shape};
@@ -248,43 +248,67 @@ fn check_names(selection: &Selection, config: &str) -> Vec<Diagnostic> {
     folded.chain(no_id).collect()
 }
 
-/// Whether a route compares a result of this lookup in another way than as a key.
-fn tests_a_result(route: &Route, lookup: usize) -> bool {
+/// Whether a route would give more for want of the collation of this lookup's results. Only a denial's keys and its list heed one.
+fn tests_a_result(route: &Route, lookup: usize, stake: Stake) -> bool {
     let is_result = |slot: &Slot| matches!(*slot, Slot::Produced { step, .. } if matches!(route.steps[step], Step::Lookup { definition, .. } if definition == lookup));
     route.steps.iter().any(|step| match step {
-        Step::Require(tests) => tests.iter().any(|it| !it.reads_clock() && it.any_leaf(is_result)),
-        Step::Unless(denials) => denials.iter().any(|it| tests_a_result(&it.route, lookup)),
-        Step::Tree(tree) => tree.seeds.iter().chain(&tree.rounds).any(|it| tests_a_result(it, lookup)),
+        Step::Require(tests) => tests.iter().any(|it| may_miss_a_spelling(it, stake, &is_result)),
+        Step::Unless(denials) => denials.iter().any(|it| {
+            // A denial by a claim has no table whose collation it could follow.
+            it.route.lookups().is_empty()
+                && it.probe.iter().any(|it| may_be_text(it) && it.any_leaf(is_result))
+                || tests_a_result(&it.route, lookup, Stake::Either)
+        }),
+        Step::Tree(tree) => tree.seeds.iter().chain(&tree.rounds).any(|it| tests_a_result(it, lookup, stake)),
         Step::Each(_) | Step::Lookup { .. } => false,
     })
 }
 
+fn may_miss_a_spelling(test: &Expr<Slot>, stake: Stake, is_result: &impl Fn(&Slot) -> bool) -> bool {
+    use Function as F;
+    let Expr::Call(function, sides) = test else { return false };
+    let is_at_stake = match function {
+        F::Equal | F::Is | F::InList | F::InJson | F::Overlaps | F::Like => stake != Stake::True,
+        F::NotEqual => stake != Stake::False,
+        _ => *function == F::Nullif,
+    };
+    is_at_stake
+        && !test.reads_clock()
+        && test.any_leaf(is_result)
+        && may_be_text(&sides[0])
+        && sides[1..].iter().any(may_be_text)
+        || sides
+            .iter()
+            .enumerate()
+            .any(|(nth, it)| may_miss_a_spelling(it, stake.of_argument(*function, sides, nth), is_result))
+}
+
+fn may_be_text<Leaf>(value: &Expr<Leaf>) -> bool {
+    use Function as F;
+    !matches!(value, Expr::Call(F::Hex | F::CastInteger | F::CastNumeric | F::Is, _))
+        && value.as_literal().is_none_or(|it| matches!(it, Value::Text(_)))
+}
+
 impl Plan {
-    /// Refuses a denial that would miss what its collection's collation takes for the same text.
+    /// Refuses a denial or a `!=` that would miss what a lookup's collection takes for the same text.
     fn check_collation(
         &self,
         definition: usize,
         selection: &Selection,
         tables: &[SourceTable],
     ) -> Option<Diagnostic> {
-        let own =
-            tables.iter().filter(|it| selection.denies && selection.table.matches(&it.schema, &it.name));
+        let own = tables.iter().filter(|it| selection.table.matches(&it.schema, &it.name));
         let folding = own.flat_map(|it| &it.columns).find_map(|it| match it.nuance {
             Nuance::Collated(it) if it.folding != Folding::None => Some(it.folding),
             _ => None,
         })?;
         let mut grants = self.streams.values().flat_map(|it| &it.grants);
-        let may_be_text = |it: &Expr<Field>| {
-            !matches!(
-                it,
-                Expr::Call(Function::Hex | Function::CastInteger | Function::CastNumeric | Function::Is, _)
-            )
-        };
-        let misses = !folding.can_be_looked_up() || grants.any(|it| tests_a_result(&it.route, definition));
+        let misses = selection.denies && !folding.can_be_looked_up()
+            || grants.any(|it| tests_a_result(&it.route, definition, Stake::True));
         (misses && selection.keys.iter().chain(selection.results()).any(may_be_text)).then(|| Diagnostic {
             severity: Severity::Error,
-            message: "this denial would miss text that the collection's collation takes for equal".into(),
-            fix: "tie it only by `=`, and keep it in a collection with no collation or with the locale `en`; to compare bytes, put both sides in `hex(…)`".into(),
+            message: "this would miss text that the collection's collation takes for equal".into(),
+            fix: "write a denial that is tied only by `=`, and keep it in a collection with no collation or with the locale `en`; to compare bytes, put both sides in `hex(…)`".into(),
             place: selection.table.place.clone(),
         })
     }

@@ -5,12 +5,12 @@
 //! | 0 | Its document lacks a field, so a NULL among its results may stand for anything |
 //! | A digit for each result and key, and then the keys | A denial reads it, and those values have collations |
 //!
-//! The second kind of row is filed under its key, and also under that one's [loose] spelling. A denial looks under both.
+//! The second kind of row is filed under its key, and also under that one's [loose spellings](loose_keys). A denial looks under each.
 
 use bucketsync_model::Value;
 
 use crate::encode::{push_string, read_tuple};
-use crate::expr::{compare, json, loose};
+use crate::expr::{are_equal_by_default, as_in_older_tables, compare, json, loose};
 use crate::joins::{array, parts};
 use crate::{Collation, Folding};
 
@@ -26,11 +26,12 @@ pub enum Match {
 }
 
 /// The digit that stands for a collation.
-pub fn digit(Collation { folding, ignores_padding }: Collation) -> u8 {
+pub fn digit(Collation { folding, ignores_padding, .. }: Collation) -> u8 {
     let folding = match folding {
         Folding::None => b'0',
         Folding::Case => b'2',
         Folding::CaseAndAccents => b'4',
+        Folding::Tailored(it) if it.heeds_case => b'8',
         Folding::Tailored(_) => b'6',
     };
     folding + u8::from(ignores_padding)
@@ -54,36 +55,48 @@ pub fn has_key(notes: &[Value], key: &str) -> Option<Match> {
 
 /// The two must have the same loose spelling.
 pub fn matches(digits: &[u8], ours: &[Value], theirs: &[Value]) -> Match {
-    let each = digits.iter().zip(ours.iter().zip(theirs)).map(|(digit, pair)| {
-        let is_equal = match pair {
-            (Value::Text(a), Value::Text(b)) => {
-                let [a, b] = [a, b].map(|it| if digit & 1 == 1 { it.trim_end_matches(' ') } else { it });
-                match digit & !1 {
-                    b'0' => a == b,
-                    b'2' => Folding::Case.equates(a, b),
-                    b'4' => Folding::CaseAndAccents.equates(a, b),
-                    _ if a.eq_ignore_ascii_case(b) => true,
-                    _ if a.is_ascii()
-                        && b.is_ascii()
-                        && !a.chars().chain(b.chars()).any(char::is_control) =>
-                    {
-                        false
-                    }
-                    _ => return Match::Perhaps,
-                }
-            }
-            (a, b) => compare(a, b).is_some_and(|it| it.is_eq()),
-        };
-        if is_equal { Match::Yes } else { Match::No }
+    let each = digits.iter().zip(ours.iter().zip(theirs)).map(|(&digit, pair)| match pair {
+        (Value::Text(a), Value::Text(b)) => texts_match(digit, [a, b]),
+        (a, b) if compare(a, b).is_some_and(|it| it.is_eq()) => Match::Yes,
+        _ => Match::No,
     });
     each.min().unwrap_or(Match::Yes)
 }
 
-/// A key with each text in its loose spelling. `None` if that is the same key.
-pub fn loose_key(key: &str) -> Option<String> {
-    if !key.contains('"') {
-        return None;
+fn texts_match(digit: u8, texts: [&str; 2]) -> Match {
+    let [a, b] = texts.map(|it| if digit & 1 == 1 { it.trim_end_matches(' ') } else { it });
+    let is_plain = || a.bytes().chain(b.bytes()).all(|it| matches!(it, b' '..=b'~'));
+    match digit & !1 {
+        _ if a == b => Match::Yes,
+        b'0' => Match::No,
+        b'2' | b'4' | b'6' if a.eq_ignore_ascii_case(b) => Match::Yes,
+        _ if is_plain() => Match::No,
+        b'6' => Match::Perhaps,
+        digit => match are_equal_by_default(a, b, digit != b'4', digit == b'8') {
+            [false, false] => Match::No,
+            [true, true] if digit != b'8' => Match::Yes,
+            _ => Match::Perhaps,
+        },
     }
+}
+
+/// The key with each text in its loose spelling, and another such if MySQL's older collations read it otherwise. No one spelling
+/// would do: those have `𝐚` for `𝐛`, and the newer have it for `a`.
+pub fn loose_keys(key: &str) -> Vec<String> {
+    let older = String::from_iter(key.chars().filter_map(as_in_older_tables));
+    let mut keys = Vec::from_iter([key].into_iter().chain((older != key).then_some(&*older)).map(loose_key));
+    keys.dedup();
+    keys
+}
+
+/// Those that are not the key itself.
+pub fn other_keys(key: &str) -> Vec<String> {
+    let mut keys = if key.contains('"') { loose_keys(key) } else { Vec::new() };
+    keys.retain(|it| it != key);
+    keys
+}
+
+fn loose_key(key: &str) -> String {
     let spelt = Vec::from_iter(parts(key).into_iter().map(|part| {
         let (true, Ok(Value::Text(text))) = (part.starts_with('"'), json::to_value(part)) else {
             return part.to_owned();
@@ -92,5 +105,5 @@ pub fn loose_key(key: &str) -> Option<String> {
         push_string(&mut quoted, &loose(&text));
         quoted
     }));
-    Some(array(spelt.iter().map(String::as_str))).filter(|it| it != key)
+    array(spelt.iter().map(String::as_str))
 }

@@ -78,6 +78,20 @@ pub enum Nuance {
     UnlikeItsText,
     /// Text, or the text in a document, that is equal to some other text.
     Collated(Collation),
+    /// An array of such texts, which the source does not keep as JSON.
+    Set(Collation),
+}
+
+impl Nuance {
+    /// That of its text or its members, unless those are equal only if their bytes are.
+    pub(crate) fn collation(self) -> Option<Collation> {
+        let (Self::Collated(collation) | Self::Set(collation)) = self else { return None };
+        Some(collation).filter(|it| !it.is_exact())
+    }
+
+    pub(crate) fn is_unlike_its_text(self) -> bool {
+        matches!(self, Self::UnlikeItsText | Self::Set(_))
+    }
 }
 
 /// What an equality of text ignores.
@@ -85,6 +99,14 @@ pub enum Nuance {
 pub struct Collation {
     pub folding: Folding,
     pub ignores_padding: bool,
+    /// Whether it leaves out the default table's rules for pairs, by which `и` and a breve are `й`.
+    pub is_by_letter: bool,
+}
+
+impl Collation {
+    pub(crate) fn is_exact(self) -> bool {
+        self.folding == Folding::None && !self.ignores_padding
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -97,6 +119,10 @@ pub enum Folding {
 }
 
 impl Folding {
+    pub(crate) fn ignores_case(self) -> bool {
+        !matches!(self, Self::None | Self::Tailored(crate::Tailoring { heeds_case: true, .. }))
+    }
+
     /// Whether a denial can find the rows whose text it takes for equal to another table's, or to a claim.
     pub(crate) fn can_be_looked_up(self) -> bool {
         !matches!(self, Self::Tailored(it) if !it.is_near_default)

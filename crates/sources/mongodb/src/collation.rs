@@ -27,6 +27,7 @@ pub fn folding(collation: &RawDocument) -> Folding {
             .fold(locale.into(), |locale: String, (theirs, ours)| locale.replace(theirs, ours)),
         strength: collation.get_i32("strength").unwrap_or(3),
         has_case_level: flag("caseLevel"),
+        sorts_capitals_first: collation.get_str("caseFirst").is_ok_and(|it| it == "upper"),
         is_numeric: flag("numericOrdering"),
         ignores_spaces,
         ignores_punctuation: !collation.get_str("maxVariable").is_ok_and(|it| it == "space"),
@@ -34,12 +35,13 @@ pub fn folding(collation: &RawDocument) -> Folding {
     let is_plain = !rules.is_numeric && !ignores_spaces;
     let is_default = is_plain && DEFAULT_LOCALES.contains(&locale);
     match rules.strength {
-        3.. if is_plain => Folding::None,
+        _ if locale == "simple" => Folding::None,
         1 if is_default && !rules.has_case_level => Folding::CaseAndAccents,
         2 if is_default && !rules.has_case_level => Folding::Case,
         _ => Tailoring::of_icu(
             &rules,
-            !rules.has_case_level && (is_default || is_plain && FINER_LOCALES.contains(&locale)),
+            is_plain && rules.strength >= 3
+                || !rules.has_case_level && (is_default || is_plain && FINER_LOCALES.contains(&locale)),
         )
         .map_or(Folding::CaseAndAccents, Folding::Tailored),
     }

@@ -26,7 +26,7 @@ impl RowDecoder for Decoder {
     }
 
     fn nuance(&self, _: usize) -> Nuance {
-        Nuance::Collated(Collation { folding: self.0, ignores_padding: false })
+        Nuance::Collated(Collation { folding: self.0, ..Collation::default() })
     }
 
     fn document<'a>(&self, bytes: &'a [u8], options: ValueOptions) -> std::result::Result<Value<'a>, String> {

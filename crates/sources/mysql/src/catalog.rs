@@ -305,8 +305,8 @@ async fn read(client: &mut Client, wanted: &Wanted) -> Result<BTreeMap<TableName
         }
         add_columns(&mut table, columns.remove(name).unwrap_or_default(), kind[0].text(3))?;
         for column in &table.columns {
-            if let Type::Text { charset, collation, .. } = &column.ty {
-                crate::collation::load(client, &charset.name, collation).await?;
+            if let Some(collation) = column.collation() {
+                crate::collation::load(client, collation).await?;
             }
         }
         let rows = |groups: &'_ BTreeMap<TableName, Vec<Row>>| groups.get(name).cloned().unwrap_or_default();
@@ -358,6 +358,8 @@ fn add_columns(table: &mut Definition, mut rows: Vec<Row>, user: &str) -> Result
         table.has_stored_columns |= row.text(9).contains("STORED");
         table.columns.push(Column {
             name: name.into(),
+            collation_of_labels: matches!(ty, Type::Enum { .. } | Type::Set { .. })
+                .then(|| row.text(5).into()),
             ty,
             type_name: type_name.into(),
             not_null: row.text(6) == "NO",

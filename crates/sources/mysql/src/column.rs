@@ -1,7 +1,6 @@
 //! A column's type, as the catalog gives it and as the binlog stores it.
 
-use bucketsync_source_api::{Collation, ColumnType, Folding, Nuance};
-use itertools::Itertools;
+use bucketsync_source_api::{ColumnType, Nuance};
 use serde::Serialize;
 
 use crate::value::{Charset, decimal_bytes};
@@ -98,22 +97,35 @@ pub struct Column {
     /// Whether the binlog may have [another value](crate::generated) than a copy.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub depends_on_session: bool,
+    #[serde(skip_serializing_if = "is_usual")]
+    pub collation_of_labels: Option<String>,
+}
+
+/// So that most tables keep their revisions.
+fn is_usual(collation: &Option<String>) -> bool {
+    collation.as_ref().is_none_or(|it| it == "utf8mb4_0900_ai_ci")
 }
 
 impl Column {
+    pub fn collation(&self) -> Option<&str> {
+        if let Type::Text { collation, .. } = &self.ty {
+            Some(collation)
+        } else {
+            self.collation_of_labels.as_deref()
+        }
+    }
+
     pub fn nuance(&self) -> Nuance {
+        let collation = || self.collation().map(crate::collation::named).unwrap_or_default();
         match &self.ty {
             Type::Integer { .. } => Nuance::DividesExactly,
             Type::Decimal { scale, .. } => Nuance::Scale((*scale).into()),
             Type::Year => Nuance::Scale(0),
             Type::Bit { .. } => Nuance::Bits,
-            Type::Json | Type::Set { .. } | Type::Geometry => Nuance::UnlikeItsText,
-            // Only a collation that heeds case allows labels that differ in nothing else.
-            Type::Enum { labels } if labels.iter().map(|it| it.to_lowercase()).all_unique() => {
-                Nuance::Collated(Collation { folding: Folding::Case, ignores_padding: false })
-            }
+            Type::Json | Type::Geometry => Nuance::UnlikeItsText,
+            Type::Set { .. } => Nuance::Set(collation()),
             Type::Date | Type::DateTime { .. } => Nuance::DigitDate { is_zero_null: self.not_null },
-            Type::Text { collation, .. } => Nuance::Collated(crate::collation::named(collation)),
+            Type::Text { .. } | Type::Enum { .. } => Nuance::Collated(collation()),
             _ => Nuance::None,
         }
     }

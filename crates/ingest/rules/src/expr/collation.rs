@@ -1,15 +1,19 @@
 //! Equality of text under a collation that ignores case, accents or more.
 
 use std::borrow::Cow;
-use std::collections::HashMap;
+use std::cmp::Ordering;
+use std::collections::{HashMap, HashSet};
 use std::sync::{LazyLock, OnceLock};
 
 use bucketsync_model::Value;
 use icu_collator::options::{AlternateHandling, CaseLevel, CollatorOptions, MaxVariable, Strength};
-use icu_collator::preferences::CollationNumericOrdering;
+use icu_collator::preferences::{CollationCaseFirst, CollationNumericOrdering};
 use icu_collator::{Collator, CollatorBorrowed, CollatorPreferences};
+use icu_normalizer::DecomposingNormalizerBorrowed;
 
-use crate::Folding;
+use super::{Failure, json, scalar};
+use crate::encode::push_key;
+use crate::{Collation, Folding};
 
 type SortKey = Box<dyn Fn(&str) -> Vec<u8> + Send + Sync>;
 
@@ -22,6 +26,7 @@ pub struct Tailoring {
     index: u16,
     /// Whether the texts that it takes for equal have one loose spelling, under which a denial can find them.
     pub is_near_default: bool,
+    pub heeds_case: bool,
 }
 
 /// A collation as ICU describes it.
@@ -31,15 +36,16 @@ pub struct IcuRules {
     pub locale: String,
     pub strength: i32,
     pub has_case_level: bool,
+    pub sorts_capitals_first: bool,
     pub is_numeric: bool,
     pub ignores_spaces: bool,
     pub ignores_punctuation: bool,
 }
 
 impl Tailoring {
-    pub fn named(name: &str, is_near_default: bool) -> Option<Self> {
+    pub fn named(name: &str, is_near_default: bool, heeds_case: bool) -> Option<Self> {
         let index = TAILORED.iter().map_while(OnceLock::get).position(|it| it.0 == name)?;
-        Some(Self { index: index as u16, is_near_default })
+        Some(Self { index: index as u16, is_near_default, heeds_case })
     }
 
     /// Equal texts, and no others, must have the same key. Returns false if there is no room.
@@ -53,6 +59,11 @@ impl Tailoring {
         let mut preferences =
             CollatorPreferences::from(rules.locale.parse::<icu_locale_core::Locale>().ok()?);
         preferences.numeric_ordering = rules.is_numeric.then_some(CollationNumericOrdering::True);
+        preferences.case_first = Some(if rules.sorts_capitals_first {
+            CollationCaseFirst::Upper
+        } else {
+            CollationCaseFirst::False
+        });
         let mut options = CollatorOptions::default();
         options.strength = Some(match rules.strength {
             1 => Strength::Primary,
@@ -71,24 +82,47 @@ impl Tailoring {
             Some(if rules.ignores_punctuation { MaxVariable::Punctuation } else { MaxVariable::Space });
         let (name, collator) = (format!("{rules:?}"), Collator::try_new(preferences, options).ok()?);
         Self::define(&name, move |text| sort_key(&collator, text));
-        Self::named(&name, is_near_default)
+        Self::named(&name, is_near_default, rules.strength >= 3)
     }
 }
 
-impl Folding {
+/// In a [code](Collation::code), these follow the number of the folding.
+const IGNORES_PADDING: i64 = 1;
+const BY_LETTER: i64 = 2;
+const FLAGS: u32 = 2;
+
+/// The numbers of the foldings that are not tailored.
+const PRIMARY: i64 = -1;
+const SECONDARY: i64 = -2;
+/// It ignores width and the like too, as some languages do that heed case.
+const SECONDARY_AND_CASE: i64 = -3;
+const BYTES: i64 = -4;
+
+impl Collation {
     /// What stands for it in an expression.
     pub(crate) fn code(self) -> i64 {
-        match self {
-            Self::None => -3,
-            Self::Case => -2,
-            Self::CaseAndAccents => -1,
-            Self::Tailored(it) => it.index.into(),
-        }
+        let folding = match self.folding {
+            Folding::None => BYTES,
+            Folding::Case => SECONDARY,
+            Folding::CaseAndAccents => PRIMARY,
+            Folding::Tailored(it) => it.index.into(),
+        };
+        (folding << FLAGS)
+            + i64::from(self.ignores_padding) * IGNORES_PADDING
+            + i64::from(self.is_by_letter) * BY_LETTER
     }
+}
 
-    pub(crate) fn equates(self, a: &str, b: &str) -> bool {
-        a == b || key_of(a, self.code()) == key_of(b, self.code())
-    }
+/// Whether Unicode's default table takes two texts for equal: as ICU reads it, and letter by letter.
+pub fn are_equal_by_default(a: &str, b: &str, heeds_accents: bool, heeds_case: bool) -> [bool; 2] {
+    let folding = if heeds_case {
+        SECONDARY_AND_CASE
+    } else if heeds_accents {
+        SECONDARY
+    } else {
+        PRIMARY
+    };
+    [0, BY_LETTER].map(|flag| (folding << FLAGS) + flag).map(|code| key_of(a, code) == key_of(b, code))
 }
 
 fn sort_key(collator: &CollatorBorrowed, text: &str) -> Vec<u8> {
@@ -97,55 +131,115 @@ fn sort_key(collator: &CollatorBorrowed, text: &str) -> Vec<u8> {
     key
 }
 
-fn key_of(text: &str, folding: i64) -> Vec<u8> {
-    static DEFAULTS: LazyLock<[CollatorBorrowed; 2]> = LazyLock::new(|| {
-        [Strength::Primary, Strength::Secondary].map(|strength| {
+fn key_of(text: &str, code: i64) -> Vec<u8> {
+    static DEFAULTS: LazyLock<[CollatorBorrowed; 3]> = LazyLock::new(|| {
+        [PRIMARY, SECONDARY, SECONDARY_AND_CASE].map(|folding| {
             let mut options = CollatorOptions::default();
-            options.strength = Some(strength);
+            options.strength = Some(if folding == PRIMARY { Strength::Primary } else { Strength::Secondary });
+            options.case_level = (folding == SECONDARY_AND_CASE).then_some(CaseLevel::On);
             Collator::try_new(Default::default(), options).expect("the default table is built in")
         })
     });
-    match usize::try_from(folding) {
-        Ok(index) => TAILORED[index].get().expect("it has been defined").1(text),
-        Err(_) if folding == Folding::None.code() => text.into(),
-        Err(_) => sort_key(&DEFAULTS[usize::from(folding == Folding::Case.code())], text),
+    let text = if code & IGNORES_PADDING == 0 { text } else { text.trim_end_matches(' ') };
+    match code >> FLAGS {
+        BYTES => text.into(),
+        index @ 0.. => TAILORED[index as usize].get().expect("it has been defined").1(text),
+        folding if code & BY_LETTER == 0 || text.is_ascii() => sort_key(&DEFAULTS[!folding as usize], text),
+        folding => sort_key(&DEFAULTS[!folding as usize], &letter_by_letter(text)),
     }
 }
 
-/// Texts that the collation takes for equal have the same key. Any other value is its own. `folding` is a [`Folding::code`].
-pub fn key(value: Value<'_>, folding: i64) -> Value<'_> {
+/// The joiner weighs nothing, and keeps its neighbours from being read as a pair. MySQL also gives four characters other accents.
+fn letter_by_letter(text: &str) -> String {
+    text.replace(['\u{f82}', '\u{f83}'], "").replace(['Ꞅ', 'ꞅ'], "ſ").replace("", "\u{34f}")
+}
+
+fn primary_key(text: &str) -> Vec<u8> {
+    key_of(text, PRIMARY << FLAGS)
+}
+
+/// Texts that the collation takes for equal have the same key. Any other value is its own. `code` is a [`Collation::code`].
+pub fn key(value: Value<'_>, code: i64) -> Value<'_> {
     let Value::Text(text) = &value else { return value };
-    Value::Blob(key_of(text, folding).into())
+    Value::Blob(key_of(text, code).into())
+}
+
+/// Two texts are compared under the collation, if there is one.
+#[inline]
+pub fn compare(a: &Value, b: &Value, code: Option<&Value>) -> Option<Ordering> {
+    match (code, a, b) {
+        (Some(&Value::Integer(code)), Value::Text(a), Value::Text(b)) => {
+            Some(key_of(a, code).cmp(&key_of(b, code)))
+        }
+        _ => scalar::compare(a, b),
+    }
+}
+
+/// Whether two arrays have an element in common, other than NULL.
+pub fn overlap(arrays: [&Value; 2], code: i64) -> Result<bool, Failure> {
+    let [a, b] = arrays.map(|array| {
+        let mut keys = HashSet::new();
+        let visit = |element| {
+            if element != Value::Null {
+                let mut text = String::new();
+                push_key(&mut text, &key(element, code));
+                keys.insert(text);
+            }
+        };
+        json::each_element(array, visit).map(|()| keys)
+    });
+    Ok(!a?.is_disjoint(&b?))
 }
 
 /// As `LIKE` compares, one character at a time.
-pub fn are_alike(a: char, b: char, folding: i64) -> bool {
-    if a.is_ascii() && b.is_ascii() && folding < 0 {
+pub fn are_alike(a: char, b: char, code: i64) -> bool {
+    if a.is_ascii() && b.is_ascii() && code < 0 {
         return a.eq_ignore_ascii_case(&b);
     }
-    a == b || key_of(a.encode_utf8(&mut [0; 4]), folding) == key_of(b.encode_utf8(&mut [0; 4]), folding)
+    a == b || key_of(a.encode_utf8(&mut [0; 4]), code) == key_of(b.encode_utf8(&mut [0; 4]), code)
 }
 
 /// A spelling that texts share if any collation near the default takes them for equal. Most ASCII in lower case is its own.
 pub fn loose(text: &str) -> Cow<'_, str> {
+    static DECOMPOSERS: [DecomposingNormalizerBorrowed; 2] =
+        [DecomposingNormalizerBorrowed::new_nfd(), DecomposingNormalizerBorrowed::new_nfkd()];
     let is_loose = |byte: u8| matches!(byte, b' '..=b'~') && !byte.is_ascii_uppercase();
     if text.bytes().all(is_loose) && !text.ends_with(' ') && !text.contains("ss") {
         return text.into();
     }
     let mut spelling = text.to_ascii_lowercase().into_bytes();
     if !spelling.iter().copied().all(is_loose) {
-        // MySQL's `general_ci` has `ı` for `i` and `ß` for `s`, and takes all beyond the first plane for one.
-        let text = text.replace('ı', "i").replace(|it| it > '\u{ffff}', "\u{fffd}");
-        spelling = in_ascii(&key_of(&text, Folding::CaseAndAccents.code()));
+        // ICU reads a few letters and their accents as other letters, and MySQL does not.
+        let weighs = |it: &char| it.is_ascii() || !primary_key(it.encode_utf8(&mut [0; 4])).is_empty();
+        let parts = text.chars().filter(weighs).flat_map(|it| {
+            let has_accent_within = matches!(it, '\u{e33}' | '\u{eb3}' | '\u{675}'..='\u{678}' | '\u{fb50}'..='\u{fdff}' | '\u{fe70}'..='\u{fefc}');
+            DECOMPOSERS[usize::from(has_accent_within)].normalize_iter(std::iter::once(it))
+        });
+        let letters = String::from_iter(parts.filter(weighs));
+        spelling = in_ascii(&primary_key(&letters));
     }
+    // MySQL's `general_ci` has `ß` for `s`.
     spelling.dedup_by(|a, b| [*a, *b] == *b"ss");
     spelling.trim_ascii_end().iter().map(|&it| char::from(it)).collect()
+}
+
+/// MySQL's older collations take a few characters for others, and all beyond the first plane for one.
+pub fn as_in_older_tables(character: char) -> Option<char> {
+    match character {
+        'ı' => Some('i'),
+        '\u{345}' => Some('ι'),
+        '\u{6de}' | '\u{108d}' => None,
+        '\u{9f4}'..='\u{9f7}' => char::from_digit(u32::from(character) - 0x9f3, 10),
+        '\u{10a0}'..='\u{10c5}' => char::from_u32(u32::from(character) + 0x30),
+        '\u{10000}'.. => Some('\u{fffd}'),
+        _ => Some(character),
+    }
 }
 
 /// Spells a primary sort key with the ASCII characters that have its weights, and the rest in hexadecimal.
 fn in_ascii(mut key: &[u8]) -> Vec<u8> {
     static BY_WEIGHT: LazyLock<HashMap<Vec<u8>, u8>> = LazyLock::new(|| {
-        let weight = |it| key_of(&char::from(it).to_string(), Folding::CaseAndAccents.code());
+        let weight = |it| primary_key(&char::from(it).to_string());
         (b' '..=b'~').map(|it| (weight(it), it.to_ascii_lowercase())).collect()
     });
     let mut spelling = Vec::new();

@@ -88,6 +88,7 @@ fn call<'a, Leaf>(
         }
         Function::Numerically | Function::IfComparable => {
             let Expr::Call(order, sides) = &arguments[0] else { unreachable!("it wraps a comparison") };
+            let code = sides.get(2).and_then(Expr::as_literal).map(Value::borrowed);
             let sides = match (sides[0].eval_at(clock, read)?, sides[1].eval_at(clock, read)?) {
                 (a, b) if function == Function::IfComparable => {
                     if untyped::are_comparable(&a, &b) {
@@ -105,7 +106,7 @@ fn call<'a, Leaf>(
                 }
             };
             match (sides, arguments.get(1)) {
-                (Ok((a, b)), _) => apply(*order, a, Some(b), None),
+                (Ok((a, b)), _) => apply(*order, a, Some(b), code),
                 (Err(_), Some(otherwise)) => otherwise.eval_at(clock, read),
                 (Err(failure), None) => Err(failure),
             }
@@ -121,12 +122,12 @@ fn call<'a, Leaf>(
         }
         Function::CollatedLike => {
             let mut next = || values.next().unwrap_or(Ok(Value::Null)).map(far::as_text);
-            let (folding, text, pattern) = (scalar::as_integer(&next()?), next()?, next()?);
+            let (code, text, pattern) = (scalar::as_integer(&next()?), next()?, next()?);
             let escape = if arguments.len() > 3 { next()? } else { Value::Text("".into()) };
             if [&text, &pattern, &escape].contains(&&Value::Null) {
                 return Ok(Value::Null);
             }
-            text::like_by(text, &pattern, escape, |a, b| collation::are_alike(a, b, folding)).map(boolean)
+            text::like_by(text, &pattern, escape, |a, b| collation::are_alike(a, b, code)).map(boolean)
         }
         Function::InList => {
             let needle = values.next().transpose()?.unwrap_or_default();
@@ -154,6 +155,8 @@ fn call<'a, Leaf>(
 fn apply<'a>(function: Function, a: Value<'a>, b: Option<Value<'a>>, c: Option<Value<'a>>) -> Outcome<'a> {
     use Function as F;
     let second = b.as_ref().unwrap_or(&Value::Null);
+    // A function that compares may have the code of a collation as a third argument.
+    let compare = |a: &Value, b: &Value| collation::compare(a, b, c.as_ref());
     let ordered = |test: fn(Ordering) -> bool| compare(&a, second).map_or(Value::Null, |o| boolean(test(o)));
     let equal = || compare(&a, second) == Some(Ordering::Equal);
     Ok(match function {
@@ -255,6 +258,7 @@ fn apply<'a>(function: Function, a: Value<'a>, b: Option<Value<'a>>, c: Option<V
             json::each_element(second, |each| is_found |= compare(&a, &each) == Some(Ordering::Equal))?;
             boolean(is_found)
         }
+        F::Overlaps if let Some(Value::Integer(code)) = c => boolean(collation::overlap([&a, second], code)?),
         F::Overlaps => boolean(overlaps([&a, second])?),
         F::JsonArray => json::require_array(a)?,
         F::JsonOfNumber if matches!(a, Value::Integer(_) | Value::Real(_)) => Value::Text(text::of(a)),

@@ -54,9 +54,8 @@ fn identity(values: &[Value]) -> String {
     text
 }
 
-fn loosely(identity: &str) -> String {
-    let key = format!("[{}]", identity.trim_end_matches(','));
-    notes::loose_key(&key).unwrap_or(key)
+fn loosely(identity: &str) -> Vec<String> {
+    notes::loose_keys(&format!("[{}]", identity.trim_end_matches(',')))
 }
 
 /// The digit of a value that comes straight from a lookup.
@@ -71,9 +70,9 @@ impl Results {
         if let Some(row) = self.rows.get(identity) {
             return Some((Match::Yes, row));
         }
-        let alike = Some(&self.collated).filter(|it| !it.is_empty())?.get(&loosely(identity))?;
+        let collated = Some(&self.collated).filter(|it| !it.is_empty())?;
+        let alike = loosely(identity).into_iter().filter_map(|it| collated.get(&it)).flatten();
         let rows = alike
-            .iter()
             .map(|(&nth, digits)| (notes::matches(digits, &self.rows[nth].values, values), &self.rows[nth]));
         rows.max_by_key(|it| it.0)
     }
@@ -135,7 +134,8 @@ impl Search<'_> {
             Some((Match::Yes, row)) => Verdict::Denied(row.trail.clone()),
             found
                 if matches!(found, Some((Match::Perhaps, _)))
-                    || !results.doubtful.is_empty() && results.doubtful.contains(&loosely(&wanted)) =>
+                    || !results.doubtful.is_empty()
+                        && loosely(&wanted).iter().any(|it| results.doubtful.contains(it)) =>
             {
                 self.results.is_in_doubt = true;
                 Verdict::InDoubt
@@ -174,14 +174,16 @@ impl Search<'_> {
         let identity = identity(&values);
         self.spend(walk, identity.len() / BYTES_PER_STEP)?;
         if frames(frame).any(|it| it.is_doubtful) {
-            self.results.doubtful.insert(loosely(&identity));
+            self.results.doubtful.extend(loosely(&identity));
             return Ok(());
         }
         let digits = || walk.route.parameters.iter().map(|it| digit_of(it, frame));
         if digits().any(|it| it.is_some()) {
             let nth = self.results.rows.get_index_of(&identity).unwrap_or(self.results.rows.len());
             let digits = digits().map(|it| it.unwrap_or(notes::digit(Default::default())));
-            self.results.collated.entry(loosely(&identity)).or_default().insert(nth, digits.collect());
+            for loose in loosely(&identity) {
+                self.results.collated.entry(loose).or_default().insert(nth, digits.clone().collect());
+            }
         }
         self.results.rows.entry(identity).or_insert_with(|| {
             let mut trail = trail(frame.filter(|_| self.reasons.is_some()));

@@ -629,12 +629,14 @@ impl<'a> Search<'a> {
         (definition, key): (usize, &str),
         outer: Option<&Frame>,
     ) -> Result<(), LimitError> {
-        let loose = walk.plan.definitions[definition].denies().then(|| notes::loose_key(key)).flatten();
-        let Some(bucket) = loose.map(|it| (definition, it)) else { return Ok(()) };
-        self.results.is_in_doubt |= bucket.1.len() > MAX_PARAMETER_BYTES;
-        self.second_looks += usize::from(!self.looked_up.contains_key(&bucket));
-        self.follow_rows_with_key(walk, step, (&bucket, key), outer)?;
-        self.count_path(&bucket, outer);
+        let denies = walk.plan.definitions[definition].denies();
+        for loose in if denies { notes::other_keys(key) } else { Vec::new() } {
+            let bucket = (definition, loose);
+            self.results.is_in_doubt |= bucket.1.len() > MAX_PARAMETER_BYTES;
+            self.second_looks += usize::from(!self.looked_up.contains_key(&bucket));
+            self.follow_rows_with_key(walk, step, (&bucket, key), outer)?;
+            self.count_path(&bucket, outer);
+        }
         Ok(())
     }
 

@@ -61,7 +61,7 @@ impl Plan {
                         columns: &columns,
                         document: stars.iter().position(|star| *star == Star::Fields),
                         stars,
-                        tester: Tester { types: &view.types, options: self.options },
+                        tester: Tester { types: &view.types, options: self.options, elements: Vec::new() },
                         is_meant: view.named_by.admits(&selection.table),
                         renamed,
                         limits,
@@ -152,6 +152,10 @@ impl<'a> Binder<'a> {
 
     fn bind(mut self, query: usize, has_synced_keys: bool) -> BoundSelection {
         let Selection { expansions, filters, keys, shape, order, .. } = self.selection;
+        for array in expansions {
+            let array = self.expr(array).expr;
+            self.tester.elements.push(self.tester.sort_of_elements(&array));
+        }
         let expands = expansions.iter().map(|array| Some(self.condition(array))).chain([None]);
         let mut levels: Vec<_> = expands.map(|expands| Level { filters: Vec::new(), expands }).collect();
         if !self.is_meant {

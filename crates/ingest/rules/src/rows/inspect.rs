@@ -94,6 +94,8 @@ impl BoundTable {
 fn is_typed(expr: &Expr<Cell>) -> bool {
     let Expr::Call(function, arguments) = expr else { return false };
     function.is_chosen_by_type()
+        || arguments.len() == 3
+            && (function.is_comparison() || matches!(function, F::InJson | F::Overlaps | F::Nullif))
         || function.extraction().is_some()
         || matches!(function, F::TimeAdd | F::TimeSubtract) && !expr.reads_clock()
         || matches!((function, &arguments[..]), (F::Rtrim | F::NonFinite, [_]))

@@ -82,7 +82,7 @@ fn hoisted(expr: &Expr<Cell>, level: usize, is_scanned: bool, shared: &mut [Vec<
             Expr::Leaf(Part::Outer { at: share(expr, shared), is_scanned })
         }
         Expr::Leaf(cell) => Expr::Leaf(Part::Cell(*cell)),
-        Expr::Call(F::InJson, sides) if level_of(&sides[1]) < level => {
+        Expr::Call(F::InJson, sides) if sides.len() == 2 && level_of(&sides[1]) < level => {
             let needle = hoisted(&sides[0], level, true, shared).into();
             Expr::Leaf(Part::Among { needle, array: share(&sides[1], shared) })
         }

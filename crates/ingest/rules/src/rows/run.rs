@@ -14,7 +14,7 @@ use crate::encode::{UNKNOWN_KEY, UNKNOWN_ROW, push_column, push_keys, push_strin
 use crate::expr::{
     ABSENT, Clock, Failure, MAX_STRETCHES, TOO_MANY_STRETCHES, as_text, document, is_true, json,
 };
-use crate::notes::{LACKS_A_FIELD, loose_key};
+use crate::notes::{LACKS_A_FIELD, other_keys};
 
 /// How many combinations of array elements one query may try on one row.
 const MAX_COMBINATIONS: usize = 100_000;
@@ -243,9 +243,7 @@ impl<'t, 'r> Run<'t, 'r> {
     #[inline]
     fn file(&mut self, selection: &BoundSelection, parameters: Range<usize>, payload: Payload) {
         let Scratch { text, outputs, .. } = &mut *self.scratch;
-        if selection.is_collated
-            && let Some(loose) = loose_key(&text[parameters.clone()])
-        {
+        for loose in if selection.is_collated { other_keys(&text[parameters.clone()]) } else { Vec::new() } {
             let parameters = text.len()..text.len() + loose.len();
             text.push_str(&loose);
             outputs.push(Made { parameters, payload: payload.clone(), selection: self.selection });

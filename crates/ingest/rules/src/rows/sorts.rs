@@ -51,9 +51,22 @@ impl Tester<'_> {
     /// That of a comparison of such values.
     pub(super) fn collation(&self, sort: Sort) -> Collation {
         match (sort, self.types.last()) {
-            (Sort::Text(collation), _) | (Sort::Field, Some(&(_, Nuance::Collated(collation)))) => collation,
+            (Sort::Text(collation), _)
+            | (Sort::Field | Sort::Member, Some(&(ColumnType::Document, Nuance::Collated(collation)))) => {
+                collation
+            }
             _ => Collation::default(),
         }
+    }
+
+    pub(super) fn sort_of_elements(&self, array: &Expr<Cell>) -> Sort {
+        let mut sort = Sort::Member;
+        array.visit_leaves(&mut |cell| {
+            if let Nuance::Set(collation) = self.nuance(&Expr::Leaf(*cell)) {
+                sort = Sort::Text(collation);
+            }
+        });
+        sort
     }
 
     pub(super) fn sort(&self, value: &Expr<Cell>) -> Sort {
@@ -61,7 +74,7 @@ impl Tester<'_> {
             _ if self.types.is_empty() => return Sort::Other,
             Expr::Call(function, arguments) => (*function, arguments),
             Expr::Leaf(Cell::Column(index) | Cell::Tested(index)) => return of_column(self.types[*index]),
-            Expr::Leaf(Cell::Element(_)) => return Sort::Member,
+            Expr::Leaf(Cell::Element(nth)) => return self.elements[*nth],
             Expr::Literal(literal) => {
                 return match literal.0 {
                     Value::Integer(_) => Sort::Integer,

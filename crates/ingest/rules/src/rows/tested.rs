@@ -16,6 +16,8 @@ pub struct Tester<'a> {
     /// As [`View::types`](super::View::types).
     pub types: &'a [(&'a ColumnType, Nuance)],
     pub options: ValueOptions,
+    /// For each array that the query expands.
+    pub elements: Vec<Sort>,
 }
 
 type Operands = Vec<Expr<Cell>>;
@@ -100,7 +102,10 @@ impl Tester<'_> {
                 *argument = constant.remove(0);
             }
         }
-        let sorts = Vec::from_iter(arguments.iter().map(|it| self.sort(it)));
+        let sorts = Vec::from_iter(arguments.iter().enumerate().map(|(nth, it)| match (function, nth) {
+            (F::InJson, 1) | (F::Overlaps, _) => self.sort_of_elements(it),
+            _ => self.sort(it),
+        }));
         let constants = arguments.iter().filter_map(Expr::as_literal).count();
         self.at_midnight(function, &mut arguments);
         let stakes = Vec::from_iter((0..sorts.len()).map(|nth| stake.of_argument(function, &arguments, nth)));
@@ -127,9 +132,12 @@ impl Tester<'_> {
         });
         let arguments = arguments.collect();
         match function {
-            F::InList | F::Like => self.comparison(function, arguments, &sorts, stake),
+            F::InList | F::InJson | F::Overlaps | F::Like => {
+                self.comparison(function, arguments, &sorts, stake)
+            }
+            F::Nullif => self.comparison(function, arguments, &sorts, Stake::Either),
             _ if function.is_comparison() => self.comparison(function, arguments, &sorts, stake),
-            F::Instr if sorts.iter().any(|it| self.collation(*it).folding != Folding::None) => {
+            F::Instr if sorts.iter().any(|it| self.collation(*it).folding.ignores_case()) => {
                 Expr::Call(function, each(F::Lower, arguments))
             }
             _ => arithmetic(function, arguments, &sorts),
@@ -172,14 +180,23 @@ impl Tester<'_> {
 
     fn comparison(&self, function: F, mut sides: Operands, sorts: &[Sort], stake: Stake) -> Expr<Cell> {
         let sort = sorts.iter().copied().max().unwrap_or(Sort::Other);
+        let collation = sorts.iter().map(|it| self.collation(*it)).max().unwrap_or_default();
+        let code = Expr::integer(collation.code());
+        let with_code = |sides: Operands| {
+            sides.into_iter().chain((!collation.is_exact()).then(|| code.clone())).collect()
+        };
         let guarded = |guard, sides, otherwise: Option<bool>| {
             let otherwise = otherwise.map(|it| Expr::integer(it.into()));
             Expr::Call(guard, [Expr::Call(function, sides)].into_iter().chain(otherwise).collect())
         };
         if matches!(function, F::Less | F::LessOrEqual | F::Greater | F::GreaterOrEqual) {
             return match () {
-                _ if sorts.contains(&Sort::Field) => guarded(F::IfComparable, sides, stake.safe_outcome()),
-                _ if sorts.contains(&Sort::Member) => guarded(F::Numerically, sides, stake.safe_outcome()),
+                _ if sorts.contains(&Sort::Field) => {
+                    guarded(F::IfComparable, with_code(sides), stake.safe_outcome())
+                }
+                _ if sorts.contains(&Sort::Member) => {
+                    guarded(F::Numerically, with_code(sides), stake.safe_outcome())
+                }
                 _ if self.collation(sort).ignores_padding => Expr::Call(function, each(F::Rtrim, sides)),
                 _ => Expr::Call(function, sides),
             };
@@ -199,15 +216,13 @@ impl Tester<'_> {
         if sort == Sort::Member && function.is_comparison() && sorts.iter().any(|it| it.is_number()) {
             return guarded(F::Numerically, sides, Some(function == F::NotEqual));
         }
-        let collation = sorts.iter().map(|it| self.collation(*it)).max().unwrap_or_default();
-        let code = (collation.folding != Folding::None).then(|| Expr::integer(collation.folding.code()));
-        if collation.ignores_padding && function != F::Like {
-            sides = each(F::Rtrim, sides);
-        }
-        match (function, code) {
-            (_, None) => Expr::Call(function, sides),
-            (F::Like, Some(code)) => Expr::Call(F::CollatedLike, [vec![code], sides].concat()),
-            (_, Some(code)) => {
+        match function {
+            _ if collation.is_exact() => Expr::Call(function, sides),
+            F::InJson | F::Overlaps | F::Nullif => Expr::Call(function, with_code(sides)),
+            F::Like if collation.folding == Folding::None => Expr::Call(function, sides),
+            F::Like => Expr::Call(F::CollatedLike, [vec![code], sides].concat()),
+            _ if collation.folding == Folding::None => Expr::Call(function, each(F::Rtrim, sides)),
+            _ => {
                 let keys =
                     sides.into_iter().map(|it| folded(Expr::Call(F::Collated, vec![it, code.clone()])));
                 Expr::Call(function, keys.collect())

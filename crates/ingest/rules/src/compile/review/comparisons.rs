@@ -41,6 +41,8 @@ struct Operand<'a> {
     is_bare: bool,
     /// Whether the whole comparison [is of one row](Typed::is_of_one_row).
     is_of_one_row: bool,
+    /// The same for `nullif` and arrays too, which follow collations but convert no types.
+    is_collated: bool,
     is_tie: bool,
 }
 
@@ -53,6 +55,7 @@ impl<'a> From<&'a Typed<'_, 'a>> for Operand<'a> {
             is_claim,
             is_bare,
             is_of_one_row: false,
+            is_collated: false,
             is_tie: false,
         }
     }
@@ -110,18 +113,24 @@ impl Judge<'_, '_> {
             F::Like => (Pattern, stake),
             _ => (Equality, stake),
         };
-        let is_of_one_row = function != F::Nullif && typed.is_of_one_row();
+        let is_collated = typed.is_of_one_row();
+        let scope = (is_collated && function != F::Nullif, is_collated);
+        let within = |operand| Operand { is_collated, ..operand };
         match (function, &typed.arguments[..]) {
             (F::Equal | F::NotEqual | F::Is | F::InList | F::Nullif, [a, others @ ..]) => {
                 for other in others.iter().filter(|other| other.expr.as_literal() != Some(&Value::Null)) {
-                    self.compare_values(how, at_stake, [a, other], others, is_of_one_row);
+                    self.compare_values(how, at_stake, [a, other], others, scope);
                 }
             }
             (F::Less | F::LessOrEqual | F::Greater | F::GreaterOrEqual | F::Like, [a, b, ..]) => {
-                self.compare_values(how, at_stake, [a, b], &[], is_of_one_row);
+                self.compare_values(how, at_stake, [a, b], &[], scope);
             }
-            (F::InJson, [a, array]) => self.compare(how, at_stake, a.into(), element_of(array)),
-            (F::Overlaps, [a, b]) => self.compare(how, at_stake, element_of(a), element_of(b)),
+            (F::InJson, [a, array]) => {
+                self.compare(how, at_stake, within(a.into()), within(element_of(array)))
+            }
+            (F::Overlaps, [a, b]) => {
+                self.compare(how, at_stake, within(element_of(a)), within(element_of(b)))
+            }
             _ => {}
         }
         for (nth, argument) in typed.arguments.iter().enumerate() {
@@ -153,7 +162,7 @@ impl Judge<'_, '_> {
         stake: Stake,
         [a, b]: [&Typed; 2],
         list: &[Typed],
-        is_of_one_row: bool,
+        (is_of_one_row, is_collated): (bool, bool),
     ) {
         let is_tie = std::mem::take(&mut self.is_tie);
         let [firsts, seconds] = [a, b].map(|side| {
@@ -164,6 +173,7 @@ impl Judge<'_, '_> {
             columns.dedup_by_key(|it| (it.of.column.map(std::ptr::from_ref), it.of.class));
             Vec::from_iter(columns.into_iter().chain([side]).map(|it| Operand {
                 is_of_one_row,
+                is_collated,
                 is_tie,
                 ..it.into()
             }))
@@ -195,7 +205,7 @@ impl Judge<'_, '_> {
         let Some(own) = varying.iter().find(|it| it.find_column(&|_| true).is_some()) else { return };
         let inexact = if how == Comparison::Equality { Flaw::Misses } else { Flaw::Strays };
         // MySQL makes text of these beside a constant, and a timestamp's text sorts after its date.
-        let becomes_text = own.of.nuance() == Nuance::UnlikeItsText
+        let becomes_text = own.of.is(&ColumnType::Json) && own.of.nuance().is_unlike_its_text()
             || how == Comparison::Below
                 && other.constant_text().is_some()
                 && own.of.column.is_some_and(|it| it.class == ColumnType::IsoTimestamp);
@@ -206,8 +216,10 @@ impl Judge<'_, '_> {
             self.record(message.into(), "compare each by itself".into(), Flaw::Strays, stake);
         }
         for constant in constants.into_iter().filter(|it| it.of.sort().is_some()) {
-            let (text, operand) =
-                (constant.constant_text(), Operand { is_of_one_row: true, ..constant.into() });
+            let (text, operand) = (
+                constant.constant_text(),
+                Operand { is_of_one_row: true, is_collated: true, ..constant.into() },
+            );
             let is_unlike = match own.of.sort() {
                 Some(NUMBER | BLOB) => text.is_some(),
                 _ => {
@@ -294,6 +306,7 @@ fn element_of<'a>(array: &Typed<'_, 'a>) -> Operand<'a> {
         constant: None,
         is_claim: false,
         is_bare: false,
+        is_collated: false,
         is_of_one_row: false,
         is_tie: false,
     }
@@ -360,8 +373,8 @@ fn judge(how: Comparison, Operand { of: column, is_bare, .. }: Operand, other: O
     let is_ordering = matches!(how, Below | Above);
     let inexact = if is_ordering { Strays } else { Misses };
     const IN_LOWER_CASE: &str = "write `lower(COLUMN)`, and put the other side in lower case too";
-    let heeds_collation = other.is_of_one_row
-        || other.is_tie && matches!(column.nuance(), Nuance::Collated(it) if it.folding.can_be_looked_up());
+    let heeds_collation = other.is_collated
+        || other.is_tie && column.nuance().collation().is_some_and(|it| it.folding.can_be_looked_up());
     let has_the_same_digits =
         || matches!(column.nuance(), Nuance::Scale(_)) && column.nuance() == other.of.nuance();
     Some(match (class, how, other.constant) {
@@ -395,7 +408,7 @@ fn judge(how: Comparison, Operand { of: column, is_bare, .. }: Operand, other: O
                           to compare bytes, put both sides in `hex(…)`"
                 }
             };
-            (Misses, "whose collation ignores case and may ignore accents, but this compares it exactly", fix)
+            (Misses, "whose collation takes several spellings for equal, but this compares it exactly", fix)
         }
         (C::PaddedText(length), Equality | Pattern, Some(text)) if text.chars().count() == *length => {
             return None;
@@ -465,7 +478,7 @@ fn judge(how: Comparison, Operand { of: column, is_bare, .. }: Operand, other: O
         (C::Json, Equality, Some(text)) if !json::is_valid(text) => {
             (Always, "so it never equals text that is not JSON", "compare one member, using `->>`")
         }
-        (C::Json, Equality, Some(_)) if column.nuance() == Nuance::UnlikeItsText => (
+        (C::Json, Equality, Some(_)) if column.nuance().is_unlike_its_text() => (
             Exceeds,
             "which MySQL never takes for equal to its JSON",
             "compare one member, using `->>` or IN",
@@ -508,8 +521,8 @@ fn judge(how: Comparison, Operand { of: column, is_bare, .. }: Operand, other: O
 /// In MySQL, `lower` keeps the collation, which may ignore more than case.
 fn is_folded(of: Type) -> bool {
     use ColumnType as C;
-    matches!(of.class, Some(C::FoldedText | C::CollatedText))
-        && of.column.is_some_and(|it| it.class == C::FoldedText)
+    matches!(of.class, Some(C::FoldedText | C::CollatedText | C::Text | C::Enum(_)))
+        && of.nuance().collation().is_some()
 }
 
 fn are_written_unlike(a: Type, b: Type) -> bool {

@@ -24,7 +24,7 @@ use self::comparisons::Judge;
 pub use self::faults::Fault;
 pub use self::parameters::ParameterType;
 pub use self::synced::ClientType;
-use self::types::{SourceTable, Type, Typed, Typing};
+use self::types::{Nuance, SourceTable, Type, Typed, Typing};
 use super::branch::{Branch, Inner};
 use super::dialect::Dialect;
 use super::lower::Language;
@@ -229,7 +229,11 @@ fn is_tie(test: &Typed, branch: &Branch) -> bool {
     let own = Vec::from_iter(test.arguments.iter().filter(is_own));
     test.function() == Some(Function::Equal)
         && !own.is_empty()
-        && own.iter().all(|it| it.is_of_one_row() && matches!(it.of.nuance(), crate::Nuance::Collated(_)))
+        && own.iter().all(|it| match it.of.nuance() {
+            Nuance::Collated(_) => it.is_of_one_row(),
+            Nuance::Set(_) => it.function().is_none(),
+            _ => false,
+        })
 }
 
 impl Role {

@@ -14,8 +14,8 @@ impl Judge<'_, '_> {
             let Some(class) = of.class else { continue };
             let is_time = matches!(class, C::Date | C::Timestamp | C::LocalTimestamp);
             // What tablets get of other types is PowerSync's value.
-            let takes =
-                takes(function, class) && !(function == F::Length && of.nuance() == Nuance::UnlikeItsText);
+            let takes = takes(function, class)
+                && !(function == F::Length && *class == C::Json && of.nuance().is_unlike_its_text());
             if takes || stake == Stake::Neither && !is_time {
                 continue;
             }
@@ -143,8 +143,7 @@ fn misread_others(function: F, call: &Typed, stake: Stake) -> Option<(&'static s
         _ if function.is_comparison() || matches!(function, F::CompareTimes | F::Nullif | F::Instr) => false,
         _ => return None,
     };
-    let is_collated =
-        |it: &SourceColumn| matches!(it.nuance, Nuance::Collated(_)) && !matches!(it.class, C::Enum(_));
+    let is_collated = |it: &SourceColumn| matches!(it.nuance, Nuance::Collated(_));
     let texts = || call.arguments.iter().filter(|it| it.of.sort() == Some(TEXT));
     if let Some(first) = texts().find_map(|it| it.find_column(&is_collated)).filter(|_| !grants)
         && texts().any(|it| it.find_column(&|it| is_collated(it) && it.nuance != first.nuance).is_some())

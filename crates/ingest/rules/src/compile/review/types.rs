@@ -107,6 +107,9 @@ impl<'t> Type<'t> {
             Some(ColumnType::Array(class)) if **class != ColumnType::Json => {
                 Self { column: self.column, ..Self::of_class(class, true) }
             }
+            Some(ColumnType::Json) if matches!(self.nuance(), Nuance::Set(_)) => {
+                Self { column: self.column, ..Self::of_class(&ColumnType::CollatedText, true) }
+            }
             _ if !self.is_known() => Self::plain(UNKNOWN),
             _ => Self { is_double: self.is_double, ..Self::plain(JSON_MEMBER) },
         }
@@ -417,6 +420,7 @@ fn collation_through(function: Function, of: Type) -> Option<Type> {
         C::CollatedText | C::CaselessText | C::LooseText | C::FoldedText | C::PaddedText(_) | C::Enum(_) => {
             Some(&C::CollatedText)
         }
+        C::Text if of.nuance().collation().is_some() => of.class,
         _ => return None,
     };
     Some(Type { class, ..of })
