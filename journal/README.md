@@ -341,6 +341,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [MongoDB's binary ids and references became one](bug-mongodb-binaries-became-one.md)
 - [MySQL's bits, wide numbers, zero dates and empty sets were misread](bug-mysql-values-were-misread.md)
 - [Buckets' names showed hidden values](bug-names-showed-hidden-values.md)
+- [A plain bucket named what its sealed twin hid](bug-a-plain-twin-named-a-masked-value.md)
 - [Limits on `numeric` and `money` passed rows](bug-numerics-passed-limits.md)
 - [Old minor releases of Postgres passed `validate`, and then lost deletes or never started](bug-old-minor-releases.md)
 - [One row took every leader past its memory, or stalled it](bug-one-row-stops-the-cluster.md)

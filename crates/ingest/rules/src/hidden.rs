@@ -27,6 +27,34 @@ enum Treatment {
     Masked,
 }
 
+/// Added to the place of a sealed part whose value the rows show. Such rows then share no bucket with rows that hide it.
+const SHOWN: usize = 1 << 20;
+
+/// A column of a table, or a value that is made of some.
+type Origin<'p> = (&'p Selection, &'p Expr<Field>);
+
+/// One part of the names of one query's buckets.
+struct Part<'p> {
+    origin: Origin<'p>,
+    /// The results of lookups that a user's values of it are made of.
+    sources: Vec<Origin<'p>>,
+    /// `None` if it is of a joined table that no query syncs.
+    treatment: Option<Treatment>,
+    /// For the sake of its own query.
+    need: Need,
+}
+
+impl Part<'_> {
+    /// A plain name would spell out the value that another query's name hides.
+    fn need_beside(&self, other: &Self) -> Need {
+        let is_same = |a: &Origin, b: &Origin| a.1 == b.1 && a.0.shares_a_table_with(b.0);
+        let is_twin = is_same(&self.origin, &other.origin)
+            || other.treatment == Some(Treatment::Masked)
+                && self.sources.iter().any(|a| other.sources.iter().any(|b| is_same(a, b)));
+        if is_twin && !self.sources.is_empty() { other.need } else { Need::None }
+    }
+}
+
 impl Plan {
     /// For [`Seals::hidden`](bucketsync_model::Seals::hidden). A definition that is in one of the `known` configs keeps its names,
     /// unless they show too much.
@@ -35,18 +63,29 @@ impl Plan {
         for grant in self.streams.values().flat_map(|it| &it.grants) {
             routes.entry(grant.definition).or_default().push(&grant.route);
         }
-        let all = routes.iter().map(|(&index, routes)| {
-            let (definition, slots) = (&self.definitions[index], self.slots_of(index));
-            let needs = Vec::from_iter(definition.selections.iter().map(|it| self.needs(it, routes, &slots)));
-            let from = |least| {
-                Vec::from_iter(
-                    needs.iter().map(|it| BTreeSet::from_iter((0..it.len()).filter(|&at| it[at] >= least))),
-                )
+        let parts = Vec::from_iter(routes.iter().map(|(&index, routes)| {
+            let definition = &self.definitions[index];
+            (
+                definition.fingerprint,
+                Vec::from_iter(definition.selections.iter().map(|it| self.parts(it, routes))),
+            )
+        }));
+        let hiding =
+            Vec::from_iter(parts.iter().flat_map(|it| &it.1).flatten().filter(|it| it.need > Need::None));
+        let all = parts.iter().map(|&(fingerprint, ref queries)| {
+            let sealed = |parts: &[Part], least| {
+                let is_sealed =
+                    |it: &Part| it.need >= least || hiding.iter().any(|other| it.need_beside(other) >= least);
+                let sealed = parts.iter().enumerate().filter(|(_, it)| is_sealed(it));
+                BTreeSet::from_iter(sealed.flat_map(|(at, it)| {
+                    [at, at + if it.treatment == Some(Treatment::Sent) { SHOWN } else { 0 }]
+                }))
             };
-            let (fingerprint, required) = (definition.fingerprint, from(Need::Always));
+            let from = |least| Vec::from_iter(queries.iter().map(|it| sealed(it, least)));
+            let required = from(Need::Always);
             let mut earlier = known.iter().filter_map(|catalog| {
                 let plain = || {
-                    catalog.prefixes.contains_key(&fingerprint).then(|| vec![BTreeSet::new(); needs.len()])
+                    catalog.prefixes.contains_key(&fingerprint).then(|| vec![BTreeSet::new(); queries.len()])
                 };
                 catalog.seals.hidden.get(&fingerprint).cloned().or_else(plain)
             });
@@ -57,45 +96,46 @@ impl Plan {
         all.filter(|(_, queries)| queries.iter().any(|it| !it.is_empty())).collect()
     }
 
-    /// One for each part of the names of a query's buckets.
-    fn needs(&self, query: &Selection, routes: &[&Route], slots: &BTreeSet<usize>) -> Vec<Need> {
-        let need = |at, (origin, value): (&Selection, _), route: &Route| {
+    fn parts<'p>(&'p self, query: &'p Selection, routes: &[&Route]) -> Vec<Part<'p>> {
+        let part = |(at, origin): (usize, Origin<'p>)| {
             let mut produced = Vec::new();
-            let parameter: Option<&Expr<Slot>> = route.parameters.get(at);
-            parameter.into_iter().for_each(|it| {
-                it.visit_leaves(&mut |slot| {
+            for (route, parameter) in routes.iter().filter_map(|it| Some((it, it.parameters.get(at)?))) {
+                parameter.visit_leaves(&mut |slot| {
                     if let Slot::Produced { step, column } = *slot {
                         produced.push((&route.steps[step], column));
                     }
-                })
-            });
-            let treatment = if std::ptr::eq(origin, query) {
-                Some(query.treatment(query, value))
+                });
+            }
+            let treatment = if std::ptr::eq(origin.0, query) {
+                Some(query.treatment(query, origin.1))
             } else {
-                self.treatment(origin, value)
+                self.treatment(origin.0, origin.1)
             };
-            let is_own = produced.iter().all(|(step, _)| self.is_own_grant(step, query));
-            match treatment {
+            let sources =
+                Vec::from_iter(produced.iter().flat_map(|&(step, column)| self.sources(step, column)));
+            // A tablet is told of a bucket even if it is empty, and so of each value that another table leads to.
+            let mut foreign = sources.iter().filter(|it| !it.0.shares_a_table_with(query)).peekable();
+            let own = foreign.peek().map(|_| &origin);
+            let is_masked =
+                foreign.chain(own).any(|it| self.treatment(it.0, it.1) == Some(Treatment::Masked));
+            let need = match treatment {
                 // The request has it.
                 _ if produced.is_empty() => Need::None,
-                _ if produced.iter().any(|(step, column)| self.looks_up_a_mask(step, *column, query)) => {
-                    Need::Always
-                }
+                _ if is_masked => Need::Always,
                 Some(Treatment::Sent) => Need::None,
-                Some(Treatment::LeftOut) if is_own => Need::IfNew,
+                Some(Treatment::LeftOut) if produced.iter().all(|it| self.is_own_grant(it.0, query)) => {
+                    Need::IfNew
+                }
                 Some(_) => Need::Always,
-                None if is_own && !slots.contains(&at) => Need::None,
                 None => Need::IfNew,
-            }
+            };
+            Part { origin, sources, treatment, need }
         };
-        let origins = self.origins(query).into_iter().enumerate();
-        origins
-            .map(|(at, origin)| routes.iter().map(|it| need(at, origin, it)).max().unwrap_or_default())
-            .collect()
+        self.origins(query).into_iter().enumerate().map(part).collect()
     }
 
     /// Each part of the names, with the query or the link that works it out.
-    fn origins<'p>(&'p self, query: &'p Selection) -> Vec<(&'p Selection, &'p Expr<Field>)> {
+    fn origins<'p>(&'p self, query: &'p Selection) -> Vec<Origin<'p>> {
         let mut origins = Vec::from_iter(query.keys.iter().map(|key| (query, key)));
         for hop in &query.hops {
             let link = &self.definitions[hop.link].selections[0];
@@ -130,14 +170,26 @@ impl Plan {
         }
     }
 
-    /// A tablet is told of a bucket even if it is empty, and so of each value that another table leads to.
-    fn looks_up_a_mask(&self, step: &Step, column: usize, query: &Selection) -> bool {
-        let Step::Lookup { definition, .. } = step else { return false };
-        let mut others =
-            self.definitions[*definition].selections.iter().filter(|it| !it.shares_a_table_with(query));
-        others.any(|it| {
-            it.results().get(column).and_then(|value| self.treatment(it, value)) == Some(Treatment::Masked)
-        })
+    /// The results of lookups that a step's column is made of.
+    fn sources(&self, step: &Step, column: usize) -> Vec<Origin<'_>> {
+        let mut sources = Vec::new();
+        match step {
+            Step::Lookup { definition, .. } => {
+                let lookups = self.definitions[*definition].selections.iter();
+                sources.extend(lookups.filter_map(|it| Some((it, it.results().get(column)?))));
+            }
+            Step::Tree(tree) => {
+                for route in tree.seeds.iter().chain(&tree.rounds) {
+                    route.parameters[column].visit_leaves(&mut |slot| {
+                        if let Slot::Produced { step, column } = *slot {
+                            sources.extend(self.sources(&route.steps[step], column));
+                        }
+                    });
+                }
+            }
+            _ => {}
+        }
+        sources
     }
 }
 

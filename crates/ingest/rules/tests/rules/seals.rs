@@ -53,7 +53,14 @@ fn buckets(plan: Plan, is_direct: bool) -> Vec<(String, String)> {
 #[test]
 fn a_name_has_no_value_that_the_query_hides() {
     let masked = format!("SELECT *, NULL AS author FROM reports WHERE {BY_MY_STAFF}");
-    let configs: [&[&str]; 8] = [
+    let configs: [&[&str]; 12] = [
+        &[&masked, &format!("SELECT * FROM reports WHERE id = 3 AND {BY_MY_STAFF}")],
+        &[&masked, &format!("SELECT * FROM drafts WHERE {BY_MY_STAFF}")],
+        &[
+            &format!("SELECT id FROM reports WHERE {BY_MY_STAFF}"),
+            &format!("SELECT * FROM reports WHERE id = 3 AND {BY_MY_STAFF}"),
+        ],
+        &[&format!("SELECT * FROM photos WHERE report_id IN (SELECT id FROM reports WHERE {BY_MY_STAFF})")],
         &[&format!(
             "SELECT *, 'anonymous' AS author FROM reports WHERE {MY_CREWS} AND author NOT IN (SELECT author FROM bans)"
         )],
