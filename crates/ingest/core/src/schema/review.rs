@@ -200,11 +200,15 @@ impl Review<'_> {
     fn check_earlier_meanings(&self, tables: &mut Tables, outcome: &mut Outcome) {
         for (id, table) in tables.iter_mut().filter(|(_, it)| !it.heeds_types) {
             let Some(description) = &table.description else { continue };
-            let mut readers = self.rules.bind_each(description, &table.evolution);
-            if readers.any(|(_, bound)| bound.depends_on_types())
-                || self.rules.overlaps().concern(&Vec::from_iter(table.names()))
-            {
-                table.require(CopyReason::Check, "an earlier release may have misread its values");
+            let readers = self.rules.bind_each(description, &table.evolution);
+            let misread = BTreeSet::from_iter(readers.filter(|it| it.1.depends_on_types()).map(|it| it.0.id));
+            if !misread.is_empty() || self.rules.overlaps().concern(&Vec::from_iter(table.names())) {
+                // A row that is filed now would get past a denial that still has its old key, and the other way round.
+                let mut tied = self.rules.active_plan().into_iter().flat_map(|it| it.tied_to_denials());
+                let may_lapse =
+                    tied.any(|it| self.rules.active_target(it).is_some_and(|it| misread.contains(&it.id)));
+                let urgency = if may_lapse { CopyReason::Repair } else { CopyReason::Check };
+                table.require(urgency, "an earlier release may have misread its values");
                 outcome.changed.push(id);
             }
             table.heeds_types = true;

@@ -180,6 +180,24 @@ async fn a_table_whose_keys_an_earlier_release_may_have_confused_is_checked_once
 }
 
 #[tokio::test]
+async fn a_denial_is_held_while_the_keys_of_an_earlier_release_are_filed_anew() {
+    let schema = "CREATE TABLE bans (id int PRIMARY KEY, level numeric); INSERT INTO bans VALUES (1, 2.7);
+        CREATE TABLE jobs (id int PRIMARY KEY, level int)";
+    let config = "config: {edition: 3}\nstreams:
+  denied: {query: SELECT * FROM jobs WHERE NOT EXISTS (SELECT 1 FROM bans WHERE CAST(bans.level AS integer) = jobs.level)}
+  plain: {query: SELECT id FROM jobs}";
+    let mut rig =
+        with_stored_text_swapped(Rig::start(schema, config).await, ["heeds_types", "is_not_kept"]).await;
+    let locker = rig.postgres.client().await.unwrap();
+    locker.batch_execute("BEGIN; LOCK TABLE bans").await.unwrap();
+    rig.lead();
+    rig.status_until("a hold", |it| it.held_because.as_ref().is_some_and(|it| it.contains("misread"))).await;
+    assert!(!rig.disks.model.lock().published.is_held("plain"));
+    locker.batch_execute("COMMIT").await.unwrap();
+    rig.status_until("the hold to end", |it| it.held_because.is_none()).await;
+}
+
+#[tokio::test]
 async fn verify_finds_and_repairs_copies_that_are_out_of_order() {
     let first = Rig::start(USERS, &config(&[(0, vec![(0, 1)]), (1, vec![(1, 1)])])).await;
     let mut rig = with_stored_text_swapped(first, ["0 AS form, a", "1 AS form, b"]).await;
