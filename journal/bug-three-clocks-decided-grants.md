@@ -28,7 +28,8 @@ A model that tested this found a leak that it had made: when Postgres's clock al
 leader's clock while the two disagree (`nodes_are_not_sent_back_to_a_source_that_lags_far`).
 
 The replica's test then failed in a full run: the node had become ready before any poll had brought the time. Waiting for the first answer was not enough, since that can precede the first heartbeat.
-Under a config that reads the clock, it waits for an answer that has the time, or that it asked for under that config. After a cold start, a wrong clock can still count for one poll, or 250 ms.
+Under a config that reads the clock, it waits for an answer that has the time. At first a second answer did as well, so after a cold start a wrong clock still counted until the first heartbeat.
+Now it waits up to 5 s from the leader's first answer (`a_node_waits_for_the_first_heartbeat_but_not_for_ever`). Waiting for ever would serve nobody after a restart while the source is away, or under a leader of 0.4.0. Those starts take 5 s longer.
 
 The cost is a read lock and a second reading of a clock at each checkpoint of a tablet, only under a config that reads the clock.
 

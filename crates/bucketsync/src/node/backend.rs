@@ -138,8 +138,8 @@ impl Node {
 
     /// Brings [`Node::readiness`] up to date at once.
     pub fn refresh_readiness(&self) {
-        // The leader's first answer corrects this node's clock, by which it would end grants.
-        if self.readiness.borrow().is_err() && !self.freshness.has_heard() && self.hub.reads_clock() {
+        // The leader's first heartbeat corrects this node's clock, by which it would end grants.
+        if self.readiness.borrow().is_err() && !self.freshness.has_time() && self.hub.reads_clock() {
             return;
         }
         self.readiness.send_if_modified(|shown| {

@@ -19,6 +19,8 @@ const POLL_LIMIT: Duration = Duration::from_secs(2);
 /// How long an operator's question waits for the leader, before it makes do with the last poll.
 const PATIENCE: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(10);
+/// How long a node that has just started waits for the leader's first heartbeat. The source may be away, or the leader of release 0.4.
+const FIRST_HEARTBEAT: Duration = Duration::from_secs(5);
 /// A node that is this far behind forgets some claims, and only looks staler for it.
 const MAX_CLAIMS: usize = 4096;
 
@@ -34,7 +36,8 @@ struct Known {
     claims: VecDeque<(OpId, Instant)>,
     fresh_as_of: Option<Instant>,
     ready_since: Option<Instant>,
-    has_heard: bool,
+    /// From when this node may go by its clock.
+    has_time_from: Option<Instant>,
 }
 
 impl Freshness {
@@ -43,9 +46,9 @@ impl Freshness {
         self.0.lock().source.clone()
     }
 
-    /// Whether a leader has told this process the time, or had none to tell under a config that reads it.
-    pub fn has_heard(&self) -> bool {
-        self.0.lock().has_heard
+    /// Whether a leader has told this process the time, or has had none to tell for too long.
+    pub fn has_time(&self) -> bool {
+        self.0.lock().has_time_from.is_some_and(|it| it <= Instant::now())
     }
 
     /// Absent until this process has first been known to be fresh.
@@ -64,6 +67,9 @@ impl Freshness {
 
     fn hear(&self, source: Option<Status>, asked: Instant) {
         let mut known = self.0.lock();
+        let from =
+            source.as_ref().map(|it| if it.source_time.is_some() { asked } else { asked + FIRST_HEARTBEAT });
+        known.has_time_from = known.has_time_from.into_iter().chain(from).min();
         if let Some(Status { checkpoint, staleness_ms: Some(age), .. }) = source
             && let Some(covered) = asked.checked_sub(Duration::from_millis(age))
             && known.claims.len() < MAX_CLAIMS
@@ -117,7 +123,7 @@ pub async fn track(node: &Node) {
 
 /// Returns the leader's checkpoint.
 async fn poll(node: &Node) -> Option<OpId> {
-    let (asked, needs_time) = (Instant::now(), !node.freshness.has_heard() && node.hub.reads_clock());
+    let asked = Instant::now();
     let source = match timeout(POLL_LIMIT, node.ingest.request(Request::Status)).await {
         Ok(Ok(Reply::Status(status))) => Some(*status),
         _ => None,
@@ -126,8 +132,6 @@ async fn poll(node: &Node) -> Option<OpId> {
     if let Some(time) = source.as_ref().and_then(|source| source.source_time) {
         bucketsync_stream::note_source_time(time.after(Duration::ZERO, asked.elapsed()));
     }
-    node.freshness.0.lock().has_heard |=
-        source.as_ref().is_some_and(|it| needs_time || it.source_time.is_some());
     node.freshness.hear(source, asked);
     checkpoint
 }
@@ -135,6 +139,21 @@ async fn poll(node: &Node) -> Option<OpId> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_node_waits_for_the_first_heartbeat_but_not_for_ever() {
+        let (timeless, now) = (Status::default(), Instant::now());
+        let source_time = Some(bucketsync_model::SourceTime { earliest: 0, latest: 0 });
+        for (answer, asked) in
+            [(Status { source_time, ..timeless.clone() }, now), (timeless.clone(), now - FIRST_HEARTBEAT)]
+        {
+            let freshness = Freshness::default();
+            freshness.hear(Some(timeless.clone()), now);
+            assert!(!freshness.has_time() || now.elapsed() >= FIRST_HEARTBEAT);
+            freshness.hear(Some(answer), asked);
+            assert!(freshness.has_time());
+        }
+    }
 
     #[test]
     fn a_node_that_stops_applying_stays_stale_however_fresh_the_leader_is() {
