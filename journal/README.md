@@ -508,6 +508,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [The tabs' time limits for a snapshot added up](bug-the-tabs-time-limits-added-up.md)
 - [A node whose disk hung counted as working](bug-a-hung-disk-counted-as-working.md)
 - [Wrong clocks gave rows out, and took them away](bug-three-clocks-decided-grants.md)
+- [An expiry counted as a window](bug-an-expiry-counted-as-a-window.md)
 - [Limits counted the wrong copies](bug-limits-counted-the-wrong-copies.md)
 - [The archive took a mount point, or a gateway, for its store](bug-the-archive-trusted-what-stood-before-it.md)
 - [A voter that took a copy kept the others from starting](bug-a-copying-voter-blocked-a-restart.md)

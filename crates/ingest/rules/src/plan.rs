@@ -80,11 +80,13 @@ impl Plan {
 
     /// The errors and warnings that only the columns' types reveal. None repeats one of [`Plan::warnings`].
     pub fn review(&self, tables: &[SourceTable]) -> Vec<Diagnostic> {
+        let mut found = Vec::from_iter(self.expiry_faults().map(|it| it.error));
+        found.dedup();
         if tables.iter().any(SourceTable::has_documents) {
-            return self.review_for_documents(tables);
+            found.extend(self.review_for_documents(tables));
+        } else {
+            found.extend(self.queries.review(tables).into_iter().filter(|it| !self.warnings.contains(it)));
         }
-        let mut found = self.queries.review(tables);
-        found.retain(|each| !self.warnings.contains(each));
         found
     }
 

@@ -13,10 +13,10 @@
 
 use bucketsync_model::Value;
 
-use crate::Revision;
-use crate::expr::{COMMON_SLOT, Expr, Function as F, Interval, LASTING_SLOT};
+use crate::expr::{COMMON_SLOT, Expr, Function as F, Interval, LASTING_SLOT, as_real};
 use crate::plan::{Denial, Route, Slot, Step};
 use crate::selection::{Field, Selection, Shape};
+use crate::{Diagnostic, Fault, Plan, Revision, Severity};
 
 /// What a table's rows are to a query, which decides whether a condition on the clock ends a grant or is a window.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -89,6 +89,54 @@ fn is_shifted(clock: &Expr<Field>, stake: Stake) -> bool {
         Expr::Call(_, arguments) => arguments.first().is_some_and(|it| is_shifted(it, stake)),
         _ => false,
     }
+}
+
+impl Plan {
+    /// Refuses each expiry that would be taken for a window, and so would not end while the source is away.
+    pub(crate) fn expiry_faults(&self) -> impl Iterator<Item = Fault> {
+        let all = self
+            .definitions
+            .iter()
+            .enumerate()
+            .flat_map(|(at, it)| it.selections.iter().map(move |it| (at, it)));
+        all.filter(|(_, it)| has_shifted_expiry(it)).map(|(definition, selection)| {
+            let error = Diagnostic {
+                severity: Severity::Error,
+                message: "this table's rows expire by a shifted clock, so access would not end while the source is away".into(),
+                fix: "compare with `now()` itself, as in `until > now()` or `until - interval '1 hour' > now()`".into(),
+                place: selection.table.place.clone(),
+            };
+            Fault { definition, tables: Vec::new(), error }
+        })
+    }
+}
+
+/// A joined row expires if it has to lie ahead of the clock. For a synced one that may be a window, unless the shift is zero.
+fn has_shifted_expiry(selection: &Selection) -> bool {
+    let all = Vec::from_iter(selection.filters.iter().flat_map(comparisons));
+    let values = selection.results().iter().chain(&selection.keys).chain(&selection.expansions);
+    let ends = Vec::from_iter(values.flat_map(comparisons));
+    let is_granted = matches!(selection.shape, Shape::Object { .. }) && !selection.keys.is_empty();
+    all.iter().any(|end| {
+        ["<", "<="].map(Expr::text).contains(&end[1])
+            && !ends.contains(end)
+            && matches!(end[0], Expr::Call(F::TimeAdd | F::TimeSubtract, _))
+            && all.iter().all(|other| other == end || other[2] != end[2])
+            && shift_of(&end[0])
+                .is_some_and(|it| it >= 0.0 && selection.role.is_some() || it == 0.0 && is_granted)
+    })
+}
+
+/// In seconds. `None` unless it is a constant.
+fn shift_of(clock: &Expr<Field>) -> Option<f64> {
+    fn in_1970(value: &Expr<Field>) -> Expr<Field> {
+        match value {
+            Expr::Call(F::Now, _) => Expr::Call(F::ToTimestamp, vec![Expr::integer(0)]),
+            Expr::Call(function, arguments) => Expr::Call(*function, arguments.iter().map(in_1970).collect()),
+            other => other.clone(),
+        }
+    }
+    Expr::Call(F::Epoch, vec![in_1970(clock)]).eval(&|_| Err("it is no constant")).ok().as_ref().map(as_real)
 }
 
 impl Ending {

@@ -416,3 +416,34 @@ fn a_stored_config_still_finds_infinity_by_the_end_of_9999() {
         assert_eq!((old.0, new.0, old.1 == new.1), (true, is_found_anew, is_found_anew), "{condition}");
     }
 }
+
+#[test]
+fn an_expiry_that_would_count_as_a_window_is_refused() {
+    let of_parent = "SELECT * FROM photos WHERE order_id IN (SELECT id FROM orders WHERE owner = auth.user_id() AND TEST)";
+    let of_share =
+        "SELECT * FROM docs WHERE id IN (SELECT doc_id FROM shares WHERE user_id = auth.user_id() AND TEST)";
+    let of_lookup =
+        "SELECT * FROM jobs WHERE crew IN (SELECT crew FROM members WHERE user_id = auth.user_id() AND TEST)";
+    let of_row = "SELECT * FROM passes WHERE owner = auth.user_id() AND TEST";
+    for (test, refused) in [
+        ("until - now() > interval '0'", &[of_parent, of_row][..]),
+        ("now() - until < interval '0'", &[of_parent, of_row]),
+        ("until - current_date >= 0", &[of_parent, of_row]),
+        ("until > now() + interval '1 hour'", &[of_parent]),
+        ("until - interval '1 hour' > now()", &[]),
+        ("until > now() - interval '30 days'", &[]),
+        ("until BETWEEN now() + interval '1 day' AND now() + interval '7 days'", &[]),
+    ] {
+        for query in [of_parent, of_share, of_lookup, of_row] {
+            let config =
+                json!({"config": {"edition": 3}, "streams": {"s": {"query": query.replace("TEST", test)}}});
+            let plan = Plan::compile_joined(&config.to_string()).unwrap();
+            let is_refused = plan.review(&[]).iter().any(|it| it.fix.contains("until > now()"));
+            assert_eq!(
+                [is_refused, !plan.faults(&[]).is_empty()],
+                [refused.contains(&query); 2],
+                "{query}: {test}"
+            );
+        }
+    }
+}

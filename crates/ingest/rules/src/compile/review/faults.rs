@@ -21,9 +21,10 @@ pub struct Fault {
 impl Plan {
     /// Every error of the review, whichever revision of the language the plan was deployed with.
     pub fn faults(&self, tables: &[SourceTable]) -> Vec<Fault> {
-        let (mut faults, mut report) = (Vec::new(), Report::new(&self.queries.config));
+        let (mut faults, mut report) =
+            (Vec::from_iter(self.expiry_faults()), Report::new(&self.queries.config));
         if tables.iter().any(SourceTable::has_documents) {
-            return self.document_faults(tables);
+            return [faults, self.document_faults(tables)].concat();
         }
         let all = Vec::from_iter(tables);
         for (entry, stream) in self.queries.entries.iter().zip(self.streams.values()) {
