@@ -20,7 +20,7 @@ pub struct Mask<'a> {
 /// What a value says of its purpose, for a table that has no column of its name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum MaskKind {
-    /// It is of use only as a mask: NULL, a text such as `***`, or a value that is made from the column itself.
+    /// It is of use only as a mask: NULL, a text such as `***` or `hidden`, or a value that is made from the column itself.
     Certain,
     /// Any other constant.
     Possible,
@@ -95,10 +95,26 @@ pub(crate) fn kind_of(name: &str, value: &Expr<Field>) -> MaskKind {
     }
 }
 
+/// They say of a value that it is withheld. `private` and `secret` are not among them, since they can be a row's kind.
+const HIDING_WORDS: [&str; 9] = [
+    "hidden",
+    "masked",
+    "redacted",
+    "withheld",
+    "censored",
+    "omitted",
+    "anonymous",
+    "anonymized",
+    "anonymised",
+];
+
 fn is_blank(constant: &Expr<Field>) -> bool {
     match (constant, constant.as_literal()) {
         (Expr::Call(_, arguments), _) => arguments.iter().all(is_blank),
-        (_, Some(Value::Text(text))) => !text.chars().any(char::is_alphanumeric),
+        (_, Some(Value::Text(text))) => text.split(|it: char| !it.is_alphanumeric()).all(|word| {
+            word.chars().all(|it| matches!(it, 'x' | 'X')) && word.len() != 1
+                || HIDING_WORDS.iter().any(|it| it.eq_ignore_ascii_case(word))
+        }),
         (_, value) => matches!(value, Some(Value::Null)),
     }
 }

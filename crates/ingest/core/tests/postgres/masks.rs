@@ -278,7 +278,9 @@ async fn a_mask_of_a_name_that_was_never_seen_leaves_out_all_that_it_may_be_mean
     for (schema, mask, served, hidden) in [
         (&renamed, "'***' AS ssn", "id", "name, tax_id, nick"),
         (&dumped, "NULL AS ssn", "id", "name, tax_id, nick"),
-        (&renamed, "'hidden' AS ssn", "id, name, nick", "tax_id"),
+        (&renamed, "'hidden' AS ssn", "id", "name, tax_id, nick"),
+        (&dumped, "'[Redacted]' AS ssn", "id", "name, tax_id, nick"),
+        (&renamed, "'unknown' AS ssn", "id, name, nick", "tax_id"),
     ] {
         let stale = config(&format!("*, {mask}"), "people");
         let rig = start(schema, &stale).await;
