@@ -425,6 +425,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A list of things was served as if it were one share](bug-a-list-was-served-as-one-share.md)
 - [A constant in the year 9999 changed what its neighbours matched](bug-a-neighbouring-constant-hid-infinity.md)
 - [Absent fields inside other functions](absent-fields-inside-other-functions.md)
+- [`bucketsync test` read an absent field as NULL](bug-test-read-absent-fields-as-null.md)
 - [Documents: names that fold, and rows with no id](documents-folded-names-and-missing-ids.md)
 - [A resumed MongoDB transaction outran its id](mongodb-resumed-transaction-outran-its-id.md)
 - [A document that could not be read lifted its denial](unreadable-document-lifted-a-denial.md)

@@ -55,6 +55,21 @@ fn the_examples_tests_pass() {
 }
 
 #[test]
+fn a_test_reads_a_field_that_a_document_lacks_as_a_node_does() {
+    let query = "SELECT _id AS id, iif(private, NULL, body) AS body FROM notes";
+    for (comment, body) in [("", "null"), ("# optional-fields: private\n", "b")] {
+        let config = format!(
+            "{comment}config: {{edition: 3}}\nstreams: {{s: {{auto_subscribe: true, query: '{query}'}}}}"
+        );
+        let file = format!(
+            "rows: {{notes: [{{_id: 1, private: false, body: a}}, {{_id: 2, body: b}}]}}
+tests: [{{name: it, user: ada, sees: {{notes: [{{id: 1, body: a}}, {{id: 2, body: {body}}}]}}}}]"
+        );
+        success(run(&folder(&[("sync-config.yaml", &config), ("t.yaml", &file)]), &["test", "t.yaml"]));
+    }
+}
+
+#[test]
 fn a_test_sees_claims_subscriptions_its_own_rows_and_the_time() {
     for keys in [
         "sees_only: {jobs: [{id: 1, tags: [a], urgent: true}]}",

@@ -53,7 +53,12 @@ pub fn build<'r>(
         let columns: Vec<_> = columns.try_collect()?;
         let texts =
             rows.iter().map(|row| columns.iter().map(|(column, ty)| cell(row, column, ty)).try_collect());
+        let are_documents =
+            rows.iter().all(|it| it.value.contains_key("_id") && !it.value.contains_key("id"));
+        let fields =
+            rows.iter().map(|row| columns.iter().positions(|it| row.value.contains_key(&it.0)).collect());
         Ok(FixtureTable {
+            fields: are_documents.then(|| fields.collect()),
             schema: name.0.into(),
             name: name.1.into(),
             rows: texts.try_collect()?,

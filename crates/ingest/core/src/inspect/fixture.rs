@@ -1,5 +1,6 @@
 //! A sync config run on given rows, with no source and no store.
 
+use bucketsync_model::{Document, Value};
 use bucketsync_rules::{Asker, DefinitionKind, Limits, Plan, Scratch, Star, View};
 use bucketsync_source_api::{ColumnType, RowDecoder};
 use foldhash::HashMap;
@@ -12,6 +13,8 @@ pub struct FixtureTable {
     pub decoder: Box<dyn RowDecoder>,
     /// Each value as the decoder takes it.
     pub rows: Vec<Vec<Option<String>>>,
+    /// If the rows are documents, the columns that each has.
+    pub fields: Option<Vec<Vec<usize>>>,
 }
 
 /// One copy of a row, as a query gives it.
@@ -32,11 +35,17 @@ pub struct Fixture<'p> {
     buckets: Vec<HashMap<String, Vec<FixtureRow>>>,
 }
 
+fn of_documents<'a>(schema: &'a str, table: &'a str) -> View<'a> {
+    let (columns, types) =
+        (vec![("_document", Star::Fields)], vec![(&ColumnType::Document, Default::default())]);
+    View { schema, table, columns, types, ..View::default() }
+}
+
 impl<'p> Fixture<'p> {
     /// `plan` must be [unjoined](Plan::unjoined), and `now` is in microseconds since 1970.
     pub fn new(plan: &'p Plan, tables: &[FixtureTable], now: i64) -> Result<Self, String> {
         let mut buckets = plan.definitions().iter().map(|_| HashMap::<_, Vec<_>>::default()).collect_vec();
-        for FixtureTable { schema, name, columns, decoder, rows } in
+        for FixtureTable { schema, name, columns, decoder, rows, fields } in
             tables.iter().filter(|it| !it.rows.is_empty())
         {
             let view = View {
@@ -53,9 +62,22 @@ impl<'p> Fixture<'p> {
                     "line {line} of the sync config reads `{column}`, which no row of `{name}` has; give it, even as null"
                 ));
             }
+            let bound = if fields.is_some() {
+                plan.bind_views(&[of_documents(schema, name)], &[], &[], 0..buckets.len())
+            } else {
+                bound
+            };
             let mut scratch = Scratch::at(now);
-            for (row, number) in rows.iter().zip(1..) {
-                let row = decoder.row(&row.iter().map(Option::as_deref).collect_vec(), plan.value_options());
+            for (row, number) in rows.iter().zip(1usize..) {
+                let mut row =
+                    decoder.row(&row.iter().map(Option::as_deref).collect_vec(), plan.value_options());
+                if let Some(fields) = fields {
+                    let mut document = Vec::new();
+                    fields[number - 1]
+                        .iter()
+                        .for_each(|&it| Document::push(&mut document, &columns[it].0, &row[it]));
+                    row = vec![Value::Blob(document.into())];
+                }
                 let outcome = bound.evaluate(&row, &mut scratch, |output| {
                     let mut queries = plan.definitions()[output.definition].synced_queries();
                     let query = queries.find(|it| it.query == output.query);
