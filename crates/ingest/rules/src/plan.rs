@@ -109,13 +109,13 @@ impl Plan {
         timed.map(|grant| &self.definitions[grant.definition])
     }
 
-    /// The definitions whose keys a denial matches with each other: its own lookups, and all others of its query.
-    pub fn tied_to_denials(&self) -> impl Iterator<Item = usize> {
+    /// The definitions whose keys are matched with another's.
+    pub fn tied_to_others(&self) -> impl Iterator<Item = usize> {
         let grants = self.streams.values().flat_map(|stream| &stream.grants);
         let read = grants.map(|Grant { route, definition, .. }| {
             Vec::from_iter(self.definitions[*definition].links().chain(route.lookups()).chain([*definition]))
         });
-        read.filter(|all| all.iter().any(|it| self.definitions[*it].denies())).flatten()
+        read.filter(|all| all.len() > 1).flatten()
     }
 
     pub fn warnings(&self) -> &[Diagnostic] {

@@ -4,6 +4,7 @@
 //! its rows has gone, and while a table that it reads lives on out of our reach. A table that is dropped takes its rows
 //! with it, so they are removed.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bucketsync_row_index::TableId;
@@ -198,16 +199,23 @@ impl Review<'_> {
     /// Has each table compared with the source if an earlier release may have misread its values, or left the wrong query's copy
     /// of a row on top. Only a table that has been described again says enough of its types.
     fn check_earlier_meanings(&self, tables: &mut Tables, outcome: &mut Outcome) {
+        let tied = LazyCell::new(|| {
+            let tied = self.rules.active_plan().into_iter().flat_map(|it| it.tied_to_others());
+            BTreeSet::from_iter(tied.filter_map(|it| Some(self.rules.active_target(it)?.id)))
+        });
         for (id, table) in tables.iter_mut().filter(|(_, it)| !it.heeds_types) {
             let Some(description) = &table.description else { continue };
-            let readers = self.rules.bind_each(description, &table.evolution);
-            let misread = BTreeSet::from_iter(readers.filter(|it| it.1.depends_on_types()).map(|it| it.0.id));
-            if !misread.is_empty() || self.rules.overlaps().concern(&Vec::from_iter(table.names())) {
-                // A row that is filed now would get past a denial that still has its old key, and the other way round.
-                let mut tied = self.rules.active_plan().into_iter().flat_map(|it| it.tied_to_denials());
-                let may_lapse =
-                    tied.any(|it| self.rules.active_target(it).is_some_and(|it| misread.contains(&it.id)));
-                let urgency = if may_lapse { CopyReason::Repair } else { CopyReason::Check };
+            let readers = Vec::from_iter(self.rules.bind_each(description, &table.evolution));
+            if readers.iter().any(|it| it.1.depends_on_types())
+                || self.rules.overlaps().concern(&Vec::from_iter(table.names()))
+            {
+                // A row that is filed now would miss the grants and the denials that still have their old keys.
+                let may_differ =
+                    |nth: usize| description.columns.get(nth).is_none_or(|it| it.type_name != "bigint");
+                let is_rekeyed = readers
+                    .iter()
+                    .any(|(target, bound)| tied.contains(&target.id) && bound.has_typed_keys(may_differ));
+                let urgency = if is_rekeyed { CopyReason::Repair } else { CopyReason::Check };
                 table.require(urgency, "an earlier release may have misread its values");
                 outcome.changed.push(id);
             }

@@ -49,6 +49,13 @@ impl BoundTable {
             .any(|it| it.is_collated || it.levels[0].filters.iter().any(|it| it.expr == Expr::NULL))
     }
 
+    /// The same for its keys and its lookups' results alone. The columns that `may_differ` rules out have their old values.
+    pub fn has_typed_keys(&self, may_differ: impl Fn(usize) -> bool) -> bool {
+        let is_misread =
+            |cell: &Cell| matches!(cell, Cell::Tested(it) if self.misread.contains(it) && may_differ(*it));
+        self.matched().any(|it| is_typed(&it.expr) || it.expr.any_leaf(is_misread))
+    }
+
     /// With the selected values, which may have masks.
     fn conditions(&self) -> impl Iterator<Item = &Bound> {
         let levels = self.selections.iter().flatten().flat_map(|selection| &selection.levels);
