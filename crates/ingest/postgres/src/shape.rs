@@ -70,6 +70,7 @@ fn unknown(streamed: &RelationColumn) -> Column {
         type_name: String::new(),
         base_type_name: None,
         collation: None,
+        has_ascii_case: false,
         ty: Type::Text,
         not_null: false,
         is_backfilled: false,

@@ -78,7 +78,9 @@ pub enum Nuance {
     UnlikeItsText,
     /// Text, or the text in a document, that is equal to some other text.
     Collated(Collation),
-    /// An array of such texts, which the source does not keep as JSON.
+    /// Text in which only the letters of ASCII have a case.
+    AsciiCase,
+    /// An array of collated texts, which the source does not keep as JSON.
     Set(Collation),
 }
 

@@ -264,6 +264,9 @@ pub struct Column {
     /// `None` if it has no text, or compares that by its bytes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub collation: Option<Collation>,
+    /// Whether `lower` and `upper` leave the letters beyond ASCII as they are.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_ascii_case: bool,
     pub ty: Type,
     #[serde(default)]
     pub not_null: bool,

@@ -175,6 +175,7 @@ impl FakeTable {
             named_objects: BTreeMap::new(),
             base_type_name: None,
             collation: None,
+            has_ascii_case: false,
         };
         let (oid, name) = (self.oid, self.table_name());
         let attachment = String::new();

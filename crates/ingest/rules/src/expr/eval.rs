@@ -228,6 +228,13 @@ fn apply<'a>(function: Function, a: Value<'a>, b: Option<Value<'a>>, c: Option<V
         }
         F::DaysBetween => time::days_between(&text::of(a), &text::of(second.borrowed()))?,
         F::Number => untyped::number(a)?,
+        F::NumberIfSpelt
+            if let Value::Text(text) = &a
+                && let Ok(number) = scalar::parse_number(text) =>
+        {
+            number
+        }
+        F::NumberIfSpelt => a,
         F::IsSet => untyped::is_set(&a),
         F::Collated => collation::key(a, scalar::as_integer(second)),
         F::Abs if let Some(wide) = WideNumber::of(&a) => decimal::abs(wide),
@@ -246,6 +253,8 @@ fn apply<'a>(function: Function, a: Value<'a>, b: Option<Value<'a>>, c: Option<V
         F::Concat => Value::Text(text::of(a) + text::of(b.unwrap_or_default())),
         F::Upper => Value::Text(text::of(a).to_uppercase().into()),
         F::Lower => Value::Text(text::of(a).to_lowercase().into()),
+        F::AsciiUpper => Value::Text(text::of(a).to_ascii_uppercase().into()),
+        F::AsciiLower => Value::Text(text::of(a).to_ascii_lowercase().into()),
         F::Length => text::length(a),
         F::Instr => text::instr(a, second),
         F::Substring => text::substring(a, scalar::as_integer(second), c.as_ref().map(scalar::as_integer)),

@@ -110,6 +110,11 @@ functions! {
     DaysBetween = "days_between", Syntax;
     /// Its argument as a number. It fails on anything that is none.
     Number = "number", Syntax;
+    /// The same, but it leaves any other value as it is.
+    NumberIfSpelt = "number_if_spelt", Syntax;
+    /// As under the collation C.
+    AsciiLower = "ascii_lower", Syntax;
+    AsciiUpper = "ascii_upper", Syntax;
     /// Whether a flag of any type is set.
     IsSet = "is_set", Syntax;
     /// A value and the code of a collation: what the texts share that it takes for equal.
@@ -243,7 +248,7 @@ impl Function {
     pub fn knows_stand_ins(self) -> bool {
         use Function::*;
         self.knows_far_times()
-            || matches!(self, Abs | Number | Collated)
+            || matches!(self, Abs | Number | NumberIfSpelt | Collated)
             || matches!(self, BitAnd | BitOr | ShiftLeft | ShiftRight)
     }
 
@@ -252,8 +257,8 @@ impl Function {
         use Function::*;
         matches!(self, ExactAdd | ExactSubtract | ExactMultiply | ExactDivide | ExactRemainder)
             || matches!(self, Round | RoundToEven | Single | Unsigned | Utf8 | DaysBetween)
-            || matches!(self, IfComparable | Number | IsSet | TestedField | WholeField)
-            || matches!(self, Collated | CollatedLike)
+            || matches!(self, IfComparable | Number | NumberIfSpelt | IsSet | TestedField | WholeField)
+            || matches!(self, Collated | CollatedLike | AsciiLower | AsciiUpper)
     }
 
     pub fn gives_time(self) -> bool {

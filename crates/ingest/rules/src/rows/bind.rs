@@ -53,7 +53,7 @@ impl Plan {
                     Some([false].into_iter().chain(is_filed_twice.then_some(true)).map(move |it| (query, selection, view, it)))
                 })
                 .flatten()
-                .map(|(query, selection, view, has_synced_keys)| {
+                .flat_map(|(query, selection, view, has_synced_keys)| {
                     let (columns, stars): (Vec<_>, Vec<_>) = view.columns.iter().copied().unzip();
                     let binder = Binder {
                         schema: view.schema,
@@ -150,7 +150,7 @@ impl<'a> Binder<'a> {
             || expansions.iter().chain(filters).chain(keys).any(is_in)
     }
 
-    fn bind(mut self, query: usize, has_synced_keys: bool) -> BoundSelection {
+    fn bind(mut self, query: usize, has_synced_keys: bool) -> Vec<BoundSelection> {
         let Selection { expansions, filters, keys, shape, order, .. } = self.selection;
         for array in expansions {
             let array = self.expr(array).expr;
@@ -190,7 +190,7 @@ impl<'a> Binder<'a> {
             .map(|it| if has_synced_keys { Bound { expr: as_synced(it.expr), ..it } } else { it })
             .collect();
         let (line, order) = (self.selection.table.place.line, *order);
-        let mut bound = BoundSelection {
+        let bound = BoundSelection {
             line,
             query,
             order,
@@ -204,8 +204,16 @@ impl<'a> Binder<'a> {
             seal: self.selection.seal.clone().filter(|_| self.selection.hops.is_empty()),
             shared: Vec::new(),
         };
-        bound.hoist();
-        bound
+        // A node changes the case of all letters. The other side may or may not have been through that, so a denial has both forms.
+        let twin = bound.denies.then(|| bound.clone()).and_then(|mut twin| {
+            let results =
+                if let BoundShape::Tuple(values) = &mut twin.shape { &mut values[..] } else { &mut [] };
+            let values = twin.keys.iter_mut().chain(results).map(|it| std::slice::from_mut(&mut it.expr));
+            values.fold(false, |differs, it| differs | self.tester.heed_ascii_case(it)).then_some(twin)
+        });
+        let mut all = Vec::from_iter([bound].into_iter().chain(twin));
+        all.iter_mut().for_each(BoundSelection::hoist);
+        all
     }
 
     /// The [notes](crate::notes) of a denial's lookup, unless all of its text is compared exactly.

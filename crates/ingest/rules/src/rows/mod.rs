@@ -3,6 +3,7 @@
 //! Names are resolved and escaped once, when a table is bound. After that a row that is only filtered, keyed
 //! and copied allocates nothing, and its JSON is written once however many buckets share it.
 
+mod ascii_case;
 mod bind;
 mod bind_document;
 mod inspect;
@@ -142,7 +143,7 @@ pub struct EvalError {
     pub reason: String,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct BoundSelection {
     /// Where the config names its table.
     line: usize,
@@ -166,14 +167,14 @@ struct BoundSelection {
     shared: Vec<Vec<Expr<Part>>>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Level {
     filters: Vec<Bound>,
     /// The array that the next level loops over.
     expands: Option<Bound>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 enum BoundShape {
     /// An index into [`BoundTable::objects`].
     Object(usize),

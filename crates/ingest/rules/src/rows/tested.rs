@@ -179,6 +179,7 @@ impl Tester<'_> {
     }
 
     fn comparison(&self, function: F, mut sides: Operands, sorts: &[Sort], stake: Stake) -> Expr<Cell> {
+        self.heed_ascii_case(&mut sides);
         let sort = sorts.iter().copied().max().unwrap_or(Sort::Other);
         let collation = sorts.iter().map(|it| self.collation(*it)).max().unwrap_or_default();
         let code = Expr::integer(collation.code());
@@ -215,6 +216,9 @@ impl Tester<'_> {
         }
         if sort == Sort::Member && function.is_comparison() && sorts.iter().any(|it| it.is_number()) {
             return guarded(F::Numerically, sides, Some(function == F::NotEqual));
+        }
+        if function == F::InList && sorts[0] == Sort::Member && sorts[1..].iter().all(|it| it.is_number()) {
+            sides[0] = Expr::Call(F::NumberIfSpelt, vec![replace(&mut sides[0], Expr::NULL)]);
         }
         match function {
             _ if collation.is_exact() => Expr::Call(function, sides),

@@ -53,7 +53,14 @@ SELECT p.oid::int8, p.puballtables AS has_all_tables, p.pubviaroot AS via_partit
                                                                ELSE collprovider::text END AS provider,
                                              CASE collprovider WHEN 'd' THEN datcollate::text
                                                                ELSE collcollate::text END AS locale) effective
-                        WHERE pg_collation.oid = attcollation AND datname = current_database()) AS collation
+                        WHERE pg_collation.oid = attcollation AND datname = current_database()) AS collation,
+                       -- The built-in provider keeps its locale in a column of its own.
+                       (SELECT CASE coalesce(own ->> 'collprovider', own ->> 'datlocprovider', 'c')
+                                   WHEN 'c' THEN coalesce(own ->> 'collctype', own ->> 'datctype')
+                                   WHEN 'b' THEN coalesce(own ->> 'colllocale', own ->> 'datlocale') END IN ('C', 'POSIX')
+                        FROM pg_collation c, pg_database d,
+                             LATERAL (SELECT CASE collprovider WHEN 'd' THEN to_json(d) ELSE to_json(c) END AS own) effective
+                        WHERE c.oid = attcollation AND datname = current_database()) IS TRUE AS has_ascii_case
                 FROM pg_attribute WHERE attrelid = relation AND attnum >= -1) attribute) AS rows
             FROM unnest($relations, $versions) wanted (relation, known),
                  LATERAL (SELECT bit_xor(hashtextextended(xmin::text || CASE WHEN atttypid < 16384 THEN ''

@@ -107,6 +107,7 @@ struct AttributeRow {
     type_modifier: i32,
     type_name: String,
     collation: Option<bucketsync_postgres_api::Collation>,
+    has_ascii_case: bool,
     /// Empty, `s` for stored or `v` for virtual.
     generated: String,
     is_dropped: bool,
@@ -604,6 +605,7 @@ impl<'c> PgCatalog<'c> {
                 type_name: column.type_name.clone(),
                 base_type_name: types.base_name(column.type_oid),
                 collation: column.collation,
+                has_ascii_case: column.has_ascii_case,
                 ty: types.resolve(column.type_oid),
                 not_null: column.not_null,
                 is_backfilled: backfilled.contains(&column.name),

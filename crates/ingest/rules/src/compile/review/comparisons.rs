@@ -491,6 +491,11 @@ fn judge(how: Comparison, Operand { of: column, is_bare, .. }: Operand, other: O
         (C::Enum(labels), Equality, Some(text)) if !labels.iter().any(|label| label == text) => {
             (Misses, "which has no such label", "use one of its labels")
         }
+        (C::Other, Equality, Some(text))
+            if column.column?.type_name.starts_with("time") && !text.contains(':') =>
+        {
+            (Strays, "and the source would read this text as some time", "write it as '09:30:00'")
+        }
         (C::Other, Equality, Some(_)) => (
             Misses,
             "which queries compare as text, so it equals only the text that Postgres prints",

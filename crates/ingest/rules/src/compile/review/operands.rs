@@ -3,7 +3,9 @@
 use bucketsync_model::Value;
 
 use super::comparisons::{Flaw, Judge};
-use super::types::{ColumnType as C, INTEGER, Nuance, REAL, SourceColumn, TEXT, Typed, of_days};
+use super::types::{
+    BLOB, ColumnType as C, INTEGER, NUMBER, Nuance, REAL, SourceColumn, TEXT, Typed, of_days,
+};
 use crate::expr::{Function as F, Kind, Stake, Time, as_real};
 
 impl Judge<'_, '_> {
@@ -36,7 +38,11 @@ impl Judge<'_, '_> {
             };
             self.blame(of, (Flaw::Strays, what, fix), stake);
         }
+        let tests_for_null = function == F::Is && call.arguments[1].expr.as_literal() == Some(&Value::Null);
         if let Some((message, fix)) = misread_numbers(function, call)
+            .or_else(|| {
+                call.arguments.iter().filter(|_| !tests_for_null).find_map(|it| misread_choices(function, it))
+            })
             .or_else(|| misread_others(function, call, stake))
             .filter(|_| stake != Stake::Neither)
         {
@@ -75,7 +81,8 @@ fn misread_numbers(function: F, call: &Typed) -> Option<(&'static str, &'static 
             || reads(|it| it.class == C::Numeric || matches!(it.nuance, Nuance::Scale(_)))
                 && sides.iter().all(|it| !matches!(it.function(), Some(F::CastReal | F::CastInteger)))
     };
-    let has_fraction = sides.iter().any(|it| it.of.may_be(REAL) && !it.of.may_be(INTEGER));
+    let has_fraction =
+        sides.iter().flat_map(Typed::choices).any(|it| it.of.may_be(REAL) && !it.of.may_be(INTEGER));
     let is_huge = |it: &Typed| matches!(it.expr.as_literal(), Some(Value::Real(it)) if it.is_finite() && it.abs() >= i64::MAX as f64);
     match function {
         F::Divide
@@ -124,6 +131,15 @@ fn misread_numbers(function: F, call: &Typed) -> Option<(&'static str, &'static 
         {
             Some(("MySQL reads this constant as a year from 1970 to 2069", "write all four digits"))
         }
+        _ if function.is_comparison()
+            && sides.iter().all(|it| it.function() == Some(F::Divide))
+            && reads(|it| it.class == C::Float && matches!(it.nuance, Nuance::Scale(_))) =>
+        {
+            Some((
+                "MySQL rounds each of these quotients to its own number of digits",
+                "multiply both sides by the divisors",
+            ))
+        }
         _ if sides.iter().any(is_huge)
             && reads(|it| matches!(it.nuance, Nuance::DividesExactly | Nuance::Scale(_))) =>
         {
@@ -134,6 +150,35 @@ fn misread_numbers(function: F, call: &Typed) -> Option<(&'static str, &'static 
         }
         _ => None,
     }
+}
+
+/// The source gives the choices of a `CASE` or a `coalesce` one type, before it applies `function`. Here each keeps its own.
+fn misread_choices(function: F, operand: &Typed) -> Option<(&'static str, &'static str)> {
+    let choices = operand.choices();
+    let is_mixed = |own: &dyn Fn(&Typed) -> bool, other: &dyn Fn(&Typed) -> bool| {
+        choices.iter().any(|it| it.of.column.is_some() && own(it))
+            && choices.iter().any(|it| it.of.sort().is_some() && !own(it) && other(it))
+    };
+    let (varies, is_text) =
+        (|it: &Typed| it.expr.as_literal().is_none(), |it: &Typed| it.constant_text().is_some());
+    let compares = function.is_comparison() || matches!(function, F::InList | F::Nullif | F::Like);
+    let computes = matches!(function, F::Add | F::Subtract | F::Multiply | F::Divide | F::Remainder | F::Abs);
+    let is_misread = !compares
+        && !matches!(function, F::Case | F::Coalesce)
+        && is_mixed(&|it| matches!(it.of.class, Some(C::PaddedText(_))), &varies)
+        || (compares || function == F::Substring)
+            && is_mixed(&|it| it.of.tested().sort() == Some(BLOB), &|_| true)
+        || compares && is_mixed(&|it| it.of.nuance() == Nuance::Bits, &is_text)
+        || compares && is_mixed(&|it| matches!(it.of.nuance(), Nuance::Set(_)), &varies)
+        || compares && is_mixed(&|it| it.of.is(&C::Numeric), &varies)
+        || computes
+            && is_mixed(&|it| it.of.tested().sort() == Some(NUMBER), &|it| {
+                it.constant_text().is_some_and(|it| !it.parse().is_ok_and(f64::is_finite))
+            });
+    is_misread.then_some((
+        "the source would convert these choices to one type, and queries do not",
+        "cast each, or apply this to each by itself",
+    ))
 }
 
 fn misread_others(function: F, call: &Typed, stake: Stake) -> Option<(&'static str, &'static str)> {
@@ -153,6 +198,17 @@ fn misread_others(function: F, call: &Typed, stake: Stake) -> Option<(&'static s
             "this compares text of two collations, of which MySQL chooses one",
             "put both sides in `hex(lower(…))`",
         ));
+    }
+    if matches!(function, F::Is | F::Nullif)
+        && call.arguments.iter().all(|it| it.of.sort().is_some())
+        && call
+            .arguments
+            .iter()
+            .flat_map(Typed::choices)
+            .filter_map(Typed::function)
+            .any(|it| it.gives_time() && it != F::CastDate)
+    {
+        return Some(("this compares a computed time as text", "compare it with `=`"));
     }
     let times = call.arguments.iter().map(|it| {
         if it.function() == Some(F::CastTimestamptz) && function == F::Equal { &it.arguments[0] } else { it }

@@ -92,13 +92,30 @@ impl<'t> Type<'t> {
     pub fn or(self, other: Self) -> Self {
         let (kinds, is_double) = (self.kinds | other.kinds, self.is_double || other.is_double);
         let is_alike = self.class == other.class && self.is_subject == other.is_subject;
-        Self {
-            kinds,
-            is_double,
-            is_wide: self.is_wide || other.is_wide,
+        let common = match self.looseness().zip(other.looseness()) {
+            _ if is_alike => self,
+            Some((ours, theirs)) => {
+                if ours < theirs {
+                    other
+                } else {
+                    self
+                }
+            }
+            None => Self::default(),
+        };
+        Self { kinds, is_double, is_wide: self.is_wide || other.is_wide, ..common }
+    }
 
-            ..if is_alike { self } else { Self::default() }
-        }
+    /// How far text is from being compared by its bytes. Where several meet, the furthest may decide.
+    fn looseness(&self) -> Option<usize> {
+        use ColumnType as C;
+        let is_text =
+            matches!(self.class?, C::Text | C::CollatedText | C::FoldedText | C::CaselessText | C::LooseText);
+        // `lower` leaves a collation in force.
+        let class = self.column.map(|it| &it.class).filter(|it| **it == C::LooseText).or(self.class)?;
+        [C::Text, C::CollatedText, C::FoldedText, C::CaselessText, C::LooseText]
+            .iter()
+            .position(|it| is_text && it == class)
     }
 
     /// The type of this array's elements.
@@ -312,6 +329,9 @@ fn of_call<'t>(expr: &Scalar, function: Function, arguments: &[Typed<'_, 't>]) -
         F::EndOf | F::OwnSlotOf | F::DeadlineOf | F::WantsSpares => NUMBER | NULL,
         F::LegacySlotOf | F::LegacyDeadlineOf => NUMBER | NULL,
         F::SlotsOf => TEXT,
+        F::Nullif if arguments.iter().all(|it| it.of.looseness().is_some()) => {
+            return Type { kinds: first.kinds | NULL, ..first.or(arguments[1].of) };
+        }
         F::Nullif => return Type { kinds: first.kinds | NULL, ..first },
         F::Coalesce => {
             let either = one_of(arguments.iter());
@@ -334,8 +354,8 @@ fn of_call<'t>(expr: &Scalar, function: Function, arguments: &[Typed<'_, 't>]) -
         F::Field | F::TestedField | F::WholeField | F::HasField | F::Present | F::NullIfAbsent => UNKNOWN,
         F::ExactAdd | F::ExactSubtract | F::ExactMultiply | F::ExactDivide | F::ExactRemainder => UNKNOWN,
         F::Round | F::RoundToEven | F::Single | F::Unsigned | F::Utf8 | F::DaysBetween => UNKNOWN,
-        F::IfComparable | F::Number | F::IsSet => UNKNOWN,
-        F::Collated | F::CollatedLike => UNKNOWN,
+        F::IfComparable | F::Number | F::NumberIfSpelt | F::IsSet => UNKNOWN,
+        F::Collated | F::CollatedLike | F::AsciiLower | F::AsciiUpper => UNKNOWN,
         F::JsonValue | F::LegacyJsonValue if !first.is_known() => UNKNOWN,
         F::JsonValue | F::LegacyJsonValue => {
             return Type { is_double, ..Type::plain(JSON_MEMBER) };
@@ -375,11 +395,15 @@ fn of_call<'t>(expr: &Scalar, function: Function, arguments: &[Typed<'_, 't>]) -
         | F::Replace
         | F::Concat
         | F::CastText
-            if let Some(collated) = arguments.iter().find_map(|it| collation_through(function, it.of)) =>
+            if let Some(collated) = arguments
+                .iter()
+                .rev()
+                .filter_map(|it| collation_through(function, it.of))
+                .max_by_key(Type::looseness) =>
         {
             return Type { kinds: TEXT | null, is_wide: any(|it| it.is_wide), ..collated };
         }
-        F::Substring if first.may_be(BLOB) => first.kinds | null,
+        F::Substring if first.may_be(BLOB) => return Type { kinds: first.kinds | null, ..first },
         F::Hex | F::Base64 | F::Typeof => return Type::of_class(&ColumnType::Other, false),
         F::Datetime => return Type::of_class(&ColumnType::LocalTimestamp, true),
         F::JsonKeys => return Type::of_class(&ColumnType::Json, true),
@@ -420,7 +444,7 @@ fn collation_through(function: Function, of: Type) -> Option<Type> {
         C::CollatedText | C::CaselessText | C::LooseText | C::FoldedText | C::PaddedText(_) | C::Enum(_) => {
             Some(&C::CollatedText)
         }
-        C::Text if of.nuance().collation().is_some() => of.class,
+        C::Text if matches!(of.nuance(), Nuance::Collated(_)) => of.class,
         _ => return None,
     };
     Some(Type { class, ..of })
