@@ -329,7 +329,7 @@ async fn explain_names_the_missing_parent_and_status_a_key_with_too_many() {
     for (key, words) in [
         ("1", r#"it finds no row of public.orders with [1] in `"id"` that passes `"open"`"#),
         ("3", "was sent the row as it is now"),
-        ("5", "the row is under [6], and the lookup of public.members"),
+        ("5", "public.members>` give other values than are sealed there: [1], [2], [4]."),
         ("596", "was sent the row as it is now"),
     ] {
         let answer =
