@@ -189,6 +189,30 @@ async fn codes_that_are_one_character_in_unicode_stay_apart_on_mysql() {
     }
 }
 
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn codes_that_are_no_character_stay_apart_on_mysql() {
+    let mysql = MySql::start().unwrap();
+    for (charset, a, b) in [
+        ("ucs2", "D8000061", "D8010061"),
+        ("euckr", "C9A161", "C9A261"),
+        ("hebrew", "C061", "C161"),
+        ("cp932", "858061", "858161"),
+    ] {
+        let table = format!(
+            "DROP TABLE IF EXISTS t; CREATE TABLE t (k varchar(9) COLLATE {charset}_bin PRIMARY KEY, n int);
+             INSERT INTO t VALUES (X'{a}', 1), (X'{b}', 2)"
+        );
+        mysql.sql(&table).unwrap();
+        let copied = copy(&mysql).await;
+        assert_eq!(copied.serve("SELECT k AS id FROM t").unwrap().ids.len(), 2, "{charset}");
+        let query = "SELECT n AS id FROM t WHERE k IN (SELECT o.k FROM t AS o WHERE o.n = 1)";
+        assert_eq!(Some(copied.serve(query).unwrap().ids), ask(&mysql, query), "{charset}");
+        let as_synced = "SELECT n AS id, replace(k, '\u{fffd}a', 'hidden') AS v FROM t";
+        assert!(copied.serve(as_synced).unwrap().ids.is_empty(), "{charset}");
+    }
+}
+
 /// Whether an equality of text gives the rows. That is exact by design, whatever the collation.
 fn grants_by_text(query: &str) -> bool {
     let negations =
