@@ -9,7 +9,9 @@ use std::rc::Rc;
 use bucketsync_model::Value;
 use indexmap::IndexMap;
 
-use super::{BYTES_PER_STEP, Frame, LimitError, LookupRow, Search, Walk, frames, trail};
+use super::limits::BYTES_PER_STEP;
+use super::walk::{Frame, frames, trail};
+use super::{LimitError, LookupRow, Search, Walk};
 use crate::encode::{MAX_PARAMETER_BYTES, UNKNOWN_KEY, push_key};
 use crate::expr::{Expr, Failure, Outcome};
 use crate::notes::{self, Match};

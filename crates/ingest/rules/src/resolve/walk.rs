@@ -1,0 +1,136 @@
+//! One path along a grant's route, and the values that its steps have produced.
+
+use bucketsync_model::Value;
+
+use super::search::BucketRef;
+use super::{LimitError, LookupRow};
+use crate::Plan;
+use crate::encode::push_keys;
+use crate::expr::{ABSENT, Clock, Expr, Failure, Outcome};
+use crate::notes::LACKS_A_FIELD;
+use crate::plan::{Grant, Route, Slot, Step};
+use crate::querier::{InputValue, Instance};
+
+/// The steps of a grant that are lookups, with their definitions.
+pub(super) fn lookups_of(grant: &Grant) -> impl DoubleEndedIterator<Item = (usize, usize)> {
+    grant.route.steps.iter().enumerate().filter_map(|(at, step)| match step {
+        Step::Lookup { definition, .. } => Some((at, *definition)),
+        _ => None,
+    })
+}
+
+/// Whether nothing after this step reads what the steps before it produced.
+pub(super) fn starts_afresh(Grant { route, .. }: &Grant, start: usize) -> bool {
+    let later = route.steps[start + 1..].iter().flat_map(|step| match step {
+        Step::Require(exprs) | Step::Lookup { key: exprs, .. } => exprs.iter().collect(),
+        Step::Each(array) => vec![array],
+        Step::Tree(_) => Vec::new(),
+        Step::Unless(denials) => denials.iter().flat_map(|it| it.arguments.iter().chain(&it.probe)).collect(),
+    });
+    let mut reads_earlier = false;
+    for expr in later.chain(&route.parameters) {
+        expr.visit_leaves(&mut |slot| {
+            reads_earlier |= matches!(*slot, Slot::Produced { step, .. } if step < start)
+        });
+    }
+    !reads_earlier
+}
+
+/// The step and definition of a grant's last lookup, if it [`starts_afresh`].
+pub(super) fn fresh_start(grant: &Grant) -> Option<(usize, usize)> {
+    lookups_of(grant).next_back().filter(|&(step, _)| starts_afresh(grant, step))
+}
+
+/// One grant, followed for one subscription.
+#[derive(Clone, Copy)]
+pub(crate) struct Walk<'a> {
+    pub(super) plan: &'a Plan,
+    pub(super) stream: &'a str,
+    pub(super) grant: &'a Grant,
+    /// The grant's own, or one of a tree or a denial in it. Only those have `arguments`.
+    pub(super) route: &'a Route,
+    pub(super) arguments: Option<&'a [Value<'a>]>,
+    pub(super) instance: Instance<'a>,
+    pub(super) connection_values: &'a [InputValue],
+    pub(super) fresh_start: Option<(usize, usize)>,
+    pub(super) leads_to_ends: bool,
+    pub(crate) clock: Option<&'a Clock>,
+}
+
+/// What a step has produced in its current turn, linked to the steps before it.
+pub(super) struct Frame<'a> {
+    pub(super) step: usize,
+    pub(super) values: &'a [Value<'a>],
+    /// What a lookup's row [says after them](crate::notes).
+    pub(super) notes: &'a [Value<'a>],
+    /// Whether that row only [perhaps](Match::Perhaps) has the key.
+    pub(super) is_doubtful: bool,
+    /// The lookup bucket and the row that the values are from.
+    pub(super) source: Option<(&'a BucketRef, &'a str)>,
+    /// For a row of a tree, the lookup rows that led to it.
+    pub(super) trail: &'a [LookupRow],
+    pub(super) outer: Option<&'a Frame<'a>>,
+}
+
+pub(super) fn frames<'a>(innermost: Option<&'a Frame<'a>>) -> impl Iterator<Item = &'a Frame<'a>> {
+    std::iter::successors(innermost, |frame| frame.outer)
+}
+
+/// The lookup rows on the way to a frame, first to last.
+pub(super) fn trail(frame: Option<&Frame>) -> Vec<LookupRow> {
+    let Some(Frame { source, trail: own, outer, .. }) = frame else { return Vec::new() };
+    let row = source.map(|((definition, key), row)| LookupRow {
+        definition: *definition,
+        key: key.clone(),
+        row: row.to_owned(),
+    });
+    trail(*outer).into_iter().chain(own.iter().cloned()).chain(row).collect()
+}
+
+impl Walk<'_> {
+    pub(super) fn priority(&self) -> u32 {
+        self.instance.override_priority.unwrap_or(self.grant.priority)
+    }
+
+    pub(super) fn eval<'a>(&'a self, expr: &'a Expr<Slot>, frame: Option<&'a Frame<'a>>) -> Outcome<'a> {
+        expr.eval_at(self.clock, &|slot| {
+            let value = match *slot {
+                Slot::Connection(index) => self.connection_values[index].as_ref().ok(),
+                Slot::Subscription(index) => self.instance.values[index].as_ref().ok(),
+                Slot::Argument(index) => self.arguments.and_then(|arguments| arguments.get(index)),
+                Slot::Produced { step, column } => {
+                    frames(frame).find(|frame| frame.step == step).and_then(|frame| frame.values.get(column))
+                }
+            };
+            value.map(Value::borrowed).ok_or("an input has no value")
+        })
+    }
+
+    /// Fails if it reads a NULL that stands for an absent field.
+    pub(super) fn eval_strictly<'a>(
+        &'a self,
+        expr: &'a Expr<Slot>,
+        frame: Option<&'a Frame<'a>>,
+    ) -> Outcome<'a> {
+        let is_absent = |frame: &Frame| {
+            frame.notes == [LACKS_A_FIELD] && expr.any_leaf(|slot| {
+                matches!(*slot, Slot::Produced { step, column } if step == frame.step && frame.values[column] == Value::Null)
+            })
+        };
+        if frames(frame).any(is_absent) { Err(ABSENT) } else { self.eval(expr, frame) }
+    }
+
+    pub(super) fn key(
+        &self,
+        values: &[Expr<Slot>],
+        frame: Option<&Frame>,
+    ) -> Result<Option<String>, Failure> {
+        // Enough for a UUID.
+        let mut key = String::with_capacity(40);
+        Ok(push_keys(&mut key, values.iter().map(|value| self.eval(value, frame)))?.then_some(key))
+    }
+
+    pub(super) fn check(&self, count: usize, limit: usize, what: &'static str) -> Result<(), LimitError> {
+        if count > limit { Err(LimitError { stream: self.stream.to_owned(), limit, what }) } else { Ok(()) }
+    }
+}
