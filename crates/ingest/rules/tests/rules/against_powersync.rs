@@ -8,7 +8,7 @@ use std::io::{BufRead, BufReader, Write};
 use std::process::{Child, ChildStdout, Command, Stdio};
 
 use bucketsync_model::Value;
-use bucketsync_rules::{Plan, Severity};
+use bucketsync_rules::{Diagnostic, Plan, Severity};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Value as Json, json};
@@ -18,14 +18,19 @@ use crate::typed::{Case, KINDS, schema};
 use crate::world::World;
 
 /// What PowerSync takes, and is refused here without the columns' types.
-const MISTAKES: [&str; 6] = [
-    "the id is a blob",
-    "lacks the claim",
-    "bind in one order",
-    "a number in JSON",
-    "values of two types",
-    "`->` gives JSON",
-];
+const MISTAKES: [&str; 5] =
+    ["the id is a blob", "lacks the claim", "bind in one order", "a number in JSON", "values of two types"];
+
+/// JSON is a mistake only where it is put in order.
+fn is_mistake(error: &Diagnostic, config: &str) -> bool {
+    let is_ordered = || {
+        [" < ", " <= ", " > ", " >= ", " BETWEEN "]
+            .iter()
+            .any(|it| config[error.place.bytes.clone()].contains(it))
+    };
+    MISTAKES.iter().any(|words| error.message.contains(words))
+        || error.message.contains("`->` gives JSON") && is_ordered()
+}
 
 /// A row as a tablet sees it, without its NULLs. Each value is a letter for its type, and then its text.
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
@@ -118,7 +123,7 @@ fn judge(seed: u64, oracle: &mut Oracle) -> Result<Verdict, String> {
 
     let plan = match Plan::compile(config) {
         Ok(plan) => plan,
-        Err(errors) if MISTAKES.iter().any(|words| errors.to_string().contains(words)) => {
+        Err(errors) if errors.0.iter().any(|it| it.severity == Severity::Error && is_mistake(it, config)) => {
             return Ok(Verdict::RefusedAsAMistake);
         }
         Err(errors) => return Err(format!("{config}\n  is refused: {errors}")),
