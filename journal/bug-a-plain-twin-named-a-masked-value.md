@@ -15,3 +15,6 @@
 | **Seal both, with different keys** | The catalog marks a part whose rows show the value, and that goes into its key |
 
 **Cost:** such a twin's buckets are downloaded once more. A definition in service keeps the plain key of an unsynced parent until it is edited, as it does the user's own crew.
+
+Another model then found a denial by a column that `*` leaves out, since it is newer than a mask. The plan cannot know which those are, so beside a mask any column that only `*` sends is sealed,
+unless it holds the user's own grant.

@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bucketsync_model::{Catalog, Fingerprint};
 
-use crate::Plan;
 use crate::expr::{Expr, Function};
+use crate::masks::kind_of;
 use crate::plan::{Route, Slot, Step};
-use crate::selection::{Field, Member, Selection, Shape};
+use crate::selection::{Field, Member, Selection, Shape, mask};
+use crate::{MaskKind, Plan};
 
 /// How much it matters that a part is sealed.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,6 +24,8 @@ enum Need {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Treatment {
     Sent,
+    /// Beside a mask, `*` leaves out the columns that are newer than that.
+    PerhapsSent,
     LeftOut,
     Masked,
 }
@@ -78,7 +81,14 @@ impl Plan {
                     |it: &Part| it.need >= least || hiding.iter().any(|other| it.need_beside(other) >= least);
                 let sealed = parts.iter().enumerate().filter(|(_, it)| is_sealed(it));
                 BTreeSet::from_iter(sealed.flat_map(|(at, it)| {
-                    [at, at + if it.treatment == Some(Treatment::Sent) { SHOWN } else { 0 }]
+                    [
+                        at,
+                        at + match it.treatment {
+                            Some(Treatment::Sent) => SHOWN,
+                            Some(Treatment::PerhapsSent) => 2 * SHOWN,
+                            _ => 0,
+                        },
+                    ]
                 }))
             };
             let from = |least| Vec::from_iter(queries.iter().map(|it| sealed(it, least)));
@@ -118,16 +128,16 @@ impl Plan {
             let own = foreign.peek().map(|_| &origin);
             let is_masked =
                 foreign.chain(own).any(|it| self.treatment(it.0, it.1) == Some(Treatment::Masked));
+            let is_own = produced.iter().all(|it| self.is_own_grant(it.0, query));
             let need = match treatment {
                 // The request has it.
                 _ if produced.is_empty() => Need::None,
                 _ if is_masked => Need::Always,
                 Some(Treatment::Sent) => Need::None,
-                Some(Treatment::LeftOut) if produced.iter().all(|it| self.is_own_grant(it.0, query)) => {
-                    Need::IfNew
-                }
+                Some(Treatment::LeftOut) if is_own => Need::IfNew,
+                Some(Treatment::PerhapsSent) if is_own => Need::None,
+                Some(Treatment::PerhapsSent) | None => Need::IfNew,
                 Some(_) => Need::Always,
-                None => Need::IfNew,
             };
             Part { origin, sources, treatment, need }
         };
@@ -211,6 +221,9 @@ impl Selection {
                 matches!((it, name.starts_with('_')), (Member::AllColumns, _) | (Member::OtherColumns, false))
             })
         };
+        let is_mask = |name: &str| {
+            name != "id" && mask(members, name).is_some_and(|it| kind_of(name, it) <= MaskKind::Possible)
+        };
         match value {
             _ if named.values().any(is_whole) => Treatment::Sent,
             Expr::Call(_, arguments) => {
@@ -220,6 +233,9 @@ impl Selection {
             Expr::Leaf(Field::Column(name)) if named.contains_key(name) && name != "id" => Treatment::Masked,
             Expr::Leaf(Field::Column(name)) if named.contains_key(name) || !is_starred(name) => {
                 Treatment::LeftOut
+            }
+            Expr::Leaf(Field::Column(name)) if name != "id" && named.keys().any(|it| is_mask(it)) => {
+                Treatment::PerhapsSent
             }
             _ => Treatment::Sent,
         }

@@ -53,7 +53,10 @@ fn buckets(plan: Plan, is_direct: bool) -> Vec<(String, String)> {
 #[test]
 fn a_name_has_no_value_that_the_query_hides() {
     let masked = format!("SELECT *, NULL AS author FROM reports WHERE {BY_MY_STAFF}");
-    let configs: [&[&str]; 12] = [
+    let configs: [&[&str]; 13] = [
+        &[
+            "SELECT *, NULL AS ssn FROM reports WHERE NOT EXISTS (SELECT 1 FROM bans WHERE bans.author = reports.author)",
+        ],
         &[&masked, &format!("SELECT * FROM reports WHERE id = 3 AND {BY_MY_STAFF}")],
         &[&masked, &format!("SELECT * FROM drafts WHERE {BY_MY_STAFF}")],
         &[
