@@ -161,6 +161,10 @@ fn misread_choices(function: F, operand: &Typed) -> Option<(&'static str, &'stat
     };
     let (varies, is_text) =
         (|it: &Typed| it.expr.as_literal().is_none(), |it: &Typed| it.constant_text().is_some());
+    // No row has the first moment of a day that stands for never.
+    let is_a_day = |it: &Typed| {
+        it.constant_text().is_some_and(|it| it.len() == "2024-03-06".len() && ("1971".."2100").contains(&it))
+    };
     let compares = function.is_comparison() || matches!(function, F::InList | F::Nullif | F::Like);
     let computes = matches!(function, F::Add | F::Subtract | F::Multiply | F::Divide | F::Remainder | F::Abs);
     let is_misread = !compares
@@ -168,7 +172,13 @@ fn misread_choices(function: F, operand: &Typed) -> Option<(&'static str, &'stat
         && is_mixed(&|it| matches!(it.of.class, Some(C::PaddedText(_))), &varies)
         || (compares || function == F::Substring)
             && is_mixed(&|it| it.of.tested().sort() == Some(BLOB), &|_| true)
-        || compares && is_mixed(&|it| it.of.nuance() == Nuance::Bits, &is_text)
+        || is_mixed(&|it| it.of.nuance() == Nuance::Bits, &is_text)
+        || compares && is_mixed(&|it| it.of.is(&C::Json), &varies)
+        || compares && is_mixed(&|it| it.of.column.is_some_and(|it| it.class == C::IsoTimestamp), &is_a_day)
+        || computes
+            && is_mixed(&|it| it.of.nuance() == Nuance::DividesExactly, &|it| {
+                matches!(it.of.nuance(), Nuance::Collated(_))
+            })
         || compares && is_mixed(&|it| matches!(it.of.nuance(), Nuance::Set(_)), &varies)
         || compares && is_mixed(&|it| it.of.is(&C::Numeric), &varies)
         || computes
@@ -213,6 +223,10 @@ fn misread_others(function: F, call: &Typed, stake: Stake) -> Option<(&'static s
     let times = call.arguments.iter().map(|it| {
         if it.function() == Some(F::CastTimestamptz) && function == F::Equal { &it.arguments[0] } else { it }
     });
+    let times = Vec::from_iter(times.flat_map(|it| {
+        [it].into_iter().chain(it.choices().into_iter().filter(|it| it.function().is_none()))
+    }));
+    let times = times.into_iter();
     let has_clock = |it: &Typed| {
         it.constant_text().is_some_and(|it| Time::parse(it).is_ok_and(|it| it.kind != Kind::Date))
     };
