@@ -435,6 +435,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A collection that was gone lifted its denial](absent-collection-lifted-a-denial.md)
 - [Bug: a spool outlasted MongoDB's cursor](bug-a-spool-outlasted-mongodbs-cursor.md)
 - [Bug: a verification kept erased ids](bug-a-verification-kept-erased-ids.md)
+- [A verification wrote ids after an erasure](bug-a-verification-wrote-ids-after-an-erasure.md)
 - [On MongoDB, a leader that stepped down could die](bug-a-former-leader-died-with-its-runtime.md)
 - [A deposed leader panicked at its successor's rows](bug-a-deposed-leader-panicked-at-its-successors-rows.md)
 - [A frozen candidate kept the last WAL sender](bug-a-frozen-candidate-kept-the-wal-sender.md)

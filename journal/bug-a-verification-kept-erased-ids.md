@@ -27,6 +27,6 @@ It guesses their number from the records' bytes, and errs on the high side.
 ## What is left
 
 Rows that no definition selects have no records. So in a large table of which little is synced, the reader speaks only as it writes its first file, and an erasure may have ended
-just before. The notes of rows that the stream wrote during a copy are reported as late. It is a [known issue](../docs/known-issues.md), which the second option would end.
+just before. The notes of rows that the stream wrote during a copy are reported as late. The second option [later ended that](bug-a-verification-wrote-ids-after-an-erasure.md).
 
 Unlike 0.3.0, `erase` can fail beside a long `verify`. It waits a minute, erases nothing, and says why.

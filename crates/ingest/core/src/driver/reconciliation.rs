@@ -85,7 +85,7 @@ impl Task {
         let many_keys_bytes = self.memory.seen_keys as u64 * LEAST_RECORD_BYTES;
         let uses_scratch = index.disk_bytes() > self.memory.records_bytes.min(many_keys_bytes);
         if uses_scratch {
-            self.send(Step::Scratch(true)).await?;
+            self.ask(|go| Step::Scratch(true, go)).await?;
         }
         self.ask(Step::Connected).await?;
         let snapshot = snapshotter.snapshot(self.when_awaited).await?;
@@ -128,7 +128,7 @@ impl Task {
     /// An erasure waits while this is true.
     async fn report_scratch(&self, reading: &mut Reading<'_>, uses_scratch: bool) -> Result {
         if reading.uses_scratch != uses_scratch {
-            self.send(Step::Scratch(uses_scratch)).await?;
+            self.ask(|go| Step::Scratch(uses_scratch, go)).await?;
             reading.uses_scratch = uses_scratch;
         }
         Ok(())

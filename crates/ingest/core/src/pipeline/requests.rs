@@ -68,7 +68,10 @@ impl Pipeline {
             }
             (Request::Rebuild { prefixes }, _) => self.deploys.rebuild(writer, &prefixes, responder),
             (Request::RecordRevocations, _) => self.revoker.await_record(responder),
-            (Request::OpenEra, _) => self.recorder.request_era(responder),
+            (Request::OpenEra, _) => {
+                self.copies.note_era_requested();
+                self.recorder.request_era(responder)
+            }
             (Request::Verify { repair }, _) => {
                 self.copies.request_verification(repair, responder, writer.now.instant)
             }

@@ -172,12 +172,26 @@ impl Copies {
 
     /// As [`State::leftovers`](crate::state::State::leftovers): scratch files may name rows that have been deleted.
     pub fn leftovers(&self) -> Option<&'static str> {
-        let has_files = self.reconciliations.values().any(|it| {
-            it.uses_scratch && !it.is_refetch()
-                || it.touched.has_files()
-                || matches!(&it.purpose, Purpose::Verify(it) if it.has_scratch_files())
-        });
+        let has_files = self.reconciliations.values().any(Reconciliation::needs_files);
         has_files.then_some("tables are being compared with the source")
+    }
+
+    /// Each erasure requests an era, once it has seen no [leftovers](Self::leftovers).
+    pub fn note_era_requested(&mut self) {
+        for reconciliation in self.reconciliations.values_mut() {
+            reconciliation.may_predate_erasure = !matches!(reconciliation.stage, Stage::Connecting)
+                && reconciliation.verification().is_some_and(|it| !it.has_needed_files);
+        }
+    }
+
+    /// Keeps erased rows out of scratch files. Erasures wait for the next attempt, so they cannot starve a verification.
+    pub(super) fn restart_if_erased(&mut self, id: ReconciliationId) -> bool {
+        let outdated =
+            self.reconciliations.get_mut(&id).filter(|it| it.may_predate_erasure && it.needs_files());
+        let Some(verification) = outdated.and_then(Reconciliation::verification) else { return false };
+        verification.has_needed_files = true;
+        self.end_reconciliation(id);
+        true
     }
 
     /// Notes that the stream's transaction has written a row.

@@ -67,6 +67,8 @@ pub struct Reconciliation {
     pub rows_copied: u64,
     pub rows_estimated: u64,
     pub uses_scratch: bool,
+    /// Whether its snapshot may have rows that have been erased.
+    pub may_predate_erasure: bool,
 }
 
 /// Dropping it makes the task go on to the next table.
@@ -94,6 +96,13 @@ impl Drop for ReconciliationTable {
 }
 
 impl Reconciliation {
+    /// Whether it has scratch files, or is known to be going to.
+    pub fn needs_files(&self) -> bool {
+        self.uses_scratch && !self.is_refetch()
+            || self.touched.has_files()
+            || matches!(&self.purpose, Purpose::Verify(it) if it.has_needed_files || it.has_scratch_files())
+    }
+
     /// Whether the snapshot is sure to hold a transaction that the stream is applying.
     pub fn holds(&self, transaction: Option<CommitId>) -> bool {
         match &self.stage {

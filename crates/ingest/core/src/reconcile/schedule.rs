@@ -51,6 +51,7 @@ impl Copies {
         }
         self.finish_tables(writer)?;
         for reconciliation in self.reconciliations.keys().copied().collect_vec() {
+            self.restart_if_erased(reconciliation);
             self.review_reconciliation(writer, reconciliation);
         }
         Ok(())
@@ -222,6 +223,7 @@ impl Copies {
             rows_copied: 0,
             rows_estimated: 0,
             uses_scratch: false,
+            may_predate_erasure: false,
         };
         self.last_reconciliation += 1;
         let connections = self.connections.div_ceil(1 + self.reconciliations.len());

@@ -25,7 +25,8 @@ pub struct Start {
 /// What a reader sends, in this order. The reader ends if a sender in a step is dropped.
 pub enum Step {
     /// Whether the reader has, or is going to have, the snapshot's rows or keys in scratch files. It may come at any time.
-    Scratch(bool),
+    /// No file is written until it is answered.
+    Scratch(bool, oneshot::Sender<()>),
     /// The reader is ready to take its snapshot. Answer once the stream waits.
     Connected(oneshot::Sender<()>),
     /// The snapshot is taken. Answer once the row index holds every commit in it.

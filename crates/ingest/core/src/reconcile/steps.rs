@@ -52,7 +52,12 @@ impl Copies {
                     );
                 }
             }
-            Step::Scratch(uses_scratch) => reconciliation.uses_scratch = uses_scratch,
+            Step::Scratch(uses_scratch, go) => {
+                reconciliation.uses_scratch = uses_scratch;
+                if !self.restart_if_erased(id) {
+                    _ = go.send(());
+                }
+            }
             Step::Estimated { rows } => reconciliation.rows_estimated = rows,
             Step::Renewed { end, arrival } => self.renew(writer, id, end, arrival),
             Step::Table(table, _) if !reconciliation.tables.contains_key(&table) => {}

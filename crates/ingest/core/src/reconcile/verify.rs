@@ -38,6 +38,8 @@ pub struct Verification {
     failures: u32,
     /// Whether a pass has lost its snapshot to a session that waited for it.
     pub(super) was_outlived: bool,
+    /// Whether a pass has been ended because it needed scratch files after an erasure.
+    pub(super) has_needed_files: bool,
     not_before: Instant,
 }
 
@@ -72,6 +74,7 @@ impl Verification {
             pass: Pass::default(),
             failures: 0,
             was_outlived: false,
+            has_needed_files: false,
             not_before: now,
         }
     }

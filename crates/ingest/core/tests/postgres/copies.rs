@@ -1,7 +1,7 @@
 //! Copies beside open transactions, locks and each other, and rows that are fetched in place of a copy.
 
 use crate::support::{BY_LIST, ITEMS, ITEMS_BY_LIST, Rig, insert_items, large};
-use bucketsync_ingest::CopyMemory;
+use bucketsync_ingest::{CopyMemory, Request};
 
 const NOTES: &str = "  notes:\n    data: [SELECT * FROM notes]\n";
 const ALL_NOTES: &str = "SELECT DISTINCT '[]'::jsonb, to_jsonb(n) FROM notes n";
@@ -351,10 +351,22 @@ async fn an_erasure_waits_for_a_verification_that_has_yet_to_write_its_files_of_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: ids may be written after an erasure")]
-async fn known_issue_a_verification_writes_ids_after_an_erasure() {
-    let waits = holds_erasure_midway(FEW, |memory, _| memory.seen_keys = 85_000).await;
-    assert!(waits, "known issue: ids may be written after an erasure");
+async fn a_verification_from_before_an_erasure_starts_again_before_it_writes_a_file() {
+    let mut rig = Rig::start(&format!("{ITEMS} {}", insert_items(1, 9000)), FEW).await;
+    rig.options.copy_memory.seen_keys = 5000;
+    rig.change_leader().await;
+    rig.catch_up().await;
+    let lock = rig.postgres.client().await.unwrap();
+    lock.batch_execute("BEGIN; LOCK items").await.unwrap();
+    let erase = async {
+        let waiters = "SELECT FROM pg_locks WHERE relation = 'items'::regclass AND NOT granted";
+        while lock.execute(waiters, &[]).await.unwrap() == 0 {}
+        assert_eq!(rig.handle().status().leftovers, None);
+        rig.insist(Request::OpenEra).await;
+        lock.batch_execute("DELETE FROM items WHERE id = 100; COMMIT").await.unwrap();
+    };
+    let (report, ()) = tokio::join!(rig.verify(false), erase);
+    assert_eq!((report.rows_checked, report.rows_differing), (8999, 0));
 }
 
 #[tokio::test(flavor = "multi_thread")]
