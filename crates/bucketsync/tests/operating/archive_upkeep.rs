@@ -87,17 +87,40 @@ async fn the_image_of_a_restore_is_kept_while_a_voter_is_silent() {
     assert!(!is_kept());
 }
 
+/// By way of a failure, so that no write is under way.
+async fn unmount(bucket: &Bucket, node: &Node, mount_point: &std::path::Path) {
+    bucket.set_away(true);
+    wait_for("a failure", async || node.log().contains("cannot write the archive").then_some(()))
+        .await
+        .unwrap();
+    bucket.mount(mount_point);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_share_that_is_unmounted_for_a_while_gets_no_gap() {
     let bucket = Bucket::folder();
     let ((cluster, _postgres), mount_point) = (bucket.start(1).await, tempfile::tempdir().unwrap());
     let newest = || bucket.objects("log").pop().map(|(path, _)| path);
-    bucket.mount(mount_point.path());
-    let is_written = async || fs::read_dir(mount_point.path().join("log")).ok()?.nth(1).map(drop);
-    wait_for("segments under the mount point", is_written).await.unwrap();
+    unmount(&bucket, cluster.node(0), mount_point.path()).await;
+    await_problem(cluster.node(0), "mount its share").await;
     let before = newest();
     bucket.set_away(false);
     wait_for("the next segment", async || (newest() != before).then_some(())).await.unwrap();
     cluster.node(0).kill();
+    bucket.assert_sound(&cluster);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_erasure_fails_while_the_share_is_unmounted_and_leaves_nothing_under_the_mount_point() {
+    let bucket = Bucket::folder();
+    let ((cluster, _postgres), mount_point) = (bucket.start(1).await, tempfile::tempdir().unwrap());
+    let node = cluster.node(0);
+    unmount(&bucket, cluster.node(0), mount_point.path()).await;
+    assert_has(&refused(node, &["erase"]).await, "link: NOT erased");
+    assert!(!mount_point.path().join("data").exists());
+
+    // The operator says that the folder was emptied on purpose.
+    node.admin(&RESET).await.unwrap();
+    node.admin(&["erase"]).await.unwrap();
     bucket.assert_sound(&cluster);
 }

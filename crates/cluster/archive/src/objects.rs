@@ -16,7 +16,9 @@ use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, GetOptions, ObjectStore, PutMode, RetryConfig};
 
+use crate::format::SEGMENTS;
 use crate::upload_timeout::UploadTimeout;
+use crate::write::NOTICE;
 use crate::{Error, Result};
 
 /// One prefix of an object store. Cheap to clone.
@@ -114,8 +116,26 @@ impl Archive {
         self.0.has_versions.load(Relaxed)
     }
 
+    /// Fails for a folder in which no archive has been begun. It may be a mount point, under which nothing could be erased again.
+    pub async fn check_is_begun(&self) -> Result<()> {
+        let Some(root) = self.url().strip_prefix("file://").map(std::path::PathBuf::from) else {
+            return Ok(());
+        };
+        let look =
+            move || io::Result::Ok(fs::exists(root.join(NOTICE.0))? || fs::exists(root.join(SEGMENTS))?);
+        let why = match tokio::task::spawn_blocking(look).await.map_err(io::Error::from)? {
+            Ok(true) => return Ok(()),
+            Ok(false) => "its folder is empty; mount its share, or run `bucketsync archive reset --yes` to write it afresh".into(),
+            Err(error) => error.to_string(),
+        };
+        Err(Error::Unavailable(why))
+    }
+
     /// Returns false if there is such an object already.
     pub(crate) async fn create(&self, name: &str, bytes: Bytes) -> Result<bool> {
+        if name != NOTICE.0 {
+            self.check_is_begun().await?;
+        }
         let (size, path, mode) = (bytes.len() as u64, name.into(), PutMode::Create.into());
         let outcome = match &self.0.uploads {
             Some((store, timeout)) => timeout.limit(size, store.put_opts(&path, bytes.into(), mode)).await?,

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use crate::format::{CHUNKS, SEGMENTS, segment_name, sequence_of};
 use crate::{Archive, Chunk, Error, Header, Result, Segment};
 
-const NOTICE: (&str, &str) = (
+pub(crate) const NOTICE: (&str, &str) = (
     "README",
     "This is an archive of bucketsync. It deletes its own old objects, and needs all that are here.\n",
 );

@@ -227,8 +227,10 @@ pub fn start(
         wall_clock.clone(),
     ));
     let surveyor = Arc::new(Surveyor::new(identity.clone(), reporter.clone(), peers.clone(), tasks.clone()));
-    let uploader = options.archiving.clone().map(|Archiving { archive, source_address, .. }| {
+    let uploader = restorer.as_ref().map(|restorer| {
+        let Archiving { archive, source_address, .. } = restorer.archiving.clone();
         Arc::new(Uploader {
+            seen: restorer.seen.clone(),
             imager: Arc::new(Imager::new(
                 archive.clone(),
                 lifecycle.clone(),

@@ -64,6 +64,14 @@ impl Seen {
         Ok(())
     }
 
+    pub async fn note_if_first(&self, head: &Header) {
+        if self.end(head.lineage.history()).is_none()
+            && let Err(error) = self.note(head).await
+        {
+            tracing::warn!(%error, "cannot record that the archive has been written");
+        }
+    }
+
     /// Only the leader writes the archive, so each voter looks until it has seen that happen.
     pub async fn watch(self: Arc<Self>, lifecycle: Arc<Lifecycle>) {
         let mut pause = LOOK_AGAIN.0;
@@ -74,9 +82,8 @@ impl Seen {
             pause = LOOK_AGAIN.1.min(pause + pause / 10);
             if let Ok(Some(head)) = self.archive.head().await.and_then(|head| head.header)
                 && head.lineage.history() == history
-                && let Err(error) = self.note(&head).await
             {
-                tracing::warn!(%error, "cannot record that the archive has been written");
+                self.note_if_first(&head).await;
             }
         }
     }

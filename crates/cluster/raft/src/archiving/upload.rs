@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::ArchiveStatus;
 use super::imager::{Imager, Progress};
 use super::reset::Reset;
+use super::seen::Seen;
 use super::status::Standing;
 use crate::host::{WallClock, Workers};
 use crate::identity::NodeIdentity;
@@ -52,6 +53,7 @@ const PIN: (&str, Duration) = ("the archive", Duration::from_secs(90));
 pub struct Uploader {
     pub archive: Archive,
     pub source_address: String,
+    pub seen: Arc<Seen>,
     pub identity: Arc<NodeIdentity>,
     pub storage: Arc<Storage>,
     pub imager: Arc<Imager>,
@@ -206,6 +208,9 @@ impl Uploader {
     async fn write_chain(&self, leader: &Leader) -> Result<Infallible> {
         let is_reset = self.reset.is_ordered();
         let (next, head, is_continued) = self.claim(leader, is_reset).await?;
+        if !is_reset && self.seen.end(self.storage.log().manifest().lineage.history()).is_some() {
+            self.archive.check_is_begun().await?;
+        }
         self.archive.check_fencing().await?;
         self.update(|standing| standing.refusal = None);
         let new_image = match is_continued {
@@ -372,6 +377,7 @@ impl Uploader {
                 if new_image.is_some() || written_at.is_none_or(|at| at.elapsed() >= LONG_PAUSE) {
                     self.archive.check_head(sequence).await?;
                 }
+                self.seen.note_if_first(&header).await;
                 chain.head.send_replace(Some(header));
                 if std::mem::take(&mut is_reset) {
                     self.reset.finish();

@@ -1,0 +1,22 @@
+# `erase` passed over parts of the archive
+
+**Found by** a model, in a test of erasures. Each time, `erase` said Done while the archive kept the row.
+
+## A share that had lost its mount
+
+The leader took the empty mount point for a new archive, and erased that. The share kept the row, and once it was back, nothing reached the copy under it.
+
+| Option | Verdict |
+| --- | --- |
+| Tell a mount point by its device number | That changes with each mount, and a bind mount can have its parent's. |
+| Go on writing, and fail only `erase` | The hidden copy would stay. |
+| **A voter that has seen the archive written does not begin it again** | Chosen. A cold start already goes by that evidence. |
+
+No other voter uploads an image to a folder in which no archive was begun, either.
+
+**Cost.** A folder that was emptied on purpose needs `archive reset --yes`, which `status` says. Each object costs one more `stat`.
+
+**What is left.** An object that is being written just as the share goes can land under the mount point. So can a whole archive, if a new voter leads without ever having had the
+share. A read-only mount point prevents both.
+
+**Test.** `an_erasure_fails_while_the_share_is_unmounted_and_leaves_nothing_under_the_mount_point`.
