@@ -20,3 +20,12 @@ No other voter uploads an image to a folder in which no archive was begun, eithe
 share. A read-only mount point prevents both.
 
 **Test.** `an_erasure_fails_while_the_share_is_unmounted_and_leaves_nothing_under_the_mount_point`.
+
+## An order from a node of 0.3
+
+The node that gets the command runs it, and 0.3 knows of no archive. Through a voter or a replica of 0.4.0, no earlier segment was left. Through a replica of 0.3, all 27 were.
+
+An order now says that its sender will see to the archive. A node with an archive refuses any other while a member runs 0.3. Having the leader renew the archive unasked would
+upload it twice for each order from 0.4.0.
+
+**Test.** `an_erasure_through_an_earlier_node_does_not_pass_over_the_archive_during_an_upgrade`, with `RELEASE`.

@@ -47,6 +47,9 @@ pub struct Order {
     /// An era that opened after the seal.
     pub before: Era,
     pub ids: Option<Vec<String>>,
+    /// Whether the sender will have the archive renewed. Release 0.4 does without saying so, and 0.3 does not.
+    #[serde(default)]
+    pub covers_archive: bool,
 }
 
 pub async fn seal(node: &Arc<Node>) -> Result<Sealed> {
@@ -56,7 +59,7 @@ pub async fn seal(node: &Arc<Node>) -> Result<Sealed> {
 }
 
 /// Returns in how many buckets a REMOVE was forgotten.
-pub async fn erase(node: &Arc<Node>, Order { sealed, before, ids }: Order) -> Result<u64> {
+pub async fn erase(node: &Arc<Node>, Order { sealed, before, ids, .. }: Order) -> Result<u64> {
     confirm(node, sealed.provenance).await?;
     let mut buckets = 0;
     for part in Part::ALL {
