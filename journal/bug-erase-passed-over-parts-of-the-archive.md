@@ -29,3 +29,17 @@ An order now says that its sender will see to the archive. A node with an archiv
 upload it twice for each order from 0.4.0.
 
 **Test.** `an_erasure_through_an_earlier_node_does_not_pass_over_the_archive_during_an_upgrade`, with `RELEASE`.
+
+## A bucket whose versioning is suspended
+
+`erase` went by whether its last upload got a version. In such a bucket none does, but the objects from before keep theirs.
+
+| Option | Verdict |
+| --- | --- |
+| Ask for the bucket's setting, or list its versions | Each takes a permission that the manual never asked for. |
+| Delete the old versions | The same, and versioning is there so that a writer cannot destroy the backup. |
+| **Write an empty object, delete it, and ask for it** | Chosen. The 404 shows a delete marker, whether versioning is on or suspended. |
+
+So the versions are still the operator's to remove, and `erase` says so. Azure has no such sign, so there it always says so.
+
+**Test.** `a_bucket_whose_versioning_is_suspended_may_keep_versions`.

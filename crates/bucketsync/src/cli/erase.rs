@@ -88,7 +88,7 @@ fn describe_archive(ArchiveErasure { url, problem, may_keep_versions }: &Archive
     match problem {
         Some(why) => format!("the archive {url}: NOT erased: {why}"),
         None if *may_keep_versions => format!(
-            "the archive {url}: erased, but its bucket gives objects versions. The old versions hold deleted data until \
+            "the archive {url}: erased, but its bucket may keep old versions of objects. Those hold deleted data until \
              you or a lifecycle rule remove them"
         ),
         None => format!("the archive {url}: erased"),

@@ -19,6 +19,7 @@
 //! [`ownership`] decides who may write at all.
 
 mod blocks;
+mod delete_markers;
 mod format;
 mod image;
 mod objects;

@@ -16,6 +16,7 @@ use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, GetOptions, ObjectStore, PutMode, RetryConfig};
 
+use crate::delete_markers::MarkerWatch;
 use crate::format::SEGMENTS;
 use crate::upload_timeout::UploadTimeout;
 use crate::write::NOTICE;
@@ -34,7 +35,7 @@ struct Inner {
     /// The same, by a client that leaves the time limit to us. A folder needs none.
     uploads: Option<(Box<dyn ObjectStore>, UploadTimeout)>,
     uploaded_bytes: AtomicU64,
-    has_versions: AtomicBool,
+    has_versions: Arc<AtomicBool>,
 }
 
 fn boxed(store: impl ObjectStore) -> Box<dyn ObjectStore> {
@@ -64,8 +65,13 @@ impl Archive {
                 (builder.build().map(boxed), patient.build().map(boxed).ok())
             }};
         }
+        // Azure shows neither soft deletion, nor versioning that has been turned off.
+        let has_versions = Arc::new(AtomicBool::new(scheme == "az"));
         let (store, uploads) = match (scheme, bucket.is_empty()) {
-            ("s3", false) => clients!(s3().with_bucket_name(bucket), AmazonS3ConfigKey::Client),
+            ("s3", false) => clients!(
+                s3().with_bucket_name(bucket).with_http_connector(MarkerWatch(has_versions.clone())),
+                AmazonS3ConfigKey::Client
+            ),
             ("gs", false) => clients!(
                 GoogleCloudStorageBuilder::from_env().with_bucket_name(bucket),
                 GoogleConfigKey::Client
@@ -79,16 +85,26 @@ impl Archive {
         };
         let prefix = Path::parse(prefix).map_err(|why| invalid(&why))?;
         let within = |store| boxed(PrefixStore::new(store, prefix.clone()));
-        Ok(Self::new(url, store.map(within).map_err(|why| why.to_string()), uploads.map(within)))
+        Ok(Self::new(
+            url,
+            store.map(within).map_err(|why| why.to_string()),
+            uploads.map(within),
+            has_versions,
+        ))
     }
 
     /// On any store, such as a simulated one.
     pub fn on(url: &str, store: Store) -> Self {
-        Self::new(url, store, None)
+        Self::new(url, store, None, Arc::default())
     }
 
-    fn new(url: &str, store: Store, uploads: Option<Box<dyn ObjectStore>>) -> Self {
-        let (uploaded_bytes, has_versions) = Default::default();
+    fn new(
+        url: &str,
+        store: Store,
+        uploads: Option<Box<dyn ObjectStore>>,
+        has_versions: Arc<AtomicBool>,
+    ) -> Self {
+        let uploaded_bytes = AtomicU64::new(0);
         let uploads = uploads.map(|it| (it, UploadTimeout::default()));
         Self(Arc::new(Inner { url: url.to_owned(), store, uploads, uploaded_bytes, has_versions }))
     }
@@ -111,9 +127,18 @@ impl Archive {
         self.0.uploaded_bytes.load(Relaxed)
     }
 
-    /// Whether the last object that this process wrote got a version, so that deleting it may not remove it. Google's always do.
-    pub fn may_keep_versions(&self) -> bool {
-        self.0.has_versions.load(Relaxed)
+    /// Whether deleted objects may live on. Google's always get versions. Where S3's versioning is suspended, new objects get none
+    /// and old ones keep theirs, which only a deletion shows.
+    pub async fn may_keep_versions(&self) -> Result<bool> {
+        const PROBE: &str = "probe";
+        if self.url().starts_with("s3://") && !self.0.has_versions.load(Relaxed) {
+            self.create(PROBE, Bytes::new()).await?;
+            self.delete(vec![PROBE.into()]).await?;
+            if let Err(error @ Error::Unavailable(_)) = self.get(PROBE).await {
+                return Err(error);
+            }
+        }
+        Ok(self.0.has_versions.load(Relaxed))
     }
 
     /// Fails for a folder in which no archive has been begun. It may be a mount point, under which nothing could be erased again.
@@ -144,7 +169,7 @@ impl Archive {
         match outcome {
             Ok(created) => {
                 self.0.uploaded_bytes.fetch_add(size, Relaxed);
-                self.0.has_versions.store(created.version.is_some(), Relaxed);
+                self.0.has_versions.fetch_or(created.version.is_some(), Relaxed);
                 Ok(true)
             }
             Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
@@ -383,6 +408,20 @@ mod tests {
         let get = async |body| fake_store(move |_| reply(404, body)).get("a").await;
         assert!(matches!(get(NO_SUCH_KEY).await, Err(Error::Damaged(_))));
         assert!(matches!(get("404 page not found").await, Err(Error::Unavailable(_))));
+    }
+
+    #[tokio::test]
+    async fn a_bucket_whose_versioning_is_suspended_may_keep_versions() {
+        for is_suspended in [false, true] {
+            let archive = fake_store(move |request| match &request[0][..3] {
+                "GET" => {
+                    let marker = format!("x-amz-delete-marker: {is_suspended}\r\netag");
+                    String::from_utf8(reply(404, NO_SUCH_KEY)).unwrap().replace("etag", &marker).into()
+                }
+                _ => reply(200, "<DeleteResult><Deleted><Key>probe</Key></Deleted></DeleteResult>"),
+            });
+            assert_eq!(archive.may_keep_versions().await.unwrap(), is_suspended);
+        }
     }
 
     #[tokio::test]

@@ -371,7 +371,8 @@ impl Cluster {
             .uploader
             .as_ref()
             .ok_or_else(|| Error::refused("the leader has no `archive` setting"))?;
-        uploader.renew(is_reset, ARCHIVE_PATIENCE).await.map(|()| uploader.may_keep_versions())
+        uploader.renew(is_reset, ARCHIVE_PATIENCE).await?;
+        Ok(uploader.may_keep_versions().await)
     }
 
     /// Makes the running read replica at `name` (`host:port`) a voter, once it has been given a voter's

@@ -94,8 +94,8 @@ impl Uploader {
         self.standing.borrow().as_ref().map(|standing| standing.status(&self.archive))
     }
 
-    pub fn may_keep_versions(&self) -> bool {
-        self.archive.may_keep_versions()
+    pub async fn may_keep_versions(&self) -> bool {
+        self.archive.may_keep_versions().await.unwrap_or(true)
     }
 
     /// The end of the entries that it holds. `None` if it is not going to get any more.
