@@ -318,6 +318,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [`erase` said Done while a replica held the row](bug-erase-forgot-a-replica.md)
 - [`erase` missed the files of unfinished writes in a folder](bug-erase-missed-unfinished-archive-files.md)
 - [`erase --ids-from` said Done and kept the ids](bug-erase-misses-listed-ids.md)
+- [`erase` left an id in a bucket's name](bug-erase-left-an-id-in-a-buckets-name.md)
 - [`erase` passed over parts of the archive](bug-erase-passed-over-parts-of-the-archive.md)
 - [An erasure made a running download start over](bug-erase-restarts-a-download.md)
 - [The browser example merged two entries into one wrong row](bug-example-merges-entries.md)

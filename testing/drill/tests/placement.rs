@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bucketsync_client::Mode;
 use bucketsync_drill::{Key, Reader, Replica, Source};
-use bucketsync_store::Options;
+use bucketsync_store::{BucketKey, Erasure, Options};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -112,6 +112,61 @@ fn tablets_get_the_sources_rows_at_every_step_of_a_move_and_after_a_kill_in_one(
     for user in 0..CREWS * CREW_SIZE {
         Reader::new(user, Mode::Full).sync(&replica.hub, &source).unwrap();
     }
+}
+
+#[test]
+fn buckets_whose_names_are_erased_keep_their_heads_through_refills_moves_and_kills() {
+    let (mut source, mut replica) =
+        world(Options { flush_bytes: 60_000, seed: Some(1), ..Replica::tiny_pages() });
+    let (unerased, mut rng) = (Replica::new(Options::default()), SmallRng::seed_from_u64(1));
+    let heads = |replica: &Replica| {
+        let mut heads = std::collections::BTreeMap::new();
+        replica
+            .store
+            .view()
+            .heads(&replica.store, |name, head| _ = heads.insert(name.to_owned(), head))
+            .unwrap();
+        heads
+    };
+    let mut most_erased = 0;
+    for step in 0..600 {
+        if step % 100 == 0 {
+            assign(&mut source, step / 100 % 3);
+        }
+        // Each list of a quarter is emptied and filled in turn.
+        for list in [(); 4].map(|()| rng.random_range(0..LISTS / 4)) {
+            let (ids, is_emptied) = ((list..5 * LISTS).step_by(LISTS as usize), rng.random());
+            ids.map(Key::Item)
+                .for_each(|key| if is_emptied { source.delete(key) } else { source.put(key, list) });
+        }
+        source.next_era();
+        [&replica, &unerased].iter().for_each(|it| it.catch_up(&source));
+        match rng.random_range(0..40) {
+            0 => assert_eq!(
+                replica
+                    .store
+                    .erase(&Erasure::new(source.published().era(), Some(&[])))
+                    .unwrap()
+                    .proofs_failed,
+                0
+            ),
+            1 => replica = replica.crash(),
+            2..10 => replica.store.flush().unwrap(),
+            _ => _ = replica.store.compact_step().unwrap(),
+        }
+        if step % 5 == 0 {
+            replica.catch_up(&source);
+            let (named, all, view) = (heads(&replica), heads(&unerased), replica.store.view());
+            most_erased = most_erased.max(all.len() - named.len());
+            for (name, head) in all {
+                assert!(named.get(&name).map_or(head.live_rows == 0, |it| *it == head), "{name}");
+                assert_eq!(view.head(&replica.store, &BucketKey::new(name)).unwrap(), head);
+            }
+            replica.store.scrub().unwrap();
+            Reader::new(step / 5 % (CREWS * CREW_SIZE / 4), Mode::Full).sync(&replica.hub, &source).unwrap();
+        }
+    }
+    assert!(most_erased > 50, "only {most_erased} names were erased");
 }
 
 /// Erasure rests on this. A move could carry garbage from a lane that is still to be purged into one that has been.

@@ -91,11 +91,12 @@ pub async fn post(State(node): Shared, request: Option<Json<Option<EraseRequest>
     let names = known_names(&node, &gone).await;
     let seals = node.ask_each::<Sealed>(&names, Question::SealForErasure, ANSWER_LIMIT).await;
     let before = open_era(&node, checkpoint).await?;
+    let takes_names = seals.iter().all(|sealed| sealed.as_ref().is_ok_and(|it| it.reads_stand_ins));
 
     let erase_on = async |(name, sealed): (&String, Result<Sealed, Refusal>)| {
         let (sealed, ids) = (sealed?, ids.clone());
         let provenance = sealed.provenance;
-        let order = Box::new(Order { sealed, before, ids, covers_archive: true });
+        let order = Box::new(Order { sealed, before, ids, covers_archive: true, takes_names });
         Ok((provenance, node.ask::<u64>(name, Question::EraseFiles(order), ERASE_LIMIT).await?))
     };
     let outcomes = join_all(names.iter().zip(seals).map(erase_on)).await;

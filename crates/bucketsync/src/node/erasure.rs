@@ -32,6 +32,9 @@ pub struct Sealed {
     /// The end of the log's entries that must go.
     log_end: u64,
     files: BTreeSet<String>,
+    /// Whether the node can read a store that has lost emptied buckets' names. Release 0.4 cannot.
+    #[serde(default)]
+    pub reads_stand_ins: bool,
 }
 
 /// Stays the same for as long as a node runs on files that it has not taken from a peer.
@@ -50,21 +53,24 @@ pub struct Order {
     /// Whether the sender will have the archive renewed. Release 0.4 does without saying so, and 0.3 does not.
     #[serde(default)]
     pub covers_archive: bool,
+    /// Whether every node [reads stand-ins](Sealed::reads_stand_ins).
+    #[serde(default)]
+    pub takes_names: bool,
 }
 
 pub async fn seal(node: &Arc<Node>) -> Result<Sealed> {
     let provenance = Provenance::of(node).await?;
     let files = list_files(node).await?;
-    Ok(Sealed { provenance, log_end: node.cluster.seal_log().await?, files })
+    Ok(Sealed { provenance, log_end: node.cluster.seal_log().await?, files, reads_stand_ins: true })
 }
 
 /// Returns in how many buckets a REMOVE was forgotten.
-pub async fn erase(node: &Arc<Node>, Order { sealed, before, ids, .. }: Order) -> Result<u64> {
+pub async fn erase(node: &Arc<Node>, Order { sealed, before, ids, takes_names, .. }: Order) -> Result<u64> {
     confirm(node, sealed.provenance).await?;
     let mut buckets = 0;
     for part in Part::ALL {
         match part {
-            Part::Store => buckets = erase_store(node, before, ids.as_deref()).await?,
+            Part::Store => buckets = erase_store(node, before, ids.as_deref(), takes_names).await?,
             Part::Index => {
                 let index = node.machine.index.clone();
                 blocking(move || index.rewrite()).await?;
@@ -115,8 +121,10 @@ impl Provenance {
     }
 }
 
-async fn erase_store(node: &Node, before: Era, ids: Option<&[String]>) -> Result<u64> {
-    let (store, erasure, started) = (node.machine.store.clone(), Erasure::new(before, ids), Instant::now());
+async fn erase_store(node: &Node, before: Era, ids: Option<&[String]>, takes_names: bool) -> Result<u64> {
+    let (store, mut erasure, started) =
+        (node.machine.store.clone(), Erasure::new(before, ids), Instant::now());
+    erasure.keeps_names = !takes_names;
     ensure!(store.published().era() >= before, "it has not reached the erasure's era");
     while started.elapsed() < READER_GRACE {
         let store = store.clone();

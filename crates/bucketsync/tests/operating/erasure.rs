@@ -258,9 +258,29 @@ async fn the_drafts_and_links_of_a_join_leave_every_file() {
 
     postgres.sql("DELETE FROM notices WHERE id = 1; DELETE FROM jobs WHERE id IN (2, 9)").unwrap();
     node.admin(&["erase"]).await.unwrap();
-    // The store keeps the name of an emptied bucket.
-    assert!(!places(node, &parent).contains("index"));
-    assert_eq!(places(node, &child), BTreeSet::new());
+    [parent, child].iter().for_each(|it| assert_gone(&cluster, it));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_id_of_a_parent_leaves_the_name_of_its_bucket_which_can_be_used_again() {
+    let ((cluster, postgres), crew) = (start(1).await, secret());
+    let (node, mut device) = (cluster.node(0), Device::new(&cluster));
+    let rename = |from: &str, to: &str| {
+        let update = |table| format!("UPDATE {table} SET crew = '{to}' WHERE crew = '{from}';");
+        postgres.sql(&["members", "jobs"].map(update).concat()).unwrap();
+    };
+    for command in [&["erase", "--id", &crew][..], &["erase"]] {
+        rename("north", &crew);
+        drop(device.sync(node, &postgres).await);
+        node.admin(command).await.unwrap();
+        assert!(places(node, &crew).contains("store"));
+        rename(&crew, "north");
+        node.admin(command).await.unwrap();
+        assert_gone(&cluster, &crew);
+        node.admin(&["verify"]).await.unwrap();
+    }
+    drop(device.sync(node, &postgres).await);
+    crate::archive::assert_no_fault(&device);
 }
 
 #[tokio::test(flavor = "multi_thread")]

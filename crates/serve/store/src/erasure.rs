@@ -2,16 +2,20 @@
 //!
 //! Stripping a superseded PUT costs no tablet anything, since its marker stays. A REMOVE holds its row's id, so it has to be
 //! forgotten, and a tablet that has not had it then downloads that one bucket again. So only REMOVEs are forgotten.
+//! An emptied bucket loses them all, since it has nothing to download again, and gets a [stand-in](crate::stand_in) for its name.
 
 use std::collections::HashSet;
 
 use bucketsync_disk::final_name;
 use bucketsync_model::codec::Malformed;
-use bucketsync_model::{Era, Row};
+use bucketsync_model::{Era, OpId, Row};
 
 use crate::codec::BucketContext;
 use crate::disk::page::Entry;
-use crate::version::Version;
+use crate::disk::record::BucketRecord;
+use crate::head::Heads;
+use crate::stand_in::shows_parameters;
+use crate::version::{Version, heads_of};
 
 #[derive(Debug)]
 pub struct Erasure {
@@ -19,12 +23,27 @@ pub struct Erasure {
     pub(crate) before: Era,
     /// In lower case. `None` stands for all.
     ids: Option<HashSet<String>>,
+    /// Leaves the names of emptied buckets, so that release 0.4 can still read the store.
+    pub keeps_names: bool,
 }
 
 impl Erasure {
     /// With `ids`, only the REMOVEs of rows with those ids are forgotten, in any table and in either case.
     pub fn new(before: Era, ids: Option<&[String]>) -> Self {
-        Self { before, ids: ids.map(|ids| ids.iter().map(|id| id.to_lowercase()).collect()) }
+        Self {
+            before,
+            ids: ids.map(|ids| ids.iter().map(|id| id.to_lowercase()).collect()),
+            keeps_names: false,
+        }
+    }
+
+    /// Given all of a bucket's records.
+    pub(crate) fn takes_name(&self, records: &[BucketRecord], horizon: OpId, version: &Version) -> bool {
+        let Heads { newest, settled } = heads_of(records, version.sealed());
+        let is_emptied = newest == settled
+            && newest.live_rows == 0
+            && newest.last_op.era() < self.before.min(horizon.era());
+        is_emptied && !self.keeps_names && shows_parameters(records[0].name())
     }
 
     pub(crate) fn forgets(

@@ -31,6 +31,7 @@ mod reserve;
 #[cfg(test)]
 mod sample;
 mod scrub;
+mod stand_in;
 mod stats;
 mod store;
 mod stretches;

@@ -23,6 +23,7 @@ use crate::head::{Head, Heads};
 use crate::key::{Key, LANES, Seed};
 use crate::placement::{Placement, Table};
 use crate::prefixes::Prefixes;
+use crate::stand_in::stand_in;
 use crate::timeline::Timeline;
 use crate::{Options, upgrade};
 
@@ -37,6 +38,8 @@ pub(crate) struct Version {
     pub dictionary_file: Option<Arc<DataFile>>,
     pub placement: Placement,
     pub schedule: Schedule,
+    /// Whether any record has ever been given a [stand-in](crate::stand_in).
+    pub has_stand_ins: bool,
 }
 
 /// The runs of one sixteenth of all keys.
@@ -178,9 +181,13 @@ impl Version {
         blocks: &mut OpenBlocks,
         records: &mut Vec<BucketRecord>,
     ) -> Result<()> {
-        let first = records.len();
+        let (first, name) = (records.len(), self.has_stand_ins.then(|| stand_in(probe.name)));
+        let erased = name.as_ref().map(|name| self.probe(probe.key, name));
         for (depth, segment) in self.segments_of(probe) {
-            records.extend(segment.find(probe, upcoming, blocks.at(depth))?);
+            records.extend(match (segment.find(probe, upcoming, blocks.at(depth))?, &erased) {
+                (None, Some(erased)) => segment.find(erased, &[], blocks.at(depth))?,
+                (found, _) => found,
+            });
             if records[first..].last().is_some_and(|record| record.header.is_whole) {
                 break;
             }
@@ -191,9 +198,14 @@ impl Version {
 
     /// The head of all of a bucket's records, if that takes no read and they hold no unpublished op.
     pub fn indexed_head(&self, probe: &Probe) -> Option<Head> {
-        let mut later = Head::default();
+        let (mut later, name) = (Head::default(), self.has_stand_ins.then(|| stand_in(probe.name)));
+        let erased = name.as_ref().map(|name| self.probe(probe.key, name));
         for (_, segment) in self.segments_of(probe) {
-            match segment.indexed(probe) {
+            let indexed = match (segment.indexed(probe), &erased) {
+                (Indexed::Nothing, Some(erased)) => segment.indexed(erased),
+                (indexed, _) => indexed,
+            };
+            match indexed {
                 Indexed::Nothing => {}
                 Indexed::Part(head) => later = head.then(later),
                 Indexed::Whole(head) => return Some(head.then(later)),
@@ -297,6 +309,7 @@ impl Version {
             placement: current.as_ref().map(|table| table.file.name.clone()),
             next_placement: next.as_ref().map(|(table, key)| (table.file.name.clone(), *key)),
             schedule: self.schedule,
+            has_stand_ins: self.has_stand_ins,
         };
         root.commit(&files.dir)
     }
@@ -329,6 +342,7 @@ impl Version {
             seed: root.seed,
             prefixes: root.prefixes.into(),
             schedule: root.schedule,
+            has_stand_ins: root.has_stand_ins,
             ..Self::default()
         };
         for (lane, root) in version.lanes.iter_mut().zip(root.lanes) {

@@ -106,9 +106,10 @@ impl Merging {
         let finished = finished.iter().cloned().chain(slice);
         rest[0] = finished.chain(rest[0].slices().iter().cloned()).collect();
         // Flushes and other merges have changed only the runs after these.
-        parts
-            .tree
-            .install(|version| version.lanes[self.lane].runs[self.runs.clone()].clone_from_slice(&rest));
+        parts.tree.install(|version| {
+            version.lanes[self.lane].runs[self.runs.clone()].clone_from_slice(&rest);
+            version.has_stand_ins |= tally.has_stand_ins;
+        });
 
         counters.bytes_reclaimed.add(bytes(&runs).saturating_sub(new_bytes) as usize);
         counters.buckets_compacted.add(tally.buckets);
@@ -165,13 +166,20 @@ impl Merging {
         let (mut scan, mut records) = (Scan::new(runs, Key(0), urgency)?, Vec::new());
         let mut writer = SegmentWriter::new(parts.files, level, urgency)?;
         let mut rewriter = Rewriter::new(parts, version, policy, urgency);
+        let (erasure, mut of_key) =
+            (parts.erasure.filter(|_| is_bottom && policy.effort != Effort::Copy), Vec::new());
         while let Some(key) = scan.next(&mut records)? {
             // Only the bottom can lose a moved bucket's records, since it takes them all.
             let is_wanted = match is_bottom {
                 true => version.is_current(key, &records[0])?,
                 false => version.prefixes.of_packed(records[0].name()).is_some(),
             };
-            if is_wanted {
+            if let Some(erasure) = erasure {
+                of_key.extend(is_wanted.then(|| std::mem::take(&mut records)));
+                if scan.least_key() != Some(key) {
+                    rewriter.erase(erasure, key, &mut of_key, &mut writer)?;
+                }
+            } else if is_wanted {
                 rewriter.rewrite(key, &records, is_bottom, &mut writer)?;
             }
             let is_full =

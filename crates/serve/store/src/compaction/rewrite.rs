@@ -23,6 +23,7 @@ use crate::disk::segment_writer::SegmentWriter;
 use crate::error::{At, Error, Result};
 use crate::follow::{Follower, Pins};
 use crate::key::{BucketKey, Key};
+use crate::stand_in::{is_stand_in, stand_in};
 use crate::version::{Version, heads_of};
 use crate::{Erasure, Safeguard};
 
@@ -65,6 +66,7 @@ pub(crate) struct Tally {
     pub erased: usize,
     pub last_reader: Option<(Arc<Follower>, OpId)>,
     pub is_unfinished: bool,
+    pub has_stand_ins: bool,
 }
 
 pub(crate) struct Rewriter<'a> {
@@ -109,6 +111,24 @@ impl<'a> Rewriter<'a> {
     pub fn new(parts: Parts<'a>, version: &'a Version, policy: &'a Policy, urgency: Urgency) -> Self {
         let (builder, proof, parsed, victims, tally) = Default::default();
         Self { parts, version, policy, urgency, builder, proof, parsed, victims, tally }
+    }
+
+    /// For an erasure. It takes all the records of one key's buckets at once, since stand-ins change their order.
+    pub fn erase(
+        &mut self,
+        erasure: &Erasure,
+        key: Key,
+        buckets: &mut Vec<Vec<BucketRecord>>,
+        writer: &mut SegmentWriter,
+    ) -> Result<(), Stop> {
+        for records in buckets.iter_mut() {
+            if erasure.takes_name(records, self.policy.horizon, self.version) {
+                records[0] = records[0].renamed(&stand_in(records[0].name()))?;
+                self.tally.has_stand_ins = true;
+            }
+        }
+        buckets.sort_unstable_by(|a, b| a[0].name().cmp(b[0].name()));
+        buckets.drain(..).try_for_each(|records| self.rewrite(key, &records, true, writer))
     }
 
     /// `is_whole` says that no older record of the bucket exists.
@@ -191,6 +211,7 @@ impl<'a> Rewriter<'a> {
             fold,
             erasure: erasure.map(|erasure| (erasure, self.version)),
             has_erased: false,
+            is_stand_in: is_stand_in(first.name()),
             horizons,
             page_bytes: options.page_bytes,
             ops_in_page: 0,
@@ -297,6 +318,8 @@ struct CopyPass<'a> {
     fold: Era,
     erasure: Option<(&'a Erasure, &'a Version)>,
     has_erased: bool,
+    /// Rows are packed against their bucket's name, so none can stay under another.
+    is_stand_in: bool,
     horizons: Horizons,
     page_bytes: usize,
     ops_in_page: usize,
@@ -332,6 +355,8 @@ impl CopyPass<'_> {
         } else if entry.is_remove() && (entry.id.era() < self.fold || self.erases(&entry, row)?) {
             self.horizons.lost_remove = self.horizons.lost_remove.max(entry.id);
             self.forget(entry.point())
+        } else if self.is_stand_in {
+            Err(disproved(self.bucket)(Disproof("an emptied bucket still has a row")))
         } else {
             self.make_room()?;
             self.builder.entry(&entry, |out| out.extend_from_slice(row));
@@ -345,7 +370,8 @@ impl CopyPass<'_> {
         else {
             return Ok(false);
         };
-        let is_erased = erasure.forgets(remove, row, self.bucket, version);
+        let is_erased =
+            if self.is_stand_in { Ok(true) } else { erasure.forgets(remove, row, self.bucket, version) };
         let is_erased = is_erased.map_err(|reason| Error::Damaged(format!("op {}: {reason}", remove.id)))?;
         self.has_erased |= is_erased;
         Ok(is_erased)

@@ -23,7 +23,7 @@ const MOST_WHOLE_BYTES: usize = MOST_BLOCK_BYTES / 4 * 5;
 /// How to find a bucket in any run of one version.
 pub struct Probe<'a> {
     pub key: Key,
-    name: &'a [u8],
+    pub name: &'a [u8],
     name_hash: u64,
     signature: Signature,
     /// Whether the rest of its group is likely to be read next.

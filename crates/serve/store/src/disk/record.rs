@@ -194,6 +194,14 @@ impl BucketRecord {
         Ok(record)
     }
 
+    pub fn renamed(&self, name: &[u8]) -> Result<Self> {
+        let (mut encoded, mut rest) = (Vec::new(), Reader(&self.encoded));
+        rest.bytes().at(self.file.path())?;
+        put_bytes(&mut encoded, name);
+        encoded.extend_from_slice(rest.0);
+        Self::decode(encoded.into(), &self.file)
+    }
+
     pub fn name(&self) -> &[u8] {
         name_of(&self.encoded).expect("it has been decoded")
     }

@@ -1,5 +1,6 @@
 //! Reads several runs of one lane front to back, and brings each bucket's records together.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -12,6 +13,7 @@ use super::run::{Merged, Run, Slice};
 use super::segment::Segment;
 use crate::error::{At, Error, Result};
 use crate::key::Key;
+use crate::stand_in::{is_stand_in, stand_in};
 
 /// Large enough to reach a cloud volume's throughput, and small enough to keep no reader waiting for long.
 const MOST_AHEAD_BYTES: u64 = 512 << 10;
@@ -23,6 +25,10 @@ pub struct Scan {
     cursors: Vec<RunCursor>,
     runs: usize,
     bytes_read: u64,
+    /// The key of the last bucket.
+    key: Option<Key>,
+    /// If that key has a stand-in, its remaining buckets, by name. The cursors are past them.
+    gathered: BTreeMap<Vec<u8>, Vec<BucketRecord>>,
 }
 
 impl Scan {
@@ -35,39 +41,69 @@ impl Scan {
             let mut cursor = RunCursor::new(run, number, run.slice_of(from).unwrap_or(0), urgency);
             cursors.extend(cursor.seek(from)?.then_some(cursor));
         }
-        Ok(Self { cursors, runs: runs.len(), bytes_read: 0 })
+        Ok(Self { cursors, runs: runs.len(), bytes_read: 0, key: None, gathered: BTreeMap::new() })
     }
 
     /// Fills `records` with the next bucket's, oldest first, but for those that a whole one hides. Returns their key.
     pub fn next(&mut self, records: &mut Vec<BucketRecord>) -> Result<Option<Key>> {
         records.clear();
         let Some(key) = self.least_key() else { return Ok(None) };
+        if self.key.replace(key) != Some(key) && self.cursors.iter().any(|cursor| cursor.has_stand_in(key)) {
+            self.gather(key)?;
+        }
+        if let Some((_, bucket)) = self.gathered.pop_first() {
+            *records = bucket;
+            return Ok(Some(key));
+        }
         let mut first: Option<(usize, &[u8])> = None;
         for (at, cursor) in self.cursors.iter().enumerate().filter(|(_, cursor)| cursor.current().0 == key) {
             let name = name_of(cursor.current().1).at(cursor.segment.file.path())?;
             first = first.filter(|(_, least)| *least <= name).or(Some((at, name)));
         }
         let mut at = first.expect("some cursor is at the least key").0;
-        while let Some(cursor) = self.cursors.get_mut(at) {
-            let (other, encoded) = cursor.current();
-            at += 1;
-            if other != key || records.last().is_some_and(|last| name_of(encoded) != Ok(last.name())) {
-                continue;
-            }
-            let record = BucketRecord::decode(cursor.block.share(encoded), &cursor.segment.file)?;
-            if record.header.is_whole {
-                records.clear();
-            }
-            self.bytes_read += record.stored_bytes();
-            cursor.passed.iter_mut().for_each(|passed| passed.add(&record));
-            records.push(record);
-            cursor.index += 1;
-            if !cursor.settle()? {
-                at -= 1;
-                self.cursors.remove(at);
+        while let Some((other, encoded)) = self.cursors.get(at).map(RunCursor::current) {
+            let is_another =
+                other != key || records.last().is_some_and(|last| name_of(encoded) != Ok(last.name()));
+            if is_another || self.take(at, records)? {
+                at += 1;
             }
         }
         Ok(Some(key))
+    }
+
+    /// Moves a cursor's record to its bucket's. Returns false if that was its last.
+    #[inline]
+    fn take(&mut self, at: usize, records: &mut Vec<BucketRecord>) -> Result<bool> {
+        let cursor = &mut self.cursors[at];
+        let record = BucketRecord::decode(cursor.block.share(cursor.current().1), &cursor.segment.file)?;
+        if record.header.is_whole {
+            records.clear();
+        }
+        self.bytes_read += record.stored_bytes();
+        cursor.passed.iter_mut().for_each(|passed| passed.add(&record));
+        records.push(record);
+        cursor.index += 1;
+        let has_more = cursor.settle()?;
+        if !has_more {
+            self.cursors.remove(at);
+        }
+        Ok(has_more)
+    }
+
+    /// Takes all of a key's buckets, and gives each one's records the name of its newest.
+    fn gather(&mut self, key: Key) -> Result<()> {
+        let mut buckets = BTreeMap::<_, Vec<_>>::new();
+        while let Some(at) = self.cursors.iter().position(|cursor| cursor.current().0 == key) {
+            let cursor = &self.cursors[at];
+            let name = stand_in(name_of(cursor.current().1).at(cursor.segment.file.path())?);
+            self.take(at, buckets.entry(name).or_default())?;
+        }
+        for mut records in buckets.into_values() {
+            let name = records[records.len() - 1].name().to_vec();
+            records[0] = records[0].renamed(&name)?;
+            self.gathered.insert(name, records);
+        }
+        Ok(())
     }
 
     /// As [`Scan::next`], but skips the buckets that have none of the `keys`, which are in order. Those that are before
@@ -90,7 +126,8 @@ impl Scan {
 
     /// That of the next bucket.
     pub fn least_key(&self) -> Option<Key> {
-        self.cursors.iter().map(|cursor| cursor.current().0).min()
+        let gathered = self.key.filter(|_| !self.gathered.is_empty());
+        gathered.or_else(|| self.cursors.iter().map(|cursor| cursor.current().0).min())
     }
 
     /// Of the records that it has given, and those that they hid.
@@ -104,7 +141,7 @@ impl Scan {
         let (oldest, newer) = self.cursors.split_first().filter(|(oldest, _)| oldest.number == 0)?;
         let slices = &oldest.run.slices()[oldest.slice..];
         let newer_key = || newer.iter().map(|cursor| cursor.current().0).min();
-        (oldest.passed.as_ref()?.records == 0).then(|| (slices, newer_key()))
+        (oldest.passed.as_ref()?.records == 0 && self.gathered.is_empty()).then(|| (slices, newer_key()))
     }
 
     /// What it has not given of each run. It must have skipped nothing, and have given all the buckets of its last key.
@@ -166,6 +203,12 @@ impl RunCursor {
 
     fn current(&self) -> (Key, &[u8]) {
         self.block.get(self.index).expect("a cursor rests on a record")
+    }
+
+    /// A key's records are all in one block.
+    fn has_stand_in(&self, key: Key) -> bool {
+        let mut of_key = (self.index..).map_while(|index| self.block.get(index).filter(|it| it.0 == key));
+        of_key.any(|(_, encoded)| name_of(encoded).is_ok_and(is_stand_in))
     }
 
     /// Moves on to the first record at or after `key`, unless it is past that. Returns false at the end of the run.

@@ -19,6 +19,7 @@ use crate::disk::scan::Scan;
 use crate::disk::segment_writer::LaneWriter;
 use crate::error::Result;
 use crate::key::{Key, LANES};
+use crate::stand_in::stand_in;
 use crate::version::Version;
 
 /// Of a small move. Each may take a read, and merges wait for the step.
@@ -164,7 +165,10 @@ impl MovingBuckets {
             }
             self.stored_bytes[key.lane()] += records.iter().map(BucketRecord::stored_bytes).sum::<u64>();
             let place = (next.key(key.affinity())?, records[0].name().to_vec());
+            // A bucket that was collected under its stand-in may have been used again since.
+            let erased = self.buckets.remove(&(place.0, stand_in(&place.1)));
             let gathered = self.buckets.entry(place).or_default();
+            gathered.extend(erased.map(|erased| erased[0].renamed(records[0].name())).transpose()?);
             assert!(gathered.is_empty() || !records[0].header.is_whole, "a flush writes no whole record");
             // A record shares its buffer with all that was read beside it, which may be a hundred times as much.
             let own = |record: BucketRecord| {

@@ -13,6 +13,7 @@ use crate::disk::page::{Page, Point};
 use crate::disk::record::Horizons;
 use crate::error::{Error, Result};
 use crate::key::LANES;
+use crate::stand_in::is_stand_in;
 use crate::version::heads_of;
 use crate::{BucketKey, Head, Store, View};
 
@@ -129,11 +130,16 @@ impl View {
             store.note(version.scan(lane, |_, records| {
                 let (name, stored) =
                     (version.name_of(&records[0])?, heads_of(records, self.checkpoint).settled);
-                visit(&name, stored.then(recent.remove(&name).unwrap_or_default()));
+                if !is_stand_in(records[0].name()) {
+                    visit(&name, stored.then(recent.remove(&name).unwrap_or_default()));
+                }
                 Ok(())
             }))?;
         }
-        recent.iter().for_each(|(name, head)| visit(name, *head));
+        for (name, head) in recent {
+            let erased = if version.has_stand_ins { store.note(version.records(&name))? } else { Vec::new() };
+            visit(&name, heads_of(&erased, self.checkpoint).settled.then(head));
+        }
         Ok(())
     }
 
