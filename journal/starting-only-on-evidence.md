@@ -45,7 +45,7 @@ An upload waits 1 s at most for that write, so that the last checkpoints before 
 
 If a voter with whole data is only down, the start now waits for it. If every other disk is lost, no whole state exists: the copy's parts are some entries
 apart, and no log has those. Waiting would save nothing, and would block a restore from the archive, during which a voter looks the same. Sending the entries with
-the copy closes one round trip of a window that lasts for the whole import. `known_issue_a_voter_cannot_lead_just_after_a_copy` stays.
+the copy closes one round trip of a window that lasts for the whole import. The moment after the import [was later closed](bug-a-voter-could-not-lead-with-a-fresh-copy.md).
 
 ## Tests that changed
 

@@ -29,6 +29,8 @@ const KEEP_TIME: Duration = Duration::from_secs(120);
 /// How long a voter's copy waits for this node to replay its log.
 const REPLAY_TIME: Duration = Duration::from_secs(10);
 
+/// Tablets wait meanwhile, so a slow disk gets no longer.
+const LONGEST_REST: Duration = Duration::from_secs(1);
 pub const EXPORT_ENDED: &str = "the peer no longer has that export";
 
 struct Offered {
@@ -99,7 +101,14 @@ impl Exporter {
             let (index, export) = machine.export(with_voter_part)?;
             Ok((index, export.identity()?, export, gate))
         };
-        let (index, root, export, _gate) = self.workers.run(pin).await.map_err(Error::unavailable)?;
+        let pinned = if with_voter_part {
+            // With all parts as of one entry, the receiver can lead at once. Most of the flush is done beforehand.
+            applier.flush().await.map_err(Error::unavailable)?;
+            applier.between_entries(LONGEST_REST, async { self.workers.run(pin).await }).await
+        } else {
+            self.workers.run(pin).await
+        };
+        let (index, root, export, _gate) = pinned.map_err(Error::unavailable)?;
         let next = end_of(index).min(log.progress().committed);
         let base = log.position(next).ok_or_else(|| Error::unavailable("the peer's log has moved on"))?;
         let (id, files) = (self.tasks.random(), export.listing());

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bucketsync_log::Progress;
-use tokio::sync::{Notify, OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock, watch};
+use tokio::sync::{Mutex, Notify, OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock, watch};
 use tokio::time::sleep;
 
 use crate::Machine;
@@ -32,6 +32,8 @@ pub struct Applier {
     already_held: AtomicU64,
     /// Shared by all that works on the machine and the log, and exclusive to the supervisor.
     gate: Arc<RwLock<()>>,
+    /// Taken for each batch.
+    turn: Arc<Mutex<()>>,
     failed: Notify,
 }
 
@@ -56,7 +58,17 @@ impl Applier {
         let (end, (machine_end, already_held, gate, failed)) =
             (watch::Sender::new(log.range().start), Default::default());
         let workers = workers.dedicated("apply").unwrap_or(workers);
-        let applier = Self { machine, log, workers, end, machine_end, already_held, gate, failed };
+        let applier = Self {
+            turn: Arc::default(),
+            machine,
+            log,
+            workers,
+            end,
+            machine_end,
+            already_held,
+            gate,
+            failed,
+        };
         applier.locate_machine();
         applier
     }
@@ -91,6 +103,19 @@ impl Applier {
     /// Waits for applying and trimming to stop, and holds them off.
     pub async fn pause(&self) -> Paused {
         self.gate.clone().write_owned().await
+    }
+
+    /// Applies nothing during the `work`, or for its first `limit` if it takes longer.
+    pub async fn between_entries<T>(&self, limit: Duration, work: impl Future<Output = T>) -> T {
+        let mut work = std::pin::pin!(work);
+        let at_rest = async {
+            let _turn = self.turn.lock().await;
+            work.as_mut().await
+        };
+        match tokio::time::timeout(limit, at_rest).await {
+            Ok(outcome) => outcome,
+            Err(_) => work.await,
+        }
     }
 
     /// Holds off a pause.
@@ -137,7 +162,7 @@ impl Applier {
             while ready() <= self.end() {
                 let _ = progress.changed().await;
             }
-            let gate = self.proceed().await;
+            let gate = (self.proceed().await, self.turn.clone().lock_owned().await);
             progress.mark_unchanged();
             let (contents, end) = (self.log.contents(), ready());
             let start = self.end().max(self.already_held.load(Ordering::SeqCst).min(end));

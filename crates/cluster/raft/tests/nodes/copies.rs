@@ -85,3 +85,28 @@ async fn old_data_makes_way_for_a_copy_that_does_not_fit_beside_it() {
     nodes.agree().await;
     assert_eq!(nodes.at(away).status().snapshots_received, 1);
 }
+
+/// Its receiver could not lead with a part that is ahead of its log.
+#[tokio::test(flavor = "multi_thread")]
+async fn all_parts_of_a_voters_copy_are_as_of_one_entry() {
+    let mut nodes = Nodes::started(3, 0).await;
+    nodes.write_past_the_log().await;
+    // On a busy machine an export may outlast the pause.
+    for _ in 0..5 {
+        let [_, emptied, _] = nodes.by_role().await;
+        nodes.kill(emptied).await;
+        nodes.wipe(emptied);
+        nodes.nodes.iter().for_each(|node| *node.list.applied_in_exports.lock() = Some(Vec::new()));
+        nodes.start(emptied);
+        while nodes.nodes[emptied].list.applied() == 0 {
+            nodes.write(1).await;
+        }
+        nodes.agree().await;
+        let mut counts =
+            nodes.nodes.iter().flat_map(|node| node.list.applied_in_exports.lock().take()).flatten();
+        if counts.any(|it| it == 0) {
+            return;
+        }
+    }
+    panic!("entries were applied during every export");
+}

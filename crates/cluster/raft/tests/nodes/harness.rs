@@ -35,7 +35,9 @@ pub struct List {
     pub hangs: AtomicBool,
     /// Nor does `export` while this is.
     pub export_hangs: AtomicBool,
-    /// Nor does `scrub_staged` while this is, unless the test has long failed.
+    /// While this is set, an export waits for a moment, and counts the entries that are applied meanwhile.
+    pub applied_in_exports: Mutex<Option<Vec<u64>>>,
+    /// `scrub_staged` does not return while this is, unless the test has long failed.
     pub scrub_hangs: AtomicBool,
     /// The disk has no room for a copy while the list holds anything.
     pub is_cramped: AtomicBool,
@@ -100,6 +102,11 @@ impl Machine for List {
     fn export(&self, with_voter_part: bool) -> io::Result<(u64, Export)> {
         while self.export_hangs.load(Ordering::SeqCst) {
             std::thread::sleep(Duration::from_millis(10));
+        }
+        if let Some(counts) = &mut *self.applied_in_exports.lock() {
+            let before = self.applied();
+            std::thread::sleep(Duration::from_millis(500));
+            counts.push(self.applied() - before);
         }
         let (mut items, temp) = (self.items.lock().clone(), TempDir::new()?);
         items.iter_mut().filter(|_| !with_voter_part).for_each(|item| item.2.clear());

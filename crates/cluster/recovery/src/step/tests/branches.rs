@@ -45,7 +45,7 @@ fn an_operator_may_choose_either_of_two_disputed_branches() {
     assert_eq!(verdicts, [Ok(()), Err(Refusal::BetterSurvivor("c".into())), Ok(())]);
 }
 
-/// One part of the copy that `c` has just taken is an entry ahead of its log, and the other disks have been restored.
+/// One part of the copy that `c` has just taken from a slow sender is an entry ahead of its log, and the other disks have been restored.
 #[test]
 #[should_panic(expected = "known issue: the cluster goes on from an older log")]
 fn known_issue_a_voter_cannot_lead_just_after_a_copy() {
