@@ -51,4 +51,5 @@ the copy closes one round trip of a window that lasts for the whole import. The 
 
 Seven started a cluster from an emptied voter and one other. They now give the command first, or expect the wait, and check the same afterwards.
 `one_voter_makes_the_images_…` assumed that a follower's log reaches back to the archive's end. It held 22 entries, and the archive was up to 26 behind, so it
-passes by the phase of the uploads. Handing over just after one hid that, and was undone. A new leader that falls short makes an image itself, and loses nothing.
+passes by the phase of the uploads. Handing over just after one hid that, and was undone. The fault was the system's: a new leader that fell short left the archive behind for a whole upload. Beside an archive,
+voters now keep their last 3 s of log, and the test hands over at five phases.

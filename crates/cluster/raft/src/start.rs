@@ -194,6 +194,7 @@ pub fn start(
         pins,
         workers: workers.clone(),
         tuning: if identity.is_alone() { Tuning { retain_bytes: 0, ..tuning } } else { tuning },
+        has_archive: options.archiving.is_some(),
         unwanted: Default::default(),
     });
 
@@ -208,6 +209,7 @@ pub fn start(
         witness: witness.clone(),
         tasks: tasks.clone(),
         attempts: Default::default(),
+        local_failures: Default::default(),
         failure: Default::default(),
     });
     match &restorer {

@@ -194,7 +194,10 @@ impl<N: Name> View<'_, N> {
             record.voters.contains(name) || it.membership.has_voter(name) && !record.learners.contains(name)
         };
         let voters = self.survey.reports.iter().filter(is_voter).map(|(_, it)| it);
-        let best = voters.filter(|it| it.can_lead()).max_by_key(|it| it.rank())?;
+        // A sole voter whose log is damaged would start from its machine.
+        let could_start =
+            |it: &&Report<N>| it.can_lead() || record.voters.len() == 1 && it.is_whole && it.machine_end > 0;
+        let best = voters.filter(could_start).max_by_key(|it| it.rank())?;
         self.learner_ahead_of(best).filter(|(learner, _)| *learner == name)?;
         let mut membership =
             Membership { configs: vec![record.voters.clone()], learners: record.learners.clone() };

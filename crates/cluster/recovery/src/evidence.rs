@@ -4,7 +4,7 @@
 //! | To | It takes | See |
 //! | --- | --- | --- |
 //! | Start without a voter or a learner | Enough voters that still hold all that they acknowledged | `View::check_nothing_is_left_out` |
-//! | Start without the archive | A record that has not gone back, and shows that the disk is current | [`Owner::vouches_for`] |
+//! | Start without the archive | A record that has not gone back, and shows that a majority of the disks are current | [`ColdStart::inherits_everything`] |
 //! | Join a later start of its own cluster | The same voters, or a record that names that start | `View::is_own_start` |
 //! | Ignore a leader of its own history | A log or a record which shows that to be a rival | [`Survey::set_rivals_aside`] |
 //!
@@ -15,6 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use crate::ColdStart;
 use crate::{Lineage, Membership, Name, Obstacle, Owner, Rank, Report, Survey, View, end_after};
 
 /// How far the log had come, when a leader last said.
@@ -41,8 +42,7 @@ impl<N: Name> Marks<N> {
 }
 
 impl<N: Name> Owner<N> {
-    /// Whether the witness has never gone back since it knew of this log, and knows of no entry that the log lacks. An
-    /// archive then has none either.
+    /// Whether the witness has never gone back since it knew of this log, and knows of no entry that the log lacks.
     pub fn vouches_for(&self, report: &Report<N>) -> bool {
         !self.may_be_copy
             && report.lineage.has_passed(report.last, self.incarnation, self.as_of)
@@ -55,6 +55,26 @@ impl<N: Name> Owner<N> {
     }
 }
 
+impl<N: Name> ColdStart<N> {
+    /// Whether the coordinator's log is shown to have every committed entry. The record alone cannot show that, since a leader that is
+    /// cut off from it still commits what it has read.
+    pub fn inherits_everything(&self, survey: &Survey<N>) -> bool {
+        let Some((record, own)) = self.record.as_ref().zip(survey.reports.get(&self.coordinator)) else {
+            return false;
+        };
+        let is_current = |voter: &N| {
+            let mark = record.marks.as_ref().and_then(|marks| marks.held.get(voter).copied());
+            survey.reports.get(voter).is_some_and(|it| it.can_lead() && Some(it.rank()) >= mark)
+        };
+        let is_ahead = |it: &Report<N>| {
+            it.lineage.history() == own.lineage.history() && it.machine_end > end_after(own.last)
+        };
+        record.vouches_for(own)
+            && self.membership.is_quorum(is_current)
+            && !survey.reports.values().any(is_ahead)
+    }
+}
+
 impl<'a, N: Name> View<'a, N> {
     /// Fails if a cold start from the log of `name` may lose a committed entry that another member still holds.
     pub(crate) fn check_nothing_is_left_out(
@@ -64,7 +84,23 @@ impl<'a, N: Name> View<'a, N> {
         is_invited: impl Fn(&N) -> bool,
     ) -> Result<(), Obstacle<N>> {
         let coordinator = &self.survey.reports[name];
-        let Some(forgetful) = self.doubt(coordinator, membership, &is_invited) else { return Ok(()) };
+        // What a voter has applied was committed. That is evidence of a loss, even if the marks are too old to show it.
+        let has_applied_more = |(voter, it): &(&N, &Report<N>)| {
+            membership.has_voter(voter)
+                && it.can_lead()
+                && coordinator.can_lead()
+                && it.lineage.incarnation() == coordinator.lineage.incarnation()
+                && it.membership.has_voter(voter)
+                && it.rank() > coordinator.rank()
+                && it.machine_end > end_after(coordinator.last)
+        };
+        let doubt = self.doubt(coordinator, membership, &is_invited);
+        if let Some((better, _)) =
+            self.survey.reports.iter().find(has_applied_more).filter(|_| doubt.is_none())
+        {
+            return Err(Obstacle::Coordinator(better.clone()));
+        }
+        let Some(forgetful) = doubt else { return Ok(()) };
         let (best, ahead) = self.learner_ahead_of(coordinator).unwrap_or((name, coordinator));
         let learners = self.record.ok().flatten().into_iter().flat_map(|record| &record.learners);
         let mut learners = learners.filter(|it| !self.survey.has_heard(it));
@@ -112,6 +148,7 @@ impl<'a, N: Name> View<'a, N> {
             it.can_lead()
                 && it.lineage.history() == Some(record.history)
                 && it.rank() > voter.rank()
+                && (voter.can_lead() || end_after(it.last) >= voter.machine_end)
                 && (!it.diverges_from(voter) || it.lineage.includes(record.incarnation))
         };
         learners.filter(|(_, it)| is_ahead(it)).max_by_key(|(_, it)| it.rank())

@@ -39,7 +39,7 @@ fn a_restore_on_demand_whose_import_fails_is_tried_again() {
         let machine = world.nodes[0].process.as_ref().unwrap().workload.machine.clone();
         machine.spoil_import.store(true, Ordering::Relaxed);
         time_until(&mut world, |world| says(world, 0, "cannot be restored"));
-        time_until(&mut world, World::is_serving);
+        assert!(time_until(&mut world, World::is_serving) < 10_000);
         assert!(Arc::ptr_eq(&machine, &world.nodes[0].process.as_ref().unwrap().workload.machine));
     }
 }
@@ -77,10 +77,12 @@ fn one_voter_makes_the_images_whoever_leads_until_it_is_gone() {
         time_until(world, |world| world.audit.head().unwrap().image != image);
         node_named(world.audit.head().unwrap().imager.as_ref().unwrap())
     };
-    // Images are then due often, and a new leader's log still reaches back to the archive's end.
-    for mut world in archived_with(3, 0, |it| {
-        (it.retain_bytes, it.retain_time) = (64 << 10, Tuning::default().retain_time)
-    }) {
+    // Images are then due often, and by its size alone a follower's log would not reach back to the archive's end.
+    let tune =
+        |it: &mut Tuning| (it.retain_bytes, it.retain_time) = (64 << 10, Tuning::default().retain_time);
+    let phases = (0..1000).step_by(200);
+    for (phase, mut world) in phases.flat_map(|phase| archived_with(3, 0, tune).map(move |it| (phase, it))) {
+        run_for(&mut world, phase);
         let first = world.leader().unwrap();
         world.nodes[first].process.as_ref().unwrap().spawn(|it| async move { it.cluster.hand_over().await });
         time_until(&mut world, |world| world.leader().is_some_and(|it| it != first));
@@ -205,6 +207,42 @@ fn restored_disks_wait_for_a_slow_archive_although_the_source_stayed_up() {
 #[test]
 fn an_archive_that_is_not_mounted_does_not_pass_for_an_empty_one() {
     restore_beside_trouble(true, Trouble { is_unmounted: true, ..Trouble::default() });
+}
+
+/// Leaves the archive ahead of the record, and away. Returns the leader, and a backup of each disk that the record cannot tell from a current one.
+fn archive_past_the_marks(world: &mut World) -> (usize, Vec<Disks>) {
+    let leader = world.leader().unwrap();
+    world.around.witness.cut_off.lock().extend(0..3);
+    run_for(world, 100);
+    let backup = world.nodes.iter().map(|it| it.disks.copy()).collect();
+    run_for(world, 4000);
+    (0..3).for_each(|at| world.cut_power(at));
+    world.around.witness.heal();
+    world.around.archive.trouble.lock().cut_off.extend(0..3);
+    (leader, backup)
+}
+
+#[test]
+fn a_majority_that_has_lost_data_waits_for_the_archive_whatever_the_marks_say() {
+    for mut world in archived(3, 0) {
+        let (leader, backup) = archive_past_the_marks(&mut world);
+        (0..3).for_each(|at| {
+            world.replace_disks(at, if at == leader { backup[at].copy() } else { Disks::empty() })
+        });
+        run_for(&mut world, 10_000);
+        assert_eq!(world.counted("incarnations"), 1);
+        *world.around.archive.trouble.lock() = Trouble::default();
+        time_until(&mut world, |world| world.counted("cold starts held to the archive") == 1);
+    }
+}
+
+#[test]
+#[should_panic(expected = "lacks the archive's entry")]
+fn known_issue_backups_younger_than_the_marks_start_without_an_absent_archive() {
+    let mut world = archived(3, 0).next().unwrap();
+    let (_, backup) = archive_past_the_marks(&mut world);
+    backup.into_iter().enumerate().for_each(|(at, disks)| world.replace_disks(at, disks));
+    run_for(&mut world, 10_000);
 }
 
 #[test]

@@ -103,6 +103,21 @@ fn known_issue_a_backup_younger_than_the_marks_loses_what_only_the_absent_voter_
 }
 
 #[test]
+fn a_voter_that_has_applied_more_is_awaited_although_the_marks_show_no_loss() {
+    for mut world in clusters(3, 0) {
+        let before = world.around.witness.record.record();
+        time_until(&mut world, |world| world.around.witness.record.record() != before);
+        let (best, _, committed) = forget_beside_a_laggard(&mut world, 1000, false);
+        world.nodes[best].idle_until = 0;
+        world.around.witness.cut_off.lock().insert(best);
+        run_for(&mut world, 15_000);
+        world.around.witness.heal();
+        serve_again(&mut world);
+        assert!(world.around.witness.record.record().unwrap().as_of.unwrap().index >= committed);
+    }
+}
+
+#[test]
 fn a_voter_that_only_lagged_counts_after_a_power_cut() {
     for mut world in clusters(3, 0) {
         let leader = world.leader().unwrap();

@@ -50,17 +50,19 @@ pub struct Restorer {
     pub witness: Arc<WitnessClient>,
     pub tasks: Tasks,
     pub attempts: AtomicU64,
+    pub local_failures: AtomicU64,
     pub seen: Arc<Seen>,
     /// The last failure, and when to try again.
     pub failure: Mutex<Option<(Obstacle, Instant)>>,
 }
 
 impl Restorer {
-    /// The archive's head, if the node should restore from it.
+    /// The archive's head, if the node should restore from it. Only a log that `is_current` goes without an answer.
     pub async fn consult(
         &self,
         own: &Report,
         record: Option<&Owner>,
+        is_current: bool,
     ) -> std::result::Result<Option<Header>, Obstacle> {
         let knows_no_cluster = !own.can_lead() && record.is_none();
         if knows_no_cluster
@@ -76,33 +78,32 @@ impl Restorer {
         }
         let Archiving { archive, source_address, .. } = &self.archiving;
         let (has_log, seen) = (own.can_lead(), self.seen.end(own.lineage.history()));
-        let head =
-            if has_log && seen <= Some(own.rank()) && record.is_some_and(|record| record.vouches_for(own)) {
-                let late = |_| Err(Error::Unavailable("it does not answer".into()));
-                let head = timeout(PATIENCE, archive.restorable()).await.unwrap_or_else(late);
-                head.inspect_err(|error| tracing::warn!("starting without a look at the archive: {error}"))
-                    .ok()
-                    .flatten()
-            } else {
-                if self.failure.lock().is_none() {
-                    self.lifecycle.wait_for(format!("the archive {} to answer", archive.url()));
-                }
-                let head = match has_log {
-                    true => archive.head().await.and_then(|head| head.header),
-                    false => archive.restorable().await,
-                };
-                let head = head.and_then(|head| match head {
-                    // A new cluster would replace the record, without which the right archive is never restored.
-                    None if own.is_blank() => Err(Error::Unavailable(EMPTY.into())),
-                    None if seen.is_some() => Err(Error::Unavailable(VANISHED.into())),
-                    head => Ok(head),
-                });
-                match head {
-                    // The founding of the record's cluster was cut short, so nothing can be lost.
-                    Err(_) if own.is_blank() && self.witness.has_been_read().await == Ok(false) => None,
-                    head => head.map_err(|error| self.note_failure(error))?,
-                }
+        let head = if has_log && is_current && seen <= Some(own.rank()) {
+            let late = |_| Err(Error::Unavailable("it does not answer".into()));
+            let head = timeout(PATIENCE, archive.restorable()).await.unwrap_or_else(late);
+            head.inspect_err(|error| tracing::warn!("starting without a look at the archive: {error}"))
+                .ok()
+                .flatten()
+        } else {
+            if self.failure.lock().is_none() {
+                self.lifecycle.wait_for(format!("the archive {} to answer", archive.url()));
+            }
+            let head = match has_log {
+                true => archive.head().await.and_then(|head| head.header),
+                false => archive.restorable().await,
             };
+            let head = head.and_then(|head| match head {
+                // A new cluster would replace the record, without which the right archive is never restored.
+                None if own.is_blank() => Err(Error::Unavailable(EMPTY.into())),
+                None if seen.is_some() => Err(Error::Unavailable(VANISHED.into())),
+                head => Ok(head),
+            });
+            match head {
+                // The founding of the record's cluster was cut short, so nothing can be lost.
+                Err(_) if own.is_blank() && self.witness.has_been_read().await == Ok(false) => None,
+                head => head.map_err(|error| self.note_failure(error))?,
+            }
+        };
         match head.as_ref().map_or(Choice::Disk, |head| choose(head, own, record, source_address)) {
             Choice::Disk => Ok(None),
             Choice::Archive => Ok(head),
@@ -161,7 +162,12 @@ impl Restorer {
     }
 
     fn note_failure(&self, error: Error) -> Obstacle {
-        let pause = if let Error::Unavailable(_) | Error::Fenced = error { RETRY.0 } else { RETRY.1 };
+        let pause = match error {
+            Error::Unavailable(_) | Error::Fenced => RETRY.0,
+            // It may pass, but each attempt is a download.
+            Error::Local(_) => RETRY.1.min(RETRY.0 * (1 << self.local_failures.fetch_add(1, SeqCst).min(8))),
+            _ => RETRY.1,
+        };
         let obstacle = Obstacle::Archive(self.archiving.archive.url().into(), error.to_string());
         self.lifecycle.wait_for(obstacle.to_string());
         self.failure.lock().insert((obstacle, Instant::now() + pause)).0.clone()

@@ -68,9 +68,14 @@ impl Coordinator {
     }
 
     /// The archive's head, if the node should restore from it.
-    async fn consult(&self, own: &Report, record: Option<&Owner>) -> Result<Option<Header>, Obstacle> {
+    async fn consult(
+        &self,
+        own: &Report,
+        record: Option<&Owner>,
+        is_current: bool,
+    ) -> Result<Option<Header>, Obstacle> {
         let Some(restorer) = &self.restorer else { return Ok(None) };
-        restorer.consult(own, record).await
+        restorer.consult(own, record, is_current).await
     }
 
     /// Returns whether it has taken the archive's log.
@@ -115,7 +120,7 @@ impl Coordinator {
         if view.own.can_lead() || view.own.is_whole && view.own.is_blank() && is_left_to_holder {
             return Ok(Ok(false));
         }
-        self.restore(self.consult(view.own, record).await).await
+        self.restore(self.consult(view.own, record, false).await).await
     }
 
     /// If there is an obstacle, only a restore from the archive can have changed the log.
@@ -129,7 +134,8 @@ impl Coordinator {
             return Ok(Err(obstacle));
         }
         let mut own = answers.own.clone();
-        let head = match self.consult(&own, start.record.as_ref()).await {
+        let is_current = !is_forced && start.inherits_everything(&answers.survey);
+        let head = match self.consult(&own, start.record.as_ref(), is_current).await {
             Ok(Some(head)) if is_forced && own.is_blank() => {
                 return Ok(Err(self.take_over(start, own, head).await));
             }

@@ -28,6 +28,9 @@ use crate::storage::sync_state::SLOW_DISK;
 
 const INTERVAL: Duration = Duration::from_millis(200);
 
+/// A sound archive is no further behind.
+const ARCHIVE_LAG: Duration = Duration::from_secs(3);
+
 /// How far beyond its usual size the log may grow for a peer that is catching up.
 const STRETCH: u64 = 16;
 
@@ -39,6 +42,7 @@ pub struct Trimmer {
     pub pins: Arc<Pins>,
     pub workers: Arc<dyn Workers>,
     pub tuning: Tuning,
+    pub has_archive: bool,
     /// Entries before this go as soon as no peer is reading them.
     pub unwanted: AtomicU64,
 }
@@ -83,7 +87,8 @@ impl Trimmer {
             let expired = age.expired().await?.max(self.unwanted.load(Ordering::SeqCst));
             ends.push_back(self.log.range().end);
             let recent = ends.pop_front().expect("one was just added");
-            self.trim(expired, recent, false).await?;
+            let unarchived = ends[ends.len() - 1 - ARCHIVE_LAG.div_duration_f32(INTERVAL) as usize];
+            self.trim(expired, recent, unarchived, false).await?;
             self.backlog.trim(expired).await?;
         }
     }
@@ -113,11 +118,17 @@ impl Trimmer {
 
     /// For a voter that takes in entries outside Raft. Nothing else trims its log then.
     pub async fn trim_while_catching_up(self: &Arc<Self>) -> io::Result<()> {
-        self.trim(0, u64::MAX, true).await
+        self.trim(0, u64::MAX, u64::MAX, true).await
     }
 
     /// A peer stays in sync through [`SLOW_DISK`], so the entries of that time, from `recent` on, wait for it whatever they weigh.
-    async fn trim(self: &Arc<Self>, expired: u64, recent: u64, is_catching_up: bool) -> io::Result<()> {
+    async fn trim(
+        self: &Arc<Self>,
+        expired: u64,
+        recent: u64,
+        unarchived: u64,
+        is_catching_up: bool,
+    ) -> io::Result<()> {
         let gate = Arc::new(self.applier.proceed().await);
         let voter = match self.lifecycle.phase() {
             Phase::Voting(voter) => Some(voter),
@@ -134,7 +145,17 @@ impl Trimmer {
 
         let (log, first) = (&self.log, self.log.range().start);
         let followers = voter.iter().flat_map(|voter| voter.answering().into_values());
-        let needed = self.pins.current().into_values().chain(followers).filter(|&index| index >= first).min();
+        // If it comes to lead, it has to go on from the archive's end, or else upload all of its data first.
+        let unarchived =
+            voter.as_ref().filter(|_| self.has_archive).map(|_| unarchived.max(expired).max(first));
+        let needed = self
+            .pins
+            .current()
+            .into_values()
+            .chain(followers)
+            .chain(unarchived)
+            .filter(|&index| index >= first)
+            .min();
         let spare = needed.map_or(u64::MAX, |index| index.max(log.start_of_newest(stretch).min(recent)));
         let target = spare.min(log.start_of_newest(retain).max(expired)).min(durable).min(self.applier.end());
         let frees_file =

@@ -381,3 +381,18 @@ fn a_learner_that_holds_more_starts_even_if_its_restored_log_calls_it_the_voter(
     scene.expect("b", "a to start");
     scene.expect("a", "start");
 }
+
+#[test]
+fn a_learner_starts_if_it_holds_more_than_the_machine_of_a_sole_voter_whose_log_is_damaged() {
+    let of_b =
+        |it: &mut Report| it.membership = Membership { learners: names("a"), ..Membership::of(names("b")) };
+    let scene = |machine_end| {
+        let scene = Scene::new(&[9, 5]).report("a", of_b).report("b", of_b);
+        scene
+            .report("b", |it| it.machine_end = machine_end)
+            .record(|it| (it.voters, it.learners) = (names("b"), names("a")))
+    };
+    scene(8).expect("b", "a to start");
+    scene(8).expect("a", "start");
+    scene(12).expect("b", "start");
+}
