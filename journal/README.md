@@ -420,6 +420,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [The listing of a folder hid its errors](bug-a-listing-hid-its-errors.md)
 - [A node followed a rival of its own history](bug-a-node-followed-a-rival-of-its-own-history.md)
 - [A restore passed over a sound archive](bug-a-restore-passed-over-a-sound-archive.md)
+- [What a restore leaves no sign of](what-a-restore-leaves-no-sign-of.md)
 - [A timer passed over the best voter](bug-a-timer-passed-over-the-best-voter.md)
 - [Five seeds in seventeen thousand](bug-five-seeds-in-seventeen-thousand.md)
 - [A voter could not lead with a fresh copy](bug-a-voter-could-not-lead-with-a-fresh-copy.md)

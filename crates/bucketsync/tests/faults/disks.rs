@@ -15,6 +15,14 @@ async fn outlast_the_marks(rig: &Rig) {
 
 /// The third voter may hold what `forgetful` has lost, so an operator has to give it up.
 pub async fn serve_without_the_third(forgetful: &Node, other: &Node) {
+    assert!(
+        recover_if_asked(forgetful, other).await,
+        "a voter that has lost data stood in for an absent one"
+    );
+}
+
+/// Returns once the two serve, with whether that took an operator.
+async fn recover_if_asked(forgetful: &Node, other: &Node) -> bool {
     let serve = async || forgetful.is_ready().await && other.is_ready().await;
     let asks = async |node: &Node| {
         let status = node.status().await.unwrap_or_default();
@@ -33,7 +41,7 @@ pub async fn serve_without_the_third(forgetful: &Node, other: &Node) {
         serve().await
     })
     .await;
-    assert!(has_asked, "a voter that has lost data stood in for an absent one");
+    has_asked
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -116,6 +124,105 @@ async fn a_node_that_forgot_commits_and_one_that_has_them_all_reset_no_tablet() 
         rig.heal().await.unwrap();
     }
     assert_eq!(finish(rig).await.resets(), 0);
+}
+
+/// The record's marks may or may not have caught up with so young a backup.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_very_young_backup_beside_a_voter_that_has_every_commit_resets_no_tablet() {
+    let rig = setup().start().await.unwrap();
+    for is_first in [true, false] {
+        let leader = rig.cluster.leader().await.unwrap();
+        let mut others = [1, 2].map(|offset| (leader.index() + offset) % 3);
+        others.sort_by_key(|index| if is_first { *index } else { 2 - index });
+        let [forgetful, complete] = others.map(|index| rig.cluster.node(index));
+        rig.back_up(forgetful).unwrap();
+        run_for(&rig, 10).await;
+        rig.restore(forgetful).unwrap();
+        run_for(&rig, 50).await;
+
+        leader.kill();
+        complete.restart().unwrap();
+        forgetful.start().unwrap();
+        recover_if_asked(forgetful, complete).await;
+        rig.recorder.advance_under_fault().await.unwrap();
+        rig.heal().await.unwrap();
+    }
+    assert_eq!(finish(rig).await.resets(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_very_young_backup_beside_a_laggard_resets_no_tablet_if_every_voter_starts() {
+    let rig = setup().start().await.unwrap();
+    let [best, forgetful, lagging] = forget_a_moment_beside_a_laggard(&rig).await;
+    best.start().unwrap();
+    wait_until("it to answer", async || best.status().await.is_ok()).await;
+    [forgetful, lagging].iter().for_each(|node| node.start().unwrap());
+    rig.heal().await.unwrap();
+    assert_eq!(finish(rig).await.resets(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_very_young_backup_and_a_laggard_serve_without_going_back() {
+    let rig = setup().start().await.unwrap();
+    // Tablets that are ahead of both disks have to be reset.
+    allow_losses(&rig);
+    let [_, forgetful, lagging] = forget_a_moment_beside_a_laggard(&rig).await;
+    [forgetful, lagging].iter().for_each(|node| node.start().unwrap());
+    recover_if_asked(forgetful, lagging).await;
+    rig.recorder.advance_under_fault().await.unwrap();
+    finish(rig).await;
+}
+
+/// Leaves every voter down. Only the first has the last commits, which the second has forgotten.
+async fn forget_a_moment_beside_a_laggard(rig: &Rig) -> [&Node; 3] {
+    let leader = rig.cluster.leader().await.unwrap().index();
+    let nodes @ [best, forgetful, lagging] = [0, 1, 2].map(|offset| rig.cluster.node((leader + offset) % 3));
+    lagging.kill();
+    rig.back_up(forgetful).unwrap();
+    run_for(rig, 10).await;
+    rig.recorder.wait_until_residents_have(rig.recorder.seen()).await.unwrap();
+    best.kill();
+    rig.restore(forgetful).unwrap();
+    nodes
+}
+
+/// A leader dies with entries that it could not commit, and its successor publishes other ops. The cluster then goes on from the first.
+async fn go_on_from_a_deposed_leader(is_alone: bool) {
+    let rig = setup().start().await.unwrap();
+    // Tablets that saw the successor's ops have to be reset, and none may meet a wrong checksum first.
+    allow_losses(&rig);
+    let leader = rig.cluster.leader().await.unwrap().index();
+    let [deposed, emptied, absent] = [0, 1, 2].map(|offset| rig.cluster.node((leader + offset) % 3));
+    rig.cut_off(deposed, true, true).unwrap();
+    wait_until("it to notice", async || !deposed.is_ready().await).await;
+    deposed.kill();
+    rig.reconnect().unwrap();
+    rig.recorder.advance_under_fault().await.unwrap();
+    run_for(&rig, 10).await;
+
+    absent.kill();
+    emptied.wipe().unwrap();
+    deposed.start().unwrap();
+    if is_alone {
+        let recover =
+            async || deposed.admin(&["voters", "recover"]).await.is_ok() || deposed.is_ready().await;
+        wait_until("a recovery", recover).await;
+    } else {
+        emptied.start().unwrap();
+        serve_without_the_third(emptied, deposed).await;
+    }
+    rig.recorder.advance_under_fault().await.unwrap();
+    finish(rig).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deposed_leader_and_an_emptied_voter_use_no_op_id_twice() {
+    go_on_from_a_deposed_leader(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deposed_leader_that_recovers_alone_uses_no_op_id_twice() {
+    go_on_from_a_deposed_leader(true).await;
 }
 
 async fn restore_every_disk(voters: usize) {

@@ -3,6 +3,7 @@
 use bucketsync_client::{Event, Transport};
 use bucketsync_testkit::{Cluster, Node, Postgres, wait_for};
 
+use crate::cold_starts::rows_sent;
 use crate::support::*;
 use crate::upgrade::copy;
 
@@ -173,4 +174,39 @@ async fn a_failover_while_the_node_is_down_needs_no_operator() {
     node.start().unwrap();
     node.wait_ready().await.unwrap();
     Device::new(&cluster).sync(node, &postgres).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cold_start_under_slow_clocks_outranks_one_that_a_restore_has_forgotten() {
+    let (lost, scratch, disk) = (postgres(), tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let shim = bucketsync_checker::Shim::compile(scratch.path()).unwrap();
+    let cluster = shim.preload(builder(&lost, 3)).start().await.unwrap();
+    let [a, b, c] = [0, 1, 2].map(|index| cluster.node(index));
+    let start = |nodes: &[&Node]| nodes.iter().for_each(|node| node.start().unwrap());
+    let kill_all = || cluster.nodes().iter().for_each(Node::kill);
+    kill_all();
+    copy(&b.data_dir(), disk.path());
+    let mut postgres = lost.base_backup().unwrap();
+    start(&[a, b]);
+    a.wait_ready().await.unwrap();
+    kill_all();
+
+    b.wipe().unwrap();
+    copy(disk.path(), &b.data_dir());
+    postgres.take_address_of(lost).unwrap();
+    [b, c].iter().for_each(|node| shim.shift_clock(node, -3600).unwrap());
+    start(&[b, c]);
+    let asks =
+        async || b.status().await.ok()?.to_string().contains("seems to have been restored").then_some(());
+    wait_for("status to ask for a deploy", asks).await.unwrap();
+    b.deploy(RULES).await.unwrap();
+    b.wait_ready().await.unwrap();
+    let mut device = Device::new(&cluster);
+    let before = rows_sent(&mut device, b, &postgres).await;
+
+    kill_all();
+    shim.clear().unwrap();
+    start(&[a, b, c]);
+    cluster.wait_ready().await.unwrap();
+    assert_eq!(rows_sent(&mut device, a, &postgres).await, before);
 }
