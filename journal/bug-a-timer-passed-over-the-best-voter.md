@@ -7,7 +7,7 @@ started without it, and published checkpoints were lost.
 
 **Cause.** Only the marks counted as evidence of a loss. A longer log is none, since its tail may never have been committed.
 
-**Fix.** What a voter has *applied* was committed. No start goes ahead from a log that lacks that, for as long as the voter answers. Waiting for any longer log would let a deposed leader hold up a sound majority.
+**Fix.** What a voter has *applied* was committed. No start goes ahead from a log that lacks that, for as long as the voter answers that it is recovering. One that is still in Raft has 3 s to leave it, as before. Waiting for any longer log would let a deposed leader hold up a sound majority.
 
 **What is left.** The same, with the third voter down. The two disks and the record then have the bytes of a power cut a second earlier, after which two of three must start.
 [Only a write to the source for each commit](starting-only-on-evidence.md#which-disks-count) could tell them apart.

@@ -1,6 +1,6 @@
 # What a restore leaves no sign of
 
-Four known limits were gone through once more, on paper. In each, a history in which the cluster must carry on gives it the same bytes as one in which it should not.
+Four known limits were gone through once more, on paper. In nearly every case, a history in which the cluster must carry on gives it the same bytes as one in which it should not.
 
 ## Nodes that are resumed from a snapshot of their memory
 
@@ -23,7 +23,7 @@ Only the hypervisor knows. Restarting the nodes, as the manual says, gives them 
 
 | What is left | Why |
 | --- | --- |
-| A client first chose a number above the clock after the backup | Its restored record says *assigned*, as nearly all do. [Renewing those](bug-a-high-write-checkpoint-went-back.md) would make the fleet wait for the source. Renewing only those of users with a ceiling was not tried. |
+| A client first chose a number above the clock after the backup | Its restored record says *assigned*, as nearly all do. [Renewing those](bug-a-high-write-checkpoint-went-back.md) would make the fleet wait for the source. Renewing only those of users with a ceiling would work, and is not built: only the leader knows the ceilings, so they would need a new kind of entry in the log. |
 | Over 256 users chose such numbers | The record is written whole, so it needs some bound. |
 | The record is gone, and the tablet names no bucket | Its request is that of a new tablet, which a number would release early. |
 

@@ -180,7 +180,6 @@ async fn forget_a_moment_beside_a_laggard(rig: &Rig) -> [&Node; 3] {
     lagging.kill();
     rig.back_up(forgetful).unwrap();
     run_for(rig, 10).await;
-    rig.recorder.wait_until_residents_have(rig.recorder.seen()).await.unwrap();
     best.kill();
     rig.restore(forgetful).unwrap();
     nodes

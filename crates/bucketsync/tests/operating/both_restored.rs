@@ -178,7 +178,7 @@ async fn a_failover_while_the_node_is_down_needs_no_operator() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cold_start_under_slow_clocks_outranks_one_that_a_restore_has_forgotten() {
-    let (lost, scratch, disk) = (postgres(), tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let (mut lost, scratch, disk) = (postgres(), tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let shim = bucketsync_checker::Shim::compile(scratch.path()).unwrap();
     let cluster = shim.preload(builder(&lost, 3)).start().await.unwrap();
     let [a, b, c] = [0, 1, 2].map(|index| cluster.node(index));
@@ -193,9 +193,10 @@ async fn a_cold_start_under_slow_clocks_outranks_one_that_a_restore_has_forgotte
 
     b.wipe().unwrap();
     copy(disk.path(), &b.data_dir());
-    postgres.take_address_of(lost).unwrap();
-    [b, c].iter().for_each(|node| shim.shift_clock(node, -3600).unwrap());
+    lost.stop().unwrap();
     start(&[b, c]);
+    [b, c].iter().for_each(|node| shim.shift_clock(node, -3600).unwrap());
+    postgres.take_address_of(lost).unwrap();
     let asks =
         async || b.status().await.ok()?.to_string().contains("seems to have been restored").then_some(());
     wait_for("status to ask for a deploy", asks).await.unwrap();

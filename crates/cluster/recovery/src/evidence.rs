@@ -91,6 +91,7 @@ impl<'a, N: Name> View<'a, N> {
                 && coordinator.can_lead()
                 && it.lineage.incarnation() == coordinator.lineage.incarnation()
                 && it.membership.has_voter(voter)
+                && it.nonce().is_some()
                 && it.rank() > coordinator.rank()
                 && it.machine_end > end_after(coordinator.last)
         };
