@@ -27,3 +27,8 @@ Test: `a_restore_on_demand_whose_import_fails_is_tried_again`.
 
 In 710038542 the voter's log was damaged, so it left the start to its learner. But a learner stood in only for a voter that could lead. It now also does for a sole voter that would start from its machine, and
 both go by whether the learner has all that the machine has. Test: `a_learner_starts_if_it_holds_more_than_the_machine_of_a_sole_voter_whose_log_is_damaged`.
+
+## Two more, which no real source can cause
+
+Seeds 711001529 and 711001629 ran on the mended code. Both sides were restored, and a second fault then put back a record from before that restart. The simulated record lost its sign of the restart, so the voters skipped
+the archive. A real one names the run in which it was written, and would have made them wait. The simulated one now does too.

@@ -94,7 +94,9 @@ const SIDE_KINDS: [(&str, Strike); 13] = [
     }),
     ("fault: record lost", |faults, world, _| faults.replace_record(world, None)),
     ("fault: record rolled back", |faults, world, _| {
-        if let Some(backup) = faults.record_backup.clone() {
+        if let Some((mut backup, instance)) = faults.record_backup.clone() {
+            // A real record names the run of the source in which it was written.
+            backup.may_be_copy |= instance != *world.around.witness.instance.lock();
             faults.replace_record(world, Some(backup));
         }
     }),
@@ -148,7 +150,7 @@ pub struct Faults {
     side_kinds: Vec<(&'static str, Strike)>,
     side_next_at: u64,
     witness_heal_at: u64,
-    record_backup: Option<Owner>,
+    record_backup: Option<(Owner, u64)>,
     disasters: disasters::Disasters,
 }
 
@@ -246,7 +248,7 @@ impl Faults {
             strike(self, world, node);
         }
         if self.rng.random() {
-            self.record_backup = record;
+            self.record_backup = record.map(|record| (record, *world.around.witness.instance.lock()));
         }
     }
 

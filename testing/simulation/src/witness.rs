@@ -22,7 +22,7 @@ pub struct SimWitness {
     pub delay: Mutex<u64>,
     pub date: Mutex<Duration>,
     /// Names this run of it.
-    instance: Mutex<u64>,
+    pub instance: Mutex<u64>,
     /// Whether any leader has begun to read it.
     pub has_been_read: Mutex<bool>,
     rng: Mutex<SmallRng>,

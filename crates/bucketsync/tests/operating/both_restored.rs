@@ -1,7 +1,7 @@
 //! Postgres and the node are restored together. If that is from images of their disks, they cannot tell it from a reboot.
 
 use bucketsync_client::{Event, Transport};
-use bucketsync_testkit::{Cluster, Node, Postgres, wait_for};
+use bucketsync_testkit::{Cluster, Node, Postgres, TokenSigner, wait_for};
 
 use crate::cold_starts::rows_sent;
 use crate::support::*;
@@ -202,7 +202,9 @@ async fn a_cold_start_under_slow_clocks_outranks_one_that_a_restore_has_forgotte
     wait_for("status to ask for a deploy", asks).await.unwrap();
     b.deploy(RULES).await.unwrap();
     b.wait_ready().await.unwrap();
-    let mut device = Device::new(&cluster);
+    let mut claims = TokenSigner::claims("ada", std::time::Duration::from_secs(3600));
+    claims["iat"] = (claims["iat"].as_u64().unwrap() - 3600).into();
+    let mut device = Device::with_token(cluster.signer().sign(&claims));
     let before = rows_sent(&mut device, b, &postgres).await;
 
     kill_all();
