@@ -206,9 +206,13 @@ async fn compare_at_random(conditions: &[&str], most_buckets: usize, burst: usiz
     assert!(buckets(&connected).len() < most_buckets, "{:?}", buckets(&connected));
 
     let keep_changing = async {
+        // No snapshot outlives a TRUNCATE, so each may cost the verification one of its 20 attempts.
+        let mut truncations = 0..10;
+        let mut changes = std::iter::repeat_with(|| random_change(&mut random))
+            .filter(|change| !change.starts_with("TRUNCATE") || truncations.next().is_some());
         for commit in 91.. {
-            for _ in 0..burst {
-                client.batch_execute(&random_change(&mut random)).await.unwrap();
+            for change in changes.by_ref().take(burst) {
+                client.batch_execute(&change).await.unwrap();
                 tokio::time::sleep(Duration::from_millis(10)).await;
             }
             client.batch_execute(&format!("UPDATE commits SET title = {commit}")).await.unwrap();
