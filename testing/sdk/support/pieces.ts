@@ -19,11 +19,14 @@ export async function downloadPiece(device: Device, bytes: number) {
   const [start, stored] = [await device.link.downloaded(), await position(device)];
   await device.link.degrade({ stallAfter: bytes });
   await device.link.goOnline();
-  const advanced = async () =>
-    (await device.link.downloaded()) >= start + bytes && (await position(device)) !== stored;
-  await expect
-    .poll(async () => (await hasSynced(device)) || advanced(), { message: device.client.name })
-    .toBe(true);
+  const hasStalled = async () => (await device.link.downloaded()) >= start + bytes;
+  const isOver = async () =>
+    (await hasSynced(device)) || ((await hasStalled()) && (await position(device)) !== stored);
+  // Only a device that stops storing runs out of time.
+  for (let last = stored; !(await isOver()); last = await position(device)) {
+    const hasMoved = async () => (await isOver()) || (await position(device)) !== last;
+    await expect.poll(hasMoved, { message: device.client.name, interval: 200 }).toBe(true);
+  }
   await device.link.goOffline();
 }
 
