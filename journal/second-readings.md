@@ -15,7 +15,7 @@ A model that did not write them read each diff and the code around it. It ran no
 | `a_tablet_that_waited_for_a_lost_peer_is_no_failure_of_the_replica` (41502b12) | The new order drops no assertion. But a starved replica can end the stream 2 s before the read fails, so the error never reaches the code that would log it. | Test that the error of an unfilled store becomes `NotReady`. |
 | `a_copy_that_outlasts_the_log_is_taken_only_once` (89a74c69) | Its assertions are the same, but it turns fills off. So it no longer covers how a replica takes a large copy. | Add the same case for a fill. |
 | `a_denial_whose_table_is_out_of_reach_lets_no_row_through` (138504fc) | The drop tests the hold as strictly. But a renamed column of a denial is now followed, and none of the new tests of renames has a denial. | Add that rename, and demand the same rows with no hold. |
-| `compaction.test.ts`, the download that is cut (9c352aca) | `downloadPiece` also returns if the device has synced, so nothing shows that the second fold comes in mid-download. The time limit rose from 180 to 600 s, though each piece has 60 s and there are at most 60. | Demand after both pieces that no device shows a row. |
+| `compaction.test.ts`, the download that is cut (9c352aca) | `downloadPiece` also returns if the device has synced, so nothing shows that the second fold comes in mid-download. The time limit rose from 180 to 600 s, though a device that stores nothing for 60 s still fails. | Demand after both pieces that no device shows a row. |
 | Peers of release 0.1 (1c5a64ca) | To refuse them is allowed, so their test could go. But no test of that refusal was found. | Add one. |
 | The previous release's program, and a really full disk | Neither test is ignored for failing, but `scripts/test` runs neither. Fixtures and simulated disks do not cover a cluster of two releases. | Build the previous release in a stage of `scripts/test`. |
 
@@ -32,7 +32,7 @@ A model that did not write them read each diff and the code around it. It ran no
 | A denial by a wildcard (d20f99a5) | A leak became a refusal, which is demanded in four forms. A wildcard elsewhere in the query must still compile. |
 | `a_cold_start_in_doubt_serves_all_but_the_definition_that_is_held` (dee81c07) | It demands bookmarks and the same names, where it demanded new names. Its checks of leaks, the hold and the rows are unchanged. |
 | `snapshot-forms.test.ts` (9634f9ee) | The count of buckets is still exact, with the bookmark. Both forms must still have equal contents. |
-| `bookmark.test.ts` and `pieces.ts` (2488a28e, 7b6106b4, 9c352aca) | Every assertion stays, and each piece must now move the stored position. It no longer cuts a device that has stored nothing, which has no progress to keep. |
+| `bookmark.test.ts` and `pieces.ts` (2488a28e, 7b6106b4, 9c352aca, 16299dbd) | Every assertion stays, and each piece must now move the stored position. It no longer cuts a device that has stored nothing, which has no progress to keep. A slow device is excused, and one that stops is not. |
 | The simulation's judge (63c62143) | A barrier may lack an archived entry only if it began earlier, is on that entry's chain, and has all that was seen before it. The demand then stands, and a unit test breaks each condition. The change was first reported as 3744bd48, which is not in this history. |
 | The oracle on MySQL: `json_extract` (4573cb6e) | It allows one more answer, but that must be exactly MySQL's own for the query as written, and have no extra row. |
 | The oracle on MongoDB | It excuses missing documents only where values of mixed types are ordered. It shares `is_reported`. |
@@ -46,3 +46,4 @@ A model that did not write them read each diff and the code around it. It ran no
 | `known_issue_a_number_of_which_a_loss…` (ba3eb056), `known_issue_a_tablet_ahead_of_the_archive…` (3e8c2d8f) | What was fixed has tests that must pass, and what is left still demands the full promise. |
 | `known_issue_a_backup_younger_than_the_marks…` (b4848d2c) | It has the same assertion. An emptied disk and a backup of 3 s have a test that must pass. |
 | `known_issue_a_revocation_waits_for_the_end_of_a_hold` (1191146f) | One test replaces four, because the issue grew: a plain revocation now waits in any hold. It demands the revocation, and excuses nothing. |
+| `compare_at_random` in `joins.rs` (b5d6c344) | Its load is lighter: at most ten `TRUNCATE`s during the last `verify`. The old test was wrong, since each can cost one of 20 attempts, and to give up with an error is a refusal. `verify` must still pass, and every checkpoint is compared as before. No test here reaches that limit now. |
