@@ -180,3 +180,14 @@ async fn a_collections_collation_hides_what_it_hides_in_the_source_on_mongodb() 
         }
     }
 }
+
+#[tokio::test]
+#[ignore = "needs MongoDB"]
+#[should_panic(expected = "left == right")]
+async fn known_issue_binaries_of_two_subtypes_are_one_value_on_mongodb() {
+    let server = MongoDb::start().await.unwrap();
+    let documents = [BinarySubtype::Generic, BinarySubtype::UuidOld]
+        .map(|subtype| doc! {"_id": Binary { subtype, bytes: vec![1; 16] }});
+    server.database().await.unwrap().collection::<Document>("t").insert_many(documents).await.unwrap();
+    assert_eq!(copy(&server).await.serve("SELECT _id AS id FROM t").unwrap().ids.len(), 2);
+}

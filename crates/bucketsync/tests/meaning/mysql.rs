@@ -50,7 +50,7 @@ const FAMILIES: &[Family] = &[
 /// They must be served, and just as in MySQL.
 const EVERYDAY: &str =
     "NOT flag; flag; flag = 0; CAST(flag AS integer) = 0; text_ai != 'ab'; text_old NOT IN ('a', 'ab');
-    text_ai NOT LIKE 'a%'; at IS NULL; day < '2024-03-03'; price + rate <= 0.3;
+    text_ai NOT LIKE 'a%'; at IS NULL; day < '2024-03-03'; price + rate <= 0.3; json_extract(doc, '$.n') NOT IN (1, 30);
     wide IN (SELECT wide FROM t AS o WHERE o.id < 2); serial IN (SELECT serial FROM t AS o WHERE o.id < 2);
     wide IN (SELECT serial FROM t AS o WHERE o.id < 2)";
 
@@ -87,7 +87,8 @@ async fn a_query_gives_the_rows_that_the_source_gives_or_is_refused_on_mysql() {
         assert_eq!(copied.serve(&query).expect(&query).ids, ask(&mysql, &query).expect(&query), "{query}");
     }
     for test in items(
-        "built > 5; stamp < text_bin; coalesce(doc, false) = meta; position('b' IN (text_cs || text_old)) = 1",
+        "built > 5; stamp < text_bin; coalesce(doc, false) = meta; position('b' IN (text_cs || text_old)) = 1;
+         lower(text_bin) != due; coalesce(doc, tags) = meta; coalesce(stamp, '2024-03-02') < stamp; rtrim(coalesce(text_old, tiny)) > 'b'",
     ) {
         assert!(copied.serve(&format!("SELECT id FROM t WHERE {test}")).is_none(), "{test}");
     }
@@ -211,6 +212,16 @@ async fn codes_that_are_no_character_stay_apart_on_mysql() {
         let as_synced = "SELECT n AS id, replace(k, '\u{fffd}a', 'hidden') AS v FROM t";
         assert!(copied.serve(as_synced).unwrap().ids.is_empty(), "{charset}");
     }
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+#[should_panic(expected = "left == right")]
+async fn known_issue_nullif_of_two_times_stays_a_time_on_mysql() {
+    let mysql = MySql::start().unwrap();
+    mysql.sql("CREATE TABLE t (id int PRIMARY KEY, a datetime, b datetime(3)); INSERT INTO t VALUES (1, '2024-11-30', '2025-01-01')").unwrap();
+    let query = "SELECT id FROM t WHERE NOT (nullif(a, b) > '2024-11-30')";
+    assert_eq!(copy(&mysql).await.serve(query).unwrap().ids, ask(&mysql, query).unwrap());
 }
 
 /// Whether an equality of text gives the rows. That is exact by design, whatever the collation.

@@ -151,7 +151,12 @@ async fn a_query_gives_the_rows_that_postgres_gives_or_is_refused() {
             "{query}"
         );
     }
-    assert!(copied.serve("SELECT id FROM t WHERE short != lower(nick)").is_none());
+    for test in items(
+        "short != lower(nick); length(coalesce(code, short)) != 2; trim(coalesce(short, words)) < 'ab'; nullif(trim(short), words) > 'a';
+         substring(coalesce(hash, 'ab'), 1, 1) != '1'; date_trunc('month', day) IS DISTINCT FROM '2025-01-01'",
+    ) {
+        assert!(copied.serve(&format!("SELECT id FROM t WHERE {test}")).is_none(), "{test}");
+    }
     for _ in 0..draw.count {
         let query = draw.query();
         // Functions of text read what tablets get, which for a boolean is a digit.

@@ -174,6 +174,9 @@ fn misread_choices(function: F, operand: &Typed) -> Option<(&'static str, &'stat
             && is_mixed(&|it| it.of.tested().sort() == Some(BLOB), &|_| true)
         || is_mixed(&|it| it.of.nuance() == Nuance::Bits, &is_text)
         || compares && is_mixed(&|it| it.of.is(&C::Json), &varies)
+        || is_mixed(&|it| matches!(it.of.class, Some(C::PaddedText(_))), &|it| {
+            it.constant_text().is_some_and(|it| it.ends_with(' '))
+        })
         || compares && is_mixed(&|it| it.of.column.is_some_and(|it| it.class == C::IsoTimestamp), &is_a_day)
         || computes
             && is_mixed(&|it| it.of.nuance() == Nuance::DividesExactly, &|it| {

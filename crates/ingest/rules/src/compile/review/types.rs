@@ -93,6 +93,7 @@ impl<'t> Type<'t> {
         let (kinds, is_double) = (self.kinds | other.kinds, self.is_double || other.is_double);
         let is_alike = self.class == other.class && self.is_subject == other.is_subject;
         let common = match self.looseness().zip(other.looseness()) {
+            _ if is_alike && self.is(&ColumnType::Json) && self.column.is_none() => other,
             _ if is_alike => self,
             Some((ours, theirs)) => {
                 if ours < theirs {
@@ -329,8 +330,12 @@ fn of_call<'t>(expr: &Scalar, function: Function, arguments: &[Typed<'_, 't>]) -
         F::EndOf | F::OwnSlotOf | F::DeadlineOf | F::WantsSpares => NUMBER | NULL,
         F::LegacySlotOf | F::LegacyDeadlineOf => NUMBER | NULL,
         F::SlotsOf => TEXT,
-        F::Nullif if arguments.iter().all(|it| it.of.looseness().is_some()) => {
-            return Type { kinds: first.kinds | NULL, ..first.or(arguments[1].of) };
+        F::Nullif
+            if first.sort() == Some(TEXT)
+                && (first.class.is_none() || first.looseness().is_some())
+                && first.looseness().unwrap_or(0) < arguments[1].of.looseness().unwrap_or(0) =>
+        {
+            return Type { kinds: first.kinds | NULL, ..arguments[1].of };
         }
         F::Nullif => return Type { kinds: first.kinds | NULL, ..first },
         F::Coalesce => {
@@ -398,6 +403,7 @@ fn of_call<'t>(expr: &Scalar, function: Function, arguments: &[Typed<'_, 't>]) -
             if let Some(collated) = arguments
                 .iter()
                 .rev()
+                .flat_map(|it| it.choices().into_iter().chain([it]))
                 .filter_map(|it| collation_through(function, it.of))
                 .max_by_key(Type::looseness) =>
         {
