@@ -20,3 +20,6 @@
 
 **Left:** only the leader has the weights. So a denial under a language's own rules is refused, and one under `general_ci` holds in doubt.
 At first such a row put its whole list in doubt, so `ann` lost every row to a list of `ánn`'s. It now denies only what it names.
+
+**A bug that this made:** it put a MongoDB collection's collation in its revision, which the stream does not know. So each write looked like a migration and began the copy again, and a busy collection was never served.
+A model found that in a test of the connectors, before any release. The collation is now in the columns' type, which only descriptions compare (`on_mongodb_a_collection_that_gains_a_collation_follows_it_and_is_streamed`).

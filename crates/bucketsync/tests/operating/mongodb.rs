@@ -429,3 +429,22 @@ async fn on_mongodb_a_tablet_ahead_of_the_archive_downloads_only_the_buckets_tha
         assert_no_fault(&device);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs MongoDB"]
+async fn on_mongodb_a_collection_that_gains_a_collation_follows_it_and_is_streamed() {
+    let (server, app) = filled().await;
+    let cluster = start(&server, "SELECT _id AS id, title FROM jobs WHERE crew != 'SOUTH'").await;
+    let (jobs, mut device) = (app.collection::<Document>("jobs"), Device::new(&cluster));
+    sync(&mut device, &cluster, &titles(&app, doc! {}).await).await;
+    jobs.drop().await.unwrap();
+    app.run_command(doc! {"create": "jobs", "collation": {"locale": "en", "strength": 2}}).await.unwrap();
+    jobs.insert_many((1..=400).map(job)).await.unwrap();
+    for id in (500..540).step_by(2) {
+        jobs.insert_many([job(id), job(id + 1)]).await.unwrap();
+        sync(&mut device, &cluster, &titles(&app, doc! {"crew": {"$ne": "SOUTH"}}).await).await;
+    }
+    let status = cluster.node(0).status().await.unwrap();
+    let copied = status["source"]["counters"]["rows_copied"].as_u64().unwrap_or_else(|| panic!("{status}"));
+    assert!(copied < 10 * 400, "twenty writes had {copied} rows copied");
+}

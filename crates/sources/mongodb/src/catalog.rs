@@ -184,23 +184,30 @@ pub async fn describe(client: &Arc<Client>, hello: &Hello, wanted: &Wanted) -> R
 
 /// The document's column starts with `_`, as some of its fields may: the editions differ in whether `*` gives those.
 fn table(name: &TableName, folding: Folding) -> Table {
+    // The stream does not know the collation, so that cannot be in the revision.
+    let type_name = match folding {
+        Folding::None => "bson".into(),
+        // Its number differs from process to process.
+        Folding::Tailored(_) => "bson (Tailored)".into(),
+        _ => format!("bson ({folding:?})"),
+    };
     let columns = [(1, "_id", ColumnType::Text), (2, "_document", ColumnType::Document)].map(
         |(number, name, class)| Column {
             name: name.into(),
             number,
-            type_name: "bson".into(),
+            type_name: type_name.clone(),
             class,
             not_null: true,
             may_be_renamed: false,
         },
     );
-    let revision = match folding {
-        Folding::None => REVISION.into(),
-        // Its number differs from process to process.
-        Folding::Tailored(_) => format!("{REVISION} Tailored"),
-        _ => format!("{REVISION} {folding:?}"),
-    };
-    let table =
-        Table::new(id(name), name.clone(), revision, columns.into(), vec![0], Arc::new(Decoder(folding)));
+    let table = Table::new(
+        id(name),
+        name.clone(),
+        REVISION.into(),
+        columns.into(),
+        vec![0],
+        Arc::new(Decoder(folding)),
+    );
     Table { has_documents: true, ..table }
 }
