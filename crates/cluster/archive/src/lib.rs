@@ -22,6 +22,7 @@ mod blocks;
 mod delete_markers;
 mod format;
 mod image;
+mod listings;
 mod objects;
 pub mod ownership;
 mod read;

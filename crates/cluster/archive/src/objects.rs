@@ -18,6 +18,7 @@ use object_store::{ClientConfigKey, GetOptions, ObjectStore, PutMode, RetryConfi
 
 use crate::delete_markers::MarkerWatch;
 use crate::format::SEGMENTS;
+use crate::listings::CheckedListings;
 use crate::upload_timeout::UploadTimeout;
 use crate::write::NOTICE;
 use crate::{Error, Result};
@@ -60,7 +61,7 @@ impl Archive {
         // The builders share no trait.
         macro_rules! clients {
             ($builder:expr, $key:path) => {{
-                let builder = $builder.with_retry(retry);
+                let builder = $builder.with_retry(retry).with_http_connector(CheckedListings);
                 let patient = builder.clone().with_config($key(ClientConfigKey::Timeout), "1 day");
                 (builder.build().map(boxed), patient.build().map(boxed).ok())
             }};
@@ -372,7 +373,20 @@ mod tests {
                 format!("HTTP/1.1 {status} X\r\nconnection: close\r\ncontent-length: 0\r\n\r\n").into()
             })
         };
-        for archive in [200, 403, 404, 503].map(failing).into_iter().chain([folder]) {
+        let others = ["<Error><Code>InternalError</Code></Error>", "<html><body>Back soon</body></html>"]
+            .map(|body| fake_store(move |_| reply(200, body)));
+        let bad_second_page = fake_store(|request| match request[0].contains("continuation-token") {
+            true => reply(200, "<Error/>"),
+            false => reply(
+                200,
+                "<ListBucketResult><NextContinuationToken>2</NextContinuationToken></ListBucketResult>",
+            ),
+        });
+        let empty = fake_store(|_| reply(200, "<ListBucketResult></ListBucketResult>\n"));
+        assert!(empty.list::<_, Vec<u64>>("log", |_, size| Some(size)).await.unwrap().is_empty());
+        for archive in
+            [200, 403, 404, 503].map(failing).into_iter().chain(others).chain([bad_second_page, folder])
+        {
             let listed: Result<Vec<u64>> = archive.list("log", |_, size| Some(size)).await;
             assert!(matches!(listed, Err(Error::Unavailable(_))), "{}: {listed:?}", archive.url());
         }
