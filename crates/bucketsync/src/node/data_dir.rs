@@ -115,13 +115,17 @@ impl DataDir {
             }
             std::thread::sleep(LOCK_PATIENCE / 100);
         }
-        let mut layout = String::new();
-        if lock.read_to_string(&mut layout)? == 0 {
+        let mut layout = Vec::new();
+        if lock.read_to_end(&mut layout)? == 0 {
             lock.write_all(LAYOUT.as_bytes())?;
             lock.sync_all()?;
             File::open(path)?.sync_all()?;
         } else {
-            ensure!(layout == LAYOUT, "another version of bucketsync wrote it ({:?})", layout.trim());
+            ensure!(
+                layout == LAYOUT.as_bytes(),
+                "its file `lock` says \"{}\", so another version of bucketsync wrote it; if that file is only damaged, empty it",
+                layout[..layout.len().min(40)].trim_ascii().escape_ascii()
+            );
         }
         Ok(Self { path: path.to_owned(), _lock: lock })
     }
@@ -268,5 +272,15 @@ mod tests {
         assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1);
         fs::write(dir.path().join(Part::Lock.name()), "layout 2").unwrap();
         assert!(refusal(dir.path()).contains("another version"));
+    }
+
+    #[test]
+    fn a_damaged_lock_file_is_named_with_its_remedy() {
+        let dir = tempfile::tempdir().unwrap();
+        let lock = dir.path().join(Part::Lock.name());
+        fs::write(&lock, [0xff; 9]).unwrap();
+        assert!(refusal(dir.path()).contains("`lock`"));
+        fs::write(&lock, "").unwrap();
+        DataDir::open(dir.path()).unwrap();
     }
 }
