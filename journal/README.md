@@ -527,3 +527,6 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [Three fixes failed when the full suite first ran on them](bug-three-fixes-met-the-full-suite.md)
 - [A partitioned table with no partition was not followed](bug-an-empty-root-is-not-followed.md)
 - [A tablet that returned in a hold kept a timed grant](bug-a-returning-tablet-kept-a-timed-grant.md)
+- [A damaged lock file was not named](bug-a-damaged-lock-file-was-not-named.md)
+- [A loaded dump rolled the record back](bug-a-loaded-dump-rolled-the-record-back.md)
+- [An error passed for an empty listing](bug-an-error-passed-for-an-empty-listing.md)

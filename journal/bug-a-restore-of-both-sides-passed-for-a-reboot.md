@@ -25,3 +25,20 @@ backup leaves out. `known_issue_a_restore_of_both_sides_undoes_a_deploy` and `kn
 
 **Tests.** `a_restore_of_both_sides_from_a_base_backup_undoes_no_deploy`, `a_restore_of_both_sides_to_a_point_in_time_undoes_no_deploy` and
 `a_failover_while_the_node_is_down_needs_no_operator`.
+
+## Four gaps in that fix
+
+A model found them by restoring real clusters.
+
+| Gap | Outcome |
+| --- | --- |
+| Empty disks have no slot of their own to miss. | Fixed. The record names the last history and its timeline, so the same test is made of that one's slot. |
+| The wait was only in the log, so a second restore of the disks ended it. | Fixed. The unknown deploy goes into the record, like any other. |
+| A dump, and then `adopt`. | Left. A planned move has the same bytes, and already takes an operator's word. |
+| Disks of 0.4.0, beside a `file://` archive that is not mounted. | Open. Those disks have no note that the archive ever held anything. |
+
+`teardown` drops the slot too, so a new cluster after it and a restart would have waited. The record's owner cannot tell, since the new cluster has claimed that by then.
+Zeroing the server's start time would put old disks in doubt for nothing. So `teardown` names its history in a field, `released`. After a teardown by 0.4.0 and a restart
+of Postgres, the next cluster needs one `deploy`.
+
+`a_restore_of_postgres_beside_empty_disks_undoes_no_deploy` and the base backup's test both failed before. `empty_disks_need_no_operator_after_a_restart…` guards the other side.

@@ -4,6 +4,7 @@ mod archive;
 mod commands;
 mod generated;
 mod hidden;
+mod loaded_record;
 mod long_rows;
 mod random;
 mod recovery;

@@ -105,10 +105,19 @@ async fn known_issue_a_restore_of_both_sides_undoes_a_deploy() {
     assert!(active.trim() == narrow.trim(), "known issue: the deploy was undone");
 }
 
+/// What a node starts with.
+#[derive(PartialEq)]
+enum Disk {
+    Restored,
+    Empty,
+    Kept,
+}
+
 /// Deploys a narrower config, and restores the node to before that, beside what `restored` gives in place of Postgres.
 async fn assert_restore_waits_for_a_deploy(
     cluster: Cluster,
     lost: Postgres,
+    starts: &[Disk],
     restored: impl AsyncFnOnce(&Postgres) -> Postgres,
 ) {
     let (node, disk) = (cluster.node(0), tempfile::tempdir().unwrap());
@@ -124,12 +133,16 @@ async fn assert_restore_waits_for_a_deploy(
     std::fs::write(&file, &narrow).unwrap();
     node.admin(&["deploy", file.to_str().unwrap()]).await.unwrap();
 
-    node.wipe().unwrap();
-    copy(disk.path(), &node.data_dir());
+    node.kill();
     postgres.take_address_of(lost).unwrap();
-    // A restart does not end the wait.
-    for _ in 0..2 {
+    for start in starts {
         node.kill();
+        if *start != Disk::Kept {
+            node.wipe().unwrap();
+        }
+        if *start == Disk::Restored {
+            copy(disk.path(), &node.data_dir());
+        }
         node.start().unwrap();
         let asks = async || {
             assert!(!node.is_ready().await, "the earlier config is served");
@@ -145,7 +158,32 @@ async fn assert_restore_waits_for_a_deploy(
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restore_of_both_sides_from_a_base_backup_undoes_no_deploy() {
     let (cluster, postgres) = start(1).await;
-    assert_restore_waits_for_a_deploy(cluster, postgres, async |it| it.base_backup().unwrap()).await;
+    let starts = [Disk::Restored, Disk::Kept, Disk::Restored, Disk::Empty];
+    assert_restore_waits_for_a_deploy(cluster, postgres, &starts, async |it| it.base_backup().unwrap()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_of_postgres_beside_empty_disks_undoes_no_deploy() {
+    let (cluster, postgres) = start(1).await;
+    let starts = [Disk::Empty, Disk::Kept, Disk::Empty, Disk::Restored];
+    assert_restore_waits_for_a_deploy(cluster, postgres, &starts, async |it| it.base_backup().unwrap()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn empty_disks_need_no_operator_after_a_restart_of_postgres_with_or_without_a_teardown() {
+    let (cluster, mut postgres) = start(1).await;
+    let node = cluster.node(0);
+    for is_torn_down in [false, true] {
+        if is_torn_down {
+            node.admin(&["teardown", "--yes"]).await.unwrap();
+        }
+        node.wipe().unwrap();
+        postgres.stop().unwrap();
+        postgres.restart().unwrap();
+        node.start().unwrap();
+        node.wait_ready().await.unwrap();
+        Device::new(&cluster).sync(node, &postgres).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -160,7 +198,7 @@ async fn a_restore_of_both_sides_to_a_point_in_time_undoes_no_deploy() {
         copy.stop().unwrap();
         copy
     };
-    assert_restore_waits_for_a_deploy(cluster, postgres, recover).await;
+    assert_restore_waits_for_a_deploy(cluster, postgres, &[Disk::Restored, Disk::Kept], recover).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

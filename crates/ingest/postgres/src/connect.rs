@@ -38,10 +38,12 @@ pub async fn connect(source: &dyn Source, driver: &mut Driver) -> Result<(Arc<dy
     };
     let ((mut subscription, server), publication, traces, connection) = driver.serve_during(reach).await??;
     // A restart keeps our slot. A base backup has none, nor has a standby or what `pg_upgrade` makes.
-    let seems_restored = match driver.pipeline.state().identity.slot.map(|it| it.timeline) {
-        Some(Timeline { system_id, timeline })
-            if traces.1.is_none() && system_id == server.wal_id.system_id =>
-        {
+    let missing = match driver.pipeline.state().identity.slot {
+        Some(ours) => traces.1.is_none().then_some(ours.timeline),
+        None => driver.serve_during(missing_slot_of_predecessor(&*connection, &traces.0, history)).await??,
+    };
+    let seems_restored = match missing {
+        Some(Timeline { system_id, timeline }) if system_id == server.wal_id.system_id => {
             !driver.serve_during(subscription.is_promoted_from(WalId { system_id, timeline })).await??
         }
         _ => false,
@@ -76,6 +78,20 @@ pub async fn connect(source: &dyn Source, driver: &mut Driver) -> Result<(Arc<dy
     match driver.serve_during(subscription.resume(progress.position, progress.last_commit)).await?? {
         Resumed::Stream(stream) => Ok((connection, Changes(stream))),
         Resumed::Diverged(why) => Err(driver.note_rollback(&control, &why).await?),
+    }
+}
+
+/// The timeline on which the record's last cluster had a slot, if that is another history's and is gone.
+async fn missing_slot_of_predecessor(
+    connection: &dyn Connection,
+    record: &Record,
+    history: u64,
+) -> Result<Option<Timeline>> {
+    match record::unreleased_reservations(record)? {
+        Some(last) if last.history != history && !connection.has_slot(last.history).await? => {
+            Ok(last.origin.database.timeline())
+        }
+        _ => Ok(None),
     }
 }
 

@@ -86,6 +86,9 @@ pub trait Connection: Send + Sync + 'static {
 
     async fn slot(&self) -> Result<Option<SlotStatus>>;
 
+    /// Whether this history, which need not be ours, has a slot.
+    async fn has_slot(&self, history: u64) -> Result<bool>;
+
     /// Helps the next stream, perhaps another leader's, to start sooner. A source need do nothing.
     async fn shorten_restart(&self) -> Result<()> {
         Ok(())

@@ -248,6 +248,10 @@ impl source::Connection for Connection {
         Ok(self.sql.slot(&self.slot).await?)
     }
 
+    async fn has_slot(&self, history: u64) -> Result<bool> {
+        Ok(self.sql.slot(&SlotName::new(&self.database.slot_prefix, history)?).await?.is_some())
+    }
+
     async fn shorten_restart(&self) -> Result<()> {
         let mut restart_point = self.restart_point.lock().await;
         Ok(restart_point.advance(&self.sql, &self.database.connection, &self.slot).await.map(drop)?)

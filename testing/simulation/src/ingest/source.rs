@@ -387,6 +387,10 @@ impl Connection for Wire {
         .await
     }
 
+    async fn has_slot(&self, _history: u64) -> Result<bool> {
+        self.call(|server| server.slot.is_some()).await
+    }
+
     async fn drop_slot(&self, _history: u64) -> Result<()> {
         self.call(|server| (server.slot, server.reader) = (None, (0, 0))).await
     }

@@ -25,6 +25,7 @@ impl Driver {
         origin: Origin,
     ) -> Result {
         self.lock(control, record).await?;
+        self.claim = record::Claim::new(self.incarnation).into();
         let mut plan = self.pipeline.plan_recovery(facts, origin)?;
         self.commit().await?;
         let latest;
@@ -35,7 +36,7 @@ impl Driver {
 
         let ceiling = record::write_ceiling(&latest)?;
         if let Some(wanted) = self.pipeline.take_up_write_ceiling(ceiling)? {
-            let raised = record::raise_write_ceiling(control, self.incarnation, wanted).await?;
+            let raised = record::raise_write_ceiling(control, &self.claim, wanted).await?;
             self.pipeline.note_write_ceiling(raised);
         }
         self.pipeline.note_user_ceilings(record::user_ceilings(&latest)?);
@@ -52,7 +53,7 @@ impl Driver {
         marks: Reservations,
     ) -> Result<(Reservations, ControlRecord)> {
         if control.keeps_record() {
-            return record::replace_reservations(control, self.incarnation, known, expected, marks).await;
+            return record::replace_reservations(control, &self.claim, known, expected, marks).await;
         }
         let marks = self.pipeline.promise(marks);
         self.commit().await.map(|()| (marks, ControlRecord::default()))

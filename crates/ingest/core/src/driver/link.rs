@@ -37,7 +37,7 @@ pub struct LinkContext {
     pub source: Arc<dyn SourceClient>,
     pub host: Arc<dyn Host>,
     pub history: u64,
-    pub incarnation: u64,
+    pub claim: Arc<record::Claim>,
     pub workers: usize,
     pub copy_memory: crate::CopyMemory,
     pub preparer: Preparer,
@@ -100,7 +100,7 @@ impl SourceLink {
         link.follow(async { Ok(stream) });
         let (source, rules, status) =
             (link.context.source.clone(), link.rules.subscribe(), link.context.status.clone());
-        let monitor = Monitor { source, connection, incarnation: link.context.incarnation, rules, status };
+        let monitor = Monitor { source, connection, claim: link.context.claim.clone(), rules, status };
         link.calls.spawn(async move { session.watch(monitor).await.map(|never| match never {}) });
         link
     }
@@ -169,8 +169,8 @@ impl SourceLink {
     }
 
     pub fn perform(&mut self, action: Action) {
-        let (connection, session, incarnation) =
-            (self.connection.clone(), self.session.clone(), self.context.incarnation);
+        let (connection, session, claim) =
+            (self.connection.clone(), self.session.clone(), self.context.claim.clone());
         match action {
             Action::Append { .. } => unreachable!("the driver appends"),
             Action::Acknowledge(position) => {
@@ -203,32 +203,27 @@ impl SourceLink {
             }
             Action::KeepMarker(content) => connection.control().keep_marker(content),
             Action::WriteReservations(write) => self.call(async move {
-                record::write_reservations(
-                    connection.control(),
-                    incarnation,
-                    Some(&write.expected),
-                    write.marks,
-                )
-                .await
-                .map(Event::ReservationsWritten)
+                record::write_reservations(connection.control(), &claim, Some(&write.expected), write.marks)
+                    .await
+                    .map(Event::ReservationsWritten)
             }),
             Action::RaiseWriteCeiling(ceiling) => self.call(async move {
-                record::raise_write_ceiling(connection.control(), incarnation, ceiling)
+                record::raise_write_ceiling(connection.control(), &claim, ceiling)
                     .await
                     .map(Event::WriteCeilingRaised)
             }),
             Action::RaiseUserCeilings(wanted) => self.call(async move {
-                record::raise_user_ceilings(connection.control(), incarnation, &wanted)
+                record::raise_user_ceilings(connection.control(), &claim, &wanted)
                     .await
                     .map(Event::UserCeilingsRaised)
             }),
             Action::WriteRevocations(orders) => self.call(async move {
                 let keeps_record = connection.control().keeps_record();
-                record::merge_revocations(connection.control(), incarnation, &orders).await?;
+                record::merge_revocations(connection.control(), &claim, &orders).await?;
                 Ok(Event::RevocationsWritten { keeps_record })
             }),
             Action::WriteSchema(schema) => self.call(async move {
-                record::write_schema(connection.control(), incarnation, &schema)
+                record::write_schema(connection.control(), &claim, &schema)
                     .await
                     .map(|()| Event::SchemaWritten)
             }),

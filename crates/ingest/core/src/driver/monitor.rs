@@ -1,4 +1,4 @@
-//! Watches the source for operators, and ends the session if our record there has gone.
+//! Watches the source for operators, and ends the session if our record there has gone, or gone back.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -20,7 +20,7 @@ const VALIDATION_INTERVAL: Duration = Duration::from_secs(15);
 pub struct Monitor {
     pub(super) source: Arc<dyn SourceClient>,
     pub(super) connection: Arc<dyn SourceConnection>,
-    pub(super) incarnation: u64,
+    pub(super) claim: Arc<record::Claim>,
     pub(super) rules: watch::Receiver<Arc<Rules>>,
     pub status: Arc<SharedStatus>,
 }
@@ -29,7 +29,7 @@ impl Monitor {
     pub async fn watch_record(&self) -> Result<Infallible> {
         loop {
             tokio::time::sleep(RECORD_INTERVAL).await;
-            match record::check(self.connection.control(), self.incarnation).await {
+            match record::check(self.connection.control(), &self.claim).await {
                 Ok(()) => self.status.blockers(Vec::new()),
                 Err(Stop::Source(Error::Busy(why))) => self.status.blockers(vec![format!(
                     "{why}; deploys wait, and so will checkpoints once the reserved op ids are used up"

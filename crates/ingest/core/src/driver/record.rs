@@ -2,6 +2,7 @@
 //!
 //! A source that keeps no record has an empty one, and what is written to it is forgotten.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bucketsync_model::Revocations;
@@ -21,10 +22,33 @@ const MASKS_FIELD: &str = "masks";
 const REVOCATIONS_FIELD: &str = "revocations";
 const WRITE_CEILING_FIELD: &str = "write_ceiling";
 const USER_CEILINGS_FIELD: &str = "user_write_ceilings";
+/// The last history that was torn down.
+const RELEASED_FIELD: &str = "released";
 
 #[derive(Deserialize)]
 struct Owner {
     incarnation: u64,
+}
+
+/// An incarnation's hold on the record.
+pub struct Claim {
+    incarnation: u64,
+    /// The highest that it has read or written since it connected.
+    revision: AtomicU64,
+}
+
+impl Claim {
+    pub fn new(incarnation: u64) -> Self {
+        Self { incarnation, revision: AtomicU64::new(0) }
+    }
+
+    /// Fails if the record has gone back, as when a dump is loaded over it.
+    async fn read(&self, control: &dyn ControlStore) -> Result<ControlRecord> {
+        let least = self.revision.load(Ordering::Relaxed);
+        let record = read(control).await?;
+        self.revision.fetch_max(record.revision, Ordering::Relaxed);
+        if record.revision < least { Err(changed()) } else { Ok(record) }
+    }
 }
 
 pub async fn read(control: &dyn ControlStore) -> Result<ControlRecord, Error> {
@@ -45,6 +69,12 @@ pub fn reservations(record: &ControlRecord) -> Result<Option<Reservations>> {
     Ok(record.get(RESERVATIONS_FIELD)?.map(Reservations::from_record))
 }
 
+/// Those of a cluster that was never torn down, and so has left its slot.
+pub fn unreleased_reservations(record: &ControlRecord) -> Result<Option<Reservations>> {
+    let released = record.get(RELEASED_FIELD)?;
+    Ok(reservations(record)?.filter(|found| Some(found.history) != released))
+}
+
 pub fn write_ceiling(record: &ControlRecord) -> Result<u64> {
     Ok(record.get(WRITE_CEILING_FIELD)?.unwrap_or(0))
 }
@@ -62,24 +92,24 @@ pub fn schema(record: &ControlRecord) -> Result<(SchemaRecord, Vec<MaskedColumn>
     Ok((record.get(SCHEMA_FIELD)?.unwrap_or_default(), masks))
 }
 
-pub async fn write_schema(control: &dyn ControlStore, incarnation: u64, schema: &SchemaRecord) -> Result {
-    update(control, incarnation, SCHEMA_FIELD, |_| Ok(schema)).await.map(drop)
+pub async fn write_schema(control: &dyn ControlStore, claim: &Claim, schema: &SchemaRecord) -> Result {
+    update(control, claim, SCHEMA_FIELD, |_| Ok(schema)).await.map(drop)
 }
 
 pub fn revocations(record: &ControlRecord) -> Result<Revocations> {
     Ok(record.get(REVOCATIONS_FIELD)?.unwrap_or_default())
 }
 
-pub async fn merge_revocations(control: &dyn ControlStore, incarnation: u64, orders: &Revocations) -> Result {
-    update(control, incarnation, REVOCATIONS_FIELD, |record| Ok(revocations(record)?.merged(orders)))
+pub async fn merge_revocations(control: &dyn ControlStore, claim: &Claim, orders: &Revocations) -> Result {
+    update(control, claim, REVOCATIONS_FIELD, |record| Ok(revocations(record)?.merged(orders)))
         .await
         .map(drop)
 }
 
 /// Fails if the reservations are no longer this incarnation's, as after `vacuumlo`. The next connect writes them again.
-pub async fn check(control: &dyn ControlStore, incarnation: u64) -> Result {
-    match reservations(&read(control).await?)? {
-        Some(found) if found.incarnation == incarnation => Ok(()),
+pub async fn check(control: &dyn ControlStore, claim: &Claim) -> Result {
+    match reservations(&claim.read(control).await?)? {
+        Some(found) if found.incarnation == claim.incarnation => Ok(()),
         None if !control.keeps_record() => Ok(()),
         _ => Err(changed()),
     }
@@ -88,17 +118,17 @@ pub async fn check(control: &dyn ControlStore, incarnation: u64) -> Result {
 /// Returns them as they were written.
 pub async fn write_reservations(
     control: &dyn ControlStore,
-    incarnation: u64,
+    claim: &Claim,
     expected: Option<&Reservations>,
     marks: Reservations,
 ) -> Result<Reservations> {
-    replace_reservations(control, incarnation, None, expected, marks).await.map(|(marks, _)| marks)
+    replace_reservations(control, claim, None, expected, marks).await.map(|(marks, _)| marks)
 }
 
 /// As [`write_reservations`], by way of [`update_from`].
 pub async fn replace_reservations(
     control: &dyn ControlStore,
-    incarnation: u64,
+    claim: &Claim,
     known: Option<ControlRecord>,
     expected: Option<&Reservations>,
     mut marks: Reservations,
@@ -108,13 +138,13 @@ pub async fn replace_reservations(
         true => Ok(marks.to_record()),
         false => Err(changed()),
     };
-    let (written, replaced) = update_from(control, incarnation, known, RESERVATIONS_FIELD, replace).await?;
+    let (written, replaced) = update_from(control, claim, known, RESERVATIONS_FIELD, replace).await?;
     Ok((Reservations::from_record(written), replaced))
 }
 
 /// Returns the new ceiling, which is at least `wanted`.
-pub async fn raise_write_ceiling(control: &dyn ControlStore, incarnation: u64, wanted: u64) -> Result<u64> {
-    update(control, incarnation, WRITE_CEILING_FIELD, |record| {
+pub async fn raise_write_ceiling(control: &dyn ControlStore, claim: &Claim, wanted: u64) -> Result<u64> {
+    update(control, claim, WRITE_CEILING_FIELD, |record| {
         Ok((wanted + extra_reservation(record)).max(write_ceiling(record)?))
     })
     .await
@@ -131,11 +161,10 @@ fn extra_reservation(record: &ControlRecord) -> u64 {
 
 pub async fn raise_user_ceilings(
     control: &dyn ControlStore,
-    incarnation: u64,
+    claim: &Claim,
     wanted: &UserCeilings,
 ) -> Result<UserCeilings> {
-    update(control, incarnation, USER_CEILINGS_FIELD, |record| Ok(user_ceilings(record)?.merged(wanted)))
-        .await
+    update(control, claim, USER_CEILINGS_FIELD, |record| Ok(user_ceilings(record)?.merged(wanted))).await
 }
 
 /// Leaves the record with no owner, unless another history than this one has taken the source over.
@@ -149,6 +178,7 @@ pub async fn release(control: &dyn ControlStore, history: Option<u64>) -> Result
             _ if history.is_some_and(|history| history != found.history) => return Ok(()),
             Some(renewed) => (RESERVATIONS_FIELD, serde_json::json!(renewed.to_record())),
             None if record.fields.contains_key(OWNER_FIELD) => (OWNER_FIELD, serde_json::Value::Null),
+            None if unreleased_reservations(&record)?.is_some() => (RELEASED_FIELD, found.history.into()),
             None => return Ok(()),
         };
         control.update_record(&record, field, value).await?;
@@ -158,17 +188,17 @@ pub async fn release(control: &dyn ControlStore, history: Option<u64>) -> Result
 
 async fn update<T: Serialize>(
     control: &dyn ControlStore,
-    incarnation: u64,
+    claim: &Claim,
     field: &str,
     new_value: impl Fn(&ControlRecord) -> Result<T>,
 ) -> Result<T> {
-    update_from(control, incarnation, None, field, new_value).await.map(|(value, _)| value)
+    update_from(control, claim, None, field, new_value).await.map(|(value, _)| value)
 }
 
 /// A revision that is `known` from this connection spares a read, if it is still the latest. Also returns the one that was replaced.
 async fn update_from<T: Serialize>(
     control: &dyn ControlStore,
-    incarnation: u64,
+    claim: &Claim,
     mut known: Option<ControlRecord>,
     field: &str,
     new_value: impl Fn(&ControlRecord) -> Result<T>,
@@ -176,12 +206,15 @@ async fn update_from<T: Serialize>(
     let attempt = async |known| {
         let record = match known {
             Some(record) => record,
-            None => read(control).await?,
+            None => claim.read(control).await?,
         };
-        is_owner(&record, incarnation)?;
+        is_owner(&record, claim.incarnation)?;
         let value = new_value(&record)?;
         let json = serde_json::to_value(&value).expect("the record holds plain data");
         let is_written = !control.keeps_record() || control.update_record(&record, field, json).await?;
+        if is_written && control.keeps_record() {
+            claim.revision.fetch_max(record.revision + 1, Ordering::Relaxed);
+        }
         Ok(is_written.then_some((value, record)))
     };
     loop {

@@ -183,7 +183,8 @@ impl Successor<'_> {
             }
         };
         let theirs = found.filter(|_| is_cold_start).map(|found| (found, self.comparable_mark(found)));
-        let required_config = self.forgotten_config(found).filter(|_| is_cold_start).or_else(|| {
+        let forgotten = self.forgotten_config(found).filter(|_| is_cold_start);
+        let required_config = forgotten.or_else(|| {
             theirs.map_or(self.required_config, |(found, mark)| self.required_config(found, mark))
         });
         let all_doubts = copies().map(Reservations::all_doubts).max().unwrap_or(0) + u64::from(is_in_doubt);
@@ -202,6 +203,7 @@ impl Successor<'_> {
             config: copies()
                 .map(|it| it.config)
                 .chain(theirs.map(|(_, mark)| mark))
+                .chain(forgotten)
                 .max()
                 .unwrap_or_default(),
             files: copies().max_by_key(|it| it.serial).map(|it| it.files.clone()).unwrap_or_default(),
@@ -285,7 +287,7 @@ impl Successor<'_> {
             .all(|it| Some(it.server_started_us) != self.server_started_us);
         let hash = self.early_deploy.unwrap_or(ConfigMark::UNKNOWN_HASH);
         (self.may_have_forgotten && is_new_run).then(|| ConfigMark {
-            version: self.own_mark().version + 1,
+            version: self.own_mark().version.max(found.map_or(0, |it| it.config.version)) + 1,
             is_active: true,
             hash,
         })
