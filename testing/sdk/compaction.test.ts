@@ -66,8 +66,8 @@ test('a download that is cut off again and again, between folds and nodes, ends 
     if (next === 1) {
       const stored = await each(devices, firstOp);
       expect(stored.flat(), 'every device is part of the way through').toHaveLength(devices.length);
-      expect((await each(devices, (device) => device.app.query('SELECT id FROM todos'))).flat()).toEqual([]);
     }
+    expect((await each(devices, (device) => device.app.query('SELECT id FROM todos'))).flat()).toEqual([]);
     // This deletes rows that the devices already hold, and the fold forgets that it did.
     await source.churn(list, 500);
     await foldAll(next);

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use object_store::ClientOptions;
-use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
-};
+use object_store::client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService};
+
+use crate::listings::CheckedListings;
 
 /// Sets its flag once a reply has shown one.
 #[derive(Debug)]
@@ -20,7 +20,7 @@ struct Watched {
 
 impl HttpConnector for MarkerWatch {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let client = ReqwestConnector::default().connect(options)?;
+        let client = CheckedListings.connect(options)?;
         Ok(HttpClient::new(Watched { client, has_markers: self.0.clone() }))
     }
 }

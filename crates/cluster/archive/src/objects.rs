@@ -18,7 +18,6 @@ use object_store::{ClientConfigKey, GetOptions, ObjectStore, PutMode, RetryConfi
 
 use crate::delete_markers::MarkerWatch;
 use crate::format::SEGMENTS;
-use crate::listings::CheckedListings;
 use crate::upload_timeout::UploadTimeout;
 use crate::write::NOTICE;
 use crate::{Error, Result};
@@ -61,7 +60,8 @@ impl Archive {
         // The builders share no trait.
         macro_rules! clients {
             ($builder:expr, $key:path) => {{
-                let builder = $builder.with_retry(retry).with_http_connector(CheckedListings);
+                let builder =
+                    $builder.with_retry(retry).with_http_connector(MarkerWatch(has_versions.clone()));
                 let patient = builder.clone().with_config($key(ClientConfigKey::Timeout), "1 day");
                 (builder.build().map(boxed), patient.build().map(boxed).ok())
             }};
@@ -69,10 +69,7 @@ impl Archive {
         // Azure shows neither soft deletion, nor versioning that has been turned off.
         let has_versions = Arc::new(AtomicBool::new(scheme == "az"));
         let (store, uploads) = match (scheme, bucket.is_empty()) {
-            ("s3", false) => clients!(
-                s3().with_bucket_name(bucket).with_http_connector(MarkerWatch(has_versions.clone())),
-                AmazonS3ConfigKey::Client
-            ),
+            ("s3", false) => clients!(s3().with_bucket_name(bucket), AmazonS3ConfigKey::Client),
             ("gs", false) => clients!(
                 GoogleCloudStorageBuilder::from_env().with_bucket_name(bucket),
                 GoogleConfigKey::Client
