@@ -57,6 +57,7 @@ impl Archive {
         // Callers try again, and say why meanwhile.
         let retry =
             RetryConfig { max_retries: 2, retry_timeout: Duration::from_secs(5), ..Default::default() };
+        let has_versions = Arc::new(AtomicBool::new(scheme == "az"));
         // The builders share no trait.
         macro_rules! clients {
             ($builder:expr, $key:path) => {{
@@ -67,7 +68,6 @@ impl Archive {
             }};
         }
         // Azure shows neither soft deletion, nor versioning that has been turned off.
-        let has_versions = Arc::new(AtomicBool::new(scheme == "az"));
         let (store, uploads) = match (scheme, bucket.is_empty()) {
             ("s3", false) => clients!(s3().with_bucket_name(bucket), AmazonS3ConfigKey::Client),
             ("gs", false) => clients!(
