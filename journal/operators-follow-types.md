@@ -25,6 +25,21 @@ When every known case passed, it still found 28 differences on Postgres and 81 o
 Seeds 2 and 3 then found eight more. Seven are now refused: `lower` under a nondeterministic collation (three), JSON beside a constant, a time against
 text, `position` in text of two collations, and a year of two digits. In the eighth the judge had rewritten `json_extract`, and the query as written agrees.
 
+CI runs seed 1 alone. Later we ran fresh seeds, each with 4,000 queries on each source, and mended or refused most of what differed before the next row:
+
+| Seeds | Queries | Differences on Postgres | MySQL | MongoDB |
+| --- | --- | --- | --- | --- |
+| 100 to 117 | 216,000 | 28 | 19 | 0 |
+| 200 to 214 | 180,000 | 5 | 16 | 0 |
+| 300 to 315 | 192,000 | 6 | 15 | 0 |
+| 400 to 403 | 48,000 | 1 | 0 | 0 |
+
+Most were a `CASE` or a `coalesce` of unlike types, which had lost its type and so passed every check. The one everyday form was a JSON member `"1"` under `NOT IN (1, 30)`.
+A boolean after `||` is no longer drawn on Postgres, since functions of text read what tablets get.
+
+It is not yet zero, and the last sample is small. Still open are MySQL's `nullif` of times, its rounding of quotients, and `BETWEEN` a real and a wide integer; and on Postgres,
+a constant among the choices that is spelt unlike its `time` or JSON. MongoDB's binaries lose their subtype: a stand-in with it would stop `uuid_blob(claim)` from matching an old UUID.
+
 Wrong guesses:
 
 - That MySQL subtracts dates as days. It subtracts the numbers `20260401 - 20260331`, so there the form is refused.
