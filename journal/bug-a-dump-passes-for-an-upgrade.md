@@ -17,8 +17,11 @@ gives it the third.
 It must also be at a known address, and the database and every followed table must have kept their OIDs, as `pg_upgrade` ensures.
 A dump's tables get the server's next OIDs, so a server that has been in use fails this test, and a new one that of the WAL.
 
-What remains is a new server, at the old one's address, whose load has written more WAL than the old one ever did and has given
-every table the same OID as before. We found nothing that an ordinary role can read and that only `pg_upgrade` leaves.
+That still let in a new server at the old one's address, whose load had written more WAL and had given every table the same OID. A model reproduced it, in the second test below.
+But `pg_upgrade` also carries the transaction counter over, before it makes the tables. So each table's row in `pg_class` must now be from a later transaction than the last that we streamed.
+
+What remains is such a server whose counter is ahead too. It may have run more transactions before the load without using an OID. Or the old counter was within 2²⁸ of wrapping around.
+An upgrade after more transactions than that, none of which we saw, needs `adopt`.
 
 ## Cost
 
@@ -26,4 +29,4 @@ An upgraded server at a new address needs `adopt`.
 
 ## Tests
 
-`leaving::a_dump_on_postgres_18_at_the_same_address_is_not_taken_for_an_upgrade`, `an_upgrade_is_told_from_a_dump`
+`leaving::a_dump_on_postgres_18_at_the_same_address_is_not_taken_for_an_upgrade`, `a_dump_on_postgres_18_with_the_same_oids_is_not_taken_for_an_upgrade`, `an_upgrade_is_told_from_a_dump`

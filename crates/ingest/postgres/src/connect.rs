@@ -17,6 +17,8 @@ use crate::identity::{self, Found};
 
 const BLOCKER_PATIENCE: Duration = Duration::from_secs(1);
 const BLOCKERS_SHOWN: usize = 3;
+/// The most between the last commit that we saw and an upgrade. Ids wrap around, so more would let in a new server's.
+const UNSEEN_TRANSACTIONS: u32 = 1 << 28;
 
 pub async fn connect(source: &dyn Source, driver: &mut Driver) -> Result<(Arc<dyn Connection>, Changes)> {
     let status = driver.status.clone();
@@ -105,12 +107,16 @@ async fn take_up(
     (record, slot, era_mark): (Record, Option<SlotStatus>, Option<u32>),
     seems_restored: bool,
 ) -> Result {
-    let mut found = Found { server, publication: publication.oid, keeps_table_oids: false };
+    let mut found = Found { server, publication: publication.oid, has_upgraded_tables: false };
     if let Some(earlier) = tables_before_upgrade(driver.pipeline.state(), server) {
         let is_wanted = |name: &_, _| earlier.contains_key(name);
         let now = driver.serve_during(connection.describe(&is_wanted)).await??;
         let kept = now.tables.iter().filter(|table| earlier.get(&table.name) == Some(&table.oid));
-        found.keeps_table_oids = kept.count() == earlier.len();
+        let last = driver.pipeline.resume_point().0.last_commit.map(|it| it.id);
+        let is_later = |made: Option<u32>| {
+            made.zip(last).is_none_or(|(made, last)| made.wrapping_sub(last) < UNSEEN_TRANSACTIONS)
+        };
+        found.has_upgraded_tables = kept.filter(|table| is_later(table.version)).count() == earlier.len();
     }
     let facts = SourceFacts {
         database: identity::database(server),

@@ -19,8 +19,9 @@ use bucketsync_postgres_api::{ObjectId, Server, WalId};
 pub struct Found {
     pub server: Server,
     pub publication: ObjectId,
-    /// On a later version of Postgres: whether each table that we follow has the OID that it had.
-    pub keeps_table_oids: bool,
+    /// On a later version of Postgres: whether each table that we follow has the OID that it had, and was made by a
+    /// transaction with a later id than the last that we streamed.
+    pub has_upgraded_tables: bool,
 }
 
 pub fn timeline(WalId { system_id, timeline }: WalId) -> Timeline {
@@ -99,11 +100,11 @@ fn is_lagging_standby(found: &Found, evidence: &Evidence, ours: Timeline, record
 
 /// `pg_upgrade` keeps the record as it was and the OIDs of the database and its tables, and goes on in a later segment of the
 /// old server's WAL. A dump also keeps the record, but may be of any age. Its tables get their server's next OIDs, which can be
-/// the same ones only if that server is new, and its WAL then starts afresh.
+/// the same ones only if that server is new, and its WAL and transaction ids then start afresh.
 fn is_upgrade(found: &Found, evidence: &Evidence) -> bool {
     evidence.is_record_current
         && evidence.is_known_address
-        && found.keeps_table_oids
+        && found.has_upgraded_tables
         && evidence.recorded.is_some_and(|origin| origin.database == evidence.known.database)
         && evidence.position.is_some_and(|position| found.server.wal_segment >= position)
 }
@@ -139,7 +140,7 @@ mod tests {
             is_record_current: true,
         };
         let mut case =
-            Case { found: Found { server: SERVER, publication: 9, keeps_table_oids: true }, evidence };
+            Case { found: Found { server: SERVER, publication: 9, has_upgraded_tables: true }, evidence };
         change(&mut case);
         judge(&case.found, &case.evidence).ok()
     }
@@ -218,7 +219,7 @@ mod tests {
         assert_eq!(upgraded(|it| it.found.server.major_version = 15), None);
         assert_eq!(upgraded(|it| it.evidence.is_record_current = false), None);
         assert_eq!(upgraded(|it| it.evidence.is_known_address = false), None);
-        assert_eq!(upgraded(|it| it.found.keeps_table_oids = false), None);
+        assert_eq!(upgraded(|it| it.found.has_upgraded_tables = false), None);
         assert_eq!(upgraded(|it| it.found.server.database = 6), None);
     }
 }

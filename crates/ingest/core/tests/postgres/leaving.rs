@@ -74,16 +74,30 @@ async fn a_server_whose_disk_was_moved_to_another_address_is_not_followed_back()
 #[tokio::test]
 #[ignore = "run by `scripts/test versions`"]
 async fn a_dump_on_postgres_18_at_the_same_address_is_not_taken_for_an_upgrade() {
+    assert_dump_is_refused("CREATE TABLE other_work (); DROP TABLE other_work;").await;
+}
+
+#[tokio::test]
+#[ignore = "run by `scripts/test versions`"]
+async fn a_dump_on_postgres_18_with_the_same_oids_is_not_taken_for_an_upgrade() {
+    assert_dump_is_refused("SELECT pg_logical_emit_message(false, 'other', 'work');").await;
+}
+
+async fn assert_dump_is_refused(other_work: &str) {
     let [old, new] = [15, 18].map(|version| Postgres::builder().version(version).start().unwrap());
     let mut rig = Rig::on(old, &format!("{ITEMS} {}", insert_items(1, 10)));
     rig.deploy(BY_LIST).await;
+    rig.postgres
+        .sql("DO $$ BEGIN FOR n IN 1..100 LOOP PERFORM txid_current(); COMMIT; END LOOP; END $$")
+        .unwrap();
+    rig.sql(&insert_items(11, 11));
     rig.catch_up().await;
     rig.stop().await;
     let record = rig.sql(
         "SELECT format('SELECT lo_from_bytea(%s, %L)', oid, lo_get(oid)) FROM pg_largeobject_metadata
          UNION ALL SELECT format('GRANT SELECT ON LARGE OBJECT %s TO PUBLIC', oid) FROM pg_largeobject_metadata",
     );
-    new.sql(&"CREATE TABLE other_work (); DROP TABLE other_work; SELECT pg_switch_wal();".repeat(5)).unwrap();
+    new.sql(&format!("{other_work} SELECT pg_switch_wal();").repeat(5)).unwrap();
     new.sql(&format!("{ITEMS} CREATE PUBLICATION powersync FOR ALL TABLES; {}", record.replace('\n', ";")))
         .unwrap();
     replace_source(&mut rig, new);
