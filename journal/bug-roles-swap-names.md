@@ -27,11 +27,16 @@ reset, now counts as part of every role's name. A change causes a copy.
 A table with a `regrole` or `aclitem` column is also copied after any `ALTER ROLE` of an attribute or password, after a
 crash or a failover, and once after the upgrade. A rename may copy it twice.
 
-## What is left
+## Without statistics
 
-While a node runs, the wrong name can be served until Postgres reports the count, which is normally within 10 s of the
-commit. With `track_counts` off, it stays.
+That left the wrong name until Postgres reported the count, normally within 10 s, and for good with `track_counts` off.
 
-## Test
+`EXPLAIN ANALYZE` works through the view `pg_roles`, so its [dead rows can be counted](counting-dead-catalog-rows.md). A rise in that count is now a new version of every role,
+as a new `xmin` is for other objects. The name comes back after the write, so the count rises while the writer is open or after it has committed.
 
-`roles_that_swap_names_and_swap_back_leave_no_wrong_name` failed before.
+Distrusting every role's name while there are dead rows would be simpler, but each write would cost a copy until the slot had passed them. The statistics stay, for a
+rename that comes just as older dead rows expire. A probe takes one to three more round trips, only if a synced column names roles.
+
+## Tests
+
+`roles_that_swap_names_and_swap_back_leave_no_wrong_name` and `roles_that_swap_names_and_swap_back_are_noticed_without_statistics` each failed before its fix.

@@ -17,4 +17,6 @@ stays on tablets for good.
 Pinning `lc_monetary` to `C` would change what existing tablets show, and the scale of some currencies. Filling in the
 default ourselves would be wrong for a row that really has NULL there, which looks the same.
 
-While a backlog is being read, rows in the new locale can be published for up to a second before a probe notices.
+The stream at first still followed a reload. In a backlog, which needs no probe, rows in the new locale could thus be published for a second beside rows in the old one.
+A stream now keeps its first locale, and a probe that finds another starts a new session. The test checks that the stream was replaced, since not every machine has two
+locales that print differently.

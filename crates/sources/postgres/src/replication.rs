@@ -93,22 +93,27 @@ impl Replication {
 
     /// Fails unless `source` has reached the same server, which one address does not promise during a failover.
     ///
-    /// It also has the stream print `money` as `source` does. They differ if the role's setting changed between their logins.
+    /// It also has the stream print `money` as `source` first did, whatever is set later. A probe then ends the session.
     pub async fn server(&mut self, source: &Source) -> Result<Server> {
         const FACTS: &str = "
             SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint, oid,
                    current_setting('server_version_num')::int / 10000, pg_size_bytes(current_setting('wal_segment_size')),
                    current_setting('lc_monetary')
             FROM pg_database WHERE datname = current_database()";
-        let (ours, theirs) = tokio::try_join!(self.identify(FACTS), source.query(FACTS))?;
+        let pin = FACTS.replace(
+            "current_setting('lc_monetary')",
+            "set_config('lc_monetary', current_setting('lc_monetary'), false)",
+        );
+        let (ours, theirs) = tokio::try_join!(self.identify(&pin), source.query(FACTS))?;
         let ((wal_id, flushed), row, theirs) = (self.identity, Row::first(&ours)?, Row::first(&theirs)?);
         let started_us = row.get(0)?;
         if started_us != theirs.get::<u64>(0)? {
             return Err(Error::Connection("two connections to one address reached different servers".into()));
         }
         let locale: String = theirs.get(4)?;
-        if locale != row.get::<String>(4)? {
-            self.query(&format!("SELECT set_config('lc_monetary', {}, false)", escape_literal(&locale)))
+        let locale = source.money_locale.get_or_init(|| locale);
+        if *locale != row.get::<String>(4)? {
+            self.query(&format!("SELECT set_config('lc_monetary', {}, false)", escape_literal(locale)))
                 .await?;
         }
         let wal_segment = Lsn(flushed.0 - flushed.0 % row.get::<u64>(3)?.max(1));

@@ -1,6 +1,6 @@
 //! The ordinary SQL connection. Its methods for the catalog, validation and slots are in those modules.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use postgres_protocol::escape::escape_literal;
@@ -8,6 +8,7 @@ use serde::de::DeserializeOwned;
 use tokio_postgres::{Client, SimpleQueryMessage};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::catalog::RoleVersion;
 use crate::encoding::{Encoding, find_gaps_in};
 use crate::key_match::Equalities;
 use crate::net::{self, Connection, Row};
@@ -25,6 +26,9 @@ pub struct Source {
     /// The place in the list of the host that answered.
     pub(crate) place: usize,
     pub(crate) equalities: Arc<Equalities>,
+    pub(crate) role_version: Arc<RoleVersion>,
+    /// The `lc_monetary` that its streams are held to.
+    pub(crate) money_locale: Arc<OnceLock<String>>,
     encoding: Encoding,
 }
 
@@ -43,6 +47,8 @@ impl Source {
             version,
             place,
             equalities: Arc::default(),
+            role_version: Arc::default(),
+            money_locale: Arc::default(),
             encoding,
         })
     }

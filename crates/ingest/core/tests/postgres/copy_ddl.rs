@@ -170,7 +170,7 @@ async fn a_change_of_the_publication_that_is_rolled_back_releases_its_readers_an
     rig.assert_serves("by_list", ITEMS_BY_LIST).await;
 }
 
-/// Every machine has both of these locales, so only the copy shows that the change was noticed.
+/// Every machine has both of these locales, so only the copy and the new stream show that the change was noticed.
 #[tokio::test]
 async fn a_table_with_money_is_copied_when_lc_monetary_changes() {
     let schema = format!(
@@ -180,11 +180,15 @@ async fn a_table_with_money_is_copied_when_lc_monetary_changes() {
     let rig = start(Postgres::builder().setting("lc_monetary", "C").start().unwrap(), &schema).await;
     rig.catch_up().await;
     let copied = || rig.handle().status().counters.rows_copied;
-    let before = copied();
+    let stream = || {
+        rig.sql("SELECT active_pid FROM pg_replication_slots WHERE slot_type = 'logical' AND NOT temporary")
+    };
+    let (before, old_stream) = (copied(), stream());
     rig.sql("ALTER SYSTEM SET lc_monetary = 'POSIX'; SELECT pg_reload_conf()");
     rig.until("a copy", async || (copied() > before).then_some(())).await;
     rig.assert_serves("by_list", ITEMS_BY_LIST).await;
     assert_eq!(copied(), before + 9);
+    assert_ne!(stream(), old_stream, "one stream has printed in two locales");
 }
 
 /// Only Postgres before 15.6 and 16.2 streams such a row wrongly.

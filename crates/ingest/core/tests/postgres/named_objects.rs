@@ -221,3 +221,28 @@ async fn roles_that_swap_names_and_swap_back_leave_no_wrong_name() {
         assert_followed("regrole", "r", &["CREATE ROLE q", &script], is_down).await;
     }
 }
+
+#[tokio::test]
+async fn roles_that_swap_names_and_swap_back_are_noticed_without_statistics() {
+    let swap = "ALTER ROLE r RENAME TO z; ALTER ROLE q RENAME TO r; ALTER ROLE z RENAME TO q";
+    let mut rig = start("regrole", "r").await;
+    rig.sql("CREATE ROLE q");
+    rig.at_every_checkpoint(|it| assert!(it.served("by_list").all(|(_, row)| row["v"] != "q")));
+    let client = rig.postgres.client().await.unwrap();
+    client.batch_execute("SET track_counts = off").await.unwrap();
+    for (is_down, is_seen_open) in [(false, false), (false, true), (true, false)] {
+        rig.catch_up().await;
+        if is_down {
+            rig.stop().await;
+        }
+        client.batch_execute(&format!("BEGIN; {swap}; {WRITE}; {swap}")).await.unwrap();
+        if is_seen_open {
+            rig.write_checkpoint("tablet", None).await;
+        }
+        client.batch_execute("COMMIT").await.unwrap();
+        if is_down {
+            rig.lead();
+        }
+        rig.assert_serves("by_list", &expected("regrole")).await;
+    }
+}

@@ -19,7 +19,9 @@ pub(super) struct IndexRange<'a> {
 
 impl IndexRange<'_> {
     fn query(&self) -> String {
-        format!("SELECT xmin FROM {} WHERE {}", self.catalog, self.condition)
+        // It must be in no index, and a view has no `xmin`.
+        let column = if self.catalog == "pg_roles" { "rolsuper" } else { "xmin" };
+        format!("SELECT {column} FROM {} WHERE {}", self.catalog, self.condition)
     }
 }
 

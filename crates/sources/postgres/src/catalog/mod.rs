@@ -8,6 +8,7 @@ mod named_objects;
 mod passing_entries;
 mod passing_tables;
 mod probe;
+mod role_version;
 mod rows;
 mod types;
 mod unsettled;
@@ -15,3 +16,4 @@ mod writers;
 
 pub use self::describe::CatalogReader;
 pub use self::probe::CatalogProbe;
+pub(crate) use self::role_version::RoleVersion;

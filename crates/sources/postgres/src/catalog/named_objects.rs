@@ -80,7 +80,11 @@ impl Kind {
         std::iter::once(self.is_transient).chain(is_temporary).join(" OR ")
     }
 
-    fn version(&self) -> String {
+    async fn version(&self, source: &Source) -> Result<String> {
+        if self.catalog == "pg_roles" {
+            let version = source.role_version.read(source).await?;
+            return Ok(format!("hashtextextended({}, o.oid::int8 # {})", self.version, version >> 1));
+        }
         let schema = self.schema.map(|_| "n.xmin::text".to_owned());
         // A built-in type keeps its name, and most objects have no other.
         let arguments = self.arguments.map(|types| {
@@ -91,7 +95,7 @@ impl Kind {
             )
         });
         let parts = std::iter::once(self.version.to_owned()).chain(schema).chain(arguments).join(", ");
-        format!("hashtextextended(concat_ws(' ', {parts}), o.oid::int8)")
+        Ok(format!("hashtextextended(concat_ws(' ', {parts}), o.oid::int8)"))
     }
 }
 
@@ -109,7 +113,7 @@ pub(super) async fn list(source: &Source, types: &BTreeSet<Oid>) -> Result<Objec
             "SELECT *, hashtextextended(name || {}, oid) AS name_hash
              FROM (SELECT o.oid::int8, {name} AS name, {} AS version, {} AS is_transient FROM {} OFFSET 0) objects",
             kind.epoch,
-            kind.version(),
+            kind.version(source).await?,
             kind.is_transient(),
             kind.rows()
         );
@@ -125,14 +129,14 @@ pub(super) async fn version(
     types: impl Iterator<Item = Oid>,
     with_transient: bool,
 ) -> Result<Vec<String>> {
-    let hash = |kind: Kind| {
-        let (version, rows, is_transient) = (kind.version(), kind.rows(), kind.is_transient());
-        format!(
-            "SELECT bit_xor({version}) || {}::text FROM {rows} WHERE {with_transient} OR NOT ({is_transient})",
+    let mut sql = String::new();
+    for kind in types.filter_map(kind_of).collect_vec() {
+        let (version, rows, is_transient) = (kind.version(source).await?, kind.rows(), kind.is_transient());
+        sql += &format!(
+            "SELECT bit_xor({version}) || {}::text FROM {rows} WHERE {with_transient} OR NOT ({is_transient});",
             kind.epoch
-        )
-    };
-    let sql = types.filter_map(kind_of).map(hash).join(";");
+        );
+    }
     if sql.is_empty() {
         return Ok(Vec::new());
     }

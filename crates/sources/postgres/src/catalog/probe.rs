@@ -10,7 +10,7 @@ use super::hierarchy::Hierarchies;
 use super::passing_tables::{self, PassingTables};
 use super::{CatalogReader, named_objects, unsettled};
 use crate::standbys::senders::{self, Senders};
-use crate::{CatalogScope, CatalogVersion, Lsn, Result, Source, Visibility, net};
+use crate::{CatalogScope, CatalogVersion, Error, Lsn, Result, Source, Visibility, net};
 
 /// The hash is of the `xmin` of every catalog row that `describe.sql` and `types.rs` read, bar those that cannot
 /// change. A row that is written brings an `xmin` that was not there before, and one that is deleted takes one away.
@@ -108,6 +108,10 @@ impl CatalogProbe {
         };
         let (((row, probed_at), hierarchy, dead_tables, dead_entries, objects), reading) =
             net::within(source.timeout, futures::future::try_join(queries, senders.read(source))).await?;
+        let money_locale: &str = row.try_get(5)?;
+        if source.money_locale.get().is_some_and(|streamed| streamed != money_locale) {
+            return Err(Error::Connection("lc_monetary has changed, so the stream starts again".into()));
+        }
         *standbys = reading;
         // The server began on the other statements as soon as it had answered the first.
         let cost = Duration::try_from_secs_f64(row.try_get(3)?).unwrap_or_default() + probed_at.elapsed();
@@ -119,8 +123,7 @@ impl CatalogProbe {
         let passing_entries = catalog.passing_entries(dead_entries, &visibility).await?;
         // The last description may have listed an object or an edit that came after one probe and went before the next.
         let objects = (objects, listed, catalog.editors());
-        let parts =
-            (row.try_get::<_, i64>(0)?, row.try_get::<_, &str>(5)?, passing_tables, passing_entries, objects);
+        let parts = (row.try_get::<_, i64>(0)?, money_locale, passing_tables, passing_entries, objects);
         Ok(CatalogVersion {
             fingerprint: BuildHasherDefault::<DefaultHasher>::default().hash_one(parts) as i64,
             passing_tables,
