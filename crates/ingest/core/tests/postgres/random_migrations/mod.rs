@@ -5,6 +5,7 @@
 //! serve what Postgres gave for its query at the end of that transaction. Now and then everything is undone, and no
 //! definition may stay held. `MIGRATION_SEED` repeats a run's choices, and `MIGRATION_STEPS` makes it longer.
 
+mod bindings;
 mod draw;
 mod rivals;
 mod source;
@@ -150,7 +151,14 @@ impl Run {
                 _ => _ = self.source.attempt(&self.draw.write(), in_subtransaction).await,
             }
         }
+        self.note_published();
         self.source.commit().await;
+    }
+
+    fn note_published(&mut self) {
+        if let Some(number) = number(&self.rig.disks.model.lock().published) {
+            self.source.bindings.iter_mut().for_each(|it| it.note_published(number));
+        }
     }
 
     /// About half of the numbered transactions have another open beside them.
@@ -306,7 +314,8 @@ async fn migrate_at_random(postgres: PostgresBuilder) {
     }
     run.settle().await;
     let (compared, rollbacks) = (run.judge.compared, run.record.lock().rollbacks);
-    println!("{compared} comparisons, {rollbacks} rollbacks to a standby");
+    let followed = run.source.followed;
+    println!("{compared} comparisons, {followed} renames to follow, {rollbacks} rollbacks to a standby");
     assert!(compared > steps / 10, "hardly a checkpoint was judged");
 }
 

@@ -7,6 +7,7 @@ use serde_json::Value;
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, Error, SimpleQueryMessage, SimpleQueryRow};
 
+use super::bindings::{Binding, Owners};
 use super::draw::DEFINITIONS;
 
 /// Each row's values as text, by column. NULL is left out, as it is the same to a client.
@@ -17,12 +18,13 @@ pub type Rows = BTreeSet<BTreeMap<String, String>>;
 pub struct Expected {
     /// While a name in the query does not resolve, these are the rows from when it last did.
     pub rows: Rows,
+    /// By name, or by what ingest has seen the names stand for.
     pub resolves: bool,
     /// Whether the last table that had the query's name at a commit has been dropped, and no other has that name.
     pub is_dropped: bool,
     /// The rows without a renamed column, if ingest may never have seen that column under the name in the query.
     pub unfollowed: Option<Rows>,
-    /// While a name does not resolve, the rows by each table or column that has given it up.
+    /// While a name does not resolve, and ingest may not have seen its last owner: the rows by each that may have had it.
     pub followed: Vec<Rows>,
     /// What is expected once the commit with no number that came next is in. Checkpoints of this number may have it.
     pub next: Option<Box<Self>>,
@@ -55,6 +57,9 @@ pub struct Source {
     has_replaced_v: bool,
     /// Whether `v` may have been `revoked`.
     has_swapped_columns: bool,
+    pub bindings: [Binding; DEFINITIONS.len()],
+    /// How often a definition had to follow a rename at a commit.
+    pub followed: u64,
     pub history: History,
 }
 
@@ -75,6 +80,8 @@ impl Source {
             last_t: String::new(),
             has_replaced_v: false,
             has_swapped_columns: false,
+            bindings: Default::default(),
+            followed: 0,
             history: History::default(),
         };
         source.begin().await;
@@ -117,7 +124,11 @@ impl Source {
         }
         let number = self.history.len();
         println!("commit {number}");
-        self.history.push(self.now.clone());
+        let mut expected = self.now.clone();
+        for (index, expected) in expected.iter_mut().enumerate() {
+            self.bind(index, expected).await;
+        }
+        self.history.push(expected);
         self.run(&format!("UPDATE stamp SET number = {number}; COMMIT")).await;
     }
 
@@ -125,9 +136,62 @@ impl Source {
     pub async fn note_other_commit(&mut self) {
         self.begin().await;
         self.observe().await;
-        let last = self.history.last_mut().expect("the first commit has a number");
-        last.iter_mut().zip(&self.now).for_each(|(last, now)| last.next = Some(now.clone().into()));
         self.commit().await;
+        let [.., last, next] = &mut self.history[..] else { panic!("the first commit has a number") };
+        last.iter_mut().zip(next).for_each(|(last, next)| last.next = Some(next.clone().into()));
+    }
+
+    /// Leaves a definition only one right answer at this commit, if ingest has seen what its names last stood for.
+    async fn bind(&mut self, index: usize, expected: &mut Expected) {
+        let (_, table, query) = DEFINITIONS[index];
+        let column = ["revoked", "v"].into_iter().find(|it| query.contains(&format!(" {it} ")));
+        let owners = self.owners(table, column).await.filter(|_| expected.resolves);
+        let has_names = owners.is_some();
+        self.bindings[index].note_commit(self.history.len(), owners);
+        let Some((oid, number)) = self.bindings[index].seen().filter(|_| !has_names) else { return };
+        let in_reach = format!(
+            "SELECT relname FROM pg_class WHERE oid = {oid} AND relnamespace = 'public'::regnamespace"
+        );
+        let contents = match self.oids(&in_reach).await.pop() {
+            Some(name) => self.contents(table, &name).await,
+            None => None,
+        };
+        let mut query = query.to_owned();
+        if let Some((column, number)) = column.zip(number).filter(|_| contents.is_some()) {
+            let present = format!(
+                "SELECT attname FROM pg_attribute WHERE attrelid = {oid} AND attnum = {number} AND NOT attisdropped"
+            );
+            query = match (column, self.oids(&present).await.pop()) {
+                ("v", Some(now)) => query.replace(", v", &format!(", {now} AS v")),
+                ("v", None) => query.replace(", v", ""),
+                (_, Some(now)) => query.replace(column, &now),
+                (_, None) => return expected.followed.clear(),
+            };
+        }
+        if let Some(contents) = contents
+            && let Some(rows) = self.rows_of(table, &contents, &query).await
+        {
+            self.followed += 1;
+            *expected = Expected { rows, resolves: true, ..Expected::default() };
+        } else {
+            self.bindings[index] = Binding::default();
+        }
+    }
+
+    async fn owners(&self, table: &str, column: Option<&str>) -> Option<Owners> {
+        let oid = self
+            .oids(&format!("SELECT oid FROM pg_class WHERE oid = to_regclass('public.{table}')"))
+            .await
+            .pop()?;
+        let Some(column) = column else { return Some((oid, None)) };
+        let number =
+            format!("SELECT attnum FROM pg_attribute WHERE attrelid = {oid} AND attname = '{column}'");
+        Some((oid, Some(self.oids(&number).await.pop()?)))
+    }
+
+    /// A query for what is published of `table`, which is now called `name`.
+    async fn contents(&self, table: &str, name: &str) -> Option<String> {
+        if table == "t" { self.published_part_of(name).await } else { Some(format!("TABLE public.{name}")) }
     }
 
     /// Returns whether it worked.
@@ -180,8 +244,7 @@ impl Source {
     async fn followed_rows(&self, table: &str, query: &str) -> Vec<Rows> {
         let has_name = self.query(&format!("TABLE public.{table}"), "probe").await.is_some();
         let name = if has_name { table.to_owned() } else { format!("{table}_away") };
-        let contents =
-            if table == "t" { self.published_part_of(&name).await } else { Some(format!("TABLE {name}")) };
+        let contents = self.contents(table, &name).await;
         let (Some(contents), mut all) = (contents, Vec::new()) else { return Vec::new() };
         for column in &["revoked", "hidden", "v", "w"][..if self.has_swapped_columns { 4 } else { 2 }] {
             all.extend(self.rows_of(table, &contents, &query.replace("revoked", column)).await);
