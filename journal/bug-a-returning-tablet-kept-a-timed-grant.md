@@ -24,7 +24,16 @@ checkpoints with no hold, and forgot it at a deploy or a loss. And a checksum co
 | Go by the newest lookups | They cannot tell a grant that ran out from one that a commit replaced, so a tablet would show half of that commit. |
 | Keep every bucket as it was before the hold, as 0.4.0 did | It keeps deleted rows for as long as the hold lasts, and does nothing for a tablet that was behind. |
 
+## Two more, from a second test
+
+A tablet that was cut off in a live update is at no one checkpoint, so it kept the grant too. It is now sent the rest, if those buckets are still granted and have not changed since.
+
+And the write checkpoint went back, since it came from the oldest floor that the checkpoint could have had. A later floor is just as safe if the client asked for no number in between.
+The test of both is `a_tablet_that_missed_some_or_all_of_an_update_loses_its_grant_and_keeps_its_write_checkpoint`.
+
 ## What is left
+
+An app that has written applies no checkpoint until one carries its write's number. Sending that number without the write would take the edit off the screen, so its grant's end waits too.
 
 The grant stays until the hold ends if the tablet's checkpoint cannot be read: it was lost, its buckets were folded or dropped, or the tablet had missed a change
 to its lookups that was compacted before the hold. No checkpoint that it would accept can then be made, short of emptying it.

@@ -22,3 +22,7 @@ In a rolling upgrade there is no cold start. A node then goes on serving such a 
 A fallback was published and served before its hold, so only a hold that finds fault with the past matters here. Suspension is the one that says so.
 
 Test: `a_hold_must_be_described_again_after_a_cold_start`.
+
+## Since then
+
+[Held tablets now wait](held-tablets-wait.md), so there is no fallback to serve, in a rolling upgrade or otherwise. `random_holds` has replaced that test.

@@ -372,6 +372,49 @@ async fn the_end_of_a_held_grant_takes_no_write_checkpoint_back_and_releases_no_
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tablet_that_missed_some_or_all_of_an_update_loses_its_grant_and_keeps_its_write_checkpoint() {
+    'cases: for is_cut_off in [false, true] {
+        for seconds in [4, 15, 45] {
+            let postgres = Postgres::start().unwrap();
+            postgres.sql(SCHEMA).unwrap();
+            let cluster =
+                Cluster::builder(BINARY, &postgres, &config(&[GRANTED])).voters(1).start().await.unwrap();
+            let (mut device, url, end) = (Device::new(&cluster), cluster.node(0).url(), tick() / 2 + seconds);
+            postgres.sql(&format!("UPDATE grants SET until = to_timestamp({end}) WHERE id = 1")).unwrap();
+            assign_write_checkpoint(&cluster, "ada").await;
+            assign_write_checkpoint(&cluster, "bo").await;
+            until_published(&cluster).await;
+            let mut connection = device.connect(&url).await.unwrap();
+            let had = carried_by(&mut device, &mut connection, |_, _| true).await;
+            let before = expected_after(&postgres, &[GRANTED], end).await;
+            postgres.sql(EDIT).unwrap();
+            let truth = if is_cut_off { expected_after(&postgres, &[GRANTED], end).await } else { before };
+            // Of three buckets.
+            let mut to_read = if is_cut_off { 2 } else { 0 };
+            while to_read > 0 {
+                let line = connection.next_line().await.unwrap().unwrap();
+                to_read -= u32::from(String::from_utf8_lossy(line).contains("edited"));
+                device.tablet.receive(Transport::default().format(), line).unwrap();
+            }
+            drop(connection);
+            until_published(&cluster).await;
+            postgres.sql(HOLD).unwrap();
+            until_published(&cluster).await;
+            if tick() / 2 < end {
+                let mut connection = device.connect(&url).await.unwrap();
+                let ended = carried_by(&mut device, &mut connection, |_, has_job| !has_job);
+                let carried = tokio::time::timeout(Duration::from_secs(seconds + 60), ended).await.unwrap();
+                assert!(carried >= had, "{carried:?} came after {had:?}");
+                let jobs = truth.into_iter().filter(|it| it[0] == "q0").map(|[_, id, title]| (id, title));
+                assert_eq!(device.titles("q0"), jobs.collect());
+                continue 'cases;
+            }
+        }
+        panic!("the hold always came too late");
+    }
+}
+
 /// Has one row's grant end after a hold has begun.
 async fn assert_held_tablets_lose(condition: &str, table: &str, unit: u32, meanwhile: &[&str]) {
     let conditions = [condition, "since IS NOT NULL"];

@@ -28,6 +28,8 @@ pub struct EarlierCheckpoint {
     pub id: OpId,
     /// Its own was no lower.
     pub write_floor: WriteFloor,
+    /// The last checkpoint with the same config and holds, and its floor.
+    pub last: (OpId, WriteFloor),
     pub catalog: Arc<Catalog>,
     /// The prefixes that were held then, or have been dropped since.
     pub unreadable: Holds,
@@ -99,6 +101,7 @@ impl Stretches {
             found.extend(end.into_iter().chain(own).map(|(id, write_floor)| EarlierCheckpoint {
                 id,
                 write_floor,
+                last: *last,
                 catalog: catalog.clone(),
                 unreadable: unreadable.clone(),
             }));

@@ -1,10 +1,11 @@
 //! Ends the timed grants of a held tablet.
 //!
 //! It stays at the checkpoint that it has, and its grants go by this node's clock, as they do while the source is away. So it
-//! shows that checkpoint's rows, less those whose time is over, and is sent no row that it does not show already.
+//! shows that checkpoint's rows, less those whose time is over, and is sent no row that it does not show already,
+//! unless it was cut off in that checkpoint.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bucketsync_model::{Holds, OpId, bucket_prefix};
 use bucketsync_rules::{Bucket, Reached};
@@ -25,6 +26,8 @@ pub(crate) struct Expiry<'a> {
     pub positions: BTreeMap<String, TabletPosition>,
     /// Whether it has yet to be announced anything. It may then have buckets that it no longer asks for.
     pub is_returning: bool,
+    /// Whether it may be sent what it lacks of the buckets that have not changed since.
+    pub may_send: bool,
     /// These two are of the newest checkpoint.
     pub view: &'a View,
     pub holds: &'a Holds,
@@ -95,6 +98,7 @@ impl Expiry<'_> {
 
         // A later commit may have prolonged a grant. A common bucket stays granted, however many of its rows have ended.
         let mut newest = self.granted_now()?;
+        let granted_now = BTreeSet::from_iter(newest.keys().filter(|_| self.may_send).cloned());
         let (spent, lasting) = (rules.common_buckets(ended.clone()), rules.common_buckets(newest.keys()));
         let is_spare =
             |name, it| spent.have_spare(it) && (lasting.have_spare(it) || newest.contains_key(name));
@@ -113,8 +117,12 @@ impl Expiry<'_> {
             let is_at = |head: &Head| position.has(head) && position.op() <= self.checkpoint;
             let is_sendable = spares.binary_search(name).is_ok()
                 && self.view.head_at(self.hub.store(), &BucketKey::new(&**name), self.checkpoint)?.is_some();
+            let is_rest = self.may_send
+                && position.op() <= self.checkpoint
+                && granted_now.contains(name)
+                && self.view.head(self.hub.store(), &BucketKey::new(&**name))?.last_op <= self.checkpoint;
             match self.past.head(self.hub, self.view, self.checkpoint, name)? {
-                Some(head) if is_at(&head) || is_sendable => heads.insert(name.clone(), head),
+                Some(head) if is_at(&head) || is_sendable || is_rest => heads.insert(name.clone(), head),
                 _ => return Ok(None),
             };
         }

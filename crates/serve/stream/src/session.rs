@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use bucketsync_model::{Holds, OpId, WriteFloor, write_checkpoint_bucket};
+use bucketsync_model::{Holds, OpId, write_checkpoint_bucket};
 use bucketsync_rules::JsonObject;
 use bucketsync_store::{BucketKey, ChangedBuckets, Follower, Head, prefetch};
 use bucketsync_wire::{Body, Mark, StreamRequest};
@@ -470,20 +470,22 @@ impl Session {
         let (view, holds) = (&snapshot.view(), &snapshot.holds().cloned().unwrap_or_default());
         drop(snapshot);
         hold.expires_at = None;
-        let announced = self
-            .announced
-            .map(|(id, _)| (id, WriteFloor::default(), Holds::default(), self.announced_rules.clone()));
-        let earlier = earlier.into_iter().filter_map(|it| {
-            Some((it.id, it.write_floor, it.unreadable, Some(hub.rules.of(&it.catalog).ok()?)))
-        });
-        let mut found = None;
-        for (checkpoint, floor, unreadable, rules) in announced.into_iter().chain(earlier) {
+        // One that was cut off in a live update has no one checkpoint, and has to be sent the rest.
+        let was_cut_off = buckets.positions().values().any(|it| it.op() > self.bookmark.claimed);
+        let as_it_is = self.announced.map(|(id, _)| (id, None, false)).into_iter();
+        let passes = [false].into_iter().chain(was_cut_off.then_some(true));
+        let others = passes.flat_map(|may_send| earlier.iter().map(move |it| (it.id, Some(it), may_send)));
+        let (mut found, nothing) = (None, Holds::default());
+        for (checkpoint, earlier, may_send) in as_it_is.chain(others) {
+            let Ok(rules) = earlier.map(|it| hub.rules.of(&it.catalog)).transpose() else { continue };
+            let rules = rules.or_else(|| self.announced_rules.clone());
             let (grants, positions, until) =
                 (self.grants.under(rules.clone())?, buckets.positions(), hold.expires_at);
             let mut expiry = Expiry {
                 hub,
                 checkpoint,
-                unreadable: &unreadable,
+                unreadable: earlier.map_or(&nothing, |it| &it.unreadable),
+                may_send,
                 grants: &grants,
                 positions,
                 is_returning,
@@ -495,14 +497,14 @@ impl Session {
             let kept = expiry.kept()?;
             hold.expires_at = expiry.until;
             if let Some(kept) = kept {
-                found = Some((checkpoint, floor, grants, rules, kept));
+                found = Some((checkpoint, earlier, grants, rules, kept));
                 break;
             }
         }
-        let Some((checkpoint, floor, grants, rules, (kept, heads))) = found else { return Ok(None) };
-        let carried = match self.announced {
-            Some((_, carried)) => carried,
-            None => self.write_record.carried_at(following, view, (checkpoint, floor))?,
+        let Some((checkpoint, earlier, grants, rules, (kept, heads))) = found else { return Ok(None) };
+        let carried = match earlier {
+            Some(earlier) => self.write_record.carried_at(following, view, earlier)?,
+            None => self.announced.and_then(|(_, carried)| carried),
         };
 
         following.checkpoint = checkpoint;

@@ -1,7 +1,7 @@
 //! The write checkpoint that a session's checkpoints carry.
 
 use bucketsync_model::{OpId, WriteCheckpoint, WriteFloor};
-use bucketsync_store::{BucketKey, ChangedBuckets, CheckpointGuard, View};
+use bucketsync_store::{BucketKey, ChangedBuckets, CheckpointGuard, EarlierCheckpoint, View};
 
 use crate::Error;
 use crate::following::{Following, Watched};
@@ -55,18 +55,23 @@ impl WriteRecord {
         self.bucket.take().into_iter().for_each(|bucket| following.unwatch(bucket));
     }
 
-    /// The number that an earlier checkpoint carried, whose floor was at least this.
+    /// A number for an earlier checkpoint. Its own floor is not kept, but a later one will do if the client asked for nothing between.
     pub fn carried_at(
         &self,
         following: &Following,
         view: &View,
-        (checkpoint, floor): (OpId, WriteFloor),
+        earlier: &EarlierCheckpoint,
     ) -> Result<Option<u64>, Error> {
-        let mut record = None::<WriteCheckpoint>;
-        if let Some(bucket) = &self.bucket {
-            let store = following.hub.store();
-            view.rows_at(store, &bucket.key(), checkpoint, |row| record = row.data.parse().ok())?;
-        }
+        let Some(bucket) = &self.bucket else { return Ok(None) };
+        let read = |checkpoint| {
+            let mut record = None::<WriteCheckpoint>;
+            view.rows_at(following.hub.store(), &bucket.key(), checkpoint, |row| {
+                record = row.data.parse().ok()
+            })?;
+            Ok::<_, Error>(record)
+        };
+        let (record, (last, last_floor)) = (read(earlier.id)?, earlier.last);
+        let floor = if record == read(last)? { last_floor } else { earlier.write_floor };
         Ok(record.map(|record| record.carried(floor)))
     }
 
