@@ -530,3 +530,5 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A damaged lock file was not named](bug-a-damaged-lock-file-was-not-named.md)
 - [A loaded dump rolled the record back](bug-a-loaded-dump-rolled-the-record-back.md)
 - [An error passed for an empty listing](bug-an-error-passed-for-an-empty-listing.md)
+- [Renames followed the wrong thing, or were forgotten](bug-renames-followed-the-wrong-thing.md)
+- [The judges' last excuses](the-judges-last-excuses.md)

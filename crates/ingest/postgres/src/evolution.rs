@@ -61,7 +61,7 @@ pub fn may_be_renumbered(evolution: &Evolution, then: &Table, now: &Table) -> bo
 
 pub fn note_renames(evolution: &mut Evolution, then: &Table, now: &Table) {
     let known = std::mem::take(&mut evolution.renames).into_iter();
-    let has = |name: &String| now.columns.iter().any(|it| it.name == *name);
+    let has = |name: &String| now.number_of(name).is_some();
     let successor = |name: &String| {
         let successor = match then.number_of(name).filter(|&it| keeps_number(evolution, then, now, it)) {
             Some(number) => now.name_of(number),
@@ -76,4 +76,17 @@ pub fn note_renames(evolution: &mut Evolution, then: &Table, now: &Table) {
         Some(Rename { is_followed: is_followed && !has(&from), from, to })
     });
     evolution.renames = renames.collect();
+}
+
+/// The followed names that another column has in `streamed`, so that it took them between two descriptions.
+pub fn taken_names(evolution: &Evolution, table: &Table, streamed: &Relation) -> Vec<String> {
+    let place = |name: &str| streamed.columns.iter().position(|it| it.name == name);
+    let taken =
+        evolution.renames.iter().filter(|it| it.is_followed).filter_map(|Rename { from, to, .. }| {
+            let (now, column) = table.columns.iter().enumerate().find(|(_, it)| it.name == *to)?;
+            // Columns before it may have been dropped since.
+            let own_places = now..column.number as usize;
+            (place(to).is_some() && !own_places.contains(&place(from)?)).then(|| from.clone())
+        });
+    taken.collect()
 }

@@ -9,7 +9,7 @@ use bucketsync_postgres_api::{Error, ObjectId, Position, Publication, Relation, 
 use bucketsync_row_index::TableId;
 use foldhash::HashMap;
 
-use crate::evolution::objection_to_write;
+use crate::evolution::{objection_to_write, taken_names};
 use crate::values::{Labels, check_defaults};
 use crate::{described, partition_names, replay, shape};
 
@@ -51,6 +51,7 @@ impl Relations {
         if directly_after {
             self.note_partition(writer, copies, last, relation);
         }
+        stop_following(writer, copies, relation);
         match earlier {
             Some((earlier, _)) if earlier != *relation => Declared::Changed(relation.oid),
             _ => Declared::Nothing,
@@ -201,4 +202,21 @@ fn commit_of(writer: &Writer) -> Position {
 fn restart_stream(writer: &mut Writer, copies: &mut Copies, id: TableId, at: Position) {
     writer.state_mut().schema.require_restart(at);
     copies.abandon_reconciliation_with(writer, id);
+}
+
+/// A query follows a renamed column only until another has had its name.
+fn stop_following(writer: &mut Writer, copies: &mut Copies, relation: &Relation) {
+    let renamed = || writer.state().tables.iter().filter(|(_, it)| !it.evolution.renames.is_empty());
+    let found = renamed().find_map(|(_, tracked)| {
+        let table = described(tracked).filter(|it| it.oid == relation.oid)?;
+        Some((tracked.root(), taken_names(&tracked.evolution, table, relation)))
+    });
+    let Some((root, taken)) = found.filter(|(_, taken)| !taken.is_empty()) else { return };
+    for id in Vec::from_iter(renamed().filter(|(_, it)| it.root() == root).map(|(&id, _)| id)) {
+        let renames = writer.state_mut().tables.edit(id).evolution.renames.iter_mut();
+        renames.for_each(|it| it.is_followed &= !taken.contains(&it.from));
+        copies.lose_track(writer, id, "another column has had the name by which a query knows one");
+    }
+    writer.state_mut().tables.outdate_layouts();
+    writer.is_reviewed = false;
 }

@@ -5,10 +5,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bucketsync_ingest::extension::{Rules, State};
+use bucketsync_ingest::extension::{Rules, SeenRenames, State};
 use bucketsync_postgres_api::{Exclusion, ObjectId, Publication, Table, TableName};
 
-use crate::described;
+use crate::{described, successors};
 
 /// The names under which relations have been read.
 #[derive(Default)]
@@ -18,6 +18,9 @@ pub struct KnownNames {
     by_name: BTreeMap<TableName, TableName>,
     /// Those that their relations are known to have given up.
     former: BTreeSet<TableName>,
+    /// What those relations were last called, which a deploy may have named since.
+    last: BTreeMap<ObjectId, TableName>,
+    seen: Option<SeenRenames>,
 }
 
 impl KnownNames {
@@ -27,6 +30,7 @@ impl KnownNames {
             settled.extend(tracked.description.iter().flat_map(|it| it.names()));
         }
         settled.extend(state.schema.containers.iter().map(|(_, name, _)| name));
+        known.seen = state.schema.seen_renames.clone();
         let recorded = &state.schema.served_before.identities;
         let database = state.identity.recorded.reservations.as_ref().map(|it| it.origin.database);
         for (oid, name, present) in recorded.tables.iter().filter(|(_, name, _)| !settled.contains(name)) {
@@ -39,6 +43,11 @@ impl KnownNames {
         for tracked in state.tables.values() {
             let Some(table) = described(tracked) else { continue };
             known.former.extend(table.renamed.iter().map(|(former, _)| former.clone()));
+            let renamed = table
+                .relations()
+                .filter(|(_, name)| table.present(name) != *name && tracked.evolution.lineage.is_none());
+            known.last.extend(renamed.map(|(oid, name)| (oid, table.present(name).clone())));
+            known.seen.take_if(|_| tracked.evolution.lineage.is_some());
             match tracked.evolution.lineage {
                 None => known.by_oid.extend(table.relations().map(|(oid, name)| (oid, name.clone()))),
                 Some(_) => {
@@ -84,13 +93,34 @@ impl KnownNames {
         }
     }
 
+    /// The relations that were renamed unseen before a stranger of their schema was, which [may have had](successors) the name.
+    fn doubted(&self, publication: &Publication) -> BTreeSet<ObjectId> {
+        let renamed = self.seen.iter().flat_map(|it| successors::later(it, publication));
+        let renamed = Vec::from_iter(renamed.map(|oid| (oid, publication.renamed_by[&oid])));
+        let heaps = BTreeSet::from_iter(publication.tables.iter().flat_map(|it| &it.heaps).map(|it| it.oid));
+        let is_stranger = |oid: &ObjectId| !self.by_oid.contains_key(oid) && !heaps.contains(oid);
+        let strangers = Vec::from_iter(renamed.iter().filter(|(oid, _)| is_stranger(oid)));
+        let schema = |oid: &ObjectId| publication.renamed_into.get(oid);
+        let doubted = renamed.iter().filter(|(oid, xid)| {
+            strangers
+                .iter()
+                .any(|(other, later)| schema(other) == schema(oid) && later.wrapping_sub(*xid) as i32 > 0)
+        });
+        doubted.map(|(oid, _)| *oid).collect()
+    }
+
     /// Former names, by the present ones.
     fn followed(&self, rules: &Rules, publication: &Publication) -> BTreeMap<TableName, TableName> {
         let roots = || publication.partitioned.iter().map(|(oid, name)| (*oid, name));
         let relations = publication.tables.iter().flat_map(Table::relations).chain(roots());
-        let renamed =
-            relations.filter_map(|(oid, now)| Some((now, self.get(oid, now).filter(|it| *it != now)?)));
-        let (mut renamed, wanted) = (BTreeMap::from_iter(renamed), rules.wanted());
+        let is_read = |name: &TableName| rules.readers([name].into_iter()).any(|it| it.is_active);
+        let (wanted, doubted) = (rules.wanted(), self.doubted(publication));
+        let renamed = relations.filter(|(oid, _)| !doubted.contains(oid)).filter_map(|(oid, now)| {
+            let first = self.get(oid, now)?;
+            let last = self.last.get(&oid).filter(|last| *last != now && !is_read(first) && is_read(last));
+            Some((now, last.unwrap_or(first))).filter(|(now, former)| now != former)
+        });
+        let mut renamed = BTreeMap::from_iter(renamed);
         renamed.retain(|now, former| {
             let others =
                 publication.unpublished.iter().map(|it| &it.name).chain(roots().map(|(_, name)| name));

@@ -87,6 +87,9 @@ pub struct Publication {
     pub moves: BTreeMap<ObjectId, u64>,
     /// The transaction that last gave each of them another name or schema, if it is not the one that created it.
     pub renamed_by: BTreeMap<ObjectId, u32>,
+    /// The schema that each of those is in.
+    #[serde(default)]
+    pub renamed_into: BTreeMap<ObjectId, String>,
     /// The ids from that of the oldest open transaction to just after the newest that had ended. They wrap around.
     pub recent_transactions: (u32, u32),
     /// What a [`CatalogVersion`] must cover to show any change to this description.

@@ -190,6 +190,7 @@ impl FakeServer {
             unsettled: BTreeSet::new(),
             unpublished: unpublished.collect(),
             partitioned: Vec::new(),
+            renamed_into: Default::default(),
             parents: Vec::new(),
             moves: all.iter().filter_map(|table| Some((table.oid, table.renamed?.into()))).collect(),
             // The catalog's versions stand for transactions here.

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::identity::{Database, DatabaseId};
 use crate::rows::rules::Rules;
-use crate::schema::SchemaState;
 use crate::schema::tables::Tables;
+use crate::schema::{SchemaState, SourceSchema, renames};
 use crate::table::{Description, Evolution, Rename, SyncedTable};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -21,6 +21,9 @@ pub struct Identities {
     /// Each table that a query names, with its present name if that differs.
     pub tables: BTreeSet<(ObjectId, TableName, Option<TableName>)>,
     columns: Vec<NamedColumns>,
+    /// As [`renames::by_table`], for a table that none of `columns` describes any more.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    renames: Vec<(TableName, Vec<Rename>)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -36,10 +39,19 @@ impl Identities {
         let (mut found, named) = (Self { database: database.id(), ..Self::default() }, &rules.wanted().names);
         found.tables.extend(schema.containers.iter().cloned());
         for table in tables.values().flat_map(|it| &it.description) {
-            for (id, name) in table.relations().into_iter().filter(|(_, name)| named.contains(name)) {
-                let present = table.renamed().iter().find(|(former, _)| former == name);
-                found.tables.insert((id, name.clone(), present.map(|(_, now)| now.clone())));
+            for (id, name) in table.relations() {
+                let present =
+                    table.renamed().iter().find(|(former, _)| former == name).map(|it| it.1.clone());
+                if named.contains(name) {
+                    found.tables.insert((id, name.clone(), present));
+                } else if let Some(present) = present.filter(|it| named.contains(it)) {
+                    found.tables.insert((id, present, None));
+                }
             }
+        }
+        if tables.with_parked().flat_map(|(_, it)| &it.description).all(|it| !it.relations().is_empty()) {
+            let renames = renames::by_table(tables, &schema.abandoned_renames);
+            found.renames = renames.into_iter().unique_by(|it| it.0.clone()).collect();
         }
         // There may be thousands of partitions, or of a wildcard's matches. Relatives share their renames.
         let is_listed = |it: &&SyncedTable| {
@@ -55,12 +67,41 @@ impl Identities {
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.tables.is_empty() && self.columns.is_empty()
+        self.tables.is_empty() && self.columns.is_empty() && self.renames.is_empty()
     }
 
     /// Whether the ids and numbers mean the same there.
     pub fn hold_in(&self, database: Database) -> bool {
         self.database == database.id()
+    }
+
+    /// The renames of the tables for which [`Self::renames_in`] will find nothing.
+    pub(super) fn renames_beyond(&self, schema: &SourceSchema) -> Vec<(TableName, Vec<Rename>)> {
+        let found = || schema.tables().filter(|table| self.columns.iter().any(|it| it.id == table.id));
+        self.renames
+            .iter()
+            .filter(|(root, _)| !found().flat_map(Table::names).contains(root))
+            .cloned()
+            .collect()
+    }
+
+    /// After a break in history, the record knows better than the disks what the names stand for. Returns whether they differed.
+    pub(super) fn correct(&self, tracked: &mut SyncedTable, database: Database) -> bool {
+        let Some(table) = tracked.description.as_ref().filter(|_| self.hold_in(database)) else {
+            return false;
+        };
+        let Some(named) = self.columns.iter().find(|it| it.id == table.id) else { return false };
+        let (recorded, before) = (self.renames_in(table, database), tracked.evolution.renames.clone());
+        let renames = &mut tracked.evolution.renames;
+        // One that is not followed stays, since it may be of a masked column.
+        renames
+            .iter_mut()
+            .for_each(|it| it.is_followed &= recorded.contains(it) || !named.columns.contains_key(&it.from));
+        for rename in recorded.into_iter().filter(|it| it.is_followed && !before.contains(it)) {
+            renames.retain(|it| (&it.from, &it.to) != (&rename.from, &rename.to));
+            renames.push(rename);
+        }
+        *renames != before
     }
 
     /// What has become of the names by which queries knew this table's columns.

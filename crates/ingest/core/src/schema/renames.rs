@@ -40,7 +40,12 @@ pub(super) fn review(
             let mut columns = table.description.iter().flat_map(|it| &it.columns);
             let is_known = |it: &Rename| (&it.from, &it.to) == (&rename.from, &rename.to);
             if columns.any(|it| it.name == rename.to) && !table.evolution.renames.iter().any(is_known) {
-                table.evolution.renames.push(rename.clone());
+                let is_taken = table.description.iter().any(|it| it.number_of(&rename.from).is_some())
+                    || table.evolution.present_name(&rename.from) != rename.from;
+                table
+                    .evolution
+                    .renames
+                    .push(Rename { is_followed: rename.is_followed && !is_taken, ..rename.clone() });
             }
         }
         forget_unused(table, rules);

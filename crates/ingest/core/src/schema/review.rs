@@ -89,6 +89,7 @@ impl Review<'_> {
         let held = self.definitions_to_hold(state, tables, &names);
         let were_held = std::mem::replace(&mut state.unresolved, held);
         state.containers = self.named_containers();
+        self.gather_renames(state, tables);
         let mut outcome = Outcome { missing_tables: missing_tables(&names), ..Outcome::default() };
 
         let wanted = self.schema.tables.iter().filter(|table| rules.readers(table.names()).next().is_some());
@@ -98,6 +99,7 @@ impl Review<'_> {
         outcome.outdated.extend(renamed);
         let mut former_names = self.judge.former_names(tables);
         self.park_tables(state, tables, &wanted, &mut outcome);
+        let mut corrected = Vec::new();
         for (id, tracked) in tables.iter_mut() {
             self.judge.advance(tracked);
             let now = wanted.remove(&tracked.name);
@@ -107,7 +109,20 @@ impl Review<'_> {
                 outcome.grown.extend((parts(now) > parts(tracked.description.as_ref())).then_some(id));
                 outcome.outdated.extend(self.judge.redescribe(state, tracked, now).then_some(id));
             }
-            tracked.evolution.lineage = None;
+            if tracked.evolution.lineage.take().is_some()
+                && state.served_before.identities.correct(tracked, self.database)
+            {
+                corrected.push((tracked.root().clone(), tracked.evolution.renames.clone()));
+            }
+        }
+        // The record has only one of each family.
+        for (id, tracked) in tables.iter_mut() {
+            if let Some((_, renames)) = corrected.iter().find(|(root, _)| root == tracked.root()) {
+                tracked.evolution.renames.iter_mut().for_each(|it| it.is_followed &= renames.contains(it));
+                tracked.require(rules.urgency_of_fault(tracked), "a query's name stands for another column");
+                outcome.changed.push(id);
+                outcome.outdated.push(id);
+            }
         }
         for (name, description) in wanted {
             let id = tables.track(name.clone(), Some(description.clone()), rules)?;
@@ -137,6 +152,28 @@ impl Review<'_> {
         found.map(|(id, name)| (*id, name.clone(), present(*id).filter(|it| it != name))).collect()
     }
 
+    /// Whether a table that queries name has nothing to follow just now: it has no partition, or is out of reach.
+    fn is_dormant(&self, state: &SchemaState, root: &TableName) -> bool {
+        (state.containers.iter().any(|it| it.1 == *root)
+            || state.unresolved.values().any(|it| it.tables.contains(root)))
+            && !self.schema.tables().any(|it| it.names().contains(root))
+    }
+
+    /// Keeps the renames that no described table will have after this review, or had before it.
+    fn gather_renames(&self, state: &mut SchemaState, tables: &Tables) {
+        let mut leaving = renames::by_table(tables, &[]);
+        leaving.retain(|(root, _)| {
+            state.containers.iter().any(|it| it.1 == *root) && self.is_dormant(state, root)
+        });
+        let mut recorded = state.served_before.identities.renames_beyond(self.schema);
+        recorded.retain(|(root, _)| tables.with_parked().all(|(_, it)| it.root() != root));
+        for family in leaving.into_iter().chain(recorded) {
+            if !state.abandoned_renames.contains(&family) {
+                state.abandoned_renames.push(family);
+            }
+        }
+    }
+
     fn limit_stars(&self, state: &mut SchemaState, tables: &mut Tables, outcome: &mut Outcome) {
         let affected = state.masks.review(tables, self.rules, self.schema, self.database);
         outcome.changed.extend(&affected);
@@ -153,10 +190,11 @@ impl Review<'_> {
         were_held: &BTreeMap<DefinitionId, UnresolvedDefinition>,
         outcome: &mut Outcome,
     ) {
-        if self.rules.active_plan().is_some() {
-            state.abandoned_renames.clear();
-        }
         let mut affected = renames::review(tables, self.rules, &outcome.changed, &state.abandoned_renames);
+        if self.rules.active_plan().is_some() {
+            let known = std::mem::take(&mut state.abandoned_renames).into_iter();
+            state.abandoned_renames = known.filter(|(root, _)| self.is_dormant(state, root)).collect();
+        }
         let followers = renames::followers(tables, self.rules);
         for Unresolved { definition, subject, finding } in names {
             if let (Subject::Column(table), Some(target)) = (subject, self.rules.active_target(*definition))

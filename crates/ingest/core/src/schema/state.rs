@@ -16,7 +16,7 @@ use crate::table::{Lineage, Rename};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SchemaState {
-    /// What the columns of abandoned tables were called, until a config is active again.
+    /// What the columns of abandoned tables were called, until a config is active again. So too of tables with nothing to follow.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) abandoned_renames: Vec<(TableName, Vec<Rename>)>,
     #[serde(flatten)]

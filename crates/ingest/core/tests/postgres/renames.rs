@@ -1,5 +1,6 @@
 //! Queries follow a renamed table or column, until another takes its name.
 
+use crate::identity::{back_up, start_on};
 use crate::support::Rig;
 
 const SCHEMA: &str = "CREATE TABLE docs (id int PRIMARY KEY, level int, other int, hidden bool, body text);
@@ -158,4 +159,97 @@ async fn a_root_that_is_moved_away_before_its_first_partition_is_seen_holds_its_
     rig.has_problem("tablets that read `docs` wait").await;
     rig.sql("ALTER TABLE away.docs SET SCHEMA public");
     assert_serves(&rig, ["docs", "level", "hidden"]).await;
+}
+
+const HANDOVER: &str = "BEGIN; ALTER TABLE docs RENAME level TO retired; ALTER TABLE docs ADD level int;
+    UPDATE docs SET level = 9; COMMIT";
+const HELD: &str = "tablets that read `docs` wait";
+
+async fn until_recorded(rig: &Rig, name: &str) {
+    let count = format!(
+        "SELECT count(*) FROM pg_largeobject_metadata WHERE strpos(encode(lo_get(oid), 'escape'), '{name}') > 0"
+    );
+    rig.until("the record", async || (rig.sql(&count) != "0").then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_column_that_is_not_streamed_takes_a_name_too() {
+    let rig = start().await;
+    rig.sql(
+        "BEGIN; ALTER TABLE docs RENAME level TO retired;
+         ALTER TABLE docs ADD level int GENERATED ALWAYS AS (9) STORED; COMMIT",
+    );
+    rig.has_problem("column level of public.docs is generated").await;
+    rig.has_problem(HELD).await;
+}
+
+#[tokio::test]
+async fn what_was_retired_is_not_followed_if_its_successor_is_renamed_unseen() {
+    let of_column = format!("{HANDOVER}; ALTER TABLE docs RENAME level TO clearance");
+    let of_table =
+        "BEGIN; ALTER TABLE docs RENAME TO retired; CREATE TABLE docs (LIKE retired INCLUDING ALL); COMMIT;
+        ALTER TABLE docs RENAME TO papers";
+    for migrations in [&of_column, of_table] {
+        let mut rig = start().await;
+        rig.catch_up().await;
+        rig.stop().await;
+        rig.sql(migrations);
+        rig.lead();
+        rig.has_problem("public.docs does not exist").await;
+        rig.has_problem(HELD).await;
+    }
+}
+
+#[tokio::test]
+async fn old_disks_follow_the_column_that_the_record_names() {
+    for handover in [HANDOVER, "SELECT"] {
+        let mut rig = start().await;
+        rig.catch_up().await;
+        let backup = back_up(&rig);
+        rig.sql(handover);
+        rig.catch_up().await;
+        rig.sql("ALTER TABLE docs RENAME level TO clearance; ALTER TABLE docs RENAME body TO contents");
+        until_recorded(&rig, "contents").await;
+        rig.stop().await;
+        start_on(&mut rig, &backup);
+        let rows = "SELECT id, CASE WHEN NOT hidden THEN contents END AS body FROM docs WHERE clearance < 5";
+        rig.assert_serves("docs", &format!("SELECT '[]'::jsonb, to_jsonb(d) FROM ({rows}) d")).await;
+    }
+}
+
+#[tokio::test]
+async fn a_table_is_followed_again_after_a_deploy_of_its_new_name() {
+    for last in ["files", "docs"] {
+        let rig = start().await;
+        rig.sql("ALTER TABLE docs RENAME TO papers");
+        rig.has_problem("public.docs is now public.papers").await;
+        rig.deploy(&CONFIG.replace("FROM docs", "FROM papers")).await;
+        rig.catch_up().await;
+        rig.at_every_checkpoint(|it| assert_eq!(it.served("docs").count(), 2));
+        rig.sql(&format!(
+            "ALTER TABLE papers RENAME TO {last}; UPDATE {last} SET body = 'edited' WHERE id = 1"
+        ));
+        assert_serves(&rig, [last, "level", "hidden"]).await;
+        rig.sql(&format!("UPDATE {last} SET body = 'again' WHERE id = 1"));
+        assert_serves(&rig, [last, "level", "hidden"]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_columns_former_name_outlasts_every_partition() {
+    for loses_disks in [false, true] {
+        let mut rig = Rig::start(&format!("{ROOT}; {FIRST_PARTITION}"), CONFIG).await;
+        rig.sql("ALTER TABLE docs RENAME level TO clearance");
+        until_recorded(&rig, "clearance").await;
+        rig.sql("DROP TABLE part");
+        rig.catch_up().await;
+        if loses_disks {
+            rig.stop().await;
+            start_on(&mut rig, &Vec::new());
+            rig.offer(CONFIG, None).await;
+            rig.status_until("the config to be active", |it| it.config_version > 0).await;
+        }
+        rig.sql(FIRST_PARTITION);
+        assert_serves(&rig, ["docs", "clearance", "hidden"]).await;
+    }
 }

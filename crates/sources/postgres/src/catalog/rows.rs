@@ -393,6 +393,11 @@ impl<'c> PgCatalog<'c> {
             existing: self.relations.keys().copied().collect(),
             moves: self.relations.values().filter_map(|it| Some((it.oid, it.last_move()?))).collect(),
             renamed_by: self.relations.values().filter_map(|it| Some((it.oid, it.renamed_by()?))).collect(),
+            renamed_into: self
+                .relations
+                .values()
+                .filter_map(|it| it.renamed_by().map(|_| (it.oid, it.name.schema.clone())))
+                .collect(),
             recent_transactions: self.publication.recent_transactions,
             relations: watched.into_iter().chain(types.composites()).collect(),
             as_of,

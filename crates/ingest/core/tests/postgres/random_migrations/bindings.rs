@@ -19,6 +19,13 @@ impl Binding {
         self.is_seen |= self.since.is_some_and(|since| since <= number);
     }
 
+    /// The stream may show a column that has the name only within a transaction.
+    pub fn note_statement(&mut self, owners: Option<Owners>) {
+        if owners.is_some() && owners != self.owners {
+            *self = Self::default();
+        }
+    }
+
     /// `owners` have all of the names at this commit.
     pub fn note_commit(&mut self, number: usize, owners: Option<Owners>) {
         if owners.is_some() && owners != self.owners {

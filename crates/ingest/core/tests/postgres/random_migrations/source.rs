@@ -124,6 +124,14 @@ impl Source {
         }
         let number = self.history.len();
         println!("commit {number}");
+        // A renamed table that ingest has never seen may have had the other's name.
+        let away = self.oids("SELECT oid FROM pg_class WHERE relname IN ('t_away', 'p_away')").await;
+        let is_seen = |oid: &String| self.bindings.iter().any(|it| it.seen().is_some_and(|it| it.0 == *oid));
+        if !away.iter().all(is_seen) {
+            let doubted =
+                self.bindings.iter_mut().filter(|it| it.seen().is_some_and(|it| away.contains(&it.0)));
+            doubted.for_each(|it| *it = Binding::default());
+        }
         let mut expected = self.now.clone();
         for (index, expected) in expected.iter_mut().enumerate() {
             self.bind(index, expected).await;
@@ -144,7 +152,7 @@ impl Source {
     /// Leaves a definition only one right answer at this commit, if ingest has seen what its names last stood for.
     async fn bind(&mut self, index: usize, expected: &mut Expected) {
         let (_, table, query) = DEFINITIONS[index];
-        let column = ["revoked", "v"].into_iter().find(|it| query.contains(&format!(" {it} ")));
+        let column = changing_column(query);
         let owners = self.owners(table, column).await.filter(|_| expected.resolves);
         let has_names = owners.is_some();
         self.bindings[index].note_commit(self.history.len(), owners);
@@ -204,6 +212,10 @@ impl Source {
 
     async fn observe(&mut self) {
         for (index, (_, table, query)) in DEFINITIONS.into_iter().enumerate() {
+            if let Some(column) = changing_column(query) {
+                let owners = self.owners(table, Some(column)).await;
+                self.bindings[index].note_statement(owners);
+            }
             let (query, unfollowed) = self.follow_columns(table, query).await;
             self.now[index].unfollowed = unfollowed;
             let rows = self.rows(table, &query).await;
@@ -315,4 +327,8 @@ impl Source {
     async fn run(&self, sql: &str) {
         self.client.batch_execute(sql).await.unwrap_or_else(|error| panic!("{sql}: {error:?}"));
     }
+}
+
+fn changing_column(query: &str) -> Option<&'static str> {
+    ["revoked", "v"].into_iter().find(|it| query.contains(&format!(" {it} ")))
 }
