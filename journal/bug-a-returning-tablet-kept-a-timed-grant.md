@@ -24,6 +24,9 @@ checkpoints with no hold, and forgot it at a deploy or a loss. And a checksum co
 | Go by the newest lookups | They cannot tell a grant that ran out from one that a commit replaced, so a tablet would show half of that commit. |
 | Keep every bucket as it was before the hold, as 0.4.0 did | It keeps deleted rows for as long as the hold lasts, and does nothing for a tablet that was behind. |
 
+The checker then caught a mistake of this fix. A stripped bucket was announced with its newest count, which can be below the rows that the tablet has. Later REMOVEs are now added to it.
+The same run was the first in which the judge saw a returning tablet lose a grant, so it had to learn that this checkpoint is old.
+
 ## Two more, from a second test
 
 A tablet that was cut off in a live update is at no one checkpoint, so it kept the grant too. It is now sent the rest, if those buckets are still granted and have not changed since.

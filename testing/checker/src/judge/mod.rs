@@ -257,14 +257,22 @@ impl Judge {
             self.verdict.stale_checkpoints += u64::from(tick < least);
             least = least.min(connection.node_floor);
         }
+        // A held tablet stays at its own checkpoint to lose a timed grant that has ended since.
+        let ends_grant = self.shapes.zip(previous).is_some_and(|(shapes, previous)| {
+            let since = self.begun_at.get(&previous).copied().unwrap_or(0.0)..=self.seconds;
+            teams
+                .union(&tablet.teams)
+                .any(|it| since.contains(&(shapes.end_of(*it) - self.verdict.began_unix_seconds)))
+        });
         let served = self.served.entry(connection.url.clone()).or_default();
         *served = tick.max(*served);
-        if tick < least {
+        if tick < least && !ends_grant {
             let what = format!("got tick {tick}, though {least} had been published before it connected");
             breaches.push((Promise::Saved, what));
         }
         breaches.extend(self.published.complete(&history, checkpoint.id, tick));
-        let early_or_lost = writes.complete(checkpoint.write_checkpoint, tick, may_be_stale).err();
+        let early_or_lost =
+            writes.complete(checkpoint.write_checkpoint, tick, may_be_stale || ends_grant).err();
         breaches.extend(early_or_lost.map(|what| (Promise::WriteCheckpoints, what)));
         if let Some(prefix) = config_of(checkpoint)
             && !self.team_prefixes.contains(prefix)

@@ -35,7 +35,10 @@ impl Comparison<'_> {
             target.listings.keys().filter(|it| !it.contains(shapes::STREAM)).count()
                 - target.bookmarks().take(1).count()
         });
-        if listed != teams.len() + FIXED_BUCKETS {
+        // Beside shapes the items' buckets have sealed names, and so are not the tallies'.
+        let mut names = self.device.target().into_iter().flat_map(|it| it.listings.keys());
+        let is_sealed = names.any(|it| it.contains("checker_team") && it.contains("[\""));
+        if listed != teams.len() * (1 + usize::from(is_sealed)) + FIXED_BUCKETS {
             breaches.push((
                 Promise::Access,
                 format!("has {listed} buckets at tick {}, in teams {teams:?}", self.tick),

@@ -43,11 +43,26 @@ impl View {
         store.past_heads.0.get_or_insert_with(&cached_as, add_up).map(Some)
     }
 
-    /// The newest head, with the last op and the checksum that it had then. Those last until they are folded.
+    /// A head with the last op and the checksum that it had then, and no fewer rows. Those are known until they are folded.
     pub fn outline_at(&self, store: &Store, key: &BucketKey, past: OpId) -> Result<Option<Head>> {
         let (newest, nothing) = (self.head(store, key)?, Prefetched::default());
-        let point = BucketLog::whole(&self.layers, key, &nothing).and_then(|log| log.point_at(past, newest));
-        Ok(store.note(point)?.map(|point| Head { last_op: point.id, checksum: point.sum, ..newest }))
+        let read = || {
+            let log = BucketLog::whole(&self.layers, key, &nothing)?;
+            let Some(point) = log.point_at(past, newest)? else { return Ok(None) };
+            let (mut live_rows, mut reached) = (newest.live_rows, past);
+            while reached < newest.last_op
+                && let Some(stretch) = log.stretch(reached, newest.last_op, crate::LINE_BYTES)?
+            {
+                for page in stretch.pages() {
+                    let page = page?;
+                    live_rows +=
+                        page.entries.iter().filter(|it| it.id > reached && it.is_remove()).count() as u32;
+                    reached = page.end.id;
+                }
+            }
+            Ok(Some(Head { last_op: point.id, checksum: point.sum, live_rows, ..newest }))
+        };
+        store.note(read())
     }
 
     /// Visits the rows that were live then. Returns false if compaction has passed that checkpoint.
