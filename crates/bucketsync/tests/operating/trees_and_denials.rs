@@ -234,6 +234,11 @@ async fn a_denial_whose_table_is_out_of_reach_lets_no_row_through() {
     }
     let misspelt = node.deploy(&config(&[UNBLOCKED, &UNBLOCKED.replace("blocks", "bocks")])).await;
     assert_has(&format!("{:#}", misspelt.unwrap_err()), "public.bocks does not exist");
+    for (rename, commit) in [("who TO whom", 4), ("whom TO who", 5)] {
+        let write = format!("UPDATE blocks SET unit = unit; UPDATE commits SET title = {commit}");
+        postgres.sql(&format!("BEGIN; ALTER TABLE blocks RENAME {rename}; {write}; COMMIT")).unwrap();
+        assert_eq!(jobs(connected.reach(&cluster, commit).await), allowed);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
