@@ -56,6 +56,11 @@ pub fn keeps_refused_token(origin: &crate::registry::Origin) -> bool {
     origin.transport == "http" && origin.user_agent.contains("powersync-js/1.")
 }
 
+/// Whether a client that is told to renew its token tries at each such notice, and leaves by itself once it has one.
+pub fn leaves_to_renew(request: &StreamRequest, user_agent: &str) -> bool {
+    !user_agent.is_empty() && takes_any_order(request, user_agent)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

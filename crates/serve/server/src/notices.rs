@@ -23,11 +23,12 @@ pub struct Notices {
     token_expires: Instant,
     period: Duration,
     next: Instant,
+    urges_renewal: bool,
 }
 
 impl Notices {
     pub fn new(now: Instant, token_expires: Instant, period: Duration) -> Self {
-        let mut notices = Self { token_expires, period, next: now };
+        let mut notices = Self { token_expires, period, next: now, urges_renewal: false };
         notices.postpone(now);
         notices
     }
@@ -40,6 +41,14 @@ impl Notices {
         self.next
     }
 
+    /// While it does, each notice asks for a new token. The first is due at once.
+    pub fn urge_renewal(&mut self, does: bool) {
+        if does && !self.urges_renewal {
+            self.next = Instant::now();
+        }
+        self.urges_renewal = does;
+    }
+
     /// The notice to send now, if any. One that `shares_packet` with an update costs next to nothing, and so may go early.
     pub fn take(&mut self, now: Instant, shares_packet: bool) -> Option<Line<'static>> {
         // Near expiry, a notice would make the client reconnect.
@@ -47,7 +56,8 @@ impl Notices {
         let is_due = now + if may_be_early { self.period / 3 } else { Duration::ZERO } >= self.next;
         is_due.then(|| {
             self.postpone(now);
-            Line::TokenExpiresIn((self.token_expires - now).as_secs_f32().ceil() as i32)
+            let most = if self.urges_renewal { RENEWAL_NOTICE } else { Duration::MAX };
+            Line::TokenExpiresIn((self.token_expires - now).min(most).as_secs_f32().ceil() as i32)
         })
     }
 

@@ -3,7 +3,7 @@
 //! A revoked device gets an ordinary stream with no buckets, since only a checkpoint makes a client delete rows. An open
 //! stream becomes such a one, as its client may never get a token for another. After any other change of its standing, a stream
 //! is asked to connect again. That makes its client drop its token, so one whose token is refused is first paused for as long as
-//! a new token would be too. It can still be emptied meanwhile, if the next order names it.
+//! a new token would be too, and stays so until its client has one. It can still be emptied meanwhile, if a later order names it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,7 +19,7 @@ use crate::refusal::{Reason, Refusal};
 use crate::registry::{End, Registry, StreamInfo};
 
 const CHANGED: &str = "This device's access has changed, so connect again";
-const POLL: Duration = Duration::from_millis(250);
+pub const POLL: Duration = Duration::from_millis(250);
 
 /// Whether the device is revoked. It fails if the token is refused.
 fn judge(
@@ -70,7 +70,7 @@ pub fn apply_changes(store: &Store, registry: &Registry) {
     let revocations = store.snapshot().revocations().cloned();
     for record in registry.open() {
         match change(revocations.as_ref(), &record) {
-            Some(Change::Revoked | Change::Paused) => record.wake_session(),
+            Some(Change::Revoked | Change::Paused(_)) => record.wake_session(),
             Some(Change::Other) => record.dismiss(End::RevocationChanged),
             None => {}
         }
@@ -79,10 +79,17 @@ pub fn apply_changes(store: &Store, registry: &Registry) {
 
 enum Change {
     Revoked,
-    /// Its token is refused, as a new one would be.
-    Paused,
-    /// It is no longer revoked, or needs a new token.
+    Paused(Pause),
+    /// It is no longer revoked, or has to be ended before it gets a new token.
     Other,
+}
+
+/// Why a stream whose token is refused stays open.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Pause {
+    /// A new one would be refused too.
+    TooEarly,
+    Renewing,
 }
 
 /// A stream that is still at the read barrier has none, since it has yet to be [checked](check).
@@ -91,7 +98,10 @@ fn change(revocations: Option<&Arc<Revocations>>, record: &StreamInfo) -> Option
     match judge(revocations, record.client(), record.token_issued_unix_ms) {
         Ok(is_revoked) if is_revoked == was_revoked => None,
         Ok(true) => Some(Change::Revoked),
-        Err(_) if judge(revocations, record.client(), new_token_unix_ms()).is_err() => Some(Change::Paused),
+        Err(_) if judge(revocations, record.client(), new_token_unix_ms()).is_err() => {
+            Some(Change::Paused(Pause::TooEarly))
+        }
+        Err(_) if record.leaves_to_renew => Some(Change::Paused(Pause::Renewing)),
         _ => Some(Change::Other),
     }
 }
@@ -103,22 +113,22 @@ pub struct Watch {
     record: Arc<StreamInfo>,
     /// The store's count of changes, when the stream's standing was last found the same.
     seen: u64,
-    is_paused: bool,
+    pause: Option<Pause>,
 }
 
 impl Watch {
     /// For a stream that has been [checked](check), before its session's first step.
     pub fn new(store: Arc<Store>, record: Arc<StreamInfo>, session: &Session) -> Self {
         record.note_follower(session.follower());
-        Self { store, record, seen: 0, is_paused: false }
+        Self { store, record, seen: 0, pause: None }
     }
 
     /// Brings the session into line with its standing. Returns false if the stream is paused or dismissed instead.
     pub fn before_step(&mut self, session: &mut Session) -> bool {
-        let change = self.change();
-        self.is_paused = matches!(change, Some(Change::Paused));
-        match change {
-            Some(Change::Paused) => {
+        self.pause = None;
+        match self.change() {
+            Some(Change::Paused(pause)) => {
+                self.pause = Some(pause);
                 session.stalled();
                 return false;
             }
@@ -135,9 +145,9 @@ impl Watch {
         true
     }
 
-    /// How long to wait before the next step, if the last was not taken because the stream is paused.
-    pub fn pause(&self) -> Option<Duration> {
-        self.is_paused.then_some(POLL)
+    /// Why the last step was not taken, if the stream is paused. The next is due after [`POLL`].
+    pub fn pause(&self) -> Option<Pause> {
+        self.pause
     }
 
     /// Fails if the step may have read past a change. The client keeps its token, which it needs to be told of a revocation.

@@ -28,6 +28,7 @@ use crate::opening::StreamPermit;
 use crate::overload::Overload;
 use crate::refusal::{Reason, Refusal};
 use crate::registry::End;
+use crate::revocation::{self, Pause};
 use crate::write_batch::WriteBatch;
 use crate::{Backend, Timeouts, goodbye};
 
@@ -127,8 +128,10 @@ impl Pump {
             };
             self.send(node, Some(reservation), timer.as_mut()).await?;
             self.note_completion(&node.metrics);
-            if let Some(pause) = self.output().revocations.pause() {
-                timer.as_mut().reset(Instant::now() + pause);
+            let pause = self.output().revocations.pause();
+            self.stream.notices.urge_renewal(pause == Some(Pause::Renewing));
+            if pause.is_some() {
+                timer.as_mut().reset(Instant::now() + revocation::POLL);
                 self.stream.unless_ended(timer.as_mut()).await?;
             }
             match progress {

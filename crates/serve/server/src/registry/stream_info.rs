@@ -43,6 +43,7 @@ pub struct StreamInfo {
     pub bytes_sent: AtomicU64,
     pub token_issued_unix_ms: u64,
     pub token_key: Fingerprint,
+    pub leaves_to_renew: bool,
     /// Read from the clock once, since the list of devices tells connections apart by it.
     started_unix_ms: u64,
     user_id: Box<str>,
@@ -73,6 +74,7 @@ impl StreamInfo {
         let (user_id, client_id) = (identity.user_id.as_str().into(), request.client_id.as_str().into());
         Self {
             started_unix_ms: unix_now().saturating_sub(origin.arrived.elapsed()).as_millis() as u64,
+            leaves_to_renew: crate::negotiate::leaves_to_renew(request, &origin.user_agent),
             origin,
             bytes_sent,
             user_id,

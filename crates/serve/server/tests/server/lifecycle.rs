@@ -415,3 +415,24 @@ async fn an_sdk_that_would_keep_a_refused_token_is_asked_for_another_once_that_w
         );
     }
 }
+
+#[tokio::test]
+async fn an_sdk_that_gets_no_new_token_is_asked_again_and_can_still_be_emptied() {
+    let mut options = options();
+    options.timeouts.keepalive = Duration::from_millis(100);
+    let node = Node::start(options).await;
+    node.write("ann", 0..3, 100);
+    let whole = request("POST /sync/stream", &token("ann"), r#"{"client_id":"second","binary_data":true}"#);
+    let until = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let mut socket = node.send(whole.replacen("\r\n", "\r\nx-user-agent: powersync-js/2.3.1\r\n", 1)).await;
+    read_through(&mut socket, "checkpoint_complete").await;
+    node.cluster.order("ann", Some("first"), Some(until));
+    let (notice, mut sent) = (r#""token_expires_in":20}"#, String::new());
+    for round in 1..4 {
+        sent += &read_through(&mut socket, notice).await;
+        node.write("ann", 3 * round..3 * round + 3, 100);
+    }
+    assert!(!sent.contains(r#""data""#) && !sent.contains("checkpoint_diff"), "{sent}");
+    node.cluster.order("ann", Some("second"), Some(until));
+    read_through(&mut socket, r#""removed_buckets":[""#).await;
+}
