@@ -27,6 +27,7 @@ pub use file::{Appender, File, Pinned, Reader};
 pub use file_set::{FileSet, Staging};
 pub use fill::{Fill, Gap};
 pub use nameless::{NamelessFile, NamelessFiles};
+pub use outage::outlast;
 
 /// How to open a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

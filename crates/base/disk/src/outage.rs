@@ -14,7 +14,7 @@ const PAUSE: Duration = Duration::from_millis(100);
 const PROOFS: u32 = 100;
 
 /// Repeats a `read` of the file at `path` for as long as it may be the whole disk that fails.
-pub(crate) fn outlast<T>(path: &Path, read: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+pub fn outlast<T>(path: &Path, read: impl FnMut() -> io::Result<T>) -> io::Result<T> {
     repeat(read, || {
         std::thread::sleep(PAUSE);
         // A disk that is full or read-only cannot be tried.

@@ -231,9 +231,18 @@ async fn a_lone_node_that_dies_in_mid_compaction_loses_nothing() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_read_replica_or_a_lone_voter_is_not_ready_while_its_disk_hangs() {
+    assert_unready_during(DiskTrouble::Hung).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_is_not_ready_while_only_its_disks_reads_hang() {
+    assert_unready_during(DiskTrouble::HungReads).await;
+}
+
+async fn assert_unready_during(trouble: DiskTrouble) {
     let rig = Setup { voters: 1, replicas: 1, ..setup() }.start().await.unwrap();
     for node in [1, 0].map(|index| rig.cluster.node(index)) {
-        rig.trouble(&node.data_dir(), DiskTrouble::Hung).unwrap();
+        rig.trouble(&node.data_dir(), trouble).unwrap();
         wait_until("it to be unready", async || !node.is_ready().await).await;
         rig.heal().await.unwrap();
     }

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::consensus::phase::Phase;
 use crate::health::absence::WhileDiskWorks;
 use crate::health::disk::DiskWatch;
-use crate::host::{Host, LOCK_FILE, Network, Tcp, Threads, lock_dir};
+use crate::host::{Host, IDENTITY_FILE, LOCK_FILE, Network, Tcp, Threads, lock_dir};
 use crate::log::Contents;
 use crate::membership::change::check_name;
 use crate::peer::{MembershipChange, Reply, Request, TrafficClass, unexpected_reply};
@@ -97,7 +97,8 @@ impl Cluster {
         let (dir, lock) = lock_dir(&options.dir).map_err(cannot_use)?;
         let ((handle, runtime), (bulk, copies)) =
             (OwnRuntime::start("cluster")?, OwnRuntime::start("copies")?);
-        let disk = DiskWatch::start(&handle, std::fs::File::open(dir.join(LOCK_FILE)).map_err(cannot_use)?);
+        let synced = std::fs::File::open(dir.join(LOCK_FILE)).map_err(cannot_use)?;
+        let disk = DiskWatch::start(&handle, synced, dir.join(IDENTITY_FILE));
         let bind = |peering: &crate::Peering| {
             let _inside = handle.enter();
             let cannot =

@@ -2,6 +2,7 @@
 //
 //   full, unsyncable   A symbolic link to a directory. Writes, or syncs, of files below it fail.
 //   hung               The same, but syncs wait while it exists.
+//   hung-reads         The same, but for reads at an offset that go through libc.
 //   endless            The same, but only writes of the compaction thread wait. It says so on standard error.
 //   slow-copies        While it exists, each connection that carries a copy sends 500 kB a second.
 //   partition          While it exists, so may files named PID-IP:PORT: that process cannot reach that address.
@@ -95,6 +96,11 @@ static int sync_error(int fd) {
     return 0;
 }
 
+static int read_error(int fd) {
+    while (is_below("hung-reads", fd)) usleep(10000);
+    return 0;
+}
+
 int clock_gettime(clockid_t clock, struct timespec *now) {
     static int (*real)(clockid_t, struct timespec *);
     if (!real) real = dlsym(RTLD_NEXT, "clock_gettime");
@@ -130,6 +136,7 @@ INTERCEPT(ssize_t, writev, (int fd, const struct iovec *parts, int count), (fd, 
           write_error(fd, AT_CURSOR))
 INTERCEPT(ssize_t, pwrite64, (int fd, const void *data, size_t size, off64_t at), (fd, data, size, at),
           write_error(fd, at))
+INTERCEPT(ssize_t, pread64, (int fd, void *data, size_t size, off64_t at), (fd, data, size, at), read_error(fd))
 INTERCEPT(ssize_t, send, (int fd, const void *data, size_t size, int flags), (fd, data, size, flags), send_error(fd))
 INTERCEPT(int, fsync, (int fd), (fd), sync_error(fd))
 INTERCEPT(int, fdatasync, (int fd), (fd), sync_error(fd))

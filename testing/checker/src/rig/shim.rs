@@ -16,6 +16,8 @@ pub enum DiskTrouble {
     Unsyncable,
     /// Every sync waits, so that what was written stays unsynced.
     Hung,
+    /// Reads wait, and syncs do not.
+    HungReads,
     /// A merge that has begun to write never ends.
     EndlessMerge,
 }
@@ -56,6 +58,7 @@ impl Shim {
             DiskTrouble::Full => "full",
             DiskTrouble::Unsyncable => "unsyncable",
             DiskTrouble::Hung => "hung",
+            DiskTrouble::HungReads => "hung-reads",
             DiskTrouble::EndlessMerge => "endless",
         };
         Ok(symlink(dir.canonicalize()?, self.switches.join(name))?)

@@ -2,11 +2,14 @@
 
 use std::fs::File;
 use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
+use bucketsync_disk::{FileHandle, outlast};
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
 
@@ -18,25 +21,25 @@ const ABSENT_AFTER: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub struct DiskWatch {
-    /// For how many seconds the present sync has run. They are counted, so that a pause of the process is just one.
+    /// For how many seconds the present probe has run. They are counted, so that a pause of the process is just one.
     waited: AtomicU32,
 }
 
 impl DiskWatch {
-    /// Syncs `file` once a second, for as long as `runtime` runs.
-    pub fn start(runtime: &Handle, file: File) -> Arc<Self> {
+    /// Syncs `file` and reads `readable` once a second, for as long as `runtime` runs.
+    pub fn start(runtime: &Handle, file: File, readable: PathBuf) -> Arc<Self> {
         let watch = Arc::<Self>::default();
-        runtime.spawn(watch.clone().run(Arc::new(file)));
+        runtime.spawn(watch.clone().run(Arc::new((file, readable))));
         watch
     }
 
-    async fn run(self: Arc<Self>, file: Arc<File>) {
+    async fn run(self: Arc<Self>, files: Arc<(File, PathBuf)>) {
         loop {
             sleep(SECOND).await;
-            let file = file.clone();
-            // A failure is left to the writes that matter.
-            let mut sync = tokio::task::spawn_blocking(move || touch(&file));
-            while timeout(SECOND, &mut sync).await.is_err() {
+            let files = files.clone();
+            // A failure is left to the reads and writes that matter.
+            let mut probe = tokio::task::spawn_blocking(move || (touch(&files.0), read(&files.1)));
+            while timeout(SECOND, &mut probe).await.is_err() {
                 if SECOND * (self.waited.fetch_add(1, Relaxed) + 1) == ABSENT_AFTER {
                     tracing::warn!(
                         "the disk has hung for {ABSENT_AFTER:?}, so this node answers no peer until it is back"
@@ -60,4 +63,13 @@ impl DiskWatch {
 /// A new date gives the sync something to write, and needs no room.
 fn touch(file: &File) -> io::Result<()> {
     file.set_modified(SystemTime::now()).and(file.sync_all())
+}
+
+/// Like the store's reads, it waits for as long as the whole disk fails.
+fn read(path: &Path) -> io::Result<()> {
+    outlast(path, || {
+        let file = File::open(path)?;
+        file.uncache();
+        file.read_exact_at(&mut [0], 0)
+    })
 }
