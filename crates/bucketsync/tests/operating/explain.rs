@@ -246,3 +246,23 @@ async fn a_share_that_nobody_holds_is_not_on_its_way() {
         cluster.node(0).admin(&["explain", "--user", "ada", "--table", "jobs", "--key", "1"]).await.unwrap();
     assert!(!said.contains("not arrived") && !said.contains("on its way"), "{said}");
 }
+
+#[tokio::test]
+async fn joins_are_followed_no_further_than_ingest_follows_them() {
+    let postgres = postgres();
+    let schema = "CREATE TABLE stock (id serial PRIMARY KEY, product int, owner text);
+        CREATE TABLE offers (id int PRIMARY KEY, products int[]);
+        INSERT INTO stock (product, owner) SELECT n, repeat(md5(n::text), 200) FROM generate_series(1, 800) n;
+        INSERT INTO offers SELECT 1, array_agg(id) FROM stock";
+    postgres.sql(schema).unwrap();
+    let query = "SELECT id FROM offers WHERE products && (SELECT id FROM stock WHERE owner = auth.user_id())";
+    let streams = json!({"s": {"auto_subscribe": true, "query": query}});
+    let config = json!({"config": {"edition": 3}, "streams": streams}).to_string();
+    let cluster = Cluster::builder(BINARY, &postgres, &config).voters(1).start().await.unwrap();
+    let said = cluster
+        .node(0)
+        .admin(&["explain", "--user", "ada", "--table", "offers", "--key", "1"])
+        .await
+        .unwrap();
+    assert!(said.contains("passes it over: its copies in all its buckets add up"), "{said:.2000}");
+}

@@ -25,6 +25,7 @@ fn is_unchanged(PreparedRow { probe, evaluated }: &PreparedRow, outputs: &Output
             omission: None,
             lapsed: [],
             copies: _,
+            is_only_compared: _,
         },
     ) = (probe.value().map(RowRecord::decode), evaluated.row(outputs, 1))
     else {

@@ -5,16 +5,14 @@ use std::collections::BTreeSet;
 use bucketsync_model::Catalog;
 use bucketsync_row_index::Key;
 use bucketsync_rules::{Hop, Plan, Role};
-use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::Inspector;
-use crate::Refusal;
+use crate::index::record::DefinitionId;
 use crate::placement::Link;
+use crate::rows::room::{Room, TOO_LARGE};
 use crate::state::State;
-
-/// More than a row can be in.
-const MAX_BUCKETS: usize = 1 << 16;
+use crate::{IndexError, Refusal, RowIndex};
 
 /// An output that has yet to be placed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,14 +43,11 @@ impl Inspector {
         for hop in hops {
             let prefix = &catalog.prefixes[&definitions[hop.link].fingerprint];
             let (&id, _) = active.iter().find(|(_, it)| *it == prefix).expect("a link is a definition");
-            let keys = reached.iter().map(|it| Key::link(state.seed, id, &hop.key(it))).collect_vec();
-            let decode = |bytes: &bucketsync_row_index::Value| Link::decode(bytes);
-            let links: Vec<_> =
-                self.read(move |index| Ok(index.get_many(&keys)?.iter().map(decode).try_collect()?)).await?;
-            let results = reached.iter().zip(&links).flat_map(|(parameters, link)| {
-                link.results.iter().flat_map(|(result, _)| hop.apply(parameters, result))
-            });
-            let next = BTreeSet::from_iter(results.take(MAX_BUCKETS));
+            let (link, step, from) = ((state.seed, id), hop.clone(), reached.clone());
+            let next = match self.read(move |index| follow_hop(index, link, &step, &from)).await? {
+                Ok(next) => next,
+                Err(why) => return Ok(Err(why.into())),
+            };
             if next.is_empty() && definitions[hop.link].role() == Some(Role::Parent) {
                 return Ok(Err(plan.describe_parent(hop, &reached.iter().map(|it| hop.key(it)).collect())));
             }
@@ -60,4 +55,24 @@ impl Inspector {
         }
         Ok(Ok(reached))
     }
+}
+
+/// It reads one link at a time, and stops at the limits at which ingest leaves the row out.
+fn follow_hop(
+    index: &RowIndex,
+    (seed, definition): (u64, DefinitionId),
+    hop: &Hop,
+    from: &BTreeSet<String>,
+) -> Result<Result<BTreeSet<String>, &'static str>, IndexError> {
+    let (mut next, mut room) = (BTreeSet::new(), Room::default());
+    for parameters in from {
+        let link = Link::decode(&index.get(Key::link(seed, definition, &hop.key(parameters)))?)?;
+        for found in link.results.iter().flat_map(|(result, _)| hop.apply(parameters, result)) {
+            if !next.contains(&found) && !room.take([&found], "") {
+                return Ok(Err(TOO_LARGE));
+            }
+            next.insert(found);
+        }
+    }
+    Ok(Ok(next))
 }

@@ -1,5 +1,7 @@
 //! Which buckets hold a source row according to the row index, and what the queries make of the source's row now.
 
+use std::collections::HashSet;
+
 use bucketsync_model::{OpId, bucket_prefix};
 use bucketsync_row_index::{Key, TableId};
 use bucketsync_rules::{Hop, Output, Role, Scratch};
@@ -12,6 +14,7 @@ use super::joined::Unplaced;
 use super::{Inspector, Queries, active_plan, in_time};
 use crate::Refusal;
 use crate::index::record::{Live, RowRecord};
+use crate::rows::room::{Room, TOO_LARGE};
 use crate::rows::rules::ReaderIndex;
 use crate::schema::UNQUALIFIED;
 use crate::state::State;
@@ -146,7 +149,7 @@ impl Inspector {
                 Ok(Field::Text(text)) => text.to_owned(),
                 _ => given.clone(),
             });
-            let (mut buckets, mut rejections, mut unplaced) = (Vec::new(), Vec::new(), Vec::new());
+            let (mut buckets, mut rejections, mut unplaced) = (Vec::<String>::new(), Vec::new(), Vec::new());
             for bound in &queries.bound {
                 // A failure is among the rejections.
                 _ = bound.evaluate(&row, &mut Scratch::at(now), |output| {
@@ -160,12 +163,21 @@ impl Inspector {
             let is_parent = |hop: &Hop| plan.definitions()[hop.link].role() == Some(Role::Parent);
             let joined =
                 unplaced.iter().filter(|it| it.hops(&plan).last().is_some_and(is_parent)).cloned().collect();
-            for output in unplaced {
+            // The elements of an array may all lead to the same buckets.
+            let (mut seen, mut room) = (HashSet::new(), Room::default());
+            'outputs: for output in unplaced {
                 let definition = &plan.definitions()[output.definition];
                 let prefix = &catalog.prefixes[&definition.fingerprint];
                 match self.follow_joins((state, &plan, catalog), output).await? {
                     Ok(reached) => {
-                        buckets.extend(reached.iter().map(|parameters| format!("{prefix}{parameters}")))
+                        let names = reached.iter().map(|parameters| format!("{prefix}{parameters}"));
+                        for name in names.filter(|it| seen.insert(it.clone())) {
+                            if !room.take([&name], "") {
+                                rejections.push(format!("`{}` passes it over: {TOO_LARGE}", definition.name));
+                                break 'outputs;
+                            }
+                            buckets.push(name);
+                        }
                     }
                     Err(why) => rejections.push(format!("`{}` passes it over: {why}", definition.name)),
                 }

@@ -53,6 +53,8 @@ pub struct Placer<'a> {
     pub row: Key,
     /// As they were after the row was last placed.
     pub marks: &'a Marks,
+    /// Whether it may find a share too costly to copy. One that 0.4.0 left open may be so by now.
+    pub may_close: bool,
     /// Of each draft, once a twin has to be searched for.
     pub sides: OnceCell<Vec<Sides>>,
 }
@@ -159,7 +161,10 @@ impl Placer<'_> {
                 if link.is_closed || link.results.is_empty() {
                     continue;
                 }
-                if is_share && (readers > MAX_SHARED_ROWS || bytes + cost() > MAX_SHARED_BYTES) {
+                if is_share
+                    && self.may_close
+                    && (readers > MAX_SHARED_ROWS || bytes + cost() > MAX_SHARED_BYTES)
+                {
                     placement.closes.push((*definition, key));
                     continue;
                 }

@@ -209,7 +209,8 @@ impl Verification {
     ) -> Result {
         let (key, bytes, mut drafts) = (probe.key, writer.get(probe)?, new.outputs.clone());
         let stored = RowRecord::decode(&bytes)?;
-        let placed = writer.place(rules, &table.name, key, &stored, new)?;
+        let placed =
+            writer.place(rules, &table.name, key, &stored, NewRow { is_only_compared: true, ..new })?;
         let noted = self.pass.earlier_records.as_ref().map_or(Ok(None), |it| it.get(key))?;
         let then = noted.or_else(|| (!placed.marks.drafted.is_empty()).then(|| bytes.clone()));
         if !self.count(key, has_key, placed.outputs().filter(|_| then.is_none()))? {

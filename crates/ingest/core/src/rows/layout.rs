@@ -118,6 +118,7 @@ impl Evaluated {
             marks_key: self.marks_key,
             omission,
             lapsed,
+            is_only_compared: false,
         }
     }
 }

@@ -18,6 +18,8 @@ pub struct NewRow<'a, I> {
     /// Definitions that cannot be evaluated, and so are served to nobody. The row stays in them as it was, so that
     /// tablets get only what differs once they can.
     pub lapsed: &'a [DefinitionId],
+    /// Whether it is only compared with its record. Then it is copied for every open share, whatever that costs.
+    pub is_only_compared: bool,
 }
 
 impl<'a> NewRow<'a, std::iter::Empty<Output<'a>>> {
@@ -32,14 +34,27 @@ impl<'a> NewRow<'a, std::iter::Empty<Output<'a>>> {
             marks_key: false,
             omission: None,
             lapsed: &[],
+            is_only_compared: false,
         }
     }
 }
 
 impl<'a, I> NewRow<'a, I> {
     pub fn with_outputs<J>(self, outputs: J) -> NewRow<'a, J> {
-        let Self { is_conditional, kept, inputs, copies, marks_key, omission, lapsed, .. } = self;
-        NewRow { outputs, is_conditional, kept, inputs, copies, marks_key, omission, lapsed }
+        let Self {
+            is_conditional, kept, inputs, copies, marks_key, omission, lapsed, is_only_compared, ..
+        } = self;
+        NewRow {
+            outputs,
+            is_conditional,
+            kept,
+            inputs,
+            copies,
+            marks_key,
+            omission,
+            lapsed,
+            is_only_compared,
+        }
     }
 
     /// Its record, but for the outputs.

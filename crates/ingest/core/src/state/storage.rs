@@ -23,7 +23,7 @@ impl State {
         Ok(Some(state))
     }
 
-    fn load_without_tables(index: &RowIndex) -> Result<Option<Self>, IndexError> {
+    pub fn load_without_tables(index: &RowIndex) -> Result<Option<Self>, IndexError> {
         let bytes = index.get(Key::STATE)?;
         (!bytes.is_empty()).then(|| Self::decode(&bytes)).transpose()
     }

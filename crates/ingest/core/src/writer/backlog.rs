@@ -32,6 +32,8 @@ pub(super) struct Backlog {
     /// every commit, and a scan for each would cost far more than the commit.
     pub upcoming: BTreeSet<(i64, Key)>,
     pub horizon: i64,
+    /// Of the rows that have been placed again within the transaction at hand.
+    pub placed_marks: usize,
     /// How many links the row index lists, and whether it lacks any.
     stored_links: usize,
     has_unstored_links: bool,
@@ -86,6 +88,7 @@ impl Backlog {
             next_due: 1,
             upcoming: BTreeSet::new(),
             horizon: 0,
+            placed_marks: 0,
         })
     }
 

@@ -58,10 +58,10 @@ impl Writer {
         stored: &RowRecord,
         new: NewRow<'a, impl Iterator<Item = Output<'a>>>,
     ) -> Result<PlacedRow<'a>> {
-        let NewRow { outputs, kept, omission, lapsed, .. } = new;
+        let NewRow { outputs, kept, omission, lapsed, is_only_compared, .. } = new;
         let outputs = Vec::from_iter(outputs.filter(|it| rules.joins().has(it.place.definition)));
         let place = |unplaced| {
-            let new = NewRow { kept, omission, lapsed, ..NewRow::none() };
+            let new = NewRow { kept, omission, lapsed, is_only_compared, ..NewRow::none() };
             self.place_without(rules, table, key, stored, new.with_outputs(outputs.iter().copied()), unplaced)
         };
         let placed = place(&[])?;
@@ -160,6 +160,7 @@ impl Writer {
             table,
             row: key,
             marks: &earlier,
+            may_close: !new.is_only_compared,
             sides: Default::default(),
         };
         let mut placement = placer.place(&drafts, room)?;

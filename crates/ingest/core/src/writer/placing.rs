@@ -13,6 +13,9 @@ use crate::stop::Result;
 /// A pass remembers that it has placed a row with this many links, and at most so many such rows, which take 4 MB.
 const MANY_LINKS: usize = 8;
 const MOST_REMEMBERED_ROWS: usize = 200_000;
+/// How many marks a replay places between one transaction's changes, in about a second. Then it leaves the rest to the commit, and
+/// takes a loss for granted.
+const MOST_EAGER_MARKS: usize = 100_000;
 
 impl Writer {
     /// They must be the newest, since no op may name a retired definition.
@@ -33,7 +36,12 @@ impl Writer {
         // A replay has to supersede all that the lost log did, which may not have waited. But one that is compared with that
         // log must write the usual ops, and takes a loss for granted instead.
         let recorded = &self.state.identity.recorded;
-        let is_eager = recorded.loss.is_undecided() && recorded.lost_stretches.is_empty();
+        let is_eager = recorded.loss.is_undecided()
+            && recorded.lost_stretches.is_empty()
+            && self.backlog.placed_marks < MOST_EAGER_MARKS;
+        if self.progress.transaction.is_none() {
+            self.backlog.placed_marks = 0;
+        }
         match self.progress.transaction.is_none() || is_eager {
             true => self.place_served_rows(),
             false => self.work_off(Urgency::Immediate),
@@ -107,6 +115,9 @@ impl Writer {
             pass.placed.insert(row);
         }
         pass.found.pop();
+        if self.progress.transaction.is_some() {
+            self.backlog.placed_marks += links;
+        }
         Ok(())
     }
 

@@ -120,6 +120,30 @@ async fn a_list_of_links_that_has_outgrown_an_entry_is_worked_off() {
     rig.assert_serves("s7", NOTES).await;
 }
 
+#[tokio::test]
+async fn verify_accepts_the_copies_of_a_share_that_other_limits_left_open() {
+    let schema = "CREATE TABLE members (id int PRIMARY KEY, who text, crew text); CREATE TABLE notes (id int PRIMARY KEY);
+        CREATE TABLE shares (id int PRIMARY KEY, note int, crew text);
+        INSERT INTO notes VALUES (1); INSERT INTO shares VALUES (1, 1, 'roofers')";
+    let config = "{config: {edition: 3}, streams: {s: {query: SELECT id FROM notes WHERE id IN
+        (SELECT note FROM shares WHERE crew IN (SELECT crew FROM members WHERE who = auth.user_id()))}}}";
+    let mut rig = Rig::start(schema, config).await;
+    rig.catch_up().await;
+    rig.stop().await;
+    // A link begins with twice the number of its readers. With 101 it is past a limit.
+    let mut all = rig.disks.index.range(Key::RECORDS.start().drafts()..=*Key::ALL.end()).map(Result::unwrap);
+    let (key, link) = all.find(|(_, it)| it.starts_with(&[2]) && it.ends_with(b"roofers\"]")).unwrap();
+    drop(all);
+    let (mut changes, mut entries) = (Changes::default(), rig.disks.entries.lock().clone());
+    changes.put(key, &[&[202, 1], &link[1..]].concat());
+    let batch = BatchBuilder::new(rig.disks.model.lock().last_id).finish(false, 0).unwrap().0;
+    entries.push((batch, changes.finish().into()));
+    rig.disks = Disks::holding(&entries);
+    rig.lead();
+    rig.catch_up().await;
+    assert_eq!(rig.verify(false).await.rows_differing, 0);
+}
+
 fn assert_was_paced(rig: &Rig) {
     let most = rig.disks.most_in_flight.load(Relaxed);
     assert!(most < 4 << 20, "{most} bytes were in flight");
@@ -204,6 +228,17 @@ const CAMPAIGNS: &str =
 async fn a_commit_places_a_row_once_for_all_its_parents() {
     let rig = campaign().await;
     rig.sql("UPDATE assets SET owner = 'bo'");
+    rig.assert_serves("s", CAMPAIGNS).await;
+}
+
+#[tokio::test]
+async fn a_cold_start_does_not_place_a_row_for_each_of_its_parents() {
+    let mut rig = campaign().await;
+    rig.catch_up().await;
+    rig.stop().await;
+    rig.sql("UPDATE assets SET owner = 'bo'");
+    rig.incarnation += 1;
+    rig.lead();
     rig.assert_serves("s", CAMPAIGNS).await;
 }
 
