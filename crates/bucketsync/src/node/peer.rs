@@ -94,6 +94,7 @@ pub enum Trial {
     ReachSource,
     KeepTime,
     BeNearSource,
+    HaveGrants,
 }
 
 impl Question {

@@ -44,6 +44,18 @@ async fn restart_with(cluster: &Cluster, node: &Node, edit: impl FnOnce(&str) ->
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_lead_goes_to_the_only_voter_that_can_log_in_to_postgres() {
+    the_lead_goes_to_the_sound_voter_after("ALTER ROLE revoked NOLOGIN").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_lead_goes_to_the_only_voter_that_lacks_no_grant() {
+    the_lead_goes_to_the_sound_voter_after(
+        "ALTER ROLE revoked NOSUPERUSER REPLICATION; REVOKE SELECT ON pg_replication_slots FROM PUBLIC",
+    )
+    .await;
+}
+
+async fn the_lead_goes_to_the_sound_voter_after(revocation: &str) {
     let (cluster, postgres) = start(3).await;
     postgres.sql("CREATE ROLE revoked LOGIN SUPERUSER").unwrap();
     for node in &cluster.nodes()[1..] {
@@ -55,7 +67,7 @@ async fn the_lead_goes_to_the_only_voter_that_can_log_in_to_postgres() {
         sound.start().unwrap();
         sound.wait_ready().await.unwrap();
     }
-    postgres.sql("ALTER ROLE revoked NOLOGIN").unwrap();
+    postgres.sql(revocation).unwrap();
     postgres.sql("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'revoked'").unwrap();
     wait_for("the sound voter to lead", async || sound.is_leader().await.then_some(())).await.unwrap();
     postgres.sql("UPDATE jobs SET title = 'later'").unwrap();

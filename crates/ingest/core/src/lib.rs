@@ -77,8 +77,8 @@ pub use handle::{Handle, run, run_here};
 pub use index::known_puts::KnownPuts;
 pub use inspect::{
     ClientSchema, DefinitionChange, DefinitionPreview, DenialRequest, Exposure, Fixture, FixtureRow,
-    FixtureTable, FleetPreview, Gains, NearMiss, PassedOver, Preview, PreviewRequest, RowInBucket, RowReport,
-    SAMPLED_TABLETS, SecurityReport, SourceRow, TableGain, Unplaced, compare_with_row_security,
+    FixtureTable, FleetPreview, Gains, Inspector, NearMiss, PassedOver, Preview, PreviewRequest, RowInBucket,
+    RowReport, SAMPLED_TABLETS, SecurityReport, SourceRow, TableGain, Unplaced, compare_with_row_security,
 };
 
 pub use recorder::OWNER_FIELD;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bucketsync_cluster::{Role, Zone};
-use bucketsync_ingest::{Phase, Status, is_torn_down};
+use bucketsync_ingest::{Inspector, Phase, Status, is_torn_down};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
@@ -32,6 +32,8 @@ const NEAR: Duration = Duration::from_millis(5);
 const PINGS: u32 = 5;
 /// A leader that has voters in other regions looks this often whether it is near the source.
 const DISTANCE_INTERVAL: Duration = Duration::from_secs(30);
+/// A leader that is in trouble looks this often whether its login lacks a grant.
+const GRANTS_INTERVAL: Duration = Duration::from_secs(10);
 /// A node waits this long before it hands over again for the same fault, and twice as long each time. Voters with equal
 /// quotas of processor time would otherwise pass the lead round for as long as they are overloaded.
 const FIRST_REST: Duration = Duration::from_secs(10);
@@ -43,12 +45,21 @@ pub struct Outcome {
     /// The address of the node's source.
     source: String,
     is_ready_to_lead: bool,
+    /// What a check of the source found. Some may be no matter of grants, and so be shared by all.
+    #[serde(default)]
+    errors: Option<usize>,
 }
 
 impl Trial {
     pub async fn take(self, node: &Node) -> Outcome {
         let source = sources::open(&node.config, None);
+        let mut errors = None;
         let passed = match self {
+            Self::HaveGrants => {
+                let inspector = Inspector::new(source.clone(), node.machine.index.clone(), 0);
+                errors = timeout(CONNECT_LIMIT, inspector.source_errors()).await.ok().and_then(Result::ok);
+                errors.is_none_or(|count| count == 0)
+            }
             Self::ReachSource => {
                 timeout(CONNECT_LIMIT, sources::is_reachable(&node.config)).await == Ok(true)
             }
@@ -71,7 +82,7 @@ impl Trial {
         let status = node.cluster.status();
         let is_ready_to_lead =
             status.role == Role::Follower && status.in_sync && !node.draining.is_cancelled();
-        Outcome { passed, source: source.address(), is_ready_to_lead }
+        Outcome { passed, source: source.address(), is_ready_to_lead, errors }
     }
 
     /// The trial that could explain what is wrong with ingest, given its status at the last check.
@@ -93,12 +104,20 @@ impl Trial {
     fn failure(self) -> &'static str {
         match self {
             Self::ReachSource => "this node cannot connect to the source and another voter can",
+            Self::HaveGrants => "this node's login lacks a grant that another voter's has",
             Self::BeNearSource => "this node is far from the source and another voter is near it",
             Self::KeepTime => {
                 "commits are late, and this node is short of processor time while another voter is not"
             }
         }
     }
+}
+
+fn may_lack_a_grant(status: &Status) -> bool {
+    status.phase == Phase::Connecting
+        || status.stopped_because.is_some()
+        || status.held_because.is_some()
+        || status.deploy.as_ref().is_some_and(|it| it.error.is_some())
 }
 
 fn keeps_time() -> bool {
@@ -127,7 +146,11 @@ async fn better_voters(node: &Arc<Node>, trial: Trial) -> Vec<String> {
         return Vec::new();
     }
     let outcomes = node.ask_each::<Outcome>(&others, Question::Trial(trial), TRIAL_LIMIT).await;
-    let is_better = |it: &Outcome| it.passed && it.is_ready_to_lead && it.source == own.source;
+    let does_better = |it: &Outcome| match trial {
+        Trial::HaveGrants => it.errors.is_some() && it.errors < own.errors,
+        _ => it.passed,
+    };
+    let is_better = |it: &Outcome| does_better(it) && it.is_ready_to_lead && it.source == own.source;
     others
         .into_iter()
         .zip(outcomes)
@@ -160,16 +183,27 @@ impl Rest {
 }
 
 pub async fn hand_over_while_unfit(node: &Arc<Node>) -> Infallible {
-    let (mut earlier, mut failures, mut rests) = (Status::default(), (None, 0), <[Rest; 3]>::default());
+    let (mut earlier, mut failures, mut rests) = (Status::default(), (None, 0), <[Rest; 4]>::default());
     // The term in which no voter was last found to be nearer the source, and when.
     let mut settled = None::<(u64, Instant)>;
+    let mut grants_checked = Instant::now();
     loop {
         sleep(CHECK_INTERVAL).await;
         let leader = node.cluster.leadership().borrow().clone();
         let (failed, rounds) = std::mem::take(&mut failures);
-        let Some((leader, ingest)) = leader.zip(node.ingest.local()) else { continue };
+        let Some((leader, ingest)) = leader.zip(node.ingest.local()) else {
+            grants_checked = Instant::now();
+            continue;
+        };
         let status = ingest.status();
-        let trial = Trial::suggested_by(&status, &earlier).filter(|&trial| rests[trial as usize].is_over());
+        let are_grants_due = failed.is_none() && grants_checked.elapsed() >= GRANTS_INTERVAL;
+        if are_grants_due || !may_lack_a_grant(&status) {
+            grants_checked = Instant::now();
+        }
+        let checks_grants = may_lack_a_grant(&status) && are_grants_due || failed == Some(Trial::HaveGrants);
+        let trial =
+            if checks_grants { Some(Trial::HaveGrants) } else { Trial::suggested_by(&status, &earlier) };
+        let trial = trial.filter(|&trial| rests[trial as usize].is_over());
         earlier = status;
         let Some(trial) = trial.filter(|_| node.cluster.status().voters.len() > 1) else { continue };
         let is_settled =

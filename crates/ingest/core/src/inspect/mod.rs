@@ -67,6 +67,19 @@ impl Inspector {
         Ok(outcome.map_err(|error| Refusal::Unavailable(error.to_string()))??)
     }
 
+    /// How many errors a check of the source finds with this node's login, for the active and the pending config.
+    pub async fn source_errors(&self) -> Result<usize, Refusal> {
+        let configs = self.read(State::load_without_tables).await?.unwrap_or_default().configs;
+        let catalogs = configs.active.iter().chain(&configs.pending);
+        let plans = Vec::from_iter(catalogs.filter_map(|it| Plan::compile_stored(it).ok()));
+        let mut errors = 0;
+        for plan in &plans {
+            let (found, _) = self.source.check(&wanted_by(plan.definitions()), Some(plan)).await?;
+            errors += found.iter().filter(|it| it.severity == Severity::Error).count();
+        }
+        Ok(errors)
+    }
+
     pub async fn config_history(&self) -> Result<ConfigHistory, Refusal> {
         let load = |index: &RowIndex| {
             let State { configs, identity, .. } = State::load(index, None)?.unwrap_or_default();
