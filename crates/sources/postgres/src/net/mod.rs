@@ -23,6 +23,10 @@ const OLDEST_VERSION: u32 = 14_00_02;
 /// Postgres ends a session that holds a lock, a snapshot or a WAL sender when its node has been lost or frozen for this long.
 pub(crate) const ABANDONED_AFTER: Duration = Duration::from_secs(25);
 
+/// It is new in Postgres 14.
+const IDLE_TIMEOUT: &str = "idle_session_timeout";
+const UNKNOWN_SETTING: &str = "42704";
+
 /// Sent at startup, where they override the defaults of the role and the database.
 const SESSION_OPTIONS: &str = concat!(
     // A name in our SQL never resolves to a function, operator or table that another role has created. Anything
@@ -62,8 +66,11 @@ impl Purpose {
         // may be left unread for any time, and has a timeout of its own.
         let unread = if self == Self::Replication { 0 } else { limit };
         let lock = if let Self::Calls(wait) = self { wait.as_millis().max(1) } else { 0 };
+        // It covers the time until the first query.
+        let idle =
+            if self == Self::Replication { format!("-c {IDLE_TIMEOUT}={limit}") } else { String::new() };
         format!(
-            "{commit} -c idle_in_transaction_session_timeout={limit} -c tcp_user_timeout={unread} -c lock_timeout={lock}"
+            "{commit} {idle} -c idle_in_transaction_session_timeout={limit} -c tcp_user_timeout={unread} -c lock_timeout={lock}"
         )
     }
 
@@ -100,6 +107,13 @@ pub(crate) struct ServerInfo {
     pub is_standby: bool,
     /// Its host's place in the list.
     pub place: usize,
+}
+
+fn explain_refused_login(error: Error) -> Error {
+    if error.has_code(UNKNOWN_SETTING) && error.to_string().contains(IDLE_TIMEOUT) {
+        return Error::Config("Postgres is too old; use 14.2 or later".into());
+    }
+    error
 }
 
 /// Judges the result of [`SESSION_CHECK`].

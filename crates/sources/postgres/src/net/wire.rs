@@ -104,7 +104,7 @@ impl Connection {
         let parameters = parameters.into_iter().chain(replication);
         connection.send(|out| frontend::startup_message(parameters, out)).await?;
         login::authenticate(&mut connection, options).await?;
-        connection.rows().await?;
+        connection.rows().await.map_err(super::explain_refused_login)?;
         connection.server = super::check_session(&connection.query(&purpose.first_query()).await?)?;
         Ok(connection)
     }

@@ -2,6 +2,8 @@
 
 use bucketsync_postgres::*;
 use bucketsync_testkit::{Proxy, wait_for};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::support::*;
 
@@ -101,4 +103,28 @@ async fn a_live_node_keeps_its_claim_while_it_waits_for_something_else() {
     live.blockers().await.expect("the claim's connection is still open");
     drop(live);
     until_sessions(&db, "application_name ^@ 'bucketsync cluster'", false).await;
+}
+
+#[tokio::test]
+async fn a_node_that_freezes_before_its_first_query_gives_up_its_wal_sender() {
+    let (db, relay) = (Db::start("").await, TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let options = ConnectOptions { port: relay.local_addr().unwrap().port(), ..db.options.clone() };
+    tokio::spawn(async move { while Replication::connect(&options, 1).await.is_err() {} });
+    let (mut asked, mut answered) = ([0; 4096], [0; 4096]);
+    let _frozen = 'login: loop {
+        let mut node = relay.accept().await.unwrap().0;
+        let mut server = TcpStream::connect(db.postgres.address()).await.unwrap();
+        loop {
+            tokio::select! {
+                length = node.read(&mut asked) => match length {
+                    Ok(1..) if asked[0] == b'Q' => break 'login server,
+                    Ok(length @ 1..) => _ = server.write_all(&asked[..length]).await,
+                    _ => break,
+                },
+                Ok(length @ 1..) = server.read(&mut answered) => drop(node.write_all(&answered[..length]).await),
+            }
+        }
+    };
+    until_sessions(&db, "application_name = 'bucketsync term 0' AND query = ''", true).await;
+    until_sessions(&db, "application_name = 'bucketsync term 0'", false).await;
 }
