@@ -12,3 +12,6 @@
 since it started still cannot tell. That stays a known issue.
 
 **Test.** `a_token_cannot_outwait_a_revocation_once_its_issuer_has_been_seen_to_be_ahead`.
+
+**Why the rest has no fix.** An issuer that is 60 s ahead signs, 10 s before an order, the very bytes that one with a right clock signs 50 s after it. A node that has seen no other token must treat both alike, and the second has to be
+let in. Such an issuer does not go unseen for long, since each of its tokens is refused when it is new.

@@ -310,3 +310,22 @@ async fn a_replica_that_is_stopped_while_a_voter_is_paused_is_not_missed() {
     let is_healthy = async || (follower.status().await.ok()?["problems"] == json!([])).then_some(());
     wait_for("no problem", is_healthy).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_paused_replica_is_a_problem_until_it_answers_again() {
+    let postgres = postgres();
+    let cluster = builder(&postgres, 1).replicas(1).start().await.unwrap();
+    let (voter, replica) = (cluster.node(0), cluster.node(1));
+    let name = replica.status().await.unwrap()["cluster"]["name"].as_str().unwrap().to_owned();
+    let is_missed = async || {
+        voter.status().await.unwrap()["problems"].to_string().contains(&format!("{name}: does not answer"))
+    };
+    Device::new(&cluster).sync(replica, &postgres).await;
+    listed(voter, &[], |all| !all.is_empty()).await;
+    replica.pause().unwrap();
+    // Long enough for the voter to cease to count it as a member.
+    tokio::time::sleep(Duration::from_secs(15)).await;
+    assert!(is_missed().await);
+    replica.resume().unwrap();
+    wait_for("its answer", async || (!is_missed().await).then_some(())).await.unwrap();
+}

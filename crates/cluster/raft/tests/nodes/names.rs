@@ -98,6 +98,14 @@ async fn known_issue_emptied_voter_whose_name_outlasts_the_wait() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_emptied_voter_that_has_become_a_replica_votes_once_its_name_follows() {
+    let mut nodes = with_an_emptied_voter_whose_name_is_late(Duration::from_secs(1)).await;
+    nodes.becomes(2, Role::Replica).await;
+    publish(&mut nodes, "c:1", 2);
+    each_voter_has_its_name(&mut nodes).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn voters_that_swap_addresses_do_not_swap_names() {
     for advertise in [false, true] {
         let mut nodes = named(advertise).await;
