@@ -527,6 +527,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [Wide joins stalled a cold start, misled `verify` and swelled `explain`](bug-three-more-limits-of-joins.md)
 - [A leader whose login lacked a grant kept the lead](bug-a-leader-without-a-grant.md)
 - [A node that froze just after its login kept a WAL sender for good](bug-frozen-before-the-first-query.md)
+- [One table's description stopped all sync](bug-one-description-stopped-everyone.md)
 - [A voter with a full disk kept the others from starting](bug-a-full-voter-blocked-a-cold-start.md)
 - [A returning read replica filled its own disk](bug-a-returning-replica-filled-its-disk.md)
 - [Three fixes failed when the full suite first ran on them](bug-three-fixes-met-the-full-suite.md)

@@ -98,6 +98,7 @@ fn excluded(relation: &Unpublished, publication: &str) -> Excluded {
             Exclusion::MISFILTERED.into(),
             format!("upgrade Postgres to its latest minor release, or run VACUUM FULL {name}"),
         ),
+        Exclusion::Oversized => (Exclusion::OVERSIZED.0.into(), Exclusion::OVERSIZED.1.into()),
         Exclusion::PartOf(whole) => {
             (format!("is published only as a part of {whole}"), format!("query {whole}"))
         }

@@ -132,9 +132,14 @@ pub enum Exclusion {
     PartOf(TableName),
     /// This release of Postgres would drop some of its deletes, in applying its row filter.
     Misfiltered,
+    /// Its description would not fit an entry of the log.
+    Oversized,
 }
 
 impl Exclusion {
+    /// The problem, which follows the table's name, and its fix.
+    pub const OVERSIZED: (&str, &str) =
+        ("has enum columns whose labels come to over 60 MiB in all", "change some of them to text");
     /// Follows the table's name.
     pub const MISFILTERED: &str = "has a row filter on a column that was added with a default, under which this version of Postgres drops deletes";
 }

@@ -132,7 +132,11 @@ async fn verify_accepts_the_copies_of_a_share_that_other_limits_left_open() {
     rig.stop().await;
     // A link begins with twice the number of its readers. With 101 it is past a limit.
     let mut all = rig.disks.index.range(Key::RECORDS.start().drafts()..=*Key::ALL.end()).map(Result::unwrap);
-    let (key, link) = all.find(|(_, it)| it.starts_with(&[2]) && it.ends_with(b"roofers\"]")).unwrap();
+    let (key, link) = all
+        .find(|(_, it)| {
+            it.starts_with(&[2]) && it.ends_with(&[1]) && it.windows(7).any(|it| it == b"roofers")
+        })
+        .unwrap();
     drop(all);
     let (mut changes, mut entries) = (Changes::default(), rig.disks.entries.lock().clone());
     changes.put(key, &[&[202, 1], &link[1..]].concat());
@@ -261,4 +265,26 @@ async fn a_parent_with_many_members_is_updated_without_parsing_each_pair() {
     rig.sql(&"UPDATE channels SET members = members[2:] || members[1];".repeat(2000));
     rig.catch_up().await;
     assert_eq!(rig.verify(false).await.rows_differing, 0);
+}
+
+#[tokio::test]
+async fn a_table_whose_description_outgrows_an_entry_holds_only_its_own_readers() {
+    let labels = Vec::from_iter((0..2000).map(|n| format!("'{n:060}'"))).join(",");
+    let schema = &format!(
+        "CREATE TABLE wide (id int PRIMARY KEY); CREATE TABLE other (id int PRIMARY KEY);
+         INSERT INTO wide VALUES (1); CREATE TYPE code AS ENUM ({labels})"
+    );
+    let config = "{config: {edition: 3}, streams: {wide: {query: SELECT id FROM wide}, other: {query: SELECT id FROM other}}}";
+    let rig = Rig::start(schema, config).await;
+    let rows = |table| format!("SELECT '[]'::jsonb, jsonb_build_object('id', id) FROM {table}");
+    let alter = |change: fn(u32) -> String| {
+        rig.sql(&format!("ALTER TABLE wide {}", Vec::from_iter((0..520).map(change)).join(",")))
+    };
+    alter(|n| format!("ADD c{n} code"));
+    rig.sql("UPDATE wide SET id = 2; INSERT INTO other VALUES (1)");
+    let has_other = async || rig.disks.model.lock().published.served("other").next().map(drop);
+    rig.until("the other table's row", has_other).await;
+    rig.status_until("the reason", |it| format!("{it:?}").contains("labels come to over")).await;
+    alter(|n| format!("DROP c{n}"));
+    rig.comes_to_serve("wide", &rows("wide")).await;
 }

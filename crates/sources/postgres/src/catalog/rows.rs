@@ -15,6 +15,9 @@ use crate::{
     TableName, Unpublished, Unstreamed, Wanted,
 };
 
+/// A table's description has every label of each enum column, and must fit an entry of 64 MiB.
+const MAX_COLUMNS_BYTES: usize = 60 << 20;
+
 #[derive(Deserialize)]
 pub(super) struct PublicationRow {
     pub oid: Oid,
@@ -332,7 +335,7 @@ impl<'c> PgCatalog<'c> {
         leaving.flat_map(|it| self.leaves(it)).map(|(leaf, _)| leaf.oid).collect()
     }
 
-    pub fn publication(&self, name: &str, selection: Selection, findings: Findings) -> Publication {
+    pub fn publication(&self, name: &str, mut selection: Selection, findings: Findings) -> Publication {
         let Findings {
             types,
             empty_heaps,
@@ -352,7 +355,14 @@ impl<'c> PgCatalog<'c> {
             ..self.table(table, &types)
         };
         let tables = selection.tables.iter().map(|oid| self.relations[oid]);
-        let described = tables.clone().map(describe).collect_vec();
+        let mut described = tables.clone().map(describe).collect_vec();
+        let is_oversized =
+            |it: &mut Table| serde_json::to_vec(&it.columns).is_ok_and(|it| it.len() > MAX_COLUMNS_BYTES);
+        selection.unpublished.extend(described.extract_if(.., is_oversized).map(|it| Unpublished {
+            name: it.name,
+            ancestors: it.partition_of,
+            exclusion: Exclusion::Oversized,
+        }));
         let is_unsettled = |it: &&Table| self.is_edited(it) || has_editors && it.passing_entries.is_some();
         // Any table may become a parent's child, which shows only in the rows of its columns.
         let heirs = self.relations.values().filter(|it| !selection.parents.is_empty() && !it.is_partition);

@@ -191,12 +191,12 @@ impl Report {
         let add = format!("ALTER PUBLICATION {quoted} ADD TABLE {};", name.quoted());
         let root =
             publication.tables.iter().find(|table| table.heaps.iter().any(|heap| heap.oid == relation.oid));
-        let is_misfiltered = publication
-            .unpublished
-            .iter()
-            .any(|it| it.name == *name && it.exclusion == Exclusion::Misfiltered);
+        let is = |exclusion| {
+            publication.unpublished.iter().any(|it| it.name == *name && it.exclusion == exclusion)
+        };
         let (problem, fix) = match root {
-            _ if is_misfiltered => {
+            _ if is(Exclusion::Oversized) => (Exclusion::OVERSIZED.0.into(), Exclusion::OVERSIZED.1.into()),
+            _ if is(Exclusion::Misfiltered) => {
                 (Exclusion::MISFILTERED.into(), format!("VACUUM FULL {}; or upgrade Postgres", name.quoted()))
             }
             Some(root) => {
