@@ -528,6 +528,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A leader whose login lacked a grant kept the lead](bug-a-leader-without-a-grant.md)
 - [A node that froze just after its login kept a WAL sender for good](bug-frozen-before-the-first-query.md)
 - [One table's description stopped all sync](bug-one-description-stopped-everyone.md)
+- [The stalls at full size, and those that stay](the-stalls-that-stay.md)
 - [A voter with a full disk kept the others from starting](bug-a-full-voter-blocked-a-cold-start.md)
 - [A returning read replica filled its own disk](bug-a-returning-replica-filled-its-disk.md)
 - [Three fixes failed when the full suite first ran on them](bug-three-fixes-met-the-full-suite.md)
