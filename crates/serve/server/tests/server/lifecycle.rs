@@ -425,14 +425,21 @@ async fn an_sdk_that_gets_no_new_token_is_asked_again_and_can_still_be_emptied()
     let whole = request("POST /sync/stream", &token("ann"), r#"{"client_id":"second","binary_data":true}"#);
     let until = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
     let mut socket = node.send(whole.replacen("\r\n", "\r\nx-user-agent: powersync-js/2.3.1\r\n", 1)).await;
-    read_through(&mut socket, "checkpoint_complete").await;
+    let mut next = async |mark| {
+        tokio::time::timeout(crate::node::PATIENCE, read_through(&mut socket, mark)).await.expect(mark)
+    };
+    let mut first = next(r#""write_checkpoint":""#).await;
+    // An order in the middle of a step would end the stream, so that must be idle.
+    for mark in ["checkpoint_complete", "token_expires_in", "token_expires_in"] {
+        first += &next(mark).await;
+    }
     node.cluster.order("ann", Some("first"), Some(until));
-    let (notice, mut sent) = (r#""token_expires_in":20}"#, String::new());
     for round in 1..4 {
-        sent += &read_through(&mut socket, notice).await;
+        let sent = next(r#""token_expires_in":20}"#).await;
+        assert!(!sent.contains("ann"), "{sent}");
         node.write("ann", 3 * round..3 * round + 3, 100);
     }
-    assert!(!sent.contains(r#""data""#) && !sent.contains("checkpoint_diff"), "{sent}");
     node.cluster.order("ann", Some("second"), Some(until));
-    read_through(&mut socket, r#""removed_buckets":[""#).await;
+    let last = next(r#"{"checkpoint":"#).await + &next("checkpoint_complete").await;
+    assert!(first.contains("ann") && !last.contains("ann"), "{first}{last}");
 }
