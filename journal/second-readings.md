@@ -15,7 +15,7 @@ A model that did not write them read each diff and the code around it. It ran no
 | `a_tablet_that_waited_for_a_lost_peer_is_no_failure_of_the_replica` (41502b12) | The new order drops no assertion. But a starved replica can end the stream 2 s before the read fails, so the error never reaches the code that would log it. | Test that the error of an unfilled store becomes `NotReady`. |
 | `a_copy_that_outlasts_the_log_is_taken_only_once` (89a74c69) | Its assertions are the same, but it turns fills off. So it no longer covers how a replica takes a large copy. | Add the same case for a fill. |
 | `a_denial_whose_table_is_out_of_reach_lets_no_row_through` (138504fc) | The drop tests the hold as strictly. But a renamed column of a denial is now followed, and none of the new tests of renames has a denial. | Add that rename, and demand the same rows with no hold. Done. |
-| `compaction.test.ts`, the download that is cut (9c352aca) | `downloadPiece` also returns if the device has synced, so nothing shows that the second fold comes in mid-download. The time limit rose from 180 to 600 s, though a device that stores nothing for 60 s still fails. | Demand after both pieces that no device shows a row. |
+| `compaction.test.ts`, the download that is cut (9c352aca) | `downloadPiece` also returns if the device has synced, so nothing shows that the second fold comes in mid-download. The time limit rose from 180 to 600 s, though a device that stores nothing for 60 s still fails. | Done: no device may show a row after either piece. The longer limit stays, since the time follows the browser's speed. |
 | Peers of release 0.1 (1c5a64ca) | To refuse them is allowed, so their test could go. But no test of that refusal was found. | Add one. |
 | The previous release's program, and a really full disk | Neither test is ignored for failing, but `scripts/test` runs neither. Fixtures and simulated disks do not cover a cluster of two releases. | Build the previous release in a stage of `scripts/test`. |
 

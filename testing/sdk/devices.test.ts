@@ -165,3 +165,29 @@ test('a revocation holds when the leader dies, and on a node that was paused mea
   expect(await device.app.query('SELECT * FROM seen')).toEqual([]);
   await testbed.restart(leader);
 });
+
+test('known_issue_a_write_in_an_outage_keeps_a_revoked_devices_rows', async () => {
+  const { user, list } = await source.user(30);
+  const writer = await subscribe(await newDevice(NODE_OVER_HTTP, user), list);
+  const reader = await subscribe(await newDevice(NODE_OVER_HTTP, user), list);
+  await writer.link.goOffline();
+  await writer.addTodo(`${list}-written`, list, 'written');
+  await expect.poll(() => writer.app.queuedWrites()).toBe(0);
+  await testbed.stopSource();
+  try {
+    // The order takes effect, though the command cannot report it as kept in the source.
+    await revoke(user).catch(() => undefined);
+    await writer.link.goOnline();
+    await expectEmptied(reader);
+    await expect
+      .poll(() => listed(user))
+      .toMatchObject([{ is_told_to_delete: true }, { is_told_to_delete: true }]);
+    const isEmptied = async () => {
+      await expect.poll(() => writer.app.query('SELECT id FROM lists'), { timeout: 3000 }).toEqual([]);
+    };
+    await expect(isEmptied(), 'this is expected to fail').rejects.toThrow();
+  } finally {
+    await testbed.restartSource();
+  }
+  await expectEmptied(writer);
+});

@@ -48,6 +48,8 @@ export class Testbed {
     return (await this.postgres.query<Row>(text, values)).rows;
   }
 
+  stopSource = () => this.ask('stopSource');
+  restartSource = () => this.ask('restartSource');
   /** Runs SQL on a MySQL, which the first call starts. A cluster then syncs from that. */
   mysql = (sql: string) => this.ask<string>('mysql', { sql });
   /** The same for a command and a MongoDB. */

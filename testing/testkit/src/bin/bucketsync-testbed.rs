@@ -21,6 +21,8 @@ enum Request {
     CreateSource {
         schema: String,
     },
+    StopSource,
+    RestartSource,
     Mysql {
         sql: String,
     },
@@ -121,6 +123,8 @@ impl Testbed {
                 self.postgres.sql(&schema)?;
                 json!(self.postgres.url())
             }
+            Request::StopSource => json!(self.postgres.stop()?),
+            Request::RestartSource => json!(self.postgres.restart()?),
             Request::Mysql { sql } => {
                 let mysql = self.mysql.take().map_or_else(MySql::start, Ok)?;
                 json!(self.mysql.insert(mysql).sql(&sql)?)

@@ -109,6 +109,18 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_member_that_names_no_history_is_of_too_old_a_release() {
+        let is_too_old = |request, history: Option<u64>| {
+            let call = serde_json::json!({"to": "voter", "request": request, "history": history});
+            is_from_too_old_a_release(&serde_json::from_value(call).unwrap())
+        };
+        let read_point = serde_json::json!({"ReadPoint": {"caller": "replica"}});
+        let probe = serde_json::json!(probe());
+        assert!(is_too_old(&read_point, None));
+        assert!(!is_too_old(&read_point, Some(1)) && !is_too_old(&probe, None));
+    }
+
+    #[test]
     fn a_voter_that_is_away_counts_as_the_release_that_it_last_ran() {
         let (nodes, voters) = (EarlierNodes::default(), BTreeSet::from(["voter".to_owned()]));
         let find =
