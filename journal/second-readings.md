@@ -47,3 +47,44 @@ A model that did not write them read each diff and the code around it. It ran no
 | `known_issue_a_backup_younger_than_the_marks…` (b4848d2c) | It has the same assertion. An emptied disk and a backup of 3 s have a test that must pass. |
 | `known_issue_a_revocation_waits_for_the_end_of_a_hold` (1191146f) | One test replaces four, because the issue grew: a plain revocation now waits in any hold. It demands the revocation, and excuses nothing. |
 | `compare_at_random` in `joins.rs` (b5d6c344) | Its load is lighter: at most ten `TRUNCATE`s during the last `verify`. The old test was wrong, since each can cost one of 20 attempts, and to give up with an error is a refusal. `verify` must still pass, and every checkpoint is compared as before. No test here reaches that limit now. |
+
+## A later reading, of the changes after 1faf5209
+
+Another model read these, and also ran nothing.
+
+### Rejected: an excuse in the simulation's judge
+
+A proposed change let a cold start lack archived entries, if the record had gone back with no sign and the archive was in trouble. **The judge is right as it is.**
+
+- The cluster loses published checkpoints that its archive holds. The disks do look like a power cut's, but to wait for the archive in both cases is only a delay, which is allowed.
+  [That was turned down for availability](bug-five-seeds-in-seventeen-thousand.md), so this is an open bug, with a test that is expected to fail.
+- The excuse was wider than its case. Any trouble counted: an archive that is full but readable, a little slow, or cut off from another node. Nor did it ask whether the disks had gone back.
+
+### Looser
+
+| Test | Why | Mend |
+| --- | --- | --- |
+| The checker's `ends_grant` (85a5217e) | A timed grant's end may come at an old checkpoint. But the judge asks only whether one has ended since the tablet's last tick, and not whether this checkpoint removes it. So such a tablet may get stale checkpoints and write checkpoints with no hold, keep the grant, and do so again and again. Rows stay exact, and runs with no shapes are as before. | Demand that the checkpoint lacks a timed bucket which the last one had, and plant a stale one that does not. |
+| The checker's count of buckets (85a5217e) | It is still exact, but the server's own names choose between two counts, in any run. | Allow the higher one only with shapes. |
+| `a_dump_on_postgres_18_at_the_same_address…` (41bc68ef) | It now uses up 100 transaction ids, like the new case. So the ids alone refuse the dump, and it would pass with no check of OIDs. | Use them up only in the new case. |
+| `forget_a_moment_beside_a_laggard` (176ed2e0) | No assertion has gone, but it no longer waits for the resident tablets to have the last commits. A loss then need not show as a reset. | Wait for those of the nodes that are up. |
+| `an_sdk_that_gets_no_new_token…` (0f7b1848) | A whole checkpoint empties a device as well as a diff does, and it must now complete. But the pause now forbids only lines that name the user, where it forbade any diff. | Forbid `checkpoint` there too. |
+
+### As strict
+
+| Test | Why |
+| --- | --- |
+| `random_migrations` (fa0f4893, 1ff14be8) | Together they are stricter: a name whose owner was seen has one right answer. The second takes that back where a successor may have gone unseen. That needs only a hold, but gets the whole old excuse, with stale rows that are not held. The count of followed renames still has no floor. |
+| The simulated record (fba688ff) | The judge is unchanged, and a real record does show that it was written in another run. A rollback within one run still leaves no sign. But the marked one also counts as a further restart of the source, which a real one would not. |
+| `a_cold_start_under_slow_clocks…` (176ed2e0, fba688ff) | Only a running node's clock can be shifted, and the source is down until it has been. The token is dated by that clock. The assertion is the same. |
+| `against_powersync` (1dd7cad2) | Stricter. A refusal of JSON is excused only in an ordering, and a warning's words excuse nothing. |
+| `explain_names_the_missing_parent…` (1bb70a95) | The key is now sealed on purpose. The test demands the user's three values in its place. |
+| `a_mask_of_a_name_that_was_never_seen…` (65223aee) | The old expectation stays under the word `unknown`. `hidden` must now withhold every column that it may mean, as `***` does, and `status` must say so. |
+| Tablets that return in a hold, in `time.rs` | Stricter. They compare all rows with the source's. The known issue's case must now pass, and a narrower one is expected to fail. |
+| `random_holds`, `a_write_in_a_hold_is_released…`, and the simulation's restores and images | Each adds steps, a floor, a bound or an assertion. |
+| `a_share_that_is_unmounted_for_a_while_gets_no_gap` | It waits for a reported problem, where it waited for writes under the mount point. The archive must still be sound. |
+| `assert_restore_waits_for_a_deploy` | The two old starts come first, and empty disks are added. |
+| The known issues of a renamed root and of a verification's ids | Both must now pass. The first no longer accepts a hold. The second infers the new attempt from a count of rows, and reads no file. |
+| The oracle's limits (e8a3680e) | They are raised so that larger cases are compared. To pass one still fails the test. |
+| `a_row_that_closely_follows_unlogged_ddl…` on MySQL | The same case and assertion must now pass. |
+| `known_issue_a_replica_confirms_a_write…` on MySQL | It has the same assertion, for a replica that is connected and lags. The one that is cut off has a test that demands a refusal. |
