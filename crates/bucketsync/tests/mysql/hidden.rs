@@ -110,8 +110,7 @@ async fn a_wildcard_passes_over_a_view_on_mysql() {
 
 #[tokio::test]
 #[ignore = "needs MySQL"]
-#[should_panic(expected = "known issue")]
-async fn known_issue_a_row_that_closely_follows_unlogged_ddl_is_misread_on_mysql() {
+async fn a_row_that_closely_follows_unlogged_ddl_is_not_misread_on_mysql() {
     let mysql = MySql::start().unwrap();
     mysql.sql("CREATE TABLE jobs (id int PRIMARY KEY, a int, b int)").unwrap();
     let rules = rules("SELECT id, a FROM jobs");
@@ -122,6 +121,6 @@ async fn known_issue_a_row_that_closely_follows_unlogged_ddl_is_misread_on_mysql
         let unlogged =
             format!("SET sql_log_bin = 0; ALTER TABLE jobs MODIFY {first} int AFTER id; SET sql_log_bin = 1");
         mysql.sql(&format!("{unlogged}; INSERT INTO jobs (id, a, b) VALUES ({id}, 1, 2)")).unwrap();
-        assert_eq!(row(&mut device, &cluster, &id.to_string()).await, "a=1", "known issue");
+        assert_eq!(row(&mut device, &cluster, &id.to_string()).await, "a=1");
     }
 }

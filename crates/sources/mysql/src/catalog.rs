@@ -258,7 +258,7 @@ pub fn condition(wanted: &Wanted, schema: &str) -> String {
 }
 
 /// Runs a query whose rows start with a table's name, and groups them by it.
-async fn by_table(client: &mut Client, sql: &str) -> Result<BTreeMap<TableName, Vec<Row>>> {
+pub async fn by_table(client: &mut Client, sql: &str) -> Result<BTreeMap<TableName, Vec<Row>>> {
     let mut groups = BTreeMap::<_, Vec<_>>::new();
     for row in client.query(sql).await? {
         groups

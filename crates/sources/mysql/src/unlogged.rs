@@ -1,23 +1,46 @@
-//! Finds the tables that were made again, and then filled, with the binlog turned off. Loading a dump does that.
+//! Finds the tables that were altered, or made again and filled, with the binlog turned off. Loading a dump does that.
 //!
 //! The catalog has the second at which each table was made, and that of its last write. The first is always compared with
 //! the binlog. The second also moves for a write that was undone, so it counts only while a load may be under way, and
 //! only for a new table to which the binlog shows no write.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bucketsync_source_api::{TableName, Wanted};
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
 use crate::binlog::Offset;
-use crate::catalog::{condition, table_id};
+use crate::catalog::{Definition, by_table, condition, table_id};
 use crate::server::Server;
+use crate::wire::Client;
 
 /// A load is over when it has changed no synced table for this long.
 const PAUSE_SECONDS: u64 = 300;
 /// The longest that the load of one table may take.
 const LOAD_SECONDS: u64 = 86_400;
+
+/// Those whose tables now have as many columns, under other names or in another order. It waits for no lock.
+pub async fn with_other_columns(
+    client: &mut Client,
+    mut tables: Vec<Arc<Definition>>,
+) -> Result<Vec<Arc<Definition>>> {
+    if tables.is_empty() {
+        return Ok(tables);
+    }
+    let wanted = Wanted { names: tables.iter().map(|it| it.name.clone()).collect(), ..Wanted::default() };
+    let sql = format!(
+        "SELECT TABLE_SCHEMA, TABLE_NAME, COLUMN_NAME FROM information_schema.COLUMNS WHERE {} ORDER BY ORDINAL_POSITION",
+        condition(&wanted, "TABLE_SCHEMA")
+    );
+    let columns = by_table(client, &sql).await?;
+    tables.retain(|table| {
+        let now = columns.get(&table.name).filter(|now| now.len() == table.columns.len());
+        now.is_some_and(|now| now.iter().zip(&table.columns).any(|(now, then)| now.text(2) != then.name))
+    });
+    Ok(tables)
+}
 
 /// What the catalog said from one second on. Times are in seconds since 1970.
 pub struct Times {

@@ -30,6 +30,8 @@ pub struct Output {
     /// The tables that the open transaction has had copied again.
     recopied: BTreeSet<TableName>,
     declared: HashMap<u32, Arc<Definition>>,
+    /// The definitions by which the rows among the events were read.
+    read_by: Vec<Arc<Definition>>,
 }
 
 fn commit_id(position: Position, start: &Start) -> CommitId {
@@ -59,6 +61,7 @@ impl Output {
             unfinished,
             recopied: BTreeSet::new(),
             declared: HashMap::new(),
+            read_by: Vec::new(),
         }
     }
 
@@ -110,6 +113,31 @@ impl Output {
             self.push(Event::Declare { table: id, name: table.name.clone(), revision: table.revision() });
         }
         id
+    }
+
+    pub fn note_read_by(&mut self, table: &Arc<Definition>) {
+        if !self.read_by.iter().rev().any(|known| Arc::ptr_eq(known, table)) {
+            self.read_by.push(table.clone());
+        }
+    }
+
+    pub fn take_read_by(&mut self) -> Vec<Arc<Definition>> {
+        std::mem::take(&mut self.read_by)
+    }
+
+    /// Has a table copied again, in place of each of its rows that is yet to be taken.
+    pub fn retract(&mut self, definition: &Definition, reason: &str) {
+        let id = definition.id();
+        for event in &mut self.events {
+            if let Event::Insert { table, .. }
+            | Event::Update { table, .. }
+            | Event::Delete { table, .. }
+            | Event::Refetch { table, .. } = event
+                && *table == id
+            {
+                *event = Event::Recopy { tables: Some(vec![definition.name.clone()]), reason: reason.into() };
+            }
+        }
     }
 
     pub fn recopy<'a>(&mut self, names: impl IntoIterator<Item = &'a TableName>, reason: &str) {

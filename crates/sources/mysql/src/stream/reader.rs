@@ -19,7 +19,7 @@ use crate::catalog::Reading;
 use crate::gtid::GtidSet;
 use crate::progress::{Marker, Progress, not_streaming};
 use crate::server::Server;
-use crate::unlogged::Times;
+use crate::unlogged::{Times, with_other_columns};
 use crate::{ConnectOptions, Error, Result};
 
 /// The reader goes on this far while ingest is busy, so that markers and fetches need not wait for that.
@@ -112,6 +112,7 @@ impl Reader {
             tokio::select! {
                 biased;
                 permit = batches.reserve(), if self.output.bytes > 0 => {
+                    self.check_columns().await?;
                     permit.map_err(|_| not_streaming())?.send(Ok(self.output.take()));
                 }
                 filled = self.dump.fill(), if is_drained => filled?,
@@ -127,6 +128,17 @@ impl Reader {
         if self.output.bytes > 0 && !self.committed.includes(&self.progress.state().applied) {
             let applied = self.progress.state().applied.clone();
             self.committed = self.server.await_visible(&applied).await?;
+        }
+        Ok(())
+    }
+
+    /// Rows fit a definition by their types alone, so unlogged DDL may have put other columns in those places.
+    async fn check_columns(&mut self) -> Result<()> {
+        for table in with_other_columns(&mut self.server.client, self.output.take_read_by()).await? {
+            // The next description must be fresh.
+            self.progress.state().statements += 1;
+            self.cascades.forget();
+            self.output.retract(&table, "its columns have changed");
         }
         Ok(())
     }

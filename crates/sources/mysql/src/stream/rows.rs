@@ -89,6 +89,7 @@ impl Tuples {
     ) -> Result<()> {
         let definition = &layout.table;
         let table = output.declare(definition, layout.id);
+        output.note_read_by(definition);
         let keeps_key = || definition.key.iter().all(|&column| before[column] == after[column]);
         let old = match before.is_empty() || !after.is_empty() && keeps_key() {
             true => None,
