@@ -59,7 +59,7 @@ pub trait Connection: Database {
         Ok(None)
     }
 
-    /// Equal for two connections that have reached one run of one server. Any node may ask, so it must not write.
+    /// Equal for two connections that have reached one database, in one run of one server. Any node may ask, so it must not write.
     async fn instance(&self) -> Result<String> {
         let Identity { database, run } = self.identify(None).await?;
         Ok(run.map_or(database, |run| format!("run {run}")))

@@ -91,7 +91,7 @@ impl api::Connection for Connection {
     }
 
     async fn instance(&self) -> Result<String> {
-        Ok(format!("run {}", self.hello.run))
+        Ok(format!("{} run {}", self.control.client.options.database, self.hello.run))
     }
 
     async fn start(&self) -> Result<(Position, Cursor)> {

@@ -266,6 +266,15 @@ impl Connection for Session {
         Ok(Identity { database: names.find(|name| Some(name.as_str()) == known).unwrap_or(first), run: None })
     }
 
+    /// A copy of the disk may keep the server's id along with the record, but is another run.
+    async fn instance(&self) -> Result<String> {
+        let name = format!("{}/{}", self.uuid, self.options.database);
+        match self.record {
+            Some(_) => Ok(format!("{name} run {}", self.server().await?.started().await?)),
+            None => Ok(name),
+        }
+    }
+
     async fn standing(&self, cursor: Option<&str>, servers: &[String]) -> Result<Option<Standing>> {
         let place = cursor.and_then(Place::parse);
         topology::standing(&mut *self.server().await?, place.as_ref(), servers).await.map(Some)

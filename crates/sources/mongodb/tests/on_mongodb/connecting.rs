@@ -194,3 +194,16 @@ async fn on_mongodb_the_lease_goes_to_a_successor_or_the_owner_and_ends_the_hold
     server.database().await.unwrap().collection("_bucketsync").insert_one(dead).await.unwrap();
     assert_eq!(lock(3, 0, false).await.0, ReaderLock::Held);
 }
+
+#[tokio::test]
+#[ignore = "needs MongoDB"]
+async fn on_mongodb_two_databases_of_one_server_are_two_instances() {
+    let server = MongoDb::builder().start().await.unwrap();
+    let instance = async |database: &str| {
+        let mut connector = connector(&server.url(), PostImages::Off);
+        connector.0.database = database.into();
+        connector.connect().await.unwrap().instance().await.unwrap()
+    };
+    assert_eq!(instance("app").await, instance("app").await);
+    assert_ne!(instance("app").await, instance("staging").await);
+}

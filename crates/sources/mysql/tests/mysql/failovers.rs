@@ -129,3 +129,21 @@ async fn a_former_primarys_own_commits_wait_until_it_takes_writes_on_mysql() -> 
     assert_eq!(standing(&mysql, &follower, &servers).await?.objection, None);
     Ok(())
 }
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_copy_of_the_record_is_in_another_instance_on_mysql() -> Result<()> {
+    let instance =
+        async |mysql: &MySql| bucketsync_mysql::MySql::new(options(mysql)).connect().await?.instance().await;
+    let mut mysql = MySql::start()?;
+    mysql.add_record_table()?;
+    let original = instance(&mysql).await?;
+    // Runs are told apart by the second in which they began.
+    mysql.sql("DO SLEEP(1)")?;
+    let (mut twin, renamed) = (mysql.snapshot()?, mysql.replica()?);
+    twin.restart()?;
+    assert_ne!(instance(&twin).await?, original);
+    assert_ne!(instance(&renamed).await?, original);
+    assert_eq!(instance(&mysql).await?, original);
+    Ok(())
+}
