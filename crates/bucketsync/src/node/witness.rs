@@ -61,6 +61,8 @@ impl Witness {
         let attempt = async {
             // Ingest may have passed over the host, as a server that we have left.
             let idle = self.idle.lock().take().filter(|(source, _)| source.is_preferred());
+            // Only a new connection finds a record that has been added, so use does not prolong one that has none.
+            let kept_since = idle.as_ref().filter(|it| !it.0.control().keeps_record()).map(|it| it.1);
             let source = match idle {
                 Some((source, _)) => source,
                 None => self.source.connect(0).await?,
@@ -70,10 +72,11 @@ impl Witness {
             if self.last_call.lock().replace(now).is_none_or(|last| now - last > IDLE_LIMIT) {
                 return Ok(output);
             }
-            *idle.lock() = Some((source, now));
+            let kept_since = kept_since.unwrap_or(now);
+            *idle.lock() = Some((source, kept_since));
             tokio::spawn(async move {
                 tokio::time::sleep(IDLE_LIMIT).await;
-                idle.lock().take_if(|(_, since)| *since == now);
+                idle.lock().take_if(|(_, since)| *since == kept_since);
             });
             Ok(output)
         };

@@ -213,3 +213,18 @@ async fn a_renamed_table_keeps_its_rows_and_a_dropped_one_does_not_on_mysql() {
     mysql.sql("DROP TABLE jobs").unwrap();
     assert_eq!(device.sync(&cluster, &mysql).await, 198);
 }
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_running_cluster_takes_up_a_record_that_is_added_on_mysql() {
+    let mysql = mysql();
+    let (cluster, mut device) = following(&mysql, 1).await;
+    cluster.node(0).admin(&["devices", "revoke", "--user", "mallory"]).await.unwrap();
+    mysql.add_record_table().unwrap();
+    let is_whole =
+        |record: &String| ["\"owner\"", "id_ceiling", "revocations"].iter().all(|it| record.contains(it));
+    let record = async || mysql.sql("SELECT fields FROM _bucketsync").ok().filter(is_whole);
+    bucketsync_testkit::wait_for("the record to be written", record).await.unwrap();
+    mysql.sql("DELETE FROM jobs WHERE id = 1").unwrap();
+    assert_eq!(device.sync(&cluster, &mysql).await, 1);
+}

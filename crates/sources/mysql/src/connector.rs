@@ -106,12 +106,27 @@ impl Session {
         if !server.client.is_usable() {
             *server = Server::connect_to(&self.options, &self.uuid).await?;
         } else if checked.elapsed() > ADDRESS_LIFE {
-            if Server::connect(&self.options).await.is_ok_and(|other| other.uuid() != self.uuid) {
-                return Err(another_server());
-            }
+            self.check_address().await?;
             *checked = Instant::now();
         }
         Ok(MutexGuard::map(guard, |(server, _)| server))
+    }
+
+    /// Fails if a new session would find another server, or a record that this one lacks. A server that refuses new
+    /// connections is not left for that.
+    async fn check_address(&self) -> Result<()> {
+        let Ok(mut fresh) = Server::connect(&self.options).await else { return Ok(()) };
+        if fresh.uuid() != self.uuid {
+            return Err(another_server());
+        }
+        if self.record.is_none()
+            && let Ok(Some(table)) = RecordTable::find(&mut fresh.client, &self.options.database).await
+            && table.is_writable(&mut fresh.client).await?
+        {
+            return Err(Error::Transient("the table for bucketsync's record has been added".into()));
+        }
+        fresh.client.quit().await;
+        Ok(())
     }
 
     fn stream(&self) -> Result<Option<Arc<Progress>>> {

@@ -16,6 +16,7 @@ use crate::{ConnectOptions, Error, Result};
 
 /// The longest that a server may be silent while we wait for it.
 const SILENCE: Duration = Duration::from_secs(30);
+const COM_QUIT: u8 = 1;
 const COM_QUERY: u8 = 3;
 
 /// Results come in each column's own character set, as the binlog has them. A reader that is behind may leave the server
@@ -118,6 +119,11 @@ impl Client {
         let mut client = Self { packets, is_midway: false, columns: Vec::new() };
         client.query(SESSION).await?;
         Ok(client)
+    }
+
+    /// The server counts a connection that is merely dropped as aborted.
+    pub async fn quit(mut self) {
+        _ = self.command(COM_QUIT, &[]).await;
     }
 
     pub fn is_usable(&self) -> bool {
