@@ -40,6 +40,11 @@ pub trait ControlStore: Send + Sync + 'static {
     /// had committed before this call. It is called on a connection of its own, one call at a time and up to 200 a second.
     async fn emit_marker(&self, content: &[u8]) -> Result<()>;
 
+    /// Comes before each marker that will confirm an app's writes. It fails if those may have gone to another server.
+    async fn confirm_primary(&self) -> Result<()> {
+        Ok(())
+    }
+
     /// For a source whose markers reach only the stream that is open: soon stores this one in place of the last, if it can.
     fn keep_marker(&self, _content: Vec<u8>) {}
 

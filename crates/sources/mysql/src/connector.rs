@@ -31,6 +31,8 @@ const CATALOG_LIFE: Duration = Duration::from_secs(5);
 /// How often a session that is in use asks whether the address still leads to its server. A primary is replaced
 /// without closing its connections.
 const ADDRESS_LIFE: Duration = Duration::from_secs(3);
+/// Write checkpoints have it asked this often at most. Each connection keeps a port for a minute after it is closed.
+const ADDRESS_SPACING: Duration = Duration::from_millis(25);
 
 pub struct MySql {
     options: Arc<ConnectOptions>,
@@ -200,6 +202,15 @@ impl ControlStore for Session {
         stream.state().markers.push_back(marker);
         stream.news.notify_one();
         Ok(())
+    }
+
+    async fn confirm_primary(&self) -> Result<()> {
+        let checked = self.server.lock().await.1;
+        tokio::time::sleep_until(checked + ADDRESS_SPACING).await;
+        let began = Instant::now();
+        self.check_address().await?;
+        self.server.lock().await.1 = began;
+        topology::ensure_is_receiving(&mut *self.server().await?).await
     }
 
     fn keep_marker(&self, content: Vec<u8>) {

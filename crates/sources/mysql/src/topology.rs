@@ -13,6 +13,8 @@ use crate::{Error, Result};
 #[derive(Default)]
 pub struct Inflow {
     pub is_replicating: bool,
+    /// Whether it has a source, and is connected to none.
+    is_cut_off: bool,
     /// The transactions of its relay logs, whether or not it has applied them.
     pub received: GtidSet,
 }
@@ -20,18 +22,34 @@ pub struct Inflow {
 impl Inflow {
     pub async fn of(server: &mut Server) -> Result<Self> {
         let channels = show(server, "REPLICA STATUS", "SLAVE STATUS").await?;
-        let mut inflow = Self::default();
+        let mut inflow = Self { is_cut_off: !channels.is_empty(), ..Self::default() };
         for (column, name) in server.client.column_names().enumerate() {
             for channel in &channels {
                 if name == b"Retrieved_Gtid_Set" {
                     inflow.received.extend(&channel.parse(column)?);
                 } else if name.ends_with(b"_IO_Running") {
                     inflow.is_replicating |= channel.text(column) != "No";
+                    inflow.is_cut_off &= channel.text(column) != "Yes";
                 }
             }
         }
         Ok(inflow)
     }
+}
+
+/// A replica that is cut off cannot tell which writes it lacks.
+pub async fn ensure_is_receiving(server: &mut Server) -> Result<()> {
+    if server.setting("group_replication_group_name").is_empty()
+        && server.clock_and_role().await?.1
+        && Inflow::of(server).await?.is_cut_off
+    {
+        return Err(Error::Transient(
+            "MySQL is a replica that is not connected to its source, so write checkpoints wait. Run START REPLICA, or \
+             point the address at the primary"
+                .into(),
+        ));
+    }
+    Ok(())
 }
 
 /// Servers before 8.0.22 know only the old words, and those from 8.4 only the new.

@@ -188,16 +188,17 @@ impl SourceLink {
             Action::ReadCatalog { probe, wanted } => {
                 self.call(async move { Ok(Event::Catalog(session.read_catalog(probe, &wanted).await?)) })
             }
-            Action::SendMarker(content) => {
+            Action::SendMarker { content, confirms_writes } => {
                 let (source, history, own) =
                     (self.context.source.clone(), self.context.history, self.marker_connection.clone());
                 self.call(async move {
                     // To end the session for want of a connection would give away the one that it has.
-                    own.get_or_init(|| source.connect(history).unwrap_or_else(|_| connection))
-                        .await
-                        .control()
-                        .emit_marker(&content)
-                        .await?;
+                    let own =
+                        own.get_or_init(|| source.connect(history).unwrap_or_else(|_| connection)).await;
+                    if confirms_writes {
+                        own.control().confirm_primary().await?;
+                    }
+                    own.control().emit_marker(&content).await?;
                     Ok(Event::MarkerSent)
                 });
             }

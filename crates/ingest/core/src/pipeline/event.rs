@@ -73,7 +73,10 @@ pub enum Action {
         probe: Probe,
         wanted: Arc<Wanted>,
     },
-    SendMarker(Vec<u8>),
+    SendMarker {
+        content: Vec<u8>,
+        confirms_writes: bool,
+    },
     /// One that a restore from the archive needs.
     KeepMarker(Vec<u8>),
     WriteReservations(Box<ReservationWrite>),

@@ -161,7 +161,8 @@ impl Markers {
             Content { nonce: self.nonce, number: self.last, sent: now - self.started, committed, trail };
         let content = content.encode().into_bytes();
         let keep = std::mem::take(&mut self.has_unmarked).then(|| Action::KeepMarker(content.clone()));
-        Some(keep.into_iter().chain([Action::SendMarker(content)]))
+        let confirms_writes = self.waiting.iter().any(|(_, it)| matches!(it, Waiter::WriteCheckpoint(_)));
+        Some(keep.into_iter().chain([Action::SendMarker { content, confirms_writes }]))
     }
 
     /// The source has committed the last marker. Returns the op id that it names.

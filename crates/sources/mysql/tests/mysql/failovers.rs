@@ -107,9 +107,14 @@ async fn known_issue_a_replica_confirms_a_write_that_it_has_not_received_on_mysq
     let mut primary = MySql::start().unwrap();
     primary.sql("CREATE TABLE t (id int PRIMARY KEY)").unwrap();
     let replica = primary.replica().unwrap();
-    replica.sql("STOP REPLICA IO_THREAD; SET GLOBAL read_only = ON").unwrap();
+    // It is connected, but to a relay that is behind.
+    let relay = primary.replica().unwrap();
+    relay.sql("STOP REPLICA").unwrap();
+    let follow = format!("CHANGE REPLICATION SOURCE TO SOURCE_PORT = {}", relay.address().port());
+    replica.sql(&format!("STOP REPLICA; {follow}; START REPLICA; SET GLOBAL read_only = ON")).unwrap();
     let mut follower = Follower::start(&replica, &["t"]).await.unwrap();
     primary.sql("INSERT INTO t VALUES (1)").unwrap();
+    wait_for("it to connect", async || follower.connection.confirm_primary().await.ok()).await.unwrap();
     assert_ne!(follower.story().await.unwrap(), "", "known issue: the marker came before the write");
 }
 
@@ -146,4 +151,30 @@ async fn a_copy_of_the_record_is_in_another_instance_on_mysql() -> Result<()> {
     assert_ne!(instance(&renamed).await?, original);
     assert_eq!(instance(&mysql).await?, original);
     Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn no_write_is_confirmed_by_a_server_that_the_address_has_left_on_mysql() -> Result<()> {
+    let mut old = MySql::start()?;
+    let (new, address) = (old.replica()?, Proxy::start(old.address()).await?);
+    new.promote()?;
+    let options = bucketsync_mysql::ConnectOptions { port: address.address().port(), ..options(&old) };
+    let connection = bucketsync_mysql::MySql::new(options).connect().await?;
+    connection.confirm_primary().await?;
+    address.retarget(new.address());
+    assert!(connection.confirm_primary().await.is_err());
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn no_write_is_confirmed_by_a_replica_that_is_cut_off_on_mysql() -> Result<()> {
+    let mut primary = MySql::start()?;
+    let replica = primary.replica()?;
+    replica.sql("STOP REPLICA IO_THREAD; SET GLOBAL read_only = ON")?;
+    let connection = bucketsync_mysql::MySql::new(options(&replica)).connect().await?;
+    assert!(connection.confirm_primary().await.is_err_and(|it| it.to_string().contains("START REPLICA")));
+    replica.sql("START REPLICA")?;
+    wait_for("it to connect", async || connection.confirm_primary().await.ok()).await
 }
