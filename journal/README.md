@@ -457,6 +457,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [Staging joined production on MySQL and MongoDB](bug-staging-joined-production-on-mysql-and-mongodb.md)
 - [MySQL's record stayed empty if it was added later](bug-an-added-record-stayed-empty.md)
 - [A writable old MySQL primary confirmed writes that it lacked](bug-an-old-mysql-primary-confirmed-writes.md)
+- [A restore of MySQL and the disks undid a deploy](bug-a-restore-of-mysql-and-the-disks-undid-a-deploy.md)
 - [MySQL and MongoDB: what stays open](mysql-and-mongodb-what-stays-open.md)
 - [A copy of a MySQL table blocked the app](bug-a-mysql-copy-blocked-the-app.md)
 - [MySQL and MongoDB were reached without verified TLS](bug-mysql-and-mongodb-trusted-any-server.md)

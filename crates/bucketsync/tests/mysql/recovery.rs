@@ -228,3 +228,20 @@ async fn a_running_cluster_takes_up_a_record_that_is_added_on_mysql() {
     mysql.sql("DELETE FROM jobs WHERE id = 1").unwrap();
     assert_eq!(device.sync(&cluster, &mysql).await, 1);
 }
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_cold_start_beside_a_restored_server_waits_for_a_deploy_on_mysql() {
+    let mut mysql = mysql();
+    let (cluster, mut device) = following(&mysql, 1).await;
+    let mut restored = mysql.snapshot().unwrap();
+    mysql.sql("DELETE FROM jobs WHERE id = 1").unwrap();
+    device.sync(&cluster, &mysql).await;
+    cluster.node(0).stop().await.unwrap();
+    restored.take_address_of(mysql).unwrap();
+    cluster.node(0).start().unwrap();
+    await_problem(&cluster, "seems to have been restored").await;
+    device.assert_keeps_its_rows(&cluster).await;
+    cluster.node(0).deploy(crate::support::RULES).await.unwrap();
+    device.sync(&cluster, &restored).await;
+}

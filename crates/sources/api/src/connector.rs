@@ -87,6 +87,8 @@ pub struct Standing {
     pub server: String,
     /// Why it is not to be read until an operator adopts it.
     pub objection: Option<String>,
+    /// Whether it has lost commits that were read, as a backup of the source has.
+    pub seems_restored: bool,
 }
 
 pub struct Resume {

@@ -97,7 +97,8 @@ pub async fn standing(server: &mut Server, place: Option<&Place>, servers: &[Str
     }
     let objection = (!has_our_past && !is_last && servers.contains(&uuid))
         .then(|| "it is a former primary, which lacks what its successor has committed".into());
-    Ok(Standing { server: uuid, objection })
+    let seems_restored = place.is_some() && is_related && !has_our_past && objection.is_none();
+    Ok(Standing { server: uuid, objection, seems_restored })
 }
 
 /// Whether a primary that has restarted is not yet back in service. Its recovery has committed all that its binlog had,

@@ -121,6 +121,7 @@ async fn take_up(driver: &mut Driver, connected: &Connected) -> stop::Result {
     let cursor = driver.pipeline.resume_point().1.map(ToString::to_string);
     let servers = driver.pipeline.state().identity.servers.clone();
     let standing = driver.serve_during(connection.standing(cursor.as_deref(), &servers)).await??;
+    let seems_restored = standing.as_ref().is_some_and(|it| it.seems_restored);
     let (server, objection) = standing.map(|it| (it.server, it.objection)).unzip();
     let read = async {
         tokio::try_join!(
@@ -140,7 +141,7 @@ async fn take_up(driver: &mut Driver, connected: &Connected) -> stop::Result {
         keeps_record,
         address: connection.address(),
         settings: None,
-        seems_restored: false,
+        seems_restored,
         has_our_slot: true,
         acknowledged: None,
         reservations: match keeps_record {
