@@ -545,3 +545,4 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [Renames followed the wrong thing, or were forgotten](bug-renames-followed-the-wrong-thing.md)
 - [The judges' last excuses](the-judges-last-excuses.md)
 - [What became of the known bugs of 0.4.0](known-bugs-of-0-4-0.md)
+- [A test truncated faster than it verified](bug-a-test-truncated-faster-than-it-verified.md)

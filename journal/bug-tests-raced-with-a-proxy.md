@@ -15,3 +15,5 @@ That mend was too narrow, and CI failed again: the web SDK over a WebSocket had 
 The first guess was that the server reset the bucket at each reconnect. A trace of `ps_buckets` showed a position that only rose, by a line or two of each 700 kB. In 25 runs on a busy machine, that client took 15 to 26 s and 7 to 12 MB, where Node's took 4 to 10 s and 3 to 4.6 MB.
 
 A longer limit or a slower link would only move the race. The link now stalls at the limit, and the test cuts it once the device has stored something. Every connection must therefore advance the device, which was not demanded before. The test of progress through cuts had the same race, and shares the mend.
+
+With Chromium on one core beside three busy loops, the old test failed as it had in CI. The first mend failed there too, since it gave the whole last piece 60 s. The limit now starts again whenever the device stores more.

@@ -89,8 +89,8 @@ test.for([
   await writeFile(join(file, 'app.db'), new Uint8Array(await reply.arrayBuffer()));
 
   const found = await contents(packed);
-  // Four buckets, and the bookmark.
-  expect([found[0], found[1].length, found.at(-1)]).toEqual([[{ integrity_check: 'ok' }], 5, []]);
+  // Three buckets for each list, since its todos' are sealed, and the bookmark.
+  expect([found[0], found[1].length, found.at(-1)]).toEqual([[{ integrity_check: 'ok' }], 7, []]);
   expect(found[2].length).toBeGreaterThan(13_000);
   expect(found).toEqual(await contents(file));
 });
