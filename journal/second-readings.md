@@ -88,3 +88,5 @@ A proposed change let a cold start lack archived entries, if the record had gone
 | The oracle's limits (e8a3680e) | They are raised so that larger cases are compared. To pass one still fails the test. |
 | `a_row_that_closely_follows_unlogged_ddl…` on MySQL | The same case and assertion must now pass. |
 | `known_issue_a_replica_confirms_a_write…` on MySQL | It has the same assertion, for a replica that is connected and lags. The one that is cut off has a test that demands a refusal. |
+| `snapshot-forms.test.ts` (42d98912) | The count is still exact. It rose from five to seven, because [sealing](bug-a-plain-twin-named-a-masked-value.md) costs each list one more bucket. |
+| Ingest's digests (f4db2b8c) | They only show a change of behaviour, and the seeds are the same. Reading cannot confirm that the new step is their only cause. |
