@@ -546,3 +546,4 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [The judges' last excuses](the-judges-last-excuses.md)
 - [What became of the known bugs of 0.4.0](known-bugs-of-0-4-0.md)
 - [A test truncated faster than it verified](bug-a-test-truncated-faster-than-it-verified.md)
+- [Two slips in following collations](bug-two-slips-in-following-collations.md)

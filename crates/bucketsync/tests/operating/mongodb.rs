@@ -75,7 +75,7 @@ async fn sync(device: &mut Device, cluster: &Cluster, expected: &BTreeMap<String
     connection.expect("no checkpoint came")
 }
 
-fn offline(cluster: &Cluster, args: &[&str]) -> Output {
+pub fn offline(cluster: &Cluster, args: &[&str]) -> Output {
     Command::new(BINARY).args(args).arg("--config").arg(cluster.config_path()).output().unwrap()
 }
 
@@ -447,4 +447,24 @@ async fn on_mongodb_a_collection_that_gains_a_collation_follows_it_and_is_stream
     let status = cluster.node(0).status().await.unwrap();
     let copied = status["source"]["counters"]["rows_copied"].as_u64().unwrap_or_else(|| panic!("{status}"));
     assert!(copied < 10 * 400, "twenty writes had {copied} rows copied");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs MongoDB"]
+async fn on_mongodb_a_collection_follows_a_new_strength_of_its_language() {
+    let (server, app) = filled().await;
+    let jobs = app.collection::<Document>("jobs");
+    let replace = async |strength: i32| {
+        jobs.drop().await.unwrap();
+        app.run_command(doc! {"create": "jobs", "collation": {"locale": "es", "strength": strength}})
+            .await
+            .unwrap();
+        jobs.insert_many((1..=400).map(job)).await.unwrap();
+    };
+    replace(3).await;
+    let cluster = start(&server, "SELECT _id AS id, title FROM jobs WHERE crew != 'SOUTH'").await;
+    let mut device = Device::new(&cluster);
+    sync(&mut device, &cluster, &titles(&app, doc! {}).await).await;
+    replace(2).await;
+    sync(&mut device, &cluster, &titles(&app, doc! {"crew": {"$ne": "SOUTH"}}).await).await;
 }

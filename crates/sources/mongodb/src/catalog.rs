@@ -187,8 +187,7 @@ fn table(name: &TableName, folding: Folding) -> Table {
     // The stream does not know the collation, so that cannot be in the revision.
     let type_name = match folding {
         Folding::None => "bson".into(),
-        // Its number differs from process to process.
-        Folding::Tailored(_) => "bson (Tailored)".into(),
+        Folding::Tailored(tailoring) => format!("bson ({})", tailoring.name()),
         _ => format!("bson ({folding:?})"),
     };
     let columns = [(1, "_id", ColumnType::Text), (2, "_document", ColumnType::Document)].map(

@@ -43,6 +43,11 @@ pub struct IcuRules {
 }
 
 impl Tailoring {
+    /// Unlike its number, this is the same in every process.
+    pub fn name(self) -> &'static str {
+        &TAILORED[usize::from(self.index)].get().expect("it has been registered").0
+    }
+
     pub fn named(name: &str, is_near_default: bool, heeds_case: bool) -> Option<Self> {
         let index = TAILORED.iter().map_while(OnceLock::get).position(|it| it.0 == name)?;
         Some(Self { index: index as u16, is_near_default, heeds_case })

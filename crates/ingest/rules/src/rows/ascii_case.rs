@@ -16,26 +16,44 @@ impl Tester<'_> {
             (F::Upper, F::AsciiUpper, str::to_uppercase),
         ] {
             // The compiler has made 'é' of the 'É' in `name NOT ILIKE 'É'`, and an 'É' must still match that.
-            if !sides.iter().any(|it| has_constant(it, &|text| !text.is_ascii() && convert(text) == text)) {
-                sides.iter_mut().for_each(|it| has_changed |= self.replace(it, from, to));
+            if !sides.iter().any(|it| has_constant(it, &|text| !text.is_ascii() && convert(text) == text))
+                && sides.iter().all(|it| self.is_always_ascii(it, from))
+            {
+                sides.iter_mut().for_each(|it| has_changed |= replace(it, from, to));
             }
         }
         has_changed
     }
 
-    fn replace(&self, value: &mut Expr<Cell>, from: F, to: F) -> bool {
-        let Expr::Call(function, arguments) = value else { return false };
-        if function.is_comparison() || matches!(function, F::InList | F::Like) {
-            return false;
+    /// Whether every call of `case` is known to be under that collation. If only some changed, equal texts would differ.
+    fn is_always_ascii(&self, value: &Expr<Cell>, case: F) -> bool {
+        match value {
+            Expr::Call(function, arguments) if *function == case => {
+                !arguments[0].any_leaf(|it| self.nuance(&Expr::Leaf(*it)) != Nuance::AsciiCase)
+            }
+            Expr::Call(function, arguments) if !is_test(*function) => {
+                arguments.iter().all(|it| self.is_always_ascii(it, case))
+            }
+            _ => true,
         }
-        let mut has_changed = *function == from
-            && !arguments[0].any_leaf(|it| self.nuance(&Expr::Leaf(*it)) != Nuance::AsciiCase);
-        if has_changed {
-            *function = to;
-        }
-        arguments.iter_mut().for_each(|it| has_changed |= self.replace(it, from, to));
-        has_changed
     }
+}
+
+fn is_test(function: F) -> bool {
+    function.is_comparison() || matches!(function, F::InList | F::Like)
+}
+
+fn replace(value: &mut Expr<Cell>, from: F, to: F) -> bool {
+    let Expr::Call(function, arguments) = value else { return false };
+    if is_test(*function) {
+        return false;
+    }
+    let mut has_changed = *function == from;
+    if has_changed {
+        *function = to;
+    }
+    arguments.iter_mut().for_each(|it| has_changed |= replace(it, from, to));
+    has_changed
 }
 
 fn has_constant(value: &Expr<Cell>, test: &impl Fn(&str) -> bool) -> bool {
