@@ -38,7 +38,8 @@ A model found them by restoring real clusters.
 | Disks of 0.4.0, beside a `file://` archive that is not mounted. | Open. Those disks have no note that the archive ever held anything. |
 
 `teardown` drops the slot too, so a new cluster after it and a restart would have waited. The record's owner cannot tell, since the new cluster has claimed that by then.
-Zeroing the server's start time would put old disks in doubt for nothing. So `teardown` names its history in a field, `released`. After a teardown by 0.4.0 and a restart
-of Postgres, the next cluster needs one `deploy`.
+Zeroing the server's start time would put old disks in doubt for nothing. The first fix had `teardown` name its history in the record, and took any other history to have a slot.
+A model broke that both ways: a first start that never got its slot asked for a deploy, and a history that went on after a teardown was never guarded again. So the record now says when a slot
+has been made, and when it was torn down. A record that 0.4.0 last wrote says neither, and guards no empty disks. A new prefix no longer counts as a missing slot.
 
 `a_restore_of_postgres_beside_empty_disks_undoes_no_deploy` and the base backup's test both failed before. `empty_disks_need_no_operator_after_a_restart…` guards the other side.

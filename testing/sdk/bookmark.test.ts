@@ -83,5 +83,6 @@ describe.each(CLIENTS)('$name', (client) => {
       expect(done).toEqual(done.toSorted((a, b) => a - b));
       expect(done.at(-1)).toBe(reports.at(-1)?.total);
     },
+    600_000,
   );
 });

@@ -4,6 +4,7 @@ use bucketsync_client::{Event, Transport};
 use bucketsync_testkit::{Cluster, Node, Postgres, TokenSigner, wait_for};
 
 use crate::cold_starts::rows_sent;
+use crate::mongodb::offline;
 use crate::support::*;
 use crate::upgrade::copy;
 
@@ -164,7 +165,17 @@ async fn a_restore_of_both_sides_from_a_base_backup_undoes_no_deploy() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restore_of_postgres_beside_empty_disks_undoes_no_deploy() {
-    let (cluster, postgres) = start(1).await;
+    let (cluster, mut postgres) = start(1).await;
+    // A teardown asks for no deploy, and does not excuse the loss of a later slot.
+    let node = cluster.node(0);
+    node.stop().await.unwrap();
+    wait_for("a teardown", async || offline(&cluster, &["teardown", "--yes"]).status.success().then_some(()))
+        .await
+        .unwrap();
+    postgres.stop().unwrap();
+    postgres.restart().unwrap();
+    node.start().unwrap();
+    node.wait_ready().await.unwrap();
     let starts = [Disk::Empty, Disk::Kept, Disk::Empty, Disk::Restored];
     assert_restore_waits_for_a_deploy(cluster, postgres, &starts, async |it| it.base_backup().unwrap()).await;
 }

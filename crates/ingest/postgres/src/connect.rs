@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bucketsync_ingest::extension::record::LastSlot;
 use bucketsync_ingest::extension::{
     Database, Driver, Result, Settings, SharedStatus, SlotOrigin, SourceFacts, State, Stop, Timeline, record,
 };
@@ -40,9 +41,21 @@ pub async fn connect(source: &dyn Source, driver: &mut Driver) -> Result<(Arc<dy
     };
     let ((mut subscription, server), publication, traces, connection) = driver.serve_during(reach).await??;
     // A restart keeps our slot. A base backup has none, nor has a standby or what `pg_upgrade` makes.
-    let missing = match driver.pipeline.state().identity.slot {
-        Some(ours) => traces.1.is_none().then_some(ours.timeline),
-        None => driver.serve_during(missing_slot_of_predecessor(&*connection, &traces.0, history)).await??,
+    let (last_slot, identity) = (record::last_slot(&traces.0)?, &driver.pipeline.state().identity);
+    let prefixed = source.slot_name(0)?;
+    let has_new_prefix = identity.recorded.settings.as_ref().is_some_and(|then| then.slot != prefixed);
+    let missing = match (identity.slot, last_slot) {
+        (_, Some(LastSlot::TornDown)) | (None, None) => None,
+        (Some(ours), _) => (traces.1.is_none() && !has_new_prefix).then_some(ours.timeline),
+        (None, Some(LastSlot::Made { history: maker })) => {
+            // A successor writes its reservations before it drops that slot.
+            match record::reservations(&traces.0)?.filter(|it| it.history == maker && maker != history) {
+                Some(last) if !driver.serve_during(connection.has_slot(maker)).await?? => {
+                    last.origin.database.timeline()
+                }
+                _ => None,
+            }
+        }
     };
     let seems_restored = match missing {
         Some(Timeline { system_id, timeline }) if system_id == server.wal_id.system_id => {
@@ -72,6 +85,7 @@ pub async fn connect(source: &dyn Source, driver: &mut Driver) -> Result<(Arc<dy
     }
     let Timeline { system_id, timeline } = check_origin(driver.pipeline.state(), &publication)?.timeline;
     let (progress, control) = (driver.pipeline.resume_point().0, Control(connection.clone()));
+    driver.record_slot(&control, last_slot).await?;
     let continuity = subscription.continuity(WalId { system_id, timeline }, progress.position);
     if let Continuity::Broken(why) = driver.serve_during(continuity).await?? {
         return Err(driver.note_rollback(&control, &why).await?);
@@ -80,20 +94,6 @@ pub async fn connect(source: &dyn Source, driver: &mut Driver) -> Result<(Arc<dy
     match driver.serve_during(subscription.resume(progress.position, progress.last_commit)).await?? {
         Resumed::Stream(stream) => Ok((connection, Changes(stream))),
         Resumed::Diverged(why) => Err(driver.note_rollback(&control, &why).await?),
-    }
-}
-
-/// The timeline on which the record's last cluster had a slot, if that is another history's and is gone.
-async fn missing_slot_of_predecessor(
-    connection: &dyn Connection,
-    record: &Record,
-    history: u64,
-) -> Result<Option<Timeline>> {
-    match record::unreleased_reservations(record)? {
-        Some(last) if last.history != history && !connection.has_slot(last.history).await? => {
-            Ok(last.origin.database.timeline())
-        }
-        _ => Ok(None),
     }
 }
 

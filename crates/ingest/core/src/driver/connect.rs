@@ -44,6 +44,16 @@ impl Driver {
         self.pipeline.take_up_revocations(record::revocations(record)?)
     }
 
+    /// Has the record say that our slot exists, so that even empty disks can miss it.
+    pub async fn record_slot(
+        &mut self,
+        control: &dyn ControlStore,
+        found: Option<record::LastSlot>,
+    ) -> Result {
+        let made = record::LastSlot::Made { history: self.pipeline.history() };
+        if found == Some(made) { Ok(()) } else { record::write_last_slot(control, &self.claim, made).await }
+    }
+
     /// Returns the reservations as they were written, and the record that they were written to.
     async fn reserve(
         &mut self,

@@ -22,8 +22,7 @@ const MASKS_FIELD: &str = "masks";
 const REVOCATIONS_FIELD: &str = "revocations";
 const WRITE_CEILING_FIELD: &str = "write_ceiling";
 const USER_CEILINGS_FIELD: &str = "user_write_ceilings";
-/// The last history that was torn down.
-const RELEASED_FIELD: &str = "released";
+const SLOT_FIELD: &str = "slot";
 
 #[derive(Deserialize)]
 struct Owner {
@@ -69,10 +68,19 @@ pub fn reservations(record: &ControlRecord) -> Result<Option<Reservations>> {
     Ok(record.get(RESERVATIONS_FIELD)?.map(Reservations::from_record))
 }
 
-/// Those of a cluster that was never torn down, and so has left its slot.
-pub fn unreleased_reservations(record: &ControlRecord) -> Result<Option<Reservations>> {
-    let released = record.get(RELEASED_FIELD)?;
-    Ok(reservations(record)?.filter(|found| Some(found.history) != released))
+/// What became of the last slot that was made.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LastSlot {
+    Made { history: u64 },
+    TornDown,
+}
+
+pub fn last_slot(record: &ControlRecord) -> Result<Option<LastSlot>> {
+    Ok(record.get(SLOT_FIELD)?)
+}
+
+pub async fn write_last_slot(control: &dyn ControlStore, claim: &Claim, slot: LastSlot) -> Result {
+    update(control, claim, SLOT_FIELD, |_| Ok(slot)).await.map(drop)
 }
 
 pub fn write_ceiling(record: &ControlRecord) -> Result<u64> {
@@ -178,7 +186,9 @@ pub async fn release(control: &dyn ControlStore, history: Option<u64>) -> Result
             _ if history.is_some_and(|history| history != found.history) => return Ok(()),
             Some(renewed) => (RESERVATIONS_FIELD, serde_json::json!(renewed.to_record())),
             None if record.fields.contains_key(OWNER_FIELD) => (OWNER_FIELD, serde_json::Value::Null),
-            None if unreleased_reservations(&record)?.is_some() => (RELEASED_FIELD, found.history.into()),
+            None if last_slot(&record)? != Some(LastSlot::TornDown) => {
+                (SLOT_FIELD, serde_json::json!(LastSlot::TornDown))
+            }
             None => return Ok(()),
         };
         control.update_record(&record, field, value).await?;
