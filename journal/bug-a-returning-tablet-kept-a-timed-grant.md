@@ -45,3 +45,8 @@ to its lookups that was compacted before the hold. No checkpoint that it would a
 
 `a_tablet_that_returns_in_a_hold_after_a_deploy_loses_its_timed_grant` was the known issue's test. Two beside it have a compaction and a second hold.
 `the_end_of_a_held_grant_takes_no_write_checkpoint_back_and_releases_no_write_that_it_lacks` covers the number that comes with it.
+
+## A tablet that has completed nothing
+
+`every_kind_of_grant_is_exact_through_faults_and_holds` then failed once with `Saved`. A fresh tablet had been cut off in its first download as the hold began. When its grant ended, it was sent the rest of the checkpoint that it
+had been announced, less that grant. Its request is the same as that of a tablet which shows those rows, so a node cannot treat them differently. The judge now allows both. It does not yet demand that such a checkpoint lacks a grant.

@@ -208,9 +208,9 @@ impl Judge {
         }
         if let Some(touched) = effect.completed {
             self.verdict.checkpoints += 1;
+            self.complete(tablet, touched, &mut breaches);
             (tablet.connection.is_downloading, tablet.connection.is_aiming, tablet.was_cut_off) =
                 (false, false, false);
-            self.complete(tablet, touched, &mut breaches);
         }
         breaches
     }
@@ -257,13 +257,16 @@ impl Judge {
             self.verdict.stale_checkpoints += u64::from(tick < least);
             least = least.min(connection.node_floor);
         }
-        // A held tablet stays at its own checkpoint to lose a timed grant that has ended since.
-        let ends_grant = self.shapes.zip(previous).is_some_and(|(shapes, previous)| {
-            let since = self.begun_at.get(&previous).copied().unwrap_or(0.0)..=self.seconds;
-            teams
-                .union(&tablet.teams)
-                .any(|it| since.contains(&(shapes.end_of(*it) - self.verdict.began_unix_seconds)))
-        });
+        // A held tablet stays at its own checkpoint to lose a timed grant that has ended since. If it was cut off
+        // in its first download, that is the one which it was announced.
+        let ends_grant =
+            self.shapes.filter(|_| previous.is_some() || tablet.was_cut_off).is_some_and(|shapes| {
+                let since =
+                    self.begun_at.get(&previous.unwrap_or(tick)).copied().unwrap_or(0.0)..=self.seconds;
+                teams
+                    .union(&tablet.teams)
+                    .any(|it| since.contains(&(shapes.end_of(*it) - self.verdict.began_unix_seconds)))
+            });
         let served = self.served.entry(connection.url.clone()).or_default();
         *served = tick.max(*served);
         if tick < least && !ends_grant {
