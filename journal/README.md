@@ -346,6 +346,8 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [MySQL's bits, wide numbers, zero dates and empty sets were misread](bug-mysql-values-were-misread.md)
 - [Buckets' names showed hidden values](bug-names-showed-hidden-values.md)
 - [A plain bucket named what its sealed twin hid](bug-a-plain-twin-named-a-masked-value.md)
+- [A column that was left out named another table's bucket](bug-a-left-out-column-named-another-bucket.md)
+- [Sealing took a user past her limit of buckets](bug-sealing-doubled-a-users-buckets.md)
 - [What masks, roles and clocks cannot do](what-masks-and-roles-cannot-do.md)
 - [Limits on `numeric` and `money` passed rows](bug-numerics-passed-limits.md)
 - [Old minor releases of Postgres passed `validate`, and then lost deletes or never started](bug-old-minor-releases.md)

@@ -36,6 +36,10 @@ const SHOWN: usize = 1 << 20;
 /// A column of a table, or a value that is made of some.
 type Origin<'p> = (&'p Selection, &'p Expr<Field>);
 
+fn is_same(a: &Origin, b: &Origin) -> bool {
+    a.1 == b.1 && a.0.shares_a_table_with(b.0)
+}
+
 /// One part of the names of one query's buckets.
 struct Part<'p> {
     origin: Origin<'p>,
@@ -50,7 +54,6 @@ struct Part<'p> {
 impl Part<'_> {
     /// A plain name would spell out the value that another query's name hides.
     fn need_beside(&self, other: &Self) -> Need {
-        let is_same = |a: &Origin, b: &Origin| a.1 == b.1 && a.0.shares_a_table_with(b.0);
         let is_twin = is_same(&self.origin, &other.origin)
             || other.treatment == Some(Treatment::Masked)
                 && self.sources.iter().any(|a| other.sources.iter().any(|b| is_same(a, b)));
@@ -119,20 +122,23 @@ impl Plan {
             let treatment = if std::ptr::eq(origin.0, query) {
                 Some(query.treatment(query, origin.1))
             } else {
-                self.treatment(origin.0, origin.1)
+                self.treatments(origin).max()
             };
             let sources =
                 Vec::from_iter(produced.iter().flat_map(|&(step, column)| self.sources(step, column)));
-            // A tablet is told of a bucket even if it is empty, and so of each value that another table leads to.
-            let mut foreign = sources.iter().filter(|it| !it.0.shares_a_table_with(query)).peekable();
-            let own = foreign.peek().map(|_| &origin);
-            let is_masked =
-                foreign.chain(own).any(|it| self.treatment(it.0, it.1) == Some(Treatment::Masked));
+            // A tablet is told of a bucket even if it is empty, and so of each value that another column leads to.
+            let foreign = Vec::from_iter(sources.iter().copied().filter(|it| !is_same(it, &origin)));
+            let most = |it| self.treatments(it).max();
+            let most_hidden = foreign.iter().filter_map(|&it| most(it)).max();
+            let is_masked = most_hidden == Some(Treatment::Masked)
+                || !foreign.is_empty() && most(origin) == Some(Treatment::Masked);
+            let is_never_sent =
+                foreign.iter().any(|&it| self.treatments(it).min() == Some(Treatment::LeftOut));
             let is_own = produced.iter().all(|it| self.is_own_grant(it.0, query));
-            let need = match treatment {
+            let need = match most_hidden.filter(|it| *it == Treatment::LeftOut).max(treatment) {
                 // The request has it.
                 _ if produced.is_empty() => Need::None,
-                _ if is_masked => Need::Always,
+                _ if is_masked || is_never_sent => Need::Always,
                 Some(Treatment::Sent) => Need::None,
                 Some(Treatment::LeftOut) if is_own => Need::IfNew,
                 Some(Treatment::PerhapsSent) if is_own => Need::None,
@@ -155,12 +161,12 @@ impl Plan {
         origins
     }
 
-    /// The most that any query hides of a value of a lookup's table. `None` if no query syncs that.
-    fn treatment(&self, lookup: &Selection, value: &Expr<Field>) -> Option<Treatment> {
+    /// What each query that syncs a lookup's table does with a value of it.
+    fn treatments<'p>(&'p self, (lookup, value): Origin<'p>) -> impl Iterator<Item = Treatment> {
         let all = self.definitions.iter().flat_map(|it| &it.selections);
         let synced =
-            all.filter(|it| matches!(it.shape, Shape::Object { .. }) && it.shares_a_table_with(lookup));
-        synced.map(|it| it.treatment(lookup, value)).max()
+            all.filter(move |it| matches!(it.shape, Shape::Object { .. }) && it.shares_a_table_with(lookup));
+        synced.map(move |it| it.treatment(lookup, value))
     }
 
     /// Whether it gives the elements of the request's own array, or looks up another table by the request alone.

@@ -228,6 +228,8 @@ pub struct Grant {
     pub priority: u32,
     pub route: Route,
     pub origin: Origin,
+    /// It repeats another, for queries that [sealing](crate::seal) took out of that one's buckets.
+    pub is_split_off: bool,
 }
 
 /// The query that something came from.

@@ -74,7 +74,11 @@ impl Plan {
             for stream in self.streams.values_mut() {
                 let own = Vec::from_iter(stream.grants.iter().filter(|it| it.definition == index).cloned());
                 for definition in start..self.definitions.len() {
-                    stream.grants.extend(own.iter().map(|it| Grant { definition, ..it.clone() }));
+                    stream.grants.extend(own.iter().map(|it| Grant {
+                        definition,
+                        is_split_off: true,
+                        ..it.clone()
+                    }));
                 }
             }
         }

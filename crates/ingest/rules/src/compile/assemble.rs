@@ -341,7 +341,7 @@ impl Builder<'_> {
             }
             for (route, origin) in reached_by {
                 let (route, origin, priority) = (route.clone(), origin.clone(), self.entry.priority);
-                self.grants.push(Grant { definition, priority, route, origin });
+                self.grants.push(Grant { definition, priority, route, origin, is_split_off: false });
             }
         }
         split
@@ -413,6 +413,7 @@ impl Builder<'_> {
                 priority: priority.unwrap_or(self.entry.priority),
                 route,
                 origin,
+                is_split_off: false,
             }));
         }
         split

@@ -13,13 +13,14 @@ pub(super) const BYTES_PER_STEP: usize = 64;
 const BYTES_PER_BUCKET: usize = 400;
 /// A reference in a checkpoint, such as `{"sub":100},`.
 pub const REFERENCE_BYTES: usize = 12;
-/// What a position takes in a request, besides its parameters. It is counted for the buckets that ends add past the limit.
+/// What a position takes in a request, besides its parameters. It is counted for the buckets that ends and seals add past the limit.
 pub(super) const POSITION_BYTES: usize = 64;
 
 /// What one tablet may cost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Limits {
     /// Distinct buckets. Those of ends, of which one key may have 150 at any time, count only towards [`Limits::bytes`].
+    /// So do those that sealing splits off.
     pub buckets: usize,
     /// Distinct lookup keys, and distinct rows under any one of them.
     pub lookup_results: usize,

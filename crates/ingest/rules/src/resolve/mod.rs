@@ -198,7 +198,7 @@ impl Querier {
             instance,
             connection_values,
             fresh_start,
-            leads_to_ends,
+            is_uncounted: leads_to_ends || grant.is_split_off,
             clock,
         }
     }

@@ -40,8 +40,8 @@ pub(crate) struct Search<'a> {
     /// Those would all find the same, so they are followed together.
     repeats: BTreeMap<String, u32>,
     found: Found,
-    /// How many of those are for the rows that end at one time.
-    ends: usize,
+    /// How many of those count only by their size.
+    uncounted: usize,
     /// What the innermost tree or denial has come to so far.
     pub(super) results: Results,
     /// What each of the current walk's trees and denials came to, by its address and its arguments.
@@ -62,7 +62,7 @@ impl<'a> Search<'a> {
             weight: 1,
             repeats: BTreeMap::new(),
             found: Found::new(),
-            ends: 0,
+            uncounted: 0,
             results: Results::default(),
             known_results: BTreeMap::new(),
             reasons,
@@ -353,7 +353,7 @@ impl<'a> Search<'a> {
             Entry::Occupied(entry) => entry,
             Entry::Vacant(entry) => {
                 bytes += entry.key().1.len() + if is_past_limit { POSITION_BYTES } else { 0 };
-                self.ends += usize::from(walk.leads_to_ends);
+                self.uncounted += usize::from(walk.is_uncounted);
                 entry.insert_entry((priority, Vec::with_capacity(1), 0))
             }
         };
@@ -377,7 +377,7 @@ impl<'a> Search<'a> {
                 });
             }
         }
-        walk.check(self.found.len() - self.ends, self.limits.buckets, "buckets")?;
+        walk.check(self.found.len() - self.uncounted, self.limits.buckets, "buckets")?;
         self.keep(walk, bytes)
     }
 }

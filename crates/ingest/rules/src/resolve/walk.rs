@@ -53,7 +53,8 @@ pub(crate) struct Walk<'a> {
     pub(super) instance: Instance<'a>,
     pub(super) connection_values: &'a [InputValue],
     pub(super) fresh_start: Option<(usize, usize)>,
-    pub(super) leads_to_ends: bool,
+    /// Its buckets are not among [`Limits::buckets`](super::Limits::buckets).
+    pub(super) is_uncounted: bool,
     pub(crate) clock: Option<&'a Clock>,
 }
 

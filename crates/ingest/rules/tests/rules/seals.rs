@@ -53,7 +53,14 @@ fn buckets(plan: Plan, is_direct: bool) -> Vec<(String, String)> {
 #[test]
 fn a_name_has_no_value_that_the_query_hides() {
     let masked = format!("SELECT *, NULL AS author FROM reports WHERE {BY_MY_STAFF}");
-    let configs: [&[&str]; 13] = [
+    let by_authors = format!("IN (SELECT author FROM reports WHERE {MY_CREWS})");
+    let configs: [&[&str]; 16] = [
+        &["SELECT id FROM reports", &format!("SELECT * FROM notes WHERE owner {by_authors}")],
+        &["SELECT * FROM photos", &format!("SELECT id, reader FROM reports WHERE reader {by_authors}")],
+        &[
+            "SELECT * FROM photos",
+            &format!("SELECT id, reader, NULL AS author FROM reports WHERE reader {by_authors}"),
+        ],
         &[
             "SELECT *, NULL AS ssn FROM reports WHERE NOT EXISTS (SELECT 1 FROM bans WHERE bans.author = reports.author)",
         ],
@@ -112,5 +119,33 @@ fn buckets_in_service_keep_names_that_have_only_the_users_own_grant() {
         let active = Catalog { prefixes, ..Catalog::default() };
         let is_sealed = [&[][..], &[&active]].map(|known| !plan.hidden_parts(known).is_empty());
         assert_eq!(is_sealed, [if_new, if_in_service], "{columns}");
+    }
+}
+
+#[test]
+fn a_column_that_no_query_sends_is_sealed_in_service_too() {
+    let reports = format!("SELECT * FROM reports WHERE {MY_CREWS}");
+    for (own_columns, is_sealed) in [("id", true), ("*", false)] {
+        let own = format!("SELECT {own_columns} FROM members WHERE user_id = auth.user_id()");
+        let plan = plan(&[&reports, "SELECT id FROM members", &own]);
+        let prefixes = plan.definitions().iter().map(|it| (it.fingerprint, String::new())).collect();
+        let hidden = plan.hidden_parts(&[&Catalog { prefixes, ..Catalog::default() }]);
+        assert_eq!(!hidden.is_empty(), is_sealed, "{own}");
+    }
+}
+
+#[test]
+fn buckets_that_sealing_splits_count_as_one() {
+    let queries = [("*", "reports"), ("*, NULL AS crew", "notes")]
+        .map(|(columns, table)| format!("SELECT {columns} FROM {table} WHERE {MY_CREWS}"));
+    let limits = Limits::default();
+    for (crews, expected) in [(limits.buckets, Ok(2 * limits.buckets)), (limits.buckets + 1, Err("buckets"))]
+    {
+        let mut world = World::new(sealed(&[&queries[0], &queries[1]], "a"));
+        let members = Vec::from_iter((0..crews).map(|it| json!({"id": it, "user_id": "ann", "crew": it})));
+        world.fill(json!({"members": members}));
+        let limits = Limits { lookup_results: crews, ..limits };
+        let granted = world.querier(&user("ann")).resolve(&world.plan, limits, world.lookup());
+        assert_eq!(granted.map(|it| it.len()).map_err(|it| it.what), expected);
     }
 }
