@@ -65,6 +65,7 @@ impl Comparison<'_> {
                 upkeep.may_have_differed = true;
             }
         }
+        require(self.keeps_meanings(earlier), "a column's new type or collation changes what a query means")?;
         let count = |table: &Table| (table.columns.len() + table.unstreamed.len()) as i64;
         if i64::from(now.last_column - then.last_column) != count(now) - count(then) {
             evolution.column_dropped = Some(self.as_of);
@@ -86,6 +87,25 @@ impl Comparison<'_> {
             upkeep.extends_pending = true;
         }
         Ok(())
+    }
+
+    /// Whether queries make the same of the same values. Postgres changes a collation without rewriting a row.
+    fn keeps_meanings(&self, earlier: &Evolution) -> bool {
+        let altered = |then: &Column| {
+            self.now.columns.iter().find(|now| now.number == then.number && now.version != then.version)
+        };
+        if !self.then.columns.iter().any(|it| altered(it).is_some()) {
+            return true;
+        }
+        let mut retyped = self.then.clone();
+        for column in &mut retyped.columns {
+            if let Some(now) = altered(column) {
+                *column = Column { name: column.name.clone(), ..now.clone() };
+            }
+        }
+        let [before, after] =
+            [self.then.clone(), retyped].map(|it| self.rules.bind_each(&it.into(), earlier));
+        before.zip(after).all(|((_, before), (_, after))| before.computes_as(&after))
     }
 
     /// The definitions whose rows have been kept up, and go on being so. One that lacks a deciding column is held, and

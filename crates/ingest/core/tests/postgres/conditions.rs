@@ -60,3 +60,16 @@ async fn a_domain_or_a_collation_hides_no_difference_from_postgres() {
 fn filtered(condition: &str) -> String {
     format!("bucket_definitions: {{all: {{data: [\"SELECT id FROM t WHERE {condition}\"]}}}}")
 }
+
+#[tokio::test]
+async fn stored_rows_follow_a_change_of_collation() {
+    let condition = "lower(a) != lower(b)";
+    let table = "CREATE TABLE t (id int PRIMARY KEY, a text, b text); INSERT INTO t VALUES (1, 'Émile', 'émile'), (2, 'a', 'b')";
+    let rig = Rig::start(table, &filtered(condition)).await;
+    let expected = format!("SELECT '[]'::jsonb, jsonb_build_object('id', id) FROM t WHERE {condition}");
+    rig.assert_serves("all", &expected).await;
+    for collation in ["en-x-icu", "C"] {
+        rig.sql(&format!(r#"ALTER TABLE t ALTER a TYPE text COLLATE "{collation}", ALTER b TYPE text COLLATE "{collation}""#));
+        rig.comes_to_serve("all", &expected).await;
+    }
+}

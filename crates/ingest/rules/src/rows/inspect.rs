@@ -38,8 +38,7 @@ impl BoundTable {
 
     /// Whether its outputs may differ from those of release 0.4, whose operators were all SQLite's.
     pub fn depends_on_types(&self) -> bool {
-        let ids = self.objects.iter().flat_map(|object| &object.id);
-        self.conditions().chain(self.matched()).chain(ids).any(|Bound { expr, .. }| {
+        self.expressions().any(|expr| {
             is_typed(expr)
                 || expr.any_leaf(|cell| matches!(cell, Cell::Tested(it) if self.misread.contains(it)))
         }) || self
@@ -54,6 +53,16 @@ impl BoundTable {
         let is_misread =
             |cell: &Cell| matches!(cell, Cell::Tested(it) if self.misread.contains(it) && may_differ(*it));
         self.matched().any(|it| is_typed(&it.expr) || it.expr.any_leaf(is_misread))
+    }
+
+    /// For the same queries and columns under other types.
+    pub fn computes_as(&self, other: &Self) -> bool {
+        self.expressions().eq(other.expressions())
+    }
+
+    fn expressions(&self) -> impl Iterator<Item = &Expr<Cell>> {
+        let ids = self.objects.iter().flat_map(|object| &object.id);
+        self.conditions().chain(self.matched()).chain(ids).map(|it| &it.expr)
     }
 
     /// With the selected values, which may have masks.
