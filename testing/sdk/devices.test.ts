@@ -166,28 +166,65 @@ test('a revocation holds when the leader dies, and on a node that was paused mea
   await testbed.restart(leader);
 });
 
-test('known_issue_a_write_in_an_outage_keeps_a_revoked_devices_rows', async () => {
-  const { user, list } = await source.user(30);
-  const writer = await subscribe(await newDevice(NODE_OVER_HTTP, user), list);
-  const reader = await subscribe(await newDevice(NODE_OVER_HTTP, user), list);
-  await writer.link.goOffline();
-  await writer.addTodo(`${list}-written`, list, 'written');
-  await expect.poll(() => writer.app.queuedWrites()).toBe(0);
+async function withoutTheSource(act: () => Promise<void>) {
   await testbed.stopSource();
   try {
-    // The order takes effect, though the command cannot report it as kept in the source.
-    await revoke(user).catch(() => undefined);
-    await writer.link.goOnline();
-    await expectEmptied(reader);
-    await expect
-      .poll(() => listed(user))
-      .toMatchObject([{ is_told_to_delete: true }, { is_told_to_delete: true }]);
-    const isEmptied = async () => {
-      await expect.poll(() => writer.app.query('SELECT id FROM lists'), { timeout: 3000 }).toEqual([]);
-    };
-    await expect(isEmptied(), 'this is expected to fail').rejects.toThrow();
+    await act();
   } finally {
     await testbed.restartSource();
   }
-  await expectEmptied(writer);
+}
+
+describe.each(CLIENTS.filter((it) => it.renewsEarly))('$name', (client) => {
+  test('is emptied after a write while the source is away, and gets its rows back', async () => {
+    const devices: [Device, string][] = [];
+    for (const hasNumber of [true, false]) {
+      const { user, list } = await source.user(30);
+      const device = await subscribe(await newDevice(client, user), list);
+      if (hasNumber) await device.addTodo(`${list}-before`, list, ' before ');
+      await device.expectSynced();
+      devices.push([device, list]);
+    }
+    await withoutTheSource(async () => {
+      for (const [device, list] of devices) {
+        device.discardsUploads = true;
+        await device.addTodo(`${list}-during`, list, ' during ');
+        await expect.poll(() => device.app.queuedWrites()).toBe(0);
+        await revoke(device.user);
+        await expectEmptied(device);
+        await expect
+          .poll(() => listed(device.user))
+          .toMatchObject([{ is_told_to_delete: true, may_await_source: false }]);
+      }
+    });
+    for (const [device, list] of devices) {
+      device.discardsUploads = false;
+      await revoke(device.user, '--undo');
+      await device.addTodo(`${list}-after`, list, ' after ');
+      await device.expectSynced();
+    }
+  });
+});
+
+test('known_issue_a_write_in_an_outage_keeps_a_revoked_devices_rows', async () => {
+  const { user, list } = await source.user(30);
+  const device = await newDevice(NODE_OVER_HTTP, user);
+  await device.app.subscribe('todos', { list });
+  await device.connect({ checkpointMode: 'requests' });
+  await device.addTodo(`${list}-before`, list, ' before ');
+  await device.expectSynced();
+  await withoutTheSource(async () => {
+    device.discardsUploads = true;
+    await device.addTodo(`${list}-during`, list, ' during ');
+    await expect.poll(() => device.app.queuedWrites()).toBe(0);
+    await revoke(user);
+    await expect
+      .poll(() => listed(user))
+      .toMatchObject([{ is_told_to_delete: true, may_await_source: true }]);
+    const isEmptied = async () => {
+      await expect.poll(() => device.app.query('SELECT id FROM lists'), { timeout: 3000 }).toEqual([]);
+    };
+    await expect(isEmptied(), 'this is expected to fail').rejects.toThrow();
+  });
+  await expectEmptied(device);
 });

@@ -11,6 +11,7 @@ export class Device implements Backend {
   endpoint: string;
   tokensFetched = 0;
   acceptsUploads = true;
+  discardsUploads = false;
   expectsChecksumFailures = false;
 
   constructor(
@@ -30,7 +31,7 @@ export class Device implements Backend {
 
   async upload(writes: Write[]) {
     if (!this.acceptsUploads) throw new Error('the backend is out of reach');
-    await this.source.apply(writes);
+    if (!this.discardsUploads) await this.source.apply(writes);
   }
 
   async connect(options: Partial<ConnectOptions> = {}) {

@@ -340,36 +340,48 @@ async fn carried_by(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_end_of_a_held_grant_takes_no_write_checkpoint_back_and_releases_no_write_that_it_lacks() {
-    'cases: for returns in [false, true] {
-        for seconds in [4, 15, 45] {
-            let postgres = Postgres::start().unwrap();
-            postgres.sql(SCHEMA).unwrap();
-            let cluster =
-                Cluster::builder(BINARY, &postgres, &config(&[GRANTED])).voters(1).start().await.unwrap();
-            let (mut device, url, end) = (Device::new(&cluster), cluster.node(0).url(), tick() / 2 + seconds);
-            postgres.sql(&format!("UPDATE grants SET until = to_timestamp({end}) WHERE id = 1")).unwrap();
-            let had = Some(assign_write_checkpoint(&cluster, "ada").await);
-            let mut connection = device.connect(&url).await.unwrap();
-            carried_by(&mut device, &mut connection, |number, _| number >= had).await;
-            postgres.sql(HOLD).unwrap();
-            until_published(&cluster).await;
-            postgres.sql(EDIT).unwrap();
-            let awaited = Some(assign_write_checkpoint(&cluster, "ada").await);
-            until_published(&cluster).await;
-            if returns {
-                drop(connection);
-                cluster.node(0).admin(&["compact"]).await.unwrap();
-                connection = device.connect(&url).await.unwrap();
-            }
-            if tick() / 2 < end {
-                let ended = carried_by(&mut device, &mut connection, |_, has_job| !has_job);
-                let carried = tokio::time::timeout(Duration::from_secs(seconds + 60), ended).await.unwrap();
-                assert!((had..awaited).contains(&carried), "{carried:?} is not in {had:?}..{awaited:?}");
-                continue 'cases;
-            }
-        }
-        panic!("the hold always came too late");
+    for returns in [false, true] {
+        let [had, carried, awaited] = numbers_at_the_end_of_a_held_grant(returns).await;
+        assert!((had..awaited).contains(&carried), "{carried:?} is not in {had:?}..{awaited:?}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the app does not apply it")]
+async fn known_issue_a_write_in_a_hold_keeps_an_ended_grants_rows() {
+    let [_, carried, awaited] = numbers_at_the_end_of_a_held_grant(false).await;
+    assert!(carried >= awaited, "known issue: the app does not apply it");
+}
+
+/// The write checkpoints of a write before the hold, of the checkpoint without the grant, and of a write in the hold.
+async fn numbers_at_the_end_of_a_held_grant(returns: bool) -> [Option<u64>; 3] {
+    for seconds in [4, 15, 45] {
+        let postgres = Postgres::start().unwrap();
+        postgres.sql(SCHEMA).unwrap();
+        let cluster =
+            Cluster::builder(BINARY, &postgres, &config(&[GRANTED])).voters(1).start().await.unwrap();
+        let (mut device, url, end) = (Device::new(&cluster), cluster.node(0).url(), tick() / 2 + seconds);
+        postgres.sql(&format!("UPDATE grants SET until = to_timestamp({end}) WHERE id = 1")).unwrap();
+        let had = Some(assign_write_checkpoint(&cluster, "ada").await);
+        let mut connection = device.connect(&url).await.unwrap();
+        carried_by(&mut device, &mut connection, |number, _| number >= had).await;
+        postgres.sql(HOLD).unwrap();
+        until_published(&cluster).await;
+        postgres.sql(EDIT).unwrap();
+        let awaited = Some(assign_write_checkpoint(&cluster, "ada").await);
+        until_published(&cluster).await;
+        if returns {
+            drop(connection);
+            cluster.node(0).admin(&["compact"]).await.unwrap();
+            connection = device.connect(&url).await.unwrap();
+        }
+        if tick() / 2 < end {
+            let ended = carried_by(&mut device, &mut connection, |_, has_job| !has_job);
+            let carried = tokio::time::timeout(Duration::from_secs(seconds + 60), ended).await.unwrap();
+            return [had, carried, awaited];
+        }
+    }
+    panic!("the hold always came too late");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -42,6 +42,7 @@ mod repeated_request;
 mod report;
 mod request;
 mod revocation;
+mod revoked_writes;
 mod routes;
 mod server;
 mod snapshot;

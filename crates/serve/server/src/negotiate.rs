@@ -35,8 +35,11 @@ pub fn encoding(headers: &HeaderMap) -> Encoding {
 /// Whether the request is from the stock SDKs' SQLite core, which checks no order. Another client may copy either its
 /// request or an SDK's name, and never sync if ids fall, so both must fit.
 pub fn takes_any_order(request: &StreamRequest, user_agent: &str) -> bool {
-    request.binary_data
-        && (user_agent.is_empty() || SQLITE_SDKS.iter().any(|name| user_agent.starts_with(name)))
+    request.binary_data && (user_agent.is_empty() || is_stock(user_agent))
+}
+
+pub fn is_stock(user_agent: &str) -> bool {
+    SQLITE_SDKS.iter().any(|name| user_agent.starts_with(name))
 }
 
 /// The `q` that a list such as `gzip, zstd;q=0.5` gives to `wanted`, or 0 if it does not name it.

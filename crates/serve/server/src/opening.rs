@@ -205,7 +205,10 @@ impl Applicant {
         let stage = shared.overload.stage_of_opening(&request);
         let watched = record.clone();
         let open = move || {
-            let charged = ChargedSession::new(hub.open(request, identity.claims)?, charge)?;
+            let mut charged = ChargedSession::new(hub.open(request, identity.claims)?, charge)?;
+            if watched.is_revoked() {
+                charged.session.always_carry_a_number();
+            }
             let may_wait = !enrollment::carries_floor(hub.store(), &charged.session, watched.client());
             let revocations = revocation::Watch::new(hub.store().clone(), watched, &charged.session);
             // Its stream may have ended just now.

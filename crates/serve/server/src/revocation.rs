@@ -134,6 +134,7 @@ impl Watch {
             }
             Some(Change::Revoked) => {
                 session.unsubscribe_all();
+                session.always_carry_a_number();
                 self.record.set_revoked(true);
             }
             Some(Change::Other) => {

@@ -26,7 +26,7 @@ use crate::refusal::{Reason, Refusal, excerpt};
 use crate::registry::Origin;
 use crate::server::Shared;
 use crate::snapshot::{self, Snapshot};
-use crate::{Unavailable, negotiate, repeated_request, request};
+use crate::{Unavailable, negotiate, repeated_request, request, revoked_writes};
 
 const STARTUP: &str = "/probes/startup";
 const LIVENESS: &str = "/probes/liveness";
@@ -165,8 +165,7 @@ fn probe(shared: &Shared, kind: Probe) -> Response {
 async fn stream(shared: &Shared, request: Request, address: SocketAddr) -> Result<Handoff, Refusal> {
     let (head, body) = request.into_parts();
     let headers = &head.headers;
-    let agent = text(headers, HeaderName::from_static("x-user-agent")).or(text(headers, header::USER_AGENT));
-    let user_agent = excerpt(agent.unwrap_or_default()).into();
+    let user_agent = excerpt(user_agent(headers)).into();
     let origin =
         |transport| Origin { address, transport, user_agent, arrived: Instant::now(), is_far: false };
 
@@ -207,7 +206,16 @@ async fn write_checkpoint(shared: &Shared, request: Request) -> Result<Response,
     let identity = shared.credentials.authenticate(text(&head.headers, header::AUTHORIZATION)).await?;
     let Query(Parameters { client_id }) =
         Query::try_from_uri(&head.uri).map_err(|error| Reason::BadRequest.because(error.body_text()))?;
-    let number = record_write_checkpoint(shared, identity, client_id, WriteRequest::Assign).await?;
+    let user_id = identity.user_id.clone();
+    let number =
+        match record_write_checkpoint(shared, identity, client_id.clone(), WriteRequest::Assign).await {
+            Err(refusal)
+                if refusal.reason == Reason::NotReady && negotiate::is_stock(user_agent(&head.headers)) =>
+            {
+                revoked_writes::last_number(shared, (&user_id, &client_id)).await.ok_or(refusal)?
+            }
+            outcome => outcome?,
+        };
     Ok(Json(json!({"data": {"write_checkpoint": number.to_string()}})).into_response())
 }
 
@@ -252,6 +260,11 @@ async fn record_write_checkpoint(
     };
     shared.metrics.write_checkpoints.fetch_add(1, Relaxed);
     Ok(number)
+}
+
+fn user_agent(headers: &HeaderMap) -> &str {
+    let agent = text(headers, HeaderName::from_static("x-user-agent")).or(text(headers, header::USER_AGENT));
+    agent.unwrap_or_default()
 }
 
 fn text(headers: &HeaderMap, name: HeaderName) -> Option<&str> {

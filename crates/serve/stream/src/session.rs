@@ -212,7 +212,12 @@ impl Session {
 
     /// Whether the cluster has a record of this client's write checkpoints.
     pub fn has_write_record(&self) -> bool {
-        self.write_record.carried().is_some()
+        self.write_record.exists()
+    }
+
+    /// Has its checkpoints carry the write checkpoint 0, for as long as there is no record.
+    pub fn always_carry_a_number(&mut self) {
+        self.write_record.unrecorded = Some(0);
     }
 
     /// Takes all of the tablet's streams away, so that its next checkpoint has no bucket. Until then it has completed none.

@@ -16,11 +16,20 @@ pub(crate) struct WriteRecord {
     /// It stays when the leader forgets it, so that a number is never taken back.
     record: Option<WriteCheckpoint>,
     floor: WriteFloor,
+    /// What is carried while there is no record.
+    pub unrecorded: Option<u64>,
 }
 
 impl WriteRecord {
     pub fn new(name: String) -> Self {
-        Self { name, bucket: None, read_at: OpId::ZERO, record: None, floor: WriteFloor::default() }
+        Self {
+            name,
+            bucket: None,
+            read_at: OpId::ZERO,
+            record: None,
+            floor: WriteFloor::default(),
+            unrecorded: None,
+        }
     }
 
     pub fn refresh(&mut self, snapshot: &CheckpointGuard, changes: ChangedBuckets) {
@@ -76,6 +85,10 @@ impl WriteRecord {
     }
 
     pub fn carried(&self) -> Option<u64> {
-        self.record.map(|record| record.carried(self.floor))
+        self.record.map(|record| record.carried(self.floor)).or(self.unrecorded)
+    }
+
+    pub fn exists(&self) -> bool {
+        self.record.is_some()
     }
 }
