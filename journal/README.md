@@ -547,6 +547,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A loaded dump rolled the record back](bug-a-loaded-dump-rolled-the-record-back.md)
 - [An error passed for an empty listing](bug-an-error-passed-for-an-empty-listing.md)
 - [Renames followed the wrong thing, or were forgotten](bug-renames-followed-the-wrong-thing.md)
+- [A former name went on standing for a table that had given it up](bug-a-former-name-outlived-its-table.md)
 - [The judges' last excuses](the-judges-last-excuses.md)
 - [What became of the known bugs of 0.4.0](known-bugs-of-0-4-0.md)
 - [A test truncated faster than it verified](bug-a-test-truncated-faster-than-it-verified.md)

@@ -20,5 +20,4 @@ A view would follow the retired table or column too. But a query reads whoever t
 
 ## What is left
 
-- A successor leaves no sign if it is a column and nothing is written while it has the name, or if it is a table and the disks are lost or restored as well.
-- A renamed table that leaves the publication and returns stays held until a deploy. Following it would need a record of whether another had its name meanwhile.
+See [the next finds](bug-a-former-name-outlived-its-table.md).

@@ -85,8 +85,8 @@ pub fn taken_names(evolution: &Evolution, table: &Table, streamed: &Relation) ->
         evolution.renames.iter().filter(|it| it.is_followed).filter_map(|Rename { from, to, .. }| {
             let (now, column) = table.columns.iter().enumerate().find(|(_, it)| it.name == *to)?;
             // Columns before it may have been dropped since.
-            let own_places = now..column.number as usize;
-            (place(to).is_some() && !own_places.contains(&place(from)?)).then(|| from.clone())
+            let (own_places, found) = (now..column.number as usize, place(from)?);
+            (found >= own_places.end || found < own_places.start && place(to).is_some()).then(|| from.clone())
         });
     taken.collect()
 }

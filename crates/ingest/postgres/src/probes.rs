@@ -218,6 +218,10 @@ impl Probes {
         let mut schema = None;
         if let Some(mut publication) = described {
             self.reviewed = Some(version.fingerprint);
+            // The stream may have shown that during this read.
+            if writer.state().tables.values().any(|it| it.evolution.was_succeeded) {
+                self.followed = KnownNames::of(writer.state()).into();
+            }
             self.followed.restore(rules, &mut publication);
             choose_presumed_keys(writer, &mut publication);
             let has_open_names = has_open_names(rules, &publication);

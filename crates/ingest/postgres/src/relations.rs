@@ -51,7 +51,11 @@ impl Relations {
         if directly_after {
             self.note_partition(writer, copies, last, relation);
         }
-        stop_following(writer, copies, relation);
+        // Any other is repeated from a transaction that has been applied, and may show an earlier owner of a name.
+        if writer.progress.transaction.is_some() {
+            stop_following(writer, copies, relation);
+            note_successor(writer, relation);
+        }
         match earlier {
             Some((earlier, _)) if earlier != *relation => Declared::Changed(relation.oid),
             _ => Declared::Nothing,
@@ -219,4 +223,17 @@ fn stop_following(writer: &mut Writer, copies: &mut Copies, relation: &Relation)
     }
     writer.state_mut().tables.outdate_layouts();
     writer.is_reviewed = false;
+}
+
+/// The same of a renamed table.
+fn note_successor(writer: &mut Writer, relation: &Relation) {
+    let had_name = |table: &Table| {
+        table.renamed.iter().any(|(former, _)| *former == relation.name)
+            && table.relations().any(|(oid, name)| *name == relation.name && oid != relation.oid)
+    };
+    let retired = writer.state().tables.iter().filter(|(_, it)| described(it).is_some_and(had_name));
+    for id in Vec::from_iter(retired.map(|(&id, _)| id)) {
+        writer.state_mut().tables.edit(id).evolution.was_succeeded = true;
+        writer.is_reviewed = false;
+    }
 }

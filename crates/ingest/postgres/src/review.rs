@@ -42,6 +42,8 @@ impl Judge for CatalogJudge<'_> {
     }
 
     fn follow_names(&self, tables: &mut Tables) -> Vec<TableId> {
+        // `finish` takes it back from all but those that are parked by then.
+        tables.iter_mut().for_each(|(_, tracked)| tracked.evolution.may_return = true);
         partition_names::follow(tables, &self.wanted(), self.rules)
     }
 
@@ -94,6 +96,7 @@ impl Judge for CatalogJudge<'_> {
 
     fn finish(&self, state: &mut SchemaState, tables: &mut Tables) {
         self.end_changeovers(state, tables);
+        self.note_absences(state, tables);
         state.seen_renames = Some(successors::seen_in(self.publication));
         tables.iter_mut().for_each(|(_, tracked)| self.note_empty_partitions(tracked));
     }
@@ -151,6 +154,29 @@ impl<'a> CatalogJudge<'a> {
             {
                 state.restart_stream_at = Some(as_of);
             }
+        }
+    }
+
+    /// A table that is out of the publication keeps its names for as long as no other may have had them.
+    fn note_absences(&self, state: &SchemaState, tables: &mut Tables) {
+        let Publication { tables: published, unpublished, partitioned, .. } = self.publication;
+        let is_quiet = tables.parked().next().is_some() && !self.has_renamed_a_stranger(state, tables);
+        let is_away = |table: &Table| {
+            let is_taken = |name: &TableName| {
+                let roots = partitioned.iter().filter(|(oid, _)| table.relations().all(|it| it.0 != *oid));
+                unpublished.iter().map(|it| &it.name).chain(roots.map(|it| &it.1)).contains(name)
+                    || published.iter().flat_map(Table::names).contains(name)
+            };
+            !table.renamed.is_empty()
+                && !table.renamed.iter().any(|(former, _)| is_taken(former))
+                && !published.iter().any(|it| it.oid == table.oid)
+        };
+        tables.iter_mut().for_each(|(_, tracked)| tracked.evolution.may_return = false);
+        for (_, tracked) in tables.with_parked_mut() {
+            tracked.evolution.may_return = !std::mem::take(&mut tracked.evolution.was_succeeded)
+                && tracked.evolution.may_return
+                && is_quiet
+                && described(tracked).is_some_and(is_away);
         }
     }
 

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bucketsync_ingest::extension::{Rules, SeenRenames, State};
+use bucketsync_ingest::extension::{DefinitionId, Rules, SeenRenames, State};
 use bucketsync_postgres_api::{Exclusion, ObjectId, Publication, Table, TableName};
 
 use crate::{described, successors};
@@ -20,7 +20,11 @@ pub struct KnownNames {
     former: BTreeSet<TableName>,
     /// What those relations were last called, which a deploy may have named since.
     last: BTreeMap<ObjectId, TableName>,
+    /// The definitions that have read those relations.
+    readers: BTreeSet<(TableName, DefinitionId)>,
     seen: Option<SeenRenames>,
+    /// What relations were last called, and the renames that were seen by then, where only the source's record can tell.
+    recorded: (BTreeMap<ObjectId, TableName>, Option<SeenRenames>),
 }
 
 impl KnownNames {
@@ -31,17 +35,26 @@ impl KnownNames {
         }
         settled.extend(state.schema.containers.iter().map(|(_, name, _)| name));
         known.seen = state.schema.seen_renames.clone();
+        known.recorded.1 = state.schema.served_before.seen_renames.clone();
         let recorded = &state.schema.served_before.identities;
         let database = state.identity.recorded.reservations.as_ref().map(|it| it.origin.database);
         for (oid, name, present) in recorded.tables.iter().filter(|(_, name, _)| !settled.contains(name)) {
             match database.is_some_and(|it| recorded.hold_in(it)) {
-                true => known.by_oid.extend([(*oid, name.clone())]),
+                true => {
+                    known.by_oid.insert(*oid, name.clone());
+                    known.recorded.0.insert(*oid, present.as_ref().unwrap_or(name).clone());
+                }
                 false => known.by_name.extend(present.clone().map(|it| (it, name.clone()))),
             }
         }
         known.by_oid.extend(state.schema.containers.iter().map(|(oid, name, _)| (*oid, name.clone())));
-        for tracked in state.tables.values() {
+        let away =
+            state.tables.parked().filter(|it| it.evolution.may_return && it.evolution.lineage.is_none());
+        for tracked in away.chain(state.tables.values()) {
             let Some(table) = described(tracked) else { continue };
+            for (former, _) in &table.renamed {
+                known.readers.extend(tracked.readers.iter().map(|id| (former.clone(), *id)));
+            }
             known.former.extend(table.renamed.iter().map(|(former, _)| former.clone()));
             let renamed = table
                 .relations()
@@ -53,6 +66,12 @@ impl KnownNames {
                 Some(_) => {
                     known.by_name.extend(table.renamed.iter().cloned().map(|(former, now)| (now, former)))
                 }
+            }
+        }
+        for table in state.tables.values().filter(|it| it.evolution.was_succeeded).filter_map(described) {
+            for (oid, name) in table.relations().filter(|(_, name)| table.present(name) != *name) {
+                known.by_oid.remove(&oid);
+                known.by_name.remove(table.present(name));
             }
         }
         known
@@ -94,8 +113,8 @@ impl KnownNames {
     }
 
     /// The relations that were renamed unseen before a stranger of their schema was, which [may have had](successors) the name.
-    fn doubted(&self, publication: &Publication) -> BTreeSet<ObjectId> {
-        let renamed = self.seen.iter().flat_map(|it| successors::later(it, publication));
+    fn doubted(&self, seen: &Option<SeenRenames>, publication: &Publication) -> BTreeSet<ObjectId> {
+        let renamed = seen.iter().flat_map(|it| successors::later(it, publication));
         let renamed = Vec::from_iter(renamed.map(|oid| (oid, publication.renamed_by[&oid])));
         let heaps = BTreeSet::from_iter(publication.tables.iter().flat_map(|it| &it.heaps).map(|it| it.oid));
         let is_stranger = |oid: &ObjectId| !self.by_oid.contains_key(oid) && !heaps.contains(oid);
@@ -109,13 +128,28 @@ impl KnownNames {
         doubted.map(|(oid, _)| *oid).collect()
     }
 
+    /// Whether a new query has a name that the active config had given up. It then means a table that is yet to come.
+    fn is_reused(&self, rules: &Rules, former: &TableName) -> bool {
+        let readers = || rules.readers([former].into_iter());
+        let has_read = |id| self.readers.contains(&(former.clone(), id));
+        self.former.contains(former)
+            && rules.active_plan().is_some()
+            && readers().any(|it| !has_read(it.id))
+            && !readers().any(|it| it.is_active && has_read(it.id))
+    }
+
     /// Former names, by the present ones.
     fn followed(&self, rules: &Rules, publication: &Publication) -> BTreeMap<TableName, TableName> {
         let roots = || publication.partitioned.iter().map(|(oid, name)| (*oid, name));
         let relations = publication.tables.iter().flat_map(Table::relations).chain(roots());
         let is_read = |name: &TableName| rules.readers([name].into_iter()).any(|it| it.is_active);
-        let (wanted, doubted) = (rules.wanted(), self.doubted(publication));
-        let renamed = relations.filter(|(oid, _)| !doubted.contains(oid)).filter_map(|(oid, now)| {
+        let wanted = rules.wanted();
+        let [doubted, by_record] = [&self.seen, &self.recorded.1].map(|seen| self.doubted(seen, publication));
+        let is_doubted = |oid: &ObjectId, now: &TableName| {
+            doubted.contains(oid)
+                || by_record.contains(oid) && self.recorded.0.get(oid).is_some_and(|it| it != now)
+        };
+        let renamed = relations.filter(|(oid, now)| !is_doubted(oid, now)).filter_map(|(oid, now)| {
             let first = self.get(oid, now)?;
             let last = self.last.get(&oid).filter(|last| *last != now && !is_read(first) && is_read(last));
             Some((now, last.unwrap_or(first))).filter(|(now, former)| now != former)
@@ -130,6 +164,7 @@ impl KnownNames {
             (wanted.contains(former) || self.former.contains(former) && wanted.contains(now))
                 && !patterns.any(|it| it.is_wildcard() && it.matches(&former.schema, &former.name))
                 && former.schema == now.schema
+                && !self.is_reused(rules, former)
                 && !taken.any(|it| it == *former)
         });
         renamed.into_iter().map(|(now, former)| (now.clone(), former.clone())).collect()

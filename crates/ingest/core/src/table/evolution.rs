@@ -43,6 +43,12 @@ pub struct Evolution {
     /// As in a [`View`](bucketsync_rules::View). It is set from an upgrade of release 0.3 until the next deploy.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub has_synced_keys: bool,
+    /// Whether the stream has shown another table under a former name of this one, since it was last described.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub was_succeeded: bool,
+    /// Whether it has left the publication, and no other table may have had its names since.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub may_return: bool,
     /// Set from a break in the source's history until the table is next described.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub lineage: Option<Lineage>,

@@ -1,5 +1,7 @@
 //! Queries follow a renamed table or column, until another takes its name.
 
+use bucketsync_ingest::Status;
+
 use crate::identity::{back_up, start_on};
 use crate::support::Rig;
 
@@ -252,4 +254,122 @@ async fn a_columns_former_name_outlasts_every_partition() {
         rig.sql(FIRST_PARTITION);
         assert_serves(&rig, ["docs", "clearance", "hidden"]).await;
     }
+}
+
+#[tokio::test]
+async fn a_new_query_of_a_name_that_was_given_up_reads_only_its_own_table() {
+    let rig = start().await;
+    rig.sql("ALTER TABLE docs RENAME TO papers");
+    rig.has_problem("public.docs is now public.papers").await;
+    let config = CONFIG.replace("FROM docs", "FROM papers");
+    rig.deploy(&config).await;
+    let config = config.replace("streams: {", "streams: {board: {query: 'SELECT id, body FROM docs'}, ");
+    let version = rig.begin_deploy(&config).await.version;
+    rig.status_until("the deploy to wait", |it| format!("{it:?}").contains("public.docs does not exist"))
+        .await;
+    assert_serves(&rig, ["papers", "level", "hidden"]).await;
+    rig.sql("CREATE TABLE docs (id int PRIMARY KEY, body text); INSERT INTO docs VALUES (7, 'new')");
+    rig.active(version).await;
+    rig.assert_serves("board", "SELECT '[]'::jsonb, to_jsonb(docs) FROM docs").await;
+    assert_serves(&rig, ["papers", "level", "hidden"]).await;
+}
+
+#[tokio::test]
+async fn a_renamed_table_that_returns_to_the_publication_is_followed_unless_another_had_its_name() {
+    for is_succeeded in [false, true] {
+        let mut rig =
+            Rig::start(&format!("{SCHEMA}; CREATE PUBLICATION powersync FOR TABLE docs"), CONFIG).await;
+        rig.sql("ALTER TABLE docs RENAME TO papers");
+        rig.has_problem("public.docs is now public.papers").await;
+        rig.sql("ALTER PUBLICATION powersync DROP TABLE papers");
+        rig.has_problem(HELD).await;
+        rig.sql("UPDATE papers SET level = 9 WHERE id = 1");
+        if is_succeeded {
+            rig.sql("CREATE TABLE docs (LIKE papers INCLUDING ALL)");
+            rig.write_checkpoint("tablet", None).await;
+            rig.sql("DROP TABLE docs");
+        }
+        rig.change_leader().await;
+        rig.sql("ALTER PUBLICATION powersync ADD TABLE papers");
+        if is_succeeded {
+            rig.write_checkpoint("tablet", None).await;
+            rig.has_problem("public.docs does not exist").await;
+        } else {
+            assert_serves(&rig, ["papers", "level", "hidden"]).await;
+        }
+    }
+}
+
+const SWAP: &str =
+    "BEGIN; ALTER TABLE docs RENAME TO retired; CREATE TABLE docs (LIKE retired INCLUDING ALL); COMMIT";
+
+async fn migrate_unseen(migrations: &[&str]) -> Rig {
+    let mut rig = start().await;
+    rig.catch_up().await;
+    rig.stop().await;
+    migrations.iter().for_each(|it| _ = rig.sql(it));
+    rig.lead();
+    rig
+}
+
+#[tokio::test]
+async fn what_was_retired_is_not_followed_once_the_stream_has_shown_a_successor() {
+    let write = "INSERT INTO docs VALUES (7, 1, 1, false, 'new')";
+    for migrations in [
+        [SWAP, write, "ALTER TABLE docs RENAME TO papers; ALTER TABLE retired RENAME TO old_papers"],
+        [SWAP, write, "CREATE SCHEMA away; ALTER TABLE docs SET SCHEMA away"],
+        [SWAP, write, "DROP TABLE docs"],
+        [HANDOVER, "ALTER TABLE docs RENAME level TO clearance", "ALTER TABLE docs RENAME retired TO old"],
+    ] {
+        let rig = migrate_unseen(&migrations).await;
+        rig.has_problem("public.docs does not exist").await;
+        rig.has_problem(HELD).await;
+    }
+}
+
+#[tokio::test]
+async fn a_retired_table_is_not_followed_after_the_loss_of_the_disks_or_the_slot() {
+    for loses_disks in [true, false] {
+        let mut rig = start().await;
+        until_recorded(&rig, r#""hidden":[4"#).await;
+        rig.stop().await;
+        rig.sql(SWAP);
+        rig.sql("ALTER TABLE docs RENAME TO papers");
+        if loses_disks {
+            start_on(&mut rig, &Vec::new());
+            rig.offer(CONFIG, None).await;
+        } else {
+            let drop = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots";
+            rig.until("the slot to be free", async || rig.try_sql(drop).ok()).await;
+            rig.lead();
+        }
+        rig.has_problem("public.docs does not exist").await;
+        rig.has_problem(HELD).await;
+    }
+}
+
+/// Whether the first review follows a rename, and does not hold its readers.
+async fn follows_after(migrations: &[&str]) -> bool {
+    let rig = migrate_unseen(migrations).await;
+    let has = |status: &Status, words| status.problems.iter().any(|it| it.message.contains(words));
+    has(
+        &rig.status_until("a review", |it| has(it, " is now ") || has(it, "does not exist")).await,
+        " is now ",
+    )
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the retired column is read")]
+async fn known_issue_a_successor_that_leaves_no_sign_is_missed() {
+    let handover = "ALTER TABLE docs RENAME level TO retired; ALTER TABLE docs ADD level int DEFAULT 9";
+    let follows = follows_after(&[handover, "ALTER TABLE docs RENAME level TO clearance"]).await;
+    assert!(!follows, "known issue: the retired column is read");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: its readers are held")]
+async fn known_issue_a_later_rename_passes_for_a_successors() {
+    let migrations =
+        ["CREATE TABLE audit ()", "ALTER TABLE docs RENAME TO papers", "ALTER TABLE audit RENAME TO log"];
+    assert!(follows_after(&migrations).await, "known issue: its readers are held");
 }
