@@ -308,6 +308,52 @@ async fn assert_returning_tablet_loses_its_grant(before: &[&str], after: &[&str]
     panic!("the hold always came too late");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tablet_that_drops_a_subscription_in_a_hold_loses_its_timed_grant() {
+    assert_grant_ends_after_a_change_of_subscriptions(&["more"], &[]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the grant stays")]
+async fn known_issue_a_timed_grant_waits_for_a_tablet_that_lacks_a_bucket() {
+    assert_grant_ends_after_a_change_of_subscriptions(&[], &["more"]).await;
+}
+
+async fn assert_grant_ends_after_a_change_of_subscriptions(before: &[&str], after: &[&str]) {
+    for seconds in [4, 15, 45] {
+        let postgres = Postgres::start().unwrap();
+        postgres.sql(SCHEMA).unwrap();
+        let more = r#""streams":{"more":{"query":"SELECT id, title FROM jobs"},"#;
+        let config = config(&[GRANTED]).replacen(r#""streams":{"#, more, 1);
+        let cluster = Cluster::builder(BINARY, &postgres, &config).voters(1).start().await.unwrap();
+        let (url, token) = (cluster.node(0).url().parse().unwrap(), cluster.token("ada"));
+        let sync = async |device: &mut Device, streams: &[&str]| {
+            let subscriptions = Vec::from_iter(streams.iter().map(|it| json!({"stream": it})));
+            let fields = json!({"streams": {"subscriptions": subscriptions}});
+            let request = device.tablet.connect_with(fields.as_object().unwrap());
+            let mut connection =
+                Connection::open(&url, &token, &request, Transport::default()).await.unwrap();
+            device.complete(&mut connection).await.unwrap();
+        };
+        let (mut device, end) = (Device::new(&cluster), tick() / 2 + seconds);
+        postgres.sql(&format!("UPDATE grants SET until = to_timestamp({end}) WHERE id = 1")).unwrap();
+        until_published(&cluster).await;
+        sync(&mut device, before).await;
+        postgres.sql(HOLD).unwrap();
+        until_published(&cluster).await;
+        if tick() / 2 < end {
+            let ended = tokio::time::timeout(Duration::from_secs(seconds + 14), sync(&mut device, after));
+            ended.await.expect("the grant stays");
+            let truth = expected_after(&postgres, &[GRANTED], end).await;
+            let truth =
+                truth.into_iter().filter(|[table, ..]| table == "q0").map(|[_, id, title]| (id, title));
+            assert_eq!(device.titles("q0"), BTreeMap::from_iter(truth));
+            return assert_eq!(device.titles("jobs").is_empty(), after.is_empty());
+        }
+    }
+    panic!("the hold always came too late");
+}
+
 async fn expected_after(postgres: &Postgres, conditions: &[&str], end: u64) -> Rows {
     let later =
         Vec::from_iter(conditions.iter().map(|it| it.replace("now()", &format!("to_timestamp({end} + 1)"))));

@@ -26,6 +26,8 @@ pub(crate) struct Expiry<'a> {
     pub positions: BTreeMap<String, TabletPosition>,
     /// Whether it has yet to be announced anything. It may then have buckets that it no longer asks for.
     pub is_returning: bool,
+    /// Whether the checkpoint is the one that its bookmark names, and it has nothing later.
+    pub is_claimed: bool,
     /// Whether it may be sent what it lacks of the buckets that have not changed since.
     pub may_send: bool,
     /// These two are of the newest checkpoint.
@@ -92,12 +94,16 @@ impl Expiry<'_> {
         let definition = |name: &str| rules.definition_of(bucket_prefix(name));
         let is_timed =
             |name: &&String| definition(name).is_some_and(|it| timed.contains(&rules.fingerprint(it)));
-        if ended.is_empty() || self.is_returning && !ended.iter().all(is_timed) {
+        let unasked = Vec::from_iter(ended.extract_if(.., |name| self.is_returning && !is_timed(name)));
+        if ended.is_empty() || !unasked.is_empty() && !self.is_claimed {
             return Ok(None);
         }
 
         // A later commit may have prolonged a grant. A common bucket stays granted, however many of its rows have ended.
         let mut newest = self.granted_now()?;
+        if unasked.iter().any(|name| newest.contains_key(*name)) {
+            return Ok(None);
+        }
         let granted_now = BTreeSet::from_iter(newest.keys().filter(|_| self.may_send).cloned());
         let (spent, lasting) = (rules.common_buckets(ended.clone()), rules.common_buckets(newest.keys()));
         let is_spare =

@@ -494,6 +494,7 @@ impl Session {
                 grants: &grants,
                 positions,
                 is_returning,
+                is_claimed: checkpoint == self.bookmark.claimed && !was_cut_off,
                 view,
                 holds,
                 until,
