@@ -531,6 +531,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [The archive took a mount point, or a gateway, for its store](bug-the-archive-trusted-what-stood-before-it.md)
 - [A voter that took a copy kept the others from starting](bug-a-copying-voter-blocked-a-restart.md)
 - [A device that was revoked over 30 s after another kept its rows](bug-a-device-revoked-later-was-never-told.md)
+- [A second stolen device that had reconnected kept its rows](bug-a-second-device-reconnected-and-was-never-told.md)
 - [One write kept a revoked device's rows through an outage](bug-one-write-defeated-a-revocation.md)
 - [A node whose reads hung stayed ready](bug-hung-reads-left-a-node-ready.md)
 - [Wide joins stalled a cold start, misled `verify` and swelled `explain`](bug-three-more-limits-of-joins.md)

@@ -26,6 +26,13 @@ async function expectEmptied({ app }: Device) {
   expect(await app.query('SELECT * FROM ps_oplog')).toEqual([]);
 }
 
+async function failToBeEmptied({ app }: Device) {
+  const isEmptied = async () => {
+    await expect.poll(() => app.query('SELECT id FROM lists'), { timeout: 3000 }).toEqual([]);
+  };
+  await expect(isEmptied(), 'this is expected to fail').rejects.toThrow();
+}
+
 async function subscribe(device: Device, list: string) {
   await device.app.subscribe('todos', { list });
   await device.connect();
@@ -77,7 +84,13 @@ describe.each(CLIENTS)('$name', (client) => {
     await revoke(user, '--client', 'stolen');
     const refusedAt = Date.now();
     await source.churn(list, 5);
-    await expect.poll(async () => (await listed(user)).map((it) => it.ended)).toEqual(['token_revoked']);
+    if (client.renewsEarly) {
+      // It has come back with the old token, and is asked again.
+      const fetched = device.tokensFetched;
+      await expect.poll(() => device.tokensFetched, { timeout: 120_000 }).toBeGreaterThan(fetched + 1);
+    } else {
+      await expect.poll(async () => (await listed(user)).map((it) => it.ended)).toEqual(['token_revoked']);
+    }
     expect(await device.app.tables()).toEqual(before);
 
     // `iat` counts whole seconds. An issuer that is 30 s ahead spares this test the rest of the wait.
@@ -221,10 +234,24 @@ test('known_issue_a_write_in_an_outage_keeps_a_revoked_devices_rows', async () =
     await expect
       .poll(() => listed(user))
       .toMatchObject([{ is_told_to_delete: true, may_await_source: true }]);
-    const isEmptied = async () => {
-      await expect.poll(() => device.app.query('SELECT id FROM lists'), { timeout: 3000 }).toEqual([]);
-    };
-    await expect(isEmptied(), 'this is expected to fail').rejects.toThrow();
+    await failToBeEmptied(device);
   });
   await expectEmptied(device);
+});
+
+test('known_issue_a_second_stolen_device_drops_its_token', async () => {
+  const device = await newDevice(NODE_OVER_HTTP, (await source.user(0)).user, 2);
+  await device.connect({ checkpointMode: 'requests' });
+  await device.expectSynced();
+  device.hasSession = false;
+  await revoke(device.user, '--client', 'first');
+  const fetched = device.tokensFetched;
+  const reconnect = async () => {
+    await moveTo(device, 2);
+    return device.tokensFetched;
+  };
+  await expect.poll(reconnect, { interval: 3000 }).toBeGreaterThan(fetched);
+  await reconnect();
+  await revoke(device.user, '--client', await clientId(device));
+  await failToBeEmptied(device);
 });

@@ -10,6 +10,7 @@ export class Device implements Backend {
   /** Where the backend sends the app to sync. */
   endpoint: string;
   tokensFetched = 0;
+  hasSession = true;
   acceptsUploads = true;
   discardsUploads = false;
   expectsChecksumFailures = false;
@@ -26,6 +27,7 @@ export class Device implements Backend {
 
   credentials() {
     this.tokensFetched += 1;
+    if (!this.hasSession) return Promise.reject(new Error('the session has been ended'));
     return Promise.resolve({ endpoint: this.endpoint, token: this.token });
   }
 

@@ -4,6 +4,7 @@
 //! stream becomes such a one, as its client may never get a token for another. After any other change of its standing, a stream
 //! is asked to connect again. That makes its client drop its token, so one whose token is refused is first paused for as long as
 //! a new token would be too, and stays so until its client has one. It can still be emptied meanwhile, if a later order names it.
+//! A stock SDK that connects with a refused token gets such a stream too.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,6 +21,8 @@ use crate::registry::{End, Registry, StreamInfo};
 
 const CHANGED: &str = "This device's access has changed, so connect again";
 pub const POLL: Duration = Duration::from_millis(250);
+/// An SDK that is asked to renew comes back at once, and with the same token if its app caches that.
+const LEAST_STAY: Duration = Duration::from_secs(3);
 
 /// Whether the device is revoked. It fails if the token is refused.
 fn judge(
@@ -55,7 +58,11 @@ fn new_token_unix_ms() -> u64 {
 pub fn check(store: &Store, record: &StreamInfo) -> Result<(), Refusal> {
     // It keeps the next entry out until the stream is marked, so that `apply_changes` then sees the mark.
     let snapshot = store.snapshot();
-    record.set_revoked(judge(snapshot.revocations(), record.client(), record.token_issued_unix_ms)?);
+    match judge(snapshot.revocations(), record.client(), record.token_issued_unix_ms) {
+        // Its `Watch` pauses it before the first step.
+        Err(_) if record.leaves_to_renew => record.set_revoked(false),
+        standing => record.set_revoked(standing?),
+    }
     Ok(())
 }
 
@@ -87,7 +94,7 @@ enum Change {
 /// Why a stream whose token is refused stays open.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Pause {
-    /// A new one would be refused too.
+    /// A new one would be refused too, or its client has only just come.
     TooEarly,
     Renewing,
 }
@@ -101,6 +108,9 @@ fn change(revocations: Option<&Arc<Revocations>>, record: &StreamInfo) -> Option
         Err(_) if judge(revocations, record.client(), new_token_unix_ms()).is_err() => {
             Some(Change::Paused(Pause::TooEarly))
         }
+        Err(_) if record.leaves_to_renew && record.origin.arrived.elapsed() < LEAST_STAY => {
+            Some(Change::Paused(Pause::TooEarly))
+        }
         Err(_) if record.leaves_to_renew => Some(Change::Paused(Pause::Renewing)),
         _ => Some(Change::Other),
     }
@@ -112,7 +122,7 @@ pub struct Watch {
     store: Arc<Store>,
     record: Arc<StreamInfo>,
     /// The store's count of changes, when the stream's standing was last found the same.
-    seen: u64,
+    seen: Option<u64>,
     pause: Option<Pause>,
 }
 
@@ -120,7 +130,7 @@ impl Watch {
     /// For a stream that has been [checked](check), before its session's first step.
     pub fn new(store: Arc<Store>, record: Arc<StreamInfo>, session: &Session) -> Self {
         record.note_follower(session.follower());
-        Self { store, record, seen: 0, pause: None }
+        Self { store, record, seen: None, pause: None }
     }
 
     /// Brings the session into line with its standing. Returns false if the stream is paused or dismissed instead.
@@ -158,13 +168,13 @@ impl Watch {
 
     fn change(&mut self) -> Option<Change> {
         let changes = self.store.revocation_changes();
-        if changes == self.seen {
+        if Some(changes) == self.seen {
             return None;
         }
         let revocations = self.store.snapshot().revocations().cloned();
         let change = change(revocations.as_ref(), &self.record);
         if change.is_none() {
-            self.seen = changes;
+            self.seen = Some(changes);
         }
         change
     }

@@ -443,3 +443,24 @@ async fn an_sdk_that_gets_no_new_token_is_asked_again_and_can_still_be_emptied()
     let last = next(r#"{"checkpoint":"#).await + &next("checkpoint_complete").await;
     assert!(first.contains("ann") && !last.contains("ann"), "{first}{last}");
 }
+
+#[tokio::test]
+async fn an_sdk_that_connects_with_a_refused_token_is_sent_nothing_and_can_still_be_emptied() {
+    let node = Node::start(options()).await;
+    node.write("ann", 0..3, 100);
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let old = Signer::usual().sign(&claims(json!({"sub": "ann", "iat": now - 10})));
+    node.cluster.order("ann", Some("first"), Some((now - 5) * 1000));
+    let whole = request("POST /sync/stream", &old, r#"{"client_id":"second","binary_data":true}"#);
+    let began = std::time::Instant::now();
+    let mut socket = node.send(whole.replacen("\r\n", "\r\nx-user-agent: powersync-js/2.3.1\r\n", 1)).await;
+    let mut next = async |mark| {
+        tokio::time::timeout(crate::node::PATIENCE, read_through(&mut socket, mark)).await.expect(mark)
+    };
+    let first = next(r#""token_expires_in":20}"#).await;
+    assert!(!first.contains("checkpoint") && !first.contains("ann"), "{first}");
+    assert!(began.elapsed() >= Duration::from_secs(3), "a cached token would come back in a tight loop");
+    node.cluster.order("ann", Some("second"), None);
+    let last = next("checkpoint_complete").await;
+    assert!(!last.contains("ann"), "{last}");
+}
