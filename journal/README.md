@@ -550,6 +550,8 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [Renames followed the wrong thing, or were forgotten](bug-renames-followed-the-wrong-thing.md)
 - [A former name went on standing for a table that had given it up](bug-a-former-name-outlived-its-table.md)
 - [A tablet that dropped a subscription in a hold kept an ended grant](bug-a-dropped-subscription-kept-a-timed-grant.md)
+- [Any user could make `status` show a problem](bug-any-user-could-raise-a-problem.md)
+- [Three limits that stay](three-limits-that-stay.md)
 - [The judges' last excuses](the-judges-last-excuses.md)
 - [What became of the known bugs of 0.4.0](known-bugs-of-0-4-0.md)
 - [A test truncated faster than it verified](bug-a-test-truncated-faster-than-it-verified.md)

@@ -12,6 +12,6 @@ share of the node. Each cause is a problem in `status`, with one user's name.
 | Search the remembered streams | That is 32,768 records under the registry's lock for each report, and peers ask for reports all the time. |
 | A warning | The first line would still say Healthy. |
 
-**Cost.** Any user with a token can raise this problem, by asking for too much. It lasts a minute after the last refusal, unless the same node serves the tablet.
+**Cost.** Any user with a token [could raise this problem](bug-any-user-could-raise-a-problem.md), by asking for too much. It lasts a minute after the last refusal, unless the same node serves the tablet.
 
 **Test.** `status_names_a_user_who_is_locked_out_of_any_node_until_the_user_is_served`.

@@ -73,8 +73,8 @@ Models listed 132 bugs, weak tests and leads in that release, by reading and tes
 | KB67 | No bug | Starting sooner [could lose checkpoints](bug-an-empty-archive-started-a-new-cluster.md) |
 | KB68 | Fixed in part | Renames on Postgres are followed: `renames_delay_no_revocation`. Other holds wait for an operator. |
 | KB69 | Not reached | It ends with the transaction |
-| KB70 | Not reached | `known_issue_partitions_repeat_a_key_of_their_own` |
-| KB71 | Not reached | It lasts as long as the DDL does |
+| KB70 | No fix | [The stream does not say which row changed](three-limits-that-stay.md). `known_issue_partitions_repeat_a_key_of_their_own` |
+| KB71 | Not reached | [A fix is designed, and was judged too risky to build](three-limits-that-stay.md). `known_issue_ddl_on_an_object_that_no_row_names_costs_a_copy` |
 | KB72 | Fixed | `a_table_whose_description_outgrows_an_entry_holds_only_its_own_readers`; [names](bug-unconvertible-name.md) |
 | KB73 | Fixed in part | `the_lead_goes_to_the_only_voter_that_lacks_no_grant`. A slow disk keeps the lead. |
 | KB74 | Fixed in part | `a_node_that_freezes_before_its_first_query_gives_up_its_wal_sender`. A frozen copy over a Unix socket still keeps its lock. |
@@ -92,9 +92,9 @@ Models listed 132 bugs, weak tests and leads in that release, by reading and tes
 | KB86 | Not reached | |
 | KB87 | Not reached | |
 | KB88 | No bug | The rows are a whole earlier state, and the manual says so |
-| KB89 | Not reached | |
+| KB89 | No bug | The manual [overstated](three-limits-that-stay.md), and is mended. `verify_does_not_pass_a_definition_that_it_could_not_compare` |
 | KB90 | Not reached | `erase` still refuses then, and says why |
-| KB91 | Not reached | |
+| KB91 | Fixed in part | `a_user_who_asks_for_too_much_raises_only_a_warning`. The stated limit on revocations [stays](bug-any-user-could-raise-a-problem.md). |
 | KB92 | Not reached | |
 | KB93 | Fixed in part | Holds serve no wrong state, and the README's promises point to the known issues. Some of those still have no test. |
 | KB94 | Fixed | A second reader mended the pages that disagreed |

@@ -51,6 +51,9 @@ pub struct Report {
     /// Which tablets a limit on their user keeps from syncing.
     #[serde(default)]
     pub lockouts: Vec<String>,
+    /// The same, where a user or two have only asked for too much.
+    #[serde(default)]
+    pub lockout_warnings: Vec<String>,
     /// Which streams would cost tablets much less if ingest joined them.
     #[serde(default)]
     pub joins_that_would_pay: Vec<String>,
@@ -62,6 +65,7 @@ impl Report {
             _ if node.draining.is_cancelled() => Some("this node is draining".to_owned()),
             readiness => readiness.err().map(|reason| reason.0),
         };
+        let (lockouts, lockout_warnings) = node.server.lockouts();
         Self {
             version: crate::VERSION.into(),
             commit: crate::COMMIT.into(),
@@ -75,7 +79,8 @@ impl Report {
             storage_problems: node.machine.store.troubles(),
             archive_problem: node.cluster.archive_status().and_then(|archive| archive.problem),
             clock_problem: bucketsync_stream::clock_lead_seconds().and_then(clock_problem),
-            lockouts: node.server.lockouts(),
+            lockouts,
+            lockout_warnings,
             joins_that_would_pay: node.hub.joins_that_would_pay(),
         }
     }
@@ -174,6 +179,7 @@ pub async fn get(State(node): Shared, Query(StatusQuery { detail }): Query<Statu
     }
     let mut warnings = once_for_all_nodes(&own, &nodes, |report| &report.keys.warnings);
     warnings.extend(once_for_all_nodes(&own, &nodes, |report| &report.joins_that_would_pay));
+    warnings.extend(once_for_all_nodes(&own, &nodes, |report| &report.lockout_warnings));
     let zones = nodes.iter().filter(|it| it.voter).map(|it| it.report.as_ref()?.cluster.zone.as_ref());
     warnings.extend(super::zones::warning(&zones.collect::<Vec<_>>()));
     Json(Status { problems, warnings, own, source, nodes, history, buckets })

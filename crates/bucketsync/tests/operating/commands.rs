@@ -112,6 +112,36 @@ async fn status_names_a_user_who_is_locked_out_of_any_node_until_the_user_is_ser
 }
 
 #[tokio::test]
+async fn verify_does_not_pass_a_definition_that_it_could_not_compare() {
+    for migration in ["ALTER TABLE jobs DROP crew", "CREATE SCHEMA away; ALTER TABLE jobs SET SCHEMA away"] {
+        let (cluster, postgres) = start(1).await;
+        postgres.sql(migration).unwrap();
+        crate::revocation::until_published(&cluster).await;
+        assert_has(&refused(cluster.node(0), &["verify"]).await, "verification failed");
+    }
+}
+
+#[tokio::test]
+async fn a_user_who_asks_for_too_much_raises_only_a_warning() {
+    let postgres = postgres();
+    let rules = r#"config: {edition: 3}
+streams: {picked: {auto_subscribe: true, query: "SELECT * FROM jobs WHERE crew IN connection.parameter('crews')"}}"#;
+    let cluster =
+        bucketsync_testkit::Cluster::builder(BINARY, &postgres, rules).voters(1).start().await.unwrap();
+    let crews = Vec::from_iter((0..10_001).map(|it| it.to_string()));
+    let request = serde_json::json!({"parameters": {"crews": crews}}).to_string();
+    let (url, token) = (cluster.node(0).url().parse().unwrap(), cluster.token("ada"));
+    let reported = async || {
+        let _stream =
+            bucketsync_client::Connection::open(&url, &token, request.as_bytes(), Default::default()).await;
+        Some(json(cluster.node(0), &["status"]).await).filter(|it| it.to_string().contains("cannot sync"))
+    };
+    let status = wait_for("a report", reported).await.unwrap();
+    assert_has(&status["warnings"].to_string(), "cannot sync");
+    assert!(!status["problems"].to_string().contains("cannot sync"));
+}
+
+#[tokio::test]
 async fn a_deploy_costs_tablets_only_the_new_rows_and_a_bad_one_changes_nothing() {
     let (cluster, postgres) = start(3).await;
     let follower = cluster.node((cluster.leader().await.unwrap().index() + 1) % 3);

@@ -167,8 +167,8 @@ impl Server {
         Ok(())
     }
 
-    /// Which tablets a limit on their user keeps from syncing, and why.
-    pub fn lockouts(&self) -> Vec<String> {
+    /// Which tablets a limit on their user keeps from syncing, and why: the problems, and the warnings.
+    pub fn lockouts(&self) -> (Vec<String>, Vec<String>) {
         self.0.registry.lockouts()
     }
 

@@ -246,3 +246,10 @@ async fn roles_that_swap_names_and_swap_back_are_noticed_without_statistics() {
         rig.assert_serves("by_list", &expected("regrole")).await;
     }
 }
+
+/// One that is under way starts again, so steady DDL can keep a large table's from ending.
+#[tokio::test]
+#[should_panic(expected = "regclass: DROP TABLE s.b")]
+async fn known_issue_ddl_on_an_object_that_no_row_names_costs_a_copy() {
+    assert_free(&start("regclass", "s.a").await, "regclass", "DROP TABLE s.b").await;
+}

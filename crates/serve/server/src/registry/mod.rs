@@ -79,8 +79,8 @@ impl Registry {
     }
 
     /// As [`Server::lockouts`](crate::Server::lockouts).
-    pub fn lockouts(&self) -> Vec<String> {
-        self.lockouts.lock().problems(Instant::now())
+    pub fn lockouts(&self) -> (Vec<String>, Vec<String>) {
+        self.lockouts.lock().report(Instant::now())
     }
 
     /// Dismisses up to `count` more of the open streams.
@@ -153,7 +153,12 @@ impl Registration {
     pub fn end(&mut self, reason: &'static str, failure: Option<&Refusal>) {
         (self.reason, self.detail) = (reason, failure.map(|failure| failure.description.to_string()));
         if let Some(failure) = failure {
-            self.registry.lockouts.lock().note_refused(self.record.client(), failure, Instant::now());
+            self.registry.lockouts.lock().note_refused(
+                self.record.client(),
+                self.record.asks_for_much,
+                failure,
+                Instant::now(),
+            );
         }
     }
 

@@ -44,6 +44,7 @@ pub struct StreamInfo {
     pub token_issued_unix_ms: u64,
     pub token_key: Fingerprint,
     pub leaves_to_renew: bool,
+    pub(super) asks_for_much: bool,
     /// Read from the clock once, since the list of devices tells connections apart by it.
     started_unix_ms: u64,
     user_id: Box<str>,
@@ -75,6 +76,7 @@ impl StreamInfo {
         Self {
             started_unix_ms: unix_now().saturating_sub(origin.arrived.elapsed()).as_millis() as u64,
             leaves_to_renew: crate::negotiate::leaves_to_renew(request, &origin.user_agent),
+            asks_for_much: super::lockouts::asks_for_much(request),
             origin,
             bytes_sent,
             user_id,
