@@ -387,7 +387,7 @@ async fn carried_by(
 #[tokio::test(flavor = "multi_thread")]
 async fn the_end_of_a_held_grant_takes_no_write_checkpoint_back_and_releases_no_write_that_it_lacks() {
     for returns in [false, true] {
-        let [had, carried, awaited] = numbers_at_the_end_of_a_held_grant(returns).await;
+        let [had, carried, awaited] = numbers_at_the_end_of_a_held_grant(returns, None).await;
         assert!((had..awaited).contains(&carried), "{carried:?} is not in {had:?}..{awaited:?}");
     }
 }
@@ -395,12 +395,19 @@ async fn the_end_of_a_held_grant_takes_no_write_checkpoint_back_and_releases_no_
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "known issue: the app does not apply it")]
 async fn known_issue_a_write_in_a_hold_keeps_an_ended_grants_rows() {
-    let [_, carried, awaited] = numbers_at_the_end_of_a_held_grant(false).await;
+    let [_, carried, awaited] = numbers_at_the_end_of_a_held_grant(false, None).await;
     assert!(carried >= awaited, "known issue: the app does not apply it");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the write is released")]
+async fn known_issue_a_change_of_user_and_mode_in_a_hold_releases_a_write() {
+    let [_, carried, awaited] = numbers_at_the_end_of_a_held_grant(true, Some("bo")).await;
+    assert!(carried < awaited, "known issue: the write is released");
+}
+
 /// The write checkpoints of a write before the hold, of the checkpoint without the grant, and of a write in the hold.
-async fn numbers_at_the_end_of_a_held_grant(returns: bool) -> [Option<u64>; 3] {
+async fn numbers_at_the_end_of_a_held_grant(returns: bool, other_user: Option<&str>) -> [Option<u64>; 3] {
     for seconds in [4, 15, 45] {
         let postgres = Postgres::start().unwrap();
         postgres.sql(SCHEMA).unwrap();
@@ -414,7 +421,10 @@ async fn numbers_at_the_end_of_a_held_grant(returns: bool) -> [Option<u64>; 3] {
         postgres.sql(HOLD).unwrap();
         until_published(&cluster).await;
         postgres.sql(EDIT).unwrap();
-        let awaited = Some(assign_write_checkpoint(&cluster, "ada").await);
+        let awaited = Some(match other_user {
+            Some(user) => crate::write_checkpoints::try_choose(&cluster, user, 2).await.unwrap(),
+            None => assign_write_checkpoint(&cluster, "ada").await,
+        });
         until_published(&cluster).await;
         if returns {
             drop(connection);

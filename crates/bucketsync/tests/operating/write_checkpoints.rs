@@ -15,7 +15,7 @@ pub async fn choose(cluster: &Cluster, number: u64) -> u64 {
     try_choose(cluster, "ada", number).await.unwrap()
 }
 
-async fn try_choose(cluster: &Cluster, user: &str, number: u64) -> Option<u64> {
+pub async fn try_choose(cluster: &Cluster, user: &str, number: u64) -> Option<u64> {
     _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
     let request = reqwest::Client::new().post(format!("{}/sync/checkpoint-request", cluster.node(0).url()));
     let body = json!({"client_id": "tablet-1", "checkpoint_request_id": number}).to_string();
