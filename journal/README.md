@@ -300,6 +300,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [Collations were all read as one, and denials followed none](bug-collations-were-all-read-as-one.md)
 - [Collations still lifted denials](bug-collations-still-lifted-denials.md)
 - [`lower` changed letters that the collation C leaves alone](bug-lower-under-collation-c.md)
+- [Keys and denials still changed those letters](bug-keys-under-collation-c.md)
 - [A new collation left stored rows with the old meaning](bug-a-new-collation-left-rows-stale.md)
 - [A denial lapsed during the upgrade](bug-a-denial-lapsed-in-the-upgrade.md)
 - [Conditions passed rows that Postgres would not](bug-comparisons-unlike-postgres.md)

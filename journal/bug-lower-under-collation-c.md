@@ -13,4 +13,4 @@
 | ASCII for a key if the other side has no function | A bucket's rows would depend on more than its fingerprint |
 | Refuse `lower` in a key | It is the manual's advice for addresses, and many databases have this collation |
 
-**Left:** keys keep Unicode, as the manual of 0.4.0 promised. Mending that needs the collation in the deployed catalog.
+**Left:** keys keep Unicode, as the manual of 0.4.0 promised. [Most have since been mended](bug-keys-under-collation-c.md).

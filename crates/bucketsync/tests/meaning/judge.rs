@@ -79,7 +79,12 @@ impl Copied {
             is_reported |= outcome.is_err();
         }
         let rows = |definition, key: &str| buckets.get(&(definition, key.to_owned())).into_iter().flatten();
-        let querier = plan.querier(json!({"sub": "ann"}).as_object().unwrap(), None, true, &[]);
+        let querier = plan.querier(
+            json!({"sub": "ann", "name": "ÉA", "alias": "éa"}).as_object().unwrap(),
+            None,
+            true,
+            &[],
+        );
         let granted = querier.resolve(
             &plan,
             Limits { buckets: 1 << 20, lookup_results: 1 << 20 },

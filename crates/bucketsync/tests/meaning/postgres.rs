@@ -111,17 +111,24 @@ async fn copy(postgres: &Postgres, table: &str) -> (Client, Copied) {
 }
 
 async fn assert_cases_agree(tests: &str) {
-    let table = r#"CREATE TABLE t (id int PRIMARY KEY, a text, b text, words text COLLATE "en-x-icu");
-        INSERT INTO t VALUES (1, 'ÉA', 'Éa', 'ÉA'), (2, 'ÉA', 'éa', 'ÉA'), (3, 'éa', 'éA', 'b'), (4, 'A', 'a', 'b')"#;
+    let table = r#"CREATE TABLE t (id int PRIMARY KEY, a text, b text, words text COLLATE "en-x-icu", doc jsonb, list text[]);
+        INSERT INTO t VALUES (1, 'ÉA', 'Éa', 'ÉA'), (2, 'ÉA', 'éa', 'ÉA'), (3, 'éa', 'éA', 'b'), (4, 'A', 'a', 'b');
+        UPDATE t SET doc = jsonb_build_object('a', a), list = ARRAY[a]"#;
     let postgres = Postgres::start().unwrap();
     let (client, copied) = copy(&postgres, table).await;
+    let mut differences = Vec::new();
     for query in items(tests).into_iter().map(|it| format!("SELECT id FROM t WHERE {it}")) {
-        assert_eq!(
-            copied.serve(&query).expect(&query).ids,
-            ask(&client, &query).await.expect(&query),
-            "{query}"
-        );
+        let ours =
+            query.replace("NAME", "auth.parameter('name')").replace("ALIAS", "auth.parameter('alias')");
+        let theirs = query
+            .replace("NAME", "'ÉA'")
+            .replace("ALIAS", "'éa'")
+            .replace("json_each(o.list) AS e", "unnest(o.list) AS e (value)");
+        if copied.serve(&ours).expect(&query).ids != ask(&client, &theirs).await.expect(&query) {
+            differences.push(query);
+        }
     }
+    assert_eq!(differences, [""; 0]);
 }
 
 #[tokio::test]
@@ -135,9 +142,37 @@ async fn only_ascii_has_a_case_under_the_collation_c() {
 }
 
 #[tokio::test]
+async fn keys_keep_to_ascii_under_the_collation_c() {
+    assert_cases_agree(
+        "lower(b) IN (SELECT lower(o.a) FROM t AS o WHERE o.id = 1); b IN (SELECT upper(o.a) FROM t AS o WHERE o.id = 3);
+         lower(a) = ALIAS; lower(words) = ALIAS; lower(doc ->> 'a') = ALIAS; lower(a || id) = (ALIAS || '1');
+         lower(b) IN (SELECT lower(o.doc ->> 'a') FROM t AS o WHERE o.id = 1);
+         lower(b) IN (SELECT lower(e.value) FROM t AS o, json_each(o.list) AS e WHERE o.id = 1);
+         lower(doc ->> 'a') != b; lower(a) = lower(words); a ILIKE words; id != 3 AND lower(a) = lower(NAME);
+         id != 3 AND lower(a) IN (SELECT lower(o.a) FROM t AS o WHERE lower(o.b) = lower(NAME))",
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn a_denial_misses_no_capital_under_the_collation_c() {
+    assert_cases_agree(
+        "lower(a) NOT IN (SELECT o.b FROM t AS o WHERE o.id = 1);
+         NOT EXISTS (SELECT 1 FROM t AS o WHERE o.id = 1 AND o.b = lower(NAME));
+         NOT EXISTS (SELECT 1 FROM t AS o WHERE o.id = 3 AND o.b = lower(NAME));
+         NOT EXISTS (SELECT 1 FROM t AS o WHERE o.id = 3 AND o.b = upper(ALIAS));
+         lower(NAME) NOT IN (SELECT o.b FROM t AS o WHERE o.id = 1);
+         id != 2 AND b NOT IN (SELECT lower(o.a) FROM t AS o WHERE o.id = 1 AND lower(o.b) = lower(NAME));
+         lower(words) = lower(ALIAS) AND lower(a) NOT IN (SELECT o.b FROM t AS o WHERE o.id = 1);
+         lower(words) = lower(ALIAS) AND b NOT IN (SELECT o.b FROM t AS o WHERE o.id = 1)",
+    )
+    .await;
+}
+
+#[tokio::test]
 #[should_panic(expected = "left == right")]
-async fn known_issue_a_key_changes_the_case_of_all_letters_under_the_collation_c() {
-    assert_cases_agree("lower(b) IN (SELECT lower(o.a) FROM t AS o WHERE o.id = 1)").await;
+async fn known_issue_all_of_a_claims_letters_change_case_under_the_collation_c() {
+    assert_cases_agree("lower(a) = lower(NAME)").await;
 }
 
 #[tokio::test]

@@ -40,7 +40,9 @@ impl Plan {
         earlier: &Self,
         predecessor: &Definition,
     ) -> Vec<TablePattern> {
-        let writes_alike = self.options == earlier.options && self.dialect == earlier.dialect;
+        let writes_alike = self.options == earlier.options
+            && self.dialect == earlier.dialect
+            && !self.changes_case_otherwise(definition, earlier, predecessor);
         let shared =
             if writes_alike { &definition.queries() & &predecessor.queries() } else { BTreeSet::new() };
         let all = definition.selections.iter().chain(&predecessor.selections);

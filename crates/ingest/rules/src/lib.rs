@@ -37,6 +37,7 @@ mod encode;
 mod expr;
 mod hidden;
 mod joins;
+mod letter_case;
 mod masks;
 mod notes;
 mod plan;

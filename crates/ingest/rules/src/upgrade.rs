@@ -8,7 +8,7 @@ use crate::compile::{Dialect, Joining, compile_in_part};
 use crate::expr::Expr;
 use crate::plan::{Grant, Slot, Step, Stream};
 use crate::selection::{Field, Member, Shape};
-use crate::{Definition, Plan, Revision, Severity, SourceTable};
+use crate::{Definition, Nuance, Plan, Revision, Severity, SourceTable};
 
 /// A stored config, beside its current reading.
 #[derive(Debug)]
@@ -150,9 +150,16 @@ impl Plan {
         let mut members = definition.selections.iter().flat_map(|selection| members(&selection.shape));
         let extracts_json =
             members.any(|member| matches!(member, Member::Named(_, value) if value.extracts_json()));
+        let read = || {
+            tables
+                .iter()
+                .filter(|table| definition.tables.iter().any(|it| it.matches(&table.schema, &table.name)))
+        };
         extracts_json && self.dialect.respells_numbers() != earlier.dialect.respells_numbers()
             || self.hides_private_columns() != earlier.hides_private_columns()
                 && definition.column_that_star_decides(tables).is_some()
+            || self.changes_case_otherwise(definition, earlier, definition)
+                && read().flat_map(|it| &it.columns).any(|it| it.nuance == Nuance::AsciiCase)
     }
 }
 

@@ -73,3 +73,18 @@ async fn stored_rows_follow_a_change_of_collation() {
         rig.comes_to_serve("all", &expected).await;
     }
 }
+
+#[tokio::test]
+async fn kept_buckets_follow_a_deploy_that_changes_the_case_of_a_claim() {
+    let rig = Rig::new(
+        "CREATE TABLE t (id int PRIMARY KEY, who text); INSERT INTO t VALUES (1, 'ÉMILE'), (2, 'Ann')",
+    );
+    for (claim, collation) in
+        [("auth.user_id()", "C"), ("lower(auth.user_id())", "en-x-icu"), ("auth.user_id()", "C")]
+    {
+        let query = format!("SELECT id FROM t WHERE lower(who) = {claim}");
+        rig.deploy(&format!("config: {{edition: 3}}\nstreams: {{own: {{query: '{query}'}}}}")).await;
+        let key = format!(r#"jsonb_build_array(lower(who COLLATE "{collation}"))"#);
+        rig.assert_serves("own", &format!("SELECT {key}, jsonb_build_object('id', id) FROM t")).await;
+    }
+}

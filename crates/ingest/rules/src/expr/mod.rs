@@ -94,6 +94,14 @@ impl<Leaf> Expr<Leaf> {
         found
     }
 
+    pub fn any_part(&self, test: &impl Fn(&Self) -> bool) -> bool {
+        test(self) || matches!(self, Self::Call(_, arguments) if arguments.iter().any(|it| it.any_part(test)))
+    }
+
+    pub fn calls(&self, function: Function) -> bool {
+        self.any_part(&|it| matches!(it, Self::Call(called, _) if *called == function))
+    }
+
     pub fn map_leaves<New>(&self, map: &mut impl FnMut(&Leaf) -> Expr<New>) -> Expr<New> {
         match self {
             Self::Literal(literal) => Expr::Literal(literal.clone()),

@@ -2,63 +2,114 @@
 
 use bucketsync_model::Value;
 
-use super::Cell;
 use super::tested::Tester;
-use crate::Nuance;
+use super::{BoundSelection, BoundShape, Cell};
 use crate::expr::{Expr, Function as F};
+use crate::letter_case::{CASES, Partner};
+use crate::{ColumnType, Nuance};
+
+/// A denial's row is filed in each combination of this many values' two forms. Any more change form with the last.
+const MAX_COMBINED: usize = 5;
 
 impl Tester<'_> {
-    /// Gives that meaning to values that are compared with each other. Returns whether any has changed.
-    pub(super) fn heed_ascii_case(&self, sides: &mut [Expr<Cell>]) -> bool {
-        let mut has_changed = false;
-        for (from, to, convert) in [
-            (F::Lower, F::AsciiLower, str::to_lowercase as fn(&str) -> String),
-            (F::Upper, F::AsciiUpper, str::to_uppercase),
-        ] {
+    /// Gives that meaning to the values of one row that `function` compares.
+    pub(super) fn heed_ascii_case(&self, function: F, sides: &mut [Expr<Cell>]) {
+        for (case, convert) in CASES.into_iter().zip([str::to_lowercase, str::to_uppercase]) {
             // The compiler has made 'é' of the 'É' in `name NOT ILIKE 'É'`, and an 'É' must still match that.
-            if !sides.iter().any(|it| has_constant(it, &|text| !text.is_ascii() && convert(text) == text))
-                && sides.iter().all(|it| self.is_always_ascii(it, from))
-            {
-                sides.iter_mut().for_each(|it| has_changed |= replace(it, from, to));
+            let is_folded = |it: &Expr<Cell>| matches!(it.as_literal(), Some(Value::Text(text)) if !text.is_ascii() && convert(text) == *text);
+            // `ILIKE` has one collation for both sides.
+            let is_other = |it: &_| function == F::Like && self.has_ascii_case(it) == Some(false);
+            if !sides.iter().any(|it| it.any_part(&is_folded) || is_other(it)) {
+                sides.iter_mut().for_each(|it| self.keep_to_ascii(it, case));
             }
         }
-        has_changed
     }
 
-    /// Whether every call of `case` is known to be under that collation. If only some changed, equal texts would differ.
-    fn is_always_ascii(&self, value: &Expr<Cell>, case: F) -> bool {
+    /// Gives it to the keys and results, as far as their partners have it too. A denial misses no partner in either case.
+    pub(super) fn in_ascii_case(
+        &self,
+        mut selection: BoundSelection,
+        partners: impl Fn(F) -> Partner,
+    ) -> Vec<BoundSelection> {
+        let (mut other_forms, denies) = (Vec::new(), selection.denies);
+        for (nth, value) in selection.matched_values().enumerate() {
+            let is_plain = !CASES.iter().any(|it| value.calls(*it));
+            if is_plain && !(denies && self.has_ascii_case(value) == Some(true)) {
+                continue;
+            }
+            for case in CASES {
+                let mut other = value.clone();
+                match partners(case) {
+                    Partner::Exact => self.keep_to_ascii(value, case),
+                    Partner::Denied if is_plain => other_forms.push((nth, as_nodes_have_it(other, case))),
+                    _ => {
+                        self.keep_to_ascii(&mut other, case);
+                        other_forms.extend((denies && other != *value).then_some((nth, other)));
+                    }
+                }
+            }
+        }
+        let combinations = (0..1 << other_forms.len().min(MAX_COMBINED)).map(|chosen: usize| {
+            let mut twin = selection.clone();
+            for (bit, (nth, form)) in other_forms.iter().enumerate() {
+                if chosen >> bit.min(MAX_COMBINED - 1) & 1 == 1 {
+                    *twin.matched_values().nth(*nth).expect("it is a copy") = form.clone();
+                }
+            }
+            twin
+        });
+        combinations.collect()
+    }
+
+    fn keep_to_ascii(&self, value: &mut Expr<Cell>, case: F) {
+        let Expr::Call(function, arguments) = value else { return };
+        // A test decides for itself.
+        if function.is_comparison() || matches!(function, F::InList | F::Like) {
+            return;
+        }
+        if *function == case && self.has_ascii_case(&arguments[0]) == Some(true) {
+            *function = of_ascii(case);
+        }
+        arguments.iter_mut().for_each(|it| self.keep_to_ascii(it, case));
+    }
+
+    /// Whether the text that a value is made of is under that collation. `None` if none of it has a collation.
+    pub(super) fn has_ascii_case(&self, value: &Expr<Cell>) -> Option<bool> {
         match value {
-            Expr::Call(function, arguments) if *function == case => {
-                !arguments[0].any_leaf(|it| self.nuance(&Expr::Leaf(*it)) != Nuance::AsciiCase)
+            Expr::Leaf(Cell::Element(nth)) => self.ascii_elements[*nth],
+            Expr::Leaf(Cell::Column(index) | Cell::Tested(index)) => {
+                let (class, nuance) = *self.types.get(*index)?;
+                (nuance == Nuance::AsciiCase || is_collatable(class)).then_some(nuance == Nuance::AsciiCase)
             }
-            Expr::Call(function, arguments) if !is_test(*function) => {
-                arguments.iter().all(|it| self.is_always_ascii(it, case))
+            Expr::Call(F::Case, arms) => {
+                arms.chunks(2).filter_map(|it| self.has_ascii_case(it.last()?)).min()
             }
-            _ => true,
+            Expr::Call(_, arguments) => arguments.iter().filter_map(|it| self.has_ascii_case(it)).min(),
+            Expr::Literal(_) => None,
         }
     }
 }
 
-fn is_test(function: F) -> bool {
-    function.is_comparison() || matches!(function, F::InList | F::Like)
+impl BoundSelection {
+    fn matched_values(&mut self) -> impl Iterator<Item = &mut Expr<Cell>> {
+        let results = if let BoundShape::Tuple(values) = &mut self.shape { &mut values[..] } else { &mut [] };
+        let arrays = self.levels.iter_mut().flat_map(|it| &mut it.expands);
+        self.keys.iter_mut().chain(results).chain(arrays).map(|it| &mut it.expr)
+    }
 }
 
-fn replace(value: &mut Expr<Cell>, from: F, to: F) -> bool {
-    let Expr::Call(function, arguments) = value else { return false };
-    if is_test(*function) {
-        return false;
-    }
-    let mut has_changed = *function == from;
-    if has_changed {
-        *function = to;
-    }
-    arguments.iter_mut().for_each(|it| has_changed |= replace(it, from, to));
-    has_changed
+fn is_collatable(class: &ColumnType) -> bool {
+    use ColumnType as C;
+    matches!(class, C::Text | C::CollatedText | C::CaselessText | C::LooseText | C::PaddedText(_))
+        || matches!(class, C::Array(element) if is_collatable(element))
 }
 
-fn has_constant(value: &Expr<Cell>, test: &impl Fn(&str) -> bool) -> bool {
-    match value {
-        Expr::Call(_, arguments) => arguments.iter().any(|it| has_constant(it, test)),
-        _ => matches!(value.as_literal(), Some(Value::Text(text)) if test(text)),
-    }
+fn of_ascii(case: F) -> F {
+    if case == F::Lower { F::AsciiLower } else { F::AsciiUpper }
+}
+
+/// What a node makes of any text of which the source would make this one, as it makes 'éa' for 'Éa'.
+fn as_nodes_have_it(text: Expr<Cell>, case: F) -> Expr<Cell> {
+    let [by_source, by_node] = [of_ascii(case), case].map(|it| Expr::Call(it, vec![text.clone()]));
+    Expr::Call(F::Case, vec![Expr::Call(F::Equal, vec![by_source, text.clone()]), by_node, text])
 }

@@ -1,5 +1,7 @@
 //! Fits a plan's selections to the columns of one table.
 
+use std::cell::LazyCell;
+
 use indexmap::{IndexMap, IndexSet};
 
 use super::loops::level_of;
@@ -8,6 +10,7 @@ use super::{Bound, BoundSelection, BoundShape, BoundTable, Cell, Entry, Level, O
 use super::{HiddenColumn, MissingColumn, Remedy, Renamed, Star, View};
 use crate::encode::push_string;
 use crate::expr::{Expr, Function, Stake};
+use crate::letter_case::{CASES, Partner};
 use crate::masks::find_masks;
 use crate::selection::{Field, Member, Selection, Shape};
 use crate::{Collation, ColumnType, Plan, StarLimit, notes};
@@ -43,6 +46,7 @@ impl Plan {
             missing: Vec::new(),
             hidden: Vec::new(),
         };
+        let [lower, upper] = CASES.map(|case| LazyCell::new(move || self.partners(case)));
         for index in definitions {
             let selections: Vec<_> = (self.definitions[index].selections.iter().enumerate())
                 .filter_map(|(query, selection)| {
@@ -61,7 +65,7 @@ impl Plan {
                         columns: &columns,
                         document: stars.iter().position(|star| *star == Star::Fields),
                         stars,
-                        tester: Tester { types: &view.types, options: self.options, elements: Vec::new() },
+                        tester: Tester { types: &view.types, options: self.options, elements: Vec::new(), ascii_elements: Vec::new() },
                         is_meant: view.named_by.admits(&selection.table),
                         renamed,
                         limits,
@@ -69,7 +73,7 @@ impl Plan {
                         respells: self.dialect.respells_numbers(),
                         into: &mut bound,
                     };
-                    binder.bind(query, has_synced_keys)
+                    binder.bind(query, has_synced_keys, |case| if case == Function::Lower { lower[index] } else { upper[index] })
                 })
                 .collect();
             if !selections.is_empty() {
@@ -150,11 +154,17 @@ impl<'a> Binder<'a> {
             || expansions.iter().chain(filters).chain(keys).any(is_in)
     }
 
-    fn bind(mut self, query: usize, has_synced_keys: bool) -> Vec<BoundSelection> {
+    fn bind(
+        mut self,
+        query: usize,
+        has_synced_keys: bool,
+        partners: impl Fn(Function) -> Partner,
+    ) -> Vec<BoundSelection> {
         let Selection { expansions, filters, keys, shape, order, .. } = self.selection;
         for array in expansions {
             let array = self.expr(array).expr;
             self.tester.elements.push(self.tester.sort_of_elements(&array));
+            self.tester.ascii_elements.push(self.tester.has_ascii_case(&array));
         }
         let expands = expansions.iter().map(|array| Some(self.condition(array))).chain([None]);
         let mut levels: Vec<_> = expands.map(|expands| Level { filters: Vec::new(), expands }).collect();
@@ -204,14 +214,7 @@ impl<'a> Binder<'a> {
             seal: self.selection.seal.clone().filter(|_| self.selection.hops.is_empty()),
             shared: Vec::new(),
         };
-        // A node changes the case of all letters. The other side may or may not have been through that, so a denial has both forms.
-        let twin = bound.denies.then(|| bound.clone()).and_then(|mut twin| {
-            let results =
-                if let BoundShape::Tuple(values) = &mut twin.shape { &mut values[..] } else { &mut [] };
-            let values = twin.keys.iter_mut().chain(results).map(|it| std::slice::from_mut(&mut it.expr));
-            values.fold(false, |differs, it| differs | self.tester.heed_ascii_case(it)).then_some(twin)
-        });
-        let mut all = Vec::from_iter([bound].into_iter().chain(twin));
+        let mut all = self.tester.in_ascii_case(bound, partners);
         all.iter_mut().for_each(BoundSelection::hoist);
         all
     }

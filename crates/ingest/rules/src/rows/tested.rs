@@ -18,6 +18,8 @@ pub struct Tester<'a> {
     pub options: ValueOptions,
     /// For each array that the query expands.
     pub elements: Vec<Sort>,
+    /// The same for [`Self::has_ascii_case`].
+    pub ascii_elements: Vec<Option<bool>>,
 }
 
 type Operands = Vec<Expr<Cell>>;
@@ -179,7 +181,7 @@ impl Tester<'_> {
     }
 
     fn comparison(&self, function: F, mut sides: Operands, sorts: &[Sort], stake: Stake) -> Expr<Cell> {
-        self.heed_ascii_case(&mut sides);
+        self.heed_ascii_case(function, &mut sides);
         let sort = sorts.iter().copied().max().unwrap_or(Sort::Other);
         let collation = sorts.iter().map(|it| self.collation(*it)).max().unwrap_or_default();
         let code = Expr::integer(collation.code());

@@ -69,11 +69,14 @@ impl RowDecoder for Table {
     }
 
     fn nuance(&self, column: usize) -> Nuance {
-        let Column { base_type_name, type_name, has_ascii_case, .. } = &self.columns[column];
-        if *has_ascii_case {
+        let Column { base_type_name, type_name, has_ascii_case, ty, .. } = &self.columns[column];
+        let name = base_type_name.as_ref().unwrap_or(type_name);
+        // The catalog says so of any domain.
+        if *has_ascii_case
+            && !matches!(class_of(ty, name, None), ColumnType::Float | ColumnType::Numeric | ColumnType::Date)
+        {
             return Nuance::AsciiCase;
         }
-        let name = base_type_name.as_ref().unwrap_or(type_name);
         let scale = || name.strip_prefix("numeric(")?.strip_suffix(')')?.split_once(',')?.1.parse().ok();
         if name == "real" { Nuance::Single } else { scale().map_or(Nuance::None, Nuance::Scale) }
     }

@@ -60,7 +60,10 @@ SELECT p.oid::int8, p.puballtables AS has_all_tables, p.pubviaroot AS via_partit
                                    WHEN 'b' THEN coalesce(own ->> 'colllocale', own ->> 'datlocale') END IN ('C', 'POSIX')
                         FROM pg_collation c, pg_database d,
                              LATERAL (SELECT CASE collprovider WHEN 'd' THEN to_json(d) ELSE to_json(c) END AS own) effective
-                        WHERE c.oid = attcollation AND datname = current_database()) IS TRUE AS has_ascii_case
+                        -- The text in JSON, an enum or the like has the default collation.
+                        WHERE c.oid = coalesce(nullif(attcollation, 0),
+                                               CASE WHEN atttypid IN (114, 199, 3802, 3807) OR atttypid >= 16384 THEN 100::oid END)
+                          AND datname = current_database()) IS TRUE AS has_ascii_case
                 FROM pg_attribute WHERE attrelid = relation AND attnum >= -1) attribute) AS rows
             FROM unnest($relations, $versions) wanted (relation, known),
                  LATERAL (SELECT bit_xor(hashtextextended(xmin::text || CASE WHEN atttypid < 16384 THEN ''

@@ -1,0 +1,160 @@
+//! Finds the keys that must go along with a node's `lower` and `upper`.
+//!
+//! A node knows no collations, so it changes the case of all of a claim's letters. A key that kept to ASCII, as the source may, would
+//! then miss its own user's claim.
+
+use std::collections::BTreeSet;
+
+use crate::expr::{Expr, Function};
+use crate::plan::{Denial, Route, Slot, Step, Stream};
+use crate::{Definition, Plan};
+
+pub const CASES: [Function; 2] = [Function::Lower, Function::Upper];
+
+/// What a definition's keys and results are matched with, as to one of those functions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Partner {
+    /// Only what the source would compute.
+    Exact,
+    /// Perhaps a value in which all letters were changed.
+    Unicode,
+    /// The same, and a denial goes by that value.
+    Denied,
+}
+
+impl Plan {
+    /// By definition index.
+    pub(crate) fn partners(&self, case: Function) -> Vec<Partner> {
+        let mut partners = vec![Partner::Exact; self.definitions.len()];
+        let grants =
+            self.streams.values().flat_map(|stream| stream.grants.iter().map(move |it| (stream, it)));
+        let mut exact = Vec::from_iter(grants.map(|(stream, grant)| {
+            let read = self.with_links(grant.route.lookups().into_iter().chain([grant.definition]));
+            let by_node = grant.route.values().iter().any(|it| self.node_calls(stream, it, case));
+            (stream, &grant.route, read, by_node)
+        }));
+        let calls = Vec::from_iter(self.definitions.iter().map(|it| it.matches_by(case)));
+        // Grants that share such a key must agree on it.
+        while let Some(nth) = exact.iter().position(|(.., read, by_node)| {
+            *by_node || read.iter().any(|&it| calls[it] && partners[it] != Partner::Exact)
+        }) {
+            let (stream, route, read, _) = exact.swap_remove(nth);
+            for &definition in &read {
+                if partners[definition] == Partner::Exact {
+                    partners[definition] = Partner::Unicode;
+                }
+            }
+            for (around, denial) in route.denials() {
+                let own = self.with_links(denial.route.lookups());
+                let is_changed = |slot: &Slot| match *slot {
+                    Slot::Produced { step, column }
+                        if let Step::Lookup { definition, .. } = around.steps[step] =>
+                    {
+                        let lookup = &self.definitions[definition];
+                        lookup
+                            .selections
+                            .iter()
+                            .any(|it| it.results().get(column).is_some_and(|it| it.calls(case)))
+                    }
+                    Slot::Produced { .. } | Slot::Argument(_) => true,
+                    Slot::Connection(_) | Slot::Subscription(_) => false,
+                };
+                let outer = || denial.arguments.iter().chain(&denial.probe);
+                if outer().chain(denial.route.values()).any(|it| self.node_calls(stream, it, case))
+                    || outer().any(|it| it.any_leaf(is_changed))
+                    || own.len() > 1 && own.iter().any(|it| calls[*it])
+                {
+                    own.into_iter().for_each(|it| partners[it] = Partner::Denied);
+                }
+            }
+        }
+        partners
+    }
+
+    /// Whether a query that the two definitions share may give other keys under the collation C than it does in `earlier`.
+    pub(crate) fn changes_case_otherwise(
+        &self,
+        definition: &Definition,
+        earlier: &Self,
+        former: &Definition,
+    ) -> bool {
+        CASES.into_iter().filter(|case| definition.denies() || definition.matches_by(*case)).any(|case| {
+            let both = [(self, definition), (earlier, former)].map(|(plan, own)| {
+                let index = plan.definitions.iter().position(|it| it.fingerprint == own.fingerprint)?;
+                Some(plan.partners(case)[index])
+            });
+            both[0] != both[1] && (definition.matches_by(case) || both.contains(&Some(Partner::Denied)))
+        })
+    }
+
+    fn node_calls(&self, stream: &Stream, value: &Expr<Slot>, function: Function) -> bool {
+        value.calls(function)
+            || value.any_leaf(|slot| match *slot {
+                Slot::Connection(index) => self.inputs[index].value.calls(function),
+                Slot::Subscription(index) => stream.subscription_inputs[index].value.calls(function),
+                _ => false,
+            })
+    }
+
+    fn with_links(&self, definitions: impl IntoIterator<Item = usize>) -> BTreeSet<usize> {
+        let (mut all, mut pending) = (BTreeSet::new(), Vec::from_iter(definitions));
+        while let Some(definition) = pending.pop() {
+            if all.insert(definition) {
+                pending.extend(self.definitions[definition].links());
+            }
+        }
+        all
+    }
+}
+
+impl Definition {
+    fn matches_by(&self, function: Function) -> bool {
+        let mut matched =
+            self.selections.iter().flat_map(|it| it.keys.iter().chain(it.results()).chain(&it.expansions));
+        matched.any(|it| it.calls(function))
+    }
+}
+
+impl Route {
+    /// With those of its trees and denials.
+    fn routes(&self) -> Vec<&Self> {
+        let inner = self.steps.iter().flat_map(|step| match step {
+            Step::Tree(tree) => tree.seeds.iter().chain(&tree.rounds).collect(),
+            Step::Unless(denials) => denials.iter().map(|it| &it.route).collect(),
+            _ => Vec::new(),
+        });
+        inner.flat_map(Self::routes).chain([self]).collect()
+    }
+
+    /// Each with the route that it is on.
+    fn denials(&self) -> Vec<(&Self, &Denial)> {
+        let mut all = Vec::new();
+        for route in self.routes() {
+            for step in &route.steps {
+                if let Step::Unless(denials) = step {
+                    all.extend(denials.iter().map(|it| (route, it)));
+                }
+            }
+        }
+        all
+    }
+
+    /// All that a node evaluates on it.
+    pub(crate) fn values(&self) -> Vec<&Expr<Slot>> {
+        let mut all = Vec::new();
+        for route in self.routes() {
+            all.extend(&route.parameters);
+            for step in &route.steps {
+                match step {
+                    Step::Require(values) | Step::Lookup { key: values, .. } => all.extend(values),
+                    Step::Each(array) => all.push(array),
+                    Step::Unless(denials) => {
+                        all.extend(denials.iter().flat_map(|it| it.arguments.iter().chain(&it.probe)))
+                    }
+                    Step::Tree(_) => {}
+                }
+            }
+        }
+        all
+    }
+}
