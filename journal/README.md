@@ -345,6 +345,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [One migration over many tables stopped every tablet for good](bug-migration-of-many-tables-stops-the-cluster.md)
 - [A migration brings about what a deploy would refuse](bug-migration-opens-filter.md)
 - [MongoDB's binary ids and references became one](bug-mongodb-binaries-became-one.md)
+- [Binaries of two subtypes were one key](bug-binary-subtypes-were-one-key.md)
 - [MySQL's bits, wide numbers, zero dates and empty sets were misread](bug-mysql-values-were-misread.md)
 - [Buckets' names showed hidden values](bug-names-showed-hidden-values.md)
 - [A plain bucket named what its sealed twin hid](bug-a-plain-twin-named-a-masked-value.md)

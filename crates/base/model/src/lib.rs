@@ -25,7 +25,7 @@ pub use period::Period;
 pub use revocation::{Revocation, Revocations, Standing};
 pub use sum::{Checksum, Digest};
 pub use time::{SourceTime, unix_micros};
-pub use value::{FarTime, Value, WideNumber};
+pub use value::{FarTime, Subtyped, Value, WideNumber};
 pub use write_checkpoint::{
     FIRST_CHOSEN, LAST_WRITE_CHECKPOINT, WRITE_CHECKPOINT_PREFIX, WriteCheckpoint, WriteFloor, WriteRequest,
     write_checkpoint_bucket,

@@ -70,6 +70,28 @@ impl<'a> WideNumber<'a> {
     }
 }
 
+/// What conditions and keys read for a binary that its source tells from others with the same bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Subtyped<'a> {
+    pub subtype: u8,
+    pub bytes: &'a [u8],
+}
+
+impl<'a> Subtyped<'a> {
+    const PREFIX: &'static [u8] = b"\0binary\0";
+
+    #[inline]
+    pub fn of(value: &'a Value) -> Option<Self> {
+        let Value::Blob(blob) = value else { return None };
+        let (&subtype, bytes) = blob.strip_prefix(Self::PREFIX)?.split_first()?;
+        Some(Self { subtype, bytes })
+    }
+
+    pub fn value(self) -> Value<'static> {
+        Value::Blob([Self::PREFIX, &[self.subtype], self.bytes].concat().into())
+    }
+}
+
 /// Whether it is a JSON number with no exponent.
 fn is_decimal(text: &str) -> bool {
     let size = text.strip_prefix('-').unwrap_or(text);

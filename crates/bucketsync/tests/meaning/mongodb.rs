@@ -19,6 +19,7 @@ const OPERATORS: [(&str, &str); 6] =
 fn kinds() -> Vec<(&'static str, Vec<Bson>)> {
     let decimal = |text: &str| Bson::Decimal128(text.parse().unwrap());
     let binary = |byte| Bson::Binary(Binary { subtype: BinarySubtype::UuidOld, bytes: vec![byte; 16] });
+    let generic = Bson::Binary(Binary { subtype: BinarySubtype::Generic, bytes: vec![1; 16] });
     let exact = ["0", "0.00", "2.50", "1E+1", "20000000000000000001", "20000000000000000002"].map(decimal);
     let dates = [0, 1_709_168_523_040, 1_719_168_523_040, 253_402_300_800_000, -62_198_755_200_000];
     vec![
@@ -31,10 +32,20 @@ fn kinds() -> Vec<(&'static str, Vec<Bson>)> {
         ),
         ("text", ["a", "A", "ab", "á", "b", ""].map(Bson::from).into()),
         ("date", dates.map(|it| DateTime::from_millis(it).into()).into()),
-        ("key", vec![binary(1), binary(2), ObjectId::from_bytes([7; 12]).into(), Bson::MinKey, Bson::MaxKey]),
+        (
+            "key",
+            vec![
+                binary(1),
+                binary(2),
+                generic.clone(),
+                ObjectId::from_bytes([7; 12]).into(),
+                Bson::MinKey,
+                Bson::MaxKey,
+            ],
+        ),
         (
             "nested",
-            [binary(1), binary(2), decimal("1.0"), bson!(2), bson!([binary(1)]), bson!([binary(2)])]
+            [binary(1), binary(2), generic, decimal("1.0"), bson!(2), bson!([binary(1)]), bson!([binary(2)])]
                 .map(|it| bson!({"of": "crews", "key": it}))
                 .into(),
         ),
@@ -183,11 +194,41 @@ async fn a_collections_collation_hides_what_it_hides_in_the_source_on_mongodb() 
 
 #[tokio::test]
 #[ignore = "needs MongoDB"]
+async fn binaries_of_two_subtypes_are_two_values_on_mongodb() {
+    let copied = copy_binaries().await;
+    let ids = |query: &str| Vec::from_iter(copied.serve(query).expect(query).ids);
+    assert_eq!(ids("SELECT _id AS id FROM t"), ["01".repeat(16), "01".repeat(16) + "-03"]);
+    assert_eq!(ids("SELECT * FROM t").len(), 2);
+    assert_eq!(ids("SELECT hex(_id) AS id FROM t"), ["01".repeat(16)]);
+    for (test, expected) in [
+        ("_id IN (SELECT o._id FROM t AS o WHERE o.n = 3)", &["3"][..]),
+        ("_id NOT IN (SELECT o._id FROM t AS o WHERE o.n = 3)", &["0"]),
+        ("list IN (SELECT o.list FROM t AS o WHERE o.n = 0)", &["0"]),
+        ("_id IN list AND length(_id) = 16 AND hex(_id) = '01010101010101010101010101010101'", &["0", "3"]),
+        ("_id = uuid_blob('01010101-0101-0101-0101-010101010101')", &["0", "3"]),
+        (
+            "_id = uuid_blob(ifnull(auth.parameter('key'), '01010101-0101-0101-0101-010101010101'))",
+            &["0", "3"],
+        ),
+    ] {
+        assert_eq!(ids(&format!("SELECT n AS id FROM t WHERE {test}")), expected, "{test}");
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs MongoDB"]
 #[should_panic(expected = "left == right")]
-async fn known_issue_binaries_of_two_subtypes_are_one_value_on_mongodb() {
+async fn known_issue_a_config_that_makes_blobs_ignores_subtypes_on_mongodb() {
+    let query = "SELECT n AS id FROM t WHERE _id != CAST(n AS blob) AND _id IN (SELECT o._id FROM t AS o WHERE o.n = 3)";
+    assert_eq!(copy_binaries().await.serve(query).unwrap().ids.len(), 1);
+}
+
+async fn copy_binaries() -> Copied {
     let server = MongoDb::start().await.unwrap();
-    let documents = [BinarySubtype::Generic, BinarySubtype::UuidOld]
-        .map(|subtype| doc! {"_id": Binary { subtype, bytes: vec![1; 16] }});
+    let documents = [0u8, 3].map(|n| {
+        let binary = Binary { subtype: n.into(), bytes: vec![1; 16] };
+        doc! {"_id": &binary, "n": i32::from(n), "list": [&binary]}
+    });
     server.database().await.unwrap().collection::<Document>("t").insert_many(documents).await.unwrap();
-    assert_eq!(copy(&server).await.serve("SELECT _id AS id FROM t").unwrap().ids.len(), 2);
+    copy(&server).await
 }

@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
-use bucketsync_model::{Catalog, Fingerprint, Seals};
+use bucketsync_model::{Catalog, FarTime, Fingerprint, Seals, Value};
 use indexmap::IndexMap;
 use serde::Serialize;
 
 use crate::compile::{Dialect, Joining, Queries};
-use crate::expr::Expr;
+use crate::expr::{Expr, Function};
 use crate::querier::InputValue;
 use crate::selection::Selection;
 use crate::{Diagnostic, Diagnostics, SourceTable, TablePattern};
@@ -118,6 +118,23 @@ impl Plan {
         read.filter(|all| all.len() > 1).flatten()
     }
 
+    /// Sets [`ValueOptions::makes_blobs`].
+    pub(crate) fn noting_blobs(mut self) -> Self {
+        fn makes_blob<Leaf>(value: &Expr<Leaf>) -> bool {
+            value.any_part(&|it| {
+                matches!(it, Expr::Call(Function::UuidBlob | Function::CastBlob, _))
+                    || matches!(it.as_literal(), Some(blob @ Value::Blob(_)) if FarTime::of(blob).is_none())
+            })
+        }
+        let selections = self.definitions.iter().flat_map(|it| &it.selections);
+        let mut inputs = self.streams.values().flat_map(|it| &it.subscription_inputs).chain(&self.inputs);
+        let grants = self.streams.values().flat_map(|it| &it.grants);
+        self.options.makes_blobs = selections.flat_map(Selection::values).any(makes_blob)
+            || inputs.any(|it| makes_blob(&it.value))
+            || grants.flat_map(|it| it.route.values()).any(makes_blob);
+        self
+    }
+
     pub fn warnings(&self) -> &[Diagnostic] {
         &self.warnings
     }
@@ -155,6 +172,9 @@ pub struct ValueOptions {
     pub max_subsecond_digits: Option<u8>,
     pub custom_postgres_types: bool,
     pub fixed_booleans_in_json: bool,
+    /// Whether a query matches a blob of its own making, as by `uuid_blob`. That has no subtype, so the source's are then ignored.
+    #[serde(skip)]
+    pub makes_blobs: bool,
 }
 
 impl ValueOptions {

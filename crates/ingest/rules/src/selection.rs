@@ -159,6 +159,14 @@ impl Selection {
         if let Shape::Tuple(values) = &self.shape { values } else { &[] }
     }
 
+    /// All that it computes.
+    pub fn values(&self) -> impl Iterator<Item = &Expr<Field>> {
+        let members = if let Shape::Object { members, .. } = &self.shape { &members[..] } else { &[] };
+        let named =
+            members.iter().filter_map(|it| if let Member::Named(_, value) = it { Some(value) } else { None });
+        self.expansions.iter().chain(&self.filters).chain(&self.keys).chain(self.results()).chain(named)
+    }
+
     pub fn shares_a_table_with(&self, other: &Self) -> bool {
         let (ours, theirs) = (&self.table, &other.table);
         ours.matches(&theirs.schema, &theirs.table) || theirs.matches(&ours.schema, &ours.table)
@@ -206,6 +214,7 @@ pub fn fingerprint(options: ValueOptions, canonical: &str) -> Fingerprint {
         max_subsecond_digits,
         custom_postgres_types,
         fixed_booleans_in_json,
+        makes_blobs: _,
     } = options;
     let digits = max_subsecond_digits.map_or(-1, i16::from);
     let booleans = if fixed_booleans_in_json { " booleans" } else { "" };

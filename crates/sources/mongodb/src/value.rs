@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::fmt::Write;
 
 use bigdecimal::BigDecimal;
-use bucketsync_model::{Document, FarTime, Value, WideNumber};
+use bucketsync_model::{Document, FarTime, Subtyped, Value, WideNumber};
 use bucketsync_source_api::{Collation, Folding, Nuance, RowDecoder, ValueOptions};
 use mongodb::bson::error::Result;
 use mongodb::bson::raw::{RawBinaryRef, RawElement};
@@ -87,11 +87,15 @@ fn scalar(bson: RawBsonRef, options: ValueOptions) -> Option<Value> {
 }
 
 /// What conditions and keys read for a scalar that would not compare as it does in MongoDB once it is synced.
-fn stand_in(bson: RawBsonRef, synced: &Value) -> Option<Value<'static>> {
+fn stand_in(bson: RawBsonRef, synced: &Value, options: ValueOptions) -> Option<Value<'static>> {
     use RawBsonRef as B;
     match (bson, synced) {
         (B::MinKey, _) => Some(Value::Blob(b"\0MinKey".into())),
         (B::MaxKey, _) => Some(Value::Blob(b"\0MaxKey".into())),
+        (B::Binary(binary), Value::Blob(bytes)) => {
+            let subtype = if options.makes_blobs { 0 } else { binary.subtype.into() };
+            (subtype != 0 || Subtyped::of(synced).is_some()).then(|| Subtyped { subtype, bytes }.value())
+        }
         (B::Timestamp(time), Value::Real(_)) => WideNumber::stand_in(&Time::from(time).0.to_string()),
         (B::Decimal128(_), Value::Text(text)) => {
             let digits = text.parse::<BigDecimal>().map(|it| it.normalized().to_plain_string());
@@ -163,7 +167,7 @@ impl Json {
 
     fn scalar<'a>(&mut self, bson: RawBsonRef<'a>) -> Option<Value<'a>> {
         let synced = scalar(bson, self.options)?;
-        let stand_in = stand_in(bson, &synced);
+        let stand_in = stand_in(bson, &synced, self.options);
         self.has_stand_in |= stand_in.is_some();
         Some(stand_in.filter(|_| self.is_tested).unwrap_or(synced))
     }

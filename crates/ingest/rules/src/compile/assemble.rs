@@ -103,6 +103,7 @@ fn attempt(
         streams,
         inputs: shared.inputs.into_iter().collect(),
     }
+    .noting_blobs()
 }
 
 /// Checks the first set of `with` entries, even those that nothing uses.

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use bucketsync_model::{Document, Value};
+use bucketsync_model::{Document, Subtyped, Value};
 
 use super::{Failure, Function};
 
@@ -31,6 +31,7 @@ pub fn read<'a>(function: Function, document: Value<'a>, name: &Value) -> Value<
 fn find<'a>(function: Function, document: Document<'a>, name: &str) -> Option<Value<'a>> {
     let has_blob = |it: &Value| match it {
         Value::Text(json) => json.contains(Value::BLOB_IN_JSON[0]),
+        _ if Subtyped::of(it).is_some() => true,
         _ => matches!(it, Value::Blob(_)) && document.get(name) == Some(Value::Null),
     };
     match function {

@@ -4,7 +4,7 @@ use std::cell;
 use std::cmp::Ordering;
 use std::ops::Range;
 
-use bucketsync_model::{Document, FarTime, Period, Value, WideNumber};
+use bucketsync_model::{Document, FarTime, Period, Subtyped, Value, WideNumber};
 
 use super::loops::{Frame, TOO_MUCH_WORK, level_of};
 use super::{
@@ -352,6 +352,9 @@ impl Object {
         match self.id.as_ref().map(|id| id.eval(row)).transpose()? {
             None => {}
             Some(id) if id == Value::NAN => text.push_str("NaN"),
+            Some(ref id) if let Some(Subtyped { subtype, bytes }) = Subtyped::of(id) => {
+                text.push_str(&format!("{}-{subtype:02X}", hex::encode_upper(bytes)))
+            }
             Some(ref id @ Value::Blob(ref bytes))
                 if FarTime::of(id).is_none() && WideNumber::of(id).is_none() =>
             {
