@@ -79,7 +79,8 @@ const FAMILIES: &[Family] = &[
 const EVERYDAY: &str = "due < 'infinity' AND due > '2000-01-01' AND due - '2024-03-01' <= 7;
     day BETWEEN '2000-01-01' AND '2100-01-01' AND due BETWEEN '2000-01-01' AND '2100-01-01' AND abs(due - day) <= 7;
     day + 2 >= due; exact / nullif(price, '0.00') < 0.5; price + exact <= 0.3; lower(code) != 'ab'; single <= 0.1;
-    double::integer < 3";
+    double::integer < 3; coalesce(price, n) > 5; coalesce(n, price) NOT IN (5, 0.1);
+    CASE WHEN flag THEN price ELSE price * 0.9 END <= 2.25; coalesce(nullif(wide, wider), wider) = wider";
 
 async fn ask(client: &Client, query: &str) -> Option<Ids> {
     let rows = client.simple_query(query).await.ok()?.into_iter().filter_map(|message| match message {

@@ -13,6 +13,7 @@
 
 use bucketsync_model::Value;
 
+use super::query::Term;
 use crate::expr::{COMMON_SLOT, Expr, Function as F, Interval, LASTING_SLOT, as_real};
 use crate::plan::{Denial, Route, Slot, Step};
 use crate::selection::{Field, Selection, Shape};
@@ -99,20 +100,29 @@ impl Plan {
             .iter()
             .enumerate()
             .flat_map(|(at, it)| it.selections.iter().map(move |it| (at, it)));
-        all.filter(|(_, it)| has_shifted_expiry(it)).map(|(definition, selection)| {
+        all.filter(|(at, it)| has_shifted_expiry(it, || self.is_keyed_by_subject(*at))).map(|(definition, selection)| {
             let error = Diagnostic {
                 severity: Severity::Error,
                 message: "this table's rows expire by a shifted clock, so access would not end while the source is away".into(),
-                fix: "compare with `now()` itself, as in `until > now()` or `until - interval '1 hour' > now()`".into(),
+                fix: "compare with `now()` itself, as in `until > now()` or `until - interval '1 hour' > now()`; for a date, write `due >= current_date`".into(),
                 place: selection.table.place.clone(),
             };
             Fault { definition, tables: Vec::new(), error }
         })
     }
+
+    fn is_keyed_by_subject(&self, definition: usize) -> bool {
+        let grants = self.streams.values().flat_map(|it| &it.grants).filter(|it| it.definition == definition);
+        grants.flat_map(|it| &it.route.parameters).any(|it| {
+            matches!(*it, Expr::Leaf(Slot::Connection(index))
+                if self.inputs[index].value.map_leaves(&mut |it| Expr::Leaf(Term::Document(*it))).is_subject())
+        })
+    }
 }
 
-/// A joined row expires if it has to lie ahead of the clock. For a synced one that may be a window, unless the shift is zero.
-fn has_shifted_expiry(selection: &Selection) -> bool {
+/// A joined row expires if it has to lie ahead of the clock. For a synced one that may be a window, unless the shift is zero and the
+/// unshifted clock would end a grant.
+fn has_shifted_expiry(selection: &Selection, is_keyed_by_subject: impl Fn() -> bool) -> bool {
     let all = Vec::from_iter(selection.filters.iter().flat_map(comparisons));
     let values = selection.results().iter().chain(&selection.keys).chain(&selection.expansions);
     let ends = Vec::from_iter(values.flat_map(comparisons));
@@ -122,8 +132,12 @@ fn has_shifted_expiry(selection: &Selection) -> bool {
             && !ends.contains(end)
             && matches!(end[0], Expr::Call(F::TimeAdd | F::TimeSubtract, _))
             && all.iter().all(|other| other == end || other[2] != end[2])
-            && shift_of(&end[0])
-                .is_some_and(|it| it >= 0.0 && selection.role.is_some() || it == 0.0 && is_granted)
+            && shift_of(&end[0]).is_some_and(|it| {
+                it >= 0.0 && selection.role.is_some()
+                    || it == 0.0
+                        && is_granted
+                        && (!end[0].calls(F::CastDate) || selection.hops.is_empty() && is_keyed_by_subject())
+            })
     })
 }
 

@@ -284,3 +284,8 @@ impl Step {
 fn offset_at(zone: &TimeZone, instant: i64) -> i64 {
     i64::from(zone.to_offset(instant_of(instant)).seconds()) * SECOND
 }
+
+/// No row has the first moment of a day that stands for never.
+pub fn is_an_ordinary_day(text: &str) -> bool {
+    text.len() == "2024-03-06".len() && ("1971".."2100").contains(&text)
+}

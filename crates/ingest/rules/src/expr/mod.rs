@@ -24,7 +24,7 @@ use std::fmt;
 use std::hash::{Hash, Hasher};
 
 use bucketsync_model::Value;
-pub use calendar::{Kind, Time};
+pub use calendar::{Kind, Time, is_an_ordinary_day};
 pub use clock::{COMMON_SLOT, Clock, LASTING_SLOT, MAX_STRETCHES, TOO_MANY_STRETCHES, check_constant};
 pub use collation::{IcuRules, Tailoring, are_equal_by_default, as_in_older_tables, loose};
 pub use document::ABSENT;

@@ -6,6 +6,7 @@
 mod ascii_case;
 mod bind;
 mod bind_document;
+mod choices;
 mod inspect;
 mod loops;
 mod run;

@@ -104,6 +104,9 @@ impl Tester<'_> {
                 *argument = constant.remove(0);
             }
         }
+        if function.is_comparison() || function == F::InList {
+            self.convert_choices(&mut arguments);
+        }
         let sorts = Vec::from_iter(arguments.iter().enumerate().map(|(nth, it)| match (function, nth) {
             (F::InJson, 1) | (F::Overlaps, _) => self.sort_of_elements(it),
             _ => self.sort(it),

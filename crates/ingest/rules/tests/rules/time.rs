@@ -425,16 +425,18 @@ fn an_expiry_that_would_count_as_a_window_is_refused() {
     let of_lookup =
         "SELECT * FROM jobs WHERE crew IN (SELECT crew FROM members WHERE user_id = auth.user_id() AND TEST)";
     let of_row = "SELECT * FROM passes WHERE owner = auth.user_id() AND TEST";
+    let of_crew =
+        "SELECT * FROM jobs WHERE crew IN (SELECT crew FROM members WHERE user_id = auth.user_id()) AND TEST";
     for (test, refused) in [
-        ("until - now() > interval '0'", &[of_parent, of_row][..]),
-        ("now() - until < interval '0'", &[of_parent, of_row]),
+        ("until - now() > interval '0'", &[of_parent, of_row, of_crew][..]),
+        ("now() - until < interval '0'", &[of_parent, of_row, of_crew]),
         ("until - current_date >= 0", &[of_parent, of_row]),
         ("until > now() + interval '1 hour'", &[of_parent]),
         ("until - interval '1 hour' > now()", &[]),
         ("until > now() - interval '30 days'", &[]),
         ("until BETWEEN now() + interval '1 day' AND now() + interval '7 days'", &[]),
     ] {
-        for query in [of_parent, of_share, of_lookup, of_row] {
+        for query in [of_parent, of_share, of_lookup, of_row, of_crew] {
             let config =
                 json!({"config": {"edition": 3}, "streams": {"s": {"query": query.replace("TEST", test)}}});
             let plan = Plan::compile_joined(&config.to_string()).unwrap();

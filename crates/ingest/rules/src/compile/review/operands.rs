@@ -6,7 +6,7 @@ use super::comparisons::{Flaw, Judge};
 use super::types::{
     BLOB, ColumnType as C, INTEGER, NUMBER, Nuance, REAL, SourceColumn, TEXT, Typed, of_days,
 };
-use crate::expr::{Function as F, Kind, Stake, Time, as_real};
+use crate::expr::{Function as F, Kind, Stake, Time, as_real, is_an_ordinary_day};
 
 impl Judge<'_, '_> {
     pub fn check_operands(&mut self, call: &Typed, stake: Stake) {
@@ -41,7 +41,10 @@ impl Judge<'_, '_> {
         let tests_for_null = function == F::Is && call.arguments[1].expr.as_literal() == Some(&Value::Null);
         if let Some((message, fix)) = misread_numbers(function, call)
             .or_else(|| {
-                call.arguments.iter().filter(|_| !tests_for_null).find_map(|it| misread_choices(function, it))
+                call.arguments
+                    .iter()
+                    .filter(|_| !tests_for_null)
+                    .find_map(|it| misread_choices(function, call, it))
             })
             .or_else(|| misread_others(function, call, stake))
             .filter(|_| stake != Stake::Neither)
@@ -153,7 +156,7 @@ fn misread_numbers(function: F, call: &Typed) -> Option<(&'static str, &'static 
 }
 
 /// The source gives the choices of a `CASE` or a `coalesce` one type, before it applies `function`. Here each keeps its own.
-fn misread_choices(function: F, operand: &Typed) -> Option<(&'static str, &'static str)> {
+fn misread_choices(function: F, call: &Typed, operand: &Typed) -> Option<(&'static str, &'static str)> {
     let choices = operand.choices();
     let is_mixed = |own: &dyn Fn(&Typed) -> bool, other: &dyn Fn(&Typed) -> bool| {
         choices.iter().any(|it| it.of.column.is_some() && own(it))
@@ -161,10 +164,14 @@ fn misread_choices(function: F, operand: &Typed) -> Option<(&'static str, &'stat
     };
     let (varies, is_text) =
         (|it: &Typed| it.expr.as_literal().is_none(), |it: &Typed| it.constant_text().is_some());
-    // No row has the first moment of a day that stands for never.
-    let is_a_day = |it: &Typed| {
-        it.constant_text().is_some_and(|it| it.len() == "2024-03-06".len() && ("1971".."2100").contains(&it))
-    };
+    let is_a_day = |it: &Typed| it.constant_text().is_some_and(is_an_ordinary_day);
+    let is_time = |it: &Typed| it.of.column.is_some_and(|it| it.class == C::IsoTimestamp);
+    // MySQL makes text of a time beside a day, unless they meet a time.
+    let meets_time = function.is_comparison()
+        && !operand.expr.calls(F::Nullif)
+        && choices.iter().all(|it| it.function().is_none())
+        && call.is_of_one_row()
+        && call.arguments.iter().any(|it| it.function().is_none() && is_time(it));
     let compares = function.is_comparison() || matches!(function, F::InList | F::Nullif | F::Like);
     let computes = matches!(function, F::Add | F::Subtract | F::Multiply | F::Divide | F::Remainder | F::Abs);
     let is_misread = !compares
@@ -177,7 +184,7 @@ fn misread_choices(function: F, operand: &Typed) -> Option<(&'static str, &'stat
         || is_mixed(&|it| matches!(it.of.class, Some(C::PaddedText(_))), &|it| {
             it.constant_text().is_some_and(|it| it.ends_with(' '))
         })
-        || compares && is_mixed(&|it| it.of.column.is_some_and(|it| it.class == C::IsoTimestamp), &is_a_day)
+        || compares && !meets_time && is_mixed(&is_time, &is_a_day)
         || computes
             && is_mixed(&|it| it.of.nuance() == Nuance::DividesExactly, &|it| {
                 matches!(it.of.nuance(), Nuance::Collated(_))

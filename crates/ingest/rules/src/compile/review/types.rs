@@ -162,6 +162,31 @@ impl Typed<'_, '_> {
         }
     }
 
+    fn has_numeric_beside_a_number(&self) -> bool {
+        let (numerics, others): (Vec<_>, Vec<_>) = self
+            .choices()
+            .into_iter()
+            .partition(|it| it.function().is_none() && it.of.is(&ColumnType::Numeric));
+        let is_number = |it: &&Self| it.of.kinds & !(NUMBER | NULL) == 0;
+        !numerics.is_empty()
+            && others.iter().all(is_number)
+            && others.iter().any(|it| it.expr.as_literal().is_none())
+            && !self.expr.calls(Function::Nullif)
+            && self.find_column(&|it| it.nuance == Nuance::Single).is_none()
+    }
+
+    /// Gives its choices the types that they have once it is bound.
+    fn convert_numerics(&mut self) {
+        let arm = match self.function() {
+            None if self.of.is(&ColumnType::Numeric) => 1,
+            Some(Function::Coalesce) => 1,
+            Some(Function::Case) => 2,
+            _ => return,
+        };
+        self.of = Type { is_wide: self.of.is_wide, ..Type::plain(self.of.kinds & NULL | NUMBER) };
+        self.arguments.chunks_mut(arm).filter_map(<[_]>::last_mut).for_each(Self::convert_numerics);
+    }
+
     /// The first column that it is computed from and that passes `test`.
     pub fn find_column(&self, test: &impl Fn(&SourceColumn) -> bool) -> Option<&SourceColumn> {
         self.of
@@ -260,7 +285,17 @@ impl<'t, 'p> Typing<'t, 'p> {
                 (Type { is_subject: expr.is_subject(), ..of_call(expr, *function, &arguments) }, arguments)
             }
         };
-        Typed { expr, of, arguments }
+        let mut typed = Typed { expr, of, arguments };
+        if typed.function().is_some_and(|it| it.is_comparison() || it == Function::InList)
+            && typed.is_of_one_row()
+        {
+            typed
+                .arguments
+                .iter_mut()
+                .filter(|it| it.has_numeric_beside_a_number())
+                .for_each(Typed::convert_numerics);
+        }
+        typed
     }
 
     fn of_term(&self, term: &Term) -> Type<'t> {
