@@ -559,3 +559,4 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A test truncated faster than it verified](bug-a-test-truncated-faster-than-it-verified.md)
 - [Two slips in following collations](bug-two-slips-in-following-collations.md)
 - [Ordinary forms were refused](bug-ordinary-forms-were-refused.md)
+- [What the oracles excused](bug-what-the-oracles-excused.md)

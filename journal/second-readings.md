@@ -9,7 +9,7 @@ A model that did not write them read each diff and the code around it. It ran no
 | --- | --- | --- |
 | `random_migrations` (f9c23c74) | While a name does not resolve, the definition may be held or not. If it is not, it may show the rows from before the rename. So a table that silently stops syncing passes, and so does an endless hold. Before, it had to end held. | An unheld definition must end with followed rows. Count the renames that were followed, and set a floor. Mended wherever a checkpoint shows that ingest had seen the name. |
 | The oracle on Postgres (483eecc1) | `é` left the values of every text column, because `lower` and `upper` differ from Postgres's under the collation `C`. That difference can give out rows. No accent is drawn for any other collation either. | 1c13a969 has since fixed it within one row, and shows the rest by a test that is expected to fail. Draw accents under ICU too. |
-| The oracle on Postgres (1c13a969) | It skips each query that appends a boolean to text, since that gives a digit here and a word in Postgres. That excuses extra rows too. | Refuse the form, and drop the skip. |
+| The oracle on Postgres (1c13a969) | It skips each query that appends a boolean to text, since that gives a digit here and a word in Postgres. That excuses extra rows too. | Refuse the form, and drop the skip. [Done](bug-what-the-oracles-excused.md), as are the next two. |
 | The oracle on MySQL: `grants_by_text` | It is meant for an equality of text. But it excuses missing rows in any filter that names a text column and has an even number of kinds of negation, even `length(text_bin) > 1` or `text_ai IS NULL`. | Excuse only a comparison by equality or `LIKE`, and none of lengths. |
 | The oracle's `is_reported` (483eecc1) | Any warning excuses every missing row, and that now includes the compiler's, which are about the query's form. One row that cannot be evaluated excuses all the others. Extra rows are never excused. | Leave out the compiler's warnings. In a query of one table, excuse only the rows that failed. |
 | `a_tablet_that_waited_for_a_lost_peer_is_no_failure_of_the_replica` (41502b12) | The new order drops no assertion. But a starved replica can end the stream 2 s before the read fails, so the error never reaches the code that would log it. | Test that the error of an unfilled store becomes `NotReady`. |

@@ -39,6 +39,24 @@ pub fn items(list: &str) -> Vec<&str> {
     list.split(';').map(str::trim).filter(|it| !it.is_empty()).collect()
 }
 
+pub struct Drawn {
+    /// It has `FIRST` for the first operand of its test.
+    outline: String,
+    pub first: String,
+    /// The form of the test, and whether it is negated. `None` for a mask, or a test of a measure.
+    pub filter: Option<(&'static str, bool)>,
+}
+
+impl Drawn {
+    pub fn query(&self) -> String {
+        self.with_first(&self.first)
+    }
+
+    pub fn with_first(&self, operand: &str) -> String {
+        self.outline.replace("FIRST", operand)
+    }
+}
+
 pub struct Draw {
     pub random: StdRng,
     pub count: u64,
@@ -75,28 +93,32 @@ impl Draw {
     }
 
     /// A filter, a mask, a grant through another row, or a denial by one.
-    pub fn query(&mut self) -> String {
+    pub fn query(&mut self) -> Drawn {
         let (family, shape) = (self.family(), self.random.random_range(0..7));
         if shape >= 5 {
-            let [own, other] = ["t.", "o."].map(|table| self.value(family, table, 1));
+            let [own, first] = ["t.", "o."].map(|table| self.value(family, table, 1));
             let (not, id) = (if shape == 5 { "" } else { "NOT " }, self.random.random_range(0..ROWS));
-            return format!(
-                "SELECT id FROM t WHERE {not}EXISTS (SELECT 1 FROM t AS o WHERE o.id = {id} AND {other} = {own})"
+            let outline = format!(
+                "SELECT id FROM t WHERE {not}EXISTS (SELECT 1 FROM t AS o WHERE o.id = {id} AND FIRST = {own})"
             );
+            return Drawn { outline, first, filter: Some(("A = B", shape == 6)) };
         }
-        let operands = match !family.measures.is_empty() && self.random.random_ratio(1, 4) {
+        let is_measured = !family.measures.is_empty() && self.random.random_ratio(1, 4);
+        let [first, second, third] = match is_measured {
             true => {
                 let operands = [self.value(family, "", 1), self.operand(family, "", 0)];
                 [fill(self.pick(family.measures), &operands), self.pick("0; 1; 2; 7").into(), "30".into()]
             }
             false => [self.value(family, "", 2), self.operand(family, "", 1), self.operand(family, "", 0)],
         };
-        let test = fill(self.pick(TESTS), &operands);
-        match shape {
+        let form = self.pick(TESTS);
+        let test = fill(form, &["FIRST".into(), second, third]);
+        let outline = match shape {
             0 | 1 => format!("SELECT id FROM t WHERE {test}"),
             2 | 3 => format!("SELECT id FROM t WHERE NOT ({test})"),
             _ => format!("SELECT id, CASE WHEN {test} THEN 'hidden' ELSE 'shown' END AS v FROM t"),
-        }
+        };
+        Drawn { outline, first, filter: (shape < 4 && !is_measured).then_some((form, shape > 1)) }
     }
 
     fn family(&mut self) -> &'static Family {

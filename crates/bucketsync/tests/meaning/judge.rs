@@ -13,6 +13,9 @@ use serde_json::json;
 
 pub type Ids = BTreeSet<String>;
 
+/// The warnings of lost matches that the compiler can give with no table at hand.
+const OF_TYPES: [&str; 2] = ["which queries compare as text", "values of two types"];
+
 /// The table `t`.
 pub struct Copied {
     pub table: Table,
@@ -21,8 +24,10 @@ pub struct Copied {
 
 pub struct Served {
     pub ids: Ids,
-    /// Whether `validate` or `status` would say that rows may be missing.
-    pub is_reported: bool,
+    /// Whether `validate` warns that the columns' types can cost rows, or `status` would name a row that others depend on.
+    may_miss_any: bool,
+    /// The rows that `status` would name.
+    failed: Ids,
 }
 
 impl Copied {
@@ -59,7 +64,9 @@ impl Copied {
         }
         let is_aside =
             |message: &str| message.starts_with("PowerSync") || message.contains("lacks the field");
-        let mut is_reported = findings.iter().chain(plan.warnings()).any(|it| !is_aside(&it.message));
+        let mut failed = Ids::new();
+        let mut may_miss_any = findings.iter().any(|it| !is_aside(&it.message))
+            || plan.warnings().iter().any(|it| OF_TYPES.iter().any(|words| it.message.contains(words)));
 
         let star = |name: &str| if name == "_document" { Star::Fields } else { Star::Always };
         let view = View {
@@ -76,7 +83,10 @@ impl Copied {
                 let bucket = buckets.entry((it.definition, it.parameters.to_owned())).or_default();
                 bucket.push((it.object_id.to_owned(), it.data.to_owned()));
             });
-            is_reported |= outcome.is_err();
+            if let (Err(_), Some(Ok(Field::Text(id)))) = (outcome, row.fields().next()) {
+                may_miss_any |= query.contains(&format!("id = {id} AND"));
+                failed.insert(id.to_owned());
+            }
         }
         let rows = |definition, key: &str| buckets.get(&(definition, key.to_owned())).into_iter().flatten();
         let querier = plan.querier(
@@ -97,7 +107,7 @@ impl Copied {
             .iter()
             .flat_map(|it| rows(it.definition, &it.parameters))
             .filter(|it| !it.1.contains("hidden"));
-        Some(Served { ids: shown.map(|(id, _)| id.clone()).collect(), is_reported })
+        Some(Served { ids: shown.map(|(id, _)| id.clone()).collect(), may_miss_any, failed })
     }
 
     fn decode<'t>(&self, tuple: &'t Tuple, plan: &Plan) -> Vec<Value<'t>> {
@@ -123,9 +133,9 @@ impl Tally {
     /// `source` is `None` if the source refuses the query. No row may be extra, and none missing unless that is reported or `may_miss`.
     pub fn judge(&mut self, query: &str, served: Option<Served>, source: Option<Ids>, may_miss: bool) {
         self.drawn += 1;
-        let (Some(Served { ids, is_reported }), Some(source)) = (served, source) else { return };
+        let (Some(Served { ids, may_miss_any, failed }), Some(source)) = (served, source) else { return };
         self.agreed += usize::from(ids == source && !ids.is_empty());
-        if !ids.is_subset(&source) || ids != source && !is_reported && !may_miss {
+        if !ids.is_subset(&source) || !(&source - &ids).is_subset(&failed) && !may_miss_any && !may_miss {
             self.differences.push(format!(
                 "{query}: extra {:?}, missing {:?}",
                 &ids - &source,

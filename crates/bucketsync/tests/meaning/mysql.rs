@@ -2,7 +2,7 @@ use bucketsync_mysql::ConnectOptions;
 use bucketsync_testkit::MySql;
 use itertools::Itertools;
 
-use crate::draw::{ARITHMETIC, Draw, Family, OF_TEXT, family, items};
+use crate::draw::{ARITHMETIC, Draw, Drawn, Family, OF_TEXT, family, items};
 use crate::judge::{Copied, Ids, Tally};
 
 const FAMILIES: &[Family] = &[
@@ -52,7 +52,7 @@ const EVERYDAY: &str =
     "NOT flag; flag; flag = 0; CAST(flag AS integer) = 0; text_ai != 'ab'; text_old NOT IN ('a', 'ab');
     text_ai NOT LIKE 'a%'; at IS NULL; day < '2024-03-03'; price + rate <= 0.3; json_extract(doc, '$.n') NOT IN (1, 30);
     coalesce(at, '2099-01-01') > exact; coalesce(at, '2024-03-04') = exact; NOT (coalesce(stamp, '2024-03-02') < at);
-    coalesce(stamp, '2024-03-02') < stamp;
+    coalesce(stamp, '2024-03-02') < stamp; (n | 2) < 9; (n >> 1) < 4; (n << 1) < 4; (n & big) < 1;
     wide IN (SELECT wide FROM t AS o WHERE o.id < 2); serial IN (SELECT serial FROM t AS o WHERE o.id < 2);
     wide IN (SELECT serial FROM t AS o WHERE o.id < 2)";
 
@@ -90,14 +90,16 @@ async fn a_query_gives_the_rows_that_the_source_gives_or_is_refused_on_mysql() {
     }
     for test in items(
         "built > 5; stamp < text_bin; coalesce(doc, false) = meta; position('b' IN (text_cs || text_old)) = 1;
-         lower(text_bin) != due; coalesce(doc, tags) = meta; coalesce(stamp, '2024-03-02') > '2024-03-02'; rtrim(coalesce(text_old, tiny)) > 'b'",
+         lower(text_bin) != due; coalesce(doc, tags) = meta; coalesce(stamp, '2024-03-02') > '2024-03-02'; rtrim(coalesce(text_old, tiny)) > 'b';
+         NOT (nullif(at, exact) > '2024-11-30'); starts IN ('-01:00:00', meta)",
     ) {
         assert!(copied.serve(&format!("SELECT id FROM t WHERE {test}")).is_none(), "{test}");
     }
     let with_tags = copied.serve("SELECT id FROM t WHERE json_array_length(tags) > 0").unwrap();
     assert_eq!(Some(with_tags.ids), ask(&mysql, "SELECT id FROM t WHERE tags != ''"));
     for _ in 0..draw.count {
-        let query = draw.query().replace("IS DISTINCT", "IS NOT DISTINCT");
+        let drawn = draw.query();
+        let query = drawn.query().replace("IS DISTINCT", "IS NOT DISTINCT");
         let served = copied.serve(&query);
         // Our `json_extract` stands for two of MySQL's functions, of which only `json_value` takes "1" for 1.
         let as_written = || ask(&mysql, &query.replace("json_extract", "JSON_EXTRACT"));
@@ -111,7 +113,11 @@ async fn a_query_gives_the_rows_that_the_source_gives_or_is_refused_on_mysql() {
             }
             source => Some(source),
         });
-        tally.judge(&query, served, source, grants_by_text(&query));
+        let may_miss = served.as_ref().zip(source.as_ref()).is_some_and(|(served, source)| {
+            served.ids != *source
+                && granted_exactly(&mysql, &drawn).is_some_and(|exact| served.ids == &exact & source)
+        });
+        tally.judge(&query, served, source, may_miss);
     }
     tally.finish();
 }
@@ -219,16 +225,21 @@ async fn codes_that_are_no_character_stay_apart_on_mysql() {
 #[tokio::test]
 #[ignore = "needs MySQL"]
 #[should_panic(expected = "left == right")]
-async fn known_issue_nullif_of_two_times_stays_a_time_on_mysql() {
+async fn known_issue_between_a_float_and_a_wide_integer_is_exact_on_mysql() {
     let mysql = MySql::start().unwrap();
-    mysql.sql("CREATE TABLE t (id int PRIMARY KEY, a datetime, b datetime(3)); INSERT INTO t VALUES (1, '2024-11-30', '2025-01-01')").unwrap();
-    let query = "SELECT id FROM t WHERE NOT (nullif(a, b) > '2024-11-30')";
+    mysql.sql("CREATE TABLE t (id bigint PRIMARY KEY, a float, b bigint); INSERT INTO t VALUES (1 << 60 | 1, 0, 1 << 60)").unwrap();
+    let query = "SELECT id FROM t WHERE id NOT BETWEEN a AND b";
     assert_eq!(copy(&mysql).await.serve(query).unwrap().ids, ask(&mysql, query).unwrap());
 }
 
-/// Whether an equality of text gives the rows. That is exact by design, whatever the collation.
-fn grants_by_text(query: &str) -> bool {
-    let negations =
-        ["NOT (", "NOT IN", "NOT LIKE", "NOT EXISTS", "!="].iter().filter(|it| query.contains(**it)).count();
-    query.contains("text_") && query.contains("WHERE") && negations.is_multiple_of(2)
+/// The rows by a comparison of bytes, if an equality of text gives them. That is exact by design, whatever the collation.
+fn granted_exactly(mysql: &MySql, drawn: &Drawn) -> Option<Ids> {
+    let (form, is_negated) = drawn.filter.filter(|_| drawn.first.contains("text_"))?;
+    let granting = match is_negated {
+        false => "A = B; A IN (B, C); A IS DISTINCT FROM B; A LIKE 'a%'",
+        true => "A != B; A NOT IN (B, C); A NOT LIKE '%b'",
+    };
+    let exact =
+        drawn.with_first(&format!("(CONVERT({} USING utf8mb4) COLLATE utf8mb4_0900_bin)", drawn.first));
+    items(granting).contains(&form).then(|| ask(mysql, &exact.replace("IS DISTINCT", "IS NOT DISTINCT")))?
 }

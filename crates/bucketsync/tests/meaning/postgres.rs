@@ -190,19 +190,13 @@ async fn a_query_gives_the_rows_that_postgres_gives_or_is_refused() {
     }
     for test in items(
         "short != lower(nick); length(coalesce(code, short)) != 2; trim(coalesce(short, words)) < 'ab'; nullif(trim(short), words) > 'a';
-         substring(coalesce(hash, 'ab'), 1, 1) != '1'; date_trunc('month', day) IS DISTINCT FROM '2025-01-01'",
+         substring(coalesce(hash, 'ab'), 1, 1) != '1'; date_trunc('month', day) IS DISTINCT FROM '2025-01-01';
+         (bytes || flag) != 'atrue'; length(bytes || true) < 4; coalesce(ends, '09:30') < '09:30:00'; bytes IN (coalesce(bytes, code), '')",
     ) {
         assert!(copied.serve(&format!("SELECT id FROM t WHERE {test}")).is_none(), "{test}");
     }
     for _ in 0..draw.count {
-        let query = draw.query();
-        // Functions of text read what tablets get, which for a boolean is a digit.
-        if ["true", "false", "flag", "other", "t.flag", "t.other", "o.flag", "o.other"]
-            .iter()
-            .any(|it| query.contains(&format!("|| {it}")))
-        {
-            continue;
-        }
+        let query = draw.query().query();
         tally.judge(&query, copied.serve(&query), ask(&client, &query).await, false);
     }
     tally.finish();

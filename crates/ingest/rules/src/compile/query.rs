@@ -88,6 +88,8 @@ pub enum Form {
     SubqueryColumn,
     /// The name of a `with` entry in another's `FROM`, as text.
     EntryInEntry,
+    /// `|| true` or `|| false`, with its other operand.
+    AppendedBoolean,
 }
 
 impl Query {

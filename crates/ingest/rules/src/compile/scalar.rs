@@ -441,7 +441,13 @@ impl Lowerer<'_, '_, '_> {
             let there = format!("it fails on every row at `{op}`, and syncs nothing");
             self.report.differs(&self.sql.span(whole), &there, "check that these rows are meant to sync");
         }
-        self.apply(function, [left, right])
+        let value = self.apply(function, [left, right])?;
+        let is_boolean =
+            |it: &ast::Expr| matches!(it, ast::Expr::Value(it) if matches!(it.value, ast::Value::Boolean(_)));
+        if function == Function::Concat && (is_boolean(left) || is_boolean(right)) {
+            self.note(Form::AppendedBoolean, &value, whole)?;
+        }
+        Ok(value)
     }
 
     pub fn json_value(&self) -> Function {

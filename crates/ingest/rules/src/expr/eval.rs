@@ -221,7 +221,11 @@ fn apply<'a>(function: Function, a: Value<'a>, b: Option<Value<'a>>, c: Option<V
             scalar::exact_integer(scalar::as_real(&a).round_ties_even()).ok_or(decimal::OVERFLOW)?,
         ),
         F::Single => Value::Real((scalar::as_real(&a) as f32).into()),
-        F::Unsigned => scalar::unsigned(&text::bytes(a)),
+        F::Unsigned => match &a {
+            Value::Integer(integer) => scalar::unsigned(&integer.to_be_bytes()),
+            Value::Blob(bits) if bits.len() <= size_of::<u64>() => scalar::unsigned(bits),
+            _ => a,
+        },
         F::Utf8 => {
             let text = String::from_utf8(text::bytes(a).into_owned());
             Value::Text(text.or(Err("the blob is no valid text; write `hex(…)`"))?.into())

@@ -145,8 +145,22 @@ impl Tester<'_> {
             F::Instr if sorts.iter().any(|it| self.collation(*it).folding.ignores_case()) => {
                 Expr::Call(function, each(F::Lower, arguments))
             }
+            F::BitAnd | F::BitOr | F::ShiftLeft | F::ShiftRight
+                if self.has_unsigned_bits(function, &arguments) =>
+            {
+                Expr::Call(function, each(F::Unsigned, arguments))
+            }
             _ => arithmetic(function, arguments, &sorts),
         }
+    }
+
+    /// MySQL reads a negative number's bits as unsigned. A mask that clears the sign makes that moot.
+    fn has_unsigned_bits(&self, function: F, operands: &[Expr<Cell>]) -> bool {
+        let is_of_mysql =
+            |it: &Cell| matches!(self.nuance(&Expr::Leaf(*it)), Nuance::DividesExactly | Nuance::Bits);
+        let clears_sign =
+            |it: &Expr<Cell>| function == F::BitAnd && matches!(it.as_literal(), Some(Value::Integer(0..)));
+        operands.iter().any(|it| it.any_leaf(is_of_mysql)) && !operands.iter().any(clears_sign)
     }
 
     /// Converts a value as the source does before it applies `function`.

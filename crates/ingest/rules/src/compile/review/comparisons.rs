@@ -3,7 +3,7 @@
 
 use bucketsync_model::Value;
 
-use super::super::query::Term;
+use super::super::query::{Form, Term, Test};
 use super::super::report::{Problem, Report, Span};
 use super::Role;
 use super::types::{BLOB, ColumnType, NUMBER, Nuance, TEXT, Type, Typed};
@@ -83,6 +83,7 @@ pub type Verdict = (Flaw, &'static str, &'static str);
 
 pub struct Judge<'a, 'r> {
     pub options: ValueOptions,
+    pub notes: &'a [(Form, Test)],
     pub span: &'a Span,
     /// Whether the next comparison ties a denial to a lookup's row, and so heeds that one's collation.
     pub is_tie: bool,
@@ -222,6 +223,10 @@ impl Judge<'_, '_> {
             );
             let is_unlike = match own.of.sort() {
                 Some(NUMBER | BLOB) => text.is_some(),
+                // As text, '09:30' is below '09:30:00'.
+                _ if own.of.is(&ColumnType::Time) => text
+                    .zip(other.constant_text())
+                    .is_some_and(|(a, b)| a != b && (a.starts_with(b) || b.starts_with(a))),
                 _ => {
                     own.of.is(&ColumnType::Uuid)
                         && text.is_some_and(|it| uuid::Uuid::try_parse(it).is_ok() && !is_canonical_uuid(it))

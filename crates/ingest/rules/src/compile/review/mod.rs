@@ -156,7 +156,8 @@ fn review_query<'q, 't>(
     // One side of an OR is a branch of its own here, which the other's failure does not reach.
     let has_branches = branches.len() > 1;
     let mut review = |typed: &Typed, role, stake, is_optional, span| {
-        Judge { options: query.options, span, is_tie: false, report }.check(typed, role, stake);
+        Judge { options: query.options, notes: &query.notes, span, is_tie: false, report }
+            .check(typed, role, stake);
         differences::check_expression(typed, role, is_optional, query, span, report);
     };
     for test in branches.iter().flat_map(|branch| &branch.tests) {
@@ -201,7 +202,7 @@ fn review_inner(query: &Query, inner: &Inner, typing: &Typing, report: &mut Repo
     for test in &inner.branch.tests {
         let typed = typing.of(&test.value);
         let is_tie = inner.is_negated && is_tie(&typed, inner.branch);
-        let mut judge = Judge { options, span: &test.span, is_tie, report };
+        let mut judge = Judge { options, notes: &query.notes, span: &test.span, is_tie, report };
         judge.check(&typed, Role::Condition, stake);
         if inner.is_negated {
             judge.check_denying(&typed);
@@ -209,7 +210,7 @@ fn review_inner(query: &Query, inner: &Inner, typing: &Typing, report: &mut Repo
     }
     for (values, span) in inner.selected.iter() {
         for value in *values {
-            Judge { options, span, is_tie: false, report }.check(
+            Judge { options, notes: &query.notes, span, is_tie: false, report }.check(
                 &typing.of(value),
                 Role::Compared,
                 Stake::Either,

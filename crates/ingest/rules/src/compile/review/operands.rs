@@ -2,6 +2,7 @@
 
 use bucketsync_model::Value;
 
+use super::super::query::{Form, Test};
 use super::comparisons::{Flaw, Judge};
 use super::types::{
     BLOB, ColumnType as C, INTEGER, NUMBER, Nuance, REAL, SourceColumn, TEXT, Typed, of_days,
@@ -46,10 +47,18 @@ impl Judge<'_, '_> {
                     .filter(|_| !tests_for_null)
                     .find_map(|it| misread_choices(function, call, it))
             })
+            .or_else(|| misread_as_text(function, call, self.notes))
             .or_else(|| misread_others(function, call, stake))
             .filter(|_| stake != Stake::Neither)
         {
             self.record(message.into(), fix.into(), Flaw::Strays, stake);
+        }
+        // A selected value may be a mask.
+        if let (F::Case, Stake::Neither) = (function, stake)
+            && let Some((message, fix)) =
+                call.arguments.chunks_exact(2).find_map(|arm| misread_choices(function, call, &arm[0]))
+        {
+            self.record(message.into(), fix.into(), Flaw::Strays, Stake::Either);
         }
     }
 }
@@ -174,7 +183,7 @@ fn misread_choices(function: F, call: &Typed, operand: &Typed) -> Option<(&'stat
         && call.arguments.iter().any(|it| it.function().is_none() && is_time(it));
     let compares = function.is_comparison() || matches!(function, F::InList | F::Nullif | F::Like);
     let computes = matches!(function, F::Add | F::Subtract | F::Multiply | F::Divide | F::Remainder | F::Abs);
-    let is_misread = !compares
+    let is_misread = (!compares || function == F::InList)
         && !matches!(function, F::Case | F::Coalesce)
         && is_mixed(&|it| matches!(it.of.class, Some(C::PaddedText(_))), &varies)
         || (compares || function == F::Substring)
@@ -199,6 +208,49 @@ fn misread_choices(function: F, call: &Typed, operand: &Typed) -> Option<(&'stat
         "the source would convert these choices to one type, and queries do not",
         "cast each, or apply this to each by itself",
     ))
+}
+
+/// The source makes other text of these values than queries do.
+fn misread_as_text(
+    function: F,
+    call: &Typed,
+    notes: &[(Form, Test)],
+) -> Option<(&'static str, &'static str)> {
+    if !function.is_comparison() && !matches!(function, F::InList | F::InJson | F::Nullif | F::Like) {
+        return None;
+    }
+    let sides = || call.arguments.iter().filter(|it| it.expr.as_literal() != Some(&Value::Null));
+    if sides().any(|it| appends_a_boolean(it, notes)) && !sides().all(|it| appends_a_boolean(it, notes)) {
+        return Some((
+            "`||` appends a boolean as 1 or 0, and Postgres appends a word",
+            "write `CAST(… AS integer)`, or `CASE WHEN … THEN 'true' ELSE 'false' END`",
+        ));
+    }
+    if function == F::InList
+        && sides().count() > 2
+        && sides().skip(1).any(|it| it.of.is(&C::Json) && it.of.nuance() == Nuance::UnlikeItsText)
+    {
+        return Some((
+            "with JSON in a list, MySQL compares all of it as JSON",
+            "compare one member, using `->>`",
+        ));
+    }
+    let is_made_text = |it: &Typed| {
+        it.function() == Some(F::Nullif) && it.of.column.is_some_and(|it| it.class == C::IsoTimestamp)
+    };
+    (sides().any(is_made_text) && sides().any(|it| it.constant_text().is_some())).then_some((
+        "MySQL's `nullif` makes text of a time",
+        "write `a != b AND` before the comparison of `a`",
+    ))
+}
+
+fn appends_a_boolean(value: &Typed, notes: &[(Form, Test)]) -> bool {
+    let is_boolean =
+        |it: &Typed| it.of.is(&C::Boolean) && it.find_column(&|it| it.class == C::Boolean).is_some();
+    let is_noted =
+        || notes.iter().any(|(form, it)| *form == Form::AppendedBoolean && it.value == *value.expr);
+    value.function() == Some(F::Concat) && (value.arguments.iter().any(is_boolean) || is_noted())
+        || !value.of.is(&C::Boolean) && value.arguments.iter().any(|it| appends_a_boolean(it, notes))
 }
 
 fn misread_others(function: F, call: &Typed, stake: Stake) -> Option<(&'static str, &'static str)> {

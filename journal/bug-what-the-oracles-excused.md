@@ -1,0 +1,18 @@
+# What the oracles excused
+
+- **Found by** a model, in [a second reading](second-readings.md) of the seeded tests, and then by those tests on new seeds.
+- **Cause:** They skipped `|| boolean`, and excused missing rows after any warning, any failed row, or nearly any mention of MySQL's text.
+- **Fix:** Nothing is skipped. Only a warning about types excuses missing rows, and a failed row excuses only itself, or the rows that are tied to it.
+  Where an equality of text grants, the rows must be just those that MySQL gives both as written and by bytes.
+- **Tests:** the everyday and the refused forms of those tests.
+
+| Showed | In the source | Now |
+| --- | --- | --- |
+| `(name \|\| flag) != 'atrue'` gave extra rows | Postgres appends a word | Refused, unless both sides do it. To append a word would rename buckets, and leave PowerSync's meaning in silence. |
+| `NOT (nullif(at, other) > '2024-11-30')` gave extra rows | MySQL's `nullif` gives text | Refused |
+| `(-3 \| 2) <= 0` held | MySQL's bits are unsigned | The same here |
+| `coalesce(ends, '09:30') < '09:30:00'` held | They are one time | Refused |
+| `IN` a list with MySQL's JSON, or with a choice of `char(n)` and text, gave extra rows | The list gets one type | Refused |
+| A mask's bare condition escaped the check of its choices | | It is checked |
+
+After those, 3 of 100,000 queries on new seeds differed.
