@@ -351,6 +351,9 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A plain bucket named what its sealed twin hid](bug-a-plain-twin-named-a-masked-value.md)
 - [A column that was left out named another table's bucket](bug-a-left-out-column-named-another-bucket.md)
 - [Sealing took a user past her limit of buckets](bug-sealing-doubled-a-users-buckets.md)
+- [Names were sealed while a voter of 0.4.0 was booting](bug-names-were-sealed-in-mid-upgrade.md)
+- [Lost disks followed the old primary](bug-lost-disks-followed-the-old-primary.md)
+- [A restored node's file undid a rollback](bug-a-restored-file-undid-a-rollback.md)
 - [What masks, roles and clocks cannot do](what-masks-and-roles-cannot-do.md)
 - [Limits on `numeric` and `money` passed rows](bug-numerics-passed-limits.md)
 - [Old minor releases of Postgres passed `validate`, and then lost deletes or never started](bug-old-minor-releases.md)

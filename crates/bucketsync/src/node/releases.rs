@@ -12,6 +12,7 @@ use super::Node;
 /// Between looks for the term's ingest, which starts at the same moment.
 const PAUSE: Duration = Duration::from_millis(5);
 const SURVEY_INTERVAL: Duration = Duration::from_secs(5);
+const SEALS_REVISION: u32 = 2;
 
 /// Never returns.
 pub async fn track(node: &Arc<Node>) {
@@ -20,7 +21,7 @@ pub async fn track(node: &Arc<Node>) {
 
 /// Returns whether ingest has been told that it may seal buckets' names.
 pub async fn allow_seals(cluster: &Cluster, ingest: &Handle) -> bool {
-    cluster.node_before(2).await.is_none() && ingest.request(Request::AllowSeals).await.is_ok()
+    cluster.node_before(SEALS_REVISION).await.is_none() && ingest.request(Request::AllowSeals).await.is_ok()
 }
 
 async fn allow_seals_each_term(node: &Node) {
@@ -30,9 +31,14 @@ async fn allow_seals_each_term(node: &Node) {
             leadership.wait_for(|it| it.as_ref().is_some_and(|it| !it.is_ended() && told != Some(it.term())));
         let Some(term) = next.await.ok().and_then(|it| Some(it.as_ref()?.term())) else { return };
         // Only this survey is sure to reach the read replicas.
-        node.cluster.revisions().await;
+        let is_over = node.cluster.all_voters_run(SEALS_REVISION).await;
+        let seal = async |ingest: &Handle| {
+            allow_seals(&node.cluster, ingest).await
+                && is_over
+                && ingest.request(Request::SealActiveConfig).await.is_ok()
+        };
         match node.ingest.local() {
-            Some(ingest) if allow_seals(&node.cluster, &ingest).await => told = Some(term),
+            Some(ingest) if seal(&ingest).await => told = Some(term),
             Some(_) => sleep(SURVEY_INTERVAL).await,
             None => sleep(PAUSE).await,
         }

@@ -105,6 +105,10 @@ impl bucketsync_cluster::Witness for Witness {
             if !control.keeps_record() {
                 return Ok(true);
             }
+            // The disks of a cold start may not know of a failover.
+            if expected.as_ref().is_none_or(|it| it.incarnation != new.incarnation) {
+                source.ensure_not_left().await?;
+            }
             let instance = source.instance().await?;
             let new = Stamped { owner: new, written_in: Some(instance.clone()) };
             // Ingest may write its own field in between.

@@ -21,6 +21,7 @@ mod manual;
 mod mongodb;
 mod moves;
 mod no_majority;
+mod old_disks;
 mod open_files;
 mod released_data;
 mod reports;

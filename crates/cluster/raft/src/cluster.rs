@@ -288,6 +288,13 @@ impl Cluster {
         self.node.surveyor.revisions(names.into_iter().collect()).await
     }
 
+    /// Whether every voter answers a survey of [all nodes](Self::revisions) with this revision or a later one.
+    pub async fn all_voters_run(&self, revision: u32) -> bool {
+        let answers = self.revisions().await;
+        let voters = named(&self.node.storage.log().membership()).voters();
+        voters.iter().all(|voter| answers.get(voter).is_some_and(|it| *it >= Some(revision)))
+    }
+
     /// Some node that runs release 0.3, or a voter that did before it went away.
     pub async fn earlier_node(&self) -> Option<String> {
         self.node_before(1).await

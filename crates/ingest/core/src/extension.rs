@@ -2,7 +2,9 @@
 //! only a [`Connector`](bucketsync_source_api::Connector).
 
 pub use crate::driver::{Driver, Following, Monitor, Session, Source, record};
-pub use crate::identity::{ABANDONED, Database, Evidence, Origin, Settings, SlotOrigin, Timeline};
+pub use crate::identity::{
+    ABANDONED, Database, Evidence, Origin, Reservations, Settings, SlotOrigin, Timeline,
+};
 pub use crate::index::record::{DefinitionId, RowRecord};
 pub use crate::pipeline::{Declared, Probe, Reading, SchemaTracker, review, stored_table, track_vanished};
 pub use crate::reconcile::{Copies, watch_transient_objects};

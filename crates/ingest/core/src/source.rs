@@ -47,6 +47,11 @@ pub trait SourceConnection: Send + Sync + 'static {
         true
     }
 
+    /// Fails, and has later connections try other hosts first, if the record of another shows that a cluster has moved there.
+    async fn ensure_not_left(&self) -> Result<()> {
+        Ok(())
+    }
+
     async fn describe(&self, wanted: &Wanted) -> Result<SourceSchema>;
 
     async fn snapshotter(&self) -> Result<Box<dyn Snapshotter>>;

@@ -11,7 +11,7 @@
 //! All but the first begin a new *epoch*. A copy that we have left keeps the older epoch in its record, and is refused
 //! from then on. So leaders whose settings name different copies cannot take tablets back and forth.
 
-use bucketsync_ingest::extension::{ABANDONED, Database, Evidence, Origin, Timeline};
+use bucketsync_ingest::extension::{ABANDONED, Database, Evidence, Origin, Reservations, Timeline};
 use bucketsync_postgres_api::{ObjectId, Server, WalId};
 
 /// What a connection has found.
@@ -88,6 +88,15 @@ pub fn judge(found: &Found, evidence: &Evidence) -> Result<u64, String> {
                 .into())
         }
     }
+}
+
+/// Whether a cluster went from the server with `ours` in its record to the one with `other`. Epochs count within one history.
+pub fn is_later(other: &Reservations, ours: Option<&Reservations>) -> bool {
+    ours.is_some_and(|ours| match other.history == ours.history {
+        true => other.origin.epoch > ours.origin.epoch,
+        false => (other.origin.database.timeline().zip(ours.origin.database.timeline()))
+            .is_some_and(|(other, ours)| other.system_id == ours.system_id && other.timeline > ours.timeline),
+    })
 }
 
 /// A standby that has taken over the source's address may lack the write that began our epoch. Its timeline is then

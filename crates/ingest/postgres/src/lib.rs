@@ -24,7 +24,7 @@ mod transient;
 mod values;
 
 use bucketsync_ingest::extension::{
-    Driver, Following, OwnForm, Source, SourceClient, SourceConnection, SourceSchema, Stop,
+    Driver, Following, OwnForm, Source, SourceClient, SourceConnection, SourceSchema, Stop, record,
 };
 use std::sync::Arc;
 
@@ -104,6 +104,19 @@ impl SourceConnection for Connection {
 
     fn is_preferred(&self) -> bool {
         self.control.0.is_preferred()
+    }
+
+    async fn ensure_not_left(&self) -> Result<()> {
+        let connection = &self.control.0;
+        let reservations = |it: &_| record::reservations(it).ok().flatten();
+        for other in connection.other_records().await.iter().filter_map(reservations) {
+            if identity::is_later(&other, reservations(&connection.record().await?).as_ref()) {
+                connection.pass_over();
+                let why = format!("{} is an old primary: another host has taken over", connection.address());
+                return Err(postgres::Error::Lasting(why));
+            }
+        }
+        Ok(())
     }
 
     async fn describe(&self, wanted: &Wanted) -> Result<SourceSchema> {

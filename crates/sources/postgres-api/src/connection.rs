@@ -40,6 +40,11 @@ pub trait Connection: Send + Sync + 'static {
     /// Has later connections try the source's other hosts first.
     fn pass_over(&self) {}
 
+    /// The records of those of the source's other hosts that answer as primaries.
+    async fn other_records(&self) -> Vec<Record> {
+        Vec::new()
+    }
+
     /// Whether a new connection would try this one's host first.
     fn is_preferred(&self) -> bool {
         true

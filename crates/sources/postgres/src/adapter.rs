@@ -6,10 +6,12 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bucketsync_postgres_api::{self as source, Error::Lasting, Result};
+use futures::future::join_all;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use serde_json::Value;
 use tokio::sync::{Mutex, OnceCell, watch};
+use tokio::time::timeout;
 
 use crate::head_start::Login;
 use crate::standbys::roster::Roster;
@@ -33,6 +35,8 @@ const NEEDS: Needs = Needs {
 };
 /// Postgres sends the error at a value that it cannot print just before it lets go of the slot.
 const SLOT_RELEASE: Duration = Duration::from_millis(20);
+/// A listed host may be gone for good.
+const OTHER_HOSTS_PATIENCE: Duration = Duration::from_secs(5);
 
 /// A database to ingest from.
 #[derive(Clone, Debug)]
@@ -166,6 +170,17 @@ impl source::Connection for Connection {
 
     fn pass_over(&self) {
         self.database.connection.pass_over(self.sql.place);
+    }
+
+    async fn other_records(&self) -> Vec<source::Record> {
+        let read = |options| async move {
+            let sql = Source::connect(&options).await.ok()?;
+            let is_primary = !sql.query("SELECT WHERE NOT pg_is_in_recovery()").await.ok()?.is_empty();
+            is_primary.then_some(sql.record(&self.database.slot_prefix).await.ok()?.contents)
+        };
+        let others = self.database.connection.for_each_host_but(self.sql.place);
+        let answers = join_all(others.into_iter().map(|it| timeout(OTHER_HOSTS_PATIENCE, read(it)))).await;
+        answers.into_iter().flatten().flatten().collect()
     }
 
     fn is_preferred(&self) -> bool {

@@ -72,6 +72,8 @@ pub enum Request {
     NoteEarlierNodes(bool),
     /// No node runs release 0.4, so buckets' names may be sealed. Answered with [`Reply::Noted`].
     AllowSeals,
+    /// Every voter has been seen to know sealed names, so the active config can get them too.
+    SealActiveConfig,
     /// Builds the definitions with these prefixes again under new names, because their buckets do not hold what the row
     /// index says. Answered with [`Reply::Noted`] once that is recorded.
     Rebuild { prefixes: BTreeSet<String> },

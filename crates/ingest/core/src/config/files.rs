@@ -138,8 +138,9 @@ impl ConfigFiles {
         remember(&mut self.refused_files, file);
     }
 
-    /// The last deploy waits for a migration. A file that goes back to the active config may then be a saved copy of it.
-    pub fn note_wait(&mut self) {
+    /// No file can undo the last deploy any more. Either that waits for a migration, and a file that goes back may be a saved copy
+    /// of the active config, or later deploys were lost.
+    pub fn forget_file_deploy(&mut self) {
         self.file_deploy = None;
     }
 

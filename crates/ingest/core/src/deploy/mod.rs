@@ -87,6 +87,7 @@ pub struct Deploys {
     pub has_earlier_nodes: bool,
     /// Whether every node is known to read sealed names.
     pub may_seal: bool,
+    pub may_seal_active: bool,
     /// The version of the active config, once it has been looked over for names that show too much.
     checked_for_seals: Option<u64>,
     /// The version that has become active, while its readers wait for the repair of these tables.
@@ -122,6 +123,7 @@ impl Deploys {
             takeovers: Takeovers::default(),
             has_earlier_nodes: false,
             may_seal: false,
+            may_seal_active: false,
             checked_for_seals: None,
             switch: None,
             standby_lost_a_name: false,
@@ -178,7 +180,7 @@ impl Deploys {
         let configs = &writer.state().configs;
         self.better_plan = self.rules.pending_plan().and_then(|it| admission::replan(configs, &schema, it));
         if self.obstacle.is_some() && configs.active.is_some() && configs.is_from_file() {
-            writer.state_mut().configs.files.note_wait();
+            writer.state_mut().configs.files.forget_file_deploy();
         }
         self.takeovers.note_review(writer, &self.rules);
         self.standby_lost_a_name = standby::has_lost_a_name(writer.state(), &self.rules, &schema);
@@ -206,7 +208,7 @@ impl Deploys {
             self.replace_plan(writer, &plan);
             return Ok(());
         }
-        if self.may_seal && self.seal_active_config(writer) {
+        if self.may_seal_active && self.seal_active_config(writer) {
             return Ok(());
         }
         let (rules, rng) = (&self.rules, &mut self.rng);

@@ -52,6 +52,10 @@ impl Pipeline {
                 self.deploys.may_seal = true;
                 _ = responder.send(Ok(Reply::Noted));
             }
+            (Request::SealActiveConfig, _) => {
+                (self.deploys.may_seal, self.deploys.may_seal_active) = (true, true);
+                _ = responder.send(Ok(Reply::Noted));
+            }
             (Request::Revoke(request), _) => self.revoker.order(writer, request, responder)?,
             (Request::Teardown, _) => {
                 self.teardown = Some(responder);

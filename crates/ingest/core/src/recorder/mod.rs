@@ -287,6 +287,11 @@ impl Recorder {
         {
             writer.state_mut().configs.note_predecessor(found.config.is_active.then_some(found.config.hash));
         }
+        let known = writer.state().identity.recorded.known_config;
+        if !recovery.is_founding && known.is_some_and(|it| it.version < recovery.reservations.config.version)
+        {
+            writer.state_mut().configs.files.forget_file_deploy();
+        }
         account_for(writer, recovery.reservations.config, recovery.required_config);
         Ok(recovery)
     }

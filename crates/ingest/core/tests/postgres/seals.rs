@@ -33,6 +33,14 @@ async fn names_are_sealed_once_every_node_can_read_them() {
     assert!(names(&rig).first().unwrap().contains("bob@"));
 
     rig.handle().request(Request::AllowSeals).await.unwrap();
+    rig.catch_up().await;
+    let is_deploying = rig.handle().status().deploy.is_some();
+    assert!(
+        !is_deploying && names(&rig).first().unwrap().contains("bob@"),
+        "an unseen voter may be of 0.4.0"
+    );
+
+    rig.handle().request(Request::SealActiveConfig).await.unwrap();
     let sealed =
         async || Some(names(&rig)).filter(|it| it.len() == 1 && !it.first().unwrap().contains("bob@"));
     let sealed = wait_for("a sealed name", sealed).await.unwrap();

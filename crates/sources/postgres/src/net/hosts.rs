@@ -35,6 +35,21 @@ impl ConnectOptions {
         }
     }
 
+    /// Options that each lead to one host alone, for all but the one at this place.
+    pub(crate) fn for_each_host_but(&self, place: usize) -> Vec<Self> {
+        let mut hosts = self.hosts();
+        hosts.remove(place);
+        let alone = |HostAddress { name, port, address }| Self {
+            host: name,
+            port,
+            address,
+            other_hosts: Vec::new(),
+            last_reached: LastReached::default(),
+            ..self.clone()
+        };
+        hosts.into_iter().map(alone).collect()
+    }
+
     /// The place in the list of the host that is tried first.
     pub(crate) fn preferred_place(&self) -> usize {
         let preferred = self.last_reached.lock().host.clone();

@@ -1,0 +1,81 @@
+//! The nodes' disks are lost or restored, and only the source's record knows what came later.
+
+use bucketsync_testkit::{Node, wait_for};
+
+use crate::support::*;
+use crate::upgrade::copy;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cold_start_passes_over_an_old_primary_that_is_listed_first() {
+    let mut old = postgres();
+    let new = old.standby().unwrap();
+    let hosts = format!("{},{}", old.address(), new.address());
+    let uri = old.url().replace(&old.address().to_string(), &hosts);
+    let cluster = builder(&old, 1).configure(|it| it["replication"]["connections"][0]["uri"] = uri.into());
+    let cluster = cluster.start().await.unwrap();
+    let (node, disk) = (cluster.node(0), tempfile::tempdir().unwrap());
+    node.stop().await.unwrap();
+    copy(&node.data_dir(), disk.path());
+    old.stop().unwrap();
+    new.promote().unwrap();
+    new.sql("DELETE FROM jobs WHERE id > 10").unwrap();
+    node.start().unwrap();
+    node.wait_ready().await.unwrap();
+    Device::new(&cluster).sync(node, &new).await;
+
+    old.restart().unwrap();
+    for is_restored in [true, false] {
+        node.wipe().unwrap();
+        if is_restored {
+            copy(disk.path(), &node.data_dir());
+        }
+        node.start().unwrap();
+        node.wait_ready().await.unwrap();
+        Device::new(&cluster).sync(node, &new).await;
+    }
+}
+
+/// Whether the file that the node offered at its nth start began a deploy.
+async fn is_deployed(node: &Node, start: usize) -> bool {
+    let answer = async || {
+        let log = node.log();
+        Some(
+            log.lines()
+                .filter(|it| it.contains("has seen this node's sync config"))
+                .nth(start)?
+                .contains("true"),
+        )
+    };
+    wait_for("the answer to its offer", answer).await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_nodes_file_does_not_undo_a_rollback() {
+    let postgres = postgres();
+    let cluster = builder(&postgres, 1).replicas(1).start().await.unwrap();
+    let (voter, replica) = (cluster.node(0), cluster.node(1));
+    let disks = [replica, voter].map(|node| (node, tempfile::tempdir().unwrap()));
+    for (node, disk) in &disks {
+        is_deployed(node, 0).await;
+        node.stop().await.unwrap();
+        copy(&node.data_dir(), disk.path());
+    }
+    let start_with_an_edited_replica = async |start| {
+        for (node, file) in [(voter, RULES), (replica, &rules_with_notices())] {
+            std::fs::write(cluster.sync_config_path(), file).unwrap();
+            node.start().unwrap();
+            node.wait_ready().await.unwrap();
+        }
+        is_deployed(replica, start).await
+    };
+    assert!(start_with_an_edited_replica(1).await);
+    let is_wide = async || voter.admin(&["config"]).await.unwrap().contains("notices");
+    wait_for("the edit", async || is_wide().await.then_some(())).await.unwrap();
+    voter.admin(&["rollback"]).await.unwrap();
+
+    for (node, disk) in &disks {
+        node.wipe().unwrap();
+        copy(disk.path(), &node.data_dir());
+    }
+    assert!(!start_with_an_edited_replica(2).await && !is_wide().await);
+}
