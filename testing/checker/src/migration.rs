@@ -52,7 +52,7 @@ impl Migration {
 
 /// A whole sync config, after the `bucket_definitions` of any other load. Each `variant` has other buckets for the
 /// teams, which are a Sync Stream in the even ones.
-pub fn sync_config(other_definitions: &str, variant: u32, shapes: Option<Shapes>) -> String {
+pub fn sync_config(source: &str, other_definitions: &str, variant: u32, shapes: Option<Shapes>) -> String {
     let (fixed, _) = DEFINITIONS.split_once("  checker_team:").expect("the teams come last");
     // An edited definition may keep its buckets, and one with a new name gets new ones.
     let name = format!("checker_team{}", variant.div_ceil(2));
@@ -67,12 +67,14 @@ pub fn sync_config(other_definitions: &str, variant: u32, shapes: Option<Shapes>
             "team = bucket.team".to_owned(),
         ),
     };
+    // On the other sources a tally has a key, which the judge does not know.
+    let tallied = if source.starts_with("postgres") { "*" } else { "id, team" };
     let heading = if variant % 2 == 1 { "streams:\n" } else { "" };
     let shapes = shapes.map_or_else(String::new, |it| format!("{heading}{}", it.streams()));
     format!(
         "config: {{edition: 2}}\n{other_definitions}{fixed}{head}
       - SELECT * FROM checker_items WHERE {in_team} AND id > -1 - {variant}
-      - SELECT id, team FROM checker_tallies WHERE {in_team}\n{shapes}"
+      - SELECT {tallied} FROM checker_tallies WHERE {in_team}\n{shapes}"
     )
 }
 

@@ -55,9 +55,9 @@ async fn any_node_may_come_back_with_an_empty_or_an_old_disk() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_that_forgot_commits_and_one_that_never_had_them_serve_without_going_back() {
     let rig = setup().start().await.unwrap();
-    // Tablets that are ahead of both disks have to be reset.
-    allow_losses(&rig);
     for is_empty in [false, true] {
+        // Tablets that are ahead of both disks have to be reset.
+        let loss = allow_losses(&rig);
         let (leader, forgetful) = (rig.cluster.leader().await.unwrap(), rig.follower().await.unwrap());
         let lagging = rig.cluster.node(3 - leader.index() - forgetful.index());
         rig.back_up(forgetful).unwrap();
@@ -77,6 +77,7 @@ async fn a_node_that_forgot_commits_and_one_that_never_had_them_serve_without_go
         serve_without_the_third(forgetful, lagging).await;
         rig.recorder.advance_under_fault().await.unwrap();
         rig.heal().await.unwrap();
+        drop(loss);
     }
     finish(rig).await;
 }
@@ -165,11 +166,13 @@ async fn a_very_young_backup_beside_a_laggard_resets_no_tablet_if_every_voter_st
 async fn a_very_young_backup_and_a_laggard_serve_without_going_back() {
     let rig = setup().start().await.unwrap();
     // Tablets that are ahead of both disks have to be reset.
-    allow_losses(&rig);
+    let loss = allow_losses(&rig);
     let [_, forgetful, lagging] = forget_a_moment_beside_a_laggard(&rig).await;
     [forgetful, lagging].iter().for_each(|node| node.start().unwrap());
     recover_if_asked(forgetful, lagging).await;
     rig.recorder.advance_under_fault().await.unwrap();
+    rig.heal().await.unwrap();
+    drop(loss);
     finish(rig).await;
 }
 
@@ -189,7 +192,7 @@ async fn forget_a_moment_beside_a_laggard(rig: &Rig) -> [&Node; 3] {
 async fn go_on_from_a_deposed_leader(is_alone: bool) {
     let rig = setup().start().await.unwrap();
     // Tablets that saw the successor's ops have to be reset, and none may meet a wrong checksum first.
-    allow_losses(&rig);
+    let loss = allow_losses(&rig);
     let leader = rig.cluster.leader().await.unwrap().index();
     let [deposed, emptied, absent] = [0, 1, 2].map(|offset| rig.cluster.node((leader + offset) % 3));
     rig.cut_off(deposed, true, true).unwrap();
@@ -211,6 +214,8 @@ async fn go_on_from_a_deposed_leader(is_alone: bool) {
         serve_without_the_third(emptied, deposed).await;
     }
     rig.recorder.advance_under_fault().await.unwrap();
+    rig.heal().await.unwrap();
+    drop(loss);
     finish(rig).await;
 }
 
@@ -226,15 +231,16 @@ async fn a_deposed_leader_that_recovers_alone_uses_no_op_id_twice() {
 
 async fn restore_every_disk(voters: usize) {
     let rig = Setup { voters, ..setup() }.start().await.unwrap();
-    // Tablets that are ahead of the restored disks have to be reset.
-    allow_losses(&rig);
     for _ in 0..2 {
+        // Tablets that are ahead of the restored disks have to be reset.
+        let loss = allow_losses(&rig);
         rig.cluster.nodes().iter().for_each(|node| rig.back_up(node).unwrap());
         run_for(&rig, 150).await;
         // The tablet that got those commits first may be one that is then installed afresh.
         rig.recorder.wait_until_residents_have(rig.recorder.seen()).await.unwrap();
         rig.cluster.nodes().iter().for_each(|node| rig.restore(node).unwrap());
         rig.heal().await.unwrap();
+        drop(loss);
     }
     assert!(finish(rig).await.resets() > 0);
 }
@@ -252,14 +258,15 @@ async fn a_whole_cluster_restored_from_old_disks_never_goes_back() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_download_that_was_cut_off_gets_the_rows_that_a_lost_log_had_superseded() {
     let mut rig = Setup { items: MANY_ITEMS, ..setup() }.start().await.unwrap();
-    // Those downloads have to start over.
-    allow_losses(&rig);
+    rig.recorder.start_folding();
     rig.inflict(Fault::OldDisk(Victims::All)).await.unwrap();
 
     let (leader, forgetful) =
         (rig.cluster.leader().await.unwrap().index(), rig.follower().await.unwrap().index());
     rig.cut_off(rig.cluster.node(3 - leader - forgetful), true, true).unwrap();
     rig.recorder.strand_tablets().await.unwrap();
+    // Those downloads have to start over.
+    let loss = allow_losses(&rig);
     rig.cluster.node(leader).kill();
     rig.cluster.node(forgetful).wipe().unwrap();
     rig.reconnect().unwrap();
@@ -267,6 +274,8 @@ async fn a_download_that_was_cut_off_gets_the_rows_that_a_lost_log_had_supersede
     serve_without_the_third(rig.cluster.node(forgetful), rig.cluster.node(3 - leader - forgetful)).await;
     rig.recorder.advance_under_fault().await.unwrap();
     rig.recorder.release_tablets();
+    rig.heal().await.unwrap();
+    drop(loss);
     finish(rig).await;
 }
 

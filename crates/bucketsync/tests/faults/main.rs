@@ -60,10 +60,11 @@ async fn finish(rig: Rig<impl Server>) -> Verdict {
     verdict
 }
 
-/// For a test that spoils disks by itself. Folding goes on too.
-fn allow_losses(rig: &Rig) {
-    rig.recorder.allow_from_now_on(Allowance::Loss { from: 0 });
+/// For a test that spoils disks by itself, until it has healed the cluster and drops this. Folding goes on for good.
+#[must_use]
+fn allow_losses(rig: &Rig) -> impl Sized + use<> {
     rig.recorder.start_folding();
+    rig.recorder.allow(Allowance::Loss { from: 0 })
 }
 
 async fn inflict(rig: &mut Rig<impl Server>, faults: impl IntoIterator<Item = Fault>) {

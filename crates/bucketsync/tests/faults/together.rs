@@ -50,7 +50,7 @@ async fn nodes_keep_their_names_when_addresses_change_and_dns_is_late() {
 async fn an_empty_node_that_stale_dns_gave_another_voters_name_votes_under_its_own_once_dns_is_right() {
     let rig = Setup { customise: ClusterBuilder::host_names, ..setup() }.start().await.unwrap();
     // The emptied node may have been the only other one with the last entries.
-    allow_losses(&rig);
+    let loss = allow_losses(&rig);
     let [empty, other, third] = rig.cluster.nodes() else { unreachable!() };
     let name_of = async |node: &Node| node.status().await.unwrap_or_default()["cluster"]["name"].to_string();
     let (first, second) = (empty.peer_address(), other.peer_address());
@@ -64,6 +64,7 @@ async fn an_empty_node_that_stale_dns_gave_another_voters_name_votes_under_its_o
     assert!(name_of(empty).await.contains(&other.host_name()));
 
     rig.heal().await.unwrap();
+    drop(loss);
     wait_until("it to take its own name", async || name_of(empty).await.contains(&empty.host_name())).await;
     other.kill();
     rig.recorder.advance_under_fault().await.unwrap();
@@ -75,7 +76,7 @@ async fn an_empty_node_that_stale_dns_gave_another_voters_name_votes_under_its_o
 async fn an_empty_node_gives_up_another_voters_name_although_the_cluster_is_down() {
     let rig = Setup { customise: ClusterBuilder::host_names, ..setup() }.start().await.unwrap();
     // The emptied node may have been the only other one with the last entries.
-    allow_losses(&rig);
+    let loss = allow_losses(&rig);
     let nodes = rig.cluster.nodes();
     let addresses = Vec::from_iter(nodes.iter().map(Node::peer_address));
     nodes.iter().for_each(Node::kill);
@@ -86,6 +87,7 @@ async fn an_empty_node_gives_up_another_voters_name_although_the_cluster_is_down
     }
     wait_until("it to answer for another", async || nodes[1].log().contains("another process answers")).await;
     rig.heal().await.unwrap();
+    drop(loss);
     finish(rig).await;
 }
 
@@ -93,7 +95,7 @@ async fn an_empty_node_gives_up_another_voters_name_although_the_cluster_is_down
 async fn an_empty_node_that_two_names_led_to_keeps_only_its_own_although_the_cluster_is_down() {
     let rig = Setup { customise: ClusterBuilder::host_names, ..setup() }.start().await.unwrap();
     // The emptied node may have been the only other one with the last entries.
-    allow_losses(&rig);
+    let loss = allow_losses(&rig);
     let [empty, other, third] = rig.cluster.nodes() else { unreachable!() };
     let address = other.peer_address();
     rig.cluster.nodes().iter().for_each(Node::kill);
@@ -109,5 +111,6 @@ async fn an_empty_node_that_two_names_led_to_keeps_only_its_own_although_the_clu
     [other, third].into_iter().for_each(|node| node.start().unwrap());
     wait_until("it to answer for both", async || third.log().contains("are the same node")).await;
     rig.heal().await.unwrap();
+    drop(loss);
     finish(rig).await;
 }

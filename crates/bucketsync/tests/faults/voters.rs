@@ -39,7 +39,7 @@ async fn disks_from_before_a_change_of_voters_start_with_the_new_ones() {
     for voters in [3, 1] {
         let rig = Setup { voters, replicas: 1, ..setup() }.start().await.unwrap();
         // Tablets that are ahead of the restored disks have to be reset.
-        allow_losses(&rig);
+        let loss = allow_losses(&rig);
         let (nodes, new) = (rig.cluster.nodes(), rig.cluster.node(voters));
         nodes.iter().for_each(|node| rig.back_up(node).unwrap());
         change(&nodes[0], "replace", &[&nodes[0], new]).await;
@@ -50,6 +50,7 @@ async fn disks_from_before_a_change_of_voters_start_with_the_new_ones() {
 
         nodes.iter().for_each(|node| rig.restore(node).unwrap());
         rig.heal().await.unwrap();
+        drop(loss);
         wait_until("the new voters", async || named().await == serde_json::json!(expected)).await;
         finish(rig).await;
     }
@@ -69,9 +70,10 @@ async fn a_lagging_survivor_recovers_from_a_lost_majority_without_going_back() {
     assert!(!survivor.is_ready().await);
 
     // Tablets that are ahead of the survivor have to be reset.
-    allow_losses(&rig);
+    let loss = allow_losses(&rig);
     survivor.admin(&["voters", "recover"]).await.unwrap();
     rig.heal().await.unwrap();
+    drop(loss);
     for node in lost {
         change(survivor, "add", &[node]).await;
     }

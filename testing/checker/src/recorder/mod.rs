@@ -353,7 +353,7 @@ async fn keep_deploying(run: Arc<Run>, shapes: Option<Shapes>, mut random: StdRn
         sleep(Duration::from_millis(random.random_range(0..6000))).await;
         let (url, body) = (
             &urls[random.random_range(0..urls.len())],
-            json!({ "config": migration::sync_config(others, variant, shapes) }),
+            json!({ "config": migration::sync_config(&run.target.source, others, variant, shapes) }),
         );
         let _ = timeout(DEPLOY_PATIENCE, http::call(&format!("{url}/admin/deploy"), token, Some(body))).await;
     }

@@ -66,7 +66,7 @@ impl<S: Server> Setup<S> {
         let dir = tempfile::Builder::new().prefix("bucketsync-checker-").tempdir()?;
         let shim = Shim::compile(dir.path())?;
         let config = match self.workload.migrates {
-            true => migration::sync_config(&rules, 0, self.workload.shapes),
+            true => migration::sync_config(&database.url(), &rules, 0, self.workload.shapes),
             false => format!("{rules}{}", source::DEFINITIONS),
         };
         let builder = Cluster::builder(&self.server, &database, &config);
