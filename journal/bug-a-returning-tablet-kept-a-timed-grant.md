@@ -49,4 +49,4 @@ to its lookups that was compacted before the hold. No checkpoint that it would a
 ## A tablet that has completed nothing
 
 `every_kind_of_grant_is_exact_through_faults_and_holds` then failed once with `Saved`. A fresh tablet had been cut off in its first download as the hold began. When its grant ended, it was sent the rest of the checkpoint that it
-had been announced, less that grant. Its request is the same as that of a tablet which shows those rows, so a node cannot treat them differently. The judge now allows both. It does not yet demand that such a checkpoint lacks a grant.
+had been announced, less that grant. Its request is the same as that of a tablet which shows those rows, so a node cannot treat them differently. The judge now allows both. It demands that such a checkpoint lacks a timed bucket which the tablet was announced.

@@ -63,6 +63,10 @@ impl Shapes {
     }
 }
 
+pub(crate) fn is_timed(bucket: &str) -> bool {
+    bucket.split_once(STREAM).is_some_and(|(_, rest)| rest.starts_with("_timed"))
+}
+
 /// Whether each stream gives an item to a member of these teams, if no timed grant has ended.
 pub(crate) fn given(
     item: Option<&Item>,

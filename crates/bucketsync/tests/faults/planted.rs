@@ -4,6 +4,7 @@
 use bucketsync_checker::migration::Migration;
 use bucketsync_checker::protocol::Id;
 use bucketsync_checker::record::{self, Entry, Event};
+use bucketsync_checker::shapes::Shapes;
 use bucketsync_checker::{Promise, judge};
 use serde_json::{Value, json};
 
@@ -125,6 +126,19 @@ const MIGRATION_BUGS: &[(&str, Promise, Plant)] = &[
     }),
 ];
 
+/// The same, for a run with shapes.
+#[rustfmt::skip]
+const GRANT_BUGS: &[(&str, Promise, Plant)] = &[
+    ("a tablet whose timed grants have ended gets an old checkpoint that keeps them", Promise::Saved, |record| {
+        record.last_mut().unwrap().seconds += 60.0;
+        replay_first_download(record, 999);
+        // It is cut off, gets the whole checkpoint, and then gets it again.
+        let complete = record.remove(record.len() - 2);
+        replay_first_download(record, 999);
+        record.insert(record.len() - 1, complete);
+    }),
+];
+
 fn edit_lines(record: &mut Record, mut edit: impl FnMut(&mut Value)) {
     for entry in record {
         if let Event::Received { line, .. } = &mut entry.event {
@@ -233,6 +247,15 @@ async fn the_judge_finds_each_bug_planted_in_a_migration() {
     let tick = rig.recorder.migrate(Migration::AddColumn(Some(7))).await;
     rig.recorder.wait_until_all_have(tick).await.unwrap();
     assert_finds(rig, MIGRATION_BUGS).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_judge_finds_each_bug_planted_in_a_timed_grant() {
+    let mut setup = Setup { voters: 1, items: 1000, ..migrations::migrating() };
+    setup.workload.shapes = Some(Shapes::from_now());
+    let rig = setup.start().await.unwrap();
+    rig.recorder.wait_until_residents_have(rig.recorder.seen()).await.unwrap();
+    assert_finds(rig, GRANT_BUGS).await;
 }
 
 async fn assert_finds(rig: Rig, bugs: &[(&str, Promise, Plant)]) {

@@ -28,7 +28,7 @@ use crate::device::{Checkpoint, Device, RowId};
 use crate::migration::config_of;
 use crate::protocol::Id;
 use crate::record::{self, Entry, Event, TabletId};
-use crate::shapes::Shapes;
+use crate::shapes::{self, Shapes};
 use crate::source::{Change, Team, Tick, User};
 
 /// Unless it is told to, a node folds no history that is younger than this.
@@ -83,6 +83,8 @@ struct Tablet {
     was_cut_off: bool,
     /// The buckets of that checkpoint which every announcement since has listed.
     settled: HashSet<Arc<str>>,
+    /// The buckets of timed grants that it, or any announcement since, has listed.
+    timed: HashSet<Arc<str>>,
     /// The last checkpoint of each history.
     announced: HashMap<Arc<str>, Id>,
     connection: Connection,
@@ -190,6 +192,7 @@ impl Judge {
         }
         if let Some(target) = tablet.device.target().filter(|_| effect.announced) {
             tablet.settled.retain(|bucket| target.listings.contains_key(bucket));
+            tablet.timed.extend(target.listings.keys().filter(|it| shapes::is_timed(it)).cloned());
             let history = self.history_of(target);
             if let Some(history) = &history {
                 breaches.extend(self.published.announce(history, target));
@@ -257,16 +260,17 @@ impl Judge {
             self.verdict.stale_checkpoints += u64::from(tick < least);
             least = least.min(connection.node_floor);
         }
-        // A held tablet stays at its own checkpoint to lose a timed grant that has ended since. If it was cut off
-        // in its first download, that is the one which it was announced.
-        let ends_grant =
-            self.shapes.filter(|_| previous.is_some() || tablet.was_cut_off).is_some_and(|shapes| {
-                let since =
-                    self.begun_at.get(&previous.unwrap_or(tick)).copied().unwrap_or(0.0)..=self.seconds;
-                teams
-                    .union(&tablet.teams)
-                    .any(|it| since.contains(&(shapes.end_of(*it) - self.verdict.began_unix_seconds)))
-            });
+        // A held tablet stays at its own checkpoint to lose a timed grant that has ended since. If it was cut off,
+        // that may be the one which it was announced.
+        let loses_timed = tablet.timed.iter().any(|it| !checkpoint.listings.contains_key(it));
+        tablet.timed.retain(|it| checkpoint.listings.contains_key(it));
+        let stays = previous == Some(tick) || tablet.was_cut_off;
+        let ends_grant = self.shapes.filter(|_| loses_timed && stays).is_some_and(|shapes| {
+            let since = self.begun_at.get(&previous.unwrap_or(tick)).copied().unwrap_or(0.0)..=self.seconds;
+            teams
+                .union(&tablet.teams)
+                .any(|it| since.contains(&(shapes.end_of(*it) - self.verdict.began_unix_seconds)))
+        });
         let served = self.served.entry(connection.url.clone()).or_default();
         *served = tick.max(*served);
         if tick < least && !ends_grant {
@@ -284,8 +288,12 @@ impl Judge {
             self.verdict.configs += 1;
         }
         let comparison = Comparison { oracle: &self.oracle, device, user: *user, tick, teams: &teams };
-        self.verdict.rows_compared +=
-            comparison.run(previous.filter(|_| teams == tablet.teams), touched, breaches);
+        self.verdict.rows_compared += comparison.run(
+            previous.filter(|_| teams == tablet.teams),
+            touched,
+            self.shapes.is_some(),
+            breaches,
+        );
         if let Some(shapes) = self.shapes {
             let times = [self.begun_at.get(&tick).copied().unwrap_or(0.0), self.seconds];
             self.verdict.ended_grants +=

@@ -28,6 +28,7 @@ impl Comparison<'_> {
         &self,
         previous: Option<Tick>,
         touched: HashSet<RowId>,
+        has_shapes: bool,
         breaches: &mut Vec<(Promise, String)>,
     ) -> u64 {
         let teams = self.teams;
@@ -37,7 +38,7 @@ impl Comparison<'_> {
         });
         // Beside shapes the items' buckets have sealed names, and so are not the tallies'.
         let mut names = self.device.target().into_iter().flat_map(|it| it.listings.keys());
-        let is_sealed = names.any(|it| it.contains("checker_team") && it.contains("[\""));
+        let is_sealed = has_shapes && names.any(|it| it.contains("checker_team") && it.contains("[\""));
         if listed != teams.len() * (1 + usize::from(is_sealed)) + FIXED_BUCKETS {
             breaches.push((
                 Promise::Access,
