@@ -1,5 +1,8 @@
 //! More readers than a node can keep up with.
 
+use std::collections::HashSet;
+use std::net::SocketAddr;
+
 use bucketsync_checker::source::{USERS, user_id};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -34,6 +37,25 @@ async fn dropped_as_stalled(node: &Node) -> f64 {
     metrics.lines().find_map(|line| line.strip_prefix(name)).map_or(0.0, |count| count.parse().unwrap())
 }
 
+/// Closes the sockets that the node has closed, or the test would run out of files. The node's FIN waits behind bytes
+/// that are never read, so only the kernel's table tells which those are.
+fn close_dropped(node: &Node, readers: &mut [(Option<TcpStream>, Instant)]) {
+    const FIN_WAIT_1: &str = "04";
+    let table = std::fs::read_to_string("/proc/net/tcp").unwrap();
+    let rows = table.lines().map(|line| Vec::from_iter(line.split_whitespace().take(4)));
+    let ours = in_table(node.address());
+    let closed: HashSet<_> = rows.filter(|it| it[1] == ours && it[3] == FIN_WAIT_1).map(|it| it[2]).collect();
+    for (reader, _) in readers {
+        // One that was reset has no peer.
+        reader.take_if(|it| it.peer_addr().is_err() || closed.contains(&*in_table(it.local_addr().unwrap())));
+    }
+}
+
+fn in_table(address: SocketAddr) -> String {
+    let SocketAddr::V4(address) = address else { panic!("{address} is not IPv4") };
+    format!("{:08X}:{:04X}", u32::from_ne_bytes(address.ip().octets()), address.port())
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn thousands_of_stalled_readers_take_bounded_memory_and_hold_up_nobody() {
     let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
@@ -57,12 +79,19 @@ async fn thousands_of_stalled_readers_take_bounded_memory_and_hold_up_nobody() {
             if open >= tokens.len() && readers.len() >= tokens.len() + dropped {
                 return (open, dropped);
             }
+            if dropped > 0 {
+                close_dropped(node, &mut readers);
+            }
             let next = tokens.iter().cycle().skip(readers.len()).take(100);
             let admitted =
                 next.map(|token| wait_for("admission", async || stalled_reader(node, token).await));
             let asked = Instant::now();
             readers.extend(
-                futures::future::try_join_all(admitted).await.unwrap().into_iter().map(|it| (it, asked)),
+                futures::future::try_join_all(admitted)
+                    .await
+                    .unwrap()
+                    .into_iter()
+                    .map(|it| (Some(it), asked)),
             );
         }
     };
