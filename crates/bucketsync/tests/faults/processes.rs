@@ -4,7 +4,7 @@ use bucketsync_checker::Fault::{ClockJump, CutOff, Drain, Kill, Pause, PowerLoss
 use bucketsync_checker::Victims::{All, Leader, LeaderAndFollower};
 use bucketsync_checker::{DiskTrouble, Fault, Part, Setup, Victims};
 use bucketsync_fleet::{Arrival, Database, Device, Fleet, Habits, Layout, Pace, Rules, Service, Writer};
-use bucketsync_testkit::Postgres;
+use bucketsync_testkit::{Postgres, Proxy};
 
 use super::*;
 
@@ -186,22 +186,41 @@ async fn a_large_transaction_is_seen_whole_although_its_leader_or_every_node_die
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_first_copy_outlives_its_leader_and_then_every_node() {
-    // A kill may come too late. That run is judged too, and another begins, until both have landed inside the copy.
-    for _ in 0..5 {
-        let rig = Setup { items: 3 * MANY_ITEMS, ..setup() }.launch().await.unwrap();
-        let first = leader_after(&rig, "bucketsync_applied_ops_total", 5000.0).await;
-        first.kill();
-        let seen = rig.recorder.seen();
-        leader_after(&rig, "bucketsync_applied_ops_total", 5000.0).await;
-        rig.cluster.nodes().iter().for_each(Node::kill);
-        rig.heal().await.unwrap();
-        let copied = leaders_count(&rig, "bucketsync_source_copied_rows_total").await;
-        finish(rig).await;
-        if copied > f64::from(MANY_ITEMS) {
-            return assert_eq!(seen, 0, "tablets were served before the copy was over");
+    let postgres = Postgres::start().unwrap();
+    let proxy = Proxy::start(postgres.address()).await.unwrap();
+    let uri = postgres.url().replace(&postgres.address().to_string(), &proxy.address().to_string());
+    // The rows come to 80 MB, so no copy can end before its kill.
+    proxy.stall_after(Some(3 << 20));
+    let beside = Some((postgres, "bucket_definitions:\n".into()));
+    let rig =
+        Setup { items: 3 * MANY_ITEMS, beside, nodes_uri: Some(uri), ..setup() }.launch().await.unwrap();
+    let applied = async |node: &Node| node.metric("bucketsync_applied_ops_total").await.unwrap_or(0.0);
+    let mut goal = 5000.0;
+    for is_last in [false, true] {
+        let copying = async || {
+            let leader = rig.cluster.leader().await.ok()?;
+            let copied = leader.metric("bucketsync_source_copied_rows_total").await.ok()?;
+            let ops = applied(leader).await;
+            (copied >= 5000.0 && ops >= goal).then_some((leader, ops))
+        };
+        let (leader, ops) = wait_for("a part of the copy", copying).await.unwrap();
+        if is_last {
+            rig.cluster.nodes().iter().for_each(Node::kill)
+        } else {
+            leader.kill()
         }
+        // The next leader gets further.
+        proxy.stall_after((!is_last).then_some(7 << 20));
+        proxy.cut();
+        goal = ops + 5000.0;
     }
-    panic!("the copy was already over");
+    assert_eq!(rig.recorder.seen(), 0, "tablets were served before the copy was over");
+    let before = proxy.downloaded();
+    rig.heal().await.unwrap();
+    let rest = proxy.downloaded() - before;
+    println!("{before} bytes before the kills, and {rest} after");
+    assert!(rest > 30 << 20, "the copy was nearly over");
+    finish(rig).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -260,5 +279,26 @@ async fn two_sound_voters_get_over_a_restart_beside_one_whose_disk_hangs() {
     let later = rig.recorder.committed() + 2;
     wait_until("a later commit", async || rig.recorder.seen() > later).await;
     rig.heal().await.unwrap();
+    finish(rig).await;
+}
+
+/// A backup relies on this. The signal alone leaves some thread running in most rounds.
+#[tokio::test(flavor = "multi_thread")]
+async fn no_thread_of_a_node_runs_once_its_pause_has_been_waited_for() {
+    /// `PF_EXITING`. Such a thread never returns to the program, so the kernel does not stop it.
+    const EXITING: u32 = 4;
+    let rig = Setup { voters: 1, ..setup() }.start().await.unwrap();
+    let node = rig.cluster.node(0);
+    for _ in 0..50 {
+        let threads = std::fs::read_dir(format!("/proc/{}/task", node.process_id().unwrap())).unwrap();
+        let paths = Vec::from_iter(threads.map(|it| it.unwrap().path().join("stat")));
+        node.pause_and_wait().unwrap();
+        for stat in paths.iter().rev().flat_map(std::fs::read_to_string) {
+            let fields = Vec::from_iter(stat.rsplit_once(") ").unwrap().1.split(' '));
+            assert!(fields[0] == "T" || fields[6].parse::<u32>().unwrap() & EXITING != 0, "{stat}");
+        }
+        node.resume().unwrap();
+        rig.recorder.advance().await.unwrap();
+    }
     finish(rig).await;
 }

@@ -34,6 +34,8 @@ pub struct Setup<S = Postgres> {
     pub workload: Workload,
     /// A database that already holds another load, and that load's bucket definitions.
     pub beside: Option<(S, String)>,
+    /// Where the nodes find the source, if not where the load does.
+    pub nodes_uri: Option<String>,
     pub has_archive: bool,
     /// Whether nodes serve without a majority, for longer than any fault lasts.
     pub serves_stale: bool,
@@ -50,6 +52,7 @@ impl<S: Server> Setup<S> {
             items: 4000,
             workload,
             beside: None,
+            nodes_uri: None,
             has_archive: false,
             serves_stale: false,
             customise: |it| it,
@@ -74,6 +77,9 @@ impl<S: Server> Setup<S> {
         let archive = self.has_archive.then(|| Folder::create(dir.path())).transpose()?;
         if let Some(archive) = &archive {
             builder = archive.configure(builder);
+        }
+        if let Some(uri) = self.nodes_uri {
+            builder = builder.configure(|config| config["replication"]["connections"][0]["uri"] = uri.into());
         }
         if self.serves_stale {
             builder = builder.configure(|config| config["serve_stale_seconds"] = 3600.into());
