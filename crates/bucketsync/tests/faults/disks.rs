@@ -183,6 +183,10 @@ async fn forget_a_moment_beside_a_laggard(rig: &Rig) -> [&Node; 3] {
     lagging.kill();
     rig.back_up(forgetful).unwrap();
     run_for(rig, 10).await;
+    let seen = rig.recorder.seen();
+    for node in [best, forgetful] {
+        rig.recorder.wait_until_resident_has(node.index(), seen).await.unwrap();
+    }
     best.kill();
     rig.restore(forgetful).unwrap();
     nodes

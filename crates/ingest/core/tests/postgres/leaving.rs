@@ -74,22 +74,27 @@ async fn a_server_whose_disk_was_moved_to_another_address_is_not_followed_back()
 #[tokio::test]
 #[ignore = "run by `scripts/test versions`"]
 async fn a_dump_on_postgres_18_at_the_same_address_is_not_taken_for_an_upgrade() {
-    assert_dump_is_refused("CREATE TABLE other_work (); DROP TABLE other_work;").await;
+    assert_dump_is_refused([0, 1000], "CREATE TABLE other_work (); DROP TABLE other_work;").await;
 }
 
 #[tokio::test]
 #[ignore = "run by `scripts/test versions`"]
 async fn a_dump_on_postgres_18_with_the_same_oids_is_not_taken_for_an_upgrade() {
-    assert_dump_is_refused("SELECT pg_logical_emit_message(false, 'other', 'work');").await;
+    assert_dump_is_refused([100, 0], "SELECT pg_logical_emit_message(false, 'other', 'work');").await;
 }
 
-async fn assert_dump_is_refused(other_work: &str) {
+/// The old server and the new use up `ids` transaction ids. So either those or the OIDs alone give the dump away.
+async fn assert_dump_is_refused(ids: [u32; 2], other_work: &str) {
     let [old, new] = [15, 18].map(|version| Postgres::builder().version(version).start().unwrap());
     let mut rig = Rig::on(old, &format!("{ITEMS} {}", insert_items(1, 10)));
     rig.deploy(BY_LIST).await;
-    rig.postgres
-        .sql("DO $$ BEGIN FOR n IN 1..100 LOOP PERFORM txid_current(); COMMIT; END LOOP; END $$")
-        .unwrap();
+    for (server, ids) in [&*rig.postgres, &new].into_iter().zip(ids) {
+        server
+            .sql(&format!(
+                "DO $$ BEGIN FOR n IN 1..{ids} LOOP PERFORM txid_current(); COMMIT; END LOOP; END $$"
+            ))
+            .unwrap();
+    }
     rig.sql(&insert_items(11, 11));
     rig.catch_up().await;
     rig.stop().await;

@@ -360,6 +360,25 @@ async fn a_revoked_device_is_emptied_on_the_stream_that_it_has_open() {
 }
 
 #[tokio::test]
+async fn a_revoked_device_that_waits_at_the_read_barrier_is_not_asked_to_connect_again() {
+    let node = Node::start(options()).await;
+    node.write("ann", 0..3, 100);
+    node.cluster.revoke("ann");
+    node.cluster.barrier_open.send_replace(false);
+    let scan = async {
+        eventually("it reaches the barrier", || node.cluster.barrier_open.receiver_count() == 1).await;
+        node.server.enforce_revocations();
+        node.cluster.barrier_open.send_replace(true);
+    };
+    let (mut device, ()) = tokio::join!(node.connect("ann", Transport::default()), scan);
+    device.next_completion().await;
+    let reply = node.call("GET /write-checkpoint2.json?client_id=device-of-ann", &token("ann"), "").await;
+    let number = reply.body["data"]["write_checkpoint"].as_str().unwrap().parse().ok();
+    while device.next_completion().await.write_checkpoint < number {}
+    assert_eq!((device.tablet.rows().count(), node.server.connections("ann")[0].ended), (0, None));
+}
+
+#[tokio::test]
 async fn news_keeps_up_with_many_streams_and_gives_each_its_turn() {
     let (node, mut open) = (Node::start(options()).await, Vec::new());
     for number in 0..360 {
@@ -436,7 +455,7 @@ async fn an_sdk_that_gets_no_new_token_is_asked_again_and_can_still_be_emptied()
     node.cluster.order("ann", Some("first"), Some(until));
     for round in 1..4 {
         let sent = next(r#""token_expires_in":20}"#).await;
-        assert!(!sent.contains("ann"), "{sent}");
+        assert!(!sent.contains("ann") && !sent.contains("checkpoint"), "{sent}");
         node.write("ann", 3 * round..3 * round + 3, 100);
     }
     node.cluster.order("ann", Some("second"), Some(until));
