@@ -468,6 +468,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A restore of MySQL and the disks undid a deploy](bug-a-restore-of-mysql-and-the-disks-undid-a-deploy.md)
 - [MySQL and MongoDB: what stays open](mysql-and-mongodb-what-stays-open.md)
 - [A copy of a MySQL table blocked the app](bug-a-mysql-copy-blocked-the-app.md)
+- [A frozen leader kept a MySQL table locked](bug-a-frozen-leader-kept-a-mysql-table-locked.md)
 - [MySQL and MongoDB were reached without verified TLS](bug-mysql-and-mongodb-trusted-any-server.md)
 - [A row of another MySQL database filled the leader's memory](bug-a-row-of-another-database-filled-memory.md)
 - [One MongoDB collection or connection stopped everyone](bug-one-mongodb-collection-stopped-everyone.md)

@@ -33,6 +33,10 @@ const CHUNKS_AHEAD: usize = 16;
 const KEYS_AT_ONCE: usize = 500;
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 pub const UNLOCK: &str = "ROLLBACK TO SAVEPOINT unlocked";
+/// While a page has the lock, the server ends a session that has frozen. Otherwise it would keep the lock for days.
+const IMPATIENT: &str = "SET wait_timeout = 30, net_write_timeout = 30";
+/// As every session begins.
+const PATIENT: &str = "SET wait_timeout = 604800, net_write_timeout = 3600";
 
 /// Starts a snapshot that has at least the transactions in `applied`, and returns those that it surely has.
 pub async fn begin(server: &mut Server, applied: &GtidSet) -> Result<GtidSet> {
@@ -359,14 +363,24 @@ impl Scan {
         let (mut condition, mut limit) = ("TRUE".to_owned(), CHUNK_ROWS);
         loop {
             drop(chunks.reserve_many(CHUNKS_AHEAD / 2 + 1).await);
-            let (mut rows, mut count, mut last) = (0, 0, None);
+            let (mut rows, mut count, mut last, mut is_cut) = (0, 0, None, false);
             let rest = format!("FORCE INDEX ({index}) WHERE {condition} ORDER BY {order} LIMIT {limit}");
-            self.start(server, &rest).await?;
+            server.client.query(IMPATIENT).await?;
+            if let Err(error) = self.start(server, &rest).await {
+                _ = server.client.query(PATIENT).await;
+                return Err(error);
+            }
             while let Some(chunk) = self.next_chunk(server).await? {
+                // What does not fit is read again, so that the lock never waits for ingest.
+                is_cut |= count > 0 && chunks.capacity() == 0;
+                if is_cut {
+                    continue;
+                }
                 (rows, count, last) = (rows + chunk.len(), count + 1, chunk.last().cloned());
                 _ = chunks.send(Ok(Some(chunk))).await;
             }
-            let Some(last) = last.filter(|_| rows == limit) else { return Ok(()) };
+            server.client.query(PATIENT).await?;
+            let Some(last) = last.filter(|_| is_cut || rows == limit) else { return Ok(()) };
             condition = self.after(&last).ok_or_else(|| Error::protocol("a key cannot be written as SQL"))?;
             limit = (rows * (CHUNKS_AHEAD / 2) / count).max(1);
         }

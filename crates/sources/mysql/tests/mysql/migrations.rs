@@ -152,3 +152,48 @@ async fn a_copy_that_cannot_be_paged_makes_way_for_ddl_on_mysql() -> Result<()> 
     assert!(matches!(chunks.try_concat().await, Err(Error::Busy(_))));
     Ok(())
 }
+
+/// Its first page is far larger than the queue of chunks and the socket's buffers.
+const WIDE_TABLE: &str = "CREATE TABLE t (id int PRIMARY KEY, body mediumtext);
+    INSERT INTO t WITH RECURSIVE s (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s WHERE n < 600)
+    SELECT n, REPEAT('x', 100000) FROM s";
+
+/// The runtime has one thread, so the reader is frozen while the test runs a statement.
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_reader_that_freezes_in_a_page_loses_its_lock_on_mysql() -> Result<()> {
+    for is_amid_rows in [false, true] {
+        let (mysql, follower) = following(WIDE_TABLE).await?;
+        let (table, snapshot) = (follower.table("t").await?, follower.snapshot().await?);
+        let selection = Selection { table: &table, needed: &[true, true], extent: &RowScope::Whole };
+        let mut chunks = snapshot.read(&selection, 1).await?;
+        if is_amid_rows {
+            chunks.try_next().await?;
+        }
+        while !is_amid_rows && mysql.sql("SET lock_wait_timeout = 1; LOCK TABLES t WRITE").is_ok() {
+            tokio::task::yield_now().await;
+        }
+        mysql.sql("SET lock_wait_timeout = 80; ALTER TABLE t ADD n int")?;
+        assert!(matches!(chunks.try_concat().await, Err(Error::Transient(_))));
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs MySQL"]
+async fn a_page_that_ingest_does_not_take_keeps_no_lock_and_loses_no_row_on_mysql() -> Result<()> {
+    let (mysql, follower) = following(WIDE_TABLE).await?;
+    let (table, snapshot) = (follower.table("t").await?, follower.snapshot().await?);
+    let selection = Selection { table: &table, needed: &[true, true], extent: &RowScope::Whole };
+    let mut chunks = snapshot.read(&selection, 1).await?;
+    let mut rows = chunks.try_next().await?.unwrap();
+    mysql.sql("SET lock_wait_timeout = 80; LOCK TABLES t WRITE")?;
+    rows.extend(chunks.try_concat().await?);
+    assert_eq!(rows.len(), 600);
+    for (row, id) in rows.iter().zip(1..) {
+        assert!(
+            matches!(row.fields().next(), Some(Ok(bucketsync_source_api::Field::Text(it))) if it.parse() == Ok(id))
+        );
+    }
+    Ok(())
+}
