@@ -66,20 +66,20 @@ async fn thousands_of_stalled_readers_take_bounded_memory_and_hold_up_nobody() {
     let before = memory().await;
 
     let tokens: Vec<_> = (0..READERS).map(|reader| rig.cluster.token(&user_id(reader % USERS))).collect();
-    let mut readers = Vec::new();
+    let mut readers = Vec::<(Option<TcpStream>, Instant)>::new();
     // The node may drop a reader that has held up others for long enough. Another then takes its place.
     let mut fill_up = async || {
         loop {
             let dropped = dropped_as_stalled(node).await as usize;
-            let droppable =
-                readers.iter().filter(|(_, asked): &&(_, Instant)| asked.elapsed() >= STALL_LIMIT).count();
+            let droppable = readers.iter().filter(|(_, asked)| asked.elapsed() >= STALL_LIMIT).count();
             assert!(dropped <= droppable, "{dropped} readers were dropped, and only {droppable} may be");
             assert!(readers.len() < 10 * tokens.len(), "{READERS} readers are never open at once");
             let open = node.metric("bucketsync_tablets").await.unwrap() as usize;
             if open >= tokens.len() && readers.len() >= tokens.len() + dropped {
                 return (open, dropped);
             }
-            if dropped > 0 {
+            // The table is slow to read.
+            if readers.iter().filter(|it| it.0.is_some()).count() > 3 * tokens.len() {
                 close_dropped(node, &mut readers);
             }
             let next = tokens.iter().cycle().skip(readers.len()).take(100);
