@@ -32,4 +32,4 @@ leader dies" in `testing/sdk/devices.test.ts`. Both failed before.
 
 The scan for changed streams also judged those that were still at the read barrier, and so not yet marked as revoked. It took such a stream for one whose standing
 had changed. After a restart, the log's replay counts as a change, so a revoked device that connected in the first quarter second was asked to connect again. A test met
-that once in a full run. A stream is now judged only once it has been checked. No test forces the race.
+that once in a full run. A stream is now judged only once it has been checked. `a_revoked_device_that_waits_at_the_read_barrier_is_not_asked_to_connect_again` forces the race.

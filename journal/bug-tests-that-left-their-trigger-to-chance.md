@@ -25,7 +25,7 @@ No assertion, load or seed changed. Each test gained a step.
 | `…_restored_from_…_never_goes_back`, both | The one tablet that is known to be ahead of the backup keeps its rows | Every node's resident tablet is ahead of it |
 | `migrations_and_deploys_are_followed_…`, both | Three migrations are drawn, and a deploy is not overtaken | The faults repeat until that is so |
 | `a_lone_node_that_dies_in_mid_compaction_…` | A kill after 10 to 175 ms beats the command | A thirteenth round holds a merge, which the command waits for |
-| `the_first_copy_outlives_its_leader_…` | Two kills land inside one copy | A run that missed is judged, and another begins. This is the one that is still not certain: five runs must all miss. |
+| `the_first_copy_outlives_its_leader_…` | Two kills land inside one copy | A proxy passes each connection to Postgres only a few MB until the kill |
 | `a_thousand_flaky_tablets_…` | Enough tablets roam, and each node strips or folds, in 18 s | The load goes on until they have |
 | `compaction_is_measured_…` | A change arrives within 2 s | The benchmark's phase lasts until one has |
 | `a_tablet_that_waited_for_a_lost_peer_…` | The peer stays paused until the replica gives it up, after 5 s. It was resumed when the stream ended, which in one run of seven was at the loss of readiness, after 3 s. | It is resumed once the replica has another root |

@@ -101,12 +101,12 @@ Models listed 132 bugs, weak tests and leads in that release, by reading and tes
 | KB95 | Fixed | [Three races in the SDK's tests](bug-tests-raced-with-a-proxy.md) |
 | KB96 | Fixed in part | KB1, KB2 and `only_a_barrier_from_before_an_entry_was_archived_may_lack_it`. New seeds found [five more](bug-five-seeds-in-seventeen-thousand.md), of which one kind is open. |
 | KB97 | Fixed | `random_holds` passes seeds 0 to 2,999 |
-| KB98 | Not reached | The test keeps the sockets of readers that the node has dropped |
-| KB99 | Not reached | |
-| KB100 | Not reached | It has not failed again |
-| KB101 | Not reached | Ten clean runs in a row have still not been shown |
+| KB98 | Fixed in part | The test closes the sockets of readers that the node has dropped. With five runnable threads a core it still fails, since the node drops readers as fast as it admits them. |
+| KB99 | Fixed | `no_thread_of_a_node_runs_once_its_pause_has_been_waited_for` |
+| KB100 | Tried and failed | Ten more runs on a busy machine had no reset, so the cause is still unproven |
+| KB101 | Fixed in part | `a_revoked_device_that_waits_at_the_read_barrier_is_not_asked_to_connect_again`. Ten clean runs in a row of all fault tests have still not been shown. |
 | KB102 | Not reached | |
-| KB103 | Not reached | |
+| KB103 | Fixed | `the_first_copy_outlives_its_leader_and_then_every_node` holds the copy until each kill |
 | KB104 | Fixed in part | The repository's checker has no excuse for holds. Its config has no revoked device. |
 | KB105 | Fixed in part | See the row of each entry that it lists |
 | KB106 | Fixed | That test has gone, and `random_holds` forbids the state |
@@ -116,8 +116,8 @@ Models listed 132 bugs, weak tests and leads in that release, by reading and tes
 | KB110 | Fixed in part | The archive's excuse is gone. [That of absent voters](bug-a-cold-start-left-out-the-best-disk.md) stays for entries that the record had not marked. |
 | KB111 | Not reached | |
 | KB112 | Fixed in part | Allowed only if [no checkpoint lay between](the-judges-last-excuses.md) the two migrations |
-| KB113 | Not reached | [Both stay](the-judges-last-excuses.md) |
-| KB114 | Fixed in part | [Read again](second-readings.md). The test of fills can still miss its line. |
+| KB113 | Fixed in part | [The checker has `*` on a keyless table again. The elections stay.](the-judges-last-excuses.md) |
+| KB114 | Fixed | `a_read_that_waited_for_a_lost_peer_is_refused_as_not_ready_and_any_other_as_a_failure` guards that line. The TLS test [is as strict](second-readings.md). |
 | KB115 | Fixed in part | [Read again](second-readings.md). Not every mend is made. |
 | KB116 | Fixed in part | `a_member_that_names_no_history_is_of_too_old_a_release`. CI still runs no earlier release and no full disk. |
 | KB117 | Not reached | |

@@ -12,11 +12,11 @@ A model that did not write them read each diff and the code around it. It ran no
 | The oracle on Postgres (1c13a969) | It skips each query that appends a boolean to text, since that gives a digit here and a word in Postgres. That excuses extra rows too. | Refuse the form, and drop the skip. [Done](bug-what-the-oracles-excused.md), as are the next two. |
 | The oracle on MySQL: `grants_by_text` | It is meant for an equality of text. But it excuses missing rows in any filter that names a text column and has an even number of kinds of negation, even `length(text_bin) > 1` or `text_ai IS NULL`. | Excuse only a comparison by equality or `LIKE`, and none of lengths. |
 | The oracle's `is_reported` (483eecc1) | Any warning excuses every missing row, and that now includes the compiler's, which are about the query's form. One row that cannot be evaluated excuses all the others. Extra rows are never excused. | Leave out the compiler's warnings. In a query of one table, excuse only the rows that failed. |
-| `a_tablet_that_waited_for_a_lost_peer_is_no_failure_of_the_replica` (41502b12) | The new order drops no assertion. But a starved replica can end the stream 2 s before the read fails, so the error never reaches the code that would log it. | Test that the error of an unfilled store becomes `NotReady`. |
+| `a_tablet_that_waited_for_a_lost_peer_is_no_failure_of_the_replica` (41502b12) | The new order drops no assertion. But a starved replica can end the stream 2 s before the read fails, so the error never reaches the code that would log it. | Test that the error of an unfilled store becomes `NotReady`. Done. |
 | `a_copy_that_outlasts_the_log_is_taken_only_once` (89a74c69) | Its assertions are the same, but it turns fills off. So it no longer covers how a replica takes a large copy. | Add the same case for a fill. |
 | `a_denial_whose_table_is_out_of_reach_lets_no_row_through` (138504fc) | The drop tests the hold as strictly. But a renamed column of a denial is now followed, and none of the new tests of renames has a denial. | Add that rename, and demand the same rows with no hold. Done. |
 | `compaction.test.ts`, the download that is cut (9c352aca) | `downloadPiece` also returns if the device has synced, so nothing shows that the second fold comes in mid-download. The time limit rose from 180 to 600 s, though a device that stores nothing for 60 s still fails. | Done: no device may show a row after either piece. The longer limit stays, since the time follows the browser's speed. |
-| Peers of release 0.1 (1c5a64ca) | To refuse them is allowed, so their test could go. But no test of that refusal was found. | Add one. |
+| Peers of release 0.1 (1c5a64ca) | To refuse them is allowed, so their test could go. But no test of that refusal was found. | Add one. Done. |
 | The previous release's program, and a really full disk | Neither test is ignored for failing, but `scripts/test` runs neither. Fixtures and simulated disks do not cover a cluster of two releases. | Build the previous release in a stage of `scripts/test`. |
 
 ## As strict
@@ -64,11 +64,11 @@ A proposed change let a cold start lack archived entries, if the record had gone
 
 | Test | Why | Mend |
 | --- | --- | --- |
-| The checker's `ends_grant` (85a5217e) | A timed grant's end may come at an old checkpoint. But the judge asks only whether one has ended since the tablet's last tick, and not whether this checkpoint removes it. So such a tablet may get stale checkpoints and write checkpoints with no hold, keep the grant, and do so again and again. Rows stay exact, and runs with no shapes are as before. | Demand that the checkpoint lacks a timed bucket which the last one had, and plant a stale one that does not. |
-| The checker's count of buckets (85a5217e) | It is still exact, but the server's own names choose between two counts, in any run. | Allow the higher one only with shapes. |
-| `a_dump_on_postgres_18_at_the_same_address…` (41bc68ef) | It now uses up 100 transaction ids, like the new case. So the ids alone refuse the dump, and it would pass with no check of OIDs. | Use them up only in the new case. |
-| `forget_a_moment_beside_a_laggard` (176ed2e0) | No assertion has gone, but it no longer waits for the resident tablets to have the last commits. A loss then need not show as a reset. | Wait for those of the nodes that are up. |
-| `an_sdk_that_gets_no_new_token…` (0f7b1848) | A whole checkpoint empties a device as well as a diff does, and it must now complete. But the pause now forbids only lines that name the user, where it forbade any diff. | Forbid `checkpoint` there too. |
+| The checker's `ends_grant` (85a5217e) | A timed grant's end may come at an old checkpoint. But the judge asks only whether one has ended since the tablet's last tick, and not whether this checkpoint removes it. So such a tablet may get stale checkpoints and write checkpoints with no hold, keep the grant, and do so again and again. Rows stay exact, and runs with no shapes are as before. | Demand that the checkpoint lacks a timed bucket which the last one had, and plant a stale one that does not. Done. |
+| The checker's count of buckets (85a5217e) | It is still exact, but the server's own names choose between two counts, in any run. | Allow the higher one only with shapes. Done. |
+| `a_dump_on_postgres_18_at_the_same_address…` (41bc68ef) | It now uses up 100 transaction ids, like the new case. So the ids alone refuse the dump, and it would pass with no check of OIDs. | Done: in the old case the new server uses them up, and the test fails with no check of OIDs. |
+| `forget_a_moment_beside_a_laggard` (176ed2e0) | No assertion has gone, but it no longer waits for the resident tablets to have the last commits. A loss then need not show as a reset. | Wait for those of the nodes that are up. Done. |
+| `an_sdk_that_gets_no_new_token…` (0f7b1848) | A whole checkpoint empties a device as well as a diff does, and it must now complete. But the pause now forbids only lines that name the user, where it forbade any diff. | Forbid `checkpoint` there too. Done. |
 
 ### As strict
 
@@ -90,3 +90,9 @@ A proposed change let a cold start lack archived entries, if the record had gone
 | `known_issue_a_replica_confirms_a_write…` on MySQL | It has the same assertion, for a replica that is connected and lags. The one that is cut off has a test that demands a refusal. |
 | `snapshot-forms.test.ts` (42d98912) | The count is still exact. It rose from five to seven, because [sealing](bug-a-plain-twin-named-a-masked-value.md) costs each list one more bucket. |
 | Ingest's digests (f4db2b8c) | They only show a change of behaviour, and the seeds are the same. Reading cannot confirm that the new step is their only cause. |
+
+## The excuse for a first download that was cut off (e6352b57)
+
+A third model read it. Its case is sound, since a node cannot tell that tablet from one which shows the rows. But it excused any old checkpoint of a fresh tablet that had
+been cut off, once one of its grants had ended. The judge now also demands that the checkpoint lacks a timed bucket which the tablet was announced since it last completed one.
+A tablet that was not cut off must stay at its own tick. `the_judge_finds_each_bug_planted_in_a_timed_grant` fails without the first demand.
