@@ -197,3 +197,15 @@ async fn a_page_that_ingest_does_not_take_keeps_no_lock_and_loses_no_row_on_mysq
     }
     Ok(())
 }
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+#[should_panic(expected = "known issue")]
+async fn known_issue_a_reader_that_freezes_in_a_table_with_no_pages_keeps_its_lock_on_mysql() {
+    let (mysql, follower) = following(&WIDE_TABLE.replace("id int", "id double")).await.unwrap();
+    let (table, snapshot) = (follower.table("t").await.unwrap(), follower.snapshot().await.unwrap());
+    let selection = Selection { table: &table, needed: &[true, true], extent: &RowScope::Whole };
+    let mut chunks = snapshot.read(&selection, 1).await.unwrap();
+    chunks.try_next().await.unwrap();
+    mysql.sql("SET lock_wait_timeout = 80; ALTER TABLE t ADD n int").expect("known issue");
+}
