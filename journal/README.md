@@ -555,6 +555,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [Renames followed the wrong thing, or were forgotten](bug-renames-followed-the-wrong-thing.md)
 - [A former name went on standing for a table that had given it up](bug-a-former-name-outlived-its-table.md)
 - [A tablet that dropped a subscription in a hold kept an ended grant](bug-a-dropped-subscription-kept-a-timed-grant.md)
+- [A spare brought a held tablet a row that had been withdrawn](bug-a-spare-brought-a-withdrawn-row.md)
 - [Any user could make `status` show a problem](bug-any-user-could-raise-a-problem.md)
 - [Three limits that stay](three-limits-that-stay.md)
 - [The judges' last excuses](the-judges-last-excuses.md)

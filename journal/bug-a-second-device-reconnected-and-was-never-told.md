@@ -8,6 +8,6 @@
 A session now checks its standing at its first step even if the store has counted no change, as after a restart.
 
 **What is left** cannot be fixed. An honest tablet must be asked for a new token, every way of asking makes an SDK drop the old one, and until the second order the two look alike.
-With neither a token nor a stream it sends nothing. A 503 for a checkpoint request would save the token, but it also ends the stream on which an honest tablet is asked.
+With neither a token nor a stream it sends nothing, and after a write it cannot ask for the number that it awaits. A 503 for a checkpoint request would save the token, but it also ends the stream on which an honest tablet is asked.
 
 **Tests.** `an_sdk_that_connects_with_a_refused_token_is_sent_nothing_and_can_still_be_emptied`, and `known_issue_a_second_stolen_device_drops_its_token`.

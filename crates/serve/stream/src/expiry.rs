@@ -28,6 +28,8 @@ pub(crate) struct Expiry<'a> {
     pub is_returning: bool,
     /// Whether the checkpoint is the one that its bookmark names, and it has nothing later.
     pub is_claimed: bool,
+    /// A spare that has changed since may have a row that the tablet never had.
+    pub synced: OpId,
     /// Whether it may be sent what it lacks of the buckets that have not changed since.
     pub may_send: bool,
     /// These two are of the newest checkpoint.
@@ -105,7 +107,13 @@ impl Expiry<'_> {
             return Ok(None);
         }
         let granted_now = BTreeSet::from_iter(newest.keys().filter(|_| self.may_send).cloned());
-        let (spent, lasting) = (rules.common_buckets(ended.clone()), rules.common_buckets(newest.keys()));
+        // Spares bring no new row only to a tablet that has all of their common bucket.
+        let mut spent = Vec::new();
+        for &name in ended.iter().filter(|name| !rules.common_buckets([**name]).is_empty()) {
+            let head = self.past.head(self.hub, self.view, self.checkpoint, name)?;
+            spent.extend(head.filter(|head| positions[name].has(head)).map(|_| name));
+        }
+        let (spent, lasting) = (rules.common_buckets(spent), rules.common_buckets(newest.keys()));
         let is_spare =
             |name, it| spent.have_spare(it) && (lasting.have_spare(it) || newest.contains_key(name));
         let spares = granted.iter().filter(|(name, it)| is_spare(*name, *it));
@@ -122,7 +130,10 @@ impl Expiry<'_> {
             let position = positions.get(name).unwrap_or(&TabletPosition::EMPTY);
             let is_at = |head: &Head| position.has(head) && position.op() <= self.checkpoint;
             let is_sendable = spares.binary_search(name).is_ok()
-                && self.view.head_at(self.hub.store(), &BucketKey::new(&**name), self.checkpoint)?.is_some();
+                && self
+                    .view
+                    .head_at(self.hub.store(), &BucketKey::new(&**name), self.checkpoint)?
+                    .is_some_and(|head| head.last_op <= self.synced);
             let is_rest = self.may_send
                 && position.op() <= self.checkpoint
                 && granted_now.contains(name)

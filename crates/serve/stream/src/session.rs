@@ -494,6 +494,7 @@ impl Session {
                 grants: &grants,
                 positions,
                 is_returning,
+                synced: if is_returning { self.bookmark.claimed } else { checkpoint },
                 is_claimed: checkpoint == self.bookmark.claimed && !was_cut_off,
                 view,
                 holds,

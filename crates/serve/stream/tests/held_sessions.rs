@@ -8,7 +8,7 @@ use bucketsync_rules::Plan;
 use bucketsync_store::Store;
 use bucketsync_stream::{Allowance, Hub, Progress, Session};
 use bucketsync_wire::{Body, Encoding, Format};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 /// A definition's name, which is its prefix too, and its query.
 type Definition = (&'static str, &'static str);
@@ -80,8 +80,8 @@ impl Node {
     }
 }
 
-/// The buckets with rows in the checkpoint that the session completes next, if it does.
-fn served(session: &mut Session) -> Option<String> {
+/// The first line of the checkpoint that the session completes next, if it does.
+fn completed(session: &mut Session) -> Option<Value> {
     let mut body = Body::new(Format::Ndjson, Encoding::Identity);
     loop {
         let (bytes, reserve) = (usize::MAX, &mut |_| true);
@@ -93,7 +93,12 @@ fn served(session: &mut Session) -> Option<String> {
     }
     let text = String::from_utf8(body.take().concat()).unwrap();
     assert!(text.lines().last()?.contains("checkpoint_complete"));
-    let first: Value = serde_json::from_str(text.lines().next()?).unwrap();
+    Some(serde_json::from_str(text.lines().next()?).unwrap())
+}
+
+/// Its buckets that have rows.
+fn served(session: &mut Session) -> Option<String> {
+    let first = completed(session)?;
     let listed = first["checkpoint"]["buckets"].as_array().unwrap().iter().filter(|it| it["checksum"] != 0);
     Some(listed.map(|it| it["bucket"].as_str().unwrap()).collect())
 }
@@ -120,8 +125,8 @@ fn no_deploy_reaches_a_held_tablet_before_the_hold_ends() {
     }
 }
 
-#[test]
-fn a_tablet_whose_timed_grants_are_held_turns_to_their_spares_when_one_comes_due() {
+/// A session that has a common bucket, the request of a tablet that has the same, and the end that is about to come due.
+fn before_a_deadline() -> (Node, Session, Value, i64) {
     let query = "SELECT * FROM news WHERE who = ifnull(auth.user_id(), 0) AND until > now()";
     let config =
         format!("config: {{edition: 3}}\nstreams: {{s: {{auto_subscribe: true, query: '{query}'}}}}");
@@ -149,10 +154,44 @@ fn a_tablet_whose_timed_grants_are_held_turns_to_their_spares_when_one_comes_due
             }
         });
         let mut session = node.connect();
-        (served(&mut session)? == "rows[-1,0]").then_some((node, session, now))
+        let first = completed(&mut node.connect())?["checkpoint"].take();
+        let buckets = first["buckets"].as_array()?.iter();
+        let buckets =
+            Vec::from_iter(buckets.map(|it| json!({"name": it["bucket"], "after": first["last_op_id"]})));
+        (served(&mut session)? == "rows[-1,0]").then_some((node, session, json!({"buckets": buckets}), now))
     });
-    let (node, mut session, now) = in_time.unwrap();
-    node.publish(|batch| batch.event(Event::Hold(Holds(prefixes.clone().into()))));
+    in_time.unwrap()
+}
+
+#[test]
+fn a_tablet_that_returns_in_a_hold_is_sent_no_spare_with_a_row_that_it_never_had() {
+    for is_common in [true, false] {
+        let (node, _, request, now) = before_a_deadline();
+        node.publish(|batch| {
+            let row = Row { object_id: "new", subkey: "new", data: "[0]", ..Row::default() };
+            for bucket in
+                [&*format!("rows[{},0]", now + 1000)].into_iter().chain(is_common.then_some("rows[-1,0]"))
+            {
+                batch.push(bucket, Change::Put { replaces: None }, &row, row.digest());
+            }
+        });
+        node.publish(|batch| batch.event(Event::Hold(Holds(["rows".into()].into()))));
+        let mut session =
+            node.hub.open(serde_json::from_value(request.clone()).unwrap(), Default::default()).unwrap();
+        let next = (0..600).find_map(|_| {
+            std::thread::sleep(Duration::from_millis(100));
+            completed(&mut session)
+        });
+        assert_eq!(next.unwrap()["checkpoint"]["last_op_id"], request["buckets"][0]["after"]);
+    }
+}
+
+#[test]
+fn a_tablet_whose_timed_grants_are_held_turns_to_their_spares_when_one_comes_due() {
+    let (node, mut session, _, now) = before_a_deadline();
+    node.publish(|batch| {
+        batch.event(Event::Hold(Holds(["deadlines", "spares", "rows"].map(String::from).into())))
+    });
     let next = (0..600).find_map(|_| {
         std::thread::sleep(Duration::from_millis(100));
         served(&mut session)
