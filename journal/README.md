@@ -554,6 +554,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [An error passed for an empty listing](bug-an-error-passed-for-an-empty-listing.md)
 - [Renames followed the wrong thing, or were forgotten](bug-renames-followed-the-wrong-thing.md)
 - [A former name went on standing for a table that had given it up](bug-a-former-name-outlived-its-table.md)
+- [A dry run missed the rows of a followed rename](bug-a-dry-run-missed-a-followed-rename.md)
 - [A tablet that dropped a subscription in a hold kept an ended grant](bug-a-dropped-subscription-kept-a-timed-grant.md)
 - [A spare brought a held tablet a row that had been withdrawn](bug-a-spare-brought-a-withdrawn-row.md)
 - [Any user could make `status` show a problem](bug-any-user-could-raise-a-problem.md)

@@ -144,3 +144,21 @@ async fn known_issue_a_revocation_waits_for_the_end_of_a_hold() {
     let is_revoked = reaches(&mut device, &mut connection, |it| it.titles("jobs").is_empty()).await;
     assert!(is_revoked, "known issue: she keeps her jobs");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dry_run_knows_of_the_rows_that_a_followed_rename_gives() {
+    for (migration, query, is_counted) in [
+        ("ALTER TABLE notices RENAME draft TO hid", "notices WHERE hid", true),
+        ("ALTER TABLE notices RENAME TO news", "news WHERE draft", false),
+    ] {
+        let (cluster, postgres, _device, _connection) = synced().await;
+        postgres.sql(migration).unwrap();
+        until_published(&cluster).await;
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, format!("{RULES}{MORE_RULES}").replace("notices WHERE NOT draft", query))
+            .unwrap();
+        let preview = json(cluster.node(0), &["deploy", "--dry-run", file.path().to_str().unwrap()]).await;
+        assert_eq!(preview["takes_rows_away"], true, "{preview}");
+        assert!(!is_counted || preview["fleet"]["rows_lost"] == 3, "{preview}");
+    }
+}

@@ -146,8 +146,18 @@ struct Queries {
 
 impl Queries {
     fn new(plan: &Plan, readers: &ReaderIndex, table: &Table, is_wanted: impl Fn(usize) -> bool) -> Self {
+        Self::following(plan, readers, table, &[], is_wanted)
+    }
+
+    fn following(
+        plan: &Plan,
+        readers: &ReaderIndex,
+        table: &Table,
+        renamed: &[bucketsync_rules::Renamed],
+        is_wanted: impl Fn(usize) -> bool,
+    ) -> Self {
         let wanted = readers.of(table.names()).into_iter().filter(|&it| is_wanted(it));
-        let bound = Some(plan.bind_views(&views(table, |_| Star::Always), &[], &[], wanted));
+        let bound = Some(plan.bind_views(&views(table, |_| Star::Always), renamed, &[], wanted));
         Self { bound: bound.into_iter().filter(|it| !it.is_empty()).collect(), values: plan.value_options() }
     }
 

@@ -72,6 +72,8 @@ pub(super) struct Comparison<'a> {
     pub schema: SourceSchema,
     pub snapshot: Box<dyn Snapshot>,
     pub now: i64,
+    /// By table, for the renamed columns that the active config follows.
+    pub evolutions: HashMap<bucketsync_source_api::ObjectId, &'a crate::table::Evolution>,
 }
 
 pub(super) type Sides<'a> = Vec<(Side, &'a Plan, ReaderIndex)>;
@@ -109,7 +111,10 @@ impl Inspector {
         let plans = sides(old, new);
 
         let snapshot = connection.snapshotter().await?.snapshot(WhenAwaited::GiveUp).await?;
-        let mut comparison = Comparison { plans, schema, snapshot, now: self.now().await? };
+        let renamed = state.tables.values().filter(|it| !it.evolution.renames.is_empty());
+        let evolutions =
+            renamed.filter_map(|it| Some((it.description.as_ref()?.id, &it.evolution))).collect();
+        let mut comparison = Comparison { plans, schema, snapshot, now: self.now().await?, evolutions };
 
         let (readers, refused) = loop {
             let resolved = match &mut joined {
@@ -137,7 +142,13 @@ impl Inspector {
         }
         let schema = |plan| ClientSchema::of(plan, comparison.schema.tables());
         let new_columns = schema(new).columns_added_to(&old.map(schema).unwrap_or_default());
-        Ok(tally.finish(&request, refused, new_columns, warnings))
+        let mut preview = tally.finish(&request, refused, new_columns, warnings);
+        // The rows that the active config has of a renamed table were not read.
+        let mut renamed = state.tables.values().flat_map(|it| &it.description).flat_map(|it| it.renamed());
+        let active = || comparison.plans.iter().filter(|(side, ..)| *side == Side::Old);
+        preview.takes_rows_away |= renamed
+            .any(|(former, _)| active().any(|(.., readers)| !readers.of([former].into_iter()).is_empty()));
+        Ok(preview)
     }
 }
 
@@ -302,9 +313,11 @@ impl<'a> Comparison<'a> {
         end_row: impl Fn(&mut T, &Tuple),
     ) -> Result<(), Refusal> {
         let mut sides = Vec::new();
+        let renamed = self.evolutions.get(&table.id).map_or_else(Vec::new, |it| it.renamed(table));
         for &(side, plan, ref readers) in &self.plans {
-            let queries =
-                Queries::new(plan, readers, table, |it| is_wanted(plan.definitions()[it].fingerprint));
+            let queries = Queries::following(plan, readers, table, &renamed, |it| {
+                is_wanted(plan.definitions()[it].fingerprint)
+            });
             sides.extend((!queries.bound.is_empty()).then_some((side, plan, queries)));
         }
         if sides.is_empty() {

@@ -53,7 +53,8 @@ pub async fn compare_with_row_security(
     let connection = source.connect(0).await?;
     let schema = describe(&*connection, plan).await?;
     let snapshot = connection.snapshotter().await?.snapshot(WhenAwaited::GiveUp).await?;
-    let comparison = Comparison { plans: sides(None, plan), schema, snapshot, now };
+    let comparison =
+        Comparison { plans: sides(None, plan), schema, snapshot, now, evolutions: Default::default() };
     let limits = Limits { buckets: MAX_PARENTS, lookup_results: MAX_PARENTS };
     let request = PreviewRequest {
         config: String::new(),
