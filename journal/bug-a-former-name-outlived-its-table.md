@@ -1,6 +1,6 @@
 # A former name went on standing for a table that had given it up
 
-A model found all but the last, in a second test of renames on real nodes. They gave users rows that were not theirs. No release has them, since 0.4.0 held such queries.
+A model found all but the last, in a second test of renames on real nodes. Most gave users rows that were not theirs. They came with the following of renames, after 0.4.0.
 
 | How it showed | Cause | Fix | Test in `renames` |
 | --- | --- | --- | --- |
@@ -8,6 +8,10 @@ A model found all but the last, in a second test of renames on real nodes. They 
 | A successor was written, and then dropped, moved, or renamed along with the retired table | Only the order of renames in the catalog counted | The stream's relation message gives the name to another OID, which ends the following | `…once_the_stream_has_shown_a_successor` |
 | The same of a column | The message had to have the retired column's final name | A place beyond the column's number is proof enough | The same |
 | The retired table was followed after a loss of the disks or the slot | The log's memory of renames was gone or distrusted | The record's is used, for tables whose present name the record lacks | `…after_the_loss_of_the_disks_or_the_slot` |
+| A successor column was missed in a table that had once lost a column | Any place up to the column's number might be its own | Only while a drop is still ahead of the stream | `a_successor_is_told_by_its_place…` |
+| A followed table was swapped or rebuilt under its new name, and went on granting or was taken for dropped | Only its first name counted | Its last does too, and a drop holds | `a_followed_table_that_is_replaced…` |
+| After such a rebuild, a deploy of the new name sent masked values | The pin shared neither name nor OID with the new table | A pin keeps its tables' later names | `a_mask_outlasts_the_replacement…` |
+| A swap of a partitioned table forgot a renamed column | Renames were kept only for a root with no partitions | Also for one whose members are all new | `…outlasts_a_swap_of_its_partitioned_table` |
 | A renamed table that left the publication and returned stayed held | Parked tables had no identity | They keep it until a description shows that another may have had the name | `a_renamed_table_that_returns…` |
 
 A wrong guess: we first meant to end the following at any new reader of the former name. A query that is edited before the new name is deployed would then have held everyone.

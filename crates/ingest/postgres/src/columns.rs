@@ -66,10 +66,7 @@ impl Comparison<'_> {
             }
         }
         require(self.keeps_meanings(earlier), "a column's new type or collation changes what a query means")?;
-        let count = |table: &Table| (table.columns.len() + table.unstreamed.len()) as i64;
-        if i64::from(now.last_column - then.last_column) != count(now) - count(then) {
-            evolution.column_dropped = Some(self.as_of);
-        }
+        self.note_dropped_columns(evolution);
         // The stream gives columns by name and place, and a dropped one may have had both.
         let is_confusable = evolution.column_altered.is_some() || !added.is_empty();
         require(!(is_confusable && evolution.column_dropped.is_some()), COLUMNS)?;
@@ -87,6 +84,13 @@ impl Comparison<'_> {
             upkeep.extends_pending = true;
         }
         Ok(())
+    }
+
+    pub(super) fn note_dropped_columns(&self, evolution: &mut Evolution) {
+        let count = |table: &Table| (table.columns.len() + table.unstreamed.len()) as i64;
+        if i64::from(self.now.last_column - self.then.last_column) != count(self.now) - count(self.then) {
+            evolution.column_dropped = Some(self.as_of);
+        }
     }
 
     /// Whether queries make the same of the same values. Postgres changes a collation without rewriting a row.

@@ -41,6 +41,10 @@ impl Comparison<'_> {
         let earlier = evolution.clone();
         note_renames(evolution, then, now);
         require(now.oid == then.oid, "it was dropped and created again")?;
+        // Even if the table is copied, the stream's places must still tell a successor.
+        if !evolution.renames.is_empty() {
+            self.note_dropped_columns(evolution);
+        }
         require(!may_be_renumbered(evolution, then, now), "its columns are numbered otherwise")?;
         let nullable = self.added().filter(|column| !column.is_backfilled);
         evolution.sparse_columns.extend(nullable.map(|column| column.name.clone()));

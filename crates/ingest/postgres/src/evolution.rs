@@ -85,8 +85,11 @@ pub fn taken_names(evolution: &Evolution, table: &Table, streamed: &Relation) ->
         evolution.renames.iter().filter(|it| it.is_followed).filter_map(|Rename { from, to, .. }| {
             let (now, column) = table.columns.iter().enumerate().find(|(_, it)| it.name == *to)?;
             // Columns before it may have been dropped since.
-            let (own_places, found) = (now..column.number as usize, place(from)?);
-            (found >= own_places.end || found < own_places.start && place(to).is_some()).then(|| from.clone())
+            let may_have_moved = evolution.column_dropped.is_some() || !table.unstreamed.is_empty();
+            let end = if may_have_moved { column.number as usize } else { now + 1 };
+            let (own_places, found) = (now..end, place(from)?);
+            (found >= column.number as usize || !own_places.contains(&found) && place(to).is_some())
+                .then(|| from.clone())
         });
     taken.collect()
 }

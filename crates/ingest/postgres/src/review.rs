@@ -38,7 +38,16 @@ impl Judge for CatalogJudge<'_> {
 
     fn survivors(&self, state: &SchemaState, tables: &Tables) -> Box<dyn Fn(ObjectId) -> bool + '_> {
         let may_be_succeeded = self.has_renamed_a_stranger(state, tables);
-        Box::new(move |oid| may_be_succeeded || self.publication.existing.contains(&oid))
+        // A table that is followed may have been replaced under its new name.
+        let is_read = |name: &TableName| self.rules.readers([name].into_iter()).any(|it| it.is_active);
+        let named = state.served_before.identities.tables.iter().chain(&state.containers);
+        let mut followed =
+            BTreeSet::from_iter(named.filter(|(_, name, now)| now.is_some() && is_read(name)).map(|it| it.0));
+        let tracked = tables.values().filter_map(described);
+        followed.extend(tracked.filter(|it| it.renamed.iter().any(|it| is_read(&it.0))).map(|it| it.oid));
+        Box::new(move |oid| {
+            may_be_succeeded || followed.contains(&oid) || self.publication.existing.contains(&oid)
+        })
     }
 
     fn follow_names(&self, tables: &mut Tables) -> Vec<TableId> {

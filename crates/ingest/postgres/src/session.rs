@@ -34,7 +34,7 @@ impl Session for SlotSession {
         if unless == Some(version.fingerprint) {
             return Ok(Box::new(Answer(version, None)));
         }
-        let is_wanted = |name: &_, oid| wanted.contains(name) || followed.get(oid, name).is_some();
+        let is_wanted = |name: &_, oid| wanted.contains(name) || followed.concerns(oid, name);
         Ok(Box::new(Answer(version, Some(self.connection.describe(&is_wanted).await?))))
     }
 

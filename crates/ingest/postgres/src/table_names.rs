@@ -20,6 +20,8 @@ pub struct KnownNames {
     former: BTreeSet<TableName>,
     /// What those relations were last called, which a deploy may have named since.
     last: BTreeMap<ObjectId, TableName>,
+    /// Those names, and the same by the source's record.
+    last_names: BTreeSet<TableName>,
     /// The definitions that have read those relations.
     readers: BTreeSet<(TableName, DefinitionId)>,
     seen: Option<SeenRenames>,
@@ -74,11 +76,17 @@ impl KnownNames {
                 known.by_name.remove(table.present(name));
             }
         }
+        known.last_names = known.last.values().chain(known.recorded.0.values()).cloned().collect();
         known
     }
 
-    pub fn get(&self, oid: ObjectId, present: &TableName) -> Option<&TableName> {
+    fn get(&self, oid: ObjectId, present: &TableName) -> Option<&TableName> {
         self.by_oid.get(&oid).or_else(|| self.by_name.get(present))
+    }
+
+    /// Whether a description must have this relation, though no query may name it.
+    pub fn concerns(&self, oid: ObjectId, name: &TableName) -> bool {
+        self.get(oid, name).is_some() || self.last_names.contains(name)
     }
 
     /// Gives their former names to the relations of a new description that are followed.
@@ -145,8 +153,15 @@ impl KnownNames {
         let is_read = |name: &TableName| rules.readers([name].into_iter()).any(|it| it.is_active);
         let wanted = rules.wanted();
         let [doubted, by_record] = [&self.seen, &self.recorded.1].map(|seen| self.doubted(seen, publication));
+        let is_taken = |name: &TableName| {
+            let others =
+                publication.unpublished.iter().map(|it| &it.name).chain(roots().map(|(_, name)| name));
+            publication.tables.iter().flat_map(Table::names).chain(others).any(|it| it == name)
+        };
         let is_doubted = |oid: &ObjectId, now: &TableName| {
+            let last = self.last.get(oid).or(self.recorded.0.get(oid));
             doubted.contains(oid)
+                || last.is_some_and(|last| last != now && is_taken(last))
                 || by_record.contains(oid) && self.recorded.0.get(oid).is_some_and(|it| it != now)
         };
         let renamed = relations.filter(|(oid, now)| !is_doubted(oid, now)).filter_map(|(oid, now)| {
@@ -156,16 +171,13 @@ impl KnownNames {
         });
         let mut renamed = BTreeMap::from_iter(renamed);
         renamed.retain(|now, former| {
-            let others =
-                publication.unpublished.iter().map(|it| &it.name).chain(roots().map(|(_, name)| name));
-            let mut taken = publication.tables.iter().flat_map(Table::names).chain(others);
             let mut patterns = rules.definitions().flat_map(|(it, _)| &it.tables);
             // A wildcard goes by names. Another schema may be published otherwise.
             (wanted.contains(former) || self.former.contains(former) && wanted.contains(now))
                 && !patterns.any(|it| it.is_wildcard() && it.matches(&former.schema, &former.name))
                 && former.schema == now.schema
                 && !self.is_reused(rules, former)
-                && !taken.any(|it| it == *former)
+                && !is_taken(former)
         });
         renamed.into_iter().map(|(now, former)| (now.clone(), former.clone())).collect()
     }

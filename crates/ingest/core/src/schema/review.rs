@@ -162,8 +162,17 @@ impl Review<'_> {
     /// Keeps the renames that no described table will have after this review, or had before it.
     fn gather_renames(&self, state: &mut SchemaState, tables: &Tables) {
         let mut leaving = renames::by_table(tables, &[]);
+        let is_replaced = |root: &TableName| {
+            let mut members = self.schema.tables().filter(|it| it.names().contains(root)).peekable();
+            members.peek().is_some()
+                && members.all(|now| {
+                    let mut known = tables.with_parked().flat_map(|(_, it)| &it.description);
+                    known.all(|then| then.name != now.name && then.id != now.id)
+                })
+        };
         leaving.retain(|(root, _)| {
             state.containers.iter().any(|it| it.1 == *root) && self.is_dormant(state, root)
+                || is_replaced(root)
         });
         let mut recorded = state.served_before.identities.renames_beyond(self.schema);
         recorded.retain(|(root, _)| tables.with_parked().all(|(_, it)| it.root() != root));

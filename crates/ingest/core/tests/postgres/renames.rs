@@ -373,3 +373,62 @@ async fn known_issue_a_later_rename_passes_for_a_successors() {
         ["CREATE TABLE audit ()", "ALTER TABLE docs RENAME TO papers", "ALTER TABLE audit RENAME TO log"];
     assert!(follows_after(&migrations).await, "known issue: its readers are held");
 }
+
+fn replace(table: &str, retire: &str) -> String {
+    format!(
+        "BEGIN; CREATE TABLE new (LIKE {table} INCLUDING ALL); INSERT INTO new TABLE {table};
+         {retire}; ALTER TABLE new RENAME TO {table}; COMMIT"
+    )
+}
+
+#[tokio::test]
+async fn a_followed_table_that_is_replaced_under_its_new_name_holds_its_readers() {
+    for retire in ["DROP TABLE papers", "ALTER TABLE papers RENAME TO old"] {
+        let rig = start().await;
+        rig.sql("ALTER TABLE docs RENAME TO papers");
+        rig.has_problem("public.docs is now public.papers").await;
+        rig.at_every_checkpoint(|it| assert_eq!(it.served("docs").count(), 2));
+        rig.sql(&replace("papers", retire));
+        rig.has_problem("public.docs does not exist").await;
+        rig.has_problem(HELD).await;
+        rig.deploy(&CONFIG.replace("FROM docs", "FROM papers")).await;
+        assert_serves(&rig, ["papers", "level", "hidden"]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_mask_outlasts_the_replacement_of_its_table_under_a_new_name() {
+    let config = "config: {edition: 3}\nstreams: {docs: {query: 'SELECT *, NULL AS body FROM docs'}}";
+    let rig = Rig::start(SCHEMA, config).await;
+    rig.at_every_checkpoint_held_or_not(|it| assert!(it.rows.values().all(|data| !data.contains("secret"))));
+    rig.sql("BEGIN; ALTER TABLE docs RENAME body TO old; ALTER TABLE docs ADD body text; COMMIT");
+    rig.sql("ALTER TABLE docs RENAME TO papers");
+    rig.has_problem("public.docs is now public.papers").await;
+    rig.sql(&replace("papers", "DROP TABLE papers"));
+    rig.deploy(&config.replace("FROM docs", "FROM papers")).await;
+    rig.has_problem("leaves out old of public.papers").await;
+}
+
+#[tokio::test]
+async fn a_successor_is_told_by_its_place_though_a_column_was_once_dropped() {
+    let mut rig = start().await;
+    rig.sql("ALTER TABLE docs DROP other");
+    rig.catch_up().await;
+    rig.deploy("config: {edition: 3}\nstreams: {docs: {query: \"SELECT id FROM docs WHERE body = 'open'\"}}")
+        .await;
+    rig.catch_up().await;
+    rig.stop().await;
+    rig.sql("BEGIN; ALTER TABLE docs RENAME body TO old; ALTER TABLE docs ADD body text; UPDATE docs SET body = ''; COMMIT");
+    rig.sql("ALTER TABLE docs RENAME body TO contents");
+    rig.lead();
+    rig.has_problem("column body of public.docs does not exist").await;
+}
+
+#[tokio::test]
+async fn a_columns_former_name_outlasts_a_swap_of_its_partitioned_table() {
+    let rig = Rig::start(&format!("{ROOT}; {FIRST_PARTITION}"), CONFIG).await;
+    rig.sql("ALTER TABLE docs RENAME level TO clearance");
+    rig.has_problem("is now clearance").await;
+    rig.sql(&replace("docs", "DROP TABLE docs"));
+    assert_serves(&rig, ["docs", "clearance", "hidden"]).await;
+}

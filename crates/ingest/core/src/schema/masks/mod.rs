@@ -95,6 +95,9 @@ impl Masks {
     ) -> Vec<TableId> {
         let definitions = rules.definitions().map(|it| it.0);
         let limits = self.limits(definitions, (tables, rules), schema, database);
+        for (former, now) in schema.tables.iter().flat_map(|it| it.renamed()) {
+            self.pins.iter_mut().for_each(|pin| pin.note_rename(former, now));
+        }
         self.earlier.retain(|it| !it.is_from_pin);
         self.earlier.extend(MaskedColumn::left_out(&limits, database.id()));
         let mut limits = limits.into_iter().map(|(table, limit)| (table.id, limit)).into_group_map();

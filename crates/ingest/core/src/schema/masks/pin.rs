@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bucketsync_rules::{MaskId, StarLimit};
-use bucketsync_source_api::{Column, ObjectId, Table};
+use bucketsync_source_api::{Column, ObjectId, Table, TableName};
 use serde::{Deserialize, Serialize};
 
 use crate::identity::DatabaseId;
@@ -31,11 +31,22 @@ pub struct Pin {
     /// Their partitions that are published as a part of them. One that is detached takes the pin along.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     parts: BTreeSet<ObjectId>,
+    /// What they have been renamed to. A table that replaces one has only that name in common with it.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    later_names: BTreeSet<TableName>,
 }
 
 impl Pin {
     pub(super) fn new(mask: MaskId, names: BTreeSet<String>, suspects: BTreeSet<String>) -> Self {
-        Self { mask, names, suspects, database: (0, 0), seen: Vec::new(), parts: BTreeSet::new() }
+        Self {
+            mask,
+            names,
+            suspects,
+            database: (0, 0),
+            seen: Vec::new(),
+            parts: BTreeSet::new(),
+            later_names: BTreeSet::new(),
+        }
     }
 
     pub(super) fn suspects(&self) -> &BTreeSet<String> {
@@ -44,6 +55,12 @@ impl Pin {
 
     pub(super) fn has_seen(&self, table: ObjectId, database: DatabaseId) -> bool {
         database == self.database && self.numbers_of(table).is_some()
+    }
+
+    pub(super) fn note_rename(&mut self, former: &TableName, now: &TableName) {
+        if self.mask.matches(&former.schema, &former.name) {
+            self.later_names.insert(now.clone());
+        }
     }
 
     pub(super) fn forget_names(&mut self, names: &BTreeSet<String>) {
@@ -134,6 +151,7 @@ impl Pin {
         let is_seen = |oid| self.numbers_of(oid).is_some() || self.parts.contains(&oid);
         let mut names = table.names().map(|it| (&it.schema, &it.name));
         database == self.database && table.parts.iter().copied().chain([table.id]).any(is_seen)
+            || table.names().any(|it| self.later_names.contains(it))
             || names.any(|name| {
                 name == (&self.mask.schema, &self.mask.table)
                     || mask == self.mask.name && self.mask.matches(name.0, name.1)
@@ -144,6 +162,7 @@ impl Pin {
     pub(super) fn merge(&mut self, other: &Self) {
         self.names = &self.names & &other.names;
         self.suspects.extend(other.suspects.iter().cloned());
+        self.later_names.extend(other.later_names.iter().cloned());
         if self.database == other.database {
             let mut seen = self.by_table();
             for (oid, theirs) in other.by_table() {
