@@ -13,6 +13,6 @@ The record remembers the last deploy. If Postgres has run ever since it was writ
 no deploy that the record does not. Otherwise it may be the only witness, and the voters wait for it. The price is that a reboot of both sides waits for an archive that is
 away or damaged. `status` says so, and removing the setting ends the wait. An archive whose first upload has not finished holds nothing, and stops nobody.
 
-What is left: with Postgres intact and the archive away, restored disks still start by themselves. That costs downloads, but serves no old config.
+That left restored disks to start by themselves beside an intact Postgres. [Now they always wait](bug-a-young-backup-passed-over-the-archive.md).
 
 Test: `a_deploy_outlasts_a_restore_of_both_sides_while_the_archive_is_away`, which failed with "the earlier config is served again".

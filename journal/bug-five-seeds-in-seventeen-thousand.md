@@ -15,8 +15,8 @@ In 710012475 and 710028625 the leader was cut off from the source, so the archiv
 
 Test: `a_majority_that_has_lost_data_waits_for_the_archive_whatever_the_marks_say`.
 
-In 710010504 every disk and the record went back together, with no restart of the source. The voters and the source then have the bytes of a power cut, after which the cluster must start without an absent archive.
-The same goes for backups of most disks from after the last mark. That kind is **not fixed**, and a new seed may meet it: `known_issue_backups_younger_than_the_marks_start_without_an_absent_archive`.
+In 710010504 every disk and the record went back together, with no restart of the source. Backups of most disks from after the last mark leave no sign either.
+For those, the second option [was taken after all](bug-a-young-backup-passed-over-the-archive.md).
 
 ## One failed import cost a restore 15 s
 

@@ -11,7 +11,7 @@ Models listed 132 bugs, weak tests and leads in that release, by reading and tes
 | KB5 | No fix | [MySQL does not know its replica's position](bug-sources-that-show-what-they-may-lose.md#three-with-no-fix) |
 | KB6 | Fixed in part | KB3's test, and `a_voter_that_has_applied_more_is_awaited_although_the_marks_show_no_loss`. [No fix](bug-a-timer-passed-over-the-best-voter.md) for a backup younger than the last mark while the best voter is down. |
 | KB7 | Fixed in part | `all_parts_of_a_voters_copy_are_as_of_one_entry`. [Left](bug-a-voter-could-not-lead-with-a-fresh-copy.md): a sender that needs over a second, and a copy that is still arriving. |
-| KB8 | Fixed in part | `restored_disks_wait_for_a_slow_archive_although_the_source_stayed_up` and `a_majority_that_has_lost_data_waits_for_the_archive_whatever_the_marks_say`. [Left](bug-five-seeds-in-seventeen-thousand.md): backups that are no older than the record. |
+| KB8 | Fixed | `restored_disks_wait_for_a_slow_archive_although_the_source_stayed_up` and `backups_younger_than_the_marks_wait_for_an_absent_archive`, at [a cost](bug-a-young-backup-passed-over-the-archive.md#cost) |
 | KB9 | Fixed in part | `the_synchronous_standby_is_waited_for_whatever_is_set_for_our_role` and `on_mongodb_a_crash_takes_nothing_back_even_if_a_majority_need_not_journal`. [No fix](bug-sources-that-show-what-they-may-lose.md#three-with-no-fix) for `sync_binlog`. |
 | KB10 | Fixed | Held tablets wait. `every_checkpoint_is_exact_and_only_the_readers_of_a_held_definition_wait`, `every_kind_of_grant_is_exact_through_faults_and_holds` |
 | KB11 | Fixed | The same tests |
@@ -69,7 +69,7 @@ Models listed 132 bugs, weak tests and leads in that release, by reading and tes
 | KB63 | Not reached | It ends with the catch-up |
 | KB64 | Fixed in part | `a_truncate_of_widely_read_rows_goes_at_the_logs_pace…`, `large_joined_rows_are_tidied_at_the_logs_pace`. The benchmark's 303 MB [did not repeat in simpler runs](the-stalls-that-stay.md), and its cause is unknown. |
 | KB65 | Not reached | It ends with the catch-up |
-| KB66 | No bug | Serving sooner [could undo a deploy](bug-an-absent-archive-undid-a-deploy.md) |
+| KB66 | No bug | Serving sooner [could undo a deploy](bug-an-absent-archive-undid-a-deploy.md). KB8's fix extends the wait to any restart of most voters while the archive is away. |
 | KB67 | No bug | Starting sooner [could lose checkpoints](bug-an-empty-archive-started-a-new-cluster.md) |
 | KB68 | Fixed in part | Renames on Postgres are followed: `renames_delay_no_revocation`. Other holds wait for an operator. |
 | KB69 | Not reached | It ends with the transaction |

@@ -291,14 +291,60 @@ async fn a_deploy_outlasts_a_restore_of_both_sides_while_the_archive_is_away() {
     restore_both_sides_to_before_a_deploy(true).await;
 }
 
+async fn await_wait_for_archive(cluster: &Cluster) {
+    let waits = async || {
+        for node in cluster.nodes() {
+            assert!(!node.is_ready().await, "it has started without the archive");
+            if node.status().await.ok()?["problems"].to_string().contains("cannot be restored") {
+                return Some(());
+            }
+        }
+        None
+    };
+    wait_for("a voter to wait for the archive", waits).await.unwrap();
+}
+
 #[tokio::test(flavor = "multi_thread")]
-async fn an_absent_archive_does_not_hold_up_nodes_that_postgres_vouches_for() {
+async fn a_restart_waits_until_its_archive_is_back_or_the_setting_is_removed() {
+    for is_given_up in [false, true] {
+        let bucket = Bucket::folder();
+        let (cluster, postgres) = bucket.start(3).await;
+        let mut device = Device::new(&cluster);
+        let before = rows_sent(&mut device, cluster.node(0), &postgres).await;
+        let restart = || {
+            cluster.nodes().iter().for_each(Node::kill);
+            cluster.nodes().iter().try_for_each(Node::start).unwrap();
+        };
+        let mount_point = tempfile::tempdir().unwrap();
+        bucket.set_away(true);
+        if is_given_up {
+            cluster.nodes().iter().for_each(Node::kill);
+            bucket.mount(mount_point.path());
+        }
+        restart();
+        await_wait_for_archive(&cluster).await;
+        if is_given_up {
+            let path = cluster.config_path();
+            let mut config: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+            config.as_object_mut().unwrap().remove("archive");
+            fs::write(path, config.to_string()).unwrap();
+            restart();
+        } else {
+            bucket.set_away(false);
+        }
+        cluster.wait_ready().await.unwrap();
+        assert_eq!(rows_sent(&mut device, cluster.node(0), &postgres).await, before);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_archive_does_not_hold_up_nodes_that_postgres_vouches_for() {
     let bucket = Bucket::folder();
-    let (cluster, postgres) = bucket.start(3).await;
+    let (cluster, postgres) = bucket.start(1).await;
     let mut device = Device::new(&cluster);
     let before = rows_sent(&mut device, cluster.node(0), &postgres).await;
-    bucket.set_away(true);
     cluster.nodes().iter().for_each(Node::kill);
+    fs::write(bucket.objects("log").pop().unwrap().0, "").unwrap();
     cluster.nodes().iter().try_for_each(Node::start).unwrap();
     cluster.wait_ready().await.unwrap();
     assert_eq!(rows_sent(&mut device, cluster.node(0), &postgres).await, before);

@@ -4,7 +4,7 @@
 //! | To | It takes | See |
 //! | --- | --- | --- |
 //! | Start without a voter or a learner | Enough voters that still hold all that they acknowledged | `View::check_nothing_is_left_out` |
-//! | Start without the archive | A record that has not gone back, and shows that a majority of the disks are current | [`ColdStart::inherits_everything`] |
+//! | Start without restoring the archive | Its answer. If it is damaged or emptied, also a record that shows most disks to be current | [`ColdStart::inherits_everything`] |
 //! | Join a later start of its own cluster | The same voters, or a record that names that start | `View::is_own_start` |
 //! | Ignore a leader of its own history | A log or a record which shows that to be a rival | [`Survey::set_rivals_aside`] |
 //!

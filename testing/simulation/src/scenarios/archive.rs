@@ -222,6 +222,14 @@ fn archive_past_the_marks(world: &mut World) -> (usize, Vec<Disks>) {
     (leader, backup)
 }
 
+fn assert_start_awaits_archive(world: &mut World) {
+    run_for(world, 10_000);
+    assert_eq!(world.counted("incarnations"), 1);
+    assert!((0..world.nodes.len()).any(|at| says(world, at, "take `archive` out")));
+    *world.around.archive.trouble.lock() = Trouble::default();
+    time_until(world, |world| world.counted("cold starts held to the archive") == 1);
+}
+
 #[test]
 fn a_majority_that_has_lost_data_waits_for_the_archive_whatever_the_marks_say() {
     for mut world in archived(3, 0) {
@@ -229,27 +237,38 @@ fn a_majority_that_has_lost_data_waits_for_the_archive_whatever_the_marks_say() 
         (0..3).for_each(|at| {
             world.replace_disks(at, if at == leader { backup[at].copy() } else { Disks::empty() })
         });
-        run_for(&mut world, 10_000);
-        assert_eq!(world.counted("incarnations"), 1);
-        *world.around.archive.trouble.lock() = Trouble::default();
-        time_until(&mut world, |world| world.counted("cold starts held to the archive") == 1);
+        assert_start_awaits_archive(&mut world);
     }
 }
 
 #[test]
-#[should_panic(expected = "lacks the archive's entry")]
-fn known_issue_backups_younger_than_the_marks_start_without_an_absent_archive() {
-    let mut world = archived(3, 0).next().unwrap();
-    let (_, backup) = archive_past_the_marks(&mut world);
-    backup.into_iter().enumerate().for_each(|(at, disks)| world.replace_disks(at, disks));
-    run_for(&mut world, 10_000);
+fn backups_younger_than_the_marks_wait_for_an_absent_archive() {
+    for mut world in archived(3, 0) {
+        let (_, backup) = archive_past_the_marks(&mut world);
+        backup.into_iter().enumerate().for_each(|(at, disks)| world.replace_disks(at, disks));
+        assert_start_awaits_archive(&mut world);
+    }
 }
 
 #[test]
-fn intact_disks_start_without_an_archive_that_hangs() {
+fn disks_and_a_record_that_go_back_with_no_sign_wait_for_an_absent_archive() {
+    for mut world in archived(3, 0).chain(archived(1, 0)) {
+        let backup = Vec::from_iter(world.nodes.iter().map(|it| it.disks.copy()));
+        let record = world.around.witness.record.record();
+        run_for(&mut world, 4000);
+        backup.into_iter().enumerate().for_each(|(at, disks)| world.replace_disks(at, disks));
+        world.replace_record(record);
+        world.around.archive.trouble.lock().hangs = true;
+        assert_start_awaits_archive(&mut world);
+    }
+}
+
+#[test]
+fn intact_disks_start_with_no_operator_once_a_hung_archive_answers() {
     for mut world in archived(3, 0).chain(archived(1, 0)) {
         world.around.archive.trouble.lock().hangs = true;
         (0..world.nodes.len()).for_each(|at| world.cut_power(at));
+        assert_start_awaits_archive(&mut world);
         time_until(&mut world, |world| world.counted("incarnations") == 2 && world.is_serving());
     }
 }

@@ -15,7 +15,7 @@ use bucketsync_recovery::{Lineage, Obstacle, Owner, Report};
 use bucketsync_transfer::Download;
 use futures::StreamExt;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::DropGuard;
 
 use super::Archiving;
@@ -29,8 +29,6 @@ use crate::storage::Storage;
 use crate::tasks::Tasks;
 use crate::witness::WitnessClient;
 
-/// How long a voter that the record vouches for waits for the archive, in case the record has missed a mark.
-const PATIENCE: Duration = Duration::from_secs(2);
 /// Between attempts. It is longer after damage, which a whole download may be needed to find.
 const RETRY: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(15));
 const EMPTY: &str = "it is empty, although the database has had a cluster. Check its URL and its mount, or run \
@@ -57,7 +55,8 @@ pub struct Restorer {
 }
 
 impl Restorer {
-    /// The archive's head, if the node should restore from it. Only a log that `is_current` goes without an answer.
+    /// The archive's head, if the node should restore from it. The archive must answer, since a backup from after the record's last
+    /// marks looks like an intact disk. A log that `is_current` goes on if the answer is that nothing can be restored.
     pub async fn consult(
         &self,
         own: &Report,
@@ -78,34 +77,38 @@ impl Restorer {
         }
         let Archiving { archive, source_address, .. } = &self.archiving;
         let (has_log, seen) = (own.can_lead(), self.seen.end(own.lineage.history()));
-        let head = if has_log && is_current && seen <= Some(own.rank()) {
-            let late = |_| Err(Error::Unavailable("it does not answer".into()));
-            let head = timeout(PATIENCE, archive.restorable()).await.unwrap_or_else(late);
-            head.inspect_err(|error| tracing::warn!("starting without a look at the archive: {error}"))
-                .ok()
-                .flatten()
-        } else {
-            if self.failure.lock().is_none() {
-                self.lifecycle.wait_for(format!("the archive {} to answer", archive.url()));
+        if self.failure.lock().is_none() {
+            self.lifecycle.wait_for(format!(
+                "the archive {} to answer. To start without it, take `archive` out of service.yaml",
+                archive.url()
+            ));
+        }
+        let head = match has_log {
+            true => archive.head().await.and_then(|head| head.header),
+            false => archive.restorable().await,
+        };
+        let is_current = has_log && is_current && seen <= Some(own.rank());
+        let head = match head {
+            // A new cluster would replace the record, without which the right archive is never restored.
+            Ok(None) if own.is_blank() => Err(Error::Unavailable(EMPTY.into())),
+            Ok(None) if is_current && archive.check_is_begun().await.is_ok() => Ok(None),
+            Ok(None) if seen.is_some() => Err(Error::Unavailable(VANISHED.into())),
+            Err(error @ (Error::Damaged(_) | Error::Refused(_))) if is_current => {
+                tracing::warn!("starting without the archive: {error}");
+                Ok(None)
             }
-            let head = match has_log {
-                true => archive.head().await.and_then(|head| head.header),
-                false => archive.restorable().await,
-            };
-            let head = head.and_then(|head| match head {
-                // A new cluster would replace the record, without which the right archive is never restored.
-                None if own.is_blank() => Err(Error::Unavailable(EMPTY.into())),
-                None if seen.is_some() => Err(Error::Unavailable(VANISHED.into())),
-                head => Ok(head),
-            });
-            match head {
-                // The founding of the record's cluster was cut short, so nothing can be lost.
-                Err(_) if own.is_blank() && self.witness.has_been_read().await == Ok(false) => None,
-                head => head.map_err(|error| self.note_failure(error))?,
-            }
+            head => head,
+        };
+        let head = match head {
+            // The founding of the record's cluster was cut short, so nothing can be lost.
+            Err(_) if own.is_blank() && self.witness.has_been_read().await == Ok(false) => None,
+            head => head.map_err(|error| self.note_failure(error))?,
         };
         match head.as_ref().map_or(Choice::Disk, |head| choose(head, own, record, source_address)) {
-            Choice::Disk => Ok(None),
+            Choice::Disk => {
+                *self.failure.lock() = None;
+                Ok(None)
+            }
             Choice::Archive => Ok(head),
             Choice::DisputedIfQuiet
                 if let Some(head) = &head
