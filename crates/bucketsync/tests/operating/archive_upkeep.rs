@@ -126,6 +126,26 @@ async fn an_erasure_fails_while_the_share_is_unmounted_and_leaves_nothing_under_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn new_voters_that_lack_the_mount_write_nothing_under_it() {
+    let bucket = Bucket::folder();
+    let ((cluster, _postgres), mount_point) = (bucket.start(3).await, tempfile::tempdir().unwrap());
+    let first = cluster.leader().await.unwrap();
+    unmount(&bucket, first, mount_point.path()).await;
+    for node in cluster.nodes().iter().filter(|it| it.data_dir() != first.data_dir()).chain([first]) {
+        node.kill();
+        node.wipe().unwrap();
+        node.start().unwrap();
+        cluster.wait_ready().await.unwrap();
+        let has_heard = async || node.data_dir().join("log/archive").exists().then_some(());
+        wait_for("a new voter to hear of the archive", has_heard).await.unwrap();
+    }
+    let leader = cluster.leader().await.unwrap();
+    await_problem(leader, "mount its share").await;
+    assert_has(&refused(leader, &["erase"]).await, "link: NOT erased");
+    assert!(!mount_point.path().join("data").exists());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs the program of the previous release, which RELEASE names"]
 async fn an_erasure_through_an_earlier_node_does_not_pass_over_the_archive_during_an_upgrade() {
     let (bucket, postgres) = (Bucket::folder(), postgres());

@@ -8,6 +8,7 @@ use bucketsync_transport::failure_detector::FailureDetector;
 use tokio::runtime::Handle;
 
 use crate::archiving::imager::Imager;
+use crate::archiving::lookout::look_out;
 use crate::archiving::restore::Restorer;
 use crate::archiving::seen::Seen;
 use crate::archiving::upload::Uploader;
@@ -212,25 +213,27 @@ pub fn start(
         local_failures: Default::default(),
         failure: Default::default(),
     });
-    match &restorer {
-        Some(restorer) => tasks.spawn(restorer.seen.clone().watch(lifecycle.clone())),
-        None if Seen::is_in(&archive_file) => tasks.spawn(Seen::forget(archive_file)),
-        None => {}
+    if restorer.is_none() && Seen::is_in(&archive_file) {
+        tasks.spawn(Seen::forget(archive_file));
     }
     let marks = Arc::<MarkSchedule>::default();
 
-    let reporter = Arc::new(Reporter::new(
-        identity.clone(),
-        lifecycle.clone(),
-        storage.clone(),
-        sync_state.clone(),
-        feeder.clone(),
-        exporter.clone(),
-        wall_clock.clone(),
-    ));
+    let reporter = Arc::new(
+        Reporter::new(
+            identity.clone(),
+            lifecycle.clone(),
+            storage.clone(),
+            sync_state.clone(),
+            feeder.clone(),
+            exporter.clone(),
+            wall_clock.clone(),
+        )
+        .with_archive(restorer.as_ref().map(|it| it.seen.clone())),
+    );
     let surveyor = Arc::new(Surveyor::new(identity.clone(), reporter.clone(), peers.clone(), tasks.clone()));
     let uploader = restorer.as_ref().map(|restorer| {
         let Archiving { archive, source_address, .. } = restorer.archiving.clone();
+        tasks.spawn(look_out(archive.clone(), restorer.seen.clone(), lifecycle.clone(), surveyor.clone()));
         Arc::new(Uploader {
             seen: restorer.seen.clone(),
             imager: Arc::new(Imager::new(

@@ -3,6 +3,7 @@
 
 mod fill;
 pub mod imager;
+pub mod lookout;
 mod rehearsal;
 mod reset;
 pub mod restore;

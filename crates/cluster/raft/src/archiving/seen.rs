@@ -1,24 +1,17 @@
-//! What a voter remembers having seen in its archive. A folder that is not mounted looks like a new one, and a restore that was
+//! What a voter knows to have been in its archive. A folder that is not mounted looks like a new one, and a restore that was
 //! cut short leaves what looks like a whole log.
 
 use std::io;
-use std::sync::Arc;
-use std::time::Duration;
 
 use bucketsync_archive::{Archive, Header};
 use bucketsync_recovery::Rank;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
 
-use crate::consensus::phase::Lifecycle;
 use crate::storage::sidecar::Sidecar;
 
-/// The shortest and the longest pause between two looks at an archive that has yet to be written.
-const LOOK_AGAIN: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(30));
-
-#[derive(Clone, Serialize, Deserialize)]
-struct Sighting {
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sighting {
     url: String,
     history: Option<u64>,
     end: Rank,
@@ -55,13 +48,28 @@ impl Seen {
         latest.as_ref().filter(|it| it.url == self.archive.url() && it.history == history).map(|it| it.end)
     }
 
+    pub fn latest(&self) -> Option<Sighting> {
+        self.latest.lock().clone()
+    }
+
     pub async fn note(&self, head: &Header) -> io::Result<()> {
         let (url, history) = (self.archive.url().to_owned(), head.lineage.history());
-        let sighting = Some(Sighting { url, history, end: head.lineage.rank_of(head.last) });
+        self.store(Some(Sighting { url, history, end: head.lineage.rank_of(head.last) })).await
+    }
+
+    async fn store(&self, sighting: Option<Sighting>) -> io::Result<()> {
         let _only = self.writing.lock().await;
         self.file.store(&sighting).await?;
         *self.latest.lock() = sighting;
         Ok(())
+    }
+
+    /// Takes the word of any peer that knows this archive to have held that history.
+    pub async fn hear(&self, history: Option<u64>, peers: Vec<Sighting>) -> io::Result<()> {
+        match peers.into_iter().find(|it| it.url == self.archive.url() && it.history == history) {
+            None => Ok(()),
+            sighting => self.store(sighting).await,
+        }
     }
 
     pub async fn note_if_first(&self, head: &Header) {
@@ -69,22 +77,6 @@ impl Seen {
             && let Err(error) = self.note(head).await
         {
             tracing::warn!(%error, "cannot record that the archive has been written");
-        }
-    }
-
-    /// Only the leader writes the archive, so each voter looks until it has seen that happen.
-    pub async fn watch(self: Arc<Self>, lifecycle: Arc<Lifecycle>) {
-        let mut pause = LOOK_AGAIN.0;
-        loop {
-            sleep(pause).await;
-            let history = lifecycle.voter().map(|voter| voter.lineage().history());
-            let Some(history) = history.filter(|it| self.end(*it).is_none()) else { continue };
-            pause = LOOK_AGAIN.1.min(pause + pause / 10);
-            if let Ok(Some(head)) = self.archive.head().await.and_then(|head| head.header)
-                && head.lineage.history() == history
-            {
-                self.note_if_first(&head).await;
-            }
         }
     }
 }

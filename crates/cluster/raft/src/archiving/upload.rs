@@ -208,8 +208,11 @@ impl Uploader {
     async fn write_chain(&self, leader: &Leader) -> Result<Infallible> {
         let is_reset = self.reset.is_ordered();
         let (next, head, is_continued) = self.claim(leader, is_reset).await?;
-        if !is_reset && self.seen.end(self.storage.log().manifest().lineage.history()).is_some() {
-            self.archive.check_is_begun().await?;
+        if !is_reset
+            && let Err(empty) = self.archive.check_is_begun().await
+            && self.is_known_to_be_written().await?
+        {
+            return Err(empty);
         }
         self.archive.check_fencing().await?;
         self.update(|standing| standing.refusal = None);
@@ -233,6 +236,14 @@ impl Uploader {
             },
             never = self.renew_when_due(&chain, next) => match never {},
         }
+    }
+
+    async fn is_known_to_be_written(&self) -> io::Result<bool> {
+        let history = self.storage.log().manifest().lineage.history();
+        if self.seen.end(history).is_none() {
+            self.seen.hear(history, self.surveyor.archive_sightings().await).await?;
+        }
+        Ok(self.seen.end(history).is_some())
     }
 
     /// Returns the next sequence number, the head, and whether the log can go on from that.

@@ -5,6 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use bucketsync_recovery::{Report, State};
 
+use crate::archiving::seen::Seen;
 use crate::consensus::phase::{Lifecycle, Phase};
 use crate::copying::Exporter;
 use crate::feeding::feeder::Feeder;
@@ -30,6 +31,7 @@ pub struct Reporter {
     feeder: Arc<Feeder>,
     exporter: Arc<Exporter>,
     wall_clock: WallClock,
+    seen: Option<Arc<Seen>>,
     callers: Leases<()>,
 }
 
@@ -51,8 +53,13 @@ impl Reporter {
             feeder,
             exporter,
             wall_clock,
+            seen: None,
             callers: Leases::default(),
         }
+    }
+
+    pub fn with_archive(self, seen: Option<Arc<Seen>>) -> Self {
+        Self { seen, ..self }
     }
 
     /// Lists `name` in this node's reports for a while. That is how read replicas become known, and voters that a
@@ -106,6 +113,7 @@ impl Reporter {
             has_borrowed_members: self.identity.has_borrowed_members(self.storage.log()),
             date: (self.wall_clock)().duration_since(UNIX_EPOCH).ok(),
             revision: REVISION,
+            archive: self.seen.as_ref().and_then(|seen| seen.latest()),
             status: Display::of(&status),
         }
     }

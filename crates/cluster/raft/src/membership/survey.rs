@@ -11,6 +11,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::archiving::seen::Sighting;
 use crate::identity::NodeIdentity;
 use crate::leases::Leases;
 use crate::membership::report::Reporter;
@@ -251,6 +252,10 @@ impl Surveyor {
             listed().filter_map(|name| Some(survey.reports.get(name)?.process)).collect();
         let others = survey.reports.iter().filter(|(_, report)| seen.insert(report.process));
         listed().chain(others.map(|(name, _)| name)).map(member).collect()
+    }
+
+    pub async fn archive_sightings(&self) -> Vec<Sighting> {
+        self.survey(Reach::Members).await.details.into_values().filter_map(|it| it.archive).collect()
     }
 
     /// Those of `names` under which no node of this cluster answers.

@@ -18,6 +18,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{RaftCall, RaftReply};
+use crate::archiving::seen::Sighting;
 use crate::peer::roster::Roster;
 use crate::{Error, NodeStatus};
 
@@ -223,6 +224,8 @@ pub struct Details {
     /// The [`REVISION`](crate::REVISION) of its program.
     #[serde(default)]
     pub revision: u32,
+    #[serde(default)]
+    pub archive: Option<Sighting>,
     pub status: Display,
 }
 
