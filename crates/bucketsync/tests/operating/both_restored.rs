@@ -3,6 +3,7 @@
 use bucketsync_client::{Event, Transport};
 use bucketsync_testkit::{Cluster, Node, Postgres, TokenSigner, wait_for};
 
+use crate::archive::Bucket;
 use crate::cold_starts::rows_sent;
 use crate::mongodb::offline;
 use crate::support::*;
@@ -106,6 +107,14 @@ async fn known_issue_a_restore_of_both_sides_undoes_a_deploy() {
     assert!(active.trim() == narrow.trim(), "known issue: the deploy was undone");
 }
 
+async fn await_request_for_a_deploy(node: &Node) {
+    let asks = async || {
+        assert!(!node.is_ready().await, "the earlier config is served");
+        node.status().await.ok()?.to_string().contains("seems to have been restored").then_some(())
+    };
+    wait_for("status to ask for a deploy", asks).await.unwrap();
+}
+
 /// What a node starts with.
 #[derive(PartialEq)]
 enum Disk {
@@ -145,11 +154,7 @@ async fn assert_restore_waits_for_a_deploy(
             copy(disk.path(), &node.data_dir());
         }
         node.start().unwrap();
-        let asks = async || {
-            assert!(!node.is_ready().await, "the earlier config is served");
-            node.status().await.ok()?.to_string().contains("seems to have been restored").then_some(())
-        };
-        wait_for("status to ask for a deploy", asks).await.unwrap();
+        await_request_for_a_deploy(node).await;
     }
     node.admin(&["deploy", file.to_str().unwrap()]).await.unwrap();
     node.wait_ready().await.unwrap();
@@ -178,6 +183,59 @@ async fn a_restore_of_postgres_beside_empty_disks_undoes_no_deploy() {
     node.wait_ready().await.unwrap();
     let starts = [Disk::Empty, Disk::Kept, Disk::Empty, Disk::Restored];
     assert_restore_waits_for_a_deploy(cluster, postgres, &starts, async |it| it.base_backup().unwrap()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_archive_of_a_later_cluster_does_not_vouch_for_a_restored_postgres() {
+    let bucket = Bucket::folder();
+    let ((cluster, mut lost), disk) = (bucket.start(1).await, tempfile::tempdir().unwrap());
+    let node = cluster.node(0);
+    node.stop().await.unwrap();
+    copy(&node.data_dir(), disk.path());
+    let backups = [Disk::Empty, Disk::Restored].map(|start| (start, lost.base_backup().unwrap()));
+    wait_for("a teardown", async || offline(&cluster, &["teardown", "--yes"]).status.success().then_some(()))
+        .await
+        .unwrap();
+    node.wipe().unwrap();
+    node.start().unwrap();
+    node.wait_ready().await.unwrap();
+    node.admin(&["archive", "reset", "--yes"]).await.unwrap();
+
+    for (start, mut postgres) in backups {
+        node.kill();
+        node.wipe().unwrap();
+        if start == Disk::Restored {
+            copy(disk.path(), &node.data_dir());
+        }
+        postgres.take_address_of(lost).unwrap();
+        node.start().unwrap();
+        await_request_for_a_deploy(node).await;
+        node.deploy(RULES).await.unwrap();
+        node.wait_ready().await.unwrap();
+        Device::new(&cluster).sync(node, &postgres).await;
+        lost = postgres;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn disks_from_before_a_failover_do_not_hide_a_later_restore_of_postgres() {
+    let ((cluster, primary), disk) = (start(1).await, tempfile::tempdir().unwrap());
+    let node = cluster.node(0);
+    node.kill();
+    copy(&node.data_dir(), disk.path());
+    let mut lost = primary.standby().unwrap();
+    lost.promote().unwrap();
+    lost.take_address_of(primary).unwrap();
+    node.start().unwrap();
+    node.wait_ready().await.unwrap();
+
+    node.kill();
+    let mut postgres = lost.base_backup().unwrap();
+    postgres.take_address_of(lost).unwrap();
+    node.wipe().unwrap();
+    copy(disk.path(), &node.data_dir());
+    node.start().unwrap();
+    await_request_for_a_deploy(node).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -383,6 +383,25 @@ async fn on_mongodb_random_migrations_leave_tablets_with_the_sources_rows() {
 /// Ada has the jobs of two crews, and gets changes to one that the archive lacks.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs MongoDB"]
+#[should_panic(expected = "known issue: it serves")]
+async fn known_issue_a_cold_start_beside_a_restored_server_asks_for_no_deploy_on_mongodb() {
+    let (mut server, app) = filled().await;
+    let cluster = start(&server, MY_JOBS).await;
+    let (node, backup) = (cluster.node(0), server.back_up().await.unwrap());
+    app.collection::<Document>("jobs").delete_one(doc! {"_id": 2}).await.unwrap();
+    sync(&mut Device::new(&cluster), &cluster, &adas_titles(&app).await).await;
+    node.kill();
+    server.restore(&backup).await.unwrap();
+    node.start().unwrap();
+    let has_decided = async || {
+        let asks = node.status().await.ok()?.to_string().contains("seems to have been restored");
+        (asks || node.is_ready().await).then_some(asks)
+    };
+    assert!(wait_for("the node to wait or serve", has_decided).await.unwrap(), "known issue: it serves");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs MongoDB"]
 async fn on_mongodb_a_tablet_ahead_of_the_archive_downloads_only_the_buckets_that_were_written() {
     for has_post_images in [true, false] {
         let ((server, app), bucket) = (filled().await, Bucket::folder());

@@ -44,7 +44,14 @@ pub async fn connect(source: &dyn Source, driver: &mut Driver) -> Result<(Arc<dy
     let (last_slot, identity) = (record::last_slot(&traces.0)?, &driver.pipeline.state().identity);
     let prefixed = source.slot_name(0)?;
     let has_new_prefix = identity.recorded.settings.as_ref().is_some_and(|then| then.slot != prefixed);
+    // Old disks know nothing of a later failover or prefix, which would otherwise explain the missing slot.
+    let logged = identity.recorded.reservations.as_ref();
+    let later = record::reservations(&traces.0)?
+        .filter(|it| it.history == history && logged.is_some_and(|logged| it.serial > logged.serial));
     let missing = match (identity.slot, last_slot) {
+        (Some(_), Some(LastSlot::Made { history: maker })) if maker == history && later.is_some() => {
+            later.filter(|_| traces.1.is_none()).and_then(|it| it.origin.database.timeline())
+        }
         (_, Some(LastSlot::TornDown)) | (None, None) => None,
         (Some(ours), _) => (traces.1.is_none() && !has_new_prefix).then_some(ours.timeline),
         (None, Some(LastSlot::Made { history: maker })) => {
@@ -130,6 +137,7 @@ async fn take_up(
         acknowledged: slot.as_ref().and_then(|slot| slot.confirmed_flush),
         has_our_slot: slot.is_some_and(|slot| !slot.lost),
         seems_restored,
+        began_unarchived: record::began_unarchived(&record)?,
         reservations: record::reservations(&record)?,
         era_mark: era_mark.map(Era),
     };

@@ -50,6 +50,8 @@ pub struct Restorer {
     pub attempts: AtomicU64,
     pub local_failures: AtomicU64,
     pub seen: Arc<Seen>,
+    /// The incarnation that had last written the archive, when that last answered.
+    pub last_writer: Mutex<Option<u64>>,
     /// The last failure, and when to try again.
     pub failure: Mutex<Option<(Obstacle, Instant)>>,
 }
@@ -63,6 +65,7 @@ impl Restorer {
         record: Option<&Owner>,
         is_current: bool,
     ) -> std::result::Result<Option<Header>, Obstacle> {
+        *self.last_writer.lock() = None;
         let knows_no_cluster = !own.can_lead() && record.is_none();
         if knows_no_cluster
             && (!own.is_whole || self.witness.keeps_record().await.map_err(Obstacle::Witness)?)
@@ -104,6 +107,7 @@ impl Restorer {
             Err(_) if own.is_blank() && self.witness.has_been_read().await == Ok(false) => None,
             head => head.map_err(|error| self.note_failure(error))?,
         };
+        *self.last_writer.lock() = head.as_ref().and_then(|head| head.lineage.incarnation());
         match head.as_ref().map_or(Choice::Disk, |head| choose(head, own, record, source_address)) {
             Choice::Disk => {
                 *self.failure.lock() = None;
@@ -120,6 +124,11 @@ impl Restorer {
                 Err(self.note_failure(Error::Refused(DISPUTED.into())))
             }
         }
+    }
+
+    /// Whether the last [`consult`](Self::consult) found some of that log in the archive.
+    pub fn has_found(&self, lineage: &Lineage) -> bool {
+        self.last_writer.lock().is_some_and(|it| lineage.includes(it))
     }
 
     /// For a source that keeps no record. The archive is taken for ours if its writer read the same address, and has stopped.

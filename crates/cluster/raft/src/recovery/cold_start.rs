@@ -175,7 +175,8 @@ impl Coordinator {
             (own.last, own.membership) = (base, Membership::default());
         }
 
-        let Opening { record, invitation, membership_entry } = start.opening(self.tasks.random(), &own);
+        let Opening { mut record, invitation, membership_entry } = start.opening(self.tasks.random(), &own);
+        record.began_unarchived = self.restorer.as_ref().is_some_and(|it| !it.has_found(&own.lineage));
         let generation = record.generation;
         match self.witness.compare_and_set(start.record.clone(), record).await {
             Ok(true) => {}

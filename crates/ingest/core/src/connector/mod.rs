@@ -142,6 +142,7 @@ async fn take_up(driver: &mut Driver, connected: &Connected) -> stop::Result {
         address: connection.address(),
         settings: None,
         seems_restored,
+        began_unarchived: record::began_unarchived(&record)?,
         has_our_slot: true,
         acknowledged: None,
         reservations: match keeps_record {
