@@ -19,13 +19,12 @@
 //! [`ownership`] decides who may write at all.
 
 mod blocks;
-mod delete_markers;
 mod format;
 mod image;
-mod listings;
 mod objects;
 pub mod ownership;
 mod read;
+mod replies;
 #[cfg(test)]
 mod tests;
 mod upload_timeout;

@@ -16,8 +16,8 @@ use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, GetOptions, ObjectStore, PutMode, RetryConfig};
 
-use crate::delete_markers::MarkerWatch;
 use crate::format::SEGMENTS;
+use crate::replies::ReplyWatch;
 use crate::upload_timeout::UploadTimeout;
 use crate::write::NOTICE;
 use crate::{Error, Result};
@@ -62,7 +62,7 @@ impl Archive {
         macro_rules! clients {
             ($builder:expr, $key:path) => {{
                 let builder =
-                    $builder.with_retry(retry).with_http_connector(MarkerWatch(has_versions.clone()));
+                    $builder.with_retry(retry).with_http_connector(ReplyWatch(has_versions.clone()));
                 let patient = builder.clone().with_config($key(ClientConfigKey::Timeout), "1 day");
                 (builder.build().map(boxed), patient.build().map(boxed).ok())
             }};

@@ -25,7 +25,7 @@ impl Driver {
         origin: Origin,
     ) -> Result {
         self.lock(control, record).await?;
-        self.claim = record::Claim::new(self.incarnation).into();
+        self.claim = record::Claim::new(self.claim.incarnation).into();
         let mut plan = self.pipeline.plan_recovery(facts, origin)?;
         self.commit().await?;
         let latest;
@@ -71,7 +71,7 @@ impl Driver {
 
     /// Keeps two leaders from reading one source.
     async fn lock(&mut self, control: &dyn ControlStore, record: &ControlRecord) -> Result {
-        let (incarnation, rank) = (self.incarnation, self.connection_rank());
+        let (incarnation, rank) = (self.claim.incarnation, self.connection_rank());
         let is_owner = record::is_owner(record, incarnation)?;
         match self.serve_during(control.lock(incarnation, rank, is_owner)).await?? {
             ReaderLock::Held => {

@@ -33,7 +33,7 @@ struct Owner {
 
 /// An incarnation's hold on the record.
 pub struct Claim {
-    incarnation: u64,
+    pub(super) incarnation: u64,
     /// The highest that it has read or written since it connected.
     revision: AtomicU64,
 }

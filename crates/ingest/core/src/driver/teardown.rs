@@ -38,8 +38,8 @@ impl Driver {
         let history = self.pipeline.history();
         let connection = self.source.connect(history).await?;
         // A cluster on copies of our disks has our slot's name too.
-        let is_owner = record::is_owner(&record::read(connection.control()).await?, self.incarnation)?;
-        match connection.control().lock(self.incarnation, self.connection_rank(), is_owner).await? {
+        let is_owner = record::is_owner(&record::read(connection.control()).await?, self.claim.incarnation)?;
+        match connection.control().lock(self.claim.incarnation, self.connection_rank(), is_owner).await? {
             ReaderLock::Held if responder.is_closed() => {
                 return Err(Stop::Blocked("it took too long".into()));
             }

@@ -1,6 +1,10 @@
-//! Refuses a reply to a listing that is not one.
+//! Looks in a store's replies for what `object_store` does not pass on.
 //!
-//! S3 may answer 200 with an error in the body, and so may a gateway. `object_store` reads any XML as a listing with no objects.
+//! - S3 may answer a listing with 200 and an error in the body, and so may a gateway. Any XML would be read as having no objects.
+//! - Only a bucket that keeps versions, or once did, has delete markers.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use async_trait::async_trait;
 use object_store::ClientOptions;
@@ -13,15 +17,20 @@ use object_store::client::{
 /// may differ in the rest of that name.
 const LISTINGS: [(&str, &str); 2] = [("list-type=2", "Result>"), ("comp=list", "Results>")];
 
+/// Refuses a false listing, and sets its flag at a delete marker.
 #[derive(Debug)]
-pub(crate) struct CheckedListings;
+pub(crate) struct ReplyWatch(pub Arc<AtomicBool>);
 
 #[derive(Debug)]
-struct Client(HttpClient);
+struct Client {
+    inner: HttpClient,
+    has_markers: Arc<AtomicBool>,
+}
 
-impl HttpConnector for CheckedListings {
+impl HttpConnector for ReplyWatch {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(Client(ReqwestConnector::default().connect(options)?)))
+        let inner = ReqwestConnector::default().connect(options)?;
+        Ok(HttpClient::new(Client { inner, has_markers: self.0.clone() }))
     }
 }
 
@@ -30,7 +39,9 @@ impl HttpService for Client {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let query = request.uri().query().unwrap_or_default();
         let listing = LISTINGS.into_iter().find(|(parameter, _)| query.split('&').any(|it| it == *parameter));
-        let response = self.0.execute(request).await?;
+        let response = self.inner.execute(request).await?;
+        let is_marker = response.headers().get("x-amz-delete-marker").is_some_and(|it| it == "true");
+        self.has_markers.fetch_or(is_marker, Relaxed);
         let Some((_, end)) = listing.filter(|_| response.status().is_success()) else { return Ok(response) };
         let (head, body) = response.into_parts();
         let body = body.bytes().await?;
