@@ -402,6 +402,31 @@ async fn known_issue_a_cold_start_beside_a_restored_server_asks_for_no_deploy_on
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs MongoDB"]
+async fn on_mongodb_a_record_that_moves_to_a_granted_collection_keeps_its_owner() {
+    let server = MongoDb::builder().login().start().await.unwrap();
+    let app = server.database().await.unwrap();
+    app.collection("jobs").insert_one(job(1)).await.unwrap();
+    let privilege = |name: &str, actions: &[&str]| doc! {"resource": {"db": "app", "collection": name}, "actions": actions};
+    let writes = |name| privilege(name, &["insert", "update", "remove"]);
+    let reads = privilege("", &["find", "changeStream", "listCollections", "collMod"]);
+    server.add_user("sync", vec![reads, writes("_powersync_checkpoints")]).await.unwrap();
+    let builder = Cluster::builder(BINARY, &server, &config("SELECT _id AS id, * FROM jobs")).voters(1);
+    let builder =
+        builder.configure(|it| it["replication"]["connections"][0]["uri"] = server.url_as("sync").into());
+    let _cluster = builder.start().await.unwrap();
+
+    server
+        .admin(doc! {"grantPrivilegesToRole": "sync", "privileges": [writes("_bucketsync")]})
+        .await
+        .unwrap();
+    app.collection::<Document>("_powersync_checkpoints").delete_many(doc! {}).await.unwrap();
+    let own = app.collection::<Document>("_bucketsync");
+    let has_owner = async || own.find_one(doc! {"fields": {"$regex": "\"owner\""}}).await.unwrap();
+    wait_for("the record to name its owner", has_owner).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs MongoDB"]
 async fn on_mongodb_a_tablet_ahead_of_the_archive_downloads_only_the_buckets_that_were_written() {
     for has_post_images in [true, false] {
         let ((server, app), bucket) = (filled().await, Bucket::folder());
