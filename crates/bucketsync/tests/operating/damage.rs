@@ -92,6 +92,20 @@ async fn damage_to_a_part_of_the_leaders_row_index_that_only_a_copy_reads_is_rep
     replace_the_followers_disks("index", |run| flip(run, |bytes| bytes - 10)).await;
 }
 
+/// Ingest meets the damage, and has nearly always stopped before the node next looks at its index.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_whose_ingest_meets_a_damaged_row_index_marks_its_data_before_it_exits() {
+    let (cluster, postgres) = settled().await;
+    let leader = cluster.leader().await.unwrap();
+    let run = fs::File::options().write(true).open(largest_run(leader, "index").unwrap()).unwrap();
+    run.write_all_at(&vec![1; run.metadata().unwrap().len() as usize], 0).unwrap();
+    postgres.sql("UPDATE jobs SET title = 'later' WHERE id % 50 = 2").unwrap();
+    wait_for("the leader to exit", async || leader.exit_status()).await.unwrap();
+    assert!(leader.data_dir().join("damaged").exists(), "{}", leader.log());
+    all_ready(&cluster).await;
+    Device::new(&cluster).sync(leader, &postgres).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn damage_just_after_a_repair_is_repaired_too() {
     let (cluster, postgres) = settled().await;
