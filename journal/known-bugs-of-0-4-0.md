@@ -134,5 +134,5 @@ Models listed 132 bugs, weak tests and leads in that release, by reading and tes
 | KB128 | Not reached | |
 | KB129 | Not reached | Not timed, and each live batch now has a second query. |
 | KB130 | Not reached | Atlas, `mongodb+srv://` and X.509 are still not run. |
-| KB131 | Not reached | |
+| KB131 | Fixed in part | `a_replica_that_advertises_anothers_name_is_known_by_its_address`. [Left](bug-erase-missed-replicas.md): one that starts before its twin. Replicas behind one NAT were not tried. |
 | KB132 | Not reached | |

@@ -6,6 +6,7 @@ use std::path::Path;
 
 use bucketsync_testkit::{Cluster, Node, Postgres, wait_for};
 
+use crate::cold_starts::{back_up, restore, start_again};
 use crate::support::*;
 use crate::trees_and_denials::{Follower, config, expected, snapshot};
 
@@ -225,6 +226,29 @@ async fn a_replica_that_is_down_fails_it_until_an_operator_forgets_it() {
     assert!(!places(replica, &secret).is_empty());
     node.admin(&["erase", "--forget", &name]).await.unwrap();
     node.admin(&["erase"]).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the replica was forgotten")]
+async fn known_issue_restored_voters_forget_a_later_replica_that_is_down() {
+    let postgres = postgres();
+    let cluster = builder(&postgres, 3).replicas(1).build().unwrap();
+    let (voters, replica) = (&cluster.nodes()[..3], cluster.node(3));
+    let start_voters = async || {
+        voters.iter().try_for_each(Node::start).unwrap();
+        futures::future::try_join_all(voters.iter().map(Node::wait_ready)).await.unwrap();
+    };
+    start_voters().await;
+    let disks = futures::future::join_all(voters.iter().map(back_up)).await;
+    start_voters().await;
+    start_again(replica).await;
+    replica.kill();
+    for (voter, disk) in voters.iter().zip(&disks) {
+        restore(voter, disk).await;
+    }
+    start_voters().await;
+    let said = format!("{:?}", voters[0].admin(&["erase"]).await);
+    assert!(said.contains(&replica.peer_address().to_string()), "known issue: the replica was forgotten");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -82,6 +82,7 @@ impl Supervisor {
                     }
                 }
                 Outcome::Follow { leader, answers } => {
+                    self.surveyor.check_own_name().await;
                     self.replica.follow(&leader, &answers, self.interruption()).await?
                 }
                 Outcome::StartOver => {}

@@ -133,6 +133,13 @@ impl Surveyor {
         }
     }
 
+    /// For a read replica, which nobody would find under a name that leads to another.
+    pub async fn check_own_name(&self) {
+        if let Some(name) = self.identity.confirmed_name() {
+            self.call_afresh(&name).await;
+        }
+    }
+
     async fn call_afresh(&self, name: &str) {
         self.peers.hang_up(name, TrafficClass::Control);
         let _ = self.call(name).await;

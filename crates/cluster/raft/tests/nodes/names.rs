@@ -184,6 +184,24 @@ async fn a_replica_goes_by_the_name_that_it_advertises() {
     nodes.at(0).add_voter("d:1").await.unwrap();
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_advertises_anothers_name_is_known_by_its_address() {
+    let mut nodes = Nodes::new(3, 2);
+    let name = nodes.nodes[3].name.clone();
+    nodes.peering(4).advertise = Some(name);
+    (0..4).for_each(|at| nodes.start(at));
+    nodes.becomes(3, Role::Replica).await;
+    nodes.start(4);
+    nodes.becomes(4, Role::Replica).await;
+    assert_eq!(nodes.at(4).status().name, nodes.nodes[4].name);
+    let is_known = async {
+        while !nodes.at(0).known_names().await.contains(&nodes.nodes[4].name) {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), is_known).await.unwrap();
+}
+
 /// Its connections stay open, so a caller that never dials again would never see that DNS has changed.
 #[tokio::test(flavor = "multi_thread")]
 async fn an_empty_node_that_answered_to_two_names_does_not_hold_up_a_cold_start() {
