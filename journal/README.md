@@ -431,6 +431,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [What a restore leaves no sign of](what-a-restore-leaves-no-sign-of.md)
 - [A timer passed over the best voter](bug-a-timer-passed-over-the-best-voter.md)
 - [Five seeds in seventeen thousand](bug-five-seeds-in-seventeen-thousand.md)
+- [One deeply nested request spoilt dry runs](bug-a-deep-request-spoilt-dry-runs.md)
 - [`erase` missed some read replicas](bug-erase-missed-replicas.md)
 - [Lost disks followed the old primary](bug-lost-disks-followed-the-old-primary.md)
 - [MongoDB's record had no owner once it had moved](bug-a-moved-record-had-no-owner.md)

@@ -18,6 +18,8 @@ use crate::node::{Node, Question, blocking};
 const PEER_LIMIT: Duration = Duration::from_secs(5);
 /// The largest request of a tablet's that a dry run samples. The whole sample then fits in 4 MiB.
 const SAMPLED_ASKER_BYTES: usize = 32 << 10;
+/// The deepest. A message to a peer wraps it, and may have 128 levels in all.
+const SAMPLED_ASKER_DEPTH: usize = 100;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -78,11 +80,21 @@ type Sample = Vec<(u64, Option<Asker>)>;
 
 /// Samples the tablets that this node has served, for a dry run.
 pub async fn sample_tablets(node: Arc<Node>) -> Sample {
-    let parse = |json: &str| serde_json::from_str(json).ok().filter(|_| json.len() <= SAMPLED_ASKER_BYTES);
     blocking(move || {
-        node.server.tablets(SAMPLED_TABLETS).iter().map(|(&hash, json)| (hash, parse(json))).collect()
+        node.server.tablets(SAMPLED_TABLETS).iter().map(|(&hash, json)| (hash, sampled(json))).collect()
     })
     .await
+}
+
+fn sampled(json: &str) -> Option<Asker> {
+    let fits =
+        json.len() <= SAMPLED_ASKER_BYTES && depth(&serde_json::from_str(json).ok()?) <= SAMPLED_ASKER_DEPTH;
+    fits.then(|| serde_json::from_str(json).ok())?
+}
+
+fn depth(value: &serde_json::Value) -> usize {
+    let fields = value.as_object().into_iter().flat_map(|it| it.values());
+    1 + value.as_array().into_iter().flatten().chain(fields).map(depth).max().unwrap_or(0)
 }
 
 /// How many tablets there are, and the requests of a sample. A tablet that has used several nodes counts once. Past the
@@ -101,6 +113,20 @@ fn merge(samples: impl Iterator<Item = Sample>) -> (u64, Vec<Asker>) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_peer_can_read_the_sample_however_deep_a_request_is() {
+        for levels in 1..130 {
+            let nested = "[".repeat(levels) + &"]".repeat(levels);
+            let json = format!(
+                r#"{{"claims":{{}},"parameters":{{"p":{nested}}},"defaults":true,"subscriptions":[]}}"#
+            );
+            let asker = sampled(&json);
+            assert!(asker.is_some() || levels > 90);
+            let message = serde_json::to_string(&Ok::<Sample, ()>(vec![(0, asker)])).unwrap();
+            serde_json::from_str::<Result<Sample, ()>>(&message).unwrap().unwrap();
+        }
+    }
 
     #[test]
     fn tablets_count_once_across_nodes_and_a_large_fleet_is_estimated() {
