@@ -431,9 +431,9 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [What a restore leaves no sign of](what-a-restore-leaves-no-sign-of.md)
 - [A timer passed over the best voter](bug-a-timer-passed-over-the-best-voter.md)
 - [Five seeds in seventeen thousand](bug-five-seeds-in-seventeen-thousand.md)
+- [What a disaster still costs](what-a-disaster-still-costs.md)
 - [One deeply nested request spoilt dry runs](bug-a-deep-request-spoilt-dry-runs.md)
 - [`erase` missed some read replicas](bug-erase-missed-replicas.md)
-- [Lost disks followed the old primary](bug-lost-disks-followed-the-old-primary.md)
 - [MongoDB's record had no owner once it had moved](bug-a-moved-record-had-no-owner.md)
 - [Signs of a restore that went unused](bug-signs-of-a-restore-that-went-unused.md)
 - [A new voter wrote an archive under the mount point](bug-a-new-voter-wrote-under-the-mount-point.md)

@@ -21,4 +21,4 @@ It costs nothing while the node runs.
 
 ## Test
 
-The test above, unchanged. It meets this order only when an entry falls between the scrub and the next poll. No test forces that order yet.
+The test above, unchanged. It meets this order only when an entry falls between the scrub and the next poll. `a_leader_whose_ingest_meets_a_damaged_row_index_marks_its_data_before_it_exits` aims at it.

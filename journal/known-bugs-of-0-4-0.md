@@ -35,7 +35,7 @@ Models listed 132 bugs, weak tests and leads in that release, by reading and tes
 | KB29 | No fix | [A request does not show what was only announced](what-a-restore-leaves-no-sign-of.md) |
 | KB30 | Fixed in part | `roles_that_swap_names_and_swap_back_are_noticed_without_statistics`, `a_table_with_money_is_copied_when_lc_monetary_changes`. A column that is added and renamed unseen leaves [no trace in the catalog](the-judges-last-excuses.md). |
 | KB31 | Fixed in part | The dump was reproduced, and is [much narrower](bug-a-dump-passes-for-an-upgrade.md): `a_dump_on_postgres_18_with_the_same_oids_is_not_taken_for_an_upgrade`. The [skipped hint](bug-table-passes-during-vacuum.md) was not reached. |
-| KB32 | Not reached | The changelog gives the step for each |
+| KB32 | No fix | [Nothing records what was missed](what-a-disaster-still-costs.md), and a comparison at each upgrade was judged too dear. The changelog gives the step for each. |
 | KB33 | Fixed in part | `a_restore_of_both_sides_from_a_base_backup_undoes_no_deploy`, `a_restore_of_postgres_beside_empty_disks_undoes_no_deploy`. [Disk images and dumps stay](bug-a-restore-of-both-sides-passed-for-a-reboot.md). |
 | KB34 | Fixed in part | Postgres's renames hold nobody: `a_table_is_followed_through_renames_and_copies_until_another_takes_its_name`. The rest has [no fix](held-tablets-wait.md). |
 | KB35 | No fix | [The argument](held-tablets-wait.md) |
@@ -68,7 +68,7 @@ Models listed 132 bugs, weak tests and leads in that release, by reading and tes
 | KB62 | Fixed | [A copy gives way to DDL](bug-a-mysql-copy-blocked-the-app.md) |
 | KB63 | Not reached | It ends with the catch-up |
 | KB64 | Fixed in part | `a_truncate_of_widely_read_rows_goes_at_the_logs_pace…`, `large_joined_rows_are_tidied_at_the_logs_pace`. The benchmark's 303 MB [did not repeat in simpler runs](the-stalls-that-stay.md), and its cause is unknown. |
-| KB65 | Not reached | It ends with the catch-up |
+| KB65 | No bug | [Serving sooner would take commits back](what-a-disaster-still-costs.md). A shorter wait was designed, and not built. |
 | KB66 | No bug | Serving sooner [could undo a deploy](bug-an-absent-archive-undid-a-deploy.md). KB8's fix extends the wait to any restart of most voters while the archive is away. |
 | KB67 | No bug | Starting sooner [could lose checkpoints](bug-an-empty-archive-started-a-new-cluster.md) |
 | KB68 | Fixed in part | Renames on Postgres are followed: `renames_delay_no_revocation`. Other holds wait for an operator. |
@@ -81,19 +81,19 @@ Models listed 132 bugs, weak tests and leads in that release, by reading and tes
 | KB75 | No fix | [It ends when DNS follows](the-stalls-that-stay.md) |
 | KB76 | No fix | [It ends with the lock](the-stalls-that-stay.md) |
 | KB77 | Fixed in part | `a_replica_takes_in_no_more_log_than_it_is_about_to_apply`, `a_voter_that_cannot_write_its_disk_leaves_the_record_to_the_others`. A full disk still stops its node, and a sender with no room was not reached. |
-| KB78 | Not reached | |
+| KB78 | No fix | [The only copy is gone](what-a-disaster-still-costs.md), and unread damage is never served |
 | KB79 | No fix | [It ends with the outage](the-stalls-that-stay.md) |
-| KB80 | Not reached | It concerns nodes of 0.3 |
+| KB80 | No fix | [It is the old program that does it](what-a-disaster-still-costs.md) |
 | KB81 | Not reached | [The race of `collMod`](mongodb-collmod-aborted-transactions.md) remains, and PowerSync Service still deletes a record that is in its collection. |
 | KB82 | Not reached | |
 | KB83 | Fixed in part | `a_tablet_ahead_of_the_archive_downloads_only_the_buckets_that_were_written_on_mysql`. [The rest](bug-no-replay-was-proven-on-mysql-or-mongodb.md) was not reached. |
 | KB84 | No fix | [Nothing remembers which buckets were touched](bug-downloads-after-a-loss-that-touched-nothing.md) |
-| KB85 | Not reached | [KB84's argument](bug-downloads-after-a-loss-that-touched-nothing.md) covers a lost slot and a repair, but not the last 15 ms |
+| KB85 | No fix | [Nothing shows which buckets were touched](what-a-disaster-still-costs.md). The last 15 ms could be closed, if each checkpoint waited for a write to the source. |
 | KB86 | Not reached | |
 | KB87 | Not reached | |
 | KB88 | No bug | The rows are a whole earlier state, and the manual says so |
 | KB89 | No bug | The manual [overstated](three-limits-that-stay.md), and is mended. `verify_does_not_pass_a_definition_that_it_could_not_compare` |
-| KB90 | Not reached | `erase` still refuses then, and says why |
+| KB90 | No fix | [A held table's deletions cannot be known](what-a-disaster-still-costs.md), so `erase` refuses |
 | KB91 | Fixed in part | `a_user_who_asks_for_too_much_raises_only_a_warning`. The stated limit on revocations [stays](bug-any-user-could-raise-a-problem.md). |
 | KB92 | Not reached | |
 | KB93 | Fixed in part | Holds serve no wrong state, and the README's promises point to the known issues. Some of those still have no test. |
@@ -131,8 +131,8 @@ Models listed 132 bugs, weak tests and leads in that release, by reading and tes
 | KB125 | Not reached | |
 | KB126 | Not reached | |
 | KB127 | Not reached | |
-| KB128 | Not reached | |
+| KB128 | No bug | [A node that imports serves nobody](what-a-disaster-still-costs.md), by a reading of the code. The exit now has `a_leader_whose_ingest_meets_a_damaged_row_index_marks_its_data_before_it_exits`. |
 | KB129 | Not reached | Not timed, and each live batch now has a second query. |
 | KB130 | Not reached | Atlas, `mongodb+srv://` and X.509 are still not run. |
 | KB131 | Fixed in part | `a_replica_that_advertises_anothers_name_is_known_by_its_address`. [Left](bug-erase-missed-replicas.md): one that starts before its twin. Replicas behind one NAT were not tried. |
-| KB132 | Not reached | |
+| KB132 | Fixed in part | `a_peer_can_read_the_sample_however_deep_a_request_is`. The other four leads were not taken up. |
