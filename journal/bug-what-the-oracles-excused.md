@@ -14,5 +14,7 @@
 | `coalesce(ends, '09:30') < '09:30:00'` held | They are one time | Refused |
 | `IN` a list with MySQL's JSON, or with a choice of `char(n)` and text, gave extra rows | The list gets one type | Refused |
 | A mask's bare condition escaped the check of its choices | | It is checked |
+| `price::numeric > 'infinity'::numeric` held, since that text was cast to 0 | It is an infinity | Refused: write `9e999`. Another value would change a stored config's fingerprints. |
+| `CAST(coalesce(price, '1') AS integer)` rounded | MySQL cuts text off | The same here |
 
-After those, 3 of 100,000 queries on new seeds differed.
+**Left:** MySQL rounds all three operands of a `BETWEEN` if one is a float. That shows only above 2⁵³, and to refuse the form would hold queries that are right.

@@ -191,7 +191,8 @@ async fn a_query_gives_the_rows_that_postgres_gives_or_is_refused() {
     for test in items(
         "short != lower(nick); length(coalesce(code, short)) != 2; trim(coalesce(short, words)) < 'ab'; nullif(trim(short), words) > 'a';
          substring(coalesce(hash, 'ab'), 1, 1) != '1'; date_trunc('month', day) IS DISTINCT FROM '2025-01-01';
-         (bytes || flag) != 'atrue'; length(bytes || true) < 4; coalesce(ends, '09:30') < '09:30:00'; bytes IN (coalesce(bytes, code), '')",
+         (bytes || flag) != 'atrue'; length(bytes || true) < 4; coalesce(ends, '09:30') < '09:30:00'; bytes IN (coalesce(bytes, code), '');
+         double < 'infinity'::float8; exact::numeric != 'NaN'::numeric",
     ) {
         assert!(copied.serve(&format!("SELECT id FROM t WHERE {test}")).is_none(), "{test}");
     }

@@ -178,7 +178,22 @@ impl Lowerer<'_, '_, '_> {
                 data_type,
                 format: None,
             } => {
-                return self.apply(cast(data_type)?, [&**expr]);
+                let (function, value) = (cast(data_type)?, self.scalar(expr)?);
+                let is_non_finite = |text: &str| {
+                    ["infinity", "inf", "nan"]
+                        .contains(&&*text.trim_matches([' ', '+', '-']).to_ascii_lowercase())
+                };
+                if matches!(function, Function::CastReal | Function::CastNumeric)
+                    && matches!(value.as_literal(), Some(Value::Text(text)) if is_non_finite(text))
+                {
+                    let fix = "write 9e999 or -9e999 for an infinity; only NaN is above 9e999";
+                    self.refuse_anew(Problem::new(
+                        self.sql.span(&**expr),
+                        "as a number, this text is 0",
+                        fix,
+                    ))?;
+                }
+                return self.build(function, [value]);
             }
             Sql::Case { operand, conditions, else_result, .. } => {
                 let mut arguments = Vec::new();

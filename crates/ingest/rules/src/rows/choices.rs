@@ -4,8 +4,8 @@ use bucketsync_model::Value;
 
 use super::Cell;
 use super::tested::Tester;
-use crate::ColumnType;
 use crate::expr::{Expr, Function as F, is_an_ordinary_day};
+use crate::{ColumnType, Nuance};
 
 impl Tester<'_> {
     pub(super) fn convert_choices(&self, sides: &mut [Expr<Cell>]) {
@@ -32,6 +32,14 @@ impl Tester<'_> {
                 }
             }
         }
+    }
+
+    /// MySQL makes text of a decimal beside text, and a cast then cuts its fraction off.
+    pub(super) fn is_decimal_made_text(&self, value: &mut Expr<Cell>) -> bool {
+        let is_decimal = |it: &Expr<Cell>| matches!(it, Expr::Leaf(Cell::Column(index)) if matches!(self.types.get(*index), Some((ColumnType::Float, Nuance::Scale(_)))));
+        let choices = choices(value);
+        choices.iter().any(|it| is_decimal(it))
+            && choices.iter().any(|it| matches!(it.as_literal(), Some(Value::Text(_))))
     }
 }
 

@@ -111,6 +111,7 @@ impl Tester<'_> {
             (F::InJson, 1) | (F::Overlaps, _) => self.sort_of_elements(it),
             _ => self.sort(it),
         }));
+        let truncates = function == F::CastInteger && self.is_decimal_made_text(&mut arguments[0]);
         let constants = arguments.iter().filter_map(Expr::as_literal).count();
         self.at_midnight(function, &mut arguments);
         let stakes = Vec::from_iter((0..sorts.len()).map(|nth| stake.of_argument(function, &arguments, nth)));
@@ -150,6 +151,7 @@ impl Tester<'_> {
             {
                 Expr::Call(function, each(F::Unsigned, arguments))
             }
+            _ if truncates => Expr::Call(function, arguments),
             _ => arithmetic(function, arguments, &sorts),
         }
     }
