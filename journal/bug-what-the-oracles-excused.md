@@ -16,5 +16,11 @@
 | A mask's bare condition escaped the check of its choices | | It is checked |
 | `price::numeric > 'infinity'::numeric` held, since that text was cast to 0 | It is an infinity | Refused: write `9e999`. Another value would change a stored config's fingerprints. |
 | `CAST(coalesce(price, '1') AS integer)` rounded | MySQL cuts text off | The same here |
+| `CAST(price + text AS integer)` did not round | MySQL reads text as a real | The same here |
+| `text \|\| bit`, and arithmetic on a choice of a decimal and text | MySQL appends a byte, and computes with a real | Refused |
 
-**Left:** MySQL rounds all three operands of a `BETWEEN` if one is a float. That shows only above 2⁵³, and to refuse the form would hold queries that are right.
+**Left:** three rounds of 100,000 queries on new seeds found 7, 3 and 8 differences, so more will be found. These are known:
+
+- A choice of a MySQL date and a number, compared with a number. To refuse it would also hold `ifnull(deleted_at, 0) = 0`.
+- `doc -> 'n' = '1'` misses `1.0`.
+- MySQL rounds all three operands of a `BETWEEN`, or all choices, if one is a float. That shows only above 2⁵³, and to refuse the form would hold queries that are right.

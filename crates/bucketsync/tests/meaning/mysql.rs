@@ -52,7 +52,8 @@ const EVERYDAY: &str =
     "NOT flag; flag; flag = 0; CAST(flag AS integer) = 0; text_ai != 'ab'; text_old NOT IN ('a', 'ab');
     text_ai NOT LIKE 'a%'; at IS NULL; day < '2024-03-03'; price + rate <= 0.3; json_extract(doc, '$.n') NOT IN (1, 30);
     coalesce(at, '2099-01-01') > exact; coalesce(at, '2024-03-04') = exact; NOT (coalesce(stamp, '2024-03-02') < at);
-    coalesce(stamp, '2024-03-02') < stamp; (n | 2) < 9; (n >> 1) < 4; (n << 1) < 4; (n & big) < 1; CAST(coalesce(price, '1') AS integer) = 1;
+    coalesce(stamp, '2024-03-02') < stamp; (n | 2) < 9; (n >> 1) < 4; (n << 1) < 4; (n & big) < 1;
+    CAST((price + text_cs) AS integer); CAST(coalesce(price, '1') AS integer) = 1;
     wide IN (SELECT wide FROM t AS o WHERE o.id < 2); serial IN (SELECT serial FROM t AS o WHERE o.id < 2);
     wide IN (SELECT serial FROM t AS o WHERE o.id < 2)";
 
@@ -91,7 +92,8 @@ async fn a_query_gives_the_rows_that_the_source_gives_or_is_refused_on_mysql() {
     for test in items(
         "built > 5; stamp < text_bin; coalesce(doc, false) = meta; position('b' IN (text_cs || text_old)) = 1;
          lower(text_bin) != due; coalesce(doc, tags) = meta; coalesce(stamp, '2024-03-02') > '2024-03-02'; rtrim(coalesce(text_old, tiny)) > 'b';
-         NOT (nullif(at, exact) > '2024-11-30'); starts IN ('-01:00:00', meta)",
+         NOT (nullif(at, exact) > '2024-11-30'); starts IN ('-01:00:00', meta);
+         (text_bin || flag) != 'a1'; (coalesce(wide, text_latin) % 2) = 0",
     ) {
         assert!(copied.serve(&format!("SELECT id FROM t WHERE {test}")).is_none(), "{test}");
     }

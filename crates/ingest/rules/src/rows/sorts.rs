@@ -91,6 +91,13 @@ impl Tester<'_> {
                     (Some(F::DaysBetween), _) => Sort::Integer,
                     (Some(_), _) => Sort::Date,
                     (None, Sort::Single) if sorts[0] != sorts[1] => Sort::Real,
+                    // MySQL reads text as a real.
+                    (None, Sort::Text(_))
+                        if value.any_leaf(|it| matches!(self.sort(&Expr::Leaf(*it)), Sort::Text(_)))
+                            && !value.calls(F::Field) =>
+                    {
+                        Sort::Real
+                    }
                     (None, sort) if sort.is_number() || sort.is_untyped() => sort,
                     _ => Sort::Other,
                 }

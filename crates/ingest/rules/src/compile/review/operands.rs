@@ -195,7 +195,7 @@ fn misread_choices(function: F, call: &Typed, operand: &Typed) -> Option<(&'stat
         })
         || compares && !meets_time && is_mixed(&is_time, &is_a_day)
         || computes
-            && is_mixed(&|it| it.of.nuance() == Nuance::DividesExactly, &|it| {
+            && is_mixed(&|it| matches!(it.of.nuance(), Nuance::DividesExactly | Nuance::Scale(_)), &|it| {
                 matches!(it.of.nuance(), Nuance::Collated(_))
             })
         || compares && is_mixed(&|it| matches!(it.of.nuance(), Nuance::Set(_)), &varies)
@@ -222,7 +222,7 @@ fn misread_as_text(
     let sides = || call.arguments.iter().filter(|it| it.expr.as_literal() != Some(&Value::Null));
     if sides().any(|it| appends_a_boolean(it, notes)) && !sides().all(|it| appends_a_boolean(it, notes)) {
         return Some((
-            "`||` appends a boolean as 1 or 0, and Postgres appends a word",
+            "`||` appends a boolean or a bit as a digit, which the source does not",
             "write `CAST(… AS integer)`, or `CASE WHEN … THEN 'true' ELSE 'false' END`",
         ));
     }
@@ -245,8 +245,10 @@ fn misread_as_text(
 }
 
 fn appends_a_boolean(value: &Typed, notes: &[(Form, Test)]) -> bool {
-    let is_boolean =
-        |it: &Typed| it.of.is(&C::Boolean) && it.find_column(&|it| it.class == C::Boolean).is_some();
+    let is_boolean = |it: &Typed| {
+        it.of.is(&C::Boolean) && it.find_column(&|it| it.class == C::Boolean).is_some()
+            || it.of.nuance() == Nuance::Bits
+    };
     let is_noted =
         || notes.iter().any(|(form, it)| *form == Form::AppendedBoolean && it.value == *value.expr);
     value.function() == Some(F::Concat) && (value.arguments.iter().any(is_boolean) || is_noted())
