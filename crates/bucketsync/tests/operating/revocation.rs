@@ -147,18 +147,17 @@ async fn known_issue_a_revocation_waits_for_the_end_of_a_hold() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_dry_run_knows_of_the_rows_that_a_followed_rename_gives() {
-    for (migration, query, is_counted) in [
-        ("ALTER TABLE notices RENAME draft TO hid", "notices WHERE hid", true),
-        ("ALTER TABLE notices RENAME TO news", "news WHERE draft", false),
+    for (migration, old, new, is_counted) in [
+        ("ALTER TABLE tools RENAME shelf TO rack", "WHERE shelf =", "WHERE id > 5 AND rack =", true),
+        ("ALTER TABLE notices RENAME TO news", "notices WHERE NOT", "news WHERE", false),
     ] {
         let (cluster, postgres, _device, _connection) = synced().await;
         postgres.sql(migration).unwrap();
         until_published(&cluster).await;
         let file = tempfile::NamedTempFile::new().unwrap();
-        std::fs::write(&file, format!("{RULES}{MORE_RULES}").replace("notices WHERE NOT draft", query))
-            .unwrap();
+        std::fs::write(&file, format!("{RULES}{MORE_RULES}").replace(old, new)).unwrap();
         let preview = json(cluster.node(0), &["deploy", "--dry-run", file.path().to_str().unwrap()]).await;
         assert_eq!(preview["takes_rows_away"], true, "{preview}");
-        assert!(!is_counted || preview["fleet"]["rows_lost"] == 3, "{preview}");
+        assert!(!is_counted || preview["fleet"]["rows_lost"] == 1, "{preview}");
     }
 }
