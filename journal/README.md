@@ -431,6 +431,13 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [What a restore leaves no sign of](what-a-restore-leaves-no-sign-of.md)
 - [A timer passed over the best voter](bug-a-timer-passed-over-the-best-voter.md)
 - [Five seeds in seventeen thousand](bug-five-seeds-in-seventeen-thousand.md)
+- [What a disaster still costs](what-a-disaster-still-costs.md)
+- [One deeply nested request spoilt dry runs](bug-a-deep-request-spoilt-dry-runs.md)
+- [`erase` missed some read replicas](bug-erase-missed-replicas.md)
+- [MongoDB's record had no owner once it had moved](bug-a-moved-record-had-no-owner.md)
+- [Signs of a restore that went unused](bug-signs-of-a-restore-that-went-unused.md)
+- [A new voter wrote an archive under the mount point](bug-a-new-voter-wrote-under-the-mount-point.md)
+- [A young backup passed over an absent archive](bug-a-young-backup-passed-over-the-archive.md)
 - [A voter could not lead with a fresh copy](bug-a-voter-could-not-lead-with-a-fresh-copy.md)
 - [Infinity was the end of 9999, and no claim could name a far date](bug-infinity-was-the-end-of-9999.md)
 - [Emptied voters started afresh beside a learner that had everything](bug-emptied-voters-ignored-a-learner.md)
@@ -555,7 +562,9 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [An error passed for an empty listing](bug-an-error-passed-for-an-empty-listing.md)
 - [Renames followed the wrong thing, or were forgotten](bug-renames-followed-the-wrong-thing.md)
 - [A former name went on standing for a table that had given it up](bug-a-former-name-outlived-its-table.md)
+- [A dry run missed the rows of a followed rename](bug-a-dry-run-missed-a-followed-rename.md)
 - [A tablet that dropped a subscription in a hold kept an ended grant](bug-a-dropped-subscription-kept-a-timed-grant.md)
+- [A spare brought a held tablet a row that had been withdrawn](bug-a-spare-brought-a-withdrawn-row.md)
 - [Any user could make `status` show a problem](bug-any-user-could-raise-a-problem.md)
 - [Three limits that stay](three-limits-that-stay.md)
 - [The judges' last excuses](the-judges-last-excuses.md)
