@@ -8,7 +8,7 @@ Models listed 132 bugs, weak tests and leads in that release, by reading and tes
 | KB2 | Fixed | `the_best_log_is_awaited_for_as_long_as_its_voter_waits_for_a_hung_archive` |
 | KB3 | Fixed | `a_majority_with_an_emptied_or_restored_disk_waits_for_the_absent_voter_or_an_operator`. [The judge was right](bug-a-cold-start-left-out-the-best-disk.md). |
 | KB4 | Fixed in part | `a_crash_beside_an_asynchronous_standby_takes_nothing_back`. [No fix](bug-a-crash-beside-a-healthy-standby.md) for a standby that was away, or a restore. |
-| KB5 | No fix | [MySQL does not know its replica's position](bug-sources-that-show-what-they-may-lose.md#three-with-no-fix) |
+| KB5 | Fixed in part | Nothing is taken back until `adopt`: `a_writable_server_that_lacks_a_published_commit_costs_a_wait_on_mysql`. MySQL itself [can still lose what was published](bug-sources-that-show-what-they-may-lose.md#three-with-no-fix). |
 | KB6 | Fixed in part | KB3's test, and `a_voter_that_has_applied_more_is_awaited_although_the_marks_show_no_loss`. [No fix](bug-a-timer-passed-over-the-best-voter.md) for a backup younger than the last mark while the best voter is down. |
 | KB7 | Fixed in part | `all_parts_of_a_voters_copy_are_as_of_one_entry`. [Left](bug-a-voter-could-not-lead-with-a-fresh-copy.md): a sender that needs over a second, and a copy that is still arriving. |
 | KB8 | Fixed | `restored_disks_wait_for_a_slow_archive_although_the_source_stayed_up` and `backups_younger_than_the_marks_wait_for_an_absent_archive`, at [a cost](bug-a-young-backup-passed-over-the-archive.md#cost) |
@@ -26,7 +26,7 @@ Models listed 132 bugs, weak tests and leads in that release, by reading and tes
 | KB20 | No bug | A denial whose key is unknown could be anyone's, so it fails closed, and `status` names the row: `a_denial_holds_while_one_of_its_rows_is_too_large_to_file` |
 | KB21 | No fix | A renamed field looks just like an absent one, so reading it as NULL would leak: [the argument](documents-and-absent-fields.md) |
 | KB22 | Fixed in part | `SELECT *` gives each document its id: `a_query_gives_the_documents_that_the_source_gives_on_mongodb`. `3` and `"3"` are still one row, as are binaries of two subtypes. |
-| KB23 | Fixed in part | An old primary is left: `a_primary_that_is_demoted_while_it_runs_is_left_on_mysql`, `no_write_is_confirmed_by_a_server_that_the_address_has_left_on_mysql`. A running cluster still follows a copy with no `adopt`. |
+| KB23 | Fixed in part | An old primary is left: `a_primary_that_is_demoted_while_it_runs_is_left_on_mysql`, `no_write_is_confirmed_by_a_server_that_the_address_has_left_on_mysql`. [A copy that lacks commits needs `adopt`](bug-a-copy-of-mysql-took-commits-back.md): `failovers_and_restores_cost_only_the_lost_rows_on_mysql`. One that lacks none is followed. |
 | KB24 | Fixed in part | `a_marker_on_a_replica_follows_its_relay_log_on_mysql`, `no_write_is_confirmed_by_a_replica_that_is_cut_off_on_mysql`. [A connected replica can still lag](bug-an-old-mysql-primary-confirmed-writes.md). |
 | KB25 | Fixed in part | Where these could give more rows they are refused or follow the collation: `a_query_gives_the_rows_that_postgres_gives_or_is_refused`. An equality that grants can still miss rows. |
 | KB26 | Fixed in part | Conditions, keys and ids see the true values: `a_query_gives_the_rows_that_the_source_gives_or_is_refused_on_mysql`, `codes_that_are_no_character_stay_apart_on_mysql`. Output values stay PowerSync's. |

@@ -254,7 +254,13 @@ pub async fn a_restored_source_is_followed_back<S: Subject>(start: impl AsyncFn(
     run.subject.restore().await;
     // Other transactions take the places of the lost ones.
     run.write(150).await;
+    let ops = run.leader.ops();
     run.lead();
+    if S::NEEDS_ADOPTING {
+        run.leader.has_problem("bucketsync adopt").await;
+        assert_eq!(run.leader.ops(), ops);
+        run.leader.insist(Request::Adopt).await;
+    }
     run.finish().await;
 }
 

@@ -31,19 +31,19 @@ impl Adopt {
         let client = self.remote.connect()?;
         let address: String = client.post("adopt", &()).await?;
         let started = Instant::now();
-        loop {
+        let next = loop {
             let source = client.status().await?.source.unwrap_or_default();
             if matches!(source.phase, Phase::Copying | Phase::Streaming) {
-                break;
+                break "Tablets get the differences once its tables have been compared.".into();
             }
             let why = source.stopped_because.unwrap_or_else(|| "it is still connecting".into());
+            // A restore can need both commands.
+            if why.contains("run `bucketsync deploy`") {
+                break format!("But {why}.");
+            }
             ensure!(started.elapsed() < PATIENCE, "the leader is not reading {address}: {why}");
             sleep(POLL).await;
-        }
-        self.remote.print(&address, |address| {
-            format!(
-                "The source is now {address}. Tablets get the differences once its tables have been compared."
-            )
-        })
+        };
+        self.remote.print(&address, |address| format!("The source is now {address}. {next}"))
     }
 }

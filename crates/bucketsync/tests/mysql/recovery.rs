@@ -10,6 +10,14 @@ async fn following(mysql: &MySql, voters: usize) -> (Cluster, Device) {
     (cluster, device)
 }
 
+const LACKS_COMMITS: &str = "lacks commits that have been read";
+
+async fn adopt(cluster: &Cluster, device: &mut Device) {
+    await_problem(cluster, LACKS_COMMITS).await;
+    device.assert_keeps_its_rows(cluster).await;
+    cluster.node(0).admin(&["adopt", "--yes"]).await.unwrap();
+}
+
 async fn failovers_and_restores_cost_only_the_lost_rows(has_record: bool) {
     let mut primary = mysql();
     if has_record {
@@ -31,6 +39,7 @@ async fn failovers_and_restores_cost_only_the_lost_rows(has_record: bool) {
     current.sql("DELETE FROM jobs WHERE id = 7; INSERT INTO jobs VALUES (1000, 1, 'lost')").unwrap();
     assert_eq!(device.sync(&cluster, &current).await, 2);
     lagging.take_address_of(current).unwrap();
+    adopt(&cluster, &mut device).await;
     assert_eq!(device.sync(&cluster, &lagging).await, 2);
 
     // The restored server gives new transactions the GTIDs of all those that it has lost.
@@ -40,6 +49,7 @@ async fn failovers_and_restores_cost_only_the_lost_rows(has_record: bool) {
     restored.restart().unwrap();
     restored.sql(&"UPDATE jobs SET title = UUID() WHERE id = 13;".repeat(200)).unwrap();
     restored.take_address_of(lagging).unwrap();
+    adopt(&cluster, &mut device).await;
     assert_eq!(device.sync(&cluster, &restored).await, 2);
 }
 
@@ -154,17 +164,22 @@ async fn known_issue_a_write_that_is_not_logged_is_not_synced_on_mysql() {
 
 #[tokio::test]
 #[ignore = "needs MySQL"]
-#[should_panic(expected = "known issue")]
-async fn known_issue_a_failover_to_an_asynchronous_replica_takes_back_a_commit_on_mysql() {
+async fn a_writable_server_that_lacks_a_published_commit_costs_a_wait_on_mysql() {
     let mut primary = mysql();
     let (cluster, mut device) = following(&primary, 1).await;
     let mut lagging = primary.replica().unwrap();
     lagging.promote().unwrap();
     primary.sql("INSERT INTO jobs VALUES (1000, 1, 'published')").unwrap();
     device.sync(&cluster, &primary).await;
+    let mut whole = primary.snapshot().unwrap();
     lagging.take_address_of(primary).unwrap();
-    device.sync(&cluster, &lagging).await;
-    assert!(device.rows().contains_key("1000"), "known issue: a published row has gone");
+    device.assert_keeps_its_rows(&cluster).await;
+    await_problem(&cluster, LACKS_COMMITS).await;
+    await_problem(&cluster, "bucketsync adopt --yes").await;
+
+    whole.take_address_of(lagging).unwrap();
+    whole.sql("DELETE FROM jobs WHERE id = 1").unwrap();
+    assert_eq!(device.sync(&cluster, &whole).await, 1);
 }
 
 #[tokio::test]
@@ -232,16 +247,26 @@ async fn a_running_cluster_takes_up_a_record_that_is_added_on_mysql() {
 #[tokio::test]
 #[ignore = "needs MySQL"]
 async fn a_cold_start_beside_a_restored_server_waits_for_a_deploy_on_mysql() {
-    let mut mysql = mysql();
-    let (cluster, mut device) = following(&mysql, 1).await;
-    let mut restored = mysql.snapshot().unwrap();
-    mysql.sql("DELETE FROM jobs WHERE id = 1").unwrap();
-    device.sync(&cluster, &mysql).await;
-    cluster.node(0).stop().await.unwrap();
-    restored.take_address_of(mysql).unwrap();
-    cluster.node(0).start().unwrap();
-    await_problem(&cluster, "seems to have been restored").await;
-    device.assert_keeps_its_rows(&cluster).await;
-    cluster.node(0).deploy(crate::support::RULES).await.unwrap();
-    device.sync(&cluster, &restored).await;
+    // With later commits, it has used the lost one's GTID again.
+    for (has_record, later_commits) in [(false, 0), (true, 0), (false, 5)] {
+        let mut mysql = mysql();
+        if has_record {
+            mysql.add_record_table().unwrap();
+        }
+        let (cluster, mut device) = following(&mysql, 1).await;
+        let mut restored = mysql.snapshot().unwrap();
+        mysql.sql("DELETE FROM jobs WHERE id = 1").unwrap();
+        device.sync(&cluster, &mysql).await;
+        cluster.node(0).stop().await.unwrap();
+        restored.take_address_of(mysql).unwrap();
+        for _ in 0..later_commits {
+            restored.sql("UPDATE crews SET name = LEFT(UUID(), 20)").unwrap();
+        }
+        cluster.node(0).start().unwrap();
+        adopt(&cluster, &mut device).await;
+        await_problem(&cluster, "seems to have been restored").await;
+        device.assert_keeps_its_rows(&cluster).await;
+        cluster.node(0).deploy(crate::support::RULES).await.unwrap();
+        device.sync(&cluster, &restored).await;
+    }
 }

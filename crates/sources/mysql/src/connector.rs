@@ -74,6 +74,7 @@ impl Connector for MySql {
             known: Mutex::default(),
             keeper: Mutex::default(),
             marker_writer: OnceLock::new(),
+            judged_run: OnceLock::new(),
         }))
     }
 }
@@ -90,6 +91,8 @@ struct Session {
     known: Mutex<BTreeSet<TableName>>,
     keeper: Mutex<Option<Keeper>>,
     marker_writer: OnceLock<MarkerWriter>,
+    /// When the process had started whose standing was given.
+    judged_run: OnceLock<u64>,
 }
 
 struct Described {
@@ -303,7 +306,9 @@ impl Connection for Session {
 
     async fn standing(&self, cursor: Option<&str>, servers: &[String]) -> Result<Option<Standing>> {
         let place = cursor.and_then(Place::parse);
-        topology::standing(&mut *self.server().await?, place.as_ref(), servers).await.map(Some)
+        let mut server = self.server().await?;
+        _ = self.judged_run.set(server.started().await?);
+        topology::standing(&mut server, &self.options, place.as_ref(), servers).await.map(Some)
     }
 
     async fn start(&self) -> Result<(Position, Cursor)> {
@@ -313,6 +318,13 @@ impl Connection for Session {
 
     async fn resume(&self, from: Resume) -> Result<Resumed> {
         self.known.lock().await.extend(from.tables.iter().map(|it| it.name.clone()));
-        stream::resume(self.options.clone(), &self.uuid, &self.current, from).await
+        let mut server = Server::connect_to(&self.options, &self.uuid).await?;
+        // A copy of its disk has the same id.
+        if let Some(&run) = self.judged_run.get()
+            && run != server.started().await?
+        {
+            return Err(another_server());
+        }
+        stream::resume(self.options.clone(), server, &self.current, from).await
     }
 }

@@ -1,13 +1,14 @@
 //! A server's part in replication, and whether it may be read after the servers that were read before it.
 //!
-//! A server that lacks what we have read is behind, until it takes writes of its own. Only then has it lost that.
+//! A server that lacks what we have read is behind, until it takes writes of its own. Only then has it lost that, and
+//! only an operator can say that tablets are to lose it too.
 
-use bucketsync_source_api::Standing;
+use bucketsync_source_api::{Resumed, Standing};
 
 use crate::gtid::GtidSet;
 use crate::server::Server;
 use crate::stream::Place;
-use crate::{Error, Result};
+use crate::{ConnectOptions, Error, Result};
 
 /// What a server gets from others.
 #[derive(Default)]
@@ -59,7 +60,12 @@ async fn show(server: &mut Server, new: &str, old: &str) -> Result<Vec<crate::wi
 }
 
 /// There is no `place` at first, and after a gap. `servers` have been read, the latest last.
-pub async fn standing(server: &mut Server, place: Option<&Place>, servers: &[String]) -> Result<Standing> {
+pub async fn standing(
+    server: &mut Server,
+    options: &ConnectOptions,
+    place: Option<&Place>,
+    servers: &[String],
+) -> Result<Standing> {
     let uuid = server.uuid().to_owned();
     // In this order, a replica that is promoted meanwhile has applied all that it ever will.
     let (is_read_only, inflow) = (server.clock_and_role().await?.1, Inflow::of(server).await?);
@@ -95,10 +101,31 @@ pub async fn standing(server: &mut Server, place: Option<&Place>, servers: &[Str
                 .into(),
         ));
     }
-    let objection = (!has_our_past && !is_last && servers.contains(&uuid))
-        .then(|| "it is a former primary, which lacks what its successor has committed".into());
-    let seems_restored = place.is_some() && is_related && !has_our_past && objection.is_none();
-    Ok(Standing { server: uuid, objection, seems_restored })
+    if !has_our_past && !is_last && servers.contains(&uuid) {
+        let objection = Some("it is a former primary, which lacks what its successor has committed".into());
+        return Ok(Standing { server: uuid, objection, seems_restored: false });
+    }
+    let Some(place) = place.filter(|_| is_related) else {
+        return Ok(Standing { server: uuid, objection: None, seems_restored: false });
+    };
+    // The very process that was read is no copy, even if its binlog has been reset.
+    let is_same_run = place.server == (uuid.clone(), server.started().await?);
+    let has_lost = !is_same_run && (!has_our_past || has_reused_gtids(server, options, place).await?);
+    let objection = has_lost.then(|| {
+        format!(
+            "the MySQL server {uuid} lacks commits that have been read, as a copy, a restored backup or a replica that \
+             was promoted too early does"
+        )
+    });
+    Ok(Standing { server: uuid, objection, seems_restored: has_lost || !has_our_past })
+}
+
+async fn has_reused_gtids(server: &mut Server, options: &ConnectOptions, place: &Place) -> Result<bool> {
+    match place.clone().resume(server, options).await {
+        Ok(outcome) => Ok(matches!(outcome, Err(Resumed::RolledBack(_)))),
+        Err(Error::Gap(_)) => Ok(false),
+        Err(error) => Err(error),
+    }
 }
 
 /// Whether a primary that has restarted is not yet back in service. Its recovery has committed all that its binlog had,

@@ -1,6 +1,7 @@
 //! Inflicts a round of faults: prepares them on a healthy cluster, strikes, and ends them in a random order.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
@@ -49,7 +50,26 @@ impl<S: Server> Rig<S> {
         let outcome = self.run_round(faults).await;
         outcome.with_context(|| format!("during {name}{}", self.evidence()))?;
         self.recorder.release_tablets();
-        self.heal().await.with_context(|| format!("after {name}"))
+        let goes_back = faults.iter().any(|it| matches!(it, Fault::FailOverSource | Fault::RestoreSource));
+        tokio::select! {
+            healed = self.heal() => healed.with_context(|| format!("after {name}")),
+            never = self.adopt_when_asked(), if goes_back && S::NEEDS_ADOPTING => match never {},
+        }
+    }
+
+    /// As an operator does who reads `status`.
+    async fn adopt_when_asked(&self) -> Infallible {
+        let node = self.cluster.node(0);
+        loop {
+            if node
+                .status()
+                .await
+                .is_ok_and(|it| it.to_string().contains("lacks commits that have been read"))
+            {
+                _ = node.admin(&["adopt", "--yes"]).await;
+            }
+            sleep(Duration::from_millis(200)).await;
+        }
     }
 
     /// Makes the node's syncs hang until [`heal`](Self::heal), and waits until its log holds a write that is not synced.

@@ -31,6 +31,8 @@ impl Server {
 
 #[async_trait]
 impl Subject for Server {
+    const NEEDS_ADOPTING: bool = true;
+
     fn source(&self) -> Arc<dyn Source> {
         let (options, _) = ConnectOptions::from_uri(&self.mysql.sync_url()).unwrap();
         bucketsync_ingest::connector(bucketsync_mysql::MySql::new(options))

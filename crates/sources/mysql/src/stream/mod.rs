@@ -32,21 +32,21 @@ struct Stream {
 
 pub async fn resume(
     options: Arc<ConnectOptions>,
-    uuid: &str,
+    mut server: Server,
     current: &Current,
     from: Resume,
 ) -> Result<Resumed> {
     let Some(mut place) = Place::parse(&from.cursor) else {
         return Ok(Resumed::Gap("the stored position is not one of MySQL's".into()));
     };
-    let mut server = Server::connect_to(&options, uuid).await?;
     let dump = match place.resume(&mut server, &options).await {
         Ok(Ok(dump)) => dump,
         Ok(Err(failure)) => return Ok(failure),
         Err(Error::Gap(why)) => return Ok(Resumed::Gap(why)),
         Err(error) => return Err(error),
     };
-    let progress = Arc::new(Progress::new(uuid.into(), place.applied.clone(), place.renames.clone()));
+    let progress =
+        Arc::new(Progress::new(server.uuid().into(), place.applied.clone(), place.renames.clone()));
     let mut reader = Reader::new(options, server, dump, progress.clone(), place, from).await?;
     let (sender, batches) = mpsc::channel(1);
     let task = tokio::spawn(async move {

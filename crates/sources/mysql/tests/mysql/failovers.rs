@@ -40,7 +40,7 @@ async fn a_server_that_may_catch_up_is_waited_for_on_mysql() -> Result<()> {
         );
     }
     replica.sql("SET GLOBAL read_only = OFF")?;
-    assert_eq!(standing(&replica, &follower, &servers).await?.objection, None);
+    assert!(standing(&replica, &follower, &servers).await?.objection.is_some());
     Ok(())
 }
 
