@@ -15,3 +15,8 @@ It costs one query for each batch that has rows. A batch grows meanwhile, up to 
 Another count of columns needs no check, since later rows then do not fit. DDL that is undone before the stream reaches its rows still leaves no trace.
 
 Test: `a_row_that_closely_follows_unlogged_ddl_is_not_misread_on_mysql`, which was expected to fail before.
+
+## Types too
+
+A model, in the test of the connectors, found that names were not enough. After an unlogged change of an `ENUM`'s labels, a draft was sent as public. A sign and a character set
+do not show in a table map either. The same query now reads each column's type. Test: `a_row_that_closely_follows_an_unlogged_change_of_type_is_not_misread_on_mysql`.

@@ -124,3 +124,27 @@ async fn a_row_that_closely_follows_unlogged_ddl_is_not_misread_on_mysql() {
         assert_eq!(row(&mut device, &cluster, &id.to_string()).await, "a=1");
     }
 }
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_row_that_closely_follows_an_unlogged_change_of_type_is_not_misread_on_mysql() {
+    let mysql = MySql::start().unwrap();
+    mysql.sql("CREATE TABLE jobs (id int PRIMARY KEY, a int)").unwrap();
+    let rules = rules("SELECT id, a FROM jobs");
+    let cluster = Cluster::builder(BINARY, &mysql, &rules).voters(1).start().await.unwrap();
+    let mut device = Device::new();
+    let types = [
+        ("enum('public', 'draft')", "draft"),
+        ("enum('draft', 'public')", "draft"),
+        ("int", "1"),
+        ("int unsigned", "3000000000"),
+        ("text CHARACTER SET latin1", "é"),
+        ("text CHARACTER SET utf8mb4", "é"),
+    ];
+    for (id, (ty, value)) in types.into_iter().enumerate() {
+        let unlogged =
+            format!("SET sql_log_bin = 0; ALTER TABLE jobs DROP a, ADD a {ty}; SET sql_log_bin = 1");
+        mysql.sql(&format!("{unlogged}; INSERT INTO jobs VALUES ({id}, '{value}')")).unwrap();
+        assert_eq!(row(&mut device, &cluster, &id.to_string()).await, format!("a={value}"));
+    }
+}

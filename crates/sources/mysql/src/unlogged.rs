@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::Result;
 use crate::binlog::Offset;
 use crate::catalog::{Definition, by_table, condition, table_id};
+use crate::column::Type;
 use crate::server::Server;
 use crate::wire::Client;
 
@@ -21,7 +22,8 @@ const PAUSE_SECONDS: u64 = 300;
 /// The longest that the load of one table may take.
 const LOAD_SECONDS: u64 = 86_400;
 
-/// Those whose tables now have as many columns, under other names or in another order. It waits for no lock.
+/// Those whose tables now have a column of another type, or as many columns under other names or in another order. It waits
+/// for no lock.
 pub async fn with_other_columns(
     client: &mut Client,
     mut tables: Vec<Arc<Definition>>,
@@ -31,13 +33,17 @@ pub async fn with_other_columns(
     }
     let wanted = Wanted { names: tables.iter().map(|it| it.name.clone()).collect(), ..Wanted::default() };
     let sql = format!(
-        "SELECT TABLE_SCHEMA, TABLE_NAME, COLUMN_NAME FROM information_schema.COLUMNS WHERE {} ORDER BY ORDINAL_POSITION",
+        "SELECT TABLE_SCHEMA, TABLE_NAME, COLUMN_NAME, COLUMN_TYPE, CHARACTER_SET_NAME, COLLATION_NAME \
+         FROM information_schema.COLUMNS WHERE {} ORDER BY ORDINAL_POSITION",
         condition(&wanted, "TABLE_SCHEMA")
     );
     let columns = by_table(client, &sql).await?;
     tables.retain(|table| {
-        let now = columns.get(&table.name).filter(|now| now.len() == table.columns.len());
-        now.is_some_and(|now| now.iter().zip(&table.columns).any(|(now, then)| now.text(2) != then.name))
+        let Some(now) = columns.get(&table.name) else { return false };
+        now.iter().zip(&table.columns).any(|(column, then)| match column.text(2) == then.name {
+            true => Type::parse(column.text(3), column.text(4), column.text(5)).as_ref() != Some(&then.ty),
+            false => now.len() == table.columns.len(),
+        })
     });
     Ok(tables)
 }
