@@ -63,7 +63,7 @@ Models listed 132 bugs, weak tests and leads in that release, by reading and tes
 | KB57 | Not reached | It ends by itself. `known_issue_a_commit_outgrows_the_read_ahead` |
 | KB58 | Not reached | It ends by itself, and is a known issue |
 | KB59 | Fixed in part | One crash, not four: `a_write_during_a_concurrent_detach_does_not_crash_postgres_for_ever`. [The first stays](the-stalls-that-stay.md). |
-| KB60 | Not reached | `known_issue_rows_that_need_fetching_come_without_a_pause_on_mysql` |
+| KB60 | Fixed | [The stream completes the rows](bug-steady-writes-outran-mysqls-fetches.md), up to 32 MB at a time: `readers_go_on_under_steady_minimal_rows_on_mysql` |
 | KB61 | Not reached | [The same cause as KB60](mysql-and-mongodb-what-stays-open.md). It has no test of its own. |
 | KB62 | Fixed | [A copy gives way to DDL](bug-a-mysql-copy-blocked-the-app.md) |
 | KB63 | Not reached | It ends with the catch-up |

@@ -1,7 +1,5 @@
 //! Virtual columns, of which the binlog has the value that their writer's session got.
 
-use std::time::Duration;
-
 use bucketsync_testkit::Cluster;
 use itertools::Itertools;
 
@@ -71,27 +69,4 @@ async fn no_row_is_fetched_for_a_virtual_column_that_is_steady_or_unread_on_mysq
         value_of(&mut device, &cluster, id).await;
     }
     assert_eq!(rows_copied(&cluster).await, 602.0, "the first copy had 600 jobs and 2 members");
-}
-
-/// A fetch releases a table's readers only if no further row of it is written meanwhile.
-#[tokio::test]
-#[ignore = "needs MySQL"]
-#[should_panic(expected = "known issue")]
-async fn known_issue_rows_that_need_fetching_come_without_a_pause_on_mysql() {
-    let mysql = mysql();
-    mysql.sql("ALTER TABLE jobs ADD v text AS (crew / 3)").unwrap();
-    let (cluster, mut device) = (builder(&mysql, 1).start().await.unwrap(), Device::new());
-    device.sync(&cluster, &mysql).await;
-    // The server's own threads write, and end with it.
-    for id in (3..=24).step_by(3) {
-        let write = format!("LOOP UPDATE jobs SET title = UUID() WHERE id = {id}; END LOOP");
-        mysql
-            .sql(&format!("DELIMITER $$\nCREATE EVENT e{id} ON SCHEDULE EVERY 1 HOUR DO {write}$$"))
-            .unwrap();
-    }
-    for id in 1000..1200 {
-        mysql.sql(&format!("INSERT INTO jobs (id, crew) VALUES ({id}, 1)")).unwrap();
-        let arrival = tokio::time::timeout(Duration::from_secs(2), value_of(&mut device, &cluster, id));
-        assert!(arrival.await.is_ok(), "known issue: the table's readers wait");
-    }
 }

@@ -8,4 +8,5 @@ mod loaded_record;
 mod long_rows;
 mod random;
 mod recovery;
+mod steady;
 mod support;

@@ -9,7 +9,7 @@ use tokio::sync::watch;
 
 use crate::{
     Catalog, ChangeStream, CommitId, ControlStore, Cursor, Finding, Plan, Position, Result, Snapshotter,
-    Table, Wanted,
+    Table, TableName, Wanted,
 };
 
 /// One source, as its settings name it. All the connections of one term of leadership come from one value.
@@ -70,6 +70,11 @@ pub trait Connection: Database {
     async fn start(&self) -> Result<(Position, Cursor)>;
 
     async fn resume(&self, from: Resume) -> Result<Resumed>;
+
+    /// Ingest's fetches by key keep being outrun by further rows of these tables. It says so after each fetch. The stream may
+    /// then bring the rows that were written since the last call, as of one commit, and [`Completed`](crate::Event::Completed).
+    /// No marker names those ops first, so it is only for a source that gives no [`Identity::run`].
+    fn complete_rows(&self, _tables: Vec<TableName>) {}
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

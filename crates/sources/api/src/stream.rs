@@ -91,6 +91,15 @@ pub enum Event {
         table: ObjectId,
         key: Tuple,
     },
+    /// As `Insert`, of a row that was read by a query. So even values that are not
+    /// [streamed exactly](crate::RowDecoder::is_streamed_exactly) count.
+    Fetched {
+        table: ObjectId,
+        new: Tuple,
+    },
+    /// Only between transactions, in answer to [`complete_rows`](crate::Connection::complete_rows). A checkpoint is published
+    /// here, also for the readers of each table that has no row left to fetch.
+    Completed,
     /// Rows may have changed in ways that the stream does not show, in these tables or, with `None`, in any. Their readers are
     /// held until they have been compared with a snapshot. The reason follows "because" in `status`.
     Recopy {
@@ -121,7 +130,7 @@ pub enum Event {
 impl Event {
     /// Whether the stream is between transactions after it.
     pub fn ends_transaction(&self) -> bool {
-        matches!(self, Self::Commit { .. } | Self::Idle { .. })
+        matches!(self, Self::Commit { .. } | Self::Idle { .. } | Self::Completed)
     }
 }
 

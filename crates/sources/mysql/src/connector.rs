@@ -305,7 +305,7 @@ impl Connection for Session {
     }
 
     async fn standing(&self, cursor: Option<&str>, servers: &[String]) -> Result<Option<Standing>> {
-        let place = cursor.and_then(Place::parse);
+        let place = cursor.and_then(|it| Place::parse(it.strip_prefix(stream::SHORT_OF).unwrap_or(it)));
         let mut server = self.server().await?;
         _ = self.judged_run.set(server.started().await?);
         topology::standing(&mut server, &self.options, place.as_ref(), servers).await.map(Some)
@@ -314,6 +314,13 @@ impl Connection for Session {
     async fn start(&self) -> Result<(Position, Cursor)> {
         let place = Place::now(&mut *self.server().await?).await?;
         Ok((Position(1), Trail::new(place).cursor()))
+    }
+
+    fn complete_rows(&self, tables: Vec<TableName>) {
+        if let Ok(Some(stream)) = self.stream() {
+            stream.state().outrun = Some(tables);
+            stream.news.notify_one();
+        }
     }
 
     async fn resume(&self, from: Resume) -> Result<Resumed> {

@@ -45,6 +45,8 @@ pub struct State {
     pub times: Option<Times>,
     pub renames: Renames,
     pub markers: VecDeque<Marker>,
+    /// The tables whose rows ingest has asked the stream to complete.
+    pub outrun: Option<Vec<TableName>>,
     /// The GTIDs of delivered transactions.
     runs: VecDeque<Run>,
 }

@@ -284,6 +284,27 @@ impl Scan {
         Ok(rows)
     }
 
+    /// The rows that have these keys. It fails if they take more than `room` bytes, which it lessens by theirs.
+    pub async fn fetch(
+        &self,
+        server: &mut Server,
+        keys: Vec<Vec<String>>,
+        room: &mut usize,
+    ) -> Result<Vec<Tuple>> {
+        let refusal = |why| Error::Transient(format!("the rows of {} {why}", self.table.name));
+        let conditions = self.conditions(&RowScope::Keys(keys))?;
+        let mut rows = Vec::new();
+        for condition in conditions.ok_or_else(|| refusal("have a key that cannot be written as SQL"))? {
+            self.start(server, &format!("WHERE {condition}")).await?;
+            while let Some(chunk) = self.next_chunk(server).await? {
+                let bytes = chunk.iter().map(Tuple::byte_len).sum();
+                *room = room.checked_sub(bytes).ok_or_else(|| refusal("take too much memory"))?;
+                rows.extend(chunk);
+            }
+        }
+        Ok(rows)
+    }
+
     /// Columns that have swapped names must give no row at all, since one of them may be masked. The first query takes the
     /// lock, so its answer still holds for the second.
     async fn start(&self, server: &mut Server, rest: &str) -> Result<()> {

@@ -210,6 +210,10 @@ impl Session for Connected {
         Ok(Box::new(self.describe(wanted).await?))
     }
 
+    fn complete_rows(&self, tables: Vec<TableName>) {
+        self.connection.complete_rows(tables);
+    }
+
     fn want(&self, wanted: &Wanted) {
         let wanted = self.default_schema.resolve(wanted);
         if **self.wanted.borrow() != wanted {

@@ -203,6 +203,7 @@ impl SourceLink {
                 });
             }
             Action::KeepMarker(content) => connection.control().keep_marker(content),
+            Action::CompleteRows(tables) => session.complete_rows(tables),
             Action::WriteReservations(write) => self.call(async move {
                 record::write_reservations(connection.control(), &claim, Some(&write.expected), write.marks)
                     .await

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use bucketsync_source_api::{ChangeStream, CommitId, Error, ObjectId, Position, Result, Wanted};
+use bucketsync_source_api::{ChangeStream, CommitId, Error, ObjectId, Position, Result, TableName, Wanted};
 
 use super::monitor::Monitor;
 use crate::pipeline::{Probe, SchemaTracker};
@@ -27,6 +27,9 @@ pub trait Session: Send + Sync + 'static {
 
     /// The rules have changed. No snapshot has been taken for them yet.
     fn want(&self, _wanted: &Wanted) {}
+
+    /// As [`Connection::complete_rows`](bucketsync_source_api::Connection::complete_rows).
+    fn complete_rows(&self, _tables: Vec<TableName>) {}
 
     /// Returns only with a reason to end the session.
     async fn watch(&self, monitor: Monitor) -> stop::Result<Infallible> {

@@ -79,6 +79,8 @@ pub enum Action {
     },
     /// One that a restore from the archive needs.
     KeepMarker(Vec<u8>),
+    /// Fetches by key do not release the readers of these tables.
+    CompleteRows(Vec<bucketsync_source_api::TableName>),
     WriteReservations(Box<ReservationWrite>),
     /// Raise the record's ceiling of write checkpoints to at least this.
     RaiseWriteCeiling(u64),

@@ -331,6 +331,7 @@ impl Pipeline {
                 // What the stream has just done may call for a copy, or for more ids.
                 tend_eras(recorder, writer, actions)?;
                 if !time::is_awaited(writer, deploys.rules()) {
+                    actions.extend(copies.take_outrun_tables(writer).map(Action::CompleteRows));
                     let started = copies.start_reconciliations(writer, deploys.postponed_tables());
                     actions.extend(started.into_iter().map(Action::StartReconciliation));
                 }

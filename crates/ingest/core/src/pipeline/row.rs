@@ -58,7 +58,7 @@ impl RowWriter {
         if layout.is_key_presumed {
             copies.check_presumed_key(writer, layout, row)?;
         }
-        if let Some(new) = row.new.filter(|_| !layout.is_streamed_exactly) {
+        if let Some(new) = row.new.filter(|_| !layout.is_streamed_exactly && !row.is_fetched) {
             if layout.change(row.old, row.new)?.removed.is_some() {
                 self.prepare_and_write(writer, copies, layout, RowMessage { new: None, ..row })?;
             }

@@ -158,6 +158,7 @@ impl StreamReader {
                         if pass_marker(writer, copies, content)? { Outcome::Applied } else { Outcome::Later }
                     }
                     Event::Insert { .. }
+                    | Event::Fetched { .. }
                     | Event::Update { .. }
                     | Event::Delete { .. }
                     | Event::Truncate { .. } => {
@@ -270,6 +271,7 @@ impl StreamReader {
                 Reading::Mismatch(id) => tracker.note_mismatch(writer, copies, id, *table),
                 Reading::Follow(layout) => copies.refetch(writer, &layout, key)?,
             },
+            Event::Completed => copies.release_completed(writer),
             Event::Recopy { tables, reason } => {
                 for id in self.named_tables(writer, tables.as_deref())? {
                     copies.lose_track(writer, id, reason);

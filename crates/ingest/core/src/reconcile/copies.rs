@@ -51,6 +51,10 @@ pub struct Copies {
     pub(super) slow_snapshots: u32,
     /// How many fetches in a row have left readers held, because further rows had become incomplete meanwhile.
     pub(super) outrun_fetches: u32,
+    /// When the first such fetch of each table ended.
+    pub(super) outrun_since: BTreeMap<TableId, Instant>,
+    /// Whether one has ended that the source has not been told of.
+    pub(super) is_newly_outrun: bool,
     /// Until when the stream waits for such a fetch.
     pub(super) paused_until: Option<Instant>,
     /// How many reads of the catalog have begun in this session.

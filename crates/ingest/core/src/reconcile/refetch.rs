@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use bucketsync_row_index::{Key, TableId};
-use bucketsync_source_api::{Field, RowIdentity, RowScope, Tuple};
+use bucketsync_source_api::{Field, RowIdentity, RowScope, TableName, Tuple};
 use foldhash::HashMap;
 use itertools::Itertools;
 
@@ -29,6 +29,8 @@ const MAX_FETCHED_BYTES: usize = 64 << 20;
 /// After this many fetches that released nobody, the stream waits for the next, for up to `PAUSE`.
 const OUTRUN_FETCHES: u32 = 2;
 const PAUSE: Duration = Duration::from_millis(250);
+/// Once a table's fetches have been outrun for this long, the source is asked to complete its rows in the stream.
+const OUTRUN_PATIENCE: Duration = Duration::from_millis(250);
 const UNSTREAMED: &str = "some of its rows changed in a way that the source does not stream";
 const LEFT_OUT: &str = "Postgres left a large value out of an update, and it was not among those kept";
 
@@ -152,6 +154,9 @@ impl Copies {
         id: TableId,
         urgency: Option<CopyReason>,
     ) {
+        if urgency.is_none() {
+            self.outrun_since.remove(&id);
+        }
         let Some(table) = writer.state().tables.get(&id) else { return };
         let has_whole_rows =
             table.description.as_ref().is_some_and(|it| matches!(it.identity, RowIdentity::Full { .. }));
@@ -255,6 +260,10 @@ impl Copies {
         }
         let urgency = self.incomplete.urgency(table);
         self.outrun_fetches = if urgency == Some(CopyReason::Repair) { self.outrun_fetches + 1 } else { 0 };
+        if urgency.is_some() {
+            self.outrun_since.entry(table).or_insert(writer.now.instant);
+            self.is_newly_outrun = true;
+        }
         self.withdraw(id, table);
         self.record_incomplete(writer, table, urgency);
         if self.copy_of(table).is_some() || writer.state().tables[&table].need.is_none() {
@@ -263,6 +272,30 @@ impl Copies {
         // The readers get their checkpoint before the stream can bring another such row.
         writer.seal();
         Ok(())
+    }
+
+    /// Between two fetches, the tables whose rows the source should complete. One tablet may read them all.
+    pub fn take_outrun_tables(&mut self, writer: &Writer) -> Option<Vec<TableName>> {
+        if !self.is_newly_outrun || self.reconciliations.values().any(|it| it.is_refetch()) {
+            return None;
+        }
+        self.is_newly_outrun = false;
+        self.outrun_since.retain(|&id, _| self.incomplete.knows(id));
+        let is_due = self.outrun_since.values().any(|&since| since + OUTRUN_PATIENCE <= writer.now.instant);
+        let tables = self.incomplete.tables().filter_map(|id| writer.state().tables.get(&id));
+        is_due.then(|| tables.map(|it| it.name.clone()).collect())
+    }
+
+    /// The stream has given rows whole that were to be fetched. Their readers get a checkpoint before it brings more.
+    pub fn release_completed(&mut self, writer: &mut Writer) {
+        let complete = self.incomplete.tables().filter(|&id| self.incomplete.urgency(id).is_none());
+        for table in complete.collect_vec() {
+            let fetch = self.reconciliations.iter().find(|(_, it)| it.is_refetch()).map(|(&id, _)| id);
+            fetch.into_iter().for_each(|id| self.withdraw(id, table));
+            self.incomplete.forget(table);
+            self.record_incomplete(writer, table, None);
+        }
+        writer.seal();
     }
 
     /// Writes as many of the fetched rows as the log has room for.

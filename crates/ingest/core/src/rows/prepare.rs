@@ -31,17 +31,25 @@ pub struct RowMessage<'a> {
     pub old: Option<&'a OldTuple>,
     pub new: Option<&'a Tuple>,
     pub is_insert: bool,
+    pub is_fetched: bool,
 }
 
 impl<'a> RowMessage<'a> {
     pub fn of(message: &'a Event) -> Option<Self> {
         let (&table, old, new) = match message {
-            Event::Insert { table, new } => (table, None, Some(new)),
+            Event::Insert { table, new } | Event::Fetched { table, new } => (table, None, Some(new)),
             Event::Update { table, old, new } => (table, old.as_ref(), Some(new)),
             Event::Delete { table, old } => (table, Some(old), None),
             _ => return None,
         };
-        Some(Self { table, old, new, is_insert: matches!(message, Event::Insert { .. }) })
+        let is_fetched = matches!(message, Event::Fetched { .. });
+        Some(Self {
+            table,
+            old,
+            new,
+            is_insert: is_fetched || matches!(message, Event::Insert { .. }),
+            is_fetched,
+        })
     }
 }
 

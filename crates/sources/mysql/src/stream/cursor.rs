@@ -15,6 +15,9 @@ use crate::server::Server;
 use crate::unlogged::Unlogged;
 use crate::{ConnectOptions, Error, Result};
 
+/// Before a stored place, it says that the rows are those of some commit shortly before that. No release resumes from there.
+pub const SHORT_OF: &str = "short of ";
+
 /// A stored format, as JSON.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Place {

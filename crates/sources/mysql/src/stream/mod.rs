@@ -3,12 +3,14 @@
 //! Whatever the binlog does not say row by row has its tables fetched or copied again, within the same transaction.
 
 mod cascades;
+mod completion;
 mod cursor;
 mod output;
 mod reader;
 mod rows;
 mod tables;
 mod transaction;
+mod written;
 
 use std::sync::Arc;
 
@@ -17,7 +19,7 @@ use bucketsync_source_api::{ChangeStream, Event, Resume, Resumed};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
-pub use self::cursor::{Place, Trail};
+pub use self::cursor::{Place, SHORT_OF, Trail};
 use self::reader::Reader;
 pub use self::rows::Tuples;
 use crate::progress::{Current, Progress, not_streaming};
@@ -36,6 +38,11 @@ pub async fn resume(
     current: &Current,
     from: Resume,
 ) -> Result<Resumed> {
+    if from.cursor.starts_with(SHORT_OF) {
+        return Ok(Resumed::Gap(
+            "the stream stopped at a snapshot, whose place in the binlog is unknown".into(),
+        ));
+    }
     let Some(mut place) = Place::parse(&from.cursor) else {
         return Ok(Resumed::Gap("the stored position is not one of MySQL's".into()));
     };

@@ -7,6 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use bucketsync_source_api::{CommitId, Event, Position, TableName};
 
 use super::cursor::Trail;
+use super::written::Written;
 use crate::binlog::{Offset, Start};
 use crate::catalog::Definition;
 use crate::gtid::{Gtid, Origin};
@@ -14,7 +15,7 @@ use crate::progress::Progress;
 
 pub struct Output {
     progress: Arc<Progress>,
-    events: Vec<Event>,
+    pub events: Vec<Event>,
     /// About how much memory the events take. It is 0 only if there are none.
     pub bytes: usize,
     pub trail: Trail,
@@ -32,6 +33,8 @@ pub struct Output {
     declared: HashMap<u32, Arc<Definition>>,
     /// The definitions by which the rows among the events were read.
     read_by: Vec<Arc<Definition>>,
+    /// While ingest is asking for rows to be completed.
+    pub written: Option<Written>,
 }
 
 fn commit_id(position: Position, start: &Start) -> CommitId {
@@ -62,6 +65,7 @@ impl Output {
             recopied: BTreeSet::new(),
             declared: HashMap::new(),
             read_by: Vec::new(),
+            written: None,
         }
     }
 
@@ -102,6 +106,7 @@ impl Output {
             self.events.push(Event::Begin(commit_id(self.position, start)));
             self.is_begun = true;
         }
+        self.written.take_if(|it| it.note(&event, &self.declared).is_none());
         self.events.push(event);
         self.bytes += size_of::<Event>();
     }
@@ -128,6 +133,7 @@ impl Output {
     /// Has a table copied again, in place of each of its rows that is yet to be taken.
     pub fn retract(&mut self, definition: &Definition, reason: &str) {
         let id = definition.id();
+        self.written = None;
         for event in &mut self.events {
             if let Event::Insert { table, .. }
             | Event::Update { table, .. }
@@ -148,13 +154,20 @@ impl Output {
         }
     }
 
-    /// As [`Self::recopy`], between transactions. It makes one of its own, which no snapshot is known to contain.
-    pub fn recopy_now(&mut self, names: Vec<TableName>, reason: &str, second: u64) {
-        let gtid = Gtid { origin: Origin { uuid: 0, tag: String::new() }, number: 0 };
-        self.progress.state().note_delivered(self.position, &gtid);
-        self.push(Event::Begin(commit_id(self.position, &Start { gtid, micros: second * 1_000_000 })));
-        self.push(Event::Recopy { tables: Some(names), reason: reason.into() });
+    /// Between transactions, takes a position for one of our own, which no snapshot is known to contain.
+    pub fn reserve(&mut self, time: Duration) -> CommitId {
+        let (gtid, position) =
+            (Gtid { origin: Origin { uuid: 0, tag: String::new() }, number: 0 }, self.position);
+        self.progress.state().note_delivered(position, &gtid);
         self.position.0 += 1;
+        CommitId { position, id: 0, time: UNIX_EPOCH + time }
+    }
+
+    /// As [`Self::recopy`], between transactions.
+    pub fn recopy_now(&mut self, names: Vec<TableName>, reason: &str, second: u64) {
+        let id = self.reserve(Duration::from_secs(second));
+        self.push(Event::Begin(id));
+        self.push(Event::Recopy { tables: Some(names), reason: reason.into() });
         self.given = self.position;
         self.push(Event::Commit { end: self.position, cursor: Some(self.trail.cursor()) });
     }

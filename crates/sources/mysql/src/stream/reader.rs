@@ -9,6 +9,7 @@ use bytes::Bytes;
 use tokio::sync::{mpsc, watch};
 
 use super::cascades::Cascades;
+use super::completion::Completion;
 use super::cursor::{Place, Trail};
 use super::output::Output;
 use super::rows::Tuples;
@@ -26,7 +27,7 @@ use crate::{ConnectOptions, Error, Result};
 const BATCH_BYTES: usize = 1 << 20;
 
 pub struct Reader {
-    options: Arc<ConnectOptions>,
+    pub options: Arc<ConnectOptions>,
     /// For the catalog.
     server: Server,
     dump: Dump,
@@ -40,6 +41,7 @@ pub struct Reader {
     /// What table maps mean, by database, table and layout, until the tables change.
     pub maps: HashMap<[Bytes; 3], Mapped>,
     pub cascades: Cascades,
+    pub completion: Completion,
     pub tuples: Tuples,
     pub output: Output,
     pub transaction: Transaction,
@@ -72,6 +74,7 @@ impl Reader {
             tables,
             maps,
             cascades,
+            completion: Completion::default(),
             tuples,
             output,
             transaction,
@@ -84,7 +87,7 @@ impl Reader {
     pub async fn run(&mut self, batches: &mpsc::Sender<Result<Vec<Event>>>) -> Result<Infallible> {
         loop {
             let mut is_drained = false;
-            while !is_drained && self.output.bytes < BATCH_BYTES {
+            while !is_drained && (self.output.bytes < BATCH_BYTES || self.withholds()) {
                 let item = self.dump.buffered(&|table, size| self.transaction.needs(table, size))?;
                 match item {
                     Some(Item::Start(start)) => {
@@ -108,10 +111,10 @@ impl Reader {
                 self.progress.note_read_to(Some(self.dump.offset()));
             }
             self.await_commits().await?;
-            let is_between = self.output.start.is_none();
+            let (is_between, withholds) = (self.output.start.is_none(), self.withholds());
             tokio::select! {
                 biased;
-                permit = batches.reserve(), if self.output.bytes > 0 => {
+                permit = batches.reserve(), if self.output.bytes > 0 && !withholds => {
                     self.check_columns().await?;
                     permit.map_err(|_| not_streaming())?.send(Ok(self.output.take()));
                 }
@@ -133,7 +136,7 @@ impl Reader {
     }
 
     /// Rows fit a definition by their types alone, so unlogged DDL may have put other columns in those places.
-    async fn check_columns(&mut self) -> Result<()> {
+    pub async fn check_columns(&mut self) -> Result<()> {
         for table in with_other_columns(&mut self.server.client, self.output.take_read_by()).await? {
             // The next description must be fresh.
             self.progress.state().statements += 1;
@@ -159,6 +162,7 @@ impl Reader {
             let why = "MySQL no longer has the transaction that we were partway through";
             return if passed < self.first_end { Ok(()) } else { Err(Error::Gap(why.into())) };
         }
+        self.complete_rows(passed).await?;
         let times = self.progress.state().times.take_if(|it| it.before <= passed);
         times.into_iter().for_each(|times| self.check_times(times));
         loop {
@@ -216,6 +220,7 @@ impl Reader {
 
     pub fn note_tables_changed(&mut self) {
         self.maps.clear();
+        self.output.written = None;
         self.output.trail.place_mut().definitions = self.tables.settled_digests();
         self.output.step();
     }

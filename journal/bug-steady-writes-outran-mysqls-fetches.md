@@ -1,0 +1,29 @@
+# Steady writes outran MySQL's fetches
+
+**Found by** a model that read the manual, which admitted it.
+
+**How it showed.** While minimal rows, cascades or rows with a virtual column came without a pause, their table's readers got no checkpoint.
+
+**Cause.** Such a row is fetched from a snapshot. MySQL does not say where in the binlog that lies, so we know only two bounds. A row that is written after the lower one
+needs another fetch, and under steady writes there always is one.
+
+| Option | Verdict |
+| --- | --- |
+| Take snapshots until the bounds meet | The binlog is written before the commit, so on a busy server they do not. |
+| Lay the later images over the fetched row | It works for minimal rows alone. Partial JSON cannot be applied twice, and a cascade has no image. |
+| Prove that the fetched rows were not written between the bounds | Never true of a hot row. We had meant to try this first. |
+| Lock the table for a moment | It needs a privilege, and stalls the app. |
+| **Publish the snapshot's own state** | Chosen. |
+
+**The fix.** We need not know which commit a snapshot is of. At the lower bound, ingest differs from it only in the rows that await a fetch and those that are written before the upper bound. So the
+stream withholds its events, fetches all of those rows, in whichever table, and sends them as one transaction. Ingest publishes that. The withheld transactions follow as one, since the first
+of them would take some rows back.
+
+It is done only once ingest's own fetches have been outrun for 250 ms. DDL, a comparison or too many rows end an attempt, and the stream is then sent as it was.
+
+A leader that starts between the two transactions cannot resume, since their border has no GTID. The cursor there has a form that no release resumes from, so every table is compared. It still names the upper bound, by
+which a server that lacks the snapshot's commits is known.
+
+**Cost.** Every tablet waits for an attempt's queries, so the next one is put off by four times as long. It takes one more connection.
+
+**Tests.** `readers_go_on_under_steady_…`, in which every row is a function of one commit's number, and each checkpoint is checked against that.
