@@ -27,3 +27,15 @@ which a server that lacks the snapshot's commits is known.
 **Cost.** Every tablet waits for an attempt's queries, so the next one is put off by four times as long. It takes one more connection.
 
 **Tests.** `readers_go_on_under_steady_…`, in which every row is a function of one commit's number, and each checkpoint is checked against that.
+One first got `Januar` for a `MONTHNAME`, and we suspected the fix. But a plain client got that too, on 1 connection of 17: MySQL's cached table keeps the locale of the session that opened it.
+
+## Cascades that had a table compared
+
+A comparison starts again at each change that it cannot follow. The same cure would stop the stream for the whole copy, so that one table's trouble stalled everyone. So we made the commonest cause need no comparison.
+
+An update that cascades into a key is now followed with its new values. Each possible child is noted again as it would be afterwards, and fetched under both keys. That goes on to its own children, and is repeated until it finds
+no new row, since two foreign keys can move one row in either order. It takes queries for each parent, so an event with over 16 goes the old way.
+
+Left are such bulk updates, over 50,000 children at once, and sessions that log statements.
+
+Tests: `every_row_that_a_cascade_moves_is_fetched_under_both_keys_on_mysql` and `readers_go_on_under_steady_cascades_into_keys_on_mysql`.

@@ -47,7 +47,10 @@ async fn a_virtual_column_does_not_follow_its_writers_session_on_mysql() {
         let added = format!("ALTER TABLE jobs DROP v; ALTER TABLE jobs ADD {column}");
         mysql.sql(&format!("{added}; INSERT INTO jobs (id, crew) VALUES ({id}, 1)")).unwrap();
         value_of(&mut device, &cluster, id).await;
-        mysql.sql(&format!("{WRITER}; UPDATE jobs SET id = id + 1, {VALUES} WHERE id = {id}")).unwrap();
+        // An open table keeps some settings of the session that opened it, so the writer's must not be handed on.
+        let update = format!("UPDATE jobs SET id = id + 1, {VALUES} WHERE id = {id}");
+        let close = "SET lc_time_names = DEFAULT, div_precision_increment = DEFAULT; FLUSH LOCAL TABLES jobs";
+        mysql.sql(&format!("{WRITER}; LOCK TABLES jobs WRITE; {update}; {close}; UNLOCK TABLES")).unwrap();
         assert_eq!(value_of(&mut device, &cluster, id + 1).await.as_deref(), Some(expected), "{column}");
         assert!(!device.rows().contains_key(&id.to_string()), "{column}");
     }

@@ -35,7 +35,7 @@ const TICK: &str = "DELETE FROM ticks; INSERT INTO ticks VALUES (@n)";
 fn commit_of(device: &Device) -> i64 {
     let number = |data| {
         let row: Value = serde_json::from_str(data).unwrap();
-        assert!(row.get("v").is_none_or(|it| *it == format!("January{}", row["n"])), "{row}");
+        assert!(row.get("v").is_none_or(|it| *it == row["n"]), "{row}");
         row["n"].as_i64().unwrap()
     };
     let rows: BTreeSet<_> = device.tablet.rows().map(|(row, data)| (&*row.table, number(data))).collect();
@@ -79,8 +79,8 @@ async fn readers_go_on(ddl: &str, setting: &str, tick: &str) {
 #[tokio::test]
 #[ignore = "needs MySQL"]
 async fn readers_go_on_under_steady_writes_of_a_virtual_column_on_mysql() {
-    let ddl = "ALTER TABLE counter ADD v text AS (CONCAT(MONTHNAME(MAKEDATE(2024, id + 1)), n))";
-    readers_go_on(ddl, "lc_time_names = 'de_DE'", TICK).await;
+    let ddl = "ALTER TABLE counter ADD v int AS (HOUR(FROM_UNIXTIME(id)) + n)";
+    readers_go_on(ddl, "time_zone = '+09:00'", TICK).await;
 }
 
 #[tokio::test]
@@ -95,4 +95,13 @@ async fn readers_go_on_under_steady_cascading_deletes_on_mysql() {
     let ddl = "ALTER TABLE ticks ADD FOREIGN KEY (n) REFERENCES parents (n) ON DELETE CASCADE";
     let tick = "DELETE FROM parents; INSERT INTO parents VALUES (@n); INSERT INTO ticks VALUES (@n)";
     readers_go_on(ddl, "foreign_key_checks = 1", tick).await;
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn readers_go_on_under_steady_cascades_into_keys_on_mysql() {
+    let ddl = "CREATE TABLE roots LIKE parents; INSERT INTO roots VALUES (4);
+               ALTER TABLE parents ADD FOREIGN KEY (n) REFERENCES roots (n) ON UPDATE CASCADE;
+               ALTER TABLE ticks ADD FOREIGN KEY (n) REFERENCES parents (n) ON UPDATE CASCADE";
+    readers_go_on(ddl, "foreign_key_checks = 1", "UPDATE roots SET n = @n").await;
 }

@@ -226,7 +226,7 @@ impl Reader {
                 .recopy([&table.name], &format!("one of its rows in the binlog cannot be read ({error})"));
         }
         let Some(effects) = effects.filter(|effects| !effects.is_empty()) else { return };
-        let Some(found) = self.cascades.find(effects, &self.tables).await else {
+        let Some(found) = self.cascades.find(effects, &start.gtid, &self.tables).await else {
             let children = self.tables.children(&table.name).iter().map(|child| &child.table.name);
             let reason =
                 format!("a change to {} has cascaded to rows that the binlog leaves out", table.name);

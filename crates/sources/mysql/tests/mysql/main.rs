@@ -3,6 +3,7 @@
 mod connect;
 mod failovers;
 mod migrations;
+mod moves;
 mod operations;
 mod stream;
 mod support;

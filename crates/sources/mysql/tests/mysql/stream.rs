@@ -425,7 +425,7 @@ async fn a_new_stream_starts_at_its_offset_unless_the_binlog_was_reset_on_mysql(
 
 #[tokio::test]
 #[ignore = "needs MySQL"]
-async fn an_update_that_cascades_is_fetched_unless_it_changes_a_key_on_mysql() -> Result<()> {
+async fn an_update_that_cascades_is_fetched_under_both_keys_on_mysql() -> Result<()> {
     let mysql = MySql::start()?;
     mysql.sql(
         "CREATE TABLE p (id int PRIMARY KEY); INSERT INTO p VALUES (1), (2);
@@ -436,7 +436,8 @@ async fn an_update_that_cascades_is_fetched_unless_it_changes_a_key_on_mysql() -
     let mut follower = Follower::start(&mysql, &["t", "u"]).await?;
     let twice = "UPDATE p SET id = 5 WHERE id = 1; UPDATE p SET id = 6 WHERE id = 5";
     assert_eq!(story(&mysql, &mut follower, twice).await?, "?10; ?10;");
-    assert_eq!(story(&mysql, &mut follower, "UPDATE p SET id = 7 WHERE id = 2").await?, "copy(t,u);");
+    assert_eq!(story(&mysql, &mut follower, "UPDATE p SET id = 7 WHERE id = 2").await?, "?2 ?7;");
+    assert_eq!(story(&mysql, &mut follower, "UPDATE p SET id = 8 WHERE id = 7").await?, "?7 ?8;");
     Ok(())
 }
 
@@ -464,4 +465,16 @@ async fn a_cascade_is_not_looked_up_in_a_table_that_is_swapped_in_later_on_mysql
     let script = format!("{wide} DELETE FROM middle WHERE id = 4; RENAME TABLE t TO old, ghost TO t");
     assert_eq!(story(&mysql, &mut follower, &script).await?.rsplit("x; ").next(), Some("copy(t); copy(t);"));
     Ok(())
+}
+
+/// So under steady statements, no comparison ends.
+#[tokio::test]
+#[ignore = "needs MySQL"]
+#[should_panic(expected = "known issue")]
+async fn known_issue_each_logged_statement_starts_the_comparison_again_on_mysql() {
+    let mysql = MySql::start().unwrap();
+    let mut follower = following(&mysql, "CREATE TABLE t (id int PRIMARY KEY)").await.unwrap();
+    let writes = "SET binlog_format = STATEMENT; INSERT INTO t VALUES (1); INSERT INTO t VALUES (2)";
+    let story = story(&mysql, &mut follower, writes).await.unwrap();
+    assert!(story.matches("copy(*)").count() < 2, "known issue: {story}");
 }

@@ -4,6 +4,8 @@
 //! passed, and note the rows that the stream has written since. A deleted row's children are among those that either has.
 //! Each is then fetched by key, so finding too many costs only time.
 
+mod moves;
+
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +15,7 @@ use itertools::Itertools;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+use self::moves::Move;
 use super::rows::Tuples;
 use super::tables::{Child, Tables};
 use crate::binlog::{Cell, Offset};
@@ -33,6 +36,8 @@ const IDLE_SECONDS: u32 = 60;
 const MAX_NOTED: usize = 250_000;
 /// Past this many children of one event, a copy of their table is the quicker way.
 const MAX_FOUND: usize = 50_000;
+/// Of one event's updated parents whose children are followed exactly, which takes queries for each.
+const MAX_MOVES: usize = 16;
 const VALUES_AT_ONCE: usize = 500;
 
 /// A column's text for each column of a foreign key.
@@ -63,6 +68,8 @@ struct Past {
     /// By table and foreign key's columns.
     noted: HashMap<(TableName, Vec<String>), ByFold>,
     count: usize,
+    /// The tables of which a noted row may have a foreign key's earlier value.
+    outdated: HashSet<TableName>,
 }
 
 /// Text that is the same for all values that MySQL may take for equal, or `None` if there is no telling.
@@ -101,6 +108,8 @@ pub struct Effects {
     links: Vec<bool>,
     /// For each of the table's children: its referenced columns, and the values that they no longer have.
     gone: Vec<(Child, Option<Vec<usize>>, Vec<Values>)>,
+    /// The same of an update, with the new values. `None` if they are too many, or one is unknown.
+    moves: Option<Vec<Move>>,
     is_delete: bool,
     /// Whether an image lacked a value that says which children it has.
     is_incomplete: bool,
@@ -121,6 +130,7 @@ impl Effects {
             table: table.clone(),
             links: links(table, tables),
             gone,
+            moves: (!is_delete).then(Vec::new),
             is_delete,
             is_incomplete: false,
         })
@@ -187,15 +197,26 @@ impl Cascades {
         before: &[Cell],
         after: &[Cell],
     ) -> Result<()> {
-        let Effects { table, links, gone, is_incomplete, .. } = effects;
-        for (_, columns, gone) in gone {
+        let Effects { table, links, gone, moves, is_incomplete, .. } = effects;
+        for (child, columns, gone) in gone {
             let Some(columns) = columns else {
                 *is_incomplete = true;
                 continue;
             };
             if after.is_empty() || columns.iter().any(|&column| before[column] != after[column]) {
                 match self.tuples.of_image(table, before, |column| columns.contains(&column))? {
-                    Some(row) => gone.extend(values(&row, columns)),
+                    Some(row) => {
+                        let Some(old) = values(&row, columns) else { continue };
+                        if let Some(list) = moves {
+                            let new =
+                                self.tuples.of_image(table, after, |column| columns.contains(&column))?;
+                            match new.filter(|_| gone.len() < MAX_MOVES) {
+                                Some(new) => list.push(Move::new(child, &old, &new, columns)),
+                                None => *moves = None,
+                            }
+                        }
+                        gone.push(old);
+                    }
                     None => *is_incomplete = true,
                 }
             }
@@ -216,9 +237,18 @@ impl Cascades {
     pub async fn find(
         &mut self,
         effects: Effects,
+        gtid: &Gtid,
         tables: &Tables,
     ) -> Option<BTreeMap<TableName, Vec<Tuple>>> {
         let is_complete = !effects.is_incomplete;
+        if let Some((past, moves)) = self.current.as_mut().zip(effects.moves.as_ref()).filter(|_| is_complete)
+        {
+            match past.follow_moves(moves, tables, &mut self.next, &mut self.tuples).await.inspect_err(log) {
+                Ok(Some(found)) => return Some(found),
+                Ok(None) => {}
+                Err(_) => self.current = None,
+            }
+        }
         let steps = effects.gone.into_iter().map(|(child, _, values)| (child, effects.is_delete, values));
         let found = match self.current.as_mut().filter(|_| is_complete) {
             Some(past) => past.follow(steps.collect(), tables).await.inspect_err(log).ok().flatten(),
@@ -230,10 +260,18 @@ impl Cascades {
             }
         }
         // A snapshot that has not been passed stays, or steady deletes would leave none to use. Deletes and NULLs only
-        // leave it more children than there are, but a new value would hide some.
+        // leave it more children than there are, but a new value would hide some, unless it is noted.
         if found.is_none() {
             self.current = None;
-            self.next.take_if(|_| !effects.is_delete || has_chained_columns(&effects.table, tables));
+            let next = self.next.as_mut().filter(|it| !it.executed.contains(gtid))?;
+            let stays = match effects.moves.filter(|_| is_complete) {
+                Some(moves) => matches!(
+                    next.follow_moves(&moves, tables, &mut None, &mut self.tuples).await,
+                    Ok(Some(_))
+                ),
+                None => effects.is_delete && !has_chained_columns(&effects.table, tables),
+            };
+            self.next.take_if(|_| !stays);
         }
         found
     }
@@ -315,6 +353,7 @@ impl Past {
             preparations,
             noted: HashMap::new(),
             count: 0,
+            outdated: HashSet::new(),
         })
     }
 
@@ -334,6 +373,7 @@ impl Past {
     /// For rows that an update may have given another parent. `None` as for [`Self::note`].
     fn note_moved(&mut self, moved: &BTreeMap<TableName, Vec<Tuple>>, tables: &Tables) -> Option<()> {
         for (name, rows) in moved {
+            self.outdated.insert(name.clone());
             for key in &tables.settled(name)?.foreign_keys {
                 let noted = self.noted.entry((name.clone(), key.columns.clone())).or_default();
                 noted.entry(None).or_default().extend_from_slice(rows);
@@ -381,11 +421,15 @@ impl Past {
             room -= rows.len();
             found.entry(table.name.clone()).or_default().extend(rows);
         }
-        // The stream has yet to show any DDL that has put another table in a child's place. The server prepares a statement
-        // again after that.
+        Ok(self.has_same_tables().await?.then_some(found))
+    }
+
+    /// The stream has yet to show any DDL that has put another table in a child's place. The server prepares a statement
+    /// again after that.
+    async fn has_same_tables(&mut self) -> Result<bool> {
         self.server.client.query("EXECUTE children").await?;
         self.server.client.query(snapshot::UNLOCK).await?;
-        Ok((preparations(&mut self.server).await? == self.preparations).then_some(found))
+        Ok(preparations(&mut self.server).await? == self.preparations)
     }
 
     /// At least the rows that refer to one of these values, unless there are more than `room`.
