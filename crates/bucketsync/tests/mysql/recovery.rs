@@ -270,3 +270,22 @@ async fn a_cold_start_beside_a_restored_server_waits_for_a_deploy_on_mysql() {
         device.sync(&cluster, &restored).await;
     }
 }
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn tablets_get_the_rows_of_a_replica_that_skipped_a_commit_on_mysql() {
+    let mut primary = mysql();
+    let (cluster, mut device) = following(&primary, 1).await;
+    let mut replica = primary.replica().unwrap();
+    let before = replica.sql("STOP REPLICA; SELECT @@gtid_executed").unwrap();
+    let accident =
+        primary.sql(&format!("UPDATE jobs SET crew = 1; SELECT GTID_SUBTRACT(@@gtid_executed, '{before}')"));
+    let skip = format!("SET gtid_next = '{}'; BEGIN; COMMIT; SET gtid_next = AUTOMATIC", accident.unwrap());
+    replica.sql(&format!("{skip}; START REPLICA")).unwrap();
+    primary.sql("DELETE FROM jobs WHERE id = 1").unwrap();
+    device.sync(&cluster, &primary).await;
+    replica.catch_up_with(&primary).unwrap();
+    replica.promote().unwrap();
+    replica.take_address_of(primary).unwrap();
+    assert_eq!(device.sync(&cluster, &replica).await, 400);
+}

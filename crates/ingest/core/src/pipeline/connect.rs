@@ -12,6 +12,7 @@ use crate::rows::rules::Rules;
 use crate::schema::masks::MaskedColumn;
 use crate::state::State;
 use crate::stop::Result;
+use crate::table::CopyReason;
 use crate::write_checkpoints::UserCeilings;
 
 const REMEMBERED_SERVERS: usize = 100;
@@ -154,6 +155,14 @@ impl Pipeline {
     /// This server of the source is read from now on.
     pub fn note_server(&mut self, server: String) {
         if self.state().identity.servers.last() != Some(&server) {
+            // A replica may have skipped a transaction, which leaves no other sign.
+            if !self.state().identity.servers.is_empty() {
+                for (_, table) in
+                    self.writer.state_mut().tables.iter_mut().filter(|(_, it)| it.need.is_none())
+                {
+                    table.require(CopyReason::Check, "another server of the source is being read");
+                }
+            }
             let servers = &mut self.writer.state_mut().identity.servers;
             servers.retain(|it| *it != server);
             servers.push(server);

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bucketsync_source_api::{Cursor, Resumed, TableName};
 use serde::{Deserialize, Serialize};
 
-use crate::binlog::{Dump, Item, Offset, Start};
+use crate::binlog::{Dump, Event, Item, Offset, Start, Statement};
 use crate::gtid::GtidSet;
 use crate::renames::Renames;
 use crate::server::Server;
@@ -59,13 +59,13 @@ impl Place {
         server: &mut Server,
         options: &ConnectOptions,
     ) -> Result<Result<Dump, Resumed>> {
-        let Some(executed) = server.executed_within(&self.applied, 1).await? else {
+        if server.executed_within(&self.applied, 1).await?.is_none() {
             let (ours, theirs) = (&self.applied, server.executed().await?);
             let why = format!(
                 "MySQL lacks transactions that were read from it: it has {theirs}, and we have {ours}"
             );
             return Ok(Err(Resumed::RolledBack(why)));
-        };
+        }
         let purged = server.purged().await?;
         if !self.applied.includes(&purged) {
             return Ok(Err(Resumed::Gap("MySQL has purged a binlog that we have yet to read".into())));
@@ -95,15 +95,25 @@ impl Place {
                 Some(at),
             )
             .await?;
-            if pass_transaction(&mut dump).await.is_ok_and(|first| first == *last) {
+            if pass_transaction(&mut dump).await.is_ok_and(|(first, _)| first == *last) {
                 return Ok(Ok(dump));
             }
         }
         let mut dump = open(options, uuid, &but_last(&self.applied)).await?;
-        let mut first = pass_transaction(&mut dump).await?;
-        // Another server may have transactions of its own before that one.
-        if first.gtid != last.gtid {
-            first = pass_transaction(&mut open(options, uuid, &but_last(&executed)).await?).await?;
+        // Another server may have transactions of its own before that one. Their rows would overwrite later ones.
+        let (mut has_others, mut are_harmless) = (false, true);
+        let first = loop {
+            match pass_transaction(&mut dump).await? {
+                (start, _) if start.gtid == last.gtid => break start,
+                (_, is_harmless) => (has_others, are_harmless) = (true, are_harmless && is_harmless),
+            }
+        };
+        if first == *last && !are_harmless {
+            return Ok(Err(Resumed::Gap(
+                "this MySQL server has earlier writes that the last one lacked".into(),
+            )));
+        }
+        if has_others {
             dump = open(options, uuid, &self.applied).await?;
         }
         let why =
@@ -116,13 +126,21 @@ async fn open(options: &ConnectOptions, uuid: &str, applied: &GtidSet) -> Result
     Dump::open(Server::connect_to(options, uuid).await?.client, applied, None).await
 }
 
-async fn pass_transaction(dump: &mut Dump) -> Result<Start> {
-    let mut start = None;
+/// Also returns whether it is sure to have changed no table.
+async fn pass_transaction(dump: &mut Dump) -> Result<(Start, bool)> {
+    let (mut start, mut is_harmless) = (None, true);
     loop {
         match dump.buffered(&|_, _| false)? {
             Some(Item::Start(it)) => start = Some(it),
-            Some(Item::Event(_)) => {}
-            Some(Item::End) => return start.ok_or_else(|| Error::protocol("a transaction has no start")),
+            Some(Item::Event(
+                Event::Note | Event::Statement(Statement::Harmless | Statement::Begin | Statement::Commit),
+            )) => {}
+            Some(Item::Event(_)) => is_harmless = false,
+            Some(Item::End) => {
+                return start
+                    .zip(Some(is_harmless))
+                    .ok_or_else(|| Error::protocol("a transaction has no start"));
+            }
             None if start.is_none() && dump.is_idle() => {
                 return Err(Error::Gap("the last transaction that was read is not in MySQL's binlog".into()));
             }

@@ -178,3 +178,24 @@ async fn no_write_is_confirmed_by_a_replica_that_is_cut_off_on_mysql() -> Result
     replica.sql("START REPLICA")?;
     wait_for("it to connect", async || connection.confirm_primary().await.ok()).await
 }
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_replicas_own_earlier_write_is_not_replayed_last_on_mysql() -> Result<()> {
+    let mut primary = MySql::start()?;
+    primary.sql("CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 1)")?;
+    let (mut replica, mut follower) = (primary.replica()?, Follower::start(&primary, &["t"]).await?);
+    replica.sql("UPDATE t SET v = 2")?;
+    primary.sql("UPDATE t SET v = 3")?;
+    assert_eq!(follower.story().await?, "=1,3;");
+    replica.catch_up_with(&primary)?;
+    replica.promote()?;
+    replica.take_address_of(primary)?;
+    assert!(
+        follower
+            .resume()
+            .await
+            .is_err_and(|it| it.to_string().starts_with("gap: this MySQL server has earlier"))
+    );
+    Ok(())
+}
