@@ -484,6 +484,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A copy of MySQL took published commits back](bug-a-copy-of-mysql-took-commits-back.md)
 - [Steady writes outran MySQL's fetches](bug-steady-writes-outran-mysqls-fetches.md)
 - [A MySQL replica with another past left wrong rows](bug-a-replica-with-another-past.md)
+- [Open connections outlived their source](bug-open-connections-outlived-their-source.md)
 - [MySQL's failovers took published commits back](bug-mysql-failovers-took-commits-back.md)
 - [DDL on one MySQL table stalled tablets](bug-mysql-ddl-stalled-every-tablet.md)
 - [Changes to MySQL's rows were missed for good](bug-mysql-changes-were-missed.md)

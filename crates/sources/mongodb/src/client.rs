@@ -159,6 +159,8 @@ pub struct Hello {
     pub host: String,
     /// Of the server's process.
     pub run: u64,
+    /// If not, that is random.
+    pub names_run: bool,
     pub has_snapshots_of_capped: bool,
     /// Why it cannot be a source, and what to do about that.
     pub refusal: Option<(String, &'static str)>,
@@ -337,6 +339,7 @@ impl Hello {
         let process = reply.get_document("topologyVersion").and_then(|it| it.get_object_id("processId"));
         Ok(Self {
             host: reply.get_str("me").unwrap_or_default().into(),
+            names_run: process.is_ok(),
             run: process.map_or_else(|_| rand::random(), |id| xxhash_rust::xxh3::xxh3_64(&id.bytes())),
             has_snapshots_of_capped: reply
                 .get_i32("maxWireVersion")

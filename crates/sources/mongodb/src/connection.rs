@@ -10,6 +10,7 @@ use bucketsync_source_api::{
 };
 use mongodb::bson::doc;
 use parking_lot::Mutex;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::client::{Client, Hello, malformed};
 use crate::control::{self, Control};
@@ -20,6 +21,8 @@ use crate::snapshot::Snapshotter;
 use crate::{ConnectOptions, catalog, stream, validate};
 
 const REGRANTED: &str = "the privileges of MongoDB's user have changed";
+/// How often a connection asks whether a new one would still find the same server and record.
+const ADDRESS_LIFE: Duration = Duration::from_secs(5);
 
 pub struct MongoDb(pub ConnectOptions);
 
@@ -38,14 +41,42 @@ impl api::Connector for MongoDb {
     }
 
     async fn connect(&self) -> Result<Arc<dyn api::Connection>> {
-        let (client, hello) = Client::connect(&self.0).await?;
-        if let Some((problem, fix)) = hello.refusal {
-            return Err(Error::Lasting(format!("{problem}; {fix}")));
-        }
-        let privileges = Privileges::of(&client).await?;
-        let control = Control::find(client, &privileges).await?;
-        Ok(Arc::new(Connection { control, hello, lease: Mutex::default(), presumed_id: Mutex::default() }))
+        let (control, hello) = open(&self.0).await?;
+        let _watch = AbortOnDropHandle::new(tokio::spawn(end_when_outdated(control.clone(), hello.run)));
+        Ok(Arc::new(Connection {
+            control,
+            hello,
+            lease: Mutex::default(),
+            presumed_id: Mutex::default(),
+            _watch,
+        }))
     }
+}
+
+async fn open(options: &ConnectOptions) -> Result<(Control, Hello)> {
+    let (client, hello) = Client::connect(options).await?;
+    if let Some((problem, fix)) = hello.refusal {
+        return Err(Error::Lasting(format!("{problem}; {fix}")));
+    }
+    let privileges = Privileges::of(&client).await?;
+    Ok((Control::find(client, &privileges).await?, hello))
+}
+
+/// An address moves without closing connections. A server that refuses new ones is not left for that.
+async fn end_when_outdated(control: Control, run: u64) {
+    let why = loop {
+        tokio::time::sleep(ADDRESS_LIFE).await;
+        match open(&control.client.options).await {
+            Ok((_, hello)) if hello.names_run && hello.run != run => {
+                break "MongoDB's address now leads to another server";
+            }
+            Ok((fresh, _)) if fresh.collection != control.collection => {
+                break "the record is now kept in another collection";
+            }
+            _ => {}
+        }
+    };
+    control.client.end(why);
 }
 
 struct Connection {
@@ -55,6 +86,7 @@ struct Connection {
     /// The known id, if the database has none. It may have lost it in a drop, or be another database: only an oplog
     /// that continues ours tells.
     presumed_id: Mutex<Option<String>>,
+    _watch: AbortOnDropHandle<()>,
 }
 
 impl Connection {

@@ -19,7 +19,7 @@ use crate::kept_marker::MarkerWriter;
 use crate::lock::{self, Keeper};
 use crate::progress::{Current, Marker, Progress, not_streaming};
 use crate::record::RecordTable;
-use crate::server::{Server, another_server};
+use crate::server::{Run, Server, another_server};
 use crate::snapshot::Snapshotter;
 use crate::stream::{self, Place, Trail};
 use crate::topology::{self, Inflow};
@@ -67,14 +67,13 @@ impl Connector for MySql {
         Ok(Arc::new(Session {
             options: self.options.clone(),
             current: self.current.clone(),
-            uuid: server.uuid().into(),
+            run: server.run().await?,
             record: RecordTable::find(&mut server.client, &self.options.database).await?,
             server: Mutex::new((server, Instant::now())),
             described: Mutex::default(),
             known: Mutex::default(),
             keeper: Mutex::default(),
             marker_writer: OnceLock::new(),
-            judged_run: OnceLock::new(),
         }))
     }
 }
@@ -82,7 +81,7 @@ impl Connector for MySql {
 struct Session {
     options: Arc<ConnectOptions>,
     current: Current,
-    uuid: String,
+    run: Run,
     record: Option<RecordTable>,
     /// With the time at which its address was last checked.
     server: Mutex<(Server, Instant)>,
@@ -91,8 +90,6 @@ struct Session {
     known: Mutex<BTreeSet<TableName>>,
     keeper: Mutex<Option<Keeper>>,
     marker_writer: OnceLock<MarkerWriter>,
-    /// When the process had started whose standing was given.
-    judged_run: OnceLock<u64>,
 }
 
 struct Described {
@@ -109,7 +106,7 @@ impl Session {
         let mut guard = self.server.lock().await;
         let (server, checked) = &mut *guard;
         if !server.client.is_usable() {
-            *server = Server::connect_to(&self.options, &self.uuid).await?;
+            *server = Server::connect_to(&self.options, &self.run).await?;
         } else if checked.elapsed() > ADDRESS_LIFE {
             self.check_address().await?;
             *checked = Instant::now();
@@ -121,7 +118,7 @@ impl Session {
     /// connections is not left for that.
     async fn check_address(&self) -> Result<()> {
         let Ok(mut fresh) = Server::connect(&self.options).await else { return Ok(()) };
-        if fresh.uuid() != self.uuid {
+        if fresh.run().await? != self.run {
             return Err(another_server());
         }
         if self.record.is_none()
@@ -136,7 +133,7 @@ impl Session {
 
     fn stream(&self) -> Result<Option<Arc<Progress>>> {
         match self.current.lock().upgrade().filter(|stream| stream.is_open()) {
-            Some(stream) if stream.uuid != self.uuid => Err(another_server()),
+            Some(stream) if stream.server != self.run => Err(another_server()),
             stream => Ok(stream),
         }
     }
@@ -171,7 +168,7 @@ impl ControlStore for Session {
         if self.record.is_none() {
             return Ok(ReaderLock::Held);
         }
-        let client = Server::connect_to(&self.options, &self.uuid).await?.client;
+        let client = Server::connect_to(&self.options, &self.run).await?.client;
         let (outcome, keeper) = lock::take(client, &self.options.database, incarnation, is_owner).await?;
         *self.keeper.lock().await = keeper;
         Ok(outcome)
@@ -188,7 +185,7 @@ impl ControlStore for Session {
         // The writes that it must follow were then made on another server.
         let inflow = if is_read_only { Inflow::of(&mut server).await? } else { Inflow::default() };
         if is_read_only && (!inflow.is_replicating || server.setting("read_only") == "OFF") {
-            Server::connect_to(&self.options, &self.uuid).await?;
+            Server::connect_to(&self.options, &self.run).await?;
         }
         let (read_to, status) = (stream.read_to(), server.log_status().await?);
         // The server does not tell its readers, and the marker would seem to have been passed.
@@ -218,7 +215,7 @@ impl ControlStore for Session {
 
     fn keep_marker(&self, content: Vec<u8>) {
         if let Some(table) = &self.record {
-            let start = || MarkerWriter::start(self.options.clone(), self.uuid.clone(), table.clone());
+            let start = || MarkerWriter::start(self.options.clone(), self.run.clone(), table.clone());
             self.marker_writer.get_or_init(start).offer(content);
         }
     }
@@ -279,8 +276,13 @@ impl Database for Session {
     }
 
     async fn snapshotter(&self) -> Result<Box<dyn bucketsync_source_api::Snapshotter>> {
-        let server = Server::connect_to(&self.options, &self.uuid).await?;
-        Ok(Box::new(Snapshotter { options: self.options.clone(), server, current: self.current.clone() }))
+        let server = Server::connect_to(&self.options, &self.run).await?;
+        Ok(Box::new(Snapshotter {
+            options: self.options.clone(),
+            server,
+            run: self.run.clone(),
+            current: self.current.clone(),
+        }))
     }
 }
 
@@ -290,14 +292,14 @@ impl Connection for Session {
     async fn identify(&self, known: Option<&str>) -> Result<Identity> {
         let writers = self.server().await?.executed().await?.servers();
         let name = |uuid: &String| format!("{uuid}/{}", self.options.database);
-        let mut names = writers.iter().chain([&self.uuid]).map(name);
-        let first = name(writers.first().unwrap_or(&self.uuid));
+        let mut names = writers.iter().chain([&self.run.0]).map(name);
+        let first = name(writers.first().unwrap_or(&self.run.0));
         Ok(Identity { database: names.find(|name| Some(name.as_str()) == known).unwrap_or(first), run: None })
     }
 
     /// A copy of the disk may keep the server's id along with the record, but is another run.
     async fn instance(&self) -> Result<String> {
-        let name = format!("{}/{}", self.uuid, self.options.database);
+        let name = format!("{}/{}", self.run.0, self.options.database);
         match self.record {
             Some(_) => Ok(format!("{name} run {}", self.server().await?.started().await?)),
             None => Ok(name),
@@ -307,7 +309,6 @@ impl Connection for Session {
     async fn standing(&self, cursor: Option<&str>, servers: &[String]) -> Result<Option<Standing>> {
         let place = cursor.and_then(|it| Place::parse(it.strip_prefix(stream::SHORT_OF).unwrap_or(it)));
         let mut server = self.server().await?;
-        _ = self.judged_run.set(server.started().await?);
         topology::standing(&mut server, &self.options, place.as_ref(), servers).await.map(Some)
     }
 
@@ -325,13 +326,7 @@ impl Connection for Session {
 
     async fn resume(&self, from: Resume) -> Result<Resumed> {
         self.known.lock().await.extend(from.tables.iter().map(|it| it.name.clone()));
-        let mut server = Server::connect_to(&self.options, &self.uuid).await?;
-        // A copy of its disk has the same id.
-        if let Some(&run) = self.judged_run.get()
-            && run != server.started().await?
-        {
-            return Err(another_server());
-        }
+        let server = Server::connect_to(&self.options, &self.run).await?;
         stream::resume(self.options.clone(), server, &self.current, from).await
     }
 }

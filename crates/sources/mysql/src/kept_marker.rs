@@ -9,7 +9,7 @@ use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::record::RecordTable;
-use crate::server::Server;
+use crate::server::{Run, Server};
 use crate::{ConnectOptions, Result};
 
 const RETRY: Duration = Duration::from_secs(1);
@@ -20,10 +20,10 @@ pub struct MarkerWriter {
 }
 
 impl MarkerWriter {
-    pub fn start(options: Arc<ConnectOptions>, uuid: String, table: RecordTable) -> Self {
+    pub fn start(options: Arc<ConnectOptions>, run: Run, table: RecordTable) -> Self {
         let (latest, mut markers) = watch::channel(Vec::new());
         let task = tokio::spawn(async move {
-            while let Err(error) = write_each(&options, &uuid, &table, &mut markers).await {
+            while let Err(error) = write_each(&options, &run, &table, &mut markers).await {
                 tracing::debug!(%error, "cannot store a marker");
                 tokio::time::sleep(RETRY).await;
             }
@@ -38,11 +38,11 @@ impl MarkerWriter {
 
 async fn write_each(
     options: &ConnectOptions,
-    uuid: &str,
+    run: &Run,
     table: &RecordTable,
     markers: &mut watch::Receiver<Vec<u8>>,
 ) -> Result<()> {
-    let mut client = Server::connect_to(options, uuid).await?.client;
+    let mut client = Server::connect_to(options, run).await?.client;
     while markers.changed().await.is_ok() {
         let content = markers.borrow_and_update().clone();
         table.set_marker(&mut client, &content).await.inspect_err(|_| markers.mark_changed())?;

@@ -13,7 +13,7 @@ use crate::binlog::Offset;
 use crate::gtid::{Gtid, GtidSet};
 use crate::renames::Renames;
 use crate::unlogged::Times;
-use crate::{Error, Result};
+use crate::{Error, Result, server};
 
 /// Far more transactions than can be on their way from the stream to ingest.
 const REMEMBERED_RUNS: usize = 100_000;
@@ -22,8 +22,8 @@ const REMEMBERED_RUNS: usize = 100_000;
 pub type Current = Arc<Mutex<Weak<Progress>>>;
 
 pub struct Progress {
-    /// Of the server that it reads.
-    pub uuid: String,
+    /// The one that it reads.
+    pub server: server::Run,
     state: Mutex<State>,
     /// Every transaction below it has been read. `None` once the stream has ended.
     read_to: watch::Sender<Option<Offset>>,
@@ -89,9 +89,9 @@ impl State {
 }
 
 impl Progress {
-    pub fn new(uuid: String, applied: GtidSet, renames: Renames) -> Self {
+    pub fn new(server: server::Run, applied: GtidSet, renames: Renames) -> Self {
         let state = Mutex::new(State { applied, renames, ..State::default() });
-        Self { uuid, state, read_to: watch::Sender::new(Some(Offset::default())), news: Notify::new() }
+        Self { server, state, read_to: watch::Sender::new(Some(Offset::default())), news: Notify::new() }
     }
 
     pub fn state(&self) -> MutexGuard<'_, State> {

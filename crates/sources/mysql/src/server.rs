@@ -15,6 +15,9 @@ const SETTINGS: &str = "'version', 'server_uuid', 'log_bin', 'gtid_mode', 'binlo
 /// A transaction is in the binlog a moment before it is visible, or until a semisynchronous replica has it.
 const VISIBILITY_SECONDS: u32 = 10;
 
+/// A server's id, and the second at which it started. A copy of its disk has the same id.
+pub type Run = (String, u64);
+
 /// A connection, with the settings that its server had when it was opened.
 pub struct Server {
     pub client: Client,
@@ -43,10 +46,10 @@ impl Server {
         })
     }
 
-    /// Fails unless it reaches the server with this id.
-    pub async fn connect_to(options: &ConnectOptions, uuid: &str) -> Result<Self> {
-        let server = Self::connect(options).await?;
-        if server.uuid() == uuid { Ok(server) } else { Err(another_server()) }
+    /// Fails unless it reaches this run of a server.
+    pub async fn connect_to(options: &ConnectOptions, run: &Run) -> Result<Self> {
+        let mut server = Self::connect(options).await?;
+        if server.run().await? == *run { Ok(server) } else { Err(another_server()) }
     }
 
     /// Empty if this version has no such setting.
@@ -56,6 +59,10 @@ impl Server {
 
     pub fn uuid(&self) -> &str {
         self.setting("server_uuid")
+    }
+
+    pub async fn run(&mut self) -> Result<Run> {
+        Ok((self.uuid().into(), self.started().await?))
     }
 
     pub fn folds_names(&self) -> bool {
@@ -125,5 +132,7 @@ impl Server {
 }
 
 pub fn another_server() -> Error {
-    Error::Transient("two connections to MySQL have reached different servers, as during a failover".into())
+    Error::Transient(
+        "two connections to MySQL have reached different servers, as during a failover or a restart".into(),
+    )
 }

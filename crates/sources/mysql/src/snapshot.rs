@@ -20,7 +20,7 @@ use crate::catalog::{Definition, quoted};
 use crate::column::Type;
 use crate::gtid::GtidSet;
 use crate::progress::{Current, Executed, Progress};
-use crate::server::{Server, another_server};
+use crate::server::{Run, Server, another_server};
 use crate::stream::Tuples;
 use crate::value::print_double;
 use crate::wire::{Client, fields, identifier, literal};
@@ -49,15 +49,16 @@ pub async fn begin(server: &mut Server, applied: &GtidSet) -> Result<GtidSet> {
 pub struct Snapshotter {
     pub options: Arc<ConnectOptions>,
     pub server: Server,
+    pub run: Run,
     pub current: Current,
 }
 
 #[async_trait]
 impl AnySnapshotter for Snapshotter {
     async fn snapshot(self: Box<Self>, _: WhenAwaited) -> Result<Box<dyn AnySnapshot>> {
-        let Self { options, mut server, current } = *self;
+        let Self { options, mut server, run, current } = *self;
         let stream = current.lock().upgrade().filter(|stream| stream.is_open());
-        if stream.as_ref().is_some_and(|stream| stream.uuid != server.uuid()) {
+        if stream.as_ref().is_some_and(|stream| stream.server != run) {
             return Err(another_server());
         }
         let (applied, statements) = stream
@@ -69,6 +70,7 @@ impl AnySnapshotter for Snapshotter {
         Ok(Box::new(Snapshot {
             options,
             server: Arc::new(Mutex::new(Some(server))),
+            run,
             current,
             contents,
             statements,
@@ -80,6 +82,7 @@ struct Snapshot {
     options: Arc<ConnectOptions>,
     /// Shared with the task of each read.
     server: Arc<Mutex<Option<Server>>>,
+    run: Run,
     current: Current,
     contents: Arc<Executed>,
     /// The stream's count of statements when it was taken.
@@ -162,7 +165,7 @@ impl AnySnapshot for Snapshot {
     async fn release(self: Box<Self>) -> Result<Box<dyn AnySnapshotter>> {
         let mut server = self.server.lock().await.take().ok_or_else(released)?;
         server.client.query("ROLLBACK").await?;
-        Ok(Box::new(Snapshotter { options: self.options, server, current: self.current }))
+        Ok(Box::new(Snapshotter { options: self.options, server, run: self.run, current: self.current }))
     }
 }
 

@@ -4,7 +4,7 @@ use std::process::Command;
 
 use bucketsync_mongodb::PostImages;
 use bucketsync_source_api::{Connector, ControlRecord, Error, Finding, ReaderLock, Severity};
-use bucketsync_testkit::{MongoDb, Port, Process, Source, wait_for};
+use bucketsync_testkit::{MongoDb, Port, Process, Proxy, Source, wait_for};
 use mongodb::bson::doc;
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
@@ -91,6 +91,12 @@ async fn on_mongodb_powersyncs_user_keeps_the_record_in_powersyncs_collection() 
     rig.assert_holds("t").await;
     let are_on = async || (check(&url, PostImages::ReadOnly, &["t"]).await.len() == 1).then_some(());
     rig.follow_during(wait_for("post-images to be turned on", are_on)).await.unwrap();
+
+    // PowerSync Service does this when it starts. New connections then use the collection that has been granted.
+    rig.table("_powersync_checkpoints").delete_many(doc! {}).await.unwrap();
+    let ended =
+        wait_for("the connection to end", async || rig.connection.record().await.err()).await.unwrap();
+    assert!(ended.to_string().contains("another collection"), "{ended}");
 }
 
 #[tokio::test]
@@ -206,4 +212,20 @@ async fn on_mongodb_two_databases_of_one_server_are_two_instances() {
     };
     assert_eq!(instance("app").await, instance("app").await);
     assert_ne!(instance("app").await, instance("staging").await);
+}
+
+#[tokio::test]
+#[ignore = "needs MongoDB"]
+async fn on_mongodb_a_server_is_left_when_its_address_leads_to_another() {
+    let (old, new) = (MongoDb::start().await.unwrap(), MongoDb::start().await.unwrap());
+    let address_of = |server: &MongoDb| server.url().split('/').nth(2).unwrap().parse().unwrap();
+    let proxy = Proxy::start(address_of(&old)).await.unwrap();
+    let url = format!("mongodb://{}/app?directConnection=true", proxy.address());
+    let connection = connector(&url, PostImages::Off).connect().await.unwrap();
+    connection.emit_marker(b"here").await.unwrap();
+    proxy.retarget(address_of(&new));
+    let has_left = async || {
+        connection.emit_marker(b"late").await.err().filter(|it| it.to_string().contains("another server"))
+    };
+    wait_for("it to be left", has_left).await.unwrap();
 }

@@ -126,7 +126,7 @@ impl Reader {
     async fn take_snapshot(&mut self, owed: Keys) -> Result<Snapshot> {
         let mut server = match self.completion.spare.take() {
             Some(server) => server,
-            None => Server::connect_to(&self.options, &self.progress.uuid).await?,
+            None => Server::connect_to(&self.options, &self.progress.server).await?,
         };
         // The server ends the snapshot if ingest stalls.
         server.client.query("SET wait_timeout = 60").await?;

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::binlog::{Dump, Event, Item, Offset, Start, Statement};
 use crate::gtid::GtidSet;
 use crate::renames::Renames;
-use crate::server::Server;
+use crate::server::{Run, Server};
 use crate::unlogged::Unlogged;
 use crate::{ConnectOptions, Error, Result};
 
@@ -26,8 +26,8 @@ pub struct Place {
     pub last: Option<Start>,
     /// Where that one starts in the binlog of `server`, if it was read from there.
     pub last_at: Option<Offset>,
-    /// The id of the server that was being read, and the second at which it had started.
-    pub server: (String, u64),
+    /// The one that was being read.
+    pub server: Run,
     /// The [digests](crate::catalog::Definition::digest) of the definitions that are known to hold here.
     pub definitions: BTreeSet<u32>,
     /// The tables that each prepared XA transaction has written, or `None` if it may be any.
@@ -40,7 +40,7 @@ pub struct Place {
 
 impl Place {
     pub async fn now(server: &mut Server) -> Result<Self> {
-        let run = (server.uuid().to_owned(), server.started().await?);
+        let run = server.run().await?;
         let applied = server.executed().await?;
         // The catalog's times are whole seconds, so only from the next one do they tell what is new.
         let now = server.clock().await?;
@@ -70,14 +70,14 @@ impl Place {
         if !self.applied.includes(&purged) {
             return Ok(Err(Resumed::Gap("MySQL has purged a binlog that we have yet to read".into())));
         }
-        let run = (server.uuid().to_owned(), server.started().await?);
+        let run = server.run().await?;
         let is_same_run = std::mem::replace(&mut self.server, run) == self.server;
         self.last_at.take_if(|_| !is_same_run);
-        let uuid = &self.server.0;
+        let run = &self.server;
         let Some(last) = self.last.as_ref().filter(|last| !purged.contains(&last.gtid)) else {
             let why = "MySQL has restarted, and its binlog no longer shows that it was not restored";
             return Ok(if is_same_run {
-                Ok(open(options, uuid, &self.applied).await?)
+                Ok(open(options, run, &self.applied).await?)
             } else {
                 Err(Resumed::Gap(why.into()))
             });
@@ -90,7 +90,7 @@ impl Place {
         // The binlog may have been reset, so an offset counts only if the same transaction is found there.
         if let Some(at) = self.last_at {
             let mut dump = Dump::open(
-                Server::connect_to(options, uuid).await?.client,
+                Server::connect_to(options, run).await?.client,
                 &but_last(&self.applied),
                 Some(at),
             )
@@ -99,7 +99,7 @@ impl Place {
                 return Ok(Ok(dump));
             }
         }
-        let mut dump = open(options, uuid, &but_last(&self.applied)).await?;
+        let mut dump = open(options, run, &but_last(&self.applied)).await?;
         // Another server may have transactions of its own before that one. Their rows would overwrite later ones.
         let (mut has_others, mut are_harmless) = (false, true);
         let first = loop {
@@ -114,7 +114,7 @@ impl Place {
             )));
         }
         if has_others {
-            dump = open(options, uuid, &self.applied).await?;
+            dump = open(options, run, &self.applied).await?;
         }
         let why =
             format!("MySQL has another transaction as {} than the one that was read from it", last.gtid);
@@ -122,8 +122,8 @@ impl Place {
     }
 }
 
-async fn open(options: &ConnectOptions, uuid: &str, applied: &GtidSet) -> Result<Dump> {
-    Dump::open(Server::connect_to(options, uuid).await?.client, applied, None).await
+async fn open(options: &ConnectOptions, run: &Run, applied: &GtidSet) -> Result<Dump> {
+    Dump::open(Server::connect_to(options, run).await?.client, applied, None).await
 }
 
 /// Also returns whether it is sure to have changed no table.

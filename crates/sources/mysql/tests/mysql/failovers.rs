@@ -199,3 +199,19 @@ async fn a_replicas_own_earlier_write_is_not_replayed_last_on_mysql() -> Result<
     );
     Ok(())
 }
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_server_is_left_when_its_address_leads_to_a_copy_of_its_disk_on_mysql() -> Result<()> {
+    let mut old = MySql::start()?;
+    // Runs are told apart by the second in which they began.
+    old.sql("DO SLEEP(1)")?;
+    let (mut copy, address) = (old.snapshot()?, Proxy::start(old.address()).await?);
+    copy.restart()?;
+    let options = bucketsync_mysql::ConnectOptions { port: address.address().port(), ..options(&old) };
+    let connection = bucketsync_mysql::MySql::new(options).connect().await?;
+    connection.confirm_primary().await?;
+    address.retarget(copy.address());
+    assert!(connection.confirm_primary().await.is_err() && connection.snapshotter().await.is_err());
+    Ok(())
+}

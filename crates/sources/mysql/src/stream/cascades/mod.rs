@@ -23,7 +23,7 @@ use crate::catalog::{Action, Definition, quoted};
 use crate::column::Type;
 use crate::gtid::{Gtid, GtidSet};
 use crate::progress::Progress;
-use crate::server::Server;
+use crate::server::{Run, Server};
 use crate::snapshot::{self, Scan};
 use crate::wire::literal;
 use crate::{ConnectOptions, Result};
@@ -168,7 +168,7 @@ impl Cascades {
             && self.not_before.is_none_or(|it| now > it)
         {
             let children = tables.all().filter(|name| tables.has_parents(name)).unique().cloned().collect();
-            let task = prepare(self.spare.take(), options.clone(), progress.uuid.clone(), children);
+            let task = prepare(self.spare.take(), options.clone(), progress.server.clone(), children);
             self.preparing = Some(AbortOnDropHandle::new(tokio::spawn(task)));
         }
         // With no snapshot at all, each cascade costs a copy. That is worth one wait.
@@ -323,12 +323,12 @@ fn has_chained_columns(table: &Definition, tables: &Tables) -> bool {
 async fn prepare(
     spare: Option<Server>,
     options: Arc<ConnectOptions>,
-    uuid: String,
+    run: Run,
     children: Vec<TableName>,
 ) -> Result<Server> {
     let mut server = match spare {
         Some(server) => server,
-        None => Server::connect_to(&options, &uuid).await?,
+        None => Server::connect_to(&options, &run).await?,
     };
     let all =
         children.iter().map(|name| format!("SELECT 1 FROM {} WHERE FALSE", quoted(name))).join(" UNION ALL ");
