@@ -19,3 +19,8 @@ The same call fails on a read-only replica that is connected to no source, since
 Only its source can say, and asking would send our password to a host that the operator never named. Waiting for a later commit would never end on an idle database. So that stays a known issue.
 
 Tests: `no_write_is_confirmed_by_a_server_that_the_address_has_left_on_mysql` and `no_write_is_confirmed_by_a_replica_that_is_cut_off_on_mysql`.
+
+## Fenced servers
+
+A later test found two exemptions too many. A fenced primary has no source at all, and confirmed 7 of 7 writes that its successor had taken. So did a member that had left its group. Now any read-only server must be
+connected to a source or online in a group. The members' table needs a grant, so we call a function that fails outside a group. A primary that is read-only for maintenance therefore confirms nothing meanwhile.

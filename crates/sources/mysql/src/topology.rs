@@ -14,8 +14,8 @@ use crate::{ConnectOptions, Error, Result};
 #[derive(Default)]
 pub struct Inflow {
     pub is_replicating: bool,
-    /// Whether it has a source, and is connected to none.
-    is_cut_off: bool,
+    /// To any source.
+    is_connected: bool,
     /// The transactions of its relay logs, whether or not it has applied them.
     pub received: GtidSet,
 }
@@ -23,14 +23,14 @@ pub struct Inflow {
 impl Inflow {
     pub async fn of(server: &mut Server) -> Result<Self> {
         let channels = show(server, "REPLICA STATUS", "SLAVE STATUS").await?;
-        let mut inflow = Self { is_cut_off: !channels.is_empty(), ..Self::default() };
+        let mut inflow = Self::default();
         for (column, name) in server.client.column_names().enumerate() {
             for channel in &channels {
                 if name == b"Retrieved_Gtid_Set" {
                     inflow.received.extend(&channel.parse(column)?);
                 } else if name.ends_with(b"_IO_Running") {
                     inflow.is_replicating |= channel.text(column) != "No";
-                    inflow.is_cut_off &= channel.text(column) != "Yes";
+                    inflow.is_connected |= channel.text(column) == "Yes";
                 }
             }
         }
@@ -38,19 +38,25 @@ impl Inflow {
     }
 }
 
-/// A replica that is cut off cannot tell which writes it lacks.
+/// A read-only server that receives from nobody cannot tell which writes it lacks.
 pub async fn ensure_is_receiving(server: &mut Server) -> Result<()> {
-    if server.setting("group_replication_group_name").is_empty()
-        && server.clock_and_role().await?.1
-        && Inflow::of(server).await?.is_cut_off
+    if server.clock_and_role().await?.1
+        && !Inflow::of(server).await?.is_connected
+        && !is_in_group(server).await?
     {
         return Err(Error::Transient(
-            "MySQL is a replica that is not connected to its source, so write checkpoints wait. Run START REPLICA, or \
-             point the address at the primary"
+            "MySQL is read-only, and not connected to a source or a group, so write checkpoints wait. Run START REPLICA, \
+             make it writable, or point the address at the primary"
                 .into(),
         ));
     }
     Ok(())
+}
+
+/// The function takes no privilege, and fails unless the server is online in a group's majority.
+async fn is_in_group(server: &mut Server) -> Result<bool> {
+    Ok(!server.setting("group_replication_group_name").is_empty()
+        && server.client.try_query("SELECT group_replication_get_communication_protocol()").await?.is_ok())
 }
 
 /// Servers before 8.0.22 know only the old words, and those from 8.4 only the new.

@@ -176,7 +176,11 @@ async fn no_write_is_confirmed_by_a_replica_that_is_cut_off_on_mysql() -> Result
     let connection = bucketsync_mysql::MySql::new(options(&replica)).connect().await?;
     assert!(connection.confirm_primary().await.is_err_and(|it| it.to_string().contains("START REPLICA")));
     replica.sql("START REPLICA")?;
-    wait_for("it to connect", async || connection.confirm_primary().await.ok()).await
+    wait_for("it to connect", async || connection.confirm_primary().await.ok()).await?;
+    // As a primary that has been fenced.
+    replica.promote()?;
+    assert!(connection.confirm_primary().await.is_err());
+    Ok(())
 }
 
 #[tokio::test]
