@@ -71,6 +71,7 @@ impl Place {
             return Ok(Err(Resumed::Gap("MySQL has purged a binlog that we have yet to read".into())));
         }
         let run = server.run().await?;
+        let earlier_at = self.last_at.filter(|_| self.server.0 == run.0);
         let is_same_run = std::mem::replace(&mut self.server, run) == self.server;
         self.last_at.take_if(|_| !is_same_run);
         let run = &self.server;
@@ -113,6 +114,11 @@ impl Place {
                 "this MySQL server has earlier writes that the last one lacked".into(),
             )));
         }
+        // A replay keeps ids and times, and may have left a transaction out.
+        if first == *last && earlier_at.is_some_and(|at| at != dump.started_at()) {
+            return Ok(Err(Resumed::Gap("MySQL's binlog has been written again, as by a recovery".into())));
+        }
+        self.last_at = (!has_others).then(|| dump.started_at());
         if has_others {
             dump = open(options, run, &self.applied).await?;
         }

@@ -219,3 +219,22 @@ async fn a_server_is_left_when_its_address_leads_to_a_copy_of_its_disk_on_mysql(
     assert!(connection.confirm_primary().await.is_err() && connection.snapshotter().await.is_err());
     Ok(())
 }
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_recovery_that_leaves_a_commit_out_is_told_from_a_restart_on_mysql() -> Result<()> {
+    let mut mysql = MySql::start()?;
+    mysql.sql(TABLE)?;
+    let (mut recovered, mut follower) = (mysql.snapshot()?, Follower::start(&mysql, &["t"]).await?);
+    // As `mysqlbinlog` prints it.
+    let last = "SET original_commit_timestamp = 1700000000000000; INSERT INTO t VALUES (3)";
+    mysql.sql(&format!("DELETE FROM t; {last}"))?;
+    assert_eq!(follower.story().await?, "-1; +3;");
+    mysql.restart()?;
+    follower.resume().await?;
+    follower.events().await?;
+    recovered.take_address_of(mysql)?;
+    recovered.sql(&format!("INSERT INTO t VALUES (2); {last}"))?;
+    assert!(follower.resume().await.is_err_and(|it| it.to_string().contains("written again")));
+    Ok(())
+}
