@@ -18,7 +18,7 @@ Models listed 132 bugs, weak tests and leads in that release, by reading and tes
 | KB12 | Fixed | `held_tablets_get_no_wrong_state_and_no_reset_from_restarted_and_new_nodes` |
 | KB13 | Fixed | `every_checkpoint_is_exact_and_only_the_readers_of_a_held_definition_wait` |
 | KB14 | Fixed in part | The quick start makes the record's table. `a_running_cluster_takes_up_a_record_that_is_added_on_mysql`, `a_cold_start_beside_a_restored_server_waits_for_a_deploy_on_mysql`. With no table and no archive, old or empty disks alone still forget: [what leaves no sign](bug-a-restore-of-mysql-and-the-disks-undid-a-deploy.md) |
-| KB15 | No fix | [Argued, not attempted](mysql-and-mongodb-what-stays-open.md) |
+| KB15 | No fix | [A busy table shows no sign of it](mysql-and-mongodb-what-stays-open.md#unlogged-writes). A check of quiet tables is possible, and was not built. |
 | KB16 | Fixed in part | `a_row_that_closely_follows_unlogged_ddl_is_not_misread_on_mysql`. Unlogged DDL that further DDL hides before the stream gets there still leaves no trace. |
 | KB17 | No fix | [Only the hypervisor knows](what-a-restore-leaves-no-sign-of.md) |
 | KB18 | Fixed in part | `a_restore_of_both_sides_from_a_base_backup_undoes_no_deploy` shows the wait. [No fix](what-a-restore-leaves-no-sign-of.md) for disk images. |
@@ -47,7 +47,7 @@ Models listed 132 bugs, weak tests and leads in that release, by reading and tes
 | KB41 | Fixed in part | A token that lacks a claim is denied. PowerSync's meaning for a NULL column stays, since apps rely on it. |
 | KB42 | No fix | A list of columns sends the same values after the same swap: [the argument](what-masks-and-roles-cannot-do.md) |
 | KB43 | Fixed in part | Words such as `hidden` are sure masks: `a_mask_of_a_name_that_was_never_seen_leaves_out_all_that_it_may_be_meant_for`. Other words and copied values have [no fix](what-masks-and-roles-cannot-do.md). |
-| KB44 | No fix | [Argued, not attempted](mysql-and-mongodb-what-stays-open.md). `*` still sends new fields. |
+| KB44 | No fix | [Its events look like single updates](mysql-and-mongodb-what-stays-open.md#updatemany). `*` still sends new fields. |
 | KB45 | Fixed in part | `grants_end_while_their_lookups_are_held`, `a_tablet_that_returns_in_a_hold_after_a_compaction_loses_its_timed_grant`. Not for a tablet whose checkpoint [can no longer be read](bug-a-returning-tablet-kept-a-timed-grant.md), or an app that has written. |
 | KB46 | Fixed in part | `an_expiry_that_would_count_as_a_window_is_refused`. Windows are their commit's state, and `until > now() - interval …` [stays one](bug-an-expiry-counted-as-a-window.md). |
 | KB47 | Fixed in part | Old tokens are refused by default: `a_revoked_device_is_emptied_on_the_stream_that_it_has_open`, `an_sdk_that_gets_no_new_token_is_asked_again_and_can_still_be_emptied`. Rows stay with waiting uploads or [no token](bug-a-device-revoked-later-was-never-told.md). An unseen issuer's lead has [no fix](bug-a-token-outwaited-its-revocation.md). |
@@ -66,7 +66,7 @@ Models listed 132 bugs, weak tests and leads in that release, by reading and tes
 | KB60 | Fixed | [The stream completes the rows](bug-steady-writes-outran-mysqls-fetches.md), up to 32 MB at a time: `readers_go_on_under_steady_minimal_rows_on_mysql` |
 | KB61 | Fixed in part | `readers_go_on_under_steady_cascades_into_keys_on_mysql`. [Huge cascades and logged statements](bug-steady-writes-outran-mysqls-fetches.md#cascades-that-had-a-table-compared) can still outrun a comparison. |
 | KB62 | Fixed | [A copy gives way to DDL](bug-a-mysql-copy-blocked-the-app.md) |
-| KB63 | Not reached | It ends with the catch-up |
+| KB63 | No fix | [The server has forgotten the states in between](mysql-and-mongodb-what-stays-open.md). It ends with the catch-up. |
 | KB64 | Fixed in part | `a_truncate_of_widely_read_rows_goes_at_the_logs_pace…`, `large_joined_rows_are_tidied_at_the_logs_pace`. The benchmark's 303 MB [did not repeat in simpler runs](the-stalls-that-stay.md), and its cause is unknown. |
 | KB65 | No bug | [Serving sooner would take commits back](what-a-disaster-still-costs.md). A shorter wait was designed, and not built. |
 | KB66 | No bug | Serving sooner [could undo a deploy](bug-an-absent-archive-undid-a-deploy.md). KB8's fix extends the wait to any restart of most voters while the archive is away. |
@@ -84,7 +84,7 @@ Models listed 132 bugs, weak tests and leads in that release, by reading and tes
 | KB78 | No fix | [The only copy is gone](what-a-disaster-still-costs.md), and unread damage is never served |
 | KB79 | No fix | [It ends with the outage](the-stalls-that-stay.md) |
 | KB80 | No fix | [It is the old program that does it](what-a-disaster-still-costs.md) |
-| KB81 | Not reached | [The race of `collMod`](mongodb-collmod-aborted-transactions.md) remains, and PowerSync Service still deletes a record that is in its collection. |
+| KB81 | Fixed in part | [The record keeps its owner when it moves](bug-open-connections-outlived-their-source.md) to `_bucketsync`. The race of `collMod` [has no fix](mysql-and-mongodb-what-stays-open.md). |
 | KB82 | Not reached | |
 | KB83 | Fixed in part | `a_tablet_ahead_of_the_archive_downloads_only_the_buckets_that_were_written_on_mysql`. [The rest](bug-no-replay-was-proven-on-mysql-or-mongodb.md) was not reached. |
 | KB84 | No fix | [Nothing remembers which buckets were touched](bug-downloads-after-a-loss-that-touched-nothing.md) |
