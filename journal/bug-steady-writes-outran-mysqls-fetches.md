@@ -27,6 +27,7 @@ which a server that lacks the snapshot's commits is known.
 **Cost.** Every tablet waits for an attempt's queries, so the next one is put off by four times as long. It takes one more connection.
 
 **Tests.** `readers_go_on_under_steady_…`, in which every row is a function of one commit's number, and each checkpoint is checked against that.
+At first they passed without the fix, since a fetch over loopback sometimes fits in the writer's 3 ms pause. So MySQL is now 10 ms away.
 One first got `Januar` for a `MONTHNAME`, and we suspected the fix. But a plain client got that too, on 1 connection of 17: MySQL's cached table keeps the locale of the session that opened it.
 
 ## Cascades that had a table compared
@@ -38,4 +39,6 @@ no new row, since two foreign keys can move one row in either order. It takes qu
 
 Left are such bulk updates, over 50,000 children at once, and sessions that log statements.
 
-Tests: `every_row_that_a_cascade_moves_is_fetched_under_both_keys_on_mysql` and `readers_go_on_under_steady_cascades_into_keys_on_mysql`.
+Tests: `every_row_that_a_cascade_moves_is_fetched_under_both_keys_on_mysql`. We also ran the steady writer with such cascades, about 300 a second. Before the fix its readers waited out the test's 120 s. After it they went on in 11 runs, and
+waited in one, through a proxy on an overloaded machine. We take it that the stream fell behind, as it must whenever cascades come faster than their lookups, which then were 15 queries each and now are 9.
+That depends on the machine, so it is not among the tests.

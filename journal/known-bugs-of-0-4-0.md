@@ -64,7 +64,7 @@ Models listed 132 bugs, weak tests and leads in that release, by reading and tes
 | KB58 | Not reached | It ends by itself, and is a known issue |
 | KB59 | Fixed in part | One crash, not four: `a_write_during_a_concurrent_detach_does_not_crash_postgres_for_ever`. [The first stays](the-stalls-that-stay.md). |
 | KB60 | Fixed | [The stream completes the rows](bug-steady-writes-outran-mysqls-fetches.md), up to 32 MB at a time: `readers_go_on_under_steady_minimal_rows_on_mysql` |
-| KB61 | Fixed in part | `readers_go_on_under_steady_cascades_into_keys_on_mysql`. [Huge cascades and logged statements](bug-steady-writes-outran-mysqls-fetches.md#cascades-that-had-a-table-compared) can still outrun a comparison. |
+| KB61 | Fixed in part | `every_row_that_a_cascade_moves_is_fetched_under_both_keys_on_mysql`. [Huge cascades and logged statements](bug-steady-writes-outran-mysqls-fetches.md#cascades-that-had-a-table-compared) can still outrun a comparison. |
 | KB62 | Fixed | [A copy gives way to DDL](bug-a-mysql-copy-blocked-the-app.md) |
 | KB63 | No fix | [The server has forgotten the states in between](mysql-and-mongodb-what-stays-open.md). It ends with the catch-up. |
 | KB64 | Fixed in part | `a_truncate_of_widely_read_rows_goes_at_the_logs_pace…`, `large_joined_rows_are_tidied_at_the_logs_pace`. The benchmark's 303 MB [did not repeat in simpler runs](the-stalls-that-stay.md), and its cause is unknown. |

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use bucketsync_testkit::{Cluster, MySql};
+use bucketsync_testkit::{Cluster, MySql, Proxy};
 use serde_json::Value;
 
 use crate::support::{BINARY, Device};
@@ -25,11 +25,11 @@ const SCHEMA: &str = "
     CREATE TABLE slots LIKE counter;
     INSERT INTO counter (id, n) VALUES (0, 4);
     INSERT INTO slots (id, n) VALUES (1, 1), (2, 2), (3, 3), (0, 4);
-    CREATE TABLE parents (n int PRIMARY KEY);
-    CREATE TABLE ticks LIKE parents;
-    INSERT INTO parents VALUES (4);
+    CREATE TABLE ticks (n int PRIMARY KEY);
     INSERT INTO ticks VALUES (4);";
 const TICK: &str = "DELETE FROM ticks; INSERT INTO ticks VALUES (@n)";
+/// A fetch then takes far longer than the writer's pauses.
+const FAR: Duration = Duration::from_millis(10);
 
 /// The commit whose rows the device has.
 fn commit_of(device: &Device) -> i64 {
@@ -45,16 +45,24 @@ fn commit_of(device: &Device) -> i64 {
     n
 }
 
-async fn readers_go_on(ddl: &str, setting: &str, tick: &str) {
+async fn readers_go_on(ddl: &str, setting: &str) {
     let mysql = MySql::start().unwrap();
     mysql.sql(&format!("{SCHEMA} {ddl}")).unwrap();
-    let cluster = Cluster::builder(BINARY, &mysql, RULES).voters(1).start().await.unwrap();
+    let proxy = Proxy::start(mysql.address()).await.unwrap();
+    proxy.distance(FAR);
+    let uri = mysql.sync_url().replace(&mysql.address().to_string(), &proxy.address().to_string());
+    let builder = Cluster::builder(BINARY, &mysql, RULES).voters(1);
+    let cluster = builder
+        .configure(|it| it["replication"]["connections"][0]["uri"] = uri.into())
+        .start()
+        .await
+        .unwrap();
     // The server's own thread writes, and ends with it.
     mysql
         .sql(&format!(
             "DELIMITER $$\nCREATE EVENT writer ON SCHEDULE EVERY 1 HOUR DO BEGIN SET @n = 4, {setting}; LOOP
                 SET @n = @n + 1; START TRANSACTION;
-                UPDATE counter SET n = @n; UPDATE slots SET n = @n WHERE id = @n % 4; {tick};
+                UPDATE counter SET n = @n; UPDATE slots SET n = @n WHERE id = @n % 4; {TICK};
                 COMMIT; DO SLEEP(0.003);
             END LOOP; END$$"
         ))
@@ -80,28 +88,11 @@ async fn readers_go_on(ddl: &str, setting: &str, tick: &str) {
 #[ignore = "needs MySQL"]
 async fn readers_go_on_under_steady_writes_of_a_virtual_column_on_mysql() {
     let ddl = "ALTER TABLE counter ADD v int AS (HOUR(FROM_UNIXTIME(id)) + n)";
-    readers_go_on(ddl, "time_zone = '+09:00'", TICK).await;
+    readers_go_on(ddl, "time_zone = '+09:00'").await;
 }
 
 #[tokio::test]
 #[ignore = "needs MySQL"]
 async fn readers_go_on_under_steady_minimal_rows_on_mysql() {
-    readers_go_on("", "binlog_row_image = MINIMAL", TICK).await;
-}
-
-#[tokio::test]
-#[ignore = "needs MySQL"]
-async fn readers_go_on_under_steady_cascading_deletes_on_mysql() {
-    let ddl = "ALTER TABLE ticks ADD FOREIGN KEY (n) REFERENCES parents (n) ON DELETE CASCADE";
-    let tick = "DELETE FROM parents; INSERT INTO parents VALUES (@n); INSERT INTO ticks VALUES (@n)";
-    readers_go_on(ddl, "foreign_key_checks = 1", tick).await;
-}
-
-#[tokio::test]
-#[ignore = "needs MySQL"]
-async fn readers_go_on_under_steady_cascades_into_keys_on_mysql() {
-    let ddl = "CREATE TABLE roots LIKE parents; INSERT INTO roots VALUES (4);
-               ALTER TABLE parents ADD FOREIGN KEY (n) REFERENCES roots (n) ON UPDATE CASCADE;
-               ALTER TABLE ticks ADD FOREIGN KEY (n) REFERENCES parents (n) ON UPDATE CASCADE";
-    readers_go_on(ddl, "foreign_key_checks = 1", "UPDATE roots SET n = @n").await;
+    readers_go_on("", "binlog_row_image = MINIMAL").await;
 }

@@ -70,12 +70,14 @@ impl Past {
         let mut found = BTreeMap::<_, Vec<_>>::new();
         let (mut listed, mut noted, mut asked) = (HashSet::new(), HashSet::new(), HashSet::new());
         let (mut steps, mut noted_before, mut lookups) = (moves.to_vec(), 0, 0);
+        let (mut visited, mut has_revisited) = (HashSet::new(), false);
         while let Some(mut step) = steps.pop() {
             let Some(set) = step.assignments(tables) else { return Ok(None) };
             let Child { table, key } = &step.child;
             let name = &table.name;
             step.from.retain(|it| asked.insert((name.clone(), key.clone(), it.clone(), step.set.clone())));
             lookups += 1;
+            has_revisited |= !visited.insert(name.clone());
             let room = MAX_FOUND.checked_sub(listed.len()).filter(|_| lookups <= MAX_LOOKUPS);
             let Some(room) = room else { return Ok(None) };
             let Some(rows) = self.children(&step.child, &step.from, tables, room).await? else {
@@ -115,7 +117,7 @@ impl Past {
 
             // We do not know the server's order, and a row that one step has moved may be a child for an earlier one.
             if steps.is_empty()
-                && lookups > 1
+                && has_revisited
                 && std::mem::replace(&mut noted_before, noted.len()) < noted.len()
             {
                 (steps, asked) = (moves.to_vec(), HashSet::new());
