@@ -12,6 +12,7 @@ A model found all but the last, in a second test of renames on real nodes. Most 
 | A followed table was swapped or rebuilt under its new name, and went on granting or was taken for dropped | Only its first name counted | Its last does too, and a drop holds | `a_followed_table_that_is_replaced…` |
 | After such a rebuild, a deploy of the new name sent masked values | The pin shared neither name nor OID with the new table | A pin keeps its tables' later names | `a_mask_outlasts_the_replacement…` |
 | A swap of a partitioned table forgot a renamed column | Renames were kept only for a root with no partitions | Also for one whose members are all new | `…outlasts_a_swap_of_its_partitioned_table` |
+| After a lost slot, a stranger with a followed table's new name was read | Any break in history made it go by names | In the same database, the OID must match too | `after_a_lost_slot_a_table_is_still_followed…` |
 | A renamed table that left the publication and returned stayed held | Parked tables had no identity | They keep it until a description shows that another may have had the name | `a_renamed_table_that_returns…` |
 
 A wrong guess: we first meant to end the following at any new reader of the former name. A query that is edited before the new name is deployed would then have held everyone.

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bucketsync_ingest::extension::{DefinitionId, Rules, SeenRenames, State};
+use bucketsync_ingest::extension::{DefinitionId, Lineage, Rules, SeenRenames, State};
 use bucketsync_postgres_api::{Exclusion, ObjectId, Publication, Table, TableName};
 
 use crate::{described, successors};
@@ -16,6 +16,8 @@ pub struct KnownNames {
     by_oid: BTreeMap<ObjectId, TableName>,
     /// By the present name, where an OID may stand for another relation by now.
     by_name: BTreeMap<TableName, TableName>,
+    /// By both, where the source may have gone back.
+    by_both: BTreeMap<ObjectId, (TableName, TableName)>,
     /// Those that their relations are known to have given up.
     former: BTreeSet<TableName>,
     /// What those relations were last called, which a deploy may have named since.
@@ -65,7 +67,13 @@ impl KnownNames {
             known.seen.take_if(|_| tracked.evolution.lineage.is_some());
             match tracked.evolution.lineage {
                 None => known.by_oid.extend(table.relations().map(|(oid, name)| (oid, name.clone()))),
-                Some(_) => {
+                Some(Lineage::Branched) => {
+                    let renamed = table.relations().filter(|(_, name)| table.present(name) != *name);
+                    known
+                        .by_both
+                        .extend(renamed.map(|(oid, name)| (oid, (table.present(name).clone(), name.clone()))))
+                }
+                Some(Lineage::Unrelated) => {
                     known.by_name.extend(table.renamed.iter().cloned().map(|(former, now)| (now, former)))
                 }
             }
@@ -73,6 +81,7 @@ impl KnownNames {
         for table in state.tables.values().filter(|it| it.evolution.was_succeeded).filter_map(described) {
             for (oid, name) in table.relations().filter(|(_, name)| table.present(name) != *name) {
                 known.by_oid.remove(&oid);
+                known.by_both.remove(&oid);
                 known.by_name.remove(table.present(name));
             }
         }
@@ -81,7 +90,8 @@ impl KnownNames {
     }
 
     fn get(&self, oid: ObjectId, present: &TableName) -> Option<&TableName> {
-        self.by_oid.get(&oid).or_else(|| self.by_name.get(present))
+        let by_both = self.by_both.get(&oid).filter(|(last, _)| last == present).map(|(_, former)| former);
+        self.by_oid.get(&oid).or(by_both).or_else(|| self.by_name.get(present))
     }
 
     /// Whether a description must have this relation, though no query may name it.

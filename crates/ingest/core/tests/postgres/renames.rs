@@ -432,3 +432,26 @@ async fn a_columns_former_name_outlasts_a_swap_of_its_partitioned_table() {
     rig.sql(&replace("docs", "DROP TABLE docs"));
     assert_serves(&rig, ["docs", "clearance", "hidden"]).await;
 }
+
+#[tokio::test]
+async fn after_a_lost_slot_a_table_is_still_followed_and_no_stranger_in_its_place() {
+    for is_replaced in [false, true] {
+        let mut rig = start().await;
+        rig.sql("ALTER TABLE docs RENAME TO papers");
+        until_recorded(&rig, "papers").await;
+        rig.catch_up().await;
+        rig.stop().await;
+        let drop = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots";
+        rig.until("the slot to be free", async || rig.try_sql(drop).ok()).await;
+        if is_replaced {
+            rig.sql(&replace("papers", "ALTER TABLE papers RENAME TO old"));
+        }
+        rig.lead();
+        if is_replaced {
+            rig.has_problem("public.docs does not exist").await;
+            rig.has_problem(HELD).await;
+        } else {
+            assert_serves(&rig, ["papers", "level", "hidden"]).await;
+        }
+    }
+}
