@@ -18,9 +18,11 @@
 | `CAST(coalesce(price, '1') AS integer)` rounded | MySQL cuts text off | The same here |
 | `CAST(price + text AS integer)` did not round | MySQL reads text as a real | The same here |
 | `text \|\| bit`, and arithmetic on a choice of a decimal and text | MySQL appends a byte, and computes with a real | Refused |
+| `at > coalesce(other, '2024-03-04')` held at that midnight | The day becomes a time | The same here |
+| A denial by a choice of two `numeric` columns missed `5.0` for `5.00` | They are equal | Refused, as it is for bare columns |
 
-**Left:** three rounds of 100,000 queries on new seeds found 7, 3 and 8 differences, so more will be found. These are known:
+**Left:** four rounds of 100,000 queries on new seeds found 6, 3, 8 and 4 differences, so more will be found. These are known:
 
 - A choice of a MySQL date and a number, compared with a number. To refuse it would also hold `ifnull(deleted_at, 0) = 0`.
 - `doc -> 'n' = '1'` misses `1.0`.
-- MySQL rounds all three operands of a `BETWEEN`, or all choices, if one is a float. That shows only above 2⁵³, and to refuse the form would hold queries that are right.
+- A source rounds all choices, and MySQL all three operands of a `BETWEEN`, if one is a float. That shows only above 2⁵³, and to refuse the form would hold queries that are right.

@@ -80,7 +80,9 @@ const EVERYDAY: &str = "due < 'infinity' AND due > '2000-01-01' AND due - '2024-
     day BETWEEN '2000-01-01' AND '2100-01-01' AND due BETWEEN '2000-01-01' AND '2100-01-01' AND abs(due - day) <= 7;
     day + 2 >= due; exact / nullif(price, '0.00') < 0.5; price + exact <= 0.3; lower(code) != 'ab'; single <= 0.1;
     double::integer < 3; coalesce(price, n) > 5; coalesce(n, price) NOT IN (5, 0.1);
-    CASE WHEN flag THEN price ELSE price * 0.9 END <= 2.25; coalesce(nullif(wide, wider), wider) = wider";
+    CASE WHEN flag THEN price ELSE price * 0.9 END <= 2.25; coalesce(nullif(wide, wider), wider) = wider;
+    at > CASE WHEN id > 30 THEN at ELSE '2024-03-04' END; coalesce(local, '2024-03-02') >= local;
+    CASE WHEN id > 30 THEN local ELSE '2024-03-02' END >= local";
 
 async fn ask(client: &Client, query: &str) -> Option<Ids> {
     let rows = client.simple_query(query).await.ok()?.into_iter().filter_map(|message| match message {
@@ -192,7 +194,7 @@ async fn a_query_gives_the_rows_that_postgres_gives_or_is_refused() {
         "short != lower(nick); length(coalesce(code, short)) != 2; trim(coalesce(short, words)) < 'ab'; nullif(trim(short), words) > 'a';
          substring(coalesce(hash, 'ab'), 1, 1) != '1'; date_trunc('month', day) IS DISTINCT FROM '2025-01-01';
          (bytes || flag) != 'atrue'; length(bytes || true) < 4; coalesce(ends, '09:30') < '09:30:00'; bytes IN (coalesce(bytes, code), '');
-         double < 'infinity'::float8; exact::numeric != 'NaN'::numeric",
+         double < 'infinity'::float8; exact::numeric != 'NaN'::numeric; coalesce(price, owed) != price",
     ) {
         assert!(copied.serve(&format!("SELECT id FROM t WHERE {test}")).is_none(), "{test}");
     }

@@ -43,7 +43,7 @@ impl Tester<'_> {
     }
 }
 
-fn choices(value: &mut Expr<Cell>) -> Vec<&mut Expr<Cell>> {
+pub(super) fn choices(value: &mut Expr<Cell>) -> Vec<&mut Expr<Cell>> {
     if !matches!(value, Expr::Call(F::Coalesce | F::Case, _)) {
         return vec![value];
     }

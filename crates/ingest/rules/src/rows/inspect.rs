@@ -114,7 +114,10 @@ fn is_typed(expr: &Expr<Cell>) -> bool {
             && (function.is_comparison() || matches!(function, F::InJson | F::Overlaps | F::Nullif))
         || function.extraction().is_some()
         || matches!(function, F::TimeAdd | F::TimeSubtract) && !expr.reads_clock()
-        || matches!((function, &arguments[..]), (F::Rtrim | F::NonFinite, [_]))
+        || matches!(
+            (function, &arguments[..]),
+            (F::Rtrim | F::NonFinite, [_]) | (F::Rtrim, [Expr::Call(F::Case | F::Coalesce, _), _])
+        )
         || arguments.iter().any(is_typed)
 }
 

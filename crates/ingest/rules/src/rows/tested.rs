@@ -7,9 +7,10 @@ use std::mem::replace;
 
 use bucketsync_model::Value;
 
+use super::choices::choices;
 use super::sorts::{Sort, is_of_text, of_dates};
 use super::{Bound, Cell};
-use crate::expr::{Expr, Function as F, Stake};
+use crate::expr::{Expr, Function as F, Stake, is_an_ordinary_day};
 use crate::{ColumnType, Folding, Nuance, ValueOptions};
 
 pub struct Tester<'a> {
@@ -187,11 +188,23 @@ impl Tester<'_> {
     fn at_midnight(&self, function: F, sides: &mut [Expr<Cell>]) {
         if let (F::Greater | F::LessOrEqual, [time, date]) | (F::Less | F::GreaterOrEqual, [date, time]) =
             (function, sides)
-            && let Some(Value::Text(day)) = date.as_literal()
-            && day.len() == "2024-03-06".len()
             && let Sort::Timestamp { is_zoned } = self.sort(time)
         {
-            *date = Expr::text(&format!("{day}{}", self.options.midnight()));
+            let (is_constant, mut has_day) = (date.as_literal().is_some(), false);
+            for choice in choices(date) {
+                if let Some(Value::Text(day)) = choice.as_literal()
+                    && (is_an_ordinary_day(day) || is_constant && day.len() == "2024-03-06".len())
+                {
+                    *choice = Expr::text(&format!("{day}{}", self.options.midnight()));
+                    has_day = true;
+                }
+            }
+            if !has_day {
+                return;
+            }
+            if !is_constant {
+                *date = Expr::Call(F::Rtrim, vec![replace(date, Expr::NULL), Expr::text("Z")]);
+            }
             // A zone would sort above a fraction of a second.
             if is_zoned {
                 *time = Expr::Call(F::Rtrim, vec![replace(time, Expr::NULL), Expr::text("Z")]);

@@ -216,6 +216,12 @@ impl Judge<'_, '_> {
             let message = "the source would convert these choices to one type, and queries do not";
             self.record(message.into(), "compare each by itself".into(), Flaw::Strays, stake);
         }
+        if varying.iter().all(|it| it.of.is(&ColumnType::Numeric))
+            && varying.iter().any(|it| it.of.nuance() != own.of.nuance())
+        {
+            let message = "queries see these choices as text, with other digits after the point";
+            self.record(message.into(), "write `CAST(… AS numeric)` on both sides".into(), inexact, stake);
+        }
         for constant in constants.into_iter().filter(|it| it.of.sort().is_some()) {
             let (text, operand) = (
                 constant.constant_text(),
