@@ -431,6 +431,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [What a restore leaves no sign of](what-a-restore-leaves-no-sign-of.md)
 - [A timer passed over the best voter](bug-a-timer-passed-over-the-best-voter.md)
 - [Five seeds in seventeen thousand](bug-five-seeds-in-seventeen-thousand.md)
+- [`devices revoke` did not wait for the archive](bug-a-revocation-did-not-await-the-archive.md)
 - [What a disaster still costs](what-a-disaster-still-costs.md)
 - [One deeply nested request spoilt dry runs](bug-a-deep-request-spoilt-dry-runs.md)
 - [`erase` missed some read replicas](bug-erase-missed-replicas.md)

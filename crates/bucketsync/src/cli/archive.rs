@@ -11,7 +11,7 @@ use bucketsync_store::{Maintenance, Store};
 use clap::Subcommand;
 
 use super::ConfigFile;
-use super::client::Remote;
+use super::client::{Client, Remote};
 use super::output::{self, Progress, bytes, count};
 use crate::admin::archive::ArchiveReply;
 use crate::node::{ArchiveOrder, Machine, settings};
@@ -95,4 +95,12 @@ async fn verify(file: ConfigFile, scratch: PathBuf) -> Result<()> {
         bytes(rehearsal.image_bytes),
         count(rehearsal.entries),
     ))
+}
+
+/// Waits briefly until any archive has all that is committed, and otherwise warns that it lacks `what`.
+pub async fn sync(client: &Client, what: &str) {
+    let synced: Result<ArchiveReply> = client.post("archive", &ArchiveOrder::Sync).await;
+    if let Err(why) = synced {
+        eprintln!("warning: the archive does not have this {what} yet: {why:#}");
+    }
 }

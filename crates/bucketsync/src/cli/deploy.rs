@@ -14,8 +14,6 @@ use super::client::{Client, Remote};
 use super::output::{POLL, Progress, count, known, print_verbatim, table, time};
 use super::preview;
 use crate::admin::DeployRequest;
-use crate::admin::archive::ArchiveReply;
-use crate::node::ArchiveOrder;
 
 /// How long a deploy may report one error before the command stops waiting for it.
 const STUCK_LIMIT: Duration = Duration::from_secs(10);
@@ -120,9 +118,7 @@ impl Rollout {
         }
         // If Postgres and the disks are both restored, only the archive remembers the deploy.
         if client.status().await.is_ok_and(|status| status.has_archive()) {
-            let synced: Result<ArchiveReply> = client.post("archive", &ArchiveOrder::Sync).await;
-            _ = synced
-                .inspect_err(|why| eprintln!("warning: the archive does not have this deploy yet: {why:#}"));
+            super::archive::sync(&client, "deploy").await;
         }
         self.remote.print(&reply, |DeployReply { version, started, .. }| match (started, no_wait) {
             (_, true) => format!("Sync config {version} is recorded; `status` shows its progress."),

@@ -66,7 +66,10 @@ impl Devices {
                 let refuse_tokens = (refuse_tokens || keep_tokens).then_some(refuse_tokens);
                 let request =
                     RevokeRequest::from(Order { user_id: user, client_id: client, refuse_tokens, undo });
-                remote.print(&remote.connect()?.post("devices/revoke", &request).await?, describe_order)
+                let client = remote.connect()?;
+                let revoked = client.post("devices/revoke", &request).await?;
+                super::archive::sync(&client, "order").await;
+                remote.print(&revoked, describe_order)
             }
             Self::Revoked(remote) => {
                 let orders: Vec<_> = remote.connect()?.post("devices/revoked", &()).await?;

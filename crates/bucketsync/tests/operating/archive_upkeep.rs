@@ -87,6 +87,17 @@ async fn the_image_of_a_restore_is_kept_while_a_voter_is_silent() {
     assert!(!is_kept());
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_revocation_says_that_an_absent_archive_lacks_it() {
+    let bucket = Bucket::folder();
+    let (cluster, _postgres) = bucket.start(1).await;
+    let node = cluster.node(0);
+    unmount(&bucket, node, &bucket.path("no-folder")).await;
+    let output = node.admin_output(&["devices", "revoke", "--user", "ada"]).await.unwrap();
+    assert!(output.status.success(), "{output:?}");
+    assert_has(&String::from_utf8_lossy(&output.stderr), "the archive does not have this order yet");
+}
+
 /// By way of a failure, so that no write is under way.
 async fn unmount(bucket: &Bucket, node: &Node, mount_point: &std::path::Path) {
     bucket.set_away(true);
