@@ -247,6 +247,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [The grown load](the-grown-load.md) | Current |
 | [Every load against release 0.3](every-load-against-0-3.md) | Current |
 | [Release 0.4 against three others](release-0-4-against-three-others.md) | Current |
+- [What the fixes of 0.4.1 cost](what-the-fixes-of-0-4-1-cost.md)
 | [The fleet of 0.4.0](the-fleet-of-0-4-0.md) | Current |
 | [What joins and midnights still cost](what-joins-still-cost.md) | Current |
 

@@ -1,12 +1,13 @@
 //! The nodes' disks are lost or restored, and only the source's record knows what came later.
 
-use bucketsync_testkit::{Node, wait_for};
+use bucketsync_testkit::{Cluster, Node, Postgres, wait_for};
+use tempfile::TempDir;
 
 use crate::support::*;
 use crate::upgrade::copy;
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_cold_start_passes_over_an_old_primary_that_is_listed_first() {
+/// A cluster that has followed a failover, the old primary, which runs again, the new one, and a disk from before.
+async fn failed_over() -> (Cluster, [Postgres; 2], TempDir) {
     let mut old = postgres();
     let new = old.standby().unwrap();
     let hosts = format!("{},{}", old.address(), new.address());
@@ -22,8 +23,28 @@ async fn a_cold_start_passes_over_an_old_primary_that_is_listed_first() {
     node.start().unwrap();
     node.wait_ready().await.unwrap();
     Device::new(&cluster).sync(node, &new).await;
-
     old.restart().unwrap();
+    (cluster, [old, new], disk)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the old primary's rows are served")]
+async fn known_issue_empty_disks_follow_an_old_primary_while_the_new_one_is_down() {
+    let (cluster, [old, mut new], _) = failed_over().await;
+    let node = cluster.node(0);
+    node.wipe().unwrap();
+    new.stop().unwrap();
+    node.start().unwrap();
+    if node.wait_ready().await.is_ok() {
+        Device::new(&cluster).sync(node, &old).await;
+        panic!("known issue: the old primary's rows are served");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cold_start_passes_over_an_old_primary_that_is_listed_first() {
+    let (cluster, [_old, new], disk) = failed_over().await;
+    let node = cluster.node(0);
     for is_restored in [true, false] {
         node.wipe().unwrap();
         if is_restored {
