@@ -45,7 +45,7 @@ async fn known_issue_empty_disks_follow_an_old_primary_while_the_new_one_is_down
 async fn a_cold_start_passes_over_an_old_primary_that_is_listed_first() {
     let (cluster, [_old, new], disk) = failed_over().await;
     let node = cluster.node(0);
-    for is_restored in [true, false] {
+    for is_restored in [true, false, false] {
         node.wipe().unwrap();
         if is_restored {
             copy(disk.path(), &node.data_dir());
@@ -53,6 +53,34 @@ async fn a_cold_start_passes_over_an_old_primary_that_is_listed_first() {
         node.start().unwrap();
         node.wait_ready().await.unwrap();
         Device::new(&cluster).sync(node, &new).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cold_start_gets_past_a_first_host_that_is_silent() {
+    let (cluster, [mut old, new], _) = failed_over().await;
+    old.freeze().unwrap();
+    cluster.node(0).restart().unwrap();
+    let ready = cluster.node(0).wait_ready().await;
+    old.thaw().unwrap();
+    ready.unwrap();
+    Device::new(&cluster).sync(cluster.node(0), &new).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cold_start_does_not_return_to_a_promoted_standby_that_was_given_up() {
+    let (cluster, [old, mut new], _) = failed_over().await;
+    let node = cluster.node(0);
+    new.stop().unwrap();
+    wait_for("a refusal", async || node.admin(&["adopt", "--yes"]).await.ok()).await.unwrap();
+    wait_for("the comparison", async || node.admin(&["verify"]).await.ok()).await.unwrap();
+    Device::new(&cluster).sync(node, &old).await;
+    new.restart().unwrap();
+    for _ in 0..2 {
+        node.wipe().unwrap();
+        node.start().unwrap();
+        node.wait_ready().await.unwrap();
+        Device::new(&cluster).sync(node, &old).await;
     }
 }
 

@@ -90,12 +90,12 @@ pub fn judge(found: &Found, evidence: &Evidence) -> Result<u64, String> {
     }
 }
 
-/// Whether a cluster went from the server with `ours` in its record to the one with `other`. Epochs count within one history.
+/// Whether a cluster went from the server with `ours` in its record to the one with `other`. The serial goes on from one server
+/// or history to the next, as neither epochs nor timelines do.
 pub fn is_later(other: &Reservations, ours: Option<&Reservations>) -> bool {
-    ours.is_some_and(|ours| match other.history == ours.history {
-        true => other.origin.epoch > ours.origin.epoch,
-        false => (other.origin.database.timeline().zip(ours.origin.database.timeline()))
-            .is_some_and(|(other, ours)| other.system_id == ours.system_id && other.timeline > ours.timeline),
+    let system = |it: &Reservations| it.origin.database.id().0;
+    ours.is_some_and(|ours| {
+        other.serial > ours.serial && (other.history == ours.history || system(other) == system(ours))
     })
 }
 

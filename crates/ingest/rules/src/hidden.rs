@@ -113,11 +113,7 @@ impl Plan {
         let part = |(at, origin): (usize, Origin<'p>)| {
             let mut produced = Vec::new();
             for (route, parameter) in routes.iter().filter_map(|it| Some((it, it.parameters.get(at)?))) {
-                parameter.visit_leaves(&mut |slot| {
-                    if let Slot::Produced { step, column } = *slot {
-                        produced.push((&route.steps[step], column));
-                    }
-                });
+                self.trace(route, parameter, &mut produced);
             }
             let treatment = if std::ptr::eq(origin.0, query) {
                 Some(query.treatment(query, origin.1))
@@ -129,25 +125,48 @@ impl Plan {
             // A tablet is told of a bucket even if it is empty, and so of each value that another column leads to.
             let foreign = Vec::from_iter(sources.iter().copied().filter(|it| !is_same(it, &origin)));
             let most = |it| self.treatments(it).max();
-            let most_hidden = foreign.iter().filter_map(|&it| most(it)).max();
-            let is_masked = most_hidden == Some(Treatment::Masked)
-                || !foreign.is_empty() && most(origin) == Some(Treatment::Masked);
-            let is_never_sent =
-                foreign.iter().any(|&it| self.treatments(it).min() == Some(Treatment::LeftOut));
+            let own = (!foreign.is_empty()).then_some(&origin);
+            let is_masked = foreign.iter().chain(own).any(|&it| most(it) == Some(Treatment::Masked));
             let is_own = produced.iter().all(|it| self.is_own_grant(it.0, query));
-            let need = match most_hidden.filter(|it| *it == Treatment::LeftOut).max(treatment) {
+            // A directory of users often leaves out what her own row grants her by.
+            let is_own_row = |it: &Origin| {
+                produced.len() == 1
+                    && matches!(&it.0.keys[..], [Expr::Leaf(Field::Column(name))] if name == "id")
+            };
+            let is_never_sent = |it: &Origin| self.treatments(*it).min() == Some(Treatment::LeftOut);
+            let is_withheld = foreign.iter().any(|it| is_never_sent(it) && !is_own_row(it));
+            let is_left_out = sources.iter().any(|&it| most(it) == Some(Treatment::LeftOut));
+            let need = match treatment {
                 // The request has it.
                 _ if produced.is_empty() => Need::None,
-                _ if is_masked || is_never_sent => Need::Always,
+                _ if is_masked || is_withheld => Need::Always,
                 Some(Treatment::Sent) => Need::None,
                 Some(Treatment::LeftOut) if is_own => Need::IfNew,
                 Some(Treatment::PerhapsSent) if is_own => Need::None,
                 Some(Treatment::PerhapsSent) | None => Need::IfNew,
                 Some(_) => Need::Always,
             };
-            Part { origin, sources, treatment, need }
+            Part { origin, sources, treatment, need: if is_left_out { need.max(Need::IfNew) } else { need } }
         };
         self.origins(query).into_iter().enumerate().map(part).collect()
+    }
+
+    /// Adds the steps and columns that a value is made of. A lookup that returns its own key passes on those of the key.
+    fn trace<'p>(&self, route: &'p Route, value: &Expr<Slot>, produced: &mut Vec<(&'p Step, usize)>) {
+        value.visit_leaves(&mut |slot| {
+            let Slot::Produced { step, column } = *slot else { return };
+            let step = &route.steps[step];
+            if produced.iter().any(|it| std::ptr::eq(it.0, step) && it.1 == column) {
+                return;
+            }
+            produced.push((step, column));
+            let Step::Lookup { definition, key } = step else { return };
+            for lookup in &self.definitions[*definition].selections {
+                let returned =
+                    lookup.keys.iter().zip(key).filter(|it| lookup.results().get(column) == Some(it.0));
+                returned.for_each(|(_, value)| self.trace(route, value, produced));
+            }
+        });
     }
 
     /// Each part of the names, with the query or the link that works it out.

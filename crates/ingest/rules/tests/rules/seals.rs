@@ -54,7 +54,14 @@ fn buckets(plan: Plan, is_direct: bool) -> Vec<(String, String)> {
 fn a_name_has_no_value_that_the_query_hides() {
     let masked = format!("SELECT *, NULL AS author FROM reports WHERE {BY_MY_STAFF}");
     let by_authors = format!("IN (SELECT author FROM reports WHERE {MY_CREWS})");
-    let configs: [&[&str]; 16] = [
+    let configs: [&[&str]; 18] = [
+        &["SELECT id FROM reports", &format!("SELECT * FROM reports WHERE id = 3 AND author {by_authors}")],
+        &[
+            "SELECT id FROM reports",
+            &format!(
+                "SELECT * FROM notes WHERE owner IN (SELECT user_id FROM members WHERE user_id {by_authors})"
+            ),
+        ],
         &["SELECT id FROM reports", &format!("SELECT * FROM notes WHERE owner {by_authors}")],
         &["SELECT * FROM photos", &format!("SELECT id, reader FROM reports WHERE reader {by_authors}")],
         &[
@@ -132,6 +139,14 @@ fn a_column_that_no_query_sends_is_sealed_in_service_too() {
         let hidden = plan.hidden_parts(&[&Catalog { prefixes, ..Catalog::default() }]);
         assert_eq!(!hidden.is_empty(), is_sealed, "{own}");
     }
+}
+
+#[test]
+fn a_directory_of_users_renames_no_bucket_in_service() {
+    let mine = "org IN (SELECT org FROM users WHERE id = auth.user_id())";
+    let plan = plan(&["SELECT id, name FROM users", &format!("SELECT * FROM docs WHERE {mine}")]);
+    let prefixes = plan.definitions().iter().map(|it| (it.fingerprint, String::new())).collect();
+    assert!(plan.hidden_parts(&[&Catalog { prefixes, ..Catalog::default() }]).is_empty());
 }
 
 #[test]

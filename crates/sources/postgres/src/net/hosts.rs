@@ -2,12 +2,14 @@
 
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
 use super::socket::Endpoint;
 use super::{Connection, within};
 use crate::{ConnectOptions, Error, HostAddress, Result};
 
 const CANNOT_CONNECT_NOW: &str = "57P03";
+const SILENCE: Duration = Duration::from_secs(5);
 
 /// Where the primary last answered, shared by clones. It is tried first, so that a dead host delays one connection
 /// and not each, and so that a node's connections stay on one server.
@@ -66,6 +68,21 @@ impl PartialEq for LastReached {
 
 impl Eq for LastReached {}
 
+/// Passes over a host that has been silent. A caller may give up before the next host is tried, and would meet this one again.
+struct Attempt<'a> {
+    options: &'a ConnectOptions,
+    place: usize,
+    began: Instant,
+}
+
+impl Drop for Attempt<'_> {
+    fn drop(&mut self) {
+        if self.began.elapsed() >= SILENCE && self.options.preferred_place() == self.place {
+            self.options.pass_over(self.place);
+        }
+    }
+}
+
 /// As in libpq, a server that is unreachable, starting or a standby leads to the next, and a refusal ends the search.
 pub(super) async fn find_primary<F: Future<Output = Result<Connection>>>(
     options: &ConnectOptions,
@@ -86,7 +103,10 @@ pub(super) async fn find_primary<F: Future<Output = Result<Connection>>>(
         };
         endpoints.sort_by_key(|endpoint| Some(endpoint) != last_endpoint.as_ref());
         for endpoint in endpoints {
-            match within(options.connect_timeout, connect(endpoint.clone())).await {
+            let attempt = Attempt { options, place, began: Instant::now() };
+            let outcome = within(options.connect_timeout, connect(endpoint.clone())).await;
+            drop(attempt);
+            match outcome {
                 Ok(connection) if connection.server.is_standby => {
                     fail("it is a standby".into());
                     standby = Some(connection);
