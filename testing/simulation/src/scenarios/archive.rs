@@ -109,6 +109,16 @@ fn a_founding_that_was_cut_short_is_not_held_up_by_the_empty_archive() {
 
 #[test]
 fn disks_from_a_dead_branch_give_way_to_the_archive() {
+    restore_a_dead_branch(false);
+}
+
+#[test]
+#[should_panic(expected = "lacks the archive's entry")]
+fn known_issue_a_dead_branch_passes_over_the_archive_if_its_record_returns_with_no_sign() {
+    restore_a_dead_branch(true);
+}
+
+fn restore_a_dead_branch(with_record: bool) {
     for mut world in archived(3, 0) {
         let back_up = |world: &World| Vec::from_iter(world.nodes.iter().map(|it| it.disks.copy()));
         let restart = |world: &mut World, disks: &[Disks]| {
@@ -118,7 +128,7 @@ fn disks_from_a_dead_branch_give_way_to_the_archive() {
         let trunk = back_up(&world);
         world.around.archive.trouble.lock().is_full = true;
         restart(&mut world, &trunk);
-        let branch = back_up(&world);
+        let (branch, record) = (back_up(&world), world.around.witness.record.record());
         restart(&mut world, &trunk);
         world.around.archive.trouble.lock().is_full = false;
         let incarnation = world.around.witness.record.record().map(|it| it.incarnation);
@@ -126,6 +136,9 @@ fn disks_from_a_dead_branch_give_way_to_the_archive() {
         let (later, held) = (world.now + 2000, world.counted("cold starts held to the archive"));
         time_until(&mut world, |world| world.now > later);
 
+        if with_record {
+            world.replace_record(record);
+        }
         restart(&mut world, &branch);
         assert_eq!(world.around.judge.lock().breach, None);
         assert_eq!(world.counted("cold starts held to the archive"), held + 1);
