@@ -15,4 +15,8 @@
 | Tell nodes the database's collation | It is the only way to be exact for `lower(claim)`. But nodes of 0.4.0 would ignore it, and the keys and the nodes must change at one checkpoint. It was not tried. |
 | **Choose by the plan** | Nodes stay as they are, and no user loses the rows under her own name |
 
-**Left:** `lower(owner) = lower(claim)` still takes `É` for `é`, and a denial by such a claim can hold where Postgres's does not.
+**A slip,** which a model found in a test of this fix: `lower('Écarté')` within a key stayed Unicode's while its partner kept to ASCII, so a denial missed it.
+Such a constant now counts as a claim's `lower` does. Nor does a number lend its text's collation any more.
+
+**Left:** text that is made of a C column and one of the database's other default collation counts as Unicode's, though Postgres takes C.
+`lower(owner) = lower(claim)` still takes `É` for `é`, and a denial by such a claim can hold where Postgres's does not.

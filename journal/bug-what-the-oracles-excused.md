@@ -10,7 +10,7 @@
 | --- | --- | --- |
 | `(name \|\| flag) != 'atrue'` gave extra rows | Postgres appends a word | Refused, unless both sides do it. To append a word would rename buckets, and leave PowerSync's meaning in silence. |
 | `NOT (nullif(at, other) > '2024-11-30')` gave extra rows | MySQL's `nullif` gives text | Refused |
-| `(-3 \| 2) <= 0` held | MySQL's bits are unsigned | The same here |
+| `(-3 \| 2) <= 0` held | MySQL's bits are unsigned | The same here. The first fix clamped a column's values above 2⁶³, as another model found. |
 | `coalesce(ends, '09:30') < '09:30:00'` held | They are one time | Refused |
 | `IN` a list with MySQL's JSON, or with a choice of `char(n)` and text, gave extra rows | The list gets one type | Refused |
 | A mask's bare condition escaped the check of its choices | | It is checked |

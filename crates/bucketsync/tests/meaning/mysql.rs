@@ -53,7 +53,8 @@ const EVERYDAY: &str =
     text_ai NOT LIKE 'a%'; at IS NULL; day < '2024-03-03'; price + rate <= 0.3; json_extract(doc, '$.n') NOT IN (1, 30);
     coalesce(at, '2099-01-01') > exact; coalesce(at, '2024-03-04') = exact; NOT (coalesce(stamp, '2024-03-02') < at);
     coalesce(stamp, '2024-03-02') < stamp; (n | 2) < 9; (n >> 1) < 4; (n << 1) < 4; (n & big) < 1;
-    CAST((price + text_cs) AS integer); CAST(coalesce(price, '1') AS integer) = 1;
+    CAST((price + text_cs) AS integer); (serial | 1) = serial; ((serial >> 1) & 1) = 1;
+    CAST(coalesce(price, '1') AS integer) = 1;
     wide IN (SELECT wide FROM t AS o WHERE o.id < 2); serial IN (SELECT serial FROM t AS o WHERE o.id < 2);
     wide IN (SELECT serial FROM t AS o WHERE o.id < 2)";
 

@@ -164,6 +164,9 @@ async fn a_denial_misses_no_capital_under_the_collation_c() {
          NOT EXISTS (SELECT 1 FROM t AS o WHERE o.id = 1 AND o.b = lower(NAME));
          NOT EXISTS (SELECT 1 FROM t AS o WHERE o.id = 3 AND o.b = lower(NAME));
          NOT EXISTS (SELECT 1 FROM t AS o WHERE o.id = 3 AND o.b = upper(ALIAS));
+         lower(CASE WHEN id > 1 THEN 'ÉA' ELSE 'x' END) NOT IN (SELECT lower(o.a) FROM t AS o WHERE o.id = 1);
+         coalesce(lower(nullif(a, a)), lower('ÉA')) NOT IN (SELECT lower(o.a) FROM t AS o WHERE o.id = 1);
+         lower(substring(a, 1, length(words) + 9)) NOT IN (SELECT lower(o.a) FROM t AS o WHERE o.id = 1);
          lower(NAME) NOT IN (SELECT o.b FROM t AS o WHERE o.id = 1);
          id != 2 AND b NOT IN (SELECT lower(o.a) FROM t AS o WHERE o.id = 1 AND lower(o.b) = lower(NAME));
          lower(words) = lower(ALIAS) AND lower(a) NOT IN (SELECT o.b FROM t AS o WHERE o.id = 1);

@@ -5,8 +5,11 @@
 
 use std::collections::BTreeSet;
 
+use bucketsync_model::Value;
+
 use crate::expr::{Expr, Function};
 use crate::plan::{Denial, Route, Slot, Step, Stream};
+use crate::selection::Field;
 use crate::{Definition, Plan};
 
 pub const CASES: [Function; 2] = [Function::Lower, Function::Upper];
@@ -30,7 +33,8 @@ impl Plan {
             self.streams.values().flat_map(|stream| stream.grants.iter().map(move |it| (stream, it)));
         let mut exact = Vec::from_iter(grants.map(|(stream, grant)| {
             let read = self.with_links(grant.route.lookups().into_iter().chain([grant.definition]));
-            let by_node = grant.route.values().iter().any(|it| self.node_calls(stream, it, case));
+            let by_node = grant.route.values().iter().any(|it| self.node_calls(stream, it, case))
+                || read.iter().flat_map(|it| self.definitions[*it].matched()).any(has_other_letters);
             (stream, &grant.route, read, by_node)
         }));
         let calls = Vec::from_iter(self.definitions.iter().map(|it| it.matches_by(case)));
@@ -88,10 +92,12 @@ impl Plan {
     }
 
     fn node_calls(&self, stream: &Stream, value: &Expr<Slot>, function: Function) -> bool {
-        value.calls(function)
+        knows_all_letters(value, function)
             || value.any_leaf(|slot| match *slot {
-                Slot::Connection(index) => self.inputs[index].value.calls(function),
-                Slot::Subscription(index) => stream.subscription_inputs[index].value.calls(function),
+                Slot::Connection(index) => knows_all_letters(&self.inputs[index].value, function),
+                Slot::Subscription(index) => {
+                    knows_all_letters(&stream.subscription_inputs[index].value, function)
+                }
                 _ => false,
             })
     }
@@ -107,11 +113,22 @@ impl Plan {
     }
 }
 
+/// The compiler may have changed the case of such a constant, and it has no collation.
+fn has_other_letters<Leaf>(value: &Expr<Leaf>) -> bool {
+    value.any_part(&|it| matches!(it.as_literal(), Some(Value::Text(text)) if !text.is_ascii()))
+}
+
+fn knows_all_letters<Leaf>(value: &Expr<Leaf>, case: Function) -> bool {
+    value.calls(case) || has_other_letters(value)
+}
+
 impl Definition {
+    fn matched(&self) -> impl Iterator<Item = &Expr<Field>> {
+        self.selections.iter().flat_map(|it| it.keys.iter().chain(it.results()).chain(&it.expansions))
+    }
+
     fn matches_by(&self, function: Function) -> bool {
-        let mut matched =
-            self.selections.iter().flat_map(|it| it.keys.iter().chain(it.results()).chain(&it.expansions));
-        matched.any(|it| it.calls(function))
+        self.matched().any(|it| it.calls(function))
     }
 }
 

@@ -248,7 +248,7 @@ impl Function {
     pub fn knows_stand_ins(self) -> bool {
         use Function::*;
         self.knows_far_times()
-            || matches!(self, Abs | Number | NumberIfSpelt | Collated)
+            || matches!(self, Abs | Number | NumberIfSpelt | Collated | Unsigned)
             || matches!(self, BitAnd | BitOr | ShiftLeft | ShiftRight)
     }
 

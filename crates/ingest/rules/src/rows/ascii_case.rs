@@ -81,6 +81,7 @@ impl Tester<'_> {
                 let (class, nuance) = *self.types.get(*index)?;
                 (nuance == Nuance::AsciiCase || is_collatable(class)).then_some(nuance == Nuance::AsciiCase)
             }
+            Expr::Call(..) if self.sort(value).is_number() => None,
             Expr::Call(F::Case, arms) => {
                 arms.chunks(2).filter_map(|it| self.has_ascii_case(it.last()?)).min()
             }
