@@ -148,17 +148,21 @@ async fn the_data_of_release_0_3_opens_whole() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_data_of_release_0_4_opens_whole() {
-    let site = open_data("0.4").await;
-    site.await_listed_device().await;
-    site.assert_goes_on_from("0.4").await;
+    for version in ["0.4", "0.4.1"] {
+        let site = open_data(version).await;
+        site.await_listed_device().await;
+        site.assert_goes_on_from(version).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_archive_of_release_0_4_restores_an_empty_node() {
-    let site = Site::left_by("0.4");
-    site.archive.iter().for_each(|folder| copy(&fixture("0.4").join("archive"), folder.path()));
-    site.start().await;
-    site.assert_goes_on_from("0.4").await;
+    for version in ["0.4", "0.4.1"] {
+        let site = Site::left_by(version);
+        site.archive.iter().for_each(|folder| copy(&fixture(version).join("archive"), folder.path()));
+        site.start().await;
+        site.assert_goes_on_from(version).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -166,7 +170,7 @@ async fn the_archive_of_release_0_4_restores_an_empty_node() {
 async fn write_the_folder_of_a_release() {
     let binary = std::env::var("RELEASE").unwrap_or(BINARY.into());
     let version = std::process::Command::new(&binary).arg("--version").output().unwrap().stdout;
-    let version = str::from_utf8(&version).unwrap().split(' ').nth(1).unwrap().rsplit_once('.').unwrap().0;
+    let version = str::from_utf8(&version).unwrap().split(' ').nth(1).unwrap().trim_end_matches(".0");
     let (folder, site) = (fixture(version), Site::new(&binary, version));
     fs::create_dir(&folder).unwrap();
     let (node, mut device) = (site.cluster.node(0), Device::new(&site.cluster));
