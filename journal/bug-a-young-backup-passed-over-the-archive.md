@@ -22,13 +22,13 @@ The record still decides when the answer is that nothing can be restored. So int
 This reverses [an earlier choice](bug-an-absent-archive-undid-a-deploy.md). If most voters restart while the store is away, nobody is served until it is back or the setting is removed, where they lost 2 s.
 That is any restart of a single node. It is also enough that the voter with the best log cannot reach the store. A running cluster and a rolling restart never wait.
 
-## What is left
+## A dead branch
 
-Seed 711009505 passes. Seed 710010504 now takes another course, and **still fails**. Its disks and its record go back, with no restart of the source, to a cold start that a later one had lost.
-The archive answers, with that later branch. But `ownership::choose` believes such a record, and takes the archive for that of a clone at the same address.
+Seed 711009505 passes. Seed 710010504 then took another course, and still failed. Its disks and its record go back, with no restart of the source, to a cold start that a later one had lost.
+The archive answers, with that later branch. But `ownership::choose` believed such a record, and took the archive for that of a clone at the same address.
 
-The head names the run of the source in which it was written. If that is the present run, no clone wrote it, and the voters should restore it. That needs the witness to name its run before ingest has connected,
-and was not tried: `known_issue_a_dead_branch_passes_over_the_archive_if_its_record_returns_with_no_sign`. None of 9,500 new `--disasters` seeds failed.
+The head names the run of the source in which it was written. If that is the present run, no clone wrote it, and the voters now restore it. Asking an operator instead would have been one line, but would stop a plain restart beside a real clone.
+`a_dead_branch_yields_to_the_archive_although_its_record_returns_with_no_sign` failed before.
 
 ## Tests
 

@@ -11,7 +11,7 @@ Models listed 132 bugs, weak tests and leads in that release, by reading and tes
 | KB5 | Fixed in part | Nothing is taken back until `adopt`: `a_writable_server_that_lacks_a_published_commit_costs_a_wait_on_mysql`. MySQL itself [can still lose what was published](bug-sources-that-show-what-they-may-lose.md#three-with-no-fix). |
 | KB6 | Fixed in part | KB3's test, and `a_voter_that_has_applied_more_is_awaited_although_the_marks_show_no_loss`. [No fix](bug-a-timer-passed-over-the-best-voter.md) for a backup younger than the last mark while the best voter is down. |
 | KB7 | Fixed in part | `all_parts_of_a_voters_copy_are_as_of_one_entry`. [Left](bug-a-voter-could-not-lead-with-a-fresh-copy.md): a sender that needs over a second, and a copy that is still arriving. |
-| KB8 | Fixed | `restored_disks_wait_for_a_slow_archive_although_the_source_stayed_up` and `backups_younger_than_the_marks_wait_for_an_absent_archive`, at [a cost](bug-a-young-backup-passed-over-the-archive.md#cost). [Another way](bug-a-young-backup-passed-over-the-archive.md#what-is-left) to pass over an archive is open. |
+| KB8 | Fixed | `restored_disks_wait_for_a_slow_archive_although_the_source_stayed_up` and `backups_younger_than_the_marks_wait_for_an_absent_archive`, at [a cost](bug-a-young-backup-passed-over-the-archive.md#cost) |
 | KB9 | Fixed in part | `the_synchronous_standby_is_waited_for_whatever_is_set_for_our_role` and `on_mongodb_a_crash_takes_nothing_back_even_if_a_majority_need_not_journal`. [No fix](bug-sources-that-show-what-they-may-lose.md#three-with-no-fix) for `sync_binlog`. |
 | KB10 | Fixed | Held tablets wait. `every_checkpoint_is_exact_and_only_the_readers_of_a_held_definition_wait`, `every_kind_of_grant_is_exact_through_faults_and_holds` |
 | KB11 | Fixed | The same tests |

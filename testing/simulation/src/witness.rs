@@ -109,6 +109,10 @@ impl Witness for Connection {
         Some(self.witness.instance.lock().to_string())
     }
 
+    fn instance(&self) -> BoxFuture<'_, Result<Option<String>, String>> {
+        self.call(|_| async { Ok(self.accepted_instance()) }.boxed())
+    }
+
     fn date(&self) -> BoxFuture<'_, Result<Option<Duration>, String>> {
         self.call(|_| async { Ok(Some(*self.witness.date.lock())) }.boxed())
     }

@@ -54,6 +54,10 @@ impl Witness {
         Self { source, deployment, index, ingest, last_call: Mutex::default(), idle: Arc::default() }
     }
 
+    fn name_run(&self, instance: &str) -> String {
+        format!("{instance} {}", self.deployment)
+    }
+
     async fn call<T, F: Future<Output = Result<T>>>(
         &self,
         work: impl FnOnce(Connection) -> F,
@@ -172,7 +176,11 @@ impl bucketsync_cluster::Witness for Witness {
 
     fn accepted_instance(&self) -> Option<String> {
         let accepted = self.ingest.read().as_ref()?.status().accepted?;
-        Some(format!("{} {}", accepted.instance, self.deployment))
+        Some(self.name_run(&accepted.instance))
+    }
+
+    fn instance(&self) -> BoxFuture<'_, Result<Option<String>, String>> {
+        self.call(move |source| async move { Ok(Some(self.name_run(&source.instance().await?))) }).boxed()
     }
 
     fn date(&self) -> BoxFuture<'_, Result<Option<Duration>, String>> {

@@ -383,8 +383,7 @@ async fn on_mongodb_random_migrations_leave_tablets_with_the_sources_rows() {
 /// Ada has the jobs of two crews, and gets changes to one that the archive lacks.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs MongoDB"]
-#[should_panic(expected = "known issue: it serves")]
-async fn known_issue_a_cold_start_beside_a_restored_server_asks_for_no_deploy_on_mongodb() {
+async fn a_cold_start_beside_a_restored_server_waits_for_a_deploy_on_mongodb() {
     let (mut server, app) = filled().await;
     let cluster = start(&server, MY_JOBS).await;
     let (node, backup) = (cluster.node(0), server.back_up().await.unwrap());
@@ -397,7 +396,10 @@ async fn known_issue_a_cold_start_beside_a_restored_server_asks_for_no_deploy_on
         let asks = node.status().await.ok()?.to_string().contains("seems to have been restored");
         (asks || node.is_ready().await).then_some(asks)
     };
-    assert!(wait_for("the node to wait or serve", has_decided).await.unwrap(), "known issue: it serves");
+    assert!(wait_for("the node to wait or serve", has_decided).await.unwrap(), "it serves");
+    node.deploy(&config(MY_JOBS)).await.unwrap();
+    node.wait_ready().await.unwrap();
+    sync(&mut Device::new(&cluster), &cluster, &adas_titles(&app).await).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

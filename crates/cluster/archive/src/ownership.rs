@@ -72,6 +72,9 @@ pub enum Choice {
     Disputed,
     /// The same, under another address. A writer that is still running shows it to be another deployment's.
     DisputedIfQuiet,
+    /// As `Disputed`, but the record seems never to have left its source. So a clone wrote the archive, unless that was in this
+    /// very run of the source.
+    ArchiveIfSameRun,
 }
 
 /// `address` is that of the voter's source.
@@ -99,6 +102,6 @@ pub fn choose(head: &Header, own: &Report, record: Option<&Owner>, address: &str
     match record.filter(names_own).filter(|_| archived.diverges_from(own)) {
         None => Choice::Archive,
         Some(record) if record.may_be_copy => Choice::Disputed,
-        Some(_) => Choice::Disk,
+        Some(_) => Choice::ArchiveIfSameRun,
     }
 }

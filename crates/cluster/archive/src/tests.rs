@@ -221,7 +221,7 @@ fn a_later_branch_in_the_archive_replaces_the_disks_unless_the_record_names_thei
     };
     assert_eq!(choice(9, false, "db"), Choice::Archive);
     assert_eq!(choice(7, true, "db"), Choice::Archive);
-    assert_eq!(choice(8, false, "db"), Choice::Disk);
+    assert_eq!(choice(8, false, "db"), Choice::ArchiveIfSameRun);
     assert_eq!(choice(8, true, "db"), Choice::Disputed);
     assert_eq!(choice(8, true, "clone"), Choice::Disk);
 }

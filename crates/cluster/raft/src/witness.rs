@@ -52,6 +52,11 @@ pub trait Witness: Send + Sync + 'static {
         Some(String::new())
     }
 
+    /// The same name, for the database that answers now.
+    fn instance(&self) -> BoxFuture<'_, Result<Option<String>, String>> {
+        Box::pin(async { Ok(None) })
+    }
+
     /// The source's clock, since 1970. It settles which of two voters' clocks is wrong.
     fn date(&self) -> BoxFuture<'_, Result<Option<Duration>, String>> {
         ready(Ok(None)).boxed()
@@ -98,6 +103,10 @@ impl WitnessClient {
 
     pub async fn has_been_read(&self) -> Result<bool, String> {
         limited(self.witness.has_been_read()).await
+    }
+
+    pub async fn instance(&self) -> Result<Option<String>, String> {
+        limited(self.witness.instance()).await
     }
 
     pub async fn standing(&self, incarnation: u64) -> Result<Standing, String> {

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use async_trait::async_trait;
 use bucketsync_source_api::{
     self as api, Catalog, ControlRecord, Cursor, Error, Finding, Identity, Plan, Position, ReaderLock,
-    Result, Resume, Resumed, Wanted,
+    Result, Resume, Resumed, Standing, Wanted,
 };
 use mongodb::bson::doc;
 use parking_lot::Mutex;
@@ -120,6 +120,14 @@ impl api::Connection for Connection {
             }
         };
         Ok(Identity { database: prefix + &id, run: Some(self.hello.run) })
+    }
+
+    /// A replica set's members have one past, and so count as one server.
+    async fn standing(&self, cursor: Option<&str>, _: &[String]) -> Result<Option<Standing>> {
+        // Looking takes a write, which a database that was never ours is spared.
+        let (Some(cursor), Some(_)) = (cursor, self.control.identity().await?) else { return Ok(None) };
+        let seems_restored = stream::has_lost(&self.control, cursor).await?;
+        Ok(Some(Standing { server: String::new(), objection: None, seems_restored }))
     }
 
     async fn instance(&self) -> Result<String> {

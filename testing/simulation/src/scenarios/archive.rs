@@ -113,8 +113,7 @@ fn disks_from_a_dead_branch_give_way_to_the_archive() {
 }
 
 #[test]
-#[should_panic(expected = "lacks the archive's entry")]
-fn known_issue_a_dead_branch_passes_over_the_archive_if_its_record_returns_with_no_sign() {
+fn a_dead_branch_yields_to_the_archive_although_its_record_returns_with_no_sign() {
     restore_a_dead_branch(true);
 }
 

@@ -109,7 +109,14 @@ impl Restorer {
         };
         *self.last_writer.lock() = head.as_ref().and_then(|head| head.lineage.incarnation());
         match head.as_ref().map_or(Choice::Disk, |head| choose(head, own, record, source_address)) {
-            Choice::Disk => {
+            Choice::ArchiveIfSameRun
+                if let Some(Header { source, .. }) = &head
+                    && self.witness.instance().await.map_err(Obstacle::Witness)?.as_ref()
+                        == Some(&source.instance) =>
+            {
+                Ok(head)
+            }
+            Choice::Disk | Choice::ArchiveIfSameRun => {
                 *self.failure.lock() = None;
                 Ok(None)
             }

@@ -39,21 +39,37 @@ pub async fn start(control: &Control) -> Result<(Position, Cursor)> {
     Ok((anchor.time.next().into(), Cursor::new(anchor)))
 }
 
-pub async fn resume(control: &Control, hello: &Hello, from: Resume) -> Result<Resumed> {
-    let Ok(anchor) = serde_json::from_str::<Anchor>(&from.cursor) else {
-        return Ok(Resumed::Gap("the stored position is not one of MongoDB's".into()));
+/// Whether the oplog reaches back to the cursor's change, and lacks it.
+pub async fn has_lost(control: &Control, cursor: &str) -> Result<bool> {
+    match seek(control, cursor, Arc::default()).await {
+        Err(Error::Gap(_) | Error::Undecodable(_)) => Ok(false),
+        found => Ok(found?.is_none()),
+    }
+}
+
+/// A reader of what follows the cursor, and a barrier that it will come to. `None` if the oplog lacks the cursor's change.
+async fn seek(
+    control: &Control,
+    cursor: &str,
+    wanted: Arc<Wanted>,
+) -> Result<Option<(Reader, Anchor, Time)>> {
+    let Ok(anchor) = serde_json::from_str::<Anchor>(cursor) else {
+        return Err(Error::Gap("the stored position is not one of MongoDB's".into()));
     };
     if !control.reach.watches(&anchor.name.schema) {
-        return Ok(Resumed::Gap(format!("the user may no longer read the last change, to {}", anchor.name)));
+        return Err(Error::Gap(format!("the user may no longer read the last change, to {}", anchor.name)));
     }
     let barrier = control.barrier().await?;
+    if barrier <= anchor.time {
+        return Ok(None);
+    }
+    Ok(Reader::open(control, wanted, anchor.clone()).await?.map(|reader| (reader, anchor, barrier)))
+}
+
+pub async fn resume(control: &Control, hello: &Hello, from: Resume) -> Result<Resumed> {
     let wanted = from.wanted.borrow().clone();
-    let opened = match barrier > anchor.time {
-        true => Reader::open(control, wanted, anchor.clone()).await,
-        false => Ok(None),
-    };
-    let reader = match opened {
-        Ok(Some(reader)) => reader,
+    let (reader, anchor, barrier) = match seek(control, &from.cursor, wanted).await {
+        Ok(Some(found)) => found,
         Ok(None) => return Ok(Resumed::RolledBack(ROLLED_BACK.into())),
         Err(Error::Gap(why)) => return Ok(Resumed::Gap(why)),
         Err(error) => return Err(error),
