@@ -72,8 +72,9 @@ pub fn note_renames(evolution: &mut Evolution, then: &Table, now: &Table) {
     let names = then.columns.iter().map(|it| it.name.clone());
     let present = names.map(|name| Rename { from: name.clone(), to: name, is_followed: true });
     let renames = known.chain(present).filter_map(|Rename { from, to, is_followed }| {
-        let to = successor(&to).filter(|to| *to != from)?;
-        Some(Rename { is_followed: is_followed && !has(&from), from, to })
+        let next = successor(&to).filter(|next| *next != from)?;
+        let is_replaced = has(&from) || next != to && has(&to);
+        Some(Rename { is_followed: is_followed && !is_replaced, from, to: next })
     });
     evolution.renames = renames.collect();
 }
