@@ -354,6 +354,8 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [Sealing took a user past her limit of buckets](bug-sealing-doubled-a-users-buckets.md)
 - [Names were sealed while a voter of 0.4.0 was booting](bug-names-were-sealed-in-mid-upgrade.md)
 - [Lost disks followed the old primary](bug-lost-disks-followed-the-old-primary.md)
+- [Two fixes for MySQL stalled everyone](bug-two-mysql-fixes-stalled-everyone.md)
+- [A followed column was replaced under its new name](bug-a-followed-column-was-replaced.md)
 - [A restored MongoDB asked for no deploy](bug-a-restored-mongodb-asked-for-no-deploy.md)
 - [A silent first host blocked every cold start](bug-a-silent-first-host-blocked-cold-starts.md)
 - [A restored node's file undid a rollback](bug-a-restored-file-undid-a-rollback.md)

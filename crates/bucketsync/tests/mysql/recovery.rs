@@ -289,3 +289,20 @@ async fn tablets_get_the_rows_of_a_replica_that_skipped_a_commit_on_mysql() {
     replica.take_address_of(primary).unwrap();
     assert_eq!(device.sync(&cluster, &replica).await, 400);
 }
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_read_only_server_refuses_write_checkpoints_and_nothing_else_on_mysql() {
+    _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
+    let mysql = mysql();
+    let (cluster, _) = following(&mysql, 1).await;
+    let url = format!("{}/write-checkpoint2.json?client_id=tablet-1", cluster.node(0).url());
+    let ask =
+        async || reqwest::Client::new().get(&url).bearer_auth(cluster.token("ada")).send().await.unwrap();
+    mysql.sql("SET GLOBAL read_only = 1").unwrap();
+    assert_eq!(ask().await.status(), 503);
+    cluster.node(0).admin(&["verify"]).await.unwrap();
+    mysql.sql("SET GLOBAL read_only = 0").unwrap();
+    let confirmed = async || ask().await.error_for_status().ok();
+    bucketsync_testkit::wait_for("a write checkpoint", confirmed).await.unwrap();
+}

@@ -41,6 +41,7 @@ pub trait ControlStore: Send + Sync + 'static {
     async fn emit_marker(&self, content: &[u8]) -> Result<()>;
 
     /// Comes before each marker that will confirm an app's writes. It fails if those may have gone to another server.
+    /// [`Busy`](crate::Error::Busy) refuses only those write checkpoints, and any other error ends the session.
     async fn confirm_primary(&self) -> Result<()> {
         Ok(())
     }

@@ -44,7 +44,7 @@ pub async fn ensure_is_receiving(server: &mut Server) -> Result<()> {
         && !Inflow::of(server).await?.is_connected
         && !is_in_group(server).await?
     {
-        return Err(Error::Transient(
+        return Err(Error::Busy(
             "MySQL is read-only, and not connected to a source or a group, so write checkpoints wait. Run START REPLICA, \
              make it writable, or point the address at the primary"
                 .into(),

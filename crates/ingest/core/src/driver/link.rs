@@ -196,7 +196,12 @@ impl SourceLink {
                     let own =
                         own.get_or_init(|| source.connect(history).unwrap_or_else(|_| connection)).await;
                     if confirms_writes {
-                        own.control().confirm_primary().await?;
+                        match own.control().confirm_primary().await {
+                            Err(bucketsync_source_api::Error::Busy(why)) => {
+                                return Ok(Event::WritesUnconfirmed(why));
+                            }
+                            outcome => outcome?,
+                        }
                     }
                     own.control().emit_marker(&content).await?;
                     Ok(Event::MarkerSent)

@@ -41,6 +41,8 @@ pub enum Event {
     /// Answers [`Action::ReadCatalog`].
     Catalog(Probe),
     MarkerSent,
+    /// The marker was not sent, and why the source can confirm no write for now.
+    WritesUnconfirmed(String),
     ReservationsWritten(Reservations),
     WriteCeilingRaised(u64),
     UserCeilingsRaised(UserCeilings),

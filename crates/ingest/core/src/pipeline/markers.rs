@@ -171,6 +171,17 @@ impl Markers {
         self.named
     }
 
+    /// The last marker was not sent, so another follows for all else that waits.
+    pub fn refuse_writes(&mut self, why: &str) {
+        for (first, waiter) in std::mem::take(&mut self.waiting) {
+            match waiter {
+                Waiter::WriteCheckpoint(pending) => pending.refuse(why),
+                Waiter::CatchUp => self.waiting.push_back((first, waiter)),
+            }
+        }
+        self.end_session();
+    }
+
     pub fn end_session(&mut self) {
         (self.sent_at, self.is_sending, self.named, self.marked) = (None, false, OpId::ZERO, None);
     }

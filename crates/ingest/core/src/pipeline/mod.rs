@@ -280,6 +280,7 @@ impl Pipeline {
             }
             (Event::Counted(count), _) => deploys.accept_count(count),
             (Event::MarkerSent, _) => copies.note_marked(markers.note_sent()),
+            (Event::WritesUnconfirmed(why), _) => markers.refuse_writes(&why),
             (Event::ReservationsWritten(marks), _) => recorder.note_written(writer, marks),
             (Event::WriteCeilingRaised(ceiling), _) => self.write_checkpoints.note_raised(ceiling),
             (Event::UserCeilingsRaised(recorded), _) => self.note_user_ceilings(recorded),

@@ -45,6 +45,10 @@ pub struct Pending {
 }
 
 impl Pending {
+    pub fn refuse(self, why: &str) {
+        _ = self.responder.send(Err(Refusal::Unavailable(why.into())));
+    }
+
     pub fn needs_number(&self) -> bool {
         !matches!(self.request, WriteRequest::Choose(_))
     }

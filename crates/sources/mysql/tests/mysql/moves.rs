@@ -63,3 +63,24 @@ async fn every_row_that_a_cascade_moves_is_fetched_under_both_keys_on_mysql() ->
     assert!(moved > 50, "{moved}");
     Ok(())
 }
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_cascade_that_reaches_no_key_takes_one_lookup_for_all_parents_on_mysql() -> Result<()> {
+    let mysql = MySql::start()?;
+    let rows = (1..=16).map(|it| format!("({it})")).join(", ");
+    mysql.sql(&format!(
+        "CREATE TABLE sites (site int PRIMARY KEY); INSERT INTO sites VALUES {rows};
+         CREATE TABLE jobs (id int PRIMARY KEY, site int, FOREIGN KEY (site) REFERENCES sites (site) ON UPDATE CASCADE);
+         INSERT INTO jobs SELECT site, site FROM sites"
+    ))?;
+    let mut follower = Follower::start(&mysql, &["jobs"]).await?;
+    follower.events().await?;
+    mysql.sql("SET GLOBAL log_output = 'TABLE', general_log = 1; UPDATE sites SET site = site + 100")?;
+    let events = follower.events().await?;
+    assert_eq!(events.iter().filter(|it| matches!(it, Event::Refetch { .. })).count(), 16);
+    let lookups = "SELECT count(*) FROM mysql.general_log WHERE argument LIKE 'SELECT %`id`%`jobs`%'";
+    let lookups: u32 = mysql.sql(lookups)?.trim().parse()?;
+    assert!((2..8).contains(&lookups), "{lookups}, with the query that counts them");
+    Ok(())
+}

@@ -241,8 +241,11 @@ impl Cascades {
         tables: &Tables,
     ) -> Option<BTreeMap<TableName, Vec<Tuple>>> {
         let is_complete = !effects.is_incomplete;
-        if let Some((past, moves)) = self.current.as_mut().zip(effects.moves.as_ref()).filter(|_| is_complete)
-        {
+        // Moves take a lookup for each parent, so they are followed only where one for all would not do.
+        let goes_further =
+            effects.gone.iter().any(|(child, ..)| is_in_key(child) || is_chained(child, tables));
+        let moves = effects.moves.as_ref().filter(|_| is_complete && goes_further);
+        if let Some((past, moves)) = self.current.as_mut().zip(moves) {
             match past.follow_moves(moves, tables, &mut self.next, &mut self.tuples).await.inspect_err(log) {
                 Ok(Some(found)) => return Some(found),
                 Ok(None) => {}
