@@ -1,6 +1,6 @@
 //! The nodes' disks are lost or restored, and only the source's record knows what came later.
 
-use bucketsync_testkit::{Cluster, Node, Postgres, wait_for};
+use bucketsync_testkit::{Cluster, Node, Postgres, await_archive, wait_for};
 use tempfile::TempDir;
 
 use crate::support::*;
@@ -127,4 +127,27 @@ async fn a_restored_nodes_file_does_not_undo_a_rollback() {
         copy(disk.path(), &node.data_dir());
     }
     assert!(!start_with_an_edited_replica(2).await && !is_wide().await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue")]
+async fn known_issue_an_archive_that_missed_a_deploy_vouches_for_a_restore() {
+    let (lost, [archive, stale]) = (postgres(), [(); 2].map(|()| tempfile::tempdir().unwrap()));
+    let url = format!("file://{}", archive.path().display());
+    let cluster = builder(&lost, 1).configure(|it| it["archive"]["url"] = url.into()).start().await.unwrap();
+    let node = cluster.node(0);
+    await_archive(&cluster).await;
+    node.stop().await.unwrap();
+    copy(archive.path(), stale.path());
+    let mut restored = lost.base_backup().unwrap();
+    node.start().unwrap();
+    node.wait_ready().await.unwrap();
+    node.deploy(&RULES.replace("SELECT * FROM jobs", "SELECT id FROM jobs")).await.unwrap();
+
+    node.wipe().unwrap();
+    std::fs::remove_dir_all(archive.path()).unwrap();
+    std::fs::rename(stale.path(), archive.path()).unwrap();
+    restored.take_address_of(lost).unwrap();
+    node.start().unwrap();
+    assert!(node.wait_ready().await.is_err(), "known issue: the earlier config is served");
 }

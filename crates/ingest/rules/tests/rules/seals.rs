@@ -22,6 +22,12 @@ fn sealed(queries: &[&str], key: &str) -> Plan {
     plan(queries).sealed(Seals { key: key.into(), hidden })
 }
 
+/// Whether a plan that is being served with plain names has to get sealed ones.
+fn is_sealed_in_service(plan: &Plan) -> bool {
+    let prefixes = plan.definitions().iter().map(|it| (it.fingerprint, String::new())).collect();
+    !plan.hidden_parts(&[&Catalog { prefixes, ..Catalog::default() }]).is_empty()
+}
+
 /// The names of Ann's buckets a minute before the end, each with its rows.
 fn buckets(plan: Plan, is_direct: bool) -> Vec<(String, String)> {
     let (mut world, now, until) = (World::new(plan), (END - 60) * 1_000_000, "2030-01-01T00:00:00Z");
@@ -122,9 +128,7 @@ fn buckets_in_service_keep_names_that_have_only_the_users_own_grant() {
         [("*", false, false), ("id", true, false), ("*, 0 AS crew", true, true)]
     {
         let plan = plan(&[&format!("SELECT {columns} FROM reports WHERE {MY_CREWS}")]);
-        let prefixes = plan.definitions().iter().map(|it| (it.fingerprint, String::new())).collect();
-        let active = Catalog { prefixes, ..Catalog::default() };
-        let is_sealed = [&[][..], &[&active]].map(|known| !plan.hidden_parts(known).is_empty());
+        let is_sealed = [!plan.hidden_parts(&[]).is_empty(), is_sealed_in_service(&plan)];
         assert_eq!(is_sealed, [if_new, if_in_service], "{columns}");
     }
 }
@@ -135,9 +139,7 @@ fn a_column_that_no_query_sends_is_sealed_in_service_too() {
     for (own_columns, is_sealed) in [("id", true), ("*", false)] {
         let own = format!("SELECT {own_columns} FROM members WHERE user_id = auth.user_id()");
         let plan = plan(&[&reports, "SELECT id FROM members", &own]);
-        let prefixes = plan.definitions().iter().map(|it| (it.fingerprint, String::new())).collect();
-        let hidden = plan.hidden_parts(&[&Catalog { prefixes, ..Catalog::default() }]);
-        assert_eq!(!hidden.is_empty(), is_sealed, "{own}");
+        assert_eq!(is_sealed_in_service(&plan), is_sealed, "{own}");
     }
 }
 
@@ -145,8 +147,7 @@ fn a_column_that_no_query_sends_is_sealed_in_service_too() {
 fn a_directory_of_users_renames_no_bucket_in_service() {
     let mine = "org IN (SELECT org FROM users WHERE id = auth.user_id())";
     let plan = plan(&["SELECT id, name FROM users", &format!("SELECT * FROM docs WHERE {mine}")]);
-    let prefixes = plan.definitions().iter().map(|it| (it.fingerprint, String::new())).collect();
-    assert!(plan.hidden_parts(&[&Catalog { prefixes, ..Catalog::default() }]).is_empty());
+    assert!(!is_sealed_in_service(&plan));
 }
 
 #[test]
@@ -163,4 +164,15 @@ fn buckets_that_sealing_splits_count_as_one() {
         let granted = world.querier(&user("ann")).resolve(&world.plan, limits, world.lookup());
         assert_eq!(granted.map(|it| it.len()).map_err(|it| it.what), expected);
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_names_in_service_keep_a_column_that_only_some_queries_leave_out() {
+    let plan = plan(&[
+        "SELECT id FROM reports",
+        "SELECT * FROM reports WHERE auth.parameter('admin') = 1",
+        "SELECT * FROM profiles WHERE email IN (SELECT author FROM reports WHERE reader = auth.user_id())",
+    ]);
+    assert!(is_sealed_in_service(&plan), "known issue");
 }
