@@ -25,7 +25,7 @@ Models listed 132 bugs, weak tests and leads in that release, by reading and tes
 | KB19 | Fixed in part | Rows within the limits are no longer left out. One that is past a limit stays out, by [this choice](bug-limits-counted-the-wrong-copies.md). |
 | KB20 | No bug | A denial whose key is unknown could be anyone's, so it fails closed, and `status` names the row: `a_denial_holds_while_one_of_its_rows_is_too_large_to_file` |
 | KB21 | No fix | A renamed field looks just like an absent one, so reading it as NULL would leak: [the argument](documents-and-absent-fields.md) |
-| KB22 | Fixed in part | `SELECT *` gives each document its id: `a_query_gives_the_documents_that_the_source_gives_on_mongodb`. `3` and `"3"` are still one row, as are binaries of two subtypes. |
+| KB22 | Fixed in part | `SELECT *` gives each document its id: `a_query_gives_the_documents_that_the_source_gives_on_mongodb`. `3` and `"3"` are still one row. So are binaries of two subtypes, if the config makes blobs. |
 | KB23 | Fixed in part | An old primary is left: `a_primary_that_is_demoted_while_it_runs_is_left_on_mysql`, `no_write_is_confirmed_by_a_server_that_the_address_has_left_on_mysql`. [A copy that lacks commits needs `adopt`](bug-a-copy-of-mysql-took-commits-back.md): `failovers_and_restores_cost_only_the_lost_rows_on_mysql`. One that lacks none is followed. |
 | KB24 | Fixed in part | `a_marker_on_a_replica_follows_its_relay_log_on_mysql`, `no_write_is_confirmed_by_a_replica_that_is_cut_off_on_mysql`. [A connected replica can still lag](bug-an-old-mysql-primary-confirmed-writes.md). |
 | KB25 | Fixed in part | Where these could give more rows they are refused or follow the collation: `a_query_gives_the_rows_that_postgres_gives_or_is_refused`. An equality that grants can still miss rows. |
@@ -99,7 +99,7 @@ Models listed 132 bugs, weak tests and leads in that release, by reading and tes
 | KB93 | Fixed in part | Holds serve no wrong state, and the README's promises point to the known issues. Some of those still have no test. |
 | KB94 | Fixed | A second reader mended the pages that disagreed |
 | KB95 | Fixed | [Three races in the SDK's tests](bug-tests-raced-with-a-proxy.md) |
-| KB96 | Fixed in part | KB1, KB2 and `only_a_barrier_from_before_an_entry_was_archived_may_lack_it`. New seeds found [five more](bug-five-seeds-in-seventeen-thousand.md), of which one kind is open. |
+| KB96 | Fixed in part | KB1, KB2 and `only_a_barrier_from_before_an_entry_was_archived_may_lack_it`. New seeds found [five more](bug-five-seeds-in-seventeen-thousand.md), whose seeds now pass. |
 | KB97 | Fixed | `random_holds` passes seeds 0 to 2,999 |
 | KB98 | Fixed in part | The test closes the sockets of readers that the node has dropped. With five runnable threads a core it still fails, since the node drops readers as fast as it admits them. |
 | KB99 | Fixed | `no_thread_of_a_node_runs_once_its_pause_has_been_waited_for` |
@@ -132,7 +132,7 @@ Models listed 132 bugs, weak tests and leads in that release, by reading and tes
 | KB126 | Not reached | |
 | KB127 | Not reached | |
 | KB128 | No bug | [A node that imports serves nobody](what-a-disaster-still-costs.md), by a reading of the code. The exit now has `a_leader_whose_ingest_meets_a_damaged_row_index_marks_its_data_before_it_exits`. |
-| KB129 | Not reached | Not timed, and each live batch now has a second query. |
+| KB129 | Not reached | MySQL's copy and backlog [have been timed](what-the-fixes-of-0-4-1-cost.md). Its live batches, trees and denials have not. |
 | KB130 | Not reached | Atlas, `mongodb+srv://` and X.509 are still not run. |
-| KB131 | Fixed in part | `a_replica_that_advertises_anothers_name_is_known_by_its_address`. [Left](bug-erase-missed-replicas.md): one that starts before its twin. Replicas behind one NAT were not tried. |
+| KB131 | Fixed in part | `a_replica_that_advertises_anothers_name_is_known_by_its_address`. [Left](bug-erase-missed-replicas.md): one that starts before its twin. Replicas behind one NAT were not tried. The early write is real, and open: `known_issue_a_change_of_user_and_mode_in_a_hold…`. |
 | KB132 | Fixed in part | `a_peer_can_read_the_sample_however_deep_a_request_is`. The other four leads were not taken up. |

@@ -90,6 +90,13 @@ A proposed change let a cold start lack archived entries, if the record had gone
 | `known_issue_a_replica_confirms_a_write…` on MySQL | It has the same assertion, for a replica that is connected and lags. The one that is cut off has a test that demands a refusal. |
 | `snapshot-forms.test.ts` (42d98912) | The count is still exact. It rose from five to seven, because [sealing](bug-a-plain-twin-named-a-masked-value.md) costs each list one more bucket. |
 | Ingest's digests (f4db2b8c) | They only show a change of behaviour, and the seeds are the same. Reading cannot confirm that the new step is their only cause. |
+| The checker's allowance of a loss (13fd11ea), and its excuse for ended grants (c01e7892) | Both are stricter. The first lapses once the cluster is healed. |
+| `the_first_copy_outlives…` (62a7a826) | The kills are now certain to land in the copy. Over a third of it must still be left, counted in bytes and not rows. |
+| The stalled readers (f7eea247) | No assertion changed. It closes only sockets that the node has closed. |
+| Starts beside an absent archive (cb3fd212) | Two tests now demand the opposite, a wait. That is the fix's cost and no excuse: they still demand a start with no operator once it answers, and no second download. |
+| `keeps its rows and fetches a new token` (12e1074b) | For SDKs that get a paused stream, it demands two more requests for a token in place of the stream's end. |
+| The checker's `adopt` on MySQL (bac880a4) | It is given only after a failover or a restore, and only if `status` asks. So a needless request after a lossless failover would pass there. |
+| Steady writes on MySQL (bb74bc44) | They compare each checkpoint with one commit, which the known issue's test did not. But they have one writer and 120 s, where it had eight and 2 s. |
 
 ## The excuse for a first download that was cut off (e6352b57)
 
