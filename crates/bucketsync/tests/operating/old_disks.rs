@@ -6,10 +6,12 @@ use tempfile::TempDir;
 use crate::support::*;
 use crate::upgrade::copy;
 
+const RECORDS: &str = "SELECT md5(lo_get(oid)) FROM pg_largeobject_metadata ORDER BY oid";
+
 /// A cluster that has followed a failover, the old primary, which runs again, the new one, and a disk from before.
-async fn failed_over() -> (Cluster, [Postgres; 2], TempDir) {
+async fn failed_over(missed_starts: usize) -> (Cluster, [Postgres; 2], TempDir) {
     let mut old = postgres();
-    let new = old.standby().unwrap();
+    let mut new = old.standby().unwrap();
     let hosts = format!("{},{}", old.address(), new.address());
     let uri = old.url().replace(&old.address().to_string(), &hosts);
     let cluster = builder(&old, 1).configure(|it| it["replication"]["connections"][0]["uri"] = uri.into());
@@ -17,7 +19,20 @@ async fn failed_over() -> (Cluster, [Postgres; 2], TempDir) {
     let (node, disk) = (cluster.node(0), tempfile::tempdir().unwrap());
     node.stop().await.unwrap();
     copy(&node.data_dir(), disk.path());
+    // The standby misses the writes of the record that these starts make.
+    wait_for("the standby", async || new.sql(RECORDS).ok().filter(|it| *it == old.sql(RECORDS).unwrap()))
+        .await
+        .unwrap();
+    new.stop().unwrap();
+    for _ in 0..missed_starts {
+        node.start().unwrap();
+        node.wait_ready().await.unwrap();
+        node.kill();
+    }
+    node.wipe().unwrap();
+    copy(disk.path(), &node.data_dir());
     old.stop().unwrap();
+    new.restart().unwrap();
     new.promote().unwrap();
     new.sql("DELETE FROM jobs WHERE id > 10").unwrap();
     node.start().unwrap();
@@ -30,7 +45,7 @@ async fn failed_over() -> (Cluster, [Postgres; 2], TempDir) {
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "known issue: the old primary's rows are served")]
 async fn known_issue_empty_disks_follow_an_old_primary_while_the_new_one_is_down() {
-    let (cluster, [old, mut new], _) = failed_over().await;
+    let (cluster, [old, mut new], _) = failed_over(0).await;
     let node = cluster.node(0);
     node.wipe().unwrap();
     new.stop().unwrap();
@@ -43,7 +58,7 @@ async fn known_issue_empty_disks_follow_an_old_primary_while_the_new_one_is_down
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cold_start_passes_over_an_old_primary_that_is_listed_first() {
-    let (cluster, [_old, new], disk) = failed_over().await;
+    let (cluster, [_old, new], disk) = failed_over(0).await;
     let node = cluster.node(0);
     for is_restored in [true, false, false] {
         node.wipe().unwrap();
@@ -58,7 +73,7 @@ async fn a_cold_start_passes_over_an_old_primary_that_is_listed_first() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cold_start_gets_past_a_first_host_that_is_silent() {
-    let (cluster, [mut old, new], _) = failed_over().await;
+    let (cluster, [mut old, new], _) = failed_over(0).await;
     old.freeze().unwrap();
     cluster.node(0).restart().unwrap();
     let ready = cluster.node(0).wait_ready().await;
@@ -69,7 +84,7 @@ async fn a_cold_start_gets_past_a_first_host_that_is_silent() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cold_start_does_not_return_to_a_promoted_standby_that_was_given_up() {
-    let (cluster, [old, mut new], _) = failed_over().await;
+    let (cluster, [old, mut new], _) = failed_over(0).await;
     let node = cluster.node(0);
     new.stop().unwrap();
     wait_for("a refusal", async || node.admin(&["adopt", "--yes"]).await.ok()).await.unwrap();
@@ -82,6 +97,14 @@ async fn a_cold_start_does_not_return_to_a_promoted_standby_that_was_given_up() 
         node.wait_ready().await.unwrap();
         Device::new(&cluster).sync(node, &old).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restart_stays_with_the_new_primary_although_the_old_ones_record_was_written_more_often() {
+    let (cluster, [_old, new], _) = failed_over(6).await;
+    cluster.node(0).restart().unwrap();
+    cluster.node(0).wait_ready().await.unwrap();
+    Device::new(&cluster).sync(cluster.node(0), &new).await;
 }
 
 /// Whether the file that the node offered at its nth start began a deploy.

@@ -90,13 +90,17 @@ pub fn judge(found: &Found, evidence: &Evidence) -> Result<u64, String> {
     }
 }
 
-/// Whether a cluster went from the server with `ours` in its record to the one with `other`. The serial goes on from one server
-/// or history to the next, as neither epochs nor timelines do.
+/// Whether a cluster went from the server with `ours` in its record to the one with `other`, and did not come back. Epochs count
+/// within one history. Op ids go on from one to the next, and follow the clock where writes of the record were lost.
 pub fn is_later(other: &Reservations, ours: Option<&Reservations>) -> bool {
-    let system = |it: &Reservations| it.origin.database.id().0;
-    ours.is_some_and(|ours| {
-        other.serial > ours.serial && (other.history == ours.history || system(other) == system(ours))
-    })
+    let Some(ours) = ours else { return false };
+    if other.history == ours.history {
+        return other.origin.epoch > ours.origin.epoch;
+    }
+    let timelines = other.origin.database.timeline().zip(ours.origin.database.timeline());
+    other.id_ceiling > ours.id_ceiling
+        && timelines
+            .is_some_and(|(other, ours)| other.system_id == ours.system_id && other.timeline > ours.timeline)
 }
 
 /// A standby that has taken over the source's address may lack the write that began our epoch. Its timeline is then
