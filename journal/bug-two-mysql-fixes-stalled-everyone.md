@@ -8,3 +8,6 @@
 | One request for a write checkpoint stopped deploys for as long as the only server was read-only | The refusal to confirm it ended the session, and each new one tried the same request | The waiting requests are refused, and the session goes on | `a_read_only_server_refuses_write_checkpoints_and_nothing_else_on_mysql` |
 
 For the second, keeping the requests and sending markers that confirm none would need each marker to say which it is. SDKs ask again anyway. Undoing the fix would bring back confirmations of writes that the server lacks.
+
+**Left open.** Another model restarted a node beside such a server, after a deploy. That counts as a possible loss, so a returning tablet needs a number before it is served, and it got 503. 0.4.0 served it.
+Serving it with no number could let its write checkpoint go back, so the wait stays.
