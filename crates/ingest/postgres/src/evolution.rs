@@ -73,7 +73,8 @@ pub fn note_renames(evolution: &mut Evolution, then: &Table, now: &Table) {
     let present = names.map(|name| Rename { from: name.clone(), to: name, is_followed: true });
     let renames = known.chain(present).filter_map(|Rename { from, to, is_followed }| {
         let next = successor(&to).filter(|next| *next != from)?;
-        let is_replaced = has(&from) || next != to && has(&to);
+        let is_added = now.number_of(&to).is_some_and(|it| then.name_of(it).is_none());
+        let is_replaced = has(&from) || next != to && is_added;
         Some(Rename { is_followed: is_followed && !is_replaced, from, to: next })
     });
     evolution.renames = renames.collect();
