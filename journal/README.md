@@ -342,6 +342,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A lost slot took the trace of a passing filter with it](bug-lost-slot-loses-dead-entries.md)
 - [A tablet within the limit on buckets could never reconnect](bug-many-buckets-cannot-reconnect.md)
 - [A mask comes off when its column's table moves](bug-mask-comes-off.md)
+- [A mask forgot a copy of its table](bug-a-mask-forgot-a-copy-of-its-table.md)
 - [A mask is followed in only one partition of a table](bug-mask-follows-one-partition.md)
 - [One migration over many tables stopped every tablet for good](bug-migration-of-many-tables-stops-the-cluster.md)
 - [A migration brings about what a deploy would refuse](bug-migration-opens-filter.md)

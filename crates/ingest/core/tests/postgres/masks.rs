@@ -191,6 +191,55 @@ async fn a_mask_outlasts_the_loss_of_its_table_while_nothing_reads_it() {
     }
 }
 
+const RETIRE: &str = "ALTER TABLE people RENAME ssn TO old; ALTER TABLE people ADD ssn text";
+const COPY: &str = "CREATE TABLE persons (LIKE people INCLUDING ALL); INSERT INTO persons TABLE people";
+
+/// Leaves the masked values in `persons.old`, by steps that ingest sees and steps that it does not.
+async fn assert_mask_moves(seen: &str, unseen: &[&str], loses_disks: bool) {
+    let mut rig = start(PEOPLE, &config(MASKED, "people")).await;
+    migrate(&rig, &[seen]).await;
+    rig.catch_up().await;
+    rig.stop().await;
+    rig.sql(&unseen.join(";"));
+    if loses_disks {
+        (rig.disks, rig.incarnation) = (Disks::holding(&[]), 2);
+    }
+    rig.lead();
+    rig.deploy(&config(MASKED, "persons")).await;
+    assert_serves(&rig, SERVED, "persons").await;
+    rig.has_problem("leaves out old of public.persons").await;
+}
+
+#[tokio::test]
+async fn a_mask_outlasts_a_table_that_is_renamed_and_rebuilt_unseen() {
+    let rebuild = "ALTER TABLE people RENAME TO persons; CREATE TABLE new (LIKE persons INCLUDING ALL);
+                   INSERT INTO new TABLE persons; DROP TABLE persons; ALTER TABLE new RENAME TO persons";
+    assert_mask_moves(RETIRE, &[rebuild], false).await;
+    assert_mask_moves("", &[RETIRE, rebuild], false).await;
+    assert_mask_moves("", &[RETIRE, rebuild], true).await;
+    let swap = rebuild.replace("DROP TABLE persons", "ALTER TABLE persons RENAME TO retired");
+    assert_mask_moves("", &[RETIRE, &swap], false).await;
+}
+
+#[tokio::test]
+async fn a_mask_moves_to_a_copy_of_its_table() {
+    assert_mask_moves("", &[RETIRE, COPY], false).await;
+    assert_mask_moves(RETIRE, &[COPY, "ALTER TABLE people DROP old"], false).await;
+}
+
+#[tokio::test]
+async fn a_mask_takes_nothing_from_another_table_that_has_the_same_masked_name() {
+    let alike = "id int PRIMARY KEY, name text, ssn text, nick text, desk int DEFAULT 7";
+    let unlike = "id int PRIMARY KEY, ssn text, desk int DEFAULT 7";
+    for (columns, fate) in [(alike, ""), (unlike, "DROP TABLE people")] {
+        let rig = start(PEOPLE, &config(MASKED, "people")).await;
+        migrate(&rig, &[&format!("CREATE TABLE staff ({columns}); INSERT INTO staff VALUES (1); {fate}")])
+            .await;
+        rig.deploy(&config(MASKED, "staff")).await;
+        assert_serves(&rig, "id, desk, '***' AS ssn", "staff").await;
+    }
+}
+
 #[tokio::test]
 async fn a_column_that_a_restore_has_lost_is_not_taken_for_the_next_that_gets_its_number() {
     let mut rig =

@@ -465,21 +465,3 @@ async fn after_a_lost_slot_a_table_is_still_followed_and_no_stranger_in_its_plac
         }
     }
 }
-
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_a_mask_forgets_a_table_that_is_renamed_and_rebuilt_unseen() {
-    let config = "config: {edition: 3}\nstreams: {docs: {query: 'SELECT *, NULL AS body FROM docs'}}";
-    let mut rig = Rig::start(SCHEMA, config).await;
-    rig.sql("BEGIN; ALTER TABLE docs RENAME body TO old; ALTER TABLE docs ADD body text; COMMIT");
-    rig.has_problem("leaves out old").await;
-    rig.stop().await;
-    rig.sql("ALTER TABLE docs RENAME TO papers");
-    rig.sql(&replace("papers", "DROP TABLE papers"));
-    rig.lead();
-    rig.catch_up().await;
-    rig.deploy(&config.replace("FROM docs", "FROM papers")).await;
-    rig.catch_up().await;
-    let leaks = rig.disks.model.lock().published.rows.values().any(|data| data.contains("secret"));
-    assert!(!leaks, "known issue");
-}

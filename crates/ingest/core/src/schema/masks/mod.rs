@@ -13,6 +13,7 @@ mod earlier;
 mod orphan;
 mod pin;
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bucketsync_row_index::TableId;
@@ -136,7 +137,8 @@ impl Masks {
         for (definition, mask) in masks_of(definitions) {
             let (id, read) = (mask.id(), schema.tables().filter(|it| reads(mask, it)).collect_vec());
             if self.pins.iter().all(|it| it.mask != id) {
-                self.pins.extend(self.first_pin(mask, &read, database, |it| sent_by(definition, it, served)));
+                self.pins
+                    .extend(self.first_pin(mask, schema, database, |it| sent_by(definition, it, served)));
             }
             if let Some(nth) = self.pins.iter().position(|it| it.mask == id) {
                 let new = read.iter().filter(|it| !self.pins[nth].has_seen(it.id, database));
@@ -163,16 +165,20 @@ impl Masks {
     fn first_pin(
         &self,
         mask: Mask,
-        tables: &[&Table],
+        schema: &SourceSchema,
         database: DatabaseId,
         sent_today: impl Fn(&Table) -> BTreeSet<String>,
     ) -> Option<Pin> {
-        let (mut is_needed, mut suspects) = (false, BTreeSet::new());
-        let bystanders = orphan::bystanders(mask, tables);
-        for &table in tables {
+        let (mut is_needed, mut suspects, mut copied) = (false, BTreeSet::new(), BTreeSet::new());
+        let tables = schema.tables().filter(|it| reads(mask, it)).collect_vec();
+        let bystanders = orphan::bystanders(mask, &tables);
+        let namesakes = self.pins.iter().filter(|it| it.mask.name == mask.name).map(|pin| {
+            (pin, schema.tables().filter(|it| pin.concerns(it, database, mask.name)).collect_vec())
+        });
+        let namesakes = namesakes.collect_vec();
+        for &table in &tables {
             let mut is_known = false;
-            let namesakes = self.pins.iter().filter(|it| it.mask.name == mask.name);
-            for pin in namesakes.filter(|it| it.concerns(table, database, mask.name)) {
+            for (pin, _) in namesakes.iter().filter(|(it, _)| it.concerns(table, database, mask.name)) {
                 suspects.extend(pin.suspects().iter().cloned());
                 is_known = true;
             }
@@ -181,13 +187,15 @@ impl Masks {
                 is_known = true;
             }
             if !is_known {
-                let mut found = orphan::suspects(mask, table, &bystanders).peekable();
-                let sent = found.peek().map(|_| sent_today(table)).unwrap_or_default();
-                suspects.extend(found.filter(|it| !sent.contains(it)));
+                let sent = LazyCell::new(|| sent_today(table));
+                suspects.extend(orphan::suspects(mask, table, &bystanders).filter(|it| !sent.contains(it)));
+                let found = namesakes.iter().flat_map(|(pin, own)| pin.suspects_in_copy(table, own));
+                copied.extend(found.filter(|it| mask.kind != MaskKind::Cast && !sent.contains(it)));
             }
             is_needed |= is_known || may_hide(mask, table);
         }
-        is_needed.then(|| Pin::new(mask.id(), tables.iter().flat_map(|it| names(it)).collect(), suspects))
+        let names = tables.iter().flat_map(|it| names(it)).filter(|it| !copied.contains(it));
+        (is_needed || !copied.is_empty()).then(|| Pin::new(mask.id(), names.collect(), suspects))
     }
 }
 

@@ -34,6 +34,9 @@ pub struct Pin {
     /// What they have been renamed to. A table that replaces one has only that name in common with it.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     later_names: BTreeSet<TableName>,
+    /// The columns that have been kept from `*`, with the masked one if there has been such a column.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    withheld: BTreeSet<String>,
 }
 
 impl Pin {
@@ -46,6 +49,7 @@ impl Pin {
             seen: Vec::new(),
             parts: BTreeSet::new(),
             later_names: BTreeSet::new(),
+            withheld: BTreeSet::new(),
         }
     }
 
@@ -91,6 +95,9 @@ impl Pin {
     ) {
         let is_here = std::mem::replace(&mut self.database, database) == database;
         let mut seen = self.by_table();
+        if seen.values().any(|it| it.contains_key(&self.mask.name)) {
+            self.withheld.insert(self.mask.name.clone());
+        }
         seen.retain(|oid, _| is_here && exists(oid));
         self.parts.retain(|oid| is_here && exists(oid));
         for (table, numbers) in tables.iter().filter_map(|it| Some((it, seen.get(&it.id)?))) {
@@ -103,6 +110,11 @@ impl Pin {
             self.parts.extend(table.parts.iter().copied().filter(|&it| it != table.id));
         }
         self.set_seen(seen);
+        for table in tables {
+            let given = self.columns_in(table, database);
+            self.withheld
+                .extend(super::names(table).filter(|it| !given.contains(it) || *it == self.mask.name));
+        }
     }
 
     /// For a table of the last review.
@@ -158,11 +170,31 @@ impl Pin {
             })
     }
 
+    /// The columns that may have the masked values in a table which shares only its looks with the pin's `own` tables.
+    ///
+    /// No catalog shows where a table's rows came from. So one that has half of the pinned columns is taken for a copy. Its
+    /// other columns are above suspicion only while an original is there to show that it never had them.
+    pub(super) fn suspects_in_copy(&self, table: &Table, own: &[&Table]) -> BTreeSet<String> {
+        let masked = &self.mask.name;
+        let pinned = self.names.iter().filter(|it| *it != "id" && *it != masked);
+        let is_alike =
+            2 * pinned.clone().filter(|it| table.number_of(it).is_some()).count() >= pinned.count();
+        let has_masked = self.withheld.contains(masked) || self.names.contains(masked);
+        let may_have_had = |name: &String| {
+            own.is_empty()
+                || self.withheld.contains(name)
+                || own.iter().any(|it| it.number_of(name).is_some())
+        };
+        let unpinned = super::names(table).filter(|it| it != masked && !self.names.contains(it));
+        unpinned.filter(|it| is_alike && has_masked && may_have_had(it)).collect()
+    }
+
     /// Keeps only the columns that both have.
     pub(super) fn merge(&mut self, other: &Self) {
         self.names = &self.names & &other.names;
         self.suspects.extend(other.suspects.iter().cloned());
         self.later_names.extend(other.later_names.iter().cloned());
+        self.withheld.extend(other.withheld.iter().cloned());
         if self.database == other.database {
             let mut seen = self.by_table();
             for (oid, theirs) in other.by_table() {
