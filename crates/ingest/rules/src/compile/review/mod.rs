@@ -12,6 +12,7 @@ mod missing_claims;
 mod operands;
 mod parameters;
 mod rivals;
+mod spelling;
 mod synced;
 mod ties;
 mod times;

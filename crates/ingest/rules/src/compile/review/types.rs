@@ -7,6 +7,7 @@ use bucketsync_model::Value;
 use super::super::branch::Branch;
 use super::super::query::{Query, Scalar, Source, SourceId, Term};
 use crate::expr::{Expr, Function, Kind, Literal, Time};
+use crate::plan::Document;
 use crate::selection::Field;
 pub use crate::source_types::{ColumnType, Nuance, SourceColumn, SourceTable};
 
@@ -148,6 +149,10 @@ impl Typed<'_, '_> {
 
     pub fn constant_text(&self) -> Option<&str> {
         if let Some(Value::Text(text)) = self.expr.as_literal() { Some(text) } else { None }
+    }
+
+    pub fn reads(&self, document: Document) -> bool {
+        self.expr.any_leaf(|term| *term == Term::Document(document))
     }
 
     /// The values that it can give, through `CASE` and `coalesce`.
