@@ -352,6 +352,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [Buckets' names showed hidden values](bug-names-showed-hidden-values.md)
 - [A plain bucket named what its sealed twin hid](bug-a-plain-twin-named-a-masked-value.md)
 - [A column that was left out named another table's bucket](bug-a-left-out-column-named-another-bucket.md)
+- [Names in service showed a column that only other users are sent](bug-names-in-service-showed-what-only-others-are-sent.md)
 - [Sealing took a user past her limit of buckets](bug-sealing-doubled-a-users-buckets.md)
 - [Names were sealed while a voter of 0.4.0 was booting](bug-names-were-sealed-in-mid-upgrade.md)
 - [Lost disks followed the old primary](bug-lost-disks-followed-the-old-primary.md)

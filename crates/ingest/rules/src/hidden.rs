@@ -6,7 +6,7 @@ use bucketsync_model::{Catalog, Fingerprint};
 
 use crate::expr::{Expr, Function};
 use crate::masks::kind_of;
-use crate::plan::{Route, Slot, Step};
+use crate::plan::{Document, Grant, Route, Slot, Step};
 use crate::selection::{Field, Member, Selection, Shape, mask};
 use crate::{MaskKind, Plan};
 
@@ -128,13 +128,15 @@ impl Plan {
             let own = (!foreign.is_empty()).then_some(&origin);
             let is_masked = foreign.iter().chain(own).any(|&it| most(it) == Some(Treatment::Masked));
             let is_own = produced.iter().all(|it| self.is_own_grant(it.0, query));
-            // A directory of users often leaves out what her own row grants her by.
-            let is_own_row = |it: &Origin| {
-                produced.len() == 1
-                    && matches!(&it.0.keys[..], [Expr::Leaf(Field::Column(name))] if name == "id")
-            };
-            let is_never_sent = |it: &Origin| self.treatments(*it).min() == Some(Treatment::LeftOut);
-            let is_withheld = foreign.iter().any(|it| is_never_sent(it) && !is_own_row(it));
+            let is_withheld = produced.iter().any(|&(step, column)| {
+                // A directory of users often leaves out what her own row grants her by.
+                !(produced.len() == 1 && self.reads_own_row(step))
+                    && self.sources(step, column).into_iter().any(|it| {
+                        !is_same(&it, &origin)
+                            && most(it) == Some(Treatment::LeftOut)
+                            && !self.sends(step, it)
+                    })
+            });
             let is_left_out = sources.iter().any(|&it| most(it) == Some(Treatment::LeftOut));
             let need = match treatment {
                 // The request has it.
@@ -186,6 +188,36 @@ impl Plan {
         let synced =
             all.filter(move |it| matches!(it.shape, Shape::Object { .. }) && it.shares_a_table_with(lookup));
         synced.map(move |it| it.treatment(lookup, value))
+    }
+
+    /// Whether it looks up one row, whose `id` is a claim.
+    fn reads_own_row(&self, step: &Step) -> bool {
+        let Step::Lookup { definition, key } = step else { return false };
+        let is_claim = |slot: &Slot| matches!(*slot, Slot::Connection(it) if !self.inputs[it].value.any_leaf(|it| *it != Document::Claims));
+        let is_by_id =
+            |it: &Selection| matches!(&it.keys[..], [Expr::Leaf(Field::Column(name))] if name == "id");
+        self.definitions[*definition].selections.iter().all(is_by_id)
+            && key.iter().all(|it| !it.any_leaf(|slot| !is_claim(slot)))
+    }
+
+    /// Whether a query gives each user this value of every row that the step finds for her.
+    fn sends(&self, step: &Step, (lookup, value): Origin) -> bool {
+        let key = if let Step::Lookup { key, .. } = step { &key[..] } else { &[] };
+        let mut grants =
+            self.streams.values().flat_map(|it| &it.grants).filter(|it| it.route.steps.is_empty());
+        grants.any(|Grant { definition, route, .. }| {
+            self.definitions[*definition].selections.iter().any(|query| {
+                query.shares_a_table_with(lookup)
+                    && query.treatment(lookup, value) < Treatment::LeftOut
+                    && query.hops.is_empty()
+                    && query.filters.iter().all(|it| lookup.filters.contains(it))
+                    && query
+                        .keys
+                        .iter()
+                        .zip(&route.parameters)
+                        .all(|tie| lookup.keys.iter().zip(key).any(|it| it == tie))
+            })
+        })
     }
 
     /// Whether it gives the elements of the request's own array, or looks up another table by the request alone.

@@ -167,12 +167,20 @@ fn buckets_that_sealing_splits_count_as_one() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_names_in_service_keep_a_column_that_only_some_queries_leave_out() {
-    let plan = plan(&[
-        "SELECT id FROM reports",
-        "SELECT * FROM reports WHERE auth.parameter('admin') = 1",
-        "SELECT * FROM profiles WHERE email IN (SELECT author FROM reports WHERE reader = auth.user_id())",
-    ]);
-    assert!(is_sealed_in_service(&plan), "known issue");
+fn a_column_that_only_other_users_are_sent_is_sealed_in_service_too() {
+    for (sent_if, read_if, is_sealed) in [
+        ("auth.parameter('admin') = 1", "reader = auth.user_id()", true),
+        ("author = auth.user_id()", "reader = auth.user_id()", true),
+        ("reader = auth.user_id() AND is_signed", "reader = auth.user_id()", true),
+        ("auth.parameter('admin') = 1", "id = subscription.parameter('report')", true),
+        ("reader = auth.user_id()", "reader = auth.user_id() AND is_signed", false),
+        ("is_signed", "reader = auth.user_id() AND is_signed", false),
+    ] {
+        let plan = plan(&[
+            "SELECT id FROM reports",
+            &format!("SELECT * FROM reports WHERE {sent_if}"),
+            &format!("SELECT * FROM profiles WHERE email IN (SELECT author FROM reports WHERE {read_if})"),
+        ]);
+        assert_eq!(is_sealed_in_service(&plan), is_sealed, "{sent_if}; {read_if}");
+    }
 }
