@@ -302,6 +302,8 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [Collations still lifted denials](bug-collations-still-lifted-denials.md)
 - [`lower` changed letters that the collation C leaves alone](bug-lower-under-collation-c.md)
 - [Keys and denials still changed those letters](bug-keys-under-collation-c.md)
+- [Wide integers stayed exact beside a float](bug-wide-integers-were-exact-beside-a-float.md)
+- [`->` against plain text opened a filter](bug-an-arrow-in-json-opened-a-filter.md)
 - [A new collation left stored rows with the old meaning](bug-a-new-collation-left-rows-stale.md)
 - [A denial lapsed during the upgrade](bug-a-denial-lapsed-in-the-upgrade.md)
 - [Conditions passed rows that Postgres would not](bug-comparisons-unlike-postgres.md)

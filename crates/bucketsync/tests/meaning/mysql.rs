@@ -227,12 +227,45 @@ async fn codes_that_are_no_character_stay_apart_on_mysql() {
 
 #[tokio::test]
 #[ignore = "needs MySQL"]
-#[should_panic(expected = "left == right")]
-async fn known_issue_between_a_float_and_a_wide_integer_is_exact_on_mysql() {
+async fn a_wide_integer_is_rounded_beside_a_float_on_mysql() {
     let mysql = MySql::start().unwrap();
-    mysql.sql("CREATE TABLE t (id bigint PRIMARY KEY, a float, b bigint); INSERT INTO t VALUES (1 << 60 | 1, 0, 1 << 60)").unwrap();
-    let query = "SELECT id FROM t WHERE id NOT BETWEEN a AND b";
-    assert_eq!(copy(&mysql).await.serve(query).unwrap().ids, ask(&mysql, query).unwrap());
+    mysql.sql("CREATE TABLE t (id bigint PRIMARY KEY, a float, b bigint, c double); INSERT INTO t VALUES (1 << 60 | 1, 0, 1 << 60, 1 << 60)").unwrap();
+    assert_served_or_refused(
+        &mysql,
+        "NOT (id >= a AND id <= b); id != c; id > c; id = c; c NOT IN (id, 7); id NOT BETWEEN a AND c; id BETWEEN a AND 100; a BETWEEN 0 AND id",
+        "id NOT BETWEEN a AND b; id BETWEEN a AND 1152921504606846976",
+    )
+    .await;
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn an_arrow_or_a_wildcard_in_json_opens_no_filter_on_mysql() {
+    let mysql = MySql::start().unwrap();
+    mysql
+        .sql(
+            r#"CREATE TABLE t (id int PRIMARY KEY, who text, doc json);
+            INSERT INTO t VALUES (1, 'ann', '{"who": "ann", "*": 1}'), (2, 'ann', '{"who": "bo"}')"#,
+        )
+        .unwrap();
+    assert_served_or_refused(
+        &mysql,
+        r#"doc->>'$.who' != 'ann'; doc->'$.who' IS NOT NULL; doc->>'$."*"' IS NULL"#,
+        "doc->'$.who' != 'ann'; doc->'$.who' NOT IN ('ann', 'cy'); doc->'$.who' != who; doc->>'$.*' IS NULL;
+         coalesce(doc->'$.who', 'cy') != 'ann'; CASE WHEN doc->'$.who' = 'ann' THEN 0 ELSE 1 END;
+         NOT EXISTS (SELECT 1 FROM t AS o WHERE o.id = t.id AND o.doc->'$.who' = auth.user_id())",
+    )
+    .await;
+}
+
+async fn assert_served_or_refused(mysql: &MySql, served: &str, refused: &str) {
+    let copied = copy(mysql).await;
+    for query in items(served).into_iter().map(|it| format!("SELECT id FROM t WHERE {it}")) {
+        assert_eq!(copied.serve(&query).expect(&query).ids, ask(mysql, &query).expect(&query), "{query}");
+    }
+    for test in items(refused) {
+        assert!(copied.serve(&format!("SELECT id FROM t WHERE {test}")).is_none(), "{test}");
+    }
 }
 
 /// The rows by a comparison of bytes, if an equality of text gives them. That is exact by design, whatever the collation.

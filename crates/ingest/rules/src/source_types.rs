@@ -147,6 +147,16 @@ impl SourceTable {
 }
 
 impl SourceColumn {
+    /// Whether it is an exact number of MySQL's, whose whole part can have more digits than a real holds.
+    pub(crate) fn is_wide_in_mysql(&self) -> bool {
+        let precision = || self.type_name.split(['(', ',', ')']).nth(1)?.parse::<i16>().ok();
+        match (&self.class, self.nuance) {
+            (ColumnType::BigInteger, Nuance::DividesExactly) => true,
+            (ColumnType::Float, Nuance::Scale(scale)) => precision() > Some(scale + f64::DIGITS as i16),
+            _ => false,
+        }
+    }
+
     /// Whether it has more digits after the second than the three that it keeps by default.
     pub(crate) fn is_cut_to_milliseconds(&self, options: ValueOptions) -> bool {
         self.class == ColumnType::IsoTimestamp

@@ -90,6 +90,8 @@ pub enum Form {
     EntryInEntry,
     /// `|| true` or `|| false`, with its other operand.
     AppendedBoolean,
+    /// Its two comparisons.
+    Between,
 }
 
 impl Query {

@@ -269,7 +269,9 @@ impl Lowerer<'_, '_, '_> {
                 }
                 let above = self.apply(Function::GreaterOrEqual, [&**expr, low])?;
                 let below = self.apply(Function::LessOrEqual, [&**expr, high])?;
-                (self.build(and, [above, below])?, *negated)
+                let both = self.build(and, [above, below])?;
+                self.note(Form::Between, &both, expr)?;
+                (both, *negated)
             }
             Sql::UnaryOp { op: ast::UnaryOperator::Not, expr } => (self.scalar(expr)?, true),
             Sql::IsTrue(operand)

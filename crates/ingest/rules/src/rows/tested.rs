@@ -212,8 +212,27 @@ impl Tester<'_> {
         }
     }
 
+    /// The source makes a real of an exact number that it compares with one.
+    fn round_beside_a_real(&self, function: F, sides: &mut [Expr<Cell>], sorts: &[Sort]) {
+        let partners = match function {
+            F::InList => &sorts[..1],
+            _ if function.is_comparison() => sorts,
+            _ => return,
+        };
+        let is_wide = |cell: &Cell| matches!(cell, Cell::Tested(index) if matches!(self.types[*index], (ColumnType::BigInteger | ColumnType::Numeric, _) | (_, Nuance::Scale(_))));
+        if partners.iter().any(|it| matches!(it, Sort::Single | Sort::Real)) {
+            for (side, _) in sides.iter_mut().zip(sorts).filter(|(side, sort)| {
+                matches!(sort, Sort::Integer | Sort::Decimal) && side.any_leaf(is_wide)
+            }) {
+                *side =
+                    Expr::Call(F::CastReal, vec![Expr::Call(F::NonFinite, vec![replace(side, Expr::NULL)])]);
+            }
+        }
+    }
+
     fn comparison(&self, function: F, mut sides: Operands, sorts: &[Sort], stake: Stake) -> Expr<Cell> {
         self.heed_ascii_case(function, &mut sides);
+        self.round_beside_a_real(function, &mut sides, sorts);
         let sort = sorts.iter().copied().max().unwrap_or(Sort::Other);
         let collation = sorts.iter().map(|it| self.collation(*it)).max().unwrap_or_default();
         let code = Expr::integer(collation.code());

@@ -48,6 +48,15 @@ pub struct Operand<'a> {
     /// The same for `nullif` and arrays too, which follow collations but convert no types.
     is_collated: bool,
     is_tie: bool,
+    /// Whether `->` gives it.
+    is_extracted: bool,
+}
+
+impl Operand<'_> {
+    /// Whether `other` may stand for a string of this JSON, whose quotes it does not have.
+    fn is_quoted_beside(&self, other: &Self) -> bool {
+        self.is_extracted && other.of.may_be(TEXT) && !other.constant.is_some_and(json::is_valid)
+    }
 }
 
 impl<'a> From<&'a Typed<'_, 'a>> for Operand<'a> {
@@ -61,6 +70,8 @@ impl<'a> From<&'a Typed<'_, 'a>> for Operand<'a> {
             is_of_one_row: false,
             is_collated: false,
             is_tie: false,
+            is_extracted: (typed.choices().iter())
+                .any(|it| matches!(it.function(), Some(Function::JsonField | Function::LegacyJsonField))),
         }
     }
 }
@@ -275,7 +286,9 @@ impl Judge<'_, '_> {
                 && [(a, b), (b, a)].iter().any(|(side, other)| {
                     side.of.is(&ColumnType::Json)
                         && !side.of.is_double
-                        && (how != Comparison::Equality || other.of.is(&ColumnType::Json))
+                        && (how != Comparison::Equality
+                            || other.of.is(&ColumnType::Json)
+                            || side.is_quoted_beside(other))
                 }) =>
             {
                 let flaw = if how == Comparison::Equality { Flaw::Misses } else { Flaw::Strays };
@@ -317,6 +330,7 @@ fn element_of<'a>(array: &Typed<'_, 'a>) -> Operand<'a> {
         is_collated: false,
         is_of_one_row: false,
         is_tie: false,
+        is_extracted: false,
     }
 }
 

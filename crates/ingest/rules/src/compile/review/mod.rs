@@ -29,7 +29,7 @@ use self::types::{Nuance, SourceTable, Type, Typed, Typing};
 use super::branch::{Branch, Inner};
 use super::dialect::Dialect;
 use super::lower::Language;
-use super::query::{ItemKind, Query, Source};
+use super::query::{Form, ItemKind, Query, Source, Test};
 use super::report::Report;
 use crate::Diagnostic;
 use crate::expr::{Function, Stake};
@@ -184,6 +184,10 @@ fn review_query<'q, 't>(
     }
     for inner in branches.iter().flat_map(|branch| branch.inner(&query.sources)) {
         review_inner(query, &inner, typing, report);
+    }
+    for (_, Test { value, span }) in query.notes.iter().filter(|(form, _)| *form == Form::Between) {
+        Judge { options: query.options, notes: &query.notes, span, is_tie: false, report }
+            .check_between(&typing.of(value));
     }
     if query.language != Language::Parameters {
         columns::check(query, typing, report);

@@ -49,6 +49,7 @@ impl Judge<'_, '_> {
             })
             .or_else(|| misread_as_text(function, call, self.notes))
             .or_else(|| misread_others(function, call, stake))
+            .or_else(|| misread_path(function, call))
             .filter(|_| stake != Stake::Neither)
         {
             self.record(message.into(), fix.into(), Flaw::Strays, stake);
@@ -59,6 +60,39 @@ impl Judge<'_, '_> {
                 call.arguments.chunks_exact(2).find_map(|arm| misread_choices(function, call, &arm[0]))
         {
             self.record(message.into(), fix.into(), Flaw::Strays, Stake::Either);
+        }
+    }
+
+    /// With a real or text for one bound, MySQL rounds what it compares with the other too.
+    pub fn check_between(&mut self, between: &Typed) {
+        let [above, below] = &between.arguments[..] else { return };
+        let ([value, low], [_, high]) = (&above.arguments[..], &below.arguments[..]) else { return };
+        let is_real = |it: &Typed| {
+            it.expr.calls(F::CastReal)
+                || it.of.sort() == Some(TEXT)
+                || it
+                    .find_column(&|it| {
+                        it.class == C::Float && !matches!(it.nuance, Nuance::Scale(_))
+                            || matches!(it.nuance, Nuance::Collated(_))
+                    })
+                    .is_some()
+                    && it.of.may_be(REAL | TEXT)
+        };
+        let is_wide = |it: &Typed| {
+            it.constant_integer().is_some_and(|it| it.unsigned_abs() >= 1 << f64::MANTISSA_DIGITS)
+                || !is_real(it) && it.find_column(&SourceColumn::is_wide_in_mysql).is_some()
+        };
+        if is_wide(value)
+            && (is_real(low) && is_wide(high) || is_wide(low) && is_real(high))
+            && between.find_column(&SourceColumn::is_wide_in_mysql).is_some()
+        {
+            let message = "one bound is no exact number, so MySQL rounds all three values";
+            self.record(
+                message.into(),
+                "write `>=` and `<=`, joined by AND".into(),
+                Flaw::Strays,
+                Stake::Either,
+            );
         }
     }
 }
@@ -299,4 +333,14 @@ fn misread_others(function: F, call: &Typed, stake: Stake) -> Option<(&'static s
             "Postgres reads this constant as a date, and drops its time of day",
             "write a date, or `timestamp '…'`",
         ))
+}
+
+fn misread_path(function: F, call: &Typed) -> Option<(&'static str, &'static str)> {
+    let path = function.extraction().and_then(|_| call.arguments[1].constant_text())?.strip_prefix('$')?;
+    let is_of_mysql =
+        call.find_column(&|it| matches!(it.nuance, Nuance::UnlikeItsText | Nuance::Collated(_))).is_some();
+    (is_of_mysql && path.split('"').step_by(2).any(|unquoted| unquoted.contains('*'))).then_some((
+        "MySQL takes this `*` for a wildcard, and queries for a key",
+        "test each member by its name; for a key with a `*`, put it in double quotes",
+    ))
 }
