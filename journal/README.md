@@ -559,6 +559,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A voter that took a copy kept the others from starting](bug-a-copying-voter-blocked-a-restart.md)
 - [A device that was revoked over 30 s after another kept its rows](bug-a-device-revoked-later-was-never-told.md)
 - [A second stolen device that had reconnected kept its rows](bug-a-second-device-reconnected-and-was-never-told.md)
+- [A device with no token was listed as told, and kept its rows](bug-a-device-with-no-token-was-told-in-vain.md)
 - [One write kept a revoked device's rows through an outage](bug-one-write-defeated-a-revocation.md)
 - [A node whose reads hung stayed ready](bug-hung-reads-left-a-node-ready.md)
 - [Wide joins stalled a cold start, misled `verify` and swelled `explain`](bug-three-more-limits-of-joins.md)
@@ -578,6 +579,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A former name went on standing for a table that had given it up](bug-a-former-name-outlived-its-table.md)
 - [A dry run missed the rows of a followed rename](bug-a-dry-run-missed-a-followed-rename.md)
 - [A tablet that dropped a subscription in a hold kept an ended grant](bug-a-dropped-subscription-kept-a-timed-grant.md)
+- [An earlier user's number released a write during a hold](bug-an-earlier-users-number-released-a-write.md)
 - [A spare brought a held tablet a row that had been withdrawn](bug-a-spare-brought-a-withdrawn-row.md)
 - [Any user could make `status` show a problem](bug-any-user-could-raise-a-problem.md)
 - [Three limits that stay](three-limits-that-stay.md)

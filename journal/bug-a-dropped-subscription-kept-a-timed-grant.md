@@ -14,4 +14,4 @@
 **Test.** `a_tablet_that_drops_a_subscription_in_a_hold_loses_its_timed_grant`.
 
 Another model showed that such a checkpoint can release a write (KB131). It carries its user's assigned number, which passes a small one that the device's last user chose during the hold.
-Only the leader knows who asked last, and leaving the number out would take it back from every tablet. So that is a known issue too.
+Only the leader knows who asked last, and leaving the number out would take it back from every tablet. That has [its own fix](bug-an-earlier-users-number-released-a-write.md).

@@ -134,5 +134,5 @@ Models listed 132 bugs, weak tests and leads in that release, by reading and tes
 | KB128 | No bug | [A node that imports serves nobody](what-a-disaster-still-costs.md), by a reading of the code. The exit now has `a_leader_whose_ingest_meets_a_damaged_row_index_marks_its_data_before_it_exits`. |
 | KB129 | Not reached | MySQL's copy and backlog [have been timed](what-the-fixes-of-0-4-1-cost.md). Its live batches, trees and denials have not. |
 | KB130 | Not reached | Atlas, `mongodb+srv://` and X.509 are still not run. |
-| KB131 | Fixed in part | `a_replica_that_advertises_anothers_name_is_known_by_its_address`. [Left](bug-erase-missed-replicas.md): one that starts before its twin. Replicas behind one NAT were not tried. The early write is real, and open: `known_issue_a_change_of_user_and_mode_in_a_hold…`. |
+| KB131 | Fixed in part | `a_replica_that_advertises_anothers_name_is_known_by_its_address`. [Left](bug-erase-missed-replicas.md): one that starts before its twin. Replicas behind one NAT were not tried. The early write was real, and [is fixed](bug-an-earlier-users-number-released-a-write.md). |
 | KB132 | Fixed in part | `a_peer_can_read_the_sample_however_deep_a_request_is`. The other four leads were not taken up. |

@@ -189,6 +189,26 @@ async function withoutTheSource(act: () => Promise<void>) {
 }
 
 describe.each(CLIENTS.filter((it) => it.renewsEarly))('$name', (client) => {
+  test('is emptied after it has dropped its token and written, and gets its rows back', async () => {
+    const { user, list } = await source.user(30);
+    const device = await subscribe(await newDevice(client, user), list);
+    await device.addTodo(`${list}-before`, list, ' before ');
+    await device.expectSynced();
+    const fetched = device.tokensFetched;
+    device.hasSession = false;
+    await revoke(user, '--client', 'first');
+    await device.addTodo(`${list}-during`, list, ' during ');
+    await expect.poll(() => device.app.queuedWrites()).toBe(0);
+    await expect.poll(() => device.tokensFetched, { timeout: 120_000 }).toBeGreaterThan(fetched);
+    await revoke(user, '--client', await clientId(device));
+    await expectEmptied(device);
+
+    device.hasSession = true;
+    for (const id of ['first', await clientId(device)]) await revoke(user, '--client', id, '--undo');
+    await device.addTodo(`${list}-after`, list, ' after ');
+    await device.expectSynced();
+  });
+
   test('is emptied after a write while the source is away, and gets its rows back', async () => {
     const devices: [Device, string][] = [];
     for (const hasNumber of [true, false]) {

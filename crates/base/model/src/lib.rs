@@ -28,5 +28,5 @@ pub use time::{SourceTime, unix_micros};
 pub use value::{FarTime, Subtyped, Value, WideNumber};
 pub use write_checkpoint::{
     FIRST_CHOSEN, LAST_WRITE_CHECKPOINT, WRITE_CHECKPOINT_PREFIX, WriteCheckpoint, WriteFloor, WriteRequest,
-    write_checkpoint_bucket,
+    last_chosen_bucket, write_checkpoint_bucket,
 };

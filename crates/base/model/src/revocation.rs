@@ -30,6 +30,11 @@ impl Revocation {
         (&self.user_id, self.client_id.as_deref())
     }
 
+    /// Whether it refuses a token of that time.
+    pub fn refuses(&self, issued_unix_ms: u64) -> bool {
+        self.tokens_until_unix_ms >= Some(issued_unix_ms)
+    }
+
     /// What it counts against [`Revocations::MAX_BYTES`].
     pub fn size(&self) -> usize {
         128 + self.user_id.len() + self.client_id.as_ref().map_or(0, String::len)
@@ -90,10 +95,9 @@ impl Revocations {
 
     /// A revoked device is let in even with a refused token, or it would keep its rows.
     pub fn standing(&self, user_id: &str, client_id: &str, issued_unix_ms: u64) -> Standing {
-        let refuses = |order: &Revocation| order.tokens_until_unix_ms >= Some(issued_unix_ms);
         if self.covers(user_id, client_id) {
             Standing::Revoked
-        } else if self.of_user(user_id).iter().any(refuses) {
+        } else if self.of_user(user_id).iter().any(|order| order.refuses(issued_unix_ms)) {
             Standing::TokenRefused
         } else {
             Standing::Good

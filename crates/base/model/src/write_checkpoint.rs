@@ -40,6 +40,11 @@ pub fn write_checkpoint_bucket(user_id: &str, client_id: &str) -> String {
     format!("{WRITE_CHECKPOINT_PREFIX}{}", serde_json::json!([user_id, client_id]))
 }
 
+/// The same for the number that a device awaits, if its last user chose that. An earlier checkpoint of another user must not pass it.
+pub fn last_chosen_bucket(client_id: &str) -> String {
+    format!("{WRITE_CHECKPOINT_PREFIX}{}", serde_json::json!([client_id]))
+}
+
 /// The newest write checkpoint that the cluster has assigned. A checkpoint that has it holds every write for which any
 /// client was assigned one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -400,10 +400,9 @@ async fn known_issue_a_write_in_a_hold_keeps_an_ended_grants_rows() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the write is released")]
-async fn known_issue_a_change_of_user_and_mode_in_a_hold_releases_a_write() {
+async fn a_change_of_user_and_mode_in_a_hold_releases_no_write() {
     let [_, carried, awaited] = numbers_at_the_end_of_a_held_grant(true, Some("bo")).await;
-    assert!(carried < awaited, "known issue: the write is released");
+    assert!(carried < awaited, "{carried:?} releases {awaited:?}");
 }
 
 /// The write checkpoints of a write before the hold, of the checkpoint without the grant, and of a write in the hold.

@@ -207,7 +207,7 @@ impl Applicant {
         let open = move || {
             let mut charged = ChargedSession::new(hub.open(request, identity.claims)?, charge)?;
             if watched.is_revoked() {
-                charged.session.always_carry_a_number();
+                charged.session.carry_at_least(0);
             }
             let may_wait = !enrollment::carries_floor(hub.store(), &charged.session, watched.client());
             let revocations = revocation::Watch::new(hub.store().clone(), watched, &charged.session);

@@ -9,13 +9,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketsync_model::{Revocations, Standing};
+use bucketsync_model::{LAST_WRITE_CHECKPOINT, Revocations, Standing};
 use bucketsync_store::Store;
 use bucketsync_stream::Session;
 use bucketsync_wire::StreamRequest;
 use tokio::time::sleep;
 
 use crate::auth::unix_now;
+use crate::negotiate::is_stock;
 use crate::refusal::{Reason, Refusal};
 use crate::registry::{End, Registry, StreamInfo};
 
@@ -124,13 +125,14 @@ pub struct Watch {
     /// The store's count of changes, when the stream's standing was last found the same.
     seen: Option<u64>,
     pause: Option<Pause>,
+    was_paused: bool,
 }
 
 impl Watch {
     /// For a stream that has been [checked](check), before its session's first step.
     pub fn new(store: Arc<Store>, record: Arc<StreamInfo>, session: &Session) -> Self {
         record.note_follower(session.follower());
-        Self { store, record, seen: None, pause: None }
+        Self { store, record, seen: None, pause: None, was_paused: false }
     }
 
     /// Brings the session into line with its standing. Returns false if the stream is paused or dismissed instead.
@@ -138,13 +140,14 @@ impl Watch {
         self.pause = None;
         match self.change() {
             Some(Change::Paused(pause)) => {
-                self.pause = Some(pause);
+                (self.pause, self.was_paused) = (Some(pause), true);
                 session.stalled();
                 return false;
             }
             Some(Change::Revoked) => {
                 session.unsubscribe_all();
-                session.always_carry_a_number();
+                // An SDK that has written awaits the highest number until it can ask for its own.
+                session.carry_at_least(if self.may_lack_token() { LAST_WRITE_CHECKPOINT } else { 0 });
                 self.record.set_revoked(true);
             }
             Some(Change::Other) => {
@@ -164,6 +167,18 @@ impl Watch {
     /// Fails if the step may have read past a change. The client keeps its token, which it needs to be told of a revocation.
     pub fn after_step(&mut self) -> Result<(), Refusal> {
         self.change().map_or(Ok(()), |_| Err(Reason::Revoked.because(CHANGED)))
+    }
+
+    /// Whether it is a stock SDK whose token has been refused for another device's sake, here or on a node that was ahead.
+    fn may_lack_token(&self) -> bool {
+        let (user_id, client_id) = self.record.client();
+        let is_refused = self.store.snapshot().revocations().is_some_and(|list| {
+            list.of_user(user_id).iter().any(|order| {
+                order.client_id.as_deref().is_some_and(|it| it != client_id)
+                    && order.refuses(self.record.token_issued_unix_ms)
+            })
+        });
+        (self.was_paused || is_refused) && is_stock(&self.record.origin.user_agent)
     }
 
     fn change(&mut self) -> Option<Change> {

@@ -91,7 +91,7 @@ impl Session {
             buckets: Buckets::new(request.buckets, request.live_digest, request.streams.is_given),
             grants: Grants::new(rules, &asker(claims, request.parameters, request.streams)),
             takes_any_order: request.takes_any_order,
-            write_record: WriteRecord::new(write_bucket),
+            write_record: WriteRecord::new(write_bucket, &request.client_id),
             news: News::Everything,
             is_aimed: false,
             is_deferred: false,
@@ -215,9 +215,9 @@ impl Session {
         self.write_record.exists()
     }
 
-    /// Has its checkpoints carry the write checkpoint 0, for as long as there is no record.
-    pub fn always_carry_a_number(&mut self) {
-        self.write_record.unrecorded = Some(0);
+    /// Has its checkpoints carry this write checkpoint or a higher one, even with no record.
+    pub fn carry_at_least(&mut self, number: u64) {
+        self.write_record.least = Some(number);
     }
 
     /// Takes all of the tablet's streams away, so that its next checkpoint has no bucket. Until then it has completed none.

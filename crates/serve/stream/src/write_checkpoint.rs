@@ -1,6 +1,6 @@
 //! The write checkpoint that a session's checkpoints carry.
 
-use bucketsync_model::{OpId, WriteCheckpoint, WriteFloor};
+use bucketsync_model::{OpId, WriteCheckpoint, WriteFloor, last_chosen_bucket};
 use bucketsync_store::{BucketKey, ChangedBuckets, CheckpointGuard, EarlierCheckpoint, View};
 
 use crate::Error;
@@ -10,25 +10,27 @@ use crate::following::{Following, Watched};
 pub(crate) struct WriteRecord {
     /// The bucket's name, until it is first read.
     name: String,
+    client_id: Box<str>,
     bucket: Option<Watched>,
     /// The op of the bucket that `record` was read at.
     read_at: OpId,
     /// It stays when the leader forgets it, so that a number is never taken back.
     record: Option<WriteCheckpoint>,
     floor: WriteFloor,
-    /// What is carried while there is no record.
-    pub unrecorded: Option<u64>,
+    /// What is carried at least, even with no record.
+    pub least: Option<u64>,
 }
 
 impl WriteRecord {
-    pub fn new(name: String) -> Self {
+    pub fn new(name: String, client_id: &str) -> Self {
         Self {
             name,
+            client_id: client_id.into(),
             bucket: None,
             read_at: OpId::ZERO,
             record: None,
             floor: WriteFloor::default(),
-            unrecorded: None,
+            least: None,
         }
     }
 
@@ -81,11 +83,16 @@ impl WriteRecord {
         };
         let (record, (last, last_floor)) = (read(earlier.id)?, earlier.last);
         let floor = if record == read(last)? { last_floor } else { earlier.write_floor };
-        Ok(record.map(|record| record.carried(floor)))
+        // The device's last user may have chosen a lower number since, for a write that the checkpoint lacks.
+        let mut chosen = None::<WriteCheckpoint>;
+        let head = (following.hub.store())
+            .live_rows(&last_chosen_bucket(&self.client_id), |row| chosen = row.data.parse().ok())?;
+        let awaited = chosen.filter(|_| head.last_op > earlier.id).map(|it| it.carried(WriteFloor(None)));
+        Ok(record.map(|record| record.carried(floor)).filter(|&number| awaited.is_none_or(|it| number <= it)))
     }
 
     pub fn carried(&self) -> Option<u64> {
-        self.record.map(|record| record.carried(self.floor)).or(self.unrecorded)
+        self.record.map(|record| record.carried(self.floor)).max(self.least)
     }
 
     pub fn exists(&self) -> bool {

@@ -10,8 +10,8 @@ mod user_ceilings;
 
 use bucketsync_model::codec::Malformed;
 use bucketsync_model::{
-    Event, LAST_WRITE_CHECKPOINT, WRITE_CHECKPOINT_PREFIX, WriteCheckpoint, WriteFloor, WriteRequest,
-    write_checkpoint_bucket,
+    Event, FIRST_CHOSEN, LAST_WRITE_CHECKPOINT, WRITE_CHECKPOINT_PREFIX, WriteCheckpoint, WriteFloor,
+    WriteRequest, last_chosen_bucket, write_checkpoint_bucket,
 };
 use bucketsync_row_index::{Key, TableId};
 
@@ -128,7 +128,7 @@ impl WriteCheckpoints {
         let floor = write_floor(writer)?;
         let Some(next) = self.ceiling.number_after(floor, is_serving, writer.now) else { return Ok(None) };
         if floor.0.is_none() && self.ceiling.was_raised_before() {
-            self.set_entry(writer, Entry::Predecessor, &[1], &Outputs::default(), 0)?;
+            self.set_entry(writer, Entry::Predecessor, &[1], None)?;
         }
         self.raise_floor(writer, next).map(|()| Some(next))
     }
@@ -186,9 +186,6 @@ impl WriteCheckpoints {
         let (last_asker, own_key) = (Entry::LastAsker { client_id: &client_id }, key.bits().to_le_bytes());
         let asked_last = entry(writer, last_asker)?.map(|last| last == own_key);
         let is_asking = matches!(request, WriteRequest::Assign | WriteRequest::Choose(_));
-        if is_asking && asked_last != Some(true) && !client_id.is_empty() {
-            self.set_entry(writer, last_asker, &own_key, &Outputs::default(), 0)?;
-        }
         let request = match request {
             // The device may await the other user's number.
             WriteRequest::Enroll if asked_last == Some(false) => WriteRequest::Renew(Default::default()),
@@ -209,6 +206,12 @@ impl WriteCheckpoints {
         {
             after = WriteCheckpoint::Assigned(lost_ceiling);
         }
+        let has_chosen = matches!(request, WriteRequest::Choose(number) if number > FIRST_CHOSEN);
+        let is_news = asked_last != Some(true) || has_chosen && before != Some(after);
+        if is_asking && is_news && !client_id.is_empty() {
+            let bucket = has_chosen.then(|| last_chosen_bucket(&client_id));
+            self.set_entry(writer, last_asker, &own_key, bucket.as_deref().map(|it| (it, after)))?;
+        }
         let is_repeated =
             before == Some(after) && matches!(request, WriteRequest::Choose(_) | WriteRequest::Renew(_));
         if before.is_none() {
@@ -228,7 +231,7 @@ impl WriteCheckpoints {
     }
 
     fn raise_floor(&self, writer: &mut Writer, floor: WriteFloor) -> Result {
-        self.set_entry(writer, Entry::Floor, &floor.number().to_le_bytes(), &Outputs::default(), 0)?;
+        self.set_entry(writer, Entry::Floor, &floor.number().to_le_bytes(), None)?;
         writer.event(Event::RaiseWriteFloor(floor));
         Ok(())
     }
@@ -239,26 +242,13 @@ impl WriteCheckpoints {
             WriteCheckpoint::Assigned(number) => number,
             WriteCheckpoint::Chosen(number) => number + CHOSEN_BIT,
         };
-        let output = bucketsync_rules::Output {
-            is_joined: false,
-            definition: 0,
-            query: 0,
-            parameters: &bucket[WRITE_CHECKPOINT_PREFIX.len()..],
-            object_type: "",
-            object_id: "",
-            discriminator: 0,
-            data: &record.to_string(),
-        };
-        let (mut outputs, entry) = (Outputs::default(), Entry::Client(bucket));
-        let target = self.rules.target(WRITE_CHECKPOINTS).expect("it is always defined");
-        outputs.push(key_of(writer, entry), "", target, output);
-        self.set_entry(writer, entry, &bits.to_le_bytes(), &outputs, 1)
+        self.set_entry(writer, Entry::Client(bucket), &bits.to_le_bytes(), Some((bucket, record)))
     }
 
     /// Gives a new client the user's next slot, and forgets the client that had it.
     fn take_slot(&self, writer: &mut Writer, user_id: &str, client_id: &str, bucket: &str) -> Result {
         let count = entry(writer, Entry::ClientCount { user_id })?.map_or(0, u64::from_le_bytes);
-        let (slot, none) = (count % u64::from(self.clients_per_user), Outputs::default());
+        let slot = count % u64::from(self.clients_per_user);
         for (slot, newest) in [
             (Entry::Slot { user_id, slot }, key_of(writer, Entry::Client(bucket))),
             (Entry::SlotAsker { user_id, slot }, key_of(writer, Entry::LastAsker { client_id })),
@@ -268,22 +258,36 @@ impl WriteCheckpoints {
                 let stored = writer.get(oldest)?;
                 writer.remove(&self.rules, "", oldest, &RowRecord::decode(&stored)?)?;
             }
-            self.set_entry(writer, slot, &newest.bits().to_le_bytes(), &none, 0)?;
+            self.set_entry(writer, slot, &newest.bits().to_le_bytes(), None)?;
         }
-        self.set_entry(writer, Entry::ClientCount { user_id }, &(count + 1).to_le_bytes(), &none, 0)
+        self.set_entry(writer, Entry::ClientCount { user_id }, &(count + 1).to_le_bytes(), None)
     }
 
+    /// `published` is a bucket, and the record that is its one row.
     fn set_entry(
         &self,
         writer: &mut Writer,
         entry: Entry,
         kept: &[u8],
-        outputs: &Outputs,
-        output_count: usize,
+        published: Option<(&str, WriteCheckpoint)>,
     ) -> Result {
-        let key = key_of(writer, entry);
-        let stored = writer.get(key)?;
-        let row = NewRow { kept, copies: 1, ..NewRow::none() }.with_outputs(outputs.get(0..output_count));
+        let (key, mut outputs) = (key_of(writer, entry), Outputs::default());
+        if let Some((bucket, record)) = published {
+            let output = bucketsync_rules::Output {
+                is_joined: false,
+                definition: 0,
+                query: 0,
+                parameters: &bucket[WRITE_CHECKPOINT_PREFIX.len()..],
+                object_type: "",
+                object_id: "",
+                discriminator: 0,
+                data: &record.to_string(),
+            };
+            let target = self.rules.target(WRITE_CHECKPOINTS).expect("it is always defined");
+            outputs.push(key, "", target, output);
+        }
+        let (stored, outputs) = (writer.get(key)?, outputs.get(0..published.iter().len()));
+        let row = NewRow { kept, copies: 1, ..NewRow::none() }.with_outputs(outputs);
         writer.write(&self.rules, "", key, &RowRecord::decode(&stored)?, row)?;
         Ok(())
     }

@@ -70,7 +70,8 @@ async fn a_user_keeps_the_records_of_its_newest_clients_across_leaders() {
     let mut buckets: Vec<_> =
         rig.disks.model.lock().published.rows.keys().map(|[bucket, ..]| bucket.clone()).collect();
     buckets.retain(|bucket| bucket != bucketsync_model::ANCESTRY_BUCKET);
-    assert_eq!(buckets, ["a", "d", "e"].map(|client| format!(r#"!write["user","{client}"]"#)));
+    let of = |user| ["a", "d", "e"].map(|client| format!(r#"!write[{user}"{client}"]"#));
+    assert_eq!(buckets, [of(""), of(r#""user","#)].concat());
 }
 
 #[tokio::test]
