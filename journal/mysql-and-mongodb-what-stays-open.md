@@ -22,3 +22,9 @@ and was NULL after a restart, so it proves nothing. A failover now [has every ta
 
 On MongoDB 7.0, one of 5,000 documents gave 5,000 events with 5,000 times. None had a session or a command's id, even with expanded events, so they look like single updates. Waiting for a pause
 would not do: the command itself paused for up to 15 ms, and steady writers never do.
+
+## A connect that timed out
+
+A test's first connect to MongoDB once failed with code 50, on a busy machine. We suspected that a slow disk could keep us from connecting at all. But the test had just changed
+`writeConcernMajorityJournalDefault`, and after that a majority read waits for the next write. On an idle 7.0, it outlasted our 9 s after four changes of six, and ended within 19 s. With a write in between it took no time.
+A node tries again, and now the tests do too.

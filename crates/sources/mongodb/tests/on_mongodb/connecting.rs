@@ -9,7 +9,7 @@ use mongodb::bson::doc;
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
-use crate::support::{Rig, connector, wanted};
+use crate::support::{Rig, connect, connector, wanted};
 
 async fn check(url: &str, post_images: PostImages, names: &[&str]) -> Vec<Finding> {
     connector(url, post_images).check(&wanted(names), None).await.unwrap()
@@ -83,10 +83,7 @@ async fn on_mongodb_powersyncs_user_keeps_the_record_in_powersyncs_collection() 
     let known = rig.connection.identify(None).await.unwrap();
     let [warning] = &check(&url, PostImages::AutoConfigure, &["t"]).await[..] else { panic!() };
     run(&rig.server, &warning.fix).await;
-    assert_eq!(
-        connector(&url, PostImages::Off).connect().await.unwrap().identify(None).await.unwrap(),
-        known
-    );
+    assert_eq!(connect(&connector(&url, PostImages::Off)).await.identify(None).await.unwrap(), known);
 
     rig.assert_holds("t").await;
     let are_on = async || (check(&url, PostImages::ReadOnly, &["t"]).await.len() == 1).then_some(());
@@ -181,7 +178,7 @@ async fn on_mongodb_the_record_changes_only_from_the_revision_that_was_read() {
 async fn on_mongodb_the_lease_goes_to_a_successor_or_the_owner_and_ends_the_holders_connection() {
     let server = MongoDb::start().await.unwrap();
     let lock = async |incarnation, rank, is_owner| {
-        let connection = connector(&server.url(), PostImages::Off).connect().await.unwrap();
+        let connection = connect(&connector(&server.url(), PostImages::Off)).await;
         (connection.lock(incarnation, rank, is_owner).await.unwrap(), connection)
     };
     let (held, first) = lock(1, 10, false).await;
@@ -208,7 +205,7 @@ async fn on_mongodb_two_databases_of_one_server_are_two_instances() {
     let instance = async |database: &str| {
         let mut connector = connector(&server.url(), PostImages::Off);
         connector.0.database = database.into();
-        connector.connect().await.unwrap().instance().await.unwrap()
+        connect(&connector).await.instance().await.unwrap()
     };
     assert_eq!(instance("app").await, instance("app").await);
     assert_ne!(instance("app").await, instance("staging").await);
@@ -221,7 +218,7 @@ async fn on_mongodb_a_server_is_left_when_its_address_leads_to_another() {
     let address_of = |server: &MongoDb| server.url().split('/').nth(2).unwrap().parse().unwrap();
     let proxy = Proxy::start(address_of(&old)).await.unwrap();
     let url = format!("mongodb://{}/app?directConnection=true", proxy.address());
-    let connection = connector(&url, PostImages::Off).connect().await.unwrap();
+    let connection = connect(&connector(&url, PostImages::Off)).await;
     connection.emit_marker(b"here").await.unwrap();
     proxy.retarget(address_of(&new));
     let has_left = async || {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bucketsync_mongodb::{ConnectOptions, PostImages};
 use bucketsync_source_api::*;
-use bucketsync_testkit::{MongoDb, Source};
+use bucketsync_testkit::{MongoDb, Source, wait_for};
 use futures::TryStreamExt;
 use mongodb::bson::{Document, RawDocumentBuf, doc};
 use mongodb::{Collection, Database};
@@ -39,6 +39,18 @@ pub fn connector(url: &str, post_images: PostImages) -> bucketsync_mongodb::Mong
     let mut options = ConnectOptions::new(url, None, None, None).unwrap();
     options.post_images = post_images;
     bucketsync_mongodb::MongoDb(options)
+}
+
+/// As a node does, it goes on after a failure that may pass.
+pub async fn connect(connector: &impl Connector) -> Arc<dyn Connection> {
+    let attempt = async || match connector.connect().await {
+        Err(Error::Transient(why)) => {
+            eprintln!("{why}");
+            None
+        }
+        outcome => Some(outcome.unwrap()),
+    };
+    wait_for("a connection", attempt).await.unwrap()
 }
 
 pub fn key(tuple: &Tuple) -> String {
@@ -90,7 +102,7 @@ impl Rig {
 
     pub async fn by(connector: impl Connector, server: MongoDb, names: &[&str]) -> Self {
         let app = server.database().await.unwrap();
-        let connection = connector.connect().await.unwrap();
+        let connection = connect(&connector).await;
         let (position, cursor) = connection.start().await.unwrap();
         let log = Log { position, cursor: cursor.to_string(), ..Log::default() };
         Self { server, app, connection, wanted: watch::Sender::new(wanted(names).into()), stream: None, log }
@@ -111,7 +123,7 @@ impl Rig {
     pub async fn reconnect(&mut self) {
         self.stream = None;
         self.app = self.server.database().await.unwrap();
-        self.connection = connector(&self.server.url(), PostImages::Off).connect().await.unwrap();
+        self.connection = connect(&connector(&self.server.url(), PostImages::Off)).await;
     }
 
     pub async fn try_resume(&mut self) -> Result<Resumed> {

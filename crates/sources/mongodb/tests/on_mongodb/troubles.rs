@@ -4,14 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bucketsync_mongodb::PostImages;
-use bucketsync_source_api::{Connector, Error, RowScope, Selection, WhenAwaited};
+use bucketsync_source_api::{Error, RowScope, Selection, WhenAwaited};
 use bucketsync_testkit::{MongoDb, Source, wait_for};
 use futures::TryStreamExt;
 use mongodb::bson::{Document, RawDocumentBuf, doc, rawdoc};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::support::{Rig, connector, wanted};
+use crate::support::{Rig, connect, connector, wanted};
 
 async fn fill(rig: &Rig, name: &str, thousands: i32) {
     let pipeline = [
@@ -94,7 +94,7 @@ async fn on_mongodb_a_database_out_of_reach_is_unusable_until_it_is_granted() {
     // This connection's stream leaves them out, so it must never call them usable.
     rig.server.admin(grant("readAnyDatabase", "admin")).await.unwrap();
     assert!(rig.connection.describe(&wanted(&names)).await.unwrap_err().is_transient());
-    rig.connection = connector(&url, PostImages::Off).connect().await.unwrap();
+    rig.connection = connect(&connector(&url, PostImages::Off)).await;
     assert_eq!(rig.connection.describe(&wanted(&names)).await.unwrap().unusable, []);
     rig.resume().await;
     rig.app.client().database("other").collection("u").insert_one(doc! {}).await.unwrap();
