@@ -577,6 +577,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [An error passed for an empty listing](bug-an-error-passed-for-an-empty-listing.md)
 - [Renames followed the wrong thing, or were forgotten](bug-renames-followed-the-wrong-thing.md)
 - [A former name went on standing for a table that had given it up](bug-a-former-name-outlived-its-table.md)
+- [A successor left no sign but dead rows](bug-a-successor-left-only-dead-rows.md)
 - [A dry run missed the rows of a followed rename](bug-a-dry-run-missed-a-followed-rename.md)
 - [A tablet that dropped a subscription in a hold kept an ended grant](bug-a-dropped-subscription-kept-a-timed-grant.md)
 - [An earlier user's number released a write during a hold](bug-an-earlier-users-number-released-a-write.md)

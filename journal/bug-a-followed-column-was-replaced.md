@@ -10,3 +10,5 @@ Following the new column would be a guess, since no query has ever named it. **L
 
 My first version ended it whichever column took that name. A test of output columns then failed, as rows lost a value that a view would have kept. So an older column that takes
 the name still leaves the query on the retired one.
+
+[A later fix](bug-a-successor-left-only-dead-rows.md) replaced this one.

@@ -19,7 +19,9 @@ A wrong guess: we first meant to end the following at any new reader of the form
 
 A new stream repeats the last transaction's relation messages. Those may show the name's earlier owner, so they do not count.
 
-## What is left
+## What was left
+
+[Dead rows](bug-a-successor-left-only-dead-rows.md) have since settled most of both.
 
 - **A successor with no sign.** `RENAME a TO b; ADD a; RENAME a TO c` leaves the same columns as `RENAME a TO b; ADD c`. With no write between, or with the slot lost, the stream is the same too.
   Holding both would stop everyone at a common migration. The same goes for a table that is dropped unwritten.

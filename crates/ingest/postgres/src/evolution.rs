@@ -70,12 +70,13 @@ pub fn note_renames(evolution: &mut Evolution, then: &Table, now: &Table) {
         successor.map(str::to_owned)
     };
     let names = then.columns.iter().map(|it| it.name.clone());
-    let present = names.map(|name| Rename { from: name.clone(), to: name, is_followed: true });
-    let renames = known.chain(present).filter_map(|Rename { from, to, is_followed }| {
+    let present =
+        names.map(|name| Rename { from: name.clone(), to: name, is_followed: true, is_doubted: false });
+    let renames = known.chain(present).filter_map(|Rename { from, to, is_followed, is_doubted }| {
         let next = successor(&to).filter(|next| *next != from)?;
-        let is_added = now.number_of(&to).is_some_and(|it| then.name_of(it).is_none());
-        let is_replaced = has(&from) || next != to && is_added;
-        Some(Rename { is_followed: is_followed && !is_replaced, from, to: next })
+        let is_followed = is_followed && !has(&from);
+        let is_doubted = is_followed && (is_doubted || next != to && has(&to));
+        Some(Rename { from, to: next, is_followed, is_doubted })
     });
     evolution.renames = renames.collect();
 }

@@ -21,6 +21,7 @@ mod successors;
 mod table_names;
 mod tracker;
 mod transient;
+mod unseen_names;
 mod values;
 
 use bucketsync_ingest::extension::{

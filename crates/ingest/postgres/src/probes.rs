@@ -21,6 +21,7 @@ use crate::connect::check_origin;
 use crate::review::CatalogJudge;
 use crate::table_names::KnownNames;
 use crate::transient::has_open_names;
+use crate::unseen_names::Pasts;
 use crate::{described, schema_of};
 
 /// Reads begin at least this far apart, and further if they would take over a quarter of a core of the source's.
@@ -46,7 +47,7 @@ pub struct Question {
     pub followed: Arc<KnownNames>,
 }
 
-pub struct Answer(pub CatalogVersion, pub Option<Publication>);
+pub struct Answer(pub CatalogVersion, pub Option<(Publication, Pasts)>);
 
 pub struct Probes {
     /// The description that the tables were last reviewed against.
@@ -216,13 +217,13 @@ impl Probes {
         let cost = self.last.as_ref().map_or(Duration::ZERO, |last| last.cost.min(version.cost));
         self.earliest = began + SPACING.max(cost * COSTS_APART);
         let mut schema = None;
-        if let Some(mut publication) = described {
+        if let Some((mut publication, pasts)) = described {
             self.reviewed = Some(version.fingerprint);
             // The stream may have shown that during this read.
             if writer.state().tables.values().any(|it| it.evolution.was_succeeded) {
                 self.followed = KnownNames::of(writer.state()).into();
             }
-            self.followed.restore(rules, &mut publication);
+            self.followed.restore(rules, &mut publication, self.publication.as_deref(), &pasts);
             choose_presumed_keys(writer, &mut publication);
             let has_open_names = has_open_names(rules, &publication);
             let has_transient_objects = include_transient_objects(writer, &mut publication);
@@ -234,7 +235,7 @@ impl Probes {
             if *self.scope != scope {
                 (self.scope, self.reviewed) = (scope.into(), None);
             }
-            schema = Some(self.review(writer, copies, is_announced, rules, publication)?.into());
+            schema = Some(self.review(writer, copies, is_announced, rules, publication, &pasts)?.into());
         }
         let has_ended = |writers: &BTreeSet<u32>| writers.iter().all(|&xid| version.visibility.sees(xid));
         let interval = match self.awaited.iter().any(has_ended) {
@@ -271,12 +272,14 @@ impl Probes {
         is_announced: &dyn Fn(ObjectId) -> bool,
         rules: &Rules,
         publication: Publication,
+        pasts: &Pasts,
     ) -> Result<SourceSchema> {
         check_origin(writer.state(), &publication)?;
         self.older_writers.update(&publication);
         let judge = CatalogJudge {
             rules,
             publication: &publication,
+            pasts,
             earlier: self.publication.as_deref(),
             is_continuous: self.is_continuous,
             older_writers: &self.older_writers,

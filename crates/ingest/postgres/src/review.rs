@@ -12,11 +12,13 @@ use itertools::Itertools;
 use crate::changeover::{self, OlderWriters};
 use crate::drift::{self, Comparison, Upkeep};
 use crate::evolution::{may_be_renumbered, note_renames};
+use crate::unseen_names::Pasts;
 use crate::{described, partition_names, successors, transient};
 
 pub struct CatalogJudge<'a> {
     pub rules: &'a Rules,
     pub publication: &'a Publication,
+    pub pasts: &'a Pasts,
     /// The session's last description.
     pub earlier: Option<&'a Publication>,
     /// Whether probes have shown that no table has come and gone since then.
@@ -101,6 +103,12 @@ impl Judge for CatalogJudge<'_> {
             tracked.require_heaps(self.rules.urgency_of_fault(tracked), "a partition was attached", rerouted);
         }
         is_outdated
+    }
+
+    fn doubts(&self, table: ObjectId, column: &str) -> bool {
+        let tables = &self.publication.tables;
+        let found = tables.binary_search_by_key(&table, |it| it.oid).ok().map(|nth| &tables[nth]);
+        found.and_then(|it| it.number_of(column)).is_some_and(|it| self.pasts.doubts_column(table, it))
     }
 
     fn finish(&self, state: &mut SchemaState, tables: &mut Tables) {

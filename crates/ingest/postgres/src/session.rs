@@ -35,7 +35,9 @@ impl Session for SlotSession {
             return Ok(Box::new(Answer(version, None)));
         }
         let is_wanted = |name: &_, oid| wanted.contains(name) || followed.concerns(oid, name);
-        Ok(Box::new(Answer(version, Some(self.connection.describe(&is_wanted).await?))))
+        let publication = self.connection.describe(&is_wanted).await?;
+        let pasts = followed.pasts(&*self.connection, &publication).await?;
+        Ok(Box::new(Answer(version, Some((publication, pasts)))))
     }
 
     async fn watch(&self, monitor: Monitor) -> Result<Infallible, Stop> {

@@ -4,23 +4,34 @@
 //! renamed before the next description, the catalog shows only that the first is gone and that some table has a new name.
 //! Its readers are then held, just as if the swap had been seen.
 
+use std::collections::BTreeMap;
+
 use bucketsync_ingest::extension::SeenRenames;
 use bucketsync_postgres_api::{ObjectId, Publication};
 
 pub fn seen_in(publication: &Publication) -> SeenRenames {
     let oldest_open = publication.recent_transactions.0;
-    SeenRenames { oldest_open, recent: since(oldest_open, publication).map(|(_, xid)| xid).collect() }
+    let recent = since(oldest_open, &publication.renamed_by, publication);
+    SeenRenames { oldest_open, recent: recent.map(|(_, xid)| xid).collect() }
 }
 
 /// The tables that have been renamed since.
 pub fn later<'a>(seen: &'a SeenRenames, now: &'a Publication) -> impl Iterator<Item = ObjectId> + 'a {
-    since(seen.oldest_open, now).filter(|(_, xid)| !seen.recent.contains(xid)).map(|(oid, _)| oid)
+    since(seen.oldest_open, &now.renamed_by, now)
+        .filter(|(_, xid)| !seen.recent.contains(xid))
+        .map(|(oid, _)| oid)
 }
 
-fn since(first: u32, now: &Publication) -> impl Iterator<Item = (ObjectId, u32)> + '_ {
+/// The tables that may have been created since.
+pub fn created<'a>(seen: &SeenRenames, now: &'a Publication) -> impl Iterator<Item = ObjectId> + use<'a> {
+    since(seen.oldest_open, &now.created_by, now).map(|(oid, _)| oid)
+}
+
+fn since<'a>(
+    first: u32,
+    writers: &'a BTreeMap<ObjectId, u32>,
+    now: &Publication,
+) -> impl Iterator<Item = (ObjectId, u32)> + use<'a> {
     let count = now.recent_transactions.1.wrapping_sub(first);
-    now.renamed_by
-        .iter()
-        .map(|(&oid, &xid)| (oid, xid))
-        .filter(move |(_, xid)| xid.wrapping_sub(first) < count)
+    writers.iter().map(|(&oid, &xid)| (oid, xid)).filter(move |(_, xid)| xid.wrapping_sub(first) < count)
 }

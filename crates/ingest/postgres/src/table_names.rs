@@ -6,8 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bucketsync_ingest::extension::{DefinitionId, Lineage, Rules, SeenRenames, State};
-use bucketsync_postgres_api::{Exclusion, ObjectId, Publication, Table, TableName};
+use bucketsync_postgres_api::{
+    Connection, Exclusion, NameHolder, ObjectId, Publication, Result, Table, TableName,
+};
+use itertools::Itertools;
 
+use crate::unseen_names::{KnownColumns, Past, Pasts};
 use crate::{described, successors};
 
 /// The names under which relations have been read.
@@ -29,6 +33,8 @@ pub struct KnownNames {
     seen: Option<SeenRenames>,
     /// What relations were last called, and the renames that were seen by then, where only the source's record can tell.
     recorded: (BTreeMap<ObjectId, TableName>, Option<SeenRenames>),
+    columns: BTreeMap<ObjectId, KnownColumns>,
+    parked: BTreeSet<ObjectId>,
 }
 
 impl KnownNames {
@@ -36,8 +42,12 @@ impl KnownNames {
         let (mut known, mut settled) = (Self::default(), BTreeSet::new());
         for (_, tracked) in state.tables.with_parked().filter(|(_, it)| it.evolution.lineage.is_none()) {
             settled.extend(tracked.description.iter().flat_map(|it| it.names()));
+            known
+                .columns
+                .extend(described(tracked).map(|it| (it.oid, KnownColumns::of(it, &tracked.evolution))));
         }
         settled.extend(state.schema.containers.iter().map(|(_, name, _)| name));
+        known.parked = state.tables.parked().filter_map(described).map(|it| it.oid).collect();
         known.seen = state.schema.seen_renames.clone();
         known.recorded.1 = state.schema.served_before.seen_renames.clone();
         let recorded = &state.schema.served_before.identities;
@@ -99,9 +109,40 @@ impl KnownNames {
         self.get(oid, name).is_some() || self.last_names.contains(name)
     }
 
+    /// What it takes to judge the renames that a new description shows.
+    pub async fn pasts(&self, connection: &dyn Connection, now: &Publication) -> Result<Pasts> {
+        let tables = relations(now).unique_by(|it| it.0).filter_map(|(table, name)| {
+            let first = self.by_oid.get(&table)?;
+            let last = self.last_name(table).unwrap_or(first);
+            let names = || [last, first, name].into_iter().map(|it| it.name.clone()).unique().collect();
+            (last != name).then(|| NameHolder { table, column: None, names: names() })
+        });
+        // Partitions have the same columns, and share their renames.
+        let known = now.tables.iter().filter_map(|it| Some((it, self.columns.get(&it.oid)?)));
+        let families = known.unique_by(|(it, _)| {
+            it.ancestors.last().filter(|_| it.is_in_partition_tree()).unwrap_or(&it.oid)
+        });
+        let holders = tables.chain(families.flat_map(|(table, columns)| columns.changed(table))).collect();
+        let mut pasts = Pasts::read(connection, holders).await?;
+        pasts.distrust_columns_of(&self.parked);
+        Ok(pasts)
+    }
+
+    fn last_name(&self, oid: ObjectId) -> Option<&TableName> {
+        self.last.get(&oid).or(self.recorded.0.get(&oid))
+    }
+
     /// Gives their former names to the relations of a new description that are followed.
-    pub fn restore(&self, rules: &Rules, publication: &mut Publication) {
-        let former_names = self.followed(rules, publication);
+    pub fn restore(
+        &self,
+        rules: &Rules,
+        publication: &mut Publication,
+        earlier: Option<&Publication>,
+        pasts: &Pasts,
+    ) {
+        let doubted =
+            [&self.seen, &self.recorded.1].map(|seen| self.doubted(seen, publication, earlier, pasts));
+        let former_names = self.followed(rules, publication, doubted);
         if former_names.is_empty() {
             return;
         }
@@ -130,18 +171,34 @@ impl KnownNames {
         }
     }
 
-    /// The relations that were renamed unseen before a stranger of their schema was, which [may have had](successors) the name.
-    fn doubted(&self, seen: &Option<SeenRenames>, publication: &Publication) -> BTreeSet<ObjectId> {
-        let renamed = seen.iter().flat_map(|it| successors::later(it, publication));
-        let renamed = Vec::from_iter(renamed.map(|oid| (oid, publication.renamed_by[&oid])));
+    /// The relations that were renamed unseen, and one of whose names a stranger [may have had](successors) meanwhile.
+    fn doubted(
+        &self,
+        seen: &Option<SeenRenames>,
+        publication: &Publication,
+        earlier: Option<&Publication>,
+        pasts: &Pasts,
+    ) -> BTreeSet<ObjectId> {
+        let Some(seen) = seen else { return BTreeSet::new() };
+        let renamed = Vec::from_iter(
+            successors::later(seen, publication).map(|oid| (oid, publication.renamed_by[&oid])),
+        );
         let heaps = BTreeSet::from_iter(publication.tables.iter().flat_map(|it| &it.heaps).map(|it| it.oid));
         let is_stranger = |oid: &ObjectId| !self.by_oid.contains_key(oid) && !heaps.contains(oid);
         let strangers = Vec::from_iter(renamed.iter().filter(|(oid, _)| is_stranger(oid)));
+        let created = successors::created(seen, publication)
+            .filter(|oid| earlier.is_none_or(|it| !it.existing.contains(oid)));
+        let has_new_name =
+            renamed.iter().map(|it| it.0).chain(created).any(|it| !self.by_oid.contains_key(&it));
         let schema = |oid: &ObjectId| publication.renamed_into.get(oid);
         let doubted = renamed.iter().filter(|(oid, xid)| {
-            strangers
-                .iter()
-                .any(|(other, later)| schema(other) == schema(oid) && later.wrapping_sub(*xid) as i32 > 0)
+            let mut neighbours = strangers.iter().filter(|(other, _)| schema(other) == schema(oid));
+            match pasts.of_table(*oid) {
+                Past::OneRename | Past::Inheritance => false,
+                Past::Unknown => neighbours.any(|(_, later)| later.wrapping_sub(*xid) as i32 > 0),
+                Past::Even => neighbours.next().is_some(),
+                Past::Uneven => has_new_name,
+            }
         });
         doubted.map(|(oid, _)| *oid).collect()
     }
@@ -157,28 +214,33 @@ impl KnownNames {
     }
 
     /// Former names, by the present ones.
-    fn followed(&self, rules: &Rules, publication: &Publication) -> BTreeMap<TableName, TableName> {
+    fn followed(
+        &self,
+        rules: &Rules,
+        publication: &Publication,
+        [doubted, by_record]: [BTreeSet<ObjectId>; 2],
+    ) -> BTreeMap<TableName, TableName> {
         let roots = || publication.partitioned.iter().map(|(oid, name)| (*oid, name));
-        let relations = publication.tables.iter().flat_map(Table::relations).chain(roots());
         let is_read = |name: &TableName| rules.readers([name].into_iter()).any(|it| it.is_active);
         let wanted = rules.wanted();
-        let [doubted, by_record] = [&self.seen, &self.recorded.1].map(|seen| self.doubted(seen, publication));
         let is_taken = |name: &TableName| {
             let others =
                 publication.unpublished.iter().map(|it| &it.name).chain(roots().map(|(_, name)| name));
             publication.tables.iter().flat_map(Table::names).chain(others).any(|it| it == name)
         };
         let is_doubted = |oid: &ObjectId, now: &TableName| {
-            let last = self.last.get(oid).or(self.recorded.0.get(oid));
+            let last = self.last_name(*oid);
             doubted.contains(oid)
                 || last.is_some_and(|last| last != now && is_taken(last))
                 || by_record.contains(oid) && self.recorded.0.get(oid).is_some_and(|it| it != now)
         };
-        let renamed = relations.filter(|(oid, now)| !is_doubted(oid, now)).filter_map(|(oid, now)| {
-            let first = self.get(oid, now)?;
-            let last = self.last.get(&oid).filter(|last| *last != now && !is_read(first) && is_read(last));
-            Some((now, last.unwrap_or(first))).filter(|(now, former)| now != former)
-        });
+        let renamed =
+            relations(publication).filter(|(oid, now)| !is_doubted(oid, now)).filter_map(|(oid, now)| {
+                let first = self.get(oid, now)?;
+                let last =
+                    self.last.get(&oid).filter(|last| *last != now && !is_read(first) && is_read(last));
+                Some((now, last.unwrap_or(first))).filter(|(now, former)| now != former)
+            });
         let mut renamed = BTreeMap::from_iter(renamed);
         renamed.retain(|now, former| {
             let mut patterns = rules.definitions().flat_map(|(it, _)| &it.tables);
@@ -191,4 +253,10 @@ impl KnownNames {
         });
         renamed.into_iter().map(|(now, former)| (now.clone(), former.clone())).collect()
     }
+}
+
+/// The tables of a description and those above them, some more than once.
+fn relations(publication: &Publication) -> impl Iterator<Item = (ObjectId, &TableName)> {
+    let roots = publication.partitioned.iter().map(|(oid, name)| (*oid, name));
+    publication.tables.iter().flat_map(Table::relations).chain(roots)
 }

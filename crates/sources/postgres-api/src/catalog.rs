@@ -90,6 +90,9 @@ pub struct Publication {
     /// The schema that each of those is in.
     #[serde(default)]
     pub renamed_into: BTreeMap<ObjectId, String>,
+    /// The transaction that created each of `existing`.
+    #[serde(default)]
+    pub created_by: BTreeMap<ObjectId, u32>,
     /// The ids from that of the oldest open transaction to just after the newest that had ended. They wrap around.
     pub recent_transactions: (u32, u32),
     /// What a [`CatalogVersion`] must cover to show any change to this description.
@@ -142,6 +145,24 @@ impl Exclusion {
         ("has enum columns whose labels come to over 60 MiB in all", "change some of them to text");
     /// Follows the table's name.
     pub const MISFILTERED: &str = "has a row filter on a column that was added with a default, under which this version of Postgres drops deletes";
+}
+
+/// A table or one of its columns, with some names that it has had. A table's are in its present schema.
+#[derive(Clone, Debug)]
+pub struct NameHolder {
+    pub table: ObjectId,
+    pub column: Option<i16>,
+    pub names: Vec<String>,
+}
+
+/// How many former rows the catalog keeps of a [`NameHolder`]. Each rename leaves one, under the name that was given up, and
+/// other DDL may. They last until the slot has passed them.
+#[derive(Clone, Debug, Default)]
+pub struct FormerRows {
+    /// Its own, under any name.
+    pub own: u64,
+    /// Those under each of its names, whoever had it.
+    pub by_name: Vec<u64>,
 }
 
 /// One version of a row of the catalog.

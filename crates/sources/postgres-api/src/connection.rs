@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use crate::{
-    CatalogScope, CatalogVersion, Claim, Copier, Finding, ObjectId, Position, Publication, Record, Result,
-    Subscription, Wanted,
+    CatalogScope, CatalogVersion, Claim, Copier, Finding, FormerRows, NameHolder, ObjectId, Position,
+    Publication, Record, Result, Subscription, Wanted,
 };
 
 /// One database, with the publication that is read from it.
@@ -68,6 +68,11 @@ pub trait Connection: Send + Sync + 'static {
 
     /// Fails if the publication is missing, or leaves out some kind of change.
     async fn describe(&self, wanted: Wanted<'_>) -> Result<Publication>;
+
+    /// One answer for each. A source need keep no such rows.
+    async fn former_rows(&self, holders: &[NameHolder]) -> Result<Vec<FormerRows>> {
+        Ok(vec![FormerRows::default(); holders.len()])
+    }
 
     /// Takes the right to read the source, until this connection closes or a successor ends it. It is taken from a
     /// connection of this incarnation whose rank is no higher and from a silent one, and by the owner from any other.

@@ -33,8 +33,8 @@ pub use bucketsync_source_api::{
     Severity, TableName, Tuple, WhenAwaited,
 };
 pub use catalog::{
-    CatalogScope, CatalogVersion, Collation, Column, Exclusion, Heap, Publication, RowVersion, StaleRoutes,
-    Table, Unpublished, Unstreamed, Wanted,
+    CatalogScope, CatalogVersion, Collation, Column, Exclusion, FormerRows, Heap, NameHolder, Publication,
+    RowVersion, StaleRoutes, Table, Unpublished, Unstreamed, Wanted,
 };
 pub use connection::{Connection, SlotStatus, Source};
 pub use message::{BARRIER_PREFIX, MARKER_PREFIX, Message, Relation, RelationColumn};

@@ -235,6 +235,15 @@ impl source::Connection for Connection {
         }
     }
 
+    async fn former_rows(&self, holders: &[source::NameHolder]) -> Result<Vec<source::FormerRows>> {
+        let mut all = Vec::new();
+        // Each query's timeout runs while it waits behind the others of its round trip.
+        for some in holders.chunks(16) {
+            all.extend(futures::future::try_join_all(some.iter().map(|it| self.sql.former_rows(it))).await?);
+        }
+        Ok(all)
+    }
+
     async fn claim(&self, incarnation: u64, rank: u64, is_owner: bool) -> Result<Claim> {
         let slot_prefix = &self.database.slot_prefix;
         Ok(self.sql.claim(Claimant { slot_prefix, incarnation, rank, is_owner }).await?)

@@ -191,6 +191,7 @@ impl FakeServer {
             unpublished: unpublished.collect(),
             partitioned: Vec::new(),
             renamed_into: Default::default(),
+            created_by: Default::default(),
             parents: Vec::new(),
             moves: all.iter().filter_map(|table| Some((table.oid, table.renamed?.into()))).collect(),
             // The catalog's versions stand for transactions here.

@@ -32,6 +32,9 @@ struct NamedColumns {
     table: TableName,
     /// The number and the present name of each, by its name in queries.
     columns: BTreeMap<String, (i16, String)>,
+    /// Those of them that are [doubted](Rename::is_doubted).
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    doubted: BTreeSet<String>,
 }
 
 impl Identities {
@@ -98,7 +101,7 @@ impl Identities {
             .iter_mut()
             .for_each(|it| it.is_followed &= recorded.contains(it) || !named.columns.contains_key(&it.from));
         for rename in recorded.into_iter().filter(|it| it.is_followed && !before.contains(it)) {
-            renames.retain(|it| (&it.from, &it.to) != (&rename.from, &rename.to));
+            renames.retain(|it| !it.has_names_of(&rename));
             renames.push(rename);
         }
         *renames != before
@@ -111,12 +114,20 @@ impl Identities {
             .columns
             .iter()
             .filter(|it| if is_numbered { it.id == table.id } else { it.table == table.name });
-        let renames = known.flat_map(|it| &it.columns).filter_map(|(from, (number, name))| {
+        let columns = known.flat_map(|named| named.columns.iter().map(move |it| (named, it)));
+        let renames = columns.filter_map(|(named, (from, (number, name)))| {
             let is_same = |now: &&String| {
                 if is_numbered { table.number_of(now) == Some(*number) } else { *now == name }
             };
             let to = table.columns.iter().map(|it| &it.name).find(is_same).filter(|it| *it != from)?;
-            Some(Rename { from: from.clone(), to: to.clone(), is_followed: table.number_of(from).is_none() })
+            let is_doubted =
+                named.doubted.contains(from) || to != name && named.may_have_successor(name, table);
+            Some(Rename {
+                from: from.clone(),
+                to: to.clone(),
+                is_followed: table.number_of(from).is_none(),
+                is_doubted,
+            })
         });
         renames.collect()
     }
@@ -135,6 +146,15 @@ impl NamedColumns {
             let present = evolution.present_name(name);
             Some((name.clone(), (table.number_of(present)?, present.to_owned())))
         });
-        Self { id: table.id, table: table.name.clone(), columns: columns.collect() }
+        let doubted = evolution.renames.iter().filter(|it| it.is_followed && it.is_doubted);
+        let doubted = doubted.map(|it| it.from.clone()).collect();
+        Self { id: table.id, table: table.name.clone(), columns: columns.collect(), doubted }
+    }
+
+    /// Whether another column has this name, or one of which we know nothing may have had it.
+    fn may_have_successor(&self, name: &str, table: &Table) -> bool {
+        let is_known = |column| self.columns.values().any(|it| table.number_of(column) == Some(it.0));
+        table.number_of(name).is_some()
+            || table.columns.iter().any(|it| it.may_be_renamed && !is_known(&it.name))
     }
 }

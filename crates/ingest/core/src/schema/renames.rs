@@ -1,7 +1,8 @@
 //! What a table's columns were called when the queries on it were deployed.
 //!
 //! A query follows a column under its former name, as a view does, until another column takes that name. That
-//! lasts until a deploy changes the query, and is a problem in `status` meanwhile.
+//! lasts until a deploy changes the query, and is a problem in `status` meanwhile. If another column may have replaced it,
+//! the definitions whose rows it decides are held.
 
 use std::collections::BTreeSet;
 
@@ -34,11 +35,15 @@ pub(super) fn review(
     let donors = by_table(tables, abandoned);
     let mut affected = Vec::new();
     for (id, table) in tables.iter_mut().filter(|_| !donors.is_empty()) {
-        let own = table.evolution.renames.clone();
         let relatives = donors.iter().filter(|(root, _)| root == table.root());
-        for rename in relatives.flat_map(|(_, renames)| renames).collect_vec() {
+        let shared = relatives.flat_map(|(_, renames)| renames).collect_vec();
+        for own in &mut table.evolution.renames {
+            own.is_doubted |= shared.iter().any(|it| it.is_doubted && it.has_names_of(own));
+        }
+        let own = table.evolution.renames.clone();
+        for rename in shared {
             let mut columns = table.description.iter().flat_map(|it| &it.columns);
-            let is_known = |it: &Rename| (&it.from, &it.to) == (&rename.from, &rename.to);
+            let is_known = |it: &Rename| it.has_names_of(rename);
             if columns.any(|it| it.name == rename.to) && !table.evolution.renames.iter().any(is_known) {
                 let is_taken = table.description.iter().any(|it| it.number_of(&rename.from).is_some())
                     || table.evolution.present_name(&rename.from) != rename.from;
@@ -101,6 +106,26 @@ pub(super) fn without_id(tables: &Tables, rules: &Rules) -> Vec<(DefinitionId, S
     found
 }
 
+/// The active definitions whose rows a doubted column decides, each with the reason to hold it.
+pub(super) fn in_doubt(table: &SyncedTable, rules: &Rules) -> Vec<(DefinitionId, String)> {
+    let mut found = Vec::new();
+    for rename @ Rename { from, to, .. } in
+        table.evolution.renames.iter().filter(|it| it.is_followed && it.is_doubted)
+    {
+        let why = format!(
+            "column {from} of {} does not exist. It became {to}, but another column may have replaced it. \
+             Fix: deploy a sync config that names the one that you mean",
+            table.root()
+        );
+        let mut without = table.evolution.clone();
+        without.renames.retain(|it| it != rename);
+        let readers = table.description.iter().flat_map(|it| rules.bind_each(it, &without));
+        let unsound = readers.filter(|(it, bound)| it.is_active && !bound.is_sound());
+        found.extend(unsound.map(|(target, _)| (target.id, why.clone())));
+    }
+    found
+}
+
 /// One message for each table or column that tablets get otherwise than the active config says.
 pub(super) fn problems(
     state: &SchemaState,
@@ -121,7 +146,10 @@ pub(super) fn problems(
     for table in tables.values().filter(|it| !it.evolution.renames.is_empty() || is_lacking(it)) {
         let Some(description) = &table.description else { continue };
         let (name, name_of) = (table.root(), |index: usize| &description.columns[index].name);
-        let served = rules.bind_each(description, &table.evolution);
+        let held = in_doubt(table, rules);
+        let served = rules
+            .bind_each(description, &table.evolution)
+            .filter(|it| held.iter().all(|(id, _)| *id != it.0.id));
         for (_, bound) in served.filter(|(target, bound)| target.is_active && bound.is_sound()) {
             for column in bound.missing_columns() {
                 let (line, former) = (column.place.line, &column.name);

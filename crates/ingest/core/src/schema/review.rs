@@ -64,6 +64,11 @@ pub trait Judge {
     fn redescribe(&self, state: &mut SchemaState, table: &mut SyncedTable, now: Option<&Description>)
     -> bool;
 
+    /// Whether another column may have had one of this column's names, unseen, since the last description.
+    fn doubts(&self, _table: ObjectId, _column: &str) -> bool {
+        false
+    }
+
     /// Sees the tables as they have become.
     fn finish(&self, _state: &mut SchemaState, _tables: &mut Tables) {}
 }
@@ -118,7 +123,9 @@ impl Review<'_> {
         // The record has only one of each family.
         for (id, tracked) in tables.iter_mut() {
             if let Some((_, renames)) = corrected.iter().find(|(root, _)| root == tracked.root()) {
-                tracked.evolution.renames.iter_mut().for_each(|it| it.is_followed &= renames.contains(it));
+                for own in &mut tracked.evolution.renames {
+                    own.is_followed &= renames.iter().any(|it| it.is_followed && it.has_names_of(own));
+                }
                 tracked.require(rules.urgency_of_fault(tracked), "a query's name stands for another column");
                 outcome.changed.push(id);
                 outcome.outdated.push(id);
@@ -199,6 +206,11 @@ impl Review<'_> {
         were_held: &BTreeMap<DefinitionId, UnresolvedDefinition>,
         outcome: &mut Outcome,
     ) {
+        for (_, SyncedTable { description, evolution, .. }) in tables.iter_mut() {
+            for rename in &mut evolution.renames {
+                rename.is_doubted |= description.iter().any(|it| self.judge.doubts(it.id, &rename.to));
+            }
+        }
         let mut affected = renames::review(tables, self.rules, &outcome.changed, &state.abandoned_renames);
         if self.rules.active_plan().is_some() {
             let known = std::mem::take(&mut state.abandoned_renames).into_iter();
@@ -212,7 +224,8 @@ impl Review<'_> {
                 state.hold(target.id, finding.to_string());
             }
         }
-        for (id, why) in renames::without_id(tables, self.rules) {
+        let doubted = tables.values().flat_map(|it| renames::in_doubt(it, self.rules));
+        for (id, why) in doubted.chain(renames::without_id(tables, self.rules)) {
             state.hold(id, why);
         }
         let is_released = |id| were_held.contains_key(&id) && !state.unresolved.contains_key(&id);

@@ -71,6 +71,15 @@ pub struct Rename {
     pub to: String,
     /// Whether no other column has had the former name since.
     pub is_followed: bool,
+    /// Whether another column may have replaced it, under a later name or unseen. It then decides no tablet's rows.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_doubted: bool,
+}
+
+impl Rename {
+    pub fn has_names_of(&self, other: &Self) -> bool {
+        (&self.from, &self.to) == (&other.from, &other.to)
+    }
 }
 
 /// Enum labels, and objects that values name, that may have had other names when they were used.

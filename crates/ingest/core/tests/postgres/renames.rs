@@ -339,8 +339,7 @@ async fn a_retired_table_is_not_followed_after_the_loss_of_the_disks_or_the_slot
             start_on(&mut rig, &Vec::new());
             rig.offer(CONFIG, None).await;
         } else {
-            let drop = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots";
-            rig.until("the slot to be free", async || rig.try_sql(drop).ok()).await;
+            lose_slot(&rig).await;
             rig.lead();
         }
         rig.has_problem("public.docs does not exist").await;
@@ -348,30 +347,139 @@ async fn a_retired_table_is_not_followed_after_the_loss_of_the_disks_or_the_slot
     }
 }
 
+async fn lose_slot(rig: &Rig) {
+    let drop = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots";
+    rig.until("the slot to be free", async || rig.try_sql(drop).ok()).await;
+}
+
 /// Whether the first review follows a rename, and does not hold its readers.
-async fn follows_after(migrations: &[&str]) -> bool {
-    let rig = migrate_unseen(migrations).await;
+async fn follows(rig: &Rig) -> bool {
     let has = |status: &Status, words| status.problems.iter().any(|it| it.message.contains(words));
-    has(
-        &rig.status_until("a review", |it| has(it, " is now ") || has(it, "does not exist")).await,
-        " is now ",
-    )
+    let followed = "tablets get it under its former name";
+    has(&rig.status_until("a review", |it| has(it, followed) || has(it, "does not exist")).await, followed)
+}
+
+const RETIRE: &str = "ALTER TABLE docs RENAME level TO retired";
+const RENAME: &str = "ALTER TABLE docs RENAME level TO clearance";
+const ADD: &str = "ALTER TABLE docs ADD level int DEFAULT 9";
+
+#[tokio::test]
+async fn a_column_is_not_followed_if_an_unwritten_successor_had_one_of_its_names() {
+    let replace =
+        "BEGIN; ALTER TABLE docs RENAME clearance TO old; ALTER TABLE docs ADD clearance int; COMMIT";
+    let cases: [&[&str]; 6] = [
+        &[RETIRE, ADD, RENAME],
+        &[RETIRE, ADD, "BEGIN", RENAME, "ALTER TABLE docs RENAME retired TO old; COMMIT"],
+        &[RETIRE, ADD, "ALTER TABLE docs DROP level"],
+        &[RETIRE, "ALTER TABLE docs RENAME other TO level; ALTER TABLE docs RENAME level TO other"],
+        &[RENAME, replace],
+        &[RENAME, "ALTER TABLE docs RENAME clearance TO old; ALTER TABLE docs RENAME other TO clearance"],
+    ];
+    for migrations in cases {
+        let rig = migrate_unseen(&[&migrations.join(";")]).await;
+        assert!(!follows(&rig).await, "{migrations:?}");
+        rig.has_problem(HELD).await;
+    }
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the retired column is read")]
+async fn a_column_that_was_renamed_out_of_reach_is_followed_only_if_no_other_changed() {
+    for (migration, is_followed) in
+        [(RENAME.to_owned(), true), (format!("{RENAME}; ALTER TABLE docs ADD size int"), false)]
+    {
+        let rig = Rig::start(&format!("{SCHEMA}; CREATE PUBLICATION powersync FOR TABLE docs"), CONFIG).await;
+        rig.sql("ALTER PUBLICATION powersync DROP TABLE docs");
+        rig.has_problem(HELD).await;
+        rig.sql(&format!("{migration}; ALTER PUBLICATION powersync ADD TABLE docs"));
+        assert_eq!(follows(&rig).await, is_followed);
+    }
+}
+
+#[tokio::test]
+async fn a_renamed_column_is_followed_beside_other_changes_to_its_table() {
+    let (other, undo) =
+        ("ALTER TABLE docs RENAME other TO spare", "ALTER TABLE docs RENAME clearance TO level");
+    let cases: [&[&str]; 4] = [
+        &[RENAME, "ALTER TABLE docs ADD size int DEFAULT 9; ALTER TABLE docs ALTER size SET NOT NULL"],
+        &["ALTER TABLE docs ALTER level TYPE bigint", RENAME, other],
+        &["BEGIN", RENAME, other, "ROLLBACK", RENAME, undo, RENAME, other],
+        &["ALTER TABLE docs RENAME other TO clearance; ALTER TABLE docs DROP clearance", RENAME],
+    ];
+    for migrations in cases {
+        let rig = migrate_unseen(&[&migrations.join(";")]).await;
+        assert!(follows(&rig).await, "{migrations:?}");
+        assert_serves(&rig, ["docs", "clearance", "hidden"]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_table_is_not_followed_if_an_unwritten_successor_had_one_of_its_names() {
+    let rename = "ALTER TABLE docs RENAME TO papers";
+    for migrations in [
+        [SWAP, &format!("BEGIN; {rename}; ALTER TABLE retired RENAME TO old; COMMIT")],
+        [SWAP, "CREATE SCHEMA away; ALTER TABLE docs SET SCHEMA away"],
+        [rename, &replace("papers", "ALTER TABLE papers RENAME TO old")],
+        [rename, &SWAP.replace("docs", "papers")],
+    ] {
+        let rig = migrate_unseen(&migrations).await;
+        assert!(!follows(&rig).await, "{migrations:?}");
+        rig.has_problem(HELD).await;
+    }
+}
+
+#[tokio::test]
+async fn a_renamed_table_is_followed_beside_changes_to_other_tables() {
+    let migrations =
+        ["CREATE TABLE audit ()", "ALTER TABLE docs RENAME TO papers", "ALTER TABLE audit RENAME TO log"];
+    let mut rig = migrate_unseen(&migrations).await;
+    assert!(follows(&rig).await);
+    rig.change_leader().await;
+    rig.sql("UPDATE papers SET level = 9 WHERE id = 1");
+    assert_serves(&rig, ["papers", "level", "hidden"]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the retired table is read")]
 async fn known_issue_a_successor_that_leaves_no_sign_is_missed() {
-    let handover = "ALTER TABLE docs RENAME level TO retired; ALTER TABLE docs ADD level int DEFAULT 9";
-    let follows = follows_after(&[handover, "ALTER TABLE docs RENAME level TO clearance"]).await;
-    assert!(!follows, "known issue: the retired column is read");
+    let rig = migrate_unseen(&[SWAP, "DROP TABLE docs"]).await;
+    assert!(!follows(&rig).await, "known issue: the retired table is read");
 }
 
 #[tokio::test]
 #[should_panic(expected = "known issue: its readers are held")]
-async fn known_issue_a_later_rename_passes_for_a_successors() {
-    let migrations =
-        ["CREATE TABLE audit ()", "ALTER TABLE docs RENAME TO papers", "ALTER TABLE audit RENAME TO log"];
-    assert!(follows_after(&migrations).await, "known issue: its readers are held");
+async fn known_issue_a_plain_rename_is_doubted_once_the_slot_is_lost() {
+    let mut rig = start().await;
+    until_recorded(&rig, r#""hidden":[4"#).await;
+    rig.stop().await;
+    lose_slot(&rig).await;
+    rig.sql(&format!("{RENAME}; ALTER TABLE docs ADD size int"));
+    rig.lead();
+    assert!(follows(&rig).await, "known issue: its readers are held");
+}
+
+#[tokio::test]
+async fn a_column_that_may_have_been_replaced_is_not_followed_after_the_loss_of_the_disks_or_the_slot() {
+    let second = "ALTER TABLE docs RENAME clearance TO old; ALTER TABLE docs RENAME other TO clearance";
+    let handover = [RETIRE, ADD, RENAME].join(";");
+    for (seen, recorded, unseen) in [(RENAME, "clearance", second), ("", r#""hidden":[4"#, &handover)] {
+        for loses_disks in [true, false] {
+            let mut rig = start().await;
+            rig.sql(seen);
+            until_recorded(&rig, recorded).await;
+            rig.stop().await;
+            rig.sql(unseen);
+            lose_slot(&rig).await;
+            rig.sql("VACUUM pg_attribute");
+            if loses_disks {
+                start_on(&mut rig, &Vec::new());
+                rig.offer(CONFIG, None).await;
+            } else {
+                rig.lead();
+            }
+            rig.has_problem("column level of public.docs does not exist").await;
+            rig.has_problem(HELD).await;
+        }
+    }
 }
 
 fn replace(table: &str, retire: &str) -> String {
@@ -398,12 +506,52 @@ async fn a_followed_table_that_is_replaced_under_its_new_name_holds_its_readers(
 
 #[tokio::test]
 async fn a_followed_column_that_is_replaced_under_its_new_name_holds_its_readers() {
-    let rig = start().await;
-    rig.sql("ALTER TABLE docs RENAME level TO clearance");
-    rig.has_problem("is now clearance").await;
-    rig.sql("BEGIN; ALTER TABLE docs RENAME clearance TO old; ALTER TABLE docs ADD clearance int; COMMIT");
-    rig.has_problem("column level of public.docs does not exist").await;
-    rig.has_problem(HELD).await;
+    let config = CONFIG.replace("streams: {", "streams: {levels: {query: 'SELECT id, level FROM docs'}, ");
+    for successor in ["RENAME other TO clearance", "ADD clearance int"] {
+        let mut rig = Rig::start(SCHEMA, &config).await;
+        rig.sql(RENAME);
+        rig.has_problem("is now clearance").await;
+        rig.sql(&format!(
+            "BEGIN; ALTER TABLE docs RENAME clearance TO retired; ALTER TABLE docs {successor}; COMMIT"
+        ));
+        rig.has_problem("column level of public.docs does not exist").await;
+        rig.has_problem(HELD).await;
+
+        // A column that is only passed through keeps its former name, until another takes that.
+        rig.sql("UPDATE docs SET retired = 7");
+        rig.until("the other stream to go on", async || {
+            let published = &rig.disks.model.lock().published;
+            let edited = published.served("levels").filter(|(_, row)| row["level"] == 7).count();
+            (edited == 3 && !published.is_held("levels")).then(|| assert!(published.is_held("docs")))
+        })
+        .await;
+
+        until_recorded(&rig, "retired").await;
+        rig.stop().await;
+        start_on(&mut rig, &Vec::new());
+        rig.offer(&config, None).await;
+        rig.has_problem("column level of public.docs does not exist").await;
+        rig.deploy(&CONFIG.replace("level", "clearance")).await;
+        assert_serves(&rig, ["docs", "clearance", "hidden"]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_doubt_about_a_column_outlasts_the_partitions_that_raised_it() {
+    let low = "CREATE TABLE low PARTITION OF docs FOR VALUES FROM (-9) TO (0)";
+    let mut rig = Rig::start(&format!("{ROOT}; {low}; {FIRST_PARTITION}"), CONFIG).await;
+    rig.catch_up().await;
+    rig.stop().await;
+    rig.sql(&[RETIRE, ADD, RENAME].join(";"));
+    rig.lead();
+    assert!(!follows(&rig).await);
+    for step in ["DROP TABLE low", "DROP TABLE part", FIRST_PARTITION] {
+        rig.sql(step);
+        rig.write_checkpoint("tablet", None).await;
+    }
+    assert!(!follows(&rig).await);
+    rig.sql("ALTER TABLE docs RENAME retired TO level");
+    assert_serves(&rig, ["docs", "level", "hidden"]).await;
 }
 
 #[tokio::test]
@@ -451,8 +599,7 @@ async fn after_a_lost_slot_a_table_is_still_followed_and_no_stranger_in_its_plac
         until_recorded(&rig, "papers").await;
         rig.catch_up().await;
         rig.stop().await;
-        let drop = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots";
-        rig.until("the slot to be free", async || rig.try_sql(drop).ok()).await;
+        lose_slot(&rig).await;
         if is_replaced {
             rig.sql(&replace("papers", "ALTER TABLE papers RENAME TO old"));
         }

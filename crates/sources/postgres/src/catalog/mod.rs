@@ -2,6 +2,7 @@
 
 mod dead_rows;
 mod describe;
+mod former_rows;
 mod hierarchy;
 mod lost_defaults;
 mod named_objects;

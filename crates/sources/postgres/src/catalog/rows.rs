@@ -408,6 +408,7 @@ impl<'c> PgCatalog<'c> {
                 .values()
                 .filter_map(|it| it.renamed_by().map(|_| (it.oid, it.name.schema.clone())))
                 .collect(),
+            created_by: self.relations.values().filter_map(|it| Some((it.oid, it.marks[0]?))).collect(),
             recent_transactions: self.publication.recent_transactions,
             relations: watched.into_iter().chain(types.composites()).collect(),
             as_of,

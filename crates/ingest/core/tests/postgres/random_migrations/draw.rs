@@ -110,6 +110,18 @@ impl Draw {
         Migration { change, undo }
     }
 
+    /// Of a name that a query has.
+    pub fn rename(&mut self) -> Migration {
+        let all = [
+            ("t RENAME TO t_away", "t_away RENAME TO t"),
+            ("p RENAME TO p_away", "p_away RENAME TO p"),
+            ("t RENAME revoked TO hidden", "t RENAME hidden TO revoked"),
+            ("parent RENAME v TO w", "parent RENAME w TO v"),
+        ];
+        let (change, undo) = all.choose(&mut self.random).unwrap();
+        Migration { change: format!("ALTER TABLE {change}"), undo: Some(format!("ALTER TABLE {undo}")) }
+    }
+
     pub fn migration(&mut self) -> Migration {
         let kinds = [Self::columns, Self::types, Self::tables, Self::partitions, Self::publication];
         let kind = kinds.choose(&mut self.random).unwrap();

@@ -3,7 +3,9 @@
 //!
 //! Every transaction stamps a one-row table with its number. At every checkpoint, each definition that is not held must
 //! serve what Postgres gave for its query at the end of that transaction. Now and then everything is undone, and no
-//! definition may stay held. `MIGRATION_SEED` repeats a run's choices, and `MIGRATION_STEPS` makes it longer.
+//! definition may stay held, even after a rename.
+//!
+//! `MIGRATION_SEED` repeats a run's choices, and `MIGRATION_STEPS` makes it longer.
 
 mod bindings;
 mod draw;
@@ -126,6 +128,7 @@ struct Run {
     rivals: Vec<(u32, Rival)>,
     record: Arc<Mutex<Record>>,
     judge: Judge,
+    lone_renames: u64,
 }
 
 impl Run {
@@ -245,7 +248,7 @@ impl Run {
         self.is_down = false;
     }
 
-    /// Undoes all that can be undone. Exactly the definitions whose names do not resolve must then come to be held.
+    /// Undoes all that can be undone. Ingest has then seen every name, so it must follow a rename that comes alone.
     async fn settle(&mut self) {
         self.end_rivals().await;
         self.source.begin().await;
@@ -253,13 +256,36 @@ impl Run {
             self.source.attempt(&undo, false).await;
         }
         self.source.commit().await;
+        self.until_settled().await;
+
+        let Migration { change, undo } = self.draw.rename();
+        self.source.begin().await;
+        if self.source.attempt(&change, self.draw.random.random()).await == Outcome::Done {
+            self.undos.extend(undo);
+            self.lone_renames += 1;
+        }
+        self.note_published();
+        self.source.commit().await;
+        self.until_settled().await;
+        // Most migrations would fail under the new name.
+        if self.draw.random.random()
+            && let Some(undo) = self.undos.pop()
+        {
+            self.source.begin().await;
+            self.source.attempt(&undo, true).await;
+            self.source.commit().await;
+        }
+    }
+
+    /// Exactly the definitions whose names do not resolve must come to be held.
+    async fn until_settled(&mut self) {
         println!("settling");
         let history = &self.source.history;
         let (last, expected) = (history.len() - 1, &history[history.len() - 1]);
         let is_settled = |published: &Published| {
             number(published) == Some(last)
                 && DEFINITIONS.iter().zip(expected).all(|((name, ..), it)| {
-                    it.is_dropped || !it.followed.is_empty() || published.is_held(name) != it.resolves
+                    it.is_dropped || it.followed.is_some() || published.is_held(name) != it.resolves
                 })
         };
         let is_over = async || {
@@ -301,7 +327,8 @@ async fn migrate_at_random(postgres: PostgresBuilder) {
     rig.at_every_checkpoint_held_or_not(move |published| shared.lock().note(published));
 
     let (undos, rivals, judge) = Default::default();
-    let mut run = Run { rig, source, draw, undos, configs, is_down: false, rivals, record, judge };
+    let mut run =
+        Run { rig, source, draw, undos, configs, is_down: false, rivals, record, judge, lone_renames: 0 };
     let steps = setting("MIGRATION_STEPS").unwrap_or(400);
     for step in 1..=steps {
         run.transaction().await;
@@ -314,9 +341,10 @@ async fn migrate_at_random(postgres: PostgresBuilder) {
     }
     run.settle().await;
     let (compared, rollbacks) = (run.judge.compared, run.record.lock().rollbacks);
-    let followed = run.source.followed;
+    let followed = run.lone_renames;
     println!("{compared} comparisons, {followed} renames to follow, {rollbacks} rollbacks to a standby");
     assert!(compared > steps / 10, "hardly a checkpoint was judged");
+    assert!(followed > 0, "no rename had to be followed");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -16,7 +16,7 @@ pub type Rows = BTreeSet<BTreeMap<String, String>>;
 /// What a definition may serve at one commit.
 #[derive(Clone, Debug, Default)]
 pub struct Expected {
-    /// While a name in the query does not resolve, these are the rows from when it last did.
+    /// They count only if it resolves.
     pub rows: Rows,
     /// By name, or by what ingest has seen the names stand for.
     pub resolves: bool,
@@ -24,8 +24,8 @@ pub struct Expected {
     pub is_dropped: bool,
     /// The rows without a renamed column, if ingest may never have seen that column under the name in the query.
     pub unfollowed: Option<Rows>,
-    /// While a name does not resolve, and ingest may not have seen its last owner: the rows by each that may have had it.
-    pub followed: Vec<Rows>,
+    /// While a name does not resolve, and ingest may not have seen its last owner: the rows by that one. It may be held instead.
+    pub followed: Option<Rows>,
     /// What is expected once the commit with no number that came next is in. Checkpoints of this number may have it.
     pub next: Option<Box<Self>>,
 }
@@ -35,9 +35,9 @@ impl Expected {
         match self.is_dropped {
             true => served.is_empty(),
             false => {
-                self.rows == *served
+                self.resolves && self.rows == *served
                     || self.unfollowed.as_ref() == Some(served)
-                    || self.followed.contains(served)
+                    || self.followed.as_ref() == Some(served)
             }
         }
     }
@@ -55,11 +55,7 @@ pub struct Source {
     last_t: String,
     /// Whether `parent` has had a column `v` other than its first.
     has_replaced_v: bool,
-    /// Whether `v` may have been `revoked`.
-    has_swapped_columns: bool,
     pub bindings: [Binding; DEFINITIONS.len()],
-    /// How often a definition had to follow a rename at a commit.
-    pub followed: u64,
     pub history: History,
 }
 
@@ -79,9 +75,7 @@ impl Source {
             has_rivals: false,
             last_t: String::new(),
             has_replaced_v: false,
-            has_swapped_columns: false,
             bindings: Default::default(),
-            followed: 0,
             history: History::default(),
         };
         source.begin().await;
@@ -110,7 +104,6 @@ impl Source {
             sql.split_whitespace().join(" "),
             if in_subtransaction { " -- in a savepoint" } else { "" }
         );
-        self.has_swapped_columns |= sql.contains("RENAME revoked TO v");
         self.observe().await;
         Outcome::Done
     }
@@ -173,13 +166,12 @@ impl Source {
                 ("v", Some(now)) => query.replace(", v", &format!(", {now} AS v")),
                 ("v", None) => query.replace(", v", ""),
                 (_, Some(now)) => query.replace(column, &now),
-                (_, None) => return expected.followed.clear(),
+                (_, None) => return expected.followed = None,
             };
         }
         if let Some(contents) = contents
             && let Some(rows) = self.rows_of(table, &contents, &query).await
         {
-            self.followed += 1;
             *expected = Expected { rows, resolves: true, ..Expected::default() };
         } else {
             self.bindings[index] = Binding::default();
@@ -220,12 +212,10 @@ impl Source {
             self.now[index].unfollowed = unfollowed;
             let rows = self.rows(table, &query).await;
             self.now[index].followed =
-                if rows.is_none() { self.followed_rows(table, &query).await } else { Vec::new() };
+                if rows.is_none() { self.followed_rows(table, &query).await } else { None };
             let now = &mut self.now[index];
             now.resolves = rows.is_some();
-            if let Some(rows) = rows {
-                now.rows = rows;
-            }
+            now.rows = rows.unwrap_or_default();
         }
     }
 
@@ -253,15 +243,15 @@ impl Source {
         }
     }
 
-    async fn followed_rows(&self, table: &str, query: &str) -> Vec<Rows> {
+    /// Only one rename leaves each name with no owner.
+    async fn followed_rows(&self, table: &str, query: &str) -> Option<Rows> {
         let has_name = self.query(&format!("TABLE public.{table}"), "probe").await.is_some();
         let name = if has_name { table.to_owned() } else { format!("{table}_away") };
-        let contents = self.contents(table, &name).await;
-        let (Some(contents), mut all) = (contents, Vec::new()) else { return Vec::new() };
-        for column in &["revoked", "hidden", "v", "w"][..if self.has_swapped_columns { 4 } else { 2 }] {
-            all.extend(self.rows_of(table, &contents, &query.replace("revoked", column)).await);
+        let contents = self.contents(table, &name).await?;
+        match self.rows_of(table, &contents, query).await {
+            None => self.rows_of(table, &contents, &query.replace("revoked", "hidden")).await,
+            rows => rows,
         }
-        all
     }
 
     async fn oids(&self, sql: &str) -> Vec<String> {
