@@ -66,6 +66,15 @@ impl Proposal {
     }
 }
 
+/// Which configs may be given sealed names, which release 0.4 cannot read.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Sealing {
+    Withheld,
+    NewConfigs,
+    /// The active one too.
+    AllConfigs,
+}
+
 pub struct Deploys {
     /// The stored configs, compiled. They are replaced whenever the configs change.
     rules: Arc<Rules>,
@@ -85,9 +94,7 @@ pub struct Deploys {
     takeovers: Takeovers,
     /// Whether some node runs a release that knows no joins.
     pub has_earlier_nodes: bool,
-    /// Whether every node is known to read sealed names.
-    pub may_seal: bool,
-    pub may_seal_active: bool,
+    sealing: Sealing,
     /// The version of the active config, once it has been looked over for names that show too much.
     checked_for_seals: Option<u64>,
     /// The version that has become active, while its readers wait for the repair of these tables.
@@ -122,8 +129,7 @@ impl Deploys {
             better_plan: None,
             takeovers: Takeovers::default(),
             has_earlier_nodes: false,
-            may_seal: false,
-            may_seal_active: false,
+            sealing: Sealing::Withheld,
             checked_for_seals: None,
             switch: None,
             standby_lost_a_name: false,
@@ -208,7 +214,7 @@ impl Deploys {
             self.replace_plan(writer, &plan);
             return Ok(());
         }
-        if self.may_seal_active && self.seal_active_config(writer) {
+        if self.sealing == Sealing::AllConfigs && self.seal_active_config(writer) {
             return Ok(());
         }
         let (rules, rng) = (&self.rules, &mut self.rng);
@@ -243,11 +249,19 @@ impl Deploys {
         Ok(())
     }
 
+    pub fn allow_sealing(&mut self, sealing: Sealing) {
+        self.sealing = self.sealing.max(sealing);
+    }
+
     /// No node of release 0.4 can have been serving a config that has seals.
     fn seal(&mut self, writer: &Writer, plan: Plan) -> Plan {
         let configs = &writer.state().configs;
         let has_seals = configs.active.iter().chain(&configs.pending).any(|it| !it.seals.is_empty());
-        if self.may_seal || has_seals { configs.seal(plan, &mut self.rng) } else { plan }
+        if self.sealing >= Sealing::NewConfigs || has_seals {
+            configs.seal(plan, &mut self.rng)
+        } else {
+            plan
+        }
     }
 
     /// Deploys the active config again if an earlier release left hidden values in its names. Returns whether it did.

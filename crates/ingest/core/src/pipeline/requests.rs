@@ -2,7 +2,7 @@
 
 use super::Pipeline;
 use crate::api::request::Responder;
-use crate::deploy::Proposal;
+use crate::deploy::{Proposal, Sealing};
 use crate::stop::{Result, Stop};
 use crate::{Refusal, Reply, Request};
 
@@ -49,11 +49,11 @@ impl Pipeline {
                 _ = responder.send(Ok(Reply::Noted));
             }
             (Request::AllowSeals, _) => {
-                self.deploys.may_seal = true;
+                self.deploys.allow_sealing(Sealing::NewConfigs);
                 _ = responder.send(Ok(Reply::Noted));
             }
             (Request::SealActiveConfig, _) => {
-                (self.deploys.may_seal, self.deploys.may_seal_active) = (true, true);
+                self.deploys.allow_sealing(Sealing::AllConfigs);
                 _ = responder.send(Ok(Reply::Noted));
             }
             (Request::Revoke(request), _) => self.revoker.order(writer, request, responder)?,
