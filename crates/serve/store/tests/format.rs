@@ -236,3 +236,70 @@ mod formats_3_and_4 {
         copy_files(&home.path().join("current"), &fixture(4));
     }
 }
+
+/// Has what format 5 added: an emptied bucket, whose name an erasure has replaced with a stand-in.
+mod format_5 {
+    use super::*;
+
+    const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-5");
+    const ERASED: &str = BUCKETS[1];
+
+    /// Fills two buckets, empties one, opens an era, and fills that one again.
+    fn log() -> [Bytes; 4] {
+        let row = Row { object_type: "tasks", object_id: "1", subkey: "k", data: "{}" };
+        let (mut last_id, mut live) = (Era::FIRST.start(), None);
+        [0, 1, 2, 3].map(|round| {
+            let mut batch = BatchBuilder::new(if round == 2 { Era(2).start() } else { last_id });
+            if round == 0 {
+                batch.event(Event::Activate(Catalog::default()));
+            }
+            let mut push = |bucket, change| batch.push(bucket, change, &row, row.digest());
+            match round {
+                0 => {
+                    push(BUCKETS[0], Change::Put { replaces: None });
+                    let id = push(ERASED, Change::Put { replaces: None });
+                    live = Some(Replaced { id, digest: row.digest(), size: row.size() });
+                }
+                1 => _ = push(ERASED, Change::Remove { replaces: live.unwrap(), born: live.unwrap().id }),
+                2 => _ = push(BUCKETS[2], Change::Put { replaces: None }),
+                _ => _ = push(ERASED, Change::Put { replaces: None }),
+            }
+            let entry;
+            (entry, last_id) = batch.finish(true, 1000).unwrap();
+            entry
+        })
+    }
+
+    fn before_the_erasure() -> (Arc<Store>, TempDir) {
+        let (store, home) = empty_store();
+        (1..).zip(&log()[..3]).for_each(|(index, entry)| store.apply(index, entry).unwrap());
+        (store, home)
+    }
+
+    #[test]
+    fn a_bucket_is_found_under_its_stand_in_and_goes_on_from_its_checksum() {
+        let (home, (reference, _reference_home)) = (TempDir::new().unwrap(), before_the_erasure());
+        copy_files(Path::new(FIXTURE), &home.path().join("current"));
+        assert_eq!(fs::read(home.path().join("current/root")).unwrap()[4], 5);
+        let store = Store::open(&home, Options::default()).unwrap();
+        let contents = |it: &Store| (BUCKETS.map(|bucket| it.head(bucket).unwrap().checksum), rows_of(it));
+        assert_ne!(contents(&reference).0[1], contents(&empty_store().0).0[1]);
+        assert_eq!(contents(&store), contents(&reference));
+        store.scrub().unwrap();
+
+        for store in [&store, &reference] {
+            store.apply(4, &log()[3]).unwrap();
+            assert_eq!(store.compact(true).unwrap().proofs_failed, 0);
+        }
+        assert_eq!(contents(&store), contents(&reference));
+    }
+
+    #[test]
+    #[ignore = "writes a fixture, and fails where there is one"]
+    fn write_the_fixture() {
+        assert!(!Path::new(FIXTURE).exists());
+        let (store, home) = before_the_erasure();
+        store.erase(&bucketsync_store::Erasure::new(Era(2), None)).unwrap();
+        copy_files(&home.path().join("current"), Path::new(FIXTURE));
+    }
+}
