@@ -446,6 +446,12 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [`erase` missed some read replicas](bug-erase-missed-replicas.md)
 - [MongoDB's record had no owner once it had moved](bug-a-moved-record-had-no-owner.md)
 - [Signs of a restore that went unused](bug-signs-of-a-restore-that-went-unused.md)
+- [A stale archive vouched for a restore](bug-a-stale-archive-vouched-for-a-restore.md)
+- [Lost disks took silence for no failover](bug-lost-disks-took-silence-for-no-failover.md)
+- [Emptied voters waited at an old primary](bug-emptied-voters-waited-at-an-old-primary.md)
+- [A restored slot prefix undid a deploy](bug-a-restored-prefix-undid-a-deploy.md)
+- [`erase` missed the earlier of two replicas with one name](bug-erase-missed-the-earlier-twin.md)
+- [A voter of 0.4.0 that leads again](bug-a-voter-of-0-4-0-leads-again.md)
 - [A new voter wrote an archive under the mount point](bug-a-new-voter-wrote-under-the-mount-point.md)
 - [A young backup passed over an absent archive](bug-a-young-backup-passed-over-the-archive.md)
 - [A voter could not lead with a fresh copy](bug-a-voter-could-not-lead-with-a-fresh-copy.md)

@@ -13,7 +13,7 @@
 | Look when ingest connects | The start has claimed the wrong record by then |
 | **Compare records at the claim** | A later record proves that a cluster has moved there |
 
-**Cost:** a listed host that drops packets delays a cold start by 5 s. **Left open:** if the new primary is down as they start, nothing that they can reach knows of it. Waiting for every listed host would stop each cold start after an ordinary failover.
+**Cost:** a listed host that drops packets delays a cold start by 5 s. **Left open:** if the new primary is down as they start, nothing that they can reach knows of it. Waiting for every listed host would stop each cold start after an ordinary failover. [A later fix](bug-lost-disks-took-silence-for-no-failover.md) waits only where data was lost.
 
 **Two regressions.** The first fix compared epochs, or timelines where the histories differed. Another model went back to the old primary with `adopt`, and emptied the disks. The next restart then moved to the promoted
 standby that had been given up, for its later timeline. `a_cold_start_does_not_return_to_a_promoted_standby_that_was_given_up` shows it.

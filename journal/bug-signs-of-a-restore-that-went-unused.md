@@ -12,5 +12,5 @@ For the first, guarding only founders would have been one line, but missed old d
 
 The second fix asks for a needless deploy if the cluster dies between two writes just after a failover, and Postgres then restarts.
 
-One stays open. If service.yaml is restored to an earlier slot prefix along with the disks, the record under that prefix vouches for them. MongoDB's sign, an oplog that lacks our last change, showed only after
+One was [fixed later](bug-a-restored-prefix-undid-a-deploy.md). If service.yaml is restored to an earlier slot prefix along with the disks, the record under that prefix vouches for them. MongoDB's sign, an oplog that lacks our last change, showed only after
 the cold start was planned. That has [its own fix](bug-a-restored-mongodb-asked-for-no-deploy.md).

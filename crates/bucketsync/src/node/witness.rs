@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use bucketsync_cluster::{Owner, Standing};
 use bucketsync_config::Config;
-use bucketsync_ingest::{OWNER_FIELD, RowIndex, Source, SourceConnection, is_torn_down};
+use bucketsync_ingest::{OWNER_FIELD, RowIndex, SilentHosts, Source, SourceConnection, is_torn_down};
 use bucketsync_source_api::{ControlRecord, Error, Result};
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
@@ -21,6 +21,8 @@ type Connection = Arc<dyn SourceConnection>;
 
 /// A leader calls more often than this. Other voters need a connection only while they start.
 const IDLE_LIMIT: Duration = Duration::from_secs(3);
+/// Between two looks at the source's other hosts.
+const LOOK_GAP: Duration = Duration::from_secs(2);
 
 /// The field as it is stored.
 #[derive(Serialize, Deserialize)]
@@ -46,16 +48,37 @@ pub struct Witness {
     /// A call takes the connection, and puts it back only if it succeeds. So one that hangs and is given up does not
     /// hold up the next.
     idle: Arc<Mutex<Option<(Connection, Instant)>>>,
+    /// Held while the source's other hosts are looked at.
+    looking: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Witness {
     pub fn new(config: &Config, index: Arc<RowIndex>, ingest: LocalIngest) -> Self {
         let (source, deployment) = (sources::open(config, None), sources::deployment(config).into());
-        Self { source, deployment, index, ingest, last_call: Mutex::default(), idle: Arc::default() }
+        Self {
+            source,
+            deployment,
+            index,
+            ingest,
+            last_call: Mutex::default(),
+            idle: Arc::default(),
+            looking: Arc::default(),
+        }
     }
 
     fn name_run(&self, instance: &str) -> String {
         format!("{instance} {}", self.deployment)
+    }
+
+    /// An old primary's record may name former voters, for whom the present ones would wait. This has later calls pass it over.
+    fn look_for_successor(&self, source: Connection) {
+        let Ok(turn) = self.looking.clone().try_lock_owned() else { return };
+        tokio::spawn(async move {
+            _ = source.ensure_not_left(SilentHosts::Ignore).await;
+            drop(source);
+            tokio::time::sleep(LOOK_GAP).await;
+            drop(turn);
+        });
     }
 
     async fn call<T, F: Future<Output = Result<T>>>(
@@ -94,7 +117,11 @@ impl bucketsync_cluster::Witness for Witness {
             if !source.control().keeps_record() {
                 return Ok(None);
             }
-            owner(&source.control().record().await?, &source.instance().await?)
+            let owner = owner(&source.control().record().await?, &source.instance().await?)?;
+            if owner.as_ref().is_some_and(|it| it.may_be_copy) {
+                self.look_for_successor(source);
+            }
+            Ok(owner)
         })
         .boxed()
     }
@@ -111,7 +138,7 @@ impl bucketsync_cluster::Witness for Witness {
             }
             // The disks of a cold start may not know of a failover.
             if expected.as_ref().is_none_or(|it| it.incarnation != new.incarnation) {
-                source.ensure_not_left().await?;
+                source.ensure_not_left(SilentHosts::Ignore).await?;
             }
             let instance = source.instance().await?;
             let new = Stamped { owner: new, written_in: Some(instance.clone()) };
@@ -155,6 +182,10 @@ impl bucketsync_cluster::Witness for Witness {
             Ok(source.control().record().await?.fields.keys().any(|field| field != OWNER_FIELD))
         })
         .boxed()
+    }
+
+    fn ensure_no_successor(&self) -> BoxFuture<'_, Result<(), String>> {
+        self.call(move |source| async move { source.ensure_not_left(SilentHosts::Await).await }).boxed()
     }
 
     fn standing(&self, incarnation: u64) -> BoxFuture<'_, Result<Standing, String>> {

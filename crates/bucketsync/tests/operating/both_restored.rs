@@ -107,12 +107,17 @@ async fn known_issue_a_restore_of_both_sides_undoes_a_deploy() {
     assert!(active.trim() == narrow.trim(), "known issue: the deploy was undone");
 }
 
-async fn await_request_for_a_deploy(node: &Node) {
-    let asks = async || {
-        assert!(!node.is_ready().await, "the earlier config is served");
-        node.status().await.ok()?.to_string().contains("seems to have been restored").then_some(())
+/// Until `status` gives this reason for serving nobody.
+pub async fn await_refusal(node: &Node, reason: &str) {
+    let says = async || {
+        assert!(!node.is_ready().await, "it serves");
+        node.status().await.ok()?.to_string().contains(reason).then_some(())
     };
-    wait_for("status to ask for a deploy", asks).await.unwrap();
+    wait_for(reason, says).await.unwrap();
+}
+
+pub async fn await_request_for_a_deploy(node: &Node) {
+    await_refusal(node, "seems to have been restored").await;
 }
 
 /// What a node starts with.

@@ -3,10 +3,20 @@
 use bucketsync_testkit::{Cluster, Node, Postgres, await_archive, wait_for};
 use tempfile::TempDir;
 
+use crate::both_restored::{await_refusal, await_request_for_a_deploy};
+use crate::mongodb::offline;
 use crate::support::*;
 use crate::upgrade::copy;
 
 const RECORDS: &str = "SELECT md5(lo_get(oid)) FROM pg_largeobject_metadata ORDER BY oid";
+
+/// Until the record says that the latest cold start has committed something.
+async fn await_marks(postgres: &Postgres) {
+    let marked = r#"SELECT (owner -> 'marks' -> 'committed' -> 0) = (owner -> 'generation')
+        FROM pg_largeobject_metadata, substring(convert_from(lo_get(oid), 'UTF8'), '\{[^\n]*') line,
+             jsonb_extract_path(line::jsonb, 'owner') owner"#;
+    wait_for("the marks", async || (postgres.sql(marked).unwrap() == "t").then_some(())).await.unwrap();
+}
 
 /// A cluster that has followed a failover, the old primary, which runs again, the new one, and a disk from before.
 async fn failed_over(missed_starts: usize) -> (Cluster, [Postgres; 2], TempDir) {
@@ -27,6 +37,7 @@ async fn failed_over(missed_starts: usize) -> (Cluster, [Postgres; 2], TempDir) 
     for _ in 0..missed_starts {
         node.start().unwrap();
         node.wait_ready().await.unwrap();
+        await_marks(&old).await;
         node.kill();
     }
     node.wipe().unwrap();
@@ -43,17 +54,74 @@ async fn failed_over(missed_starts: usize) -> (Cluster, [Postgres; 2], TempDir) 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the old primary's rows are served")]
-async fn known_issue_empty_disks_follow_an_old_primary_while_the_new_one_is_down() {
-    let (cluster, [old, mut new], _) = failed_over(0).await;
+async fn empty_or_old_disks_do_not_follow_an_old_primary_while_the_new_one_is_down() {
+    let (cluster, [_old, mut new], disk) = failed_over(1).await;
+    let node = cluster.node(0);
+    for is_restored in [true, false] {
+        node.wipe().unwrap();
+        if is_restored {
+            copy(disk.path(), &node.data_dir());
+        }
+        new.stop().unwrap();
+        node.start().unwrap();
+        await_refusal(node, &format!("if {} had taken over", new.address())).await;
+        new.restart().unwrap();
+        node.wait_ready().await.unwrap();
+        Device::new(&cluster).sync(node, &new).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn empty_disks_go_on_once_a_dead_host_is_no_longer_listed() {
+    let (cluster, [mut old, new], _) = failed_over(0).await;
     let node = cluster.node(0);
     node.wipe().unwrap();
+    old.stop().unwrap();
+    node.start().unwrap();
+    await_refusal(node, "take it out of `uri`").await;
+    let config = std::fs::read_to_string(cluster.config_path()).unwrap();
+    std::fs::write(cluster.config_path(), config.replace(&format!("{},", old.address()), "")).unwrap();
+    node.restart().unwrap();
+    node.wait_ready().await.unwrap();
+    Device::new(&cluster).sync(node, &new).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it serves")]
+async fn known_issue_disks_from_the_moment_of_a_failover_follow_the_old_primary() {
+    let (cluster, [_old, mut new], disk) = failed_over(0).await;
+    let node = cluster.node(0);
+    node.wipe().unwrap();
+    copy(disk.path(), &node.data_dir());
     new.stop().unwrap();
     node.start().unwrap();
-    if node.wait_ready().await.is_ok() {
-        Device::new(&cluster).sync(node, &old).await;
-        panic!("known issue: the old primary's rows are served");
-    }
+    await_refusal(node, "had taken over").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn emptied_voters_pass_over_an_old_primary_that_names_a_former_voter() {
+    let mut old = postgres();
+    let new = old.standby().unwrap();
+    let hosts = format!("{},{}", old.address(), new.address());
+    let uri = old.url().replace(&old.address().to_string(), &hosts);
+    let [former, present] = [(); 2].map(|()| {
+        let uri = uri.clone();
+        builder(&old, 3).configure(|it| it["replication"]["connections"][0]["uri"] = uri.into())
+    });
+    let (former, present) = (former.start().await.unwrap(), present.build().unwrap());
+    former.nodes().iter().for_each(Node::kill);
+    old.stop().unwrap();
+    new.promote().unwrap();
+    new.sql("DELETE FROM jobs WHERE id > 10").unwrap();
+    assert!(offline(&present, &["teardown", "--yes"]).status.success());
+    present.nodes().iter().try_for_each(Node::start).unwrap();
+    present.wait_ready().await.unwrap();
+
+    present.nodes().iter().try_for_each(Node::wipe).unwrap();
+    old.restart().unwrap();
+    present.nodes().iter().try_for_each(Node::start).unwrap();
+    present.wait_ready().await.unwrap();
+    Device::new(&present).sync(present.node(0), &new).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -152,25 +220,59 @@ async fn a_restored_nodes_file_does_not_undo_a_rollback() {
     assert!(!start_with_an_edited_replica(2).await && !is_wide().await);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue")]
-async fn known_issue_an_archive_that_missed_a_deploy_vouches_for_a_restore() {
-    let (lost, [archive, stale]) = (postgres(), [(); 2].map(|()| tempfile::tempdir().unwrap()));
+/// What has been kept from before a deploy.
+enum Kept {
+    Archive,
+    Postgres,
+    Disk,
+}
+
+/// Keeps these, each from a later start of the cluster than the last, and goes back to them after a deploy.
+async fn assert_restore_beside_a_stale_archive_waits(starts: &[&[Kept]]) {
+    let (lost, [archive, stale, disk]) = (postgres(), [(); 3].map(|()| tempfile::tempdir().unwrap()));
     let url = format!("file://{}", archive.path().display());
     let cluster = builder(&lost, 1).configure(|it| it["archive"]["url"] = url.into()).start().await.unwrap();
-    let node = cluster.node(0);
-    await_archive(&cluster).await;
-    node.stop().await.unwrap();
-    copy(archive.path(), stale.path());
-    let mut restored = lost.base_backup().unwrap();
-    node.start().unwrap();
-    node.wait_ready().await.unwrap();
-    node.deploy(&RULES.replace("SELECT * FROM jobs", "SELECT id FROM jobs")).await.unwrap();
+    let (node, mut restored) = (cluster.node(0), None);
+    for &kept in starts {
+        await_archive(&cluster).await;
+        node.stop().await.unwrap();
+        for part in kept {
+            match part {
+                Kept::Archive => copy(archive.path(), stale.path()),
+                Kept::Postgres => restored = Some(lost.base_backup().unwrap()),
+                Kept::Disk => copy(&node.data_dir(), disk.path()),
+            }
+        }
+        node.start().unwrap();
+        node.wait_ready().await.unwrap();
+    }
+    node.deploy(&rules_with_notices()).await.unwrap();
 
     node.wipe().unwrap();
+    copy(disk.path(), &node.data_dir());
     std::fs::remove_dir_all(archive.path()).unwrap();
     std::fs::rename(stale.path(), archive.path()).unwrap();
+    let mut restored = restored.unwrap();
     restored.take_address_of(lost).unwrap();
     node.start().unwrap();
-    assert!(node.wait_ready().await.is_err(), "known issue: the earlier config is served");
+    await_request_for_a_deploy(node).await;
+    node.deploy(&rules_with_notices()).await.unwrap();
+    node.wait_ready().await.unwrap();
+    Device::new(&cluster).sync(node, &restored).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archive_that_is_no_later_than_a_restored_postgres_does_not_vouch_for_it() {
+    assert_restore_beside_a_stale_archive_waits(&[&[Kept::Archive, Kept::Postgres]]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archive_that_is_older_than_restored_disks_does_not_vouch_for_them() {
+    assert_restore_beside_a_stale_archive_waits(&[&[Kept::Postgres], &[Kept::Archive], &[Kept::Disk]]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it serves")]
+async fn known_issue_an_archive_that_missed_a_deploy_vouches_for_earlier_backups() {
+    assert_restore_beside_a_stale_archive_waits(&[&[Kept::Postgres], &[Kept::Archive]]).await;
 }

@@ -6,7 +6,10 @@ use std::time::Duration;
 
 use bucketsync_testkit::{Cluster, Node, Proxy, wait_for};
 
+use crate::both_restored::await_refusal;
+use crate::mongodb::offline;
 use crate::support::*;
+use crate::upgrade::copy;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_slot_prefix_that_every_voter_is_given_is_taken_up_unasked() {
@@ -28,6 +31,46 @@ async fn a_slot_prefix_that_every_voter_is_given_is_taken_up_unasked() {
     device.sync(cluster.node(0), &postgres).await;
     let active = postgres.sql("SELECT slot_name FROM pg_replication_slots WHERE active AND NOT temporary");
     assert_has(&active.unwrap(), "second_");
+}
+
+/// Restores a node and its settings to just before a change of prefix, which a deploy had followed.
+async fn assert_an_earlier_prefix_is_refused(is_torn_down: bool) {
+    let (postgres, disk) = (postgres(), tempfile::tempdir().unwrap());
+    let cluster = builder(&postgres, 1)
+        .configure(|it| it["replication"]["connections"][0]["slot_name_prefix"] = "first_".into());
+    let cluster = cluster.start().await.unwrap();
+    let (node, config) = (cluster.node(0), std::fs::read_to_string(cluster.config_path()).unwrap());
+    let set_prefix = |it| std::fs::write(cluster.config_path(), config.replace("first_", it)).unwrap();
+    node.stop().await.unwrap();
+    copy(&node.data_dir(), disk.path());
+    set_prefix("second_");
+    node.start().unwrap();
+    node.wait_ready().await.unwrap();
+    node.deploy(&rules_with_notices()).await.unwrap();
+
+    node.wipe().unwrap();
+    set_prefix("first_");
+    assert!(!is_torn_down || offline(&cluster, &["teardown", "--yes"]).status.success());
+    copy(disk.path(), &node.data_dir());
+    node.start().unwrap();
+    await_refusal(node, "gone on under the `slot_name_prefix` 'second_'").await;
+    set_prefix("second_");
+    node.restart().unwrap();
+    await_refusal(node, "sync config 2 was deployed").await;
+    node.deploy(&rules_with_notices()).await.unwrap();
+    node.wait_ready().await.unwrap();
+    Device::new(&cluster).sync(node, &postgres).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn disks_and_settings_from_before_a_change_of_prefix_undo_no_deploy() {
+    assert_an_earlier_prefix_is_refused(true).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it serves")]
+async fn known_issue_an_earlier_prefix_whose_slot_continues_the_disks_undoes_a_deploy() {
+    assert_an_earlier_prefix_is_refused(false).await;
 }
 
 /// Starts the node again with an edited config, which the others do not see.

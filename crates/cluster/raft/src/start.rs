@@ -211,7 +211,6 @@ pub fn start(
         tasks: tasks.clone(),
         attempts: Default::default(),
         local_failures: Default::default(),
-        last_writer: Default::default(),
         failure: Default::default(),
     });
     if restorer.is_none() && Seen::is_in(&archive_file) {

@@ -83,7 +83,11 @@ impl Supervisor {
                 }
                 Outcome::Follow { leader, answers } => {
                     self.surveyor.check_own_name().await;
-                    self.replica.follow(&leader, &answers, self.interruption()).await?
+                    tokio::select! {
+                        biased;
+                        outcome = self.replica.follow(&leader, &answers, self.interruption()) => outcome?,
+                        never = self.surveyor.watch_advertised_name() => match never {},
+                    }
                 }
                 Outcome::StartOver => {}
             }

@@ -42,6 +42,11 @@ pub trait Witness: Send + Sync + 'static {
         ready(Ok(true)).boxed()
     }
 
+    /// Fails if a cluster may have gone on at another of the source's servers. One that is silent may be that one.
+    fn ensure_no_successor(&self) -> BoxFuture<'_, Result<(), String>> {
+        ready(Ok(())).boxed()
+    }
+
     /// Asked by the leader of `incarnation`, when the record is another history's.
     fn standing(&self, _incarnation: u64) -> BoxFuture<'_, Result<Standing, String>> {
         ready(Ok(Standing::Source)).boxed()
@@ -103,6 +108,10 @@ impl WitnessClient {
 
     pub async fn has_been_read(&self) -> Result<bool, String> {
         limited(self.witness.has_been_read()).await
+    }
+
+    pub async fn ensure_no_successor(&self) -> Result<(), String> {
+        limited(self.witness.ensure_no_successor()).await
     }
 
     pub async fn instance(&self) -> Result<Option<String>, String> {

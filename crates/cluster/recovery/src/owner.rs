@@ -25,7 +25,7 @@ pub struct Owner<N: Ord = String> {
     /// `None` until a leader has written them, which that of release 0.4 does not.
     #[serde(default = "Option::default", skip_serializing_if = "Option::is_none")]
     pub marks: Option<Marks<N>>,
-    /// That cold start had an archive, and found none of its log there.
+    /// That cold start had an archive, which did not hold all of its log.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub began_unarchived: bool,
     /// The witness has not held this since it was written, as far as it can tell. It may be a copy in some other

@@ -16,7 +16,7 @@ pub use crate::rows::rules::{Rules, Usage};
 pub use crate::schema::tables::Tables;
 pub use crate::schema::{Excluded, Judge, SchemaState, SeenRenames, SourceSchema, TransientHold};
 pub use crate::shared_status::{Retention, SharedStatus};
-pub use crate::source::{SourceClient, SourceConnection};
+pub use crate::source::{SilentHosts, SourceClient, SourceConnection};
 pub use crate::state::State;
 pub use crate::stop::{Result, Stop};
 pub use crate::table::{

@@ -82,6 +82,6 @@ pub use inspect::{
 };
 
 pub use recorder::OWNER_FIELD;
-pub use source::{SourceClient, SourceConnection};
+pub use source::{SilentHosts, SourceClient, SourceConnection};
 pub use state::is_torn_down;
 pub use validate::validate;

@@ -35,6 +35,13 @@ pub trait SourceClient: Send + Sync + 'static {
     async fn connect(&self, history: u64) -> Result<Arc<dyn SourceConnection>>;
 }
 
+/// What to do about those of the source's other hosts that do not answer.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum SilentHosts {
+    Ignore,
+    Await,
+}
+
 #[async_trait]
 pub trait SourceConnection: Send + Sync + 'static {
     fn control(&self) -> &dyn ControlStore;
@@ -48,7 +55,7 @@ pub trait SourceConnection: Send + Sync + 'static {
     }
 
     /// Fails, and has later connections try other hosts first, if the record of another shows that a cluster has moved there.
-    async fn ensure_not_left(&self) -> Result<()> {
+    async fn ensure_not_left(&self, _silent: SilentHosts) -> Result<()> {
         Ok(())
     }
 

@@ -42,8 +42,7 @@ pub async fn connect(source: &dyn Source, driver: &mut Driver) -> Result<(Arc<dy
     let ((mut subscription, server), publication, traces, connection) = driver.serve_during(reach).await??;
     // A restart keeps our slot. A base backup has none, nor has a standby or what `pg_upgrade` makes.
     let (last_slot, identity) = (record::last_slot(&traces.0)?, &driver.pipeline.state().identity);
-    let prefixed = source.slot_name(0)?;
-    let has_new_prefix = identity.recorded.settings.as_ref().is_some_and(|then| then.slot != prefixed);
+    let has_new_prefix = has_new_prefix(source, driver.pipeline.state())?;
     // Old disks know nothing of a later failover or prefix, which would otherwise explain the missing slot.
     let logged = identity.recorded.reservations.as_ref();
     let later = record::reservations(&traces.0)?
@@ -125,6 +124,10 @@ async fn take_up(
         };
         found.has_upgraded_tables = kept.filter(|table| is_later(table.version)).count() == earlier.len();
     }
+    let later_prefix = later_prefix(source, driver, &**connection, slot.as_ref()).await?;
+    let reservations = record::reservations(&record)?;
+    let logged = driver.pipeline.state().identity.recorded.reservations.as_ref();
+    let is_log_ahead = logged.map(|it| it.serial) > reservations.as_ref().map(|it| it.serial);
     let facts = SourceFacts {
         database: identity::database(server),
         name: None,
@@ -137,12 +140,17 @@ async fn take_up(
         acknowledged: slot.as_ref().and_then(|slot| slot.confirmed_flush),
         has_our_slot: slot.is_some_and(|slot| !slot.lost),
         seems_restored,
-        began_unarchived: record::began_unarchived(&record)?,
-        reservations: record::reservations(&record)?,
+        is_archive_behind: record::began_unarchived(&record)? || !is_log_ahead,
+        reservations,
         era_mark: era_mark.map(Era),
     };
     driver.acknowledgements.begin_session(facts.acknowledged.unwrap_or_default());
-    let origin = driver.pipeline.judge_source(&facts, |evidence| identity::judge(&found, evidence));
+    let origin = driver.pipeline.judge_source(&facts, |evidence| match later_prefix {
+        Some(prefix) => Err(format!(
+            "the cluster has gone on under the `slot_name_prefix` '{prefix}', so what is kept under this one is out of date"
+        )),
+        None => identity::judge(&found, evidence),
+    });
     let origin = origin.inspect_err(|_| connection.pass_over())?;
     driver.take_up(&Control(connection.clone()), &record, &facts, origin).await?;
 
@@ -156,6 +164,27 @@ async fn take_up(
         connection.drop_slot(replaced.history).await?;
     }
     driver.pipeline.ensure_config_is_current()
+}
+
+/// The slot prefix that the cluster went on under, if the log has lost that change. A log that its own slot continues has
+/// none, since the other slot may be a clone's.
+async fn later_prefix(
+    source: &dyn Source,
+    driver: &mut Driver,
+    connection: &dyn Connection,
+    slot: Option<&SlotStatus>,
+) -> Result<Option<String>> {
+    let (state, position) = (driver.pipeline.state(), driver.pipeline.resume_point().0.position);
+    let is_continued = slot.is_some_and(|it| !it.lost && it.confirmed_flush <= Some(position));
+    if state.identity.slot.is_none() || is_continued || has_new_prefix(source, state)? {
+        return Ok(None);
+    }
+    Ok(driver.serve_during(connection.later_prefix(position)).await??)
+}
+
+fn has_new_prefix(source: &dyn Source, state: &State) -> Result<bool> {
+    let prefixed = source.slot_name(0)?;
+    Ok(state.identity.recorded.settings.as_ref().is_some_and(|then| then.slot != prefixed))
 }
 
 /// If this server is of a later version than the last, the OID that each followed table had there.

@@ -92,8 +92,7 @@ pub fn judge(found: &Found, evidence: &Evidence) -> Result<u64, String> {
 
 /// Whether a cluster went from the server with `ours` in its record to the one with `other`, and did not come back. Epochs count
 /// within one history. Op ids go on from one to the next, and follow the clock where writes of the record were lost.
-pub fn is_later(other: &Reservations, ours: Option<&Reservations>) -> bool {
-    let Some(ours) = ours else { return false };
+pub fn is_later(other: &Reservations, ours: &Reservations) -> bool {
     if other.history == ours.history {
         return other.origin.epoch > ours.origin.epoch;
     }

@@ -25,12 +25,13 @@ mod unseen_names;
 mod values;
 
 use bucketsync_ingest::extension::{
-    Driver, Following, OwnForm, Source, SourceClient, SourceConnection, SourceSchema, Stop, record,
+    Driver, Following, OwnForm, SilentHosts, Source, SourceClient, SourceConnection, SourceSchema, Stop,
+    record,
 };
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use bucketsync_postgres_api::{self as postgres, Control, Snapshots};
+use bucketsync_postgres_api::{self as postgres, Control, OtherHost, Snapshots};
 use bucketsync_rules::Plan;
 use bucketsync_source_api::{ControlStore, Finding, Result, Snapshotter, Wanted};
 use tokio::time::Instant;
@@ -107,17 +108,34 @@ impl SourceConnection for Connection {
         self.control.0.is_preferred()
     }
 
-    async fn ensure_not_left(&self) -> Result<()> {
-        let connection = &self.control.0;
+    async fn ensure_not_left(&self, silent: SilentHosts) -> Result<()> {
+        let (connection, address) = (&self.control.0, self.control.0.address());
+        let others = connection.other_hosts().await;
+        if others.is_empty() {
+            return Ok(());
+        }
         let reservations = |it: &_| record::reservations(it).ok().flatten();
-        for other in connection.other_records().await.iter().filter_map(reservations) {
-            if identity::is_later(&other, reservations(&connection.record().await?).as_ref()) {
-                connection.pass_over();
-                let why = format!("{} is an old primary: another host has taken over", connection.address());
-                return Err(postgres::Error::Lasting(why));
+        let Some(ours) = reservations(&connection.record().await?) else { return Ok(()) };
+        let mut doubt = None;
+        for other in others {
+            match other {
+                OtherHost::Primary(it)
+                    if reservations(&it).is_some_and(|it| identity::is_later(&it, &ours)) =>
+                {
+                    connection.pass_over();
+                    let why = format!("{address} is an old primary: another host has taken over");
+                    return Err(postgres::Error::Lasting(why));
+                }
+                OtherHost::Silent { host, why } if silent == SilentHosts::Await => {
+                    doubt = Some(format!(
+                        "the voters have lost data, so they would not know if {host} had taken over from {address}, and it \
+                         cannot be asked ({why}). Start it, or take it out of `uri` if it is gone for good"
+                    ));
+                }
+                _ => {}
             }
         }
-        Ok(())
+        doubt.map(postgres::Error::Lasting).map_or(Ok(()), Err)
     }
 
     async fn describe(&self, wanted: &Wanted) -> Result<SourceSchema> {

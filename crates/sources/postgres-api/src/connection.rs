@@ -31,6 +31,13 @@ pub trait Source: Send + Sync + 'static {
     async fn check(&self, wanted: Wanted<'_>) -> Result<(Vec<Finding>, Option<Publication>)>;
 }
 
+/// What is found at a listed host, other than the one that a connection has reached.
+pub enum OtherHost {
+    Primary(Record),
+    Standby,
+    Silent { host: String, why: String },
+}
+
 /// Its calls run in order. It closes when the last handle is dropped.
 #[async_trait]
 pub trait Connection: Send + Sync + 'static {
@@ -40,8 +47,8 @@ pub trait Connection: Send + Sync + 'static {
     /// Has later connections try the source's other hosts first.
     fn pass_over(&self) {}
 
-    /// The records of those of the source's other hosts that answer as primaries.
-    async fn other_records(&self) -> Vec<Record> {
+    /// Asks each of the source's other hosts.
+    async fn other_hosts(&self) -> Vec<OtherHost> {
         Vec::new()
     }
 
@@ -98,6 +105,11 @@ pub trait Connection: Send + Sync + 'static {
 
     /// Whether this history, which need not be ours, has a slot.
     async fn has_slot(&self, history: u64) -> Result<bool>;
+
+    /// Another slot prefix, under which this history has been read past that position, and further than under ours.
+    async fn later_prefix(&self, _past: Position) -> Result<Option<String>> {
+        Ok(None)
+    }
 
     /// Helps the next stream, perhaps another leader's, to start sooner. A source need do nothing.
     async fn shorten_restart(&self) -> Result<()> {

@@ -36,7 +36,7 @@ pub use catalog::{
     CatalogScope, CatalogVersion, Collation, Column, Exclusion, FormerRows, Heap, NameHolder, Publication,
     RowVersion, StaleRoutes, Table, Unpublished, Unstreamed, Wanted,
 };
-pub use connection::{Connection, SlotStatus, Source};
+pub use connection::{Connection, OtherHost, SlotStatus, Source};
 pub use message::{BARRIER_PREFIX, MARKER_PREFIX, Message, Relation, RelationColumn};
 pub use named_objects::{NamedObject, NamedObjects, ObjectList, ObjectsDigest};
 pub use neutral::{Changes, Control, Snapshots, TextDecoder, class_of};

@@ -11,7 +11,6 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use serde_json::Value;
 use tokio::sync::{Mutex, OnceCell, watch};
-use tokio::time::timeout;
 
 use crate::head_start::Login;
 use crate::standbys::roster::Roster;
@@ -172,15 +171,22 @@ impl source::Connection for Connection {
         self.database.connection.pass_over(self.sql.place);
     }
 
-    async fn other_records(&self) -> Vec<source::Record> {
-        let read = |options| async move {
-            let sql = Source::connect(&options).await.ok()?;
-            let is_primary = !sql.query("SELECT WHERE NOT pg_is_in_recovery()").await.ok()?.is_empty();
-            is_primary.then_some(sql.record(&self.database.slot_prefix).await.ok()?.contents)
+    async fn other_hosts(&self) -> Vec<source::OtherHost> {
+        use source::OtherHost::{Primary, Silent, Standby};
+        let ask = |options: ConnectOptions| async move {
+            let read = async {
+                let sql = Source::connect(&options).await?;
+                Ok(match sql.query("SELECT WHERE pg_is_in_recovery()").await?.is_empty() {
+                    true => Primary(sql.record(&self.database.slot_prefix).await?.contents),
+                    false => Standby,
+                })
+            };
+            net::within(OTHER_HOSTS_PATIENCE, read).await.unwrap_or_else(|error| Silent {
+                host: format!("{}:{}", options.host, options.port),
+                why: error.to_string(),
+            })
         };
-        let others = self.database.connection.for_each_host_but(self.sql.place);
-        let answers = join_all(others.into_iter().map(|it| timeout(OTHER_HOSTS_PATIENCE, read(it)))).await;
-        answers.into_iter().flatten().flatten().collect()
+        join_all(self.database.connection.for_each_host_but(self.sql.place).into_iter().map(ask)).await
     }
 
     fn is_preferred(&self) -> bool {
@@ -274,6 +280,10 @@ impl source::Connection for Connection {
 
     async fn has_slot(&self, history: u64) -> Result<bool> {
         Ok(self.sql.slot(&SlotName::new(&self.database.slot_prefix, history)?).await?.is_some())
+    }
+
+    async fn later_prefix(&self, past: Lsn) -> Result<Option<String>> {
+        Ok(self.sql.furthest_prefix(&self.slot, past).await?.filter(|it| *it != self.database.slot_prefix))
     }
 
     async fn shorten_restart(&self) -> Result<()> {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Result, SlotStatus, Source, claim};
+use crate::{Error, Lsn, Result, SlotStatus, Source, claim};
 
 /// Slot names have 63 bytes. Ours add 27 to the prefix, and a suffix of up to 12.
 const MAX_PREFIX_BYTES: usize = 24;
@@ -106,6 +106,17 @@ impl Source {
              HAVING bool_and({IS_HERE}) ORDER BY stem"
         );
         self.query(&sql).await?.iter().map(|row| row.get(0).map(SlotName)).collect()
+    }
+
+    /// Of this database's slots for the same history as `slot` that are `past` a position, the prefix of the furthest.
+    pub(crate) async fn furthest_prefix(&self, slot: &SlotName, past: Lsn) -> Result<Option<String>> {
+        let (_, history) = slot.0.rsplit_once(STEM).expect("every name has the stem");
+        let sql = format!(
+            "SELECT prefix FROM pg_replication_slots, substring(slot_name::text, '^(.*){STEM}{history}$') prefix
+             WHERE prefix IS NOT NULL AND {IS_HERE} AND confirmed_flush_lsn > '{past}'
+             ORDER BY confirmed_flush_lsn DESC LIMIT 1"
+        );
+        self.query(&sql).await?.first().map(|row| row.get(0)).transpose()
     }
 
     /// Ends the slot's holder if that is a bucketsync and this connection has the [claim](Self::claim), and waits for

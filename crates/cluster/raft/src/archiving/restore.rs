@@ -37,6 +37,15 @@ const VANISHED: &str = "it is empty, although this cluster has written it. Check
 const DISPUTED: &str = "it holds a later branch of the log than the disks and the database do. If those were restored, \
                         empty the voters' data directories";
 
+/// What a voter should do before a cold start.
+pub enum Advice {
+    Restore(Box<Header>),
+    /// Go on from its disk. Its log `is_archived` if the archive holds all of it.
+    Start {
+        is_archived: bool,
+    },
+}
+
 pub struct Restorer {
     pub archiving: Archiving,
     /// Set only in a simulation.
@@ -50,35 +59,45 @@ pub struct Restorer {
     pub attempts: AtomicU64,
     pub local_failures: AtomicU64,
     pub seen: Arc<Seen>,
-    /// The incarnation that had last written the archive, when that last answered.
-    pub last_writer: Mutex<Option<u64>>,
     /// The last failure, and when to try again.
     pub failure: Mutex<Option<(Obstacle, Instant)>>,
 }
 
 impl Restorer {
-    /// The archive's head, if the node should restore from it. The archive must answer, since a backup from after the record's last
-    /// marks looks like an intact disk. A log that `is_current` goes on if the answer is that nothing can be restored.
+    /// The archive must answer, since a backup from after the record's last marks looks like an intact disk. A log that `is_current`
+    /// goes on if the answer is that nothing can be restored.
     pub async fn consult(
         &self,
         own: &Report,
         record: Option<&Owner>,
         is_current: bool,
-    ) -> std::result::Result<Option<Header>, Obstacle> {
-        *self.last_writer.lock() = None;
+    ) -> std::result::Result<Advice, Obstacle> {
+        let unarchived = Advice::Start { is_archived: false };
         let knows_no_cluster = !own.can_lead() && record.is_none();
         if knows_no_cluster
             && (!own.is_whole || self.witness.keeps_record().await.map_err(Obstacle::Witness)?)
         {
-            return Ok(None);
+            return Ok(unarchived);
         } else if let Some((obstacle, _)) =
             self.failure.lock().clone().filter(|(_, until)| Instant::now() < *until)
         {
             return Err(obstacle);
         } else if knows_no_cluster {
-            return self.abandoned_head(own).await.map_err(|error| self.note_failure(error));
+            let head = self.abandoned_head(own).await.map_err(|error| self.note_failure(error))?;
+            return Ok(head.map_or(unarchived, |head| Advice::Restore(head.into())));
         }
-        let Archiving { archive, source_address, .. } = &self.archiving;
+        match self.head_for(own, is_current).await.map_err(|error| self.note_failure(error))? {
+            Some(head) => self.compare(head, own, record).await,
+            None => {
+                *self.failure.lock() = None;
+                Ok(unarchived)
+            }
+        }
+    }
+
+    /// `None` if the node may start as if there were no archive.
+    async fn head_for(&self, own: &Report, is_current: bool) -> Result<Option<Header>> {
+        let archive = &self.archiving.archive;
         let (has_log, seen) = (own.can_lead(), self.seen.end(own.lineage.history()));
         if self.failure.lock().is_none() {
             self.lifecycle.wait_for(format!(
@@ -102,40 +121,42 @@ impl Restorer {
             }
             head => head,
         };
-        let head = match head {
+        match head {
             // The founding of the record's cluster was cut short, so nothing can be lost.
-            Err(_) if own.is_blank() && self.witness.has_been_read().await == Ok(false) => None,
-            head => head.map_err(|error| self.note_failure(error))?,
-        };
-        *self.last_writer.lock() = head.as_ref().and_then(|head| head.lineage.incarnation());
-        match head.as_ref().map_or(Choice::Disk, |head| choose(head, own, record, source_address)) {
+            Err(_) if own.is_blank() && self.witness.has_been_read().await == Ok(false) => Ok(None),
+            head => head,
+        }
+    }
+
+    async fn compare(
+        &self,
+        head: Header,
+        own: &Report,
+        record: Option<&Owner>,
+    ) -> std::result::Result<Advice, Obstacle> {
+        let is_archived = head.lineage.incarnation().is_some_and(|it| own.lineage.includes(it))
+            && head.lineage.rank_of(head.last) >= own.rank();
+        match choose(&head, own, record, &self.archiving.source_address) {
             Choice::ArchiveIfSameRun
-                if let Some(Header { source, .. }) = &head
-                    && self.witness.instance().await.map_err(Obstacle::Witness)?.as_ref()
-                        == Some(&source.instance) =>
+                if self.witness.instance().await.map_err(Obstacle::Witness)?.as_ref()
+                    == Some(&head.source.instance) =>
             {
-                Ok(head)
+                Ok(Advice::Restore(head.into()))
             }
             Choice::Disk | Choice::ArchiveIfSameRun => {
                 *self.failure.lock() = None;
-                Ok(None)
+                Ok(Advice::Start { is_archived })
             }
-            Choice::Archive => Ok(head),
+            Choice::Archive => Ok(Advice::Restore(head.into())),
             Choice::DisputedIfQuiet
-                if let Some(head) = &head
-                    && self.is_being_written(head).await.map_err(|error| self.note_failure(error))? =>
+                if self.is_being_written(&head).await.map_err(|error| self.note_failure(error))? =>
             {
-                Ok(None)
+                Ok(Advice::Start { is_archived })
             }
             Choice::Disputed | Choice::DisputedIfQuiet => {
                 Err(self.note_failure(Error::Refused(DISPUTED.into())))
             }
         }
-    }
-
-    /// Whether the last [`consult`](Self::consult) found some of that log in the archive.
-    pub fn has_found(&self, lineage: &Lineage) -> bool {
-        self.last_writer.lock().is_some_and(|it| lineage.includes(it))
     }
 
     /// For a source that keeps no record. The archive is taken for ours if its writer read the same address, and has stopped.

@@ -109,6 +109,11 @@ impl NodeIdentity {
         self.names.lock().confirmed.clone()
     }
 
+    /// The name that the operator gave it, until that is found to lead to another process.
+    pub fn advertised_name(&self) -> Option<String> {
+        self.confirmed_name().filter(|name| self.given.advertised.as_ref() == Some(name))
+    }
+
     /// The name that it gives to peers.
     pub fn name(&self) -> Option<String> {
         let names = self.names.lock();

@@ -140,6 +140,15 @@ impl Surveyor {
         }
     }
 
+    /// For a read replica. Another that was given the same name may start later.
+    pub async fn watch_advertised_name(&self) -> Infallible {
+        while self.identity.advertised_name().is_some() {
+            sleep(NAME_INTERVAL).await;
+            self.check_own_name().await;
+        }
+        std::future::pending().await
+    }
+
     async fn call_afresh(&self, name: &str) {
         self.peers.hang_up(name, TrafficClass::Control);
         let _ = self.call(name).await;

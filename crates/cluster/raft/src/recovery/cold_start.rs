@@ -10,7 +10,7 @@ use bucketsync_recovery::{ColdStart, Invitation, LogId, Membership, Obstacle, Op
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::archiving::restore::Restorer;
+use crate::archiving::restore::{Advice, Restorer};
 use crate::consensus::phase::{Lifecycle, Phase};
 use crate::membership::survey::Answers;
 use crate::recovery::discovery::Discovery;
@@ -67,21 +67,28 @@ impl Coordinator {
         self.restorer.as_ref().map_or(0, |restorer| restorer.attempts.load(Ordering::SeqCst))
     }
 
-    /// The archive's head, if the node should restore from it.
+    /// A log that has lost entries may have lost a failover with them, and only the server that took over would know.
+    async fn check_no_lost_failover(&self, start: &ColdStart, own: &Report) -> Result<(), Obstacle> {
+        match start.record.as_ref().is_some_and(|record| record.shows_loss_in(own)) {
+            true => self.witness.ensure_no_successor().await.map_err(Obstacle::Witness),
+            false => Ok(()),
+        }
+    }
+
     async fn consult(
         &self,
         own: &Report,
         record: Option<&Owner>,
         is_current: bool,
-    ) -> Result<Option<Header>, Obstacle> {
-        let Some(restorer) = &self.restorer else { return Ok(None) };
+    ) -> Result<Advice, Obstacle> {
+        let Some(restorer) = &self.restorer else { return Ok(Advice::Start { is_archived: false }) };
         restorer.consult(own, record, is_current).await
     }
 
     /// Returns whether it has taken the archive's log.
-    async fn restore(&self, head: Result<Option<Header>, Obstacle>) -> io::Result<Result<bool, Obstacle>> {
-        Ok(match (head, &self.restorer) {
-            (Ok(Some(head)), Some(restorer)) => restorer.restore(&head).await?.map(|()| true),
+    async fn restore(&self, advice: Result<Advice, Obstacle>) -> io::Result<Result<bool, Obstacle>> {
+        Ok(match (advice, &self.restorer) {
+            (Ok(Advice::Restore(head)), Some(restorer)) => restorer.restore(&head).await?.map(|()| true),
             (other, _) => other.map(|_| false),
         })
     }
@@ -135,13 +142,14 @@ impl Coordinator {
         }
         let mut own = answers.own.clone();
         let is_current = !is_forced && start.inherits_everything(&answers.survey);
-        let head = match self.consult(&own, start.record.as_ref(), is_current).await {
-            Ok(Some(head)) if is_forced && own.is_blank() => {
-                return Ok(Err(self.take_over(start, own, head).await));
+        let advice = match self.consult(&own, start.record.as_ref(), is_current).await {
+            Ok(Advice::Restore(head)) if is_forced && own.is_blank() => {
+                return Ok(Err(self.take_over(start, own, *head).await));
             }
-            head => head,
+            advice => advice,
         };
-        let is_restored = match self.restore(head).await? {
+        let is_archived = matches!(advice, Ok(Advice::Restore(_) | Advice::Start { is_archived: true }));
+        let is_restored = match self.restore(advice).await? {
             // A founder goes on with the voters that it has found, since the archive's may be gone for good.
             Ok(true) if !own.is_blank() => return Ok(Err(Obstacle::Election)),
             Ok(is_restored) => is_restored,
@@ -151,6 +159,12 @@ impl Coordinator {
             let log = self.storage.log();
             (own.lineage, own.last) = (log.manifest().lineage, log.last_id().map(plain));
             own.membership = named(&log.membership());
+        }
+        if !is_forced
+            && !is_archived
+            && let Err(obstacle) = self.check_no_lost_failover(start, &own).await
+        {
+            return Ok(Err(obstacle));
         }
         let start = start.above(&own.lineage);
         let source_date = match self.witness.date().await {
@@ -176,7 +190,7 @@ impl Coordinator {
         }
 
         let Opening { mut record, invitation, membership_entry } = start.opening(self.tasks.random(), &own);
-        record.began_unarchived = self.restorer.as_ref().is_some_and(|it| !it.has_found(&own.lineage));
+        record.began_unarchived = self.restorer.is_some() && !is_archived;
         let generation = record.generation;
         match self.witness.compare_and_set(start.record.clone(), record).await {
             Ok(true) => {}

@@ -194,8 +194,24 @@ async fn a_replica_that_advertises_anothers_name_is_known_by_its_address() {
     nodes.start(4);
     nodes.becomes(4, Role::Replica).await;
     assert_eq!(nodes.at(4).status().name, nodes.nodes[4].name);
+    await_known(&nodes, 4).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_advertises_the_name_of_a_later_one_is_known_by_its_address() {
+    let mut nodes = Nodes::new(3, 2);
+    let name = nodes.nodes[4].name.clone();
+    nodes.peering(3).advertise = Some(name);
+    (0..4).for_each(|at| nodes.start(at));
+    nodes.becomes(3, Role::Replica).await;
+    nodes.start(4);
+    nodes.becomes(4, Role::Replica).await;
+    await_known(&nodes, 3).await;
+}
+
+async fn await_known(nodes: &Nodes, at: usize) {
     let is_known = async {
-        while !nodes.at(0).known_names().await.contains(&nodes.nodes[4].name) {
+        while !nodes.at(0).known_names().await.contains(&nodes.nodes[at].name) {
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
     };

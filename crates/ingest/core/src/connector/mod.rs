@@ -142,7 +142,8 @@ async fn take_up(driver: &mut Driver, connected: &Connected) -> stop::Result {
         address: connection.address(),
         settings: None,
         seems_restored,
-        began_unarchived: record::began_unarchived(&record)?,
+        // Such a source seems restored only to a log that is ahead of it.
+        is_archive_behind: record::began_unarchived(&record)?,
         has_our_slot: true,
         acknowledged: None,
         reservations: match keeps_record {

@@ -42,8 +42,8 @@ pub struct SourceFacts {
     pub has_our_slot: bool,
     /// Whether it lacks something that a restart keeps, and a backup does not.
     pub seems_restored: bool,
-    /// Whether the cold start found none of its log in the archive, which then knows of no later deploy either.
-    pub began_unarchived: bool,
+    /// Whether the archive may have been away since before the disks or the source were backed up, and so have missed any deploy.
+    pub is_archive_behind: bool,
     /// How far our slot has been acknowledged.
     pub acknowledged: Option<Position>,
     /// The reservations in the source's record, which may be of another history than ours.
@@ -273,7 +273,7 @@ impl Recorder {
                     || !facts.has_our_slot && Some(slot.timeline) == facts.database.timeline()
             }),
             is_unproven: state.identity.recorded.is_unproven,
-            may_have_forgotten: facts.seems_restored && (!self.has_archive || facts.began_unarchived),
+            may_have_forgotten: facts.seems_restored && (!self.has_archive || facts.is_archive_behind),
             is_new_term: self.is_new_term,
             era_mark: facts.era_mark,
             now_ms: writer.now.unix_ms(),
