@@ -452,6 +452,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A restored slot prefix undid a deploy](bug-a-restored-prefix-undid-a-deploy.md)
 - [`erase` missed the earlier of two replicas with one name](bug-erase-missed-the-earlier-twin.md)
 - [A voter of 0.4.0 that leads again](bug-a-voter-of-0-4-0-leads-again.md)
+- [A wait for the source passed for an election](bug-a-wait-for-the-source-passed-for-an-election.md)
 - [A new voter wrote an archive under the mount point](bug-a-new-voter-wrote-under-the-mount-point.md)
 - [A young backup passed over an absent archive](bug-a-young-backup-passed-over-the-archive.md)
 - [A voter could not lead with a fresh copy](bug-a-voter-could-not-lead-with-a-fresh-copy.md)

@@ -228,6 +228,7 @@ pub fn start(
             exporter.clone(),
             wall_clock.clone(),
         )
+        .with_witness(witness.clone())
         .with_archive(restorer.as_ref().map(|it| it.seen.clone())),
     );
     let surveyor = Arc::new(Surveyor::new(identity.clone(), reporter.clone(), peers.clone(), tasks.clone()));

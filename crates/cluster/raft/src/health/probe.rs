@@ -43,7 +43,9 @@ impl Prober {
                     (confirmed, term) = (Instant::now(), self.term());
                     continue;
                 }
-                let Answers { survey, own, .. } = self.surveyor.survey(Reach::Members).await;
+                let Answers { mut survey, own, details, .. } = self.surveyor.survey(Reach::Members).await;
+                // Those can elect nobody until the source is back.
+                survey.reports.retain(|name, _| !details.get(name).is_some_and(|it| it.awaits_witness));
                 let is_over = self.peers.detector().awake_since(confirmed) >= LONGEST_ELECTION;
                 if is_over || !survey.shows_election(&own, term) {
                     self.sync_state.lose_contact(confirmed);

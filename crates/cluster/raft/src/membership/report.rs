@@ -18,6 +18,7 @@ use crate::peer::{Details, Display};
 use crate::storage::Storage;
 use crate::storage::sync_state::SyncState;
 use crate::types::{named, plain, term_of};
+use crate::witness::WitnessClient;
 use crate::{NodeStatus, Role};
 
 /// How long a node stays listed after it last called.
@@ -32,6 +33,7 @@ pub struct Reporter {
     exporter: Arc<Exporter>,
     wall_clock: WallClock,
     seen: Option<Arc<Seen>>,
+    witness: Option<Arc<WitnessClient>>,
     callers: Leases<()>,
 }
 
@@ -54,12 +56,17 @@ impl Reporter {
             exporter,
             wall_clock,
             seen: None,
+            witness: None,
             callers: Leases::default(),
         }
     }
 
     pub fn with_archive(self, seen: Option<Arc<Seen>>) -> Self {
         Self { seen, ..self }
+    }
+
+    pub fn with_witness(self, witness: Arc<WitnessClient>) -> Self {
+        Self { witness: Some(witness), ..self }
     }
 
     /// Lists `name` in this node's reports for a while. That is how read replicas become known, and voters that a
@@ -114,6 +121,8 @@ impl Reporter {
             date: (self.wall_clock)().duration_since(UNIX_EPOCH).ok(),
             revision: REVISION,
             archive: self.seen.as_ref().and_then(|seen| seen.latest()),
+            awaits_witness: matches!(self.lifecycle.phase(), Phase::Recovering { .. })
+                && matches!(self.witness.as_ref().and_then(|it| it.recent()), Some(Err(_))),
             status: Display::of(&status),
         }
     }

@@ -226,6 +226,9 @@ pub struct Details {
     pub revision: u32,
     #[serde(default)]
     pub archive: Option<Sighting>,
+    /// It is outside Raft, and cannot read the record that a cold start needs.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub awaits_witness: bool,
     pub status: Display,
 }
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
 
 use bucketsync_cluster::{MemoryWitness, Owner, Witness};
 use futures::FutureExt;
@@ -85,6 +86,23 @@ async fn a_cold_start_waits_for_the_witness_and_keeps_what_any_voter_present_hol
     for at in 0..3 {
         nodes.waiting_for(at, "the source database: it is down").await;
     }
+    nodes.witness.set_down(false);
+    nodes.agree().await;
+}
+
+#[tokio::test]
+async fn a_wait_for_the_witness_does_not_pass_for_an_election() {
+    /// An election keeps nodes in sync for 20 s, and they otherwise give up after 3.
+    const LIMIT: Duration = Duration::from_secs(18);
+    let mut nodes = Nodes::started(3, 1).await;
+    let [leader, other, survivor] = nodes.by_role().await;
+    nodes.witness.set_down(true);
+    for at in [other, leader] {
+        nodes.kill(at).await;
+    }
+    [other, leader].into_iter().for_each(|at| nodes.start(at));
+    let have_given_up = || [survivor, 3].iter().all(|&at| !*nodes.at(at).in_sync().borrow()).then_some(());
+    tokio::time::timeout(LIMIT, eventually("the others to give up", have_given_up)).await.unwrap();
     nodes.witness.set_down(false);
     nodes.agree().await;
 }
