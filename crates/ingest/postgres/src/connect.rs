@@ -10,8 +10,8 @@ use bucketsync_ingest::extension::{
 };
 use bucketsync_model::Era;
 use bucketsync_postgres_api::{
-    Changes, Connection, Continuity, Control, ObjectId, Publication, Record, Resumed, Server, SlotStatus,
-    Source, TableName, WalId,
+    Changes, Connection, Continuity, Control, ObjectId, Position, Publication, Record, Resumed, Server,
+    SlotStatus, Source, TableName, WalId,
 };
 
 use crate::identity::{self, Found};
@@ -21,11 +21,23 @@ const BLOCKERS_SHOWN: usize = 3;
 /// The most between the last commit that we saw and an upgrade. Ids wrap around, so more would let in a new server's.
 const UNSEEN_TRANSACTIONS: u32 = 1 << 28;
 
+/// What the server holds of ours.
+struct Traces {
+    record: Record,
+    slot: Option<SlotStatus>,
+    era_mark: Option<u32>,
+    later_prefix: Option<String>,
+}
+
 pub async fn connect(source: &dyn Source, driver: &mut Driver) -> Result<(Arc<dyn Connection>, Changes)> {
     let status = driver.status.clone();
     let (history, rank) = (driver.pipeline.history(), driver.connection_rank());
     let slot = source.slot_name(history)?;
     status.update(|status| status.slot = Some(slot));
+    let (prefixed, identity) = (source.slot_name(0)?, &driver.pipeline.state().identity);
+    let has_new_prefix = identity.recorded.settings.as_ref().is_some_and(|then| then.slot != prefixed);
+    let read_to =
+        identity.slot.filter(|_| !has_new_prefix).map(|_| driver.pipeline.resume_point().0.position);
     let reach = async {
         source.prepare();
         let connection = source.connect(history).await?;
@@ -33,7 +45,15 @@ pub async fn connect(source: &dyn Source, driver: &mut Driver) -> Result<(Arc<dy
             let mut subscription = connection.subscribe(rank).await?;
             subscription.server().await.map(|server| (subscription, server))
         };
-        let read = async { tokio::try_join!(connection.record(), connection.slot(), connection.era_mark()) };
+        let read = async {
+            let (record, slot, era_mark) =
+                tokio::try_join!(connection.record(), connection.slot(), connection.era_mark())?;
+            let later_prefix = match read_to {
+                Some(position) => later_prefix(&*connection, slot.as_ref(), position).await?,
+                None => None,
+            };
+            Ok::<_, Stop>(Traces { record, slot, era_mark, later_prefix })
+        };
         // All of these only read. The first one's failure explains those of the others.
         let (subscribed, publication, traces) =
             tokio::join!(subscribe, connection.describe(&|_, _| false), read);
@@ -41,21 +61,20 @@ pub async fn connect(source: &dyn Source, driver: &mut Driver) -> Result<(Arc<dy
     };
     let ((mut subscription, server), publication, traces, connection) = driver.serve_during(reach).await??;
     // A restart keeps our slot. A base backup has none, nor has a standby or what `pg_upgrade` makes.
-    let (last_slot, identity) = (record::last_slot(&traces.0)?, &driver.pipeline.state().identity);
-    let has_new_prefix = has_new_prefix(source, driver.pipeline.state())?;
+    let (last_slot, identity) = (record::last_slot(&traces.record)?, &driver.pipeline.state().identity);
     // Old disks know nothing of a later failover or prefix, which would otherwise explain the missing slot.
     let logged = identity.recorded.reservations.as_ref();
-    let later = record::reservations(&traces.0)?
+    let later = record::reservations(&traces.record)?
         .filter(|it| it.history == history && logged.is_some_and(|logged| it.serial > logged.serial));
     let missing = match (identity.slot, last_slot) {
         (Some(_), Some(LastSlot::Made { history: maker })) if maker == history && later.is_some() => {
-            later.filter(|_| traces.1.is_none()).and_then(|it| it.origin.database.timeline())
+            later.filter(|_| traces.slot.is_none()).and_then(|it| it.origin.database.timeline())
         }
         (_, Some(LastSlot::TornDown)) | (None, None) => None,
-        (Some(ours), _) => (traces.1.is_none() && !has_new_prefix).then_some(ours.timeline),
+        (Some(ours), _) => (traces.slot.is_none() && !has_new_prefix).then_some(ours.timeline),
         (None, Some(LastSlot::Made { history: maker })) => {
             // A successor writes its reservations before it drops that slot.
-            match record::reservations(&traces.0)?.filter(|it| it.history == maker && maker != history) {
+            match record::reservations(&traces.record)?.filter(|it| it.history == maker && maker != history) {
                 Some(last) if !driver.serve_during(connection.has_slot(maker)).await?? => {
                     last.origin.database.timeline()
                 }
@@ -110,7 +129,7 @@ async fn take_up(
     connection: &Arc<dyn Connection>,
     server: Server,
     publication: &Publication,
-    (record, slot, era_mark): (Record, Option<SlotStatus>, Option<u32>),
+    Traces { record, slot, era_mark, later_prefix }: Traces,
     seems_restored: bool,
 ) -> Result {
     let mut found = Found { server, publication: publication.oid, has_upgraded_tables: false };
@@ -124,7 +143,6 @@ async fn take_up(
         };
         found.has_upgraded_tables = kept.filter(|table| is_later(table.version)).count() == earlier.len();
     }
-    let later_prefix = later_prefix(source, driver, &**connection, slot.as_ref()).await?;
     let reservations = record::reservations(&record)?;
     let logged = driver.pipeline.state().identity.recorded.reservations.as_ref();
     let is_log_ahead = logged.map(|it| it.serial) > reservations.as_ref().map(|it| it.serial);
@@ -166,25 +184,15 @@ async fn take_up(
     driver.pipeline.ensure_config_is_current()
 }
 
-/// The slot prefix that the cluster went on under, if the log has lost that change. A log that its own slot continues has
-/// none, since the other slot may be a clone's.
+/// The slot prefix that the cluster went on under, if a log that has read ours up to `position` has lost that change. A log that
+/// our slot continues has none, since the other slot may be a clone's.
 async fn later_prefix(
-    source: &dyn Source,
-    driver: &mut Driver,
     connection: &dyn Connection,
     slot: Option<&SlotStatus>,
+    position: Position,
 ) -> Result<Option<String>> {
-    let (state, position) = (driver.pipeline.state(), driver.pipeline.resume_point().0.position);
     let is_continued = slot.is_some_and(|it| !it.lost && it.confirmed_flush <= Some(position));
-    if state.identity.slot.is_none() || is_continued || has_new_prefix(source, state)? {
-        return Ok(None);
-    }
-    Ok(driver.serve_during(connection.later_prefix(position)).await??)
-}
-
-fn has_new_prefix(source: &dyn Source, state: &State) -> Result<bool> {
-    let prefixed = source.slot_name(0)?;
-    Ok(state.identity.recorded.settings.as_ref().is_some_and(|then| then.slot != prefixed))
+    Ok(if is_continued { None } else { connection.later_prefix(position).await? })
 }
 
 /// If this server is of a later version than the last, the OID that each followed table had there.
