@@ -289,6 +289,8 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A wildcard matched the default database](bug-a-wildcard-matched-the-default-database.md)
 - [`--against-rls` passed leaks](bug-against-rls-passed-leaks.md)
 - [An absent field of a grant lifted a denial](bug-an-absent-field-of-a-grant-lifted-a-denial.md)
+- [An absent field failed a node's test unannounced](bug-an-absent-field-failed-a-nodes-test-unannounced.md)
+- [A denial missed a claim of another type](bug-a-denial-missed-a-claim-of-another-type.md)
 - [An archive that was not mounted yet cost the fleet every bucket](bug-an-empty-archive-started-a-new-cluster.md)
 - [An event trigger kept a cluster from starting](bug-an-event-trigger-stops-the-first-start.md)
 - [A leader of release 0.3 sent a column that a pin left out](bug-an-old-leader-unpins-the-star.md)
@@ -302,6 +304,9 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [Collations still lifted denials](bug-collations-still-lifted-denials.md)
 - [`lower` changed letters that the collation C leaves alone](bug-lower-under-collation-c.md)
 - [Keys and denials still changed those letters](bug-keys-under-collation-c.md)
+- [New seeds found more mixes of types](bug-more-mixes-of-types.md)
+- [Selected values misread MySQL's types](bug-selected-values-misread-mysqls-types.md)
+- [A claim's letters changed case under the collation C](bug-claims-changed-case-under-collation-c.md)
 - [Wide integers stayed exact beside a float](bug-wide-integers-were-exact-beside-a-float.md)
 - [`->` against plain text opened a filter](bug-an-arrow-in-json-opened-a-filter.md)
 - [A new collation left stored rows with the old meaning](bug-a-new-collation-left-rows-stale.md)
@@ -350,6 +355,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A migration brings about what a deploy would refuse](bug-migration-opens-filter.md)
 - [MongoDB's binary ids and references became one](bug-mongodb-binaries-became-one.md)
 - [Binaries of two subtypes were one key](bug-binary-subtypes-were-one-key.md)
+- [One `uuid_blob` hid every binary's subtype](bug-one-made-blob-hid-every-subtype.md)
 - [MySQL's bits, wide numbers, zero dates and empty sets were misread](bug-mysql-values-were-misread.md)
 - [Buckets' names showed hidden values](bug-names-showed-hidden-values.md)
 - [A plain bucket named what its sealed twin hid](bug-a-plain-twin-named-a-masked-value.md)

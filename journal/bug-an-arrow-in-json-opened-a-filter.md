@@ -7,3 +7,5 @@
 - **Test:** `an_arrow_or_a_wildcard_in_json_opens_no_filter_on_mysql`.
 
 Taking the quotes off would agree with MySQL, but would break `= '"public"'`, which works on 0.4.0 and in Postgres. For that reason such constants keep their meaning, and the manual says so.
+
+On MongoDB, a stored config was held only for the errors that documents give rise to, so this one would have been served on. `a_stored_query_that_is_wrong_on_any_source_is_held` shows that it no longer is.

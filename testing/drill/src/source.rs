@@ -118,6 +118,7 @@ impl Source {
         let catalog = Catalog {
             joins: plan.joins(),
             seals: plan.seals().clone(),
+            fit: plan.fit(),
             version: 1,
             config: CONFIG.into(),
             language_revision: plan.revision() as u32,

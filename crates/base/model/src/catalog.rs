@@ -28,6 +28,24 @@ pub struct Catalog {
     pub joins: Joins,
     #[serde(default, skip_serializing_if = "Seals::is_empty")]
     pub seals: Seals,
+    #[serde(default, skip_serializing_if = "Fit::is_none")]
+    pub fit: Fit,
+}
+
+/// Where a config follows its source in a way that nodes must know of too, or that earlier releases did not. A deploy settles it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Fit {
+    /// Nodes change the case of ASCII alone, as under Postgres's collation C.
+    pub has_ascii_case: bool,
+    /// Though the config makes blobs, only the fields that meet one lose their subtypes.
+    pub keeps_subtypes: bool,
+}
+
+impl Fit {
+    pub fn is_none(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 /// The parts of buckets' names that are keyed hashes, because tablets must not learn their values.

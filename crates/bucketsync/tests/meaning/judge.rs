@@ -20,6 +20,7 @@ const OF_TYPES: [&str; 2] = ["which queries compare as text", "values of two typ
 pub struct Copied {
     pub table: Table,
     pub rows: Vec<Tuple>,
+    pub has_ascii_case: bool,
 }
 
 pub struct Served {
@@ -41,11 +42,16 @@ impl Copied {
         let selection =
             Selection { table: &table, needed: &vec![true; table.columns.len()], extent: &RowScope::Whole };
         let rows = snapshot.read(&selection, 1).await.unwrap().try_concat().await.unwrap();
-        Self { table, rows }
+        Self { table, rows, has_ascii_case: false }
     }
 
     /// The rows that a tablet gets, but for those with the text `hidden`. `None` if the query is refused.
     pub fn serve(&self, query: &str) -> Option<Served> {
+        self.serve_as(query, true)
+    }
+
+    /// A config that an earlier release deployed is not fitted.
+    pub fn serve_as(&self, query: &str, is_fitted: bool) -> Option<Served> {
         // Only this dialect has SQL's meaning for NULL.
         let options = json!({"edition": 3, "unstable_sqlite_expression_engine": true});
         let config = json!({"config": options, "streams": {"s": {"auto_subscribe": true, "query": query}}});
@@ -58,6 +64,8 @@ impl Copied {
             is_nullable: !it.not_null,
         });
         let tables = [SourceTable { schema: "public".into(), name: "t".into(), columns: columns.collect() }];
+        let fit = if is_fitted { plan.best_fit(&tables, self.has_ascii_case) } else { Default::default() };
+        let plan = plan.fitted(fit);
         let (findings, columns) = (plan.review(&tables), &tables[0].columns);
         if findings.iter().any(|it| it.severity == Severity::Error) {
             return None;

@@ -217,8 +217,27 @@ async fn binaries_of_two_subtypes_are_two_values_on_mongodb() {
 
 #[tokio::test]
 #[ignore = "needs MongoDB"]
+async fn only_the_fields_that_meet_a_made_blob_lose_their_subtypes_on_mongodb() {
+    let copied = copy_binaries().await;
+    for (test, expected) in [
+        ("legacy = MADE AND _id IN (SELECT o._id FROM t AS o WHERE o.n = 3)", &["3"][..]),
+        ("_id IN (SELECT o._id FROM t AS o WHERE o.n = 3 AND o.legacy = MADE)", &["3"]),
+        ("hex(_id) = hex(MADE) AND _id NOT IN (SELECT o._id FROM t AS o WHERE o.n = 3)", &["0"]),
+        ("MADE IN list", &["0", "3"]),
+        ("legacy = MADE AND _id IN (SELECT o.legacy FROM t AS o) AND n = 3", &["3"]),
+        ("NOT EXISTS (SELECT 1 FROM t AS o WHERE o.n = t.n AND MADE IN o.list)", &[]),
+    ] {
+        let made = "uuid_blob(ifnull(auth.parameter('key'), '01010101-0101-0101-0101-010101010101'))";
+        let served = copied.serve(&format!("SELECT n AS id FROM t WHERE {}", test.replace("MADE", made)));
+        assert_eq!(Vec::from_iter(served.expect(test).ids), expected, "{test}");
+    }
+    assert_eq!(copied.serve("SELECT * FROM t WHERE _id != CAST(n AS blob)").unwrap().ids.len(), 2);
+}
+
+#[tokio::test]
+#[ignore = "needs MongoDB"]
 #[should_panic(expected = "left == right")]
-async fn known_issue_a_config_that_makes_blobs_ignores_subtypes_on_mongodb() {
+async fn known_issue_a_field_that_meets_a_made_blob_has_no_subtype_on_mongodb() {
     let query = "SELECT n AS id FROM t WHERE _id != CAST(n AS blob) AND _id IN (SELECT o._id FROM t AS o WHERE o.n = 3)";
     assert_eq!(copy_binaries().await.serve(query).unwrap().ids.len(), 1);
 }
@@ -227,7 +246,8 @@ async fn copy_binaries() -> Copied {
     let server = MongoDb::start().await.unwrap();
     let documents = [0u8, 3].map(|n| {
         let binary = Binary { subtype: n.into(), bytes: vec![1; 16] };
-        doc! {"_id": &binary, "n": i32::from(n), "list": [&binary]}
+        let legacy = Binary { subtype: 3.into(), ..binary.clone() };
+        doc! {"_id": &binary, "legacy": legacy, "n": i32::from(n), "list": [&binary]}
     });
     server.database().await.unwrap().collection::<Document>("t").insert_many(documents).await.unwrap();
     copy(&server).await

@@ -54,7 +54,8 @@ const EVERYDAY: &str =
     coalesce(at, '2099-01-01') > exact; coalesce(at, '2024-03-04') = exact; NOT (coalesce(stamp, '2024-03-02') < at);
     coalesce(stamp, '2024-03-02') < stamp; (n | 2) < 9; (n >> 1) < 4; (n << 1) < 4; (n & big) < 1;
     CAST((price + text_cs) AS integer); (serial | 1) = serial; ((serial >> 1) & 1) = 1;
-    CAST(coalesce(price, '1') AS integer) = 1;
+    CAST(coalesce(price, '1') AS integer) = 1; (serial + 1) != coalesce(serial, dual_); coalesce(text_cs, 0) != 'a';
+    CASE WHEN id > 20 THEN single ELSE big END / 8 <= 0.2;
     wide IN (SELECT wide FROM t AS o WHERE o.id < 2); serial IN (SELECT serial FROM t AS o WHERE o.id < 2);
     wide IN (SELECT serial FROM t AS o WHERE o.id < 2)";
 
@@ -94,7 +95,9 @@ async fn a_query_gives_the_rows_that_the_source_gives_or_is_refused_on_mysql() {
         "built > 5; stamp < text_bin; coalesce(doc, false) = meta; position('b' IN (text_cs || text_old)) = 1;
          lower(text_bin) != due; coalesce(doc, tags) = meta; coalesce(stamp, '2024-03-02') > '2024-03-02'; rtrim(coalesce(text_old, tiny)) > 'b';
          NOT (nullif(at, exact) > '2024-11-30'); starts IN ('-01:00:00', meta);
-         (text_bin || flag) != 'a1'; (coalesce(wide, text_latin) % 2) = 0",
+         (text_bin || flag) != 'a1'; (coalesce(wide, text_latin) % 2) = 0; coalesce(text_cs, false) < '';
+         starts IN ('100:00:00', stamp); CAST(coalesce(rate, dual_) AS integer) = 2; length(coalesce(text_level, price)) > 2;
+         wide BETWEEN (0 - dual_) AND serial; n / '2' < 1; (n - '1') % 0.7 = 0; coalesce(serial, '1') + 1 > wide",
     ) {
         assert!(copied.serve(&format!("SELECT id FROM t WHERE {test}")).is_none(), "{test}");
     }
@@ -256,6 +259,38 @@ async fn an_arrow_or_a_wildcard_in_json_opens_no_filter_on_mysql() {
          NOT EXISTS (SELECT 1 FROM t AS o WHERE o.id = t.id AND o.doc->'$.who' = auth.user_id())",
     )
     .await;
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn selected_values_follow_bits_collations_and_zero_dates_on_mysql() {
+    let mysql = MySql::start().unwrap();
+    mysql
+        .sql(
+            "SET sql_mode = ''; CREATE TABLE t (id int PRIMARY KEY, pay int, private bit(1), level varchar(9), day date, at datetime);
+            INSERT INTO t VALUES (1, 999, 1, 'Secret', '0000-00-00', 0), (2, 5, 0, 'open', '0000-00-00', 0), (3, 7, 0, '', '2024-03-06', 0)",
+        )
+        .unwrap();
+    let copied = copy(&mysql).await;
+    for value in items(
+        "pay * (1 - private); pay * (NOT private); pay * (ifnull(private, 0) = 0); CAST(private AS integer); pay * (level != 'secret');
+         pay * (level NOT LIKE 's%'); ifnull(nullif(level, 'secret'), '-'); id || '.' || day",
+    ) {
+        let query = format!("SELECT id || ':' || ({value}) AS id FROM t");
+        assert_eq!(copied.serve(&query).expect(&query).ids, ask(&mysql, &query).expect(&query), "{query}");
+    }
+    assert_eq!(copied.serve("SELECT id || at AS id FROM t").unwrap().ids.len(), 3);
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+#[should_panic(expected = "left == right")]
+async fn known_issue_a_tiny_quotient_is_not_zero_on_mysql() {
+    let mysql = MySql::start().unwrap();
+    mysql
+        .sql("CREATE TABLE t (id bigint PRIMARY KEY, price decimal(10,2)); INSERT INTO t VALUES (1 << 60, 1)")
+        .unwrap();
+    assert_served_or_refused(&mysql, "price / id != 0", "").await;
 }
 
 async fn assert_served_or_refused(mysql: &MySql, served: &str, refused: &str) {

@@ -101,7 +101,8 @@ async fn copy(postgres: &Postgres, table: &str) -> (Client, Copied) {
     let options =
         ConnectOptions { ssl_mode: SslMode::Disable, ..ConnectOptions::from_uri(&postgres.url()).unwrap() };
     let source = Source::connect(&options).await.unwrap();
-    let table = source.describe("powersync").await.unwrap().unwrap().tables.remove(0);
+    let mut publication = source.describe("powersync").await.unwrap().unwrap();
+    let table = publication.tables.remove(0);
     let snapshot =
         Copier::connect(&options, &source).await.unwrap().snapshot(WhenAwaited::Keep).await.unwrap();
     let selection =
@@ -110,10 +111,14 @@ async fn copy(postgres: &Postgres, table: &str) -> (Client, Copied) {
     while let Some(chunk) = copy.next().await.unwrap() {
         rows.extend(chunk);
     }
-    (client, Copied { table: table.into(), rows })
+    (client, Copied { table: table.into(), rows, has_ascii_case: publication.has_ascii_case })
 }
 
 async fn assert_cases_agree(tests: &str) {
+    assert_cases_agree_as(&[false, true], tests).await;
+}
+
+async fn assert_cases_agree_as(are_fitted: &[bool], tests: &str) {
     let table = r#"CREATE TABLE t (id int PRIMARY KEY, a text, b text, words text COLLATE "en-x-icu", doc jsonb, list text[]);
         INSERT INTO t VALUES (1, 'ÉA', 'Éa', 'ÉA'), (2, 'ÉA', 'éa', 'ÉA'), (3, 'éa', 'éA', 'b'), (4, 'A', 'a', 'b');
         UPDATE t SET doc = jsonb_build_object('a', a), list = ARRAY[a]"#;
@@ -127,7 +132,8 @@ async fn assert_cases_agree(tests: &str) {
             .replace("NAME", "'ÉA'")
             .replace("ALIAS", "'éa'")
             .replace("json_each(o.list) AS e", "unnest(o.list) AS e (value)");
-        if copied.serve(&ours).expect(&query).ids != ask(&client, &theirs).await.expect(&query) {
+        let source = ask(&client, &theirs).await.expect(&query);
+        if are_fitted.iter().any(|&it| copied.serve_as(&ours, it).expect(&query).ids != source) {
             differences.push(query);
         }
     }
@@ -176,9 +182,17 @@ async fn a_denial_misses_no_capital_under_the_collation_c() {
 }
 
 #[tokio::test]
+async fn a_claim_keeps_to_ascii_under_the_collation_c() {
+    let tests = "lower(a) = lower(NAME); upper(a) = upper(ALIAS); b = lower(NAME); lower(NAME) = ALIAS;
+        id IN (SELECT o.id FROM t AS o WHERE o.a ILIKE NAME); lower(a) IN (SELECT lower(o.a) FROM t AS o WHERE lower(o.b) = lower(NAME));
+        NOT EXISTS (SELECT 1 FROM t AS o WHERE o.id = 3 AND lower(o.a) = lower(NAME))";
+    assert_cases_agree_as(&[true], tests).await;
+}
+
+#[tokio::test]
 #[should_panic(expected = "left == right")]
-async fn known_issue_all_of_a_claims_letters_change_case_under_the_collation_c() {
-    assert_cases_agree("lower(a) = lower(NAME)").await;
+async fn known_issue_all_of_a_claims_letters_change_case_beside_another_collation() {
+    assert_cases_agree_as(&[true], "lower(a) = lower(NAME) AND words IN (SELECT o.words FROM t AS o)").await;
 }
 
 #[tokio::test]
@@ -197,7 +211,8 @@ async fn a_query_gives_the_rows_that_postgres_gives_or_is_refused() {
         "short != lower(nick); length(coalesce(code, short)) != 2; trim(coalesce(short, words)) < 'ab'; nullif(trim(short), words) > 'a';
          substring(coalesce(hash, 'ab'), 1, 1) != '1'; date_trunc('month', day) IS DISTINCT FROM '2025-01-01';
          (bytes || flag) != 'atrue'; length(bytes || true) < 4; coalesce(ends, '09:30') < '09:30:00'; bytes IN (coalesce(bytes, code), '');
-         double < 'infinity'::float8; exact::numeric != 'NaN'::numeric; coalesce(price, owed) != price",
+         double < 'infinity'::float8; exact::numeric != 'NaN'::numeric; coalesce(price, owed) != price;
+         double + 'NaN' < 2; words = CASE WHEN id > 20 THEN words ELSE code END",
     ) {
         assert!(copied.serve(&format!("SELECT id FROM t WHERE {test}")).is_none(), "{test}");
     }

@@ -68,6 +68,7 @@ pub fn schema_of(publication: &Publication) -> SourceSchema {
         row_secured: publication.row_secured.clone(),
         unstreamed: unstreamed.collect(),
         default_schema: None,
+        has_ascii_case: publication.has_ascii_case,
         wildcards_match_excluded: false,
         missing_table_fix: "correct the name, or create the table and publish it",
     }

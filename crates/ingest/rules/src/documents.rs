@@ -163,8 +163,8 @@ impl Selection {
             if members.iter().all(|it| matches!(it, Member::Named(name, _) if name != "id")))
     }
 
-    /// The fields without which it may give less than it would if they were NULL.
-    fn missed_fields(&self) -> BTreeSet<&str> {
+    /// The fields without which it may give less than it would if they were NULL. Nodes may make something of a NULL in the `tested` results.
+    fn missed_fields(&self, tested: &BTreeSet<usize>) -> BTreeSet<&str> {
         let values = self.keys.iter().chain(&self.expansions).chain(self.results()).map(|it| (it, false));
         let mut missed = BTreeSet::new();
         for (expr, is_filter) in values.chain(self.filters.iter().map(|it| (it, true))) {
@@ -178,6 +178,9 @@ impl Selection {
             });
             missed.extend(fields.into_iter().map(|(name, _)| name));
         }
+        let mut fields = Vec::new();
+        tested.iter().for_each(|&column| self.required(&self.results()[column], &mut fields));
+        missed.extend(fields.into_iter().map(|(name, _)| name));
         if let Shape::Object { members, .. } = &self.shape {
             let mut masks = Vec::new();
             for member in members {
@@ -199,7 +202,7 @@ fn member_name(selector: &Expr<Field>) -> Option<&str> {
     path.rsplit('.').next().map(|key| key.trim_matches('"'))
 }
 
-fn with_null(expr: &Expr<Field>, field: &Expr<Field>) -> Expr<Field> {
+fn with_null<Leaf: Clone + PartialEq>(expr: &Expr<Leaf>, field: &Expr<Leaf>) -> Expr<Leaf> {
     match expr {
         _ if expr == field => Expr::NULL,
         Expr::Call(function, arguments) => {
@@ -210,7 +213,7 @@ fn with_null(expr: &Expr<Field>, field: &Expr<Field>) -> Expr<Field> {
 }
 
 /// Whether something other than a plain `AND` or `OR` can make a value of its NULL.
-fn is_absorbed(expr: &Expr<Field>, field: &Expr<Field>) -> bool {
+fn is_absorbed<Leaf: Clone + PartialEq>(expr: &Expr<Leaf>, field: &Expr<Leaf>) -> bool {
     let Expr::Call(function, arguments) = expr else { return false };
     match absorbs_null(*function) && !matches!(function, Function::And | Function::Or) {
         true => with_null(expr, field) != *expr,
@@ -339,12 +342,45 @@ impl Plan {
         faults
     }
 
+    /// For each definition, the results with whose NULL a route may go on. It does not if that stands for an absent field.
+    fn results_whose_null_may_pass(&self) -> Vec<BTreeSet<usize>> {
+        let mut found = vec![BTreeSet::new(); self.definitions.len()];
+        let routes = self.streams.values().flat_map(|it| &it.grants).flat_map(|it| it.route.routes());
+        for (route, step) in routes.flat_map(|route| route.steps.iter().map(move |it| (route, it))) {
+            let (values, is_denial) = match step {
+                Step::Require(tests) => (Vec::from_iter(tests), false),
+                Step::Unless(all) => {
+                    (all.iter().flat_map(|it| it.arguments.iter().chain(&it.probe)).collect(), true)
+                }
+                _ => continue,
+            };
+            for value in values {
+                value.visit_leaves(&mut |slot| {
+                    let Slot::Produced { step, column } = *slot else { return };
+                    let (&Step::Lookup { definition, .. }, result) = (&route.steps[step], Expr::Leaf(*slot))
+                    else {
+                        return;
+                    };
+                    let passes = with_null(value, &result).eval(&|_| Err(ABSENT)).map(|it| is_true(&it));
+                    if is_denial || passes.unwrap_or_else(|_| is_absorbed(value, &result)) {
+                        found[definition].insert(column);
+                    }
+                });
+            }
+        }
+        found
+    }
+
     /// Those errors, and then the warnings.
     pub(crate) fn review_for_documents(&self, tables: &[SourceTable]) -> Vec<Diagnostic> {
         let mut found = Vec::from_iter(self.document_faults(tables).into_iter().map(|it| it.error));
         let accepted = self.accepted_warnings();
-        for selection in self.definitions.iter().flat_map(|definition| &definition.selections) {
-            let warnings = selection.missed_fields().into_iter().map(|name| {
+        let tested = self.results_whose_null_may_pass();
+        let all = self.definitions.iter().zip(&tested);
+        for (selection, tested) in
+            all.flat_map(|(it, tested)| it.selections.iter().map(move |it| (it, tested)))
+        {
+            let warnings = selection.missed_fields(tested).into_iter().map(|name| {
                 let message = format!(
                     "a document that lacks the field `{name}` is not read as if it were null here, and so gives less: \
                      the field may have been renamed"

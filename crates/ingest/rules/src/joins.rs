@@ -231,8 +231,9 @@ impl Plan {
         let mut joins = (!keys.is_empty()).then(|| self.joins())?;
         joins.ambiguous_keys.extend(keys);
         // Other joins may take it over a limit of the compiler.
-        let plan =
-            Self::compile_with(self.queries.config(), None, &joins).ok().or_else(|| self.unjoined())?;
+        let plan = Self::compile_with(self.queries.config(), None, &joins)
+            .ok()
+            .or_else(|| self.compile_unjoined())?;
         Some(plan.without_ambiguous_parents(may_repeat).unwrap_or(plan))
     }
 
@@ -276,13 +277,17 @@ impl Plan {
 
     /// The same config with no join and no seal, which gives everyone the same rows. `None` if that is this plan.
     pub fn unjoined(&self) -> Option<Self> {
-        let unjoined = || compile(self.queries.config(), Some(self.revision), &|_, _| Joining::Never).ok();
         (self.definitions.iter().any(Definition::is_joined) || !self.seals.is_empty())
-            .then(unjoined)
+            .then(|| self.compile_unjoined())
             .flatten()
+            .map(|it| it.fitted(self.fit))
     }
 
-    /// The same config with no join, and with no definition that two of its lines share.
+    fn compile_unjoined(&self) -> Option<Self> {
+        compile(self.queries.config(), Some(self.revision), &|_, _| Joining::Never).ok()
+    }
+
+    /// The same config with no join or fit, and with no definition that two of its lines share.
     pub fn by_line(&self) -> Result<Self, Diagnostics> {
         compile_knowing(
             self.queries.config(),

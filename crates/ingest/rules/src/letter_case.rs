@@ -1,6 +1,6 @@
 //! Finds the keys that must go along with a node's `lower` and `upper`.
 //!
-//! A node knows no collations, so it changes the case of all of a claim's letters. A key that kept to ASCII, as the source may, would
+//! Unless its plan is [fitted](Plan::fitted) to ASCII, a node changes the case of all of a claim's letters. A key that kept to ASCII, as the source may, would
 //! then miss its own user's claim.
 
 use std::collections::BTreeSet;
@@ -10,7 +10,7 @@ use bucketsync_model::Value;
 use crate::expr::{Expr, Function};
 use crate::plan::{Denial, Route, Slot, Step, Stream};
 use crate::selection::Field;
-use crate::{Definition, Plan};
+use crate::{Definition, Nuance, Plan, SourceTable};
 
 pub const CASES: [Function; 2] = [Function::Lower, Function::Upper];
 
@@ -75,6 +75,38 @@ impl Plan {
         partners
     }
 
+    /// Whether nodes change a case, and no key or result has letters that the source changes otherwise than under the collation C.
+    pub(crate) fn nodes_should_keep_to_ascii(&self, tables: &[SourceTable]) -> bool {
+        let inputs = self.streams.values().flat_map(|it| &it.subscription_inputs).chain(&self.inputs);
+        let inputs = Vec::from_iter(inputs.map(|it| &it.value));
+        let on_routes =
+            Vec::from_iter(self.streams.values().flat_map(|it| &it.grants).flat_map(|it| it.route.values()));
+        let knows_others = |definition: &Definition| {
+            let read = tables
+                .iter()
+                .filter(|table| definition.tables.iter().any(|it| it.matches(&table.schema, &table.name)));
+            let others = read
+                .flat_map(|it| &it.columns)
+                .filter(|it| it.class.is_collatable() && it.nuance != Nuance::AsciiCase);
+            let others = Vec::from_iter(others.map(|it| Field::Column(it.name.clone())));
+            definition
+                .matched()
+                .any(|value| has_other_letters(value) || value.any_leaf(|it| others.contains(it)))
+        };
+        (inputs.iter().any(|it| changes_case(it)) || on_routes.iter().any(|it| changes_case(it)))
+            && !inputs.into_iter().any(has_other_letters)
+            && !on_routes.into_iter().any(has_other_letters)
+            && !self.definitions.iter().any(knows_others)
+    }
+
+    pub(crate) fn keep_nodes_to_ascii(&mut self) {
+        self.inputs.iter_mut().for_each(|it| keep_to_ascii(&mut it.value));
+        for stream in self.streams.values_mut() {
+            stream.subscription_inputs.iter_mut().for_each(|it| keep_to_ascii(&mut it.value));
+            stream.grants.iter_mut().for_each(|it| it.route.keep_to_ascii());
+        }
+    }
+
     /// Whether a query that the two definitions share may give other keys under the collation C than it does in `earlier`.
     pub(crate) fn changes_case_otherwise(
         &self,
@@ -113,6 +145,22 @@ impl Plan {
     }
 }
 
+pub fn of_ascii(case: Function) -> Function {
+    if case == Function::Lower { Function::AsciiLower } else { Function::AsciiUpper }
+}
+
+fn changes_case<Leaf>(value: &Expr<Leaf>) -> bool {
+    CASES.into_iter().any(|case| value.calls(case) || value.calls(of_ascii(case)))
+}
+
+fn keep_to_ascii<Leaf>(value: &mut Expr<Leaf>) {
+    let Expr::Call(function, arguments) = value else { return };
+    if CASES.contains(function) {
+        *function = of_ascii(*function);
+    }
+    arguments.iter_mut().for_each(keep_to_ascii);
+}
+
 /// The compiler may have changed the case of such a constant, and it has no collation.
 fn has_other_letters<Leaf>(value: &Expr<Leaf>) -> bool {
     value.any_part(&|it| matches!(it.as_literal(), Some(Value::Text(text)) if !text.is_ascii()))
@@ -133,8 +181,29 @@ impl Definition {
 }
 
 impl Route {
+    fn keep_to_ascii(&mut self) {
+        self.parameters.iter_mut().for_each(keep_to_ascii);
+        for step in &mut self.steps {
+            match step {
+                Step::Require(values) | Step::Lookup { key: values, .. } => {
+                    values.iter_mut().for_each(keep_to_ascii)
+                }
+                Step::Each(array) => keep_to_ascii(array),
+                Step::Tree(tree) => {
+                    tree.seeds.iter_mut().chain(&mut tree.rounds).for_each(Self::keep_to_ascii)
+                }
+                Step::Unless(denials) => {
+                    for Denial { arguments, route, probe } in denials {
+                        arguments.iter_mut().chain(probe).for_each(keep_to_ascii);
+                        route.keep_to_ascii();
+                    }
+                }
+            }
+        }
+    }
+
     /// With those of its trees and denials.
-    fn routes(&self) -> Vec<&Self> {
+    pub(crate) fn routes(&self) -> Vec<&Self> {
         let inner = self.steps.iter().flat_map(|step| match step {
             Step::Tree(tree) => tree.seeds.iter().chain(&tree.rounds).collect(),
             Step::Unless(denials) => denials.iter().map(|it| &it.route).collect(),

@@ -35,6 +35,7 @@ mod documents;
 mod edit;
 mod encode;
 mod expr;
+mod fit;
 mod hidden;
 mod joins;
 mod letter_case;

@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
-use bucketsync_model::{Catalog, FarTime, Fingerprint, Seals, Value};
+use bucketsync_model::{Catalog, Fingerprint, Fit, Seals};
 use indexmap::IndexMap;
 use serde::Serialize;
 
 use crate::compile::{Dialect, Joining, Queries};
-use crate::expr::{Expr, Function};
+use crate::expr::Expr;
 use crate::querier::InputValue;
 use crate::selection::Selection;
 use crate::{Diagnostic, Diagnostics, SourceTable, TablePattern};
@@ -30,6 +30,9 @@ pub struct Plan {
     pub(crate) ambiguous_keys: BTreeSet<String>,
     pub(crate) reads_clock: bool,
     pub(crate) seals: Seals,
+    pub(crate) fit: Fit,
+    /// Under [`Fit::keeps_subtypes`], the fields that lose them all the same.
+    pub(crate) bare_fields: Vec<(TablePattern, String)>,
 }
 
 /// Which release's reading of the language a config gets. A stored config keeps the one that it was deployed with,
@@ -68,7 +71,8 @@ impl Plan {
             [Revision::Original, Revision::Editions, Revision::Joins, Revision::Deadlines, Revision::Current]
                 .into_iter();
         match revisions.find(|revision| *revision as u32 == catalog.language_revision) {
-            Some(revision) => Self::compile_with(&catalog.config, Some(revision), &catalog.joins),
+            Some(revision) => Self::compile_with(&catalog.config, Some(revision), &catalog.joins)
+                .map(|it| it.fitted(catalog.fit)),
             None => Err(Diagnostics(vec![Diagnostic {
                 severity: crate::Severity::Error,
                 message: "a newer release deployed this config".into(),
@@ -121,10 +125,7 @@ impl Plan {
     /// Sets [`ValueOptions::makes_blobs`].
     pub(crate) fn noting_blobs(mut self) -> Self {
         fn makes_blob<Leaf>(value: &Expr<Leaf>) -> bool {
-            value.any_part(&|it| {
-                matches!(it, Expr::Call(Function::UuidBlob | Function::CastBlob, _))
-                    || matches!(it.as_literal(), Some(blob @ Value::Blob(_)) if FarTime::of(blob).is_none())
-            })
+            value.any_part(&Expr::is_made_blob)
         }
         let selections = self.definitions.iter().flat_map(|it| &it.selections);
         let mut inputs = self.streams.values().flat_map(|it| &it.subscription_inputs).chain(&self.inputs);

@@ -25,6 +25,10 @@ pub struct TablePattern {
 }
 
 impl TablePattern {
+    pub(crate) fn overlaps(&self, other: &Self) -> bool {
+        self.matches(&other.schema, &other.table) || other.matches(&self.schema, &self.table)
+    }
+
     pub fn matches(&self, schema: &str, table: &str) -> bool {
         fits(&self.schema, schema) && fits(&self.table, table)
     }
@@ -168,8 +172,7 @@ impl Selection {
     }
 
     pub fn shares_a_table_with(&self, other: &Self) -> bool {
-        let (ours, theirs) = (&self.table, &other.table);
-        ours.matches(&theirs.schema, &theirs.table) || theirs.matches(&ours.schema, &ours.table)
+        self.table.overlaps(&other.table)
     }
 
     pub fn place_of(&self, column: &str) -> Place {

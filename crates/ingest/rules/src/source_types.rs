@@ -59,6 +59,15 @@ pub enum ColumnType {
     Other,
 }
 
+impl ColumnType {
+    pub(crate) fn is_collatable(&self) -> bool {
+        matches!(
+            self,
+            Self::Text | Self::CollatedText | Self::CaselessText | Self::LooseText | Self::PaddedText(_)
+        ) || matches!(self, Self::Array(element) if element.is_collatable())
+    }
+}
+
 /// What a [`ColumnType`] leaves unsaid. That is stored in a form that every release must read, and this is not stored.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub enum Nuance {

@@ -160,6 +160,7 @@ impl Plan {
                 && definition.column_that_star_decides(tables).is_some()
             || self.options.makes_blobs != earlier.options.makes_blobs
                 && read().any(SourceTable::has_documents)
+            || self.has_other_bare_fields(earlier, definition)
             || self.changes_case_otherwise(definition, earlier, definition)
                 && read().flat_map(|it| &it.columns).any(|it| it.nuance == Nuance::AsciiCase)
     }

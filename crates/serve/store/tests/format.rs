@@ -32,6 +32,7 @@ fn log() -> Vec<(Bytes, OpId, Rows)> {
             batch.event(Event::Activate(Catalog {
                 joins: Default::default(),
                 seals: Default::default(),
+                fit: Default::default(),
                 version: 1,
                 config: "{}".into(),
                 language_revision: 0,

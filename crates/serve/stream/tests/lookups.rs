@@ -63,6 +63,7 @@ impl Node {
         batch.event(Event::Activate(Catalog {
             joins: Default::default(),
             seals: Default::default(),
+            fit: Default::default(),
             version: 1,
             config: CONFIG.into(),
             language_revision: plan.revision() as u32,

@@ -52,6 +52,9 @@ pub struct Publication {
     /// Which of `insert`, `update`, `delete` and `truncate` it leaves out. Syncing is only right if none.
     pub omitted_actions: Vec<String>,
     pub via_partition_root: bool,
+    /// As [`Column::has_ascii_case`], for the database's default collation.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_ascii_case: bool,
     pub stale_routes: StaleRoutes,
     /// Opaque. It changes with the publication, with the types of `tables` and what they name, and when a partitioned table moves.
     pub decoding_version: i64,

@@ -173,6 +173,7 @@ impl FakeServer {
             name: "powersync".into(),
             omitted_actions: Vec::new(),
             via_partition_root: false,
+            has_ascii_case: false,
             stale_routes: StaleRoutes { after_open_write: self.has_old_sender, ..StaleRoutes::default() },
             decoding_version: all
                 .iter()

@@ -178,6 +178,7 @@ impl Configs {
             prefixes: BTreeMap::new(),
             joins: plan.joins(),
             seals: plan.seals().clone(),
+            fit: plan.fit(),
         };
         let all = plan.definitions().iter().map(|it| it.fingerprint).enumerate();
         let fresh = all.filter(|(index, it)| renamed.contains(index) || self.prefix_of(*it).is_none());

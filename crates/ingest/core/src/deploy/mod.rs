@@ -191,6 +191,7 @@ impl Deploys {
         self.takeovers.note_review(writer, &self.rules);
         self.standby_lost_a_name = standby::has_lost_a_name(writer.state(), &self.rules, &schema);
         self.schema = Some(schema);
+        self.better_plan = self.better_plan.take().or_else(|| self.plan_to_refit(writer));
         if !Arc::ptr_eq(&self.reviewed.0, &self.rules) {
             self.reviewed = (self.rules.clone(), writer.now.instant);
         }
@@ -210,7 +211,7 @@ impl Deploys {
             return Ok(());
         }
         if let Some(plan) = self.better_plan.take() {
-            let plan = self.seal(writer, plan);
+            let plan = self.seal(writer, self.fit(writer, plan));
             self.replace_plan(writer, &plan);
             return Ok(());
         }
@@ -251,6 +252,31 @@ impl Deploys {
 
     pub fn allow_sealing(&mut self, sealing: Sealing) {
         self.sealing = self.sealing.max(sealing);
+    }
+
+    /// `None` while the source is unknown, or some node may ignore a fit.
+    fn schema_to_fit(&self, writer: &Writer) -> Option<&SourceSchema> {
+        let configs = &writer.state().configs;
+        let has_fit = configs.active.iter().chain(&configs.pending).any(|it| !it.fit.is_none());
+        self.schema.as_deref().filter(|_| self.sealing >= Sealing::NewConfigs || has_fit)
+    }
+
+    fn fit(&self, writer: &Writer, plan: Plan) -> Plan {
+        match self.schema_to_fit(writer) {
+            Some(schema) => schema.fitted(plan),
+            None => plan,
+        }
+    }
+
+    /// The pending config with no fit, if it needs another. One that is only being sealed keeps its meaning.
+    fn plan_to_refit(&self, writer: &Writer) -> Option<Plan> {
+        let Configs { active, pending: Some(pending), .. } = &writer.state().configs else { return None };
+        if active.as_ref().is_some_and(|it| (&it.config, it.fit) == (&pending.config, pending.fit))
+            || self.schema_to_fit(writer)?.best_fit(self.rules.pending_plan()?) == pending.fit
+        {
+            return None;
+        }
+        Plan::compile_unsealed(&Catalog { fit: Default::default(), ..pending.clone() }).ok()
     }
 
     /// No node of release 0.4 can have been serving a config that has seals.
@@ -380,11 +406,12 @@ impl Deploys {
         if_missing: IfMissing,
     ) -> Result<DeployReply, Refusal> {
         let plan = compile(&writer.state().configs, config, !self.has_earlier_nodes)?;
-        let plan = self.seal(writer, plan);
+        let plan = self.seal(writer, self.fit(writer, plan));
         let mut warnings = admit(&writer.state().configs, self.schema.as_deref(), &plan, if_missing)?;
         if let Some(newest) = writer.state().configs.newest()
             && is_same_text(&newest.config, config)
             && newest.language_revision == plan.revision() as u32
+            && (newest.fit == plan.fit() || self.schema_to_fit(writer).is_none())
             && self.broken_config.is_none()
         {
             let version = newest.version;
@@ -395,6 +422,7 @@ impl Deploys {
         }
 
         let mut renamed = upgrade::definitions_with_other_columns(writer, &self.rules, &plan);
+        renamed.extend(upgrade::definitions_begun_otherwise(writer, &self.rules, &plan));
         renamed.extend(standby::make_way_for(writer, &self.rules, &plan));
         let state = writer.state_mut();
         if self.broken_config.take().is_some() {
@@ -416,6 +444,7 @@ impl Deploys {
     /// Gives the pending config another plan, under the same version.
     fn replace_plan(&mut self, writer: &mut Writer, plan: &Plan) {
         let mut renamed = upgrade::definitions_with_other_columns(writer, &self.rules, plan);
+        renamed.extend(upgrade::definitions_begun_otherwise(writer, &self.rules, plan));
         renamed.extend(standby::make_way_for(writer, &self.rules, plan));
         let configs = &mut writer.state_mut().configs;
         let Catalog { version, config, .. } = configs.pending.clone().expect("a config is pending");

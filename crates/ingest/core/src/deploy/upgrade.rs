@@ -64,6 +64,20 @@ pub fn definitions_with_other_columns(writer: &Writer, rules: &Rules, plan: &Pla
     (0..plan.definitions().len()).filter(is_affected).collect()
 }
 
+/// The same for those that only the pending config has, if that may have written their rows otherwise.
+pub fn definitions_begun_otherwise(writer: &Writer, rules: &Rules, plan: &Plan) -> Vec<usize> {
+    let Some(pending) = rules.pending_plan() else { return Vec::new() };
+    let (tables, active) = (tracked_tables(writer.state()), &writer.state().configs.active);
+    let begun = pending
+        .definitions()
+        .iter()
+        .filter(|it| active.as_ref().is_none_or(|active| !active.prefixes.contains_key(&it.fingerprint)));
+    let unlike = begun.filter(|it| plan.may_write_otherwise(pending, it, &tables));
+    unlike
+        .filter_map(|begun| plan.definitions().iter().position(|it| it.fingerprint == begun.fingerprint))
+        .collect()
+}
+
 /// Marks for repair the tables of each kept definition whose rows the pending config may write otherwise, and returns them.
 /// Their readers are held meanwhile, and so go from the old config to the new at one checkpoint.
 pub fn repair_kept_buckets(writer: &mut Writer, rules: &Rules) -> Vec<TableId> {

@@ -97,7 +97,7 @@ impl Inspector {
         let connection = self.source.connect(state.identity.history).await?;
         let schema =
             connection.describe(&wanted_by(old.iter().chain([&new]).flat_map(Plan::definitions))).await?;
-        let new = admission::replan(&state.configs, &schema, &new).unwrap_or(new);
+        let new = schema.fitted(admission::replan(&state.configs, &schema, &new).unwrap_or(new));
         // Its names go to nobody, so any key will do.
         let new = state.configs.seal(new, &mut <rand::rngs::StdRng as rand::SeedableRng>::seed_from_u64(0));
         let if_missing = if request.before_migration { IfMissing::Wait } else { IfMissing::Refuse };

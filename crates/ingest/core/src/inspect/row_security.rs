@@ -49,9 +49,10 @@ pub async fn compare_with_row_security(
     now: i64,
 ) -> Result<SecurityReport, Refusal> {
     assert!(users.len() <= SAMPLED_TABLETS);
-    let plan = &plan.by_line().map_err(|errors| Refusal::Invalid(errors.to_string()))?;
+    let plan = plan.by_line().map_err(|errors| Refusal::Invalid(errors.to_string()))?;
     let connection = source.connect(0).await?;
-    let schema = describe(&*connection, plan).await?;
+    let schema = describe(&*connection, &plan).await?;
+    let plan = &schema.fitted(plan);
     let snapshot = connection.snapshotter().await?.snapshot(WhenAwaited::GiveUp).await?;
     let comparison =
         Comparison { plans: sides(None, plan), schema, snapshot, now, evolutions: Default::default() };

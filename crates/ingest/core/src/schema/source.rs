@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bucketsync_rules::TablePattern;
+use bucketsync_model::Fit;
+use bucketsync_rules::{Plan, TablePattern};
 use bucketsync_source_api::{ObjectId, Table, TableName};
 
+use super::source_tables::source_tables;
 use crate::table::Description;
 
 /// What the rules make the schema of a table that a query names without one.
@@ -28,6 +30,8 @@ pub struct SourceSchema {
     pub unstreamed: BTreeMap<(ObjectId, String), (&'static str, &'static str)>,
     /// The schema that [`UNQUALIFIED`] stands for, if it is another. Its tables have an alias there.
     pub default_schema: Option<String>,
+    /// Whether only the letters of ASCII have a case under the database's default collation.
+    pub has_ascii_case: bool,
     /// Whether a wildcard also stands for the excluded tables. Where a publication chooses the tables, it does not.
     pub wildcards_match_excluded: bool,
     /// What to do about a table that does not exist.
@@ -49,6 +53,15 @@ pub struct Excluded {
 }
 
 impl SourceSchema {
+    pub fn best_fit(&self, plan: &Plan) -> Fit {
+        plan.best_fit(&source_tables(self.tables()), self.has_ascii_case)
+    }
+
+    pub fn fitted(&self, plan: Plan) -> Plan {
+        let fit = self.best_fit(&plan);
+        plan.fitted(fit)
+    }
+
     pub fn tables(&self) -> impl Iterator<Item = &Table> + Clone {
         self.tables.iter().map(|it| &it.0)
     }

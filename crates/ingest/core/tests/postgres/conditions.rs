@@ -79,9 +79,15 @@ async fn kept_buckets_follow_a_deploy_that_changes_the_case_of_a_claim() {
     let rig = Rig::new(
         "CREATE TABLE t (id int PRIMARY KEY, who text); INSERT INTO t VALUES (1, 'ÉMILE'), (2, 'Ann')",
     );
-    for (claim, collation) in
-        [("auth.user_id()", "C"), ("lower(auth.user_id())", "en-x-icu"), ("auth.user_id()", "C")]
-    {
+    rig.handle().request(Request::AllowSeals).await.unwrap();
+    let of_all_letters = "lower(ifnull(auth.user_id(), ''É''))";
+    for (claim, collation) in [
+        ("lower(auth.user_id())", "C"),
+        (of_all_letters, "en-x-icu"),
+        ("auth.user_id()", "C"),
+        (of_all_letters, "en-x-icu"),
+        ("lower(auth.user_id())", "C"),
+    ] {
         let query = format!("SELECT id FROM t WHERE lower(who) = {claim}");
         rig.deploy(&format!("config: {{edition: 3}}\nstreams: {{own: {{query: '{query}'}}}}")).await;
         let key = format!(r#"jsonb_build_array(lower(who COLLATE "{collation}"))"#);

@@ -94,6 +94,8 @@ fn attempt(
         },
         reads_clock: report.reads_clock,
         seals: Default::default(),
+        fit: Default::default(),
+        bare_fields: Vec::new(),
         queries,
         ambiguous_keys: config.ambiguous_keys.clone(),
         dialect: config.dialect,

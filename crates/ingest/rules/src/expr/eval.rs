@@ -239,6 +239,7 @@ fn apply<'a>(function: Function, a: Value<'a>, b: Option<Value<'a>>, c: Option<V
             number
         }
         F::NumberIfSpelt => a,
+        F::Bare => document::without_subtypes(a),
         F::IsSet => untyped::is_set(&a),
         F::Collated => collation::key(a, scalar::as_integer(second)),
         F::Abs if let Some(wide) = WideNumber::of(&a) => decimal::abs(wide),

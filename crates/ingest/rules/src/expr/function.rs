@@ -123,6 +123,8 @@ functions! {
     CollatedLike = "collated_like", Syntax;
     /// As [`Function::Field`], with any blob that its JSON leaves out.
     WholeField = "whole_field", Syntax;
+    /// Its argument, with no subtype to any binary in it.
+    Bare = "bare", Syntax;
     /// A document and a name: that field as it is synced, as conditions see it, and 1. All are NULL if it is absent.
     Field = "field", Syntax;
     TestedField = "tested_field", Syntax;
@@ -248,7 +250,7 @@ impl Function {
     pub fn knows_stand_ins(self) -> bool {
         use Function::*;
         self.knows_far_times()
-            || matches!(self, Abs | Number | NumberIfSpelt | Collated | Unsigned)
+            || matches!(self, Abs | Number | NumberIfSpelt | Collated | Unsigned | Bare)
             || matches!(self, BitAnd | BitOr | ShiftLeft | ShiftRight)
     }
 
@@ -258,7 +260,7 @@ impl Function {
         matches!(self, ExactAdd | ExactSubtract | ExactMultiply | ExactDivide | ExactRemainder)
             || matches!(self, Round | RoundToEven | Single | Unsigned | Utf8 | DaysBetween)
             || matches!(self, IfComparable | Number | NumberIfSpelt | IsSet | TestedField | WholeField)
-            || matches!(self, Collated | CollatedLike | AsciiLower | AsciiUpper)
+            || matches!(self, Collated | CollatedLike | AsciiLower | AsciiUpper | Bare)
     }
 
     pub fn gives_time(self) -> bool {

@@ -23,7 +23,7 @@ mod untyped;
 use std::fmt;
 use std::hash::{Hash, Hasher};
 
-use bucketsync_model::Value;
+use bucketsync_model::{FarTime, Value};
 pub use calendar::{Kind, Time, is_an_ordinary_day};
 pub use clock::{COMMON_SLOT, Clock, LASTING_SLOT, MAX_STRETCHES, TOO_MANY_STRETCHES, check_constant};
 pub use collation::{IcuRules, Tailoring, are_equal_by_default, as_in_older_tables, loose};
@@ -100,6 +100,12 @@ impl<Leaf> Expr<Leaf> {
 
     pub fn calls(&self, function: Function) -> bool {
         self.any_part(&|it| matches!(it, Self::Call(called, _) if *called == function))
+    }
+
+    /// Whether it is a blob of the query's own making.
+    pub fn is_made_blob(&self) -> bool {
+        matches!(self, Self::Call(Function::UuidBlob | Function::CastBlob, _))
+            || matches!(self.as_literal(), Some(blob @ Value::Blob(_)) if FarTime::of(blob).is_none())
     }
 
     pub fn map_leaves<New>(&self, map: &mut impl FnMut(&Leaf) -> Expr<New>) -> Expr<New> {

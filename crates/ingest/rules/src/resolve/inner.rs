@@ -130,7 +130,11 @@ impl Search<'_> {
             return Ok(Verdict::Passes);
         }
         let results = self.gather((std::ptr::from_ref(denial).addr(), given), |search| {
-            search.follow(&walk.inner(&denial.route, &arguments), 0, None)
+            search.follow(
+                &Walk { is_negated: !walk.is_negated, ..walk.inner(&denial.route, &arguments) },
+                0,
+                None,
+            )
         })?;
         Ok(match results.find(&wanted, &probe) {
             Some((Match::Yes, row)) => Verdict::Denied(row.trail.clone()),

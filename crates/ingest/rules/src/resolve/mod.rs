@@ -198,6 +198,7 @@ impl Querier {
             instance,
             connection_values,
             fresh_start,
+            is_negated: false,
             is_uncounted: leads_to_ends || grant.is_split_off,
             clock,
         }

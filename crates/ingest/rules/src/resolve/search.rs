@@ -32,7 +32,7 @@ pub(crate) struct Search<'a> {
     lookup: Lookup<'a>,
     /// The rows of each lookup, and the paths that lead to it.
     pub(super) looked_up: BTreeMap<BucketRef, (Rc<BTreeSet<String>>, u32)>,
-    /// How many of those are second looks, under a loose spelling. They do not count towards the limit.
+    /// How many of those are second looks, under another spelling. They do not count towards the limit.
     second_looks: usize,
     /// How many paths the one being followed stands for.
     pub(super) weight: u32,
@@ -195,6 +195,9 @@ impl<'a> Search<'a> {
             }
             Some(Step::Lookup { definition, key }) => {
                 self.weigh(walk, key, outer)?;
+                for retyped in walk.retyped_keys(key, outer) {
+                    self.look_again(walk, step, (&(*definition, retyped.clone()), &retyped), outer)?;
+                }
                 let Some(key) = self.certain(walk.key(key, outer)).flatten() else { return Ok(()) };
                 if walk.arguments.is_some() {
                     self.note_unfiled_rows(walk, *definition, &key)?;
@@ -277,12 +280,22 @@ impl<'a> Search<'a> {
     ) -> Result<(), LimitError> {
         let denies = walk.plan.definitions[definition].denies();
         for loose in if denies { notes::other_keys(key) } else { Vec::new() } {
-            let bucket = (definition, loose);
-            self.results.is_in_doubt |= bucket.1.len() > MAX_PARAMETER_BYTES;
-            self.second_looks += usize::from(!self.looked_up.contains_key(&bucket));
-            self.follow_rows_with_key(walk, step, (&bucket, key), outer)?;
-            self.count_path(&bucket, outer);
+            self.look_again(walk, step, (&(definition, loose), key), outer)?;
         }
+        Ok(())
+    }
+
+    fn look_again(
+        &mut self,
+        walk: &Walk,
+        step: usize,
+        (bucket, key): (&BucketRef, &str),
+        outer: Option<&Frame>,
+    ) -> Result<(), LimitError> {
+        self.results.is_in_doubt |= bucket.1.len() > MAX_PARAMETER_BYTES;
+        self.second_looks += usize::from(!self.looked_up.contains_key(bucket));
+        self.follow_rows_with_key(walk, step, (bucket, key), outer)?;
+        self.count_path(bucket, outer);
         Ok(())
     }
 

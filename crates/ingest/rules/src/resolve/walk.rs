@@ -8,8 +8,11 @@ use crate::Plan;
 use crate::encode::push_keys;
 use crate::expr::{ABSENT, Clock, Expr, Failure, Outcome};
 use crate::notes::LACKS_A_FIELD;
-use crate::plan::{Grant, Route, Slot, Step};
+use crate::plan::{Document, Grant, Route, Slot, Step};
 use crate::querier::{InputValue, Instance};
+
+/// Both types of four claims.
+const MAX_RETYPED_KEYS: usize = 16;
 
 /// The steps of a grant that are lookups, with their definitions.
 pub(super) fn lookups_of(grant: &Grant) -> impl DoubleEndedIterator<Item = (usize, usize)> {
@@ -50,6 +53,8 @@ pub(crate) struct Walk<'a> {
     /// The grant's own, or one of a tree or a denial in it. Only those have `arguments`.
     pub(super) route: &'a Route,
     pub(super) arguments: Option<&'a [Value<'a>]>,
+    /// Whether an odd number of denials lie around the route.
+    pub(super) is_negated: bool,
     pub(super) instance: Instance<'a>,
     pub(super) connection_values: &'a [InputValue],
     pub(super) fresh_start: Option<(usize, usize)>,
@@ -129,6 +134,45 @@ impl Walk<'_> {
         // Enough for a UUID.
         let mut key = String::with_capacity(40);
         Ok(push_keys(&mut key, values.iter().map(|value| self.eval(value, frame)))?.then_some(key))
+    }
+
+    /// The other keys that a denial's values stand for, since an issuer may send 7 for "7", or the reverse.
+    pub(super) fn retyped_keys(&self, values: &[Expr<Slot>], frame: Option<&Frame>) -> Vec<String> {
+        if !self.is_negated || !values.iter().any(|it| self.reads_claims(it)) {
+            return Vec::new();
+        }
+        let mut all = vec![Vec::from_iter(values.iter().map(|it| self.eval(it, frame).unwrap_or_default()))];
+        for (nth, value) in values.iter().enumerate().filter(|(_, it)| self.reads_claims(it)) {
+            let other = match self.eval(value, frame) {
+                _ if all.len() >= MAX_RETYPED_KEYS => break,
+                Ok(Value::Integer(integer)) => Value::Text(integer.to_string().into()),
+                Ok(Value::Text(text))
+                    if let Ok(integer) = text.parse::<i64>()
+                        && integer.to_string() == text =>
+                {
+                    Value::Integer(integer)
+                }
+                _ => continue,
+            };
+            let count = all.len();
+            all.extend_from_within(..);
+            all[count..].iter_mut().for_each(|it| it[nth] = other.clone());
+        }
+        let keys = all.into_iter().skip(1).filter_map(|values| {
+            let mut key = String::new();
+            push_keys::<()>(&mut key, values.into_iter().map(Ok)).ok()?.then_some(key)
+        });
+        keys.collect()
+    }
+
+    fn reads_claims(&self, value: &Expr<Slot>) -> bool {
+        value.any_leaf(|slot| match *slot {
+            Slot::Connection(index) => self.plan.inputs[index].value.any_leaf(|it| *it == Document::Claims),
+            Slot::Produced { step, .. } => {
+                matches!(&self.route.steps[step], Step::Each(array) if self.reads_claims(array))
+            }
+            Slot::Subscription(_) | Slot::Argument(_) => false,
+        })
     }
 
     pub(super) fn check(&self, count: usize, limit: usize, what: &'static str) -> Result<(), LimitError> {

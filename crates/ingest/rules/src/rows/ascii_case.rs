@@ -4,9 +4,9 @@ use bucketsync_model::Value;
 
 use super::tested::Tester;
 use super::{BoundSelection, BoundShape, Cell};
+use crate::Nuance;
 use crate::expr::{Expr, Function as F};
-use crate::letter_case::{CASES, Partner};
-use crate::{ColumnType, Nuance};
+use crate::letter_case::{CASES, Partner, of_ascii};
 
 /// A denial's row is filed in each combination of this many values' two forms. Any more change form with the last.
 const MAX_COMBINED: usize = 5;
@@ -79,7 +79,7 @@ impl Tester<'_> {
             Expr::Leaf(Cell::Element(nth)) => self.ascii_elements[*nth],
             Expr::Leaf(Cell::Column(index) | Cell::Tested(index)) => {
                 let (class, nuance) = *self.types.get(*index)?;
-                (nuance == Nuance::AsciiCase || is_collatable(class)).then_some(nuance == Nuance::AsciiCase)
+                (nuance == Nuance::AsciiCase || class.is_collatable()).then_some(nuance == Nuance::AsciiCase)
             }
             Expr::Call(..) if self.sort(value).is_number() => None,
             Expr::Call(F::Case, arms) => {
@@ -97,16 +97,6 @@ impl BoundSelection {
         let arrays = self.levels.iter_mut().flat_map(|it| &mut it.expands);
         self.keys.iter_mut().chain(results).chain(arrays).map(|it| &mut it.expr)
     }
-}
-
-fn is_collatable(class: &ColumnType) -> bool {
-    use ColumnType as C;
-    matches!(class, C::Text | C::CollatedText | C::CaselessText | C::LooseText | C::PaddedText(_))
-        || matches!(class, C::Array(element) if is_collatable(element))
-}
-
-fn of_ascii(case: F) -> F {
-    if case == F::Lower { F::AsciiLower } else { F::AsciiUpper }
 }
 
 /// What a node makes of any text of which the source would make this one, as it makes 'éa' for 'Éa'.

@@ -65,7 +65,7 @@ impl Plan {
                         columns: &columns,
                         document: stars.iter().position(|star| *star == Star::Fields),
                         stars,
-                        tester: Tester { types: &view.types, options: self.options, elements: Vec::new(), ascii_elements: Vec::new() },
+                        tester: Tester { types: &view.types, options: self.options, elements: Vec::new(), ascii_elements: Vec::new(), bare_fields: self.bare_fields(selection) },
                         is_meant: view.named_by.admits(&selection.table),
                         renamed,
                         limits,

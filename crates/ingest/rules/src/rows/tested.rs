@@ -3,6 +3,7 @@
 //! A config is compiled with no types, so its operators are SQLite's. Here the columns' types are known, and each operator is
 //! replaced by the one that the source would choose. The [review](crate::Plan::review) refuses what this cannot make right.
 
+use std::collections::BTreeSet;
 use std::mem::replace;
 
 use bucketsync_model::Value;
@@ -21,6 +22,8 @@ pub struct Tester<'a> {
     pub elements: Vec<Sort>,
     /// The same for [`Self::has_ascii_case`].
     pub ascii_elements: Vec<Option<bool>>,
+    /// The fields that are matched without their subtypes.
+    pub bare_fields: BTreeSet<&'a str>,
 }
 
 type Operands = Vec<Expr<Cell>>;
@@ -37,7 +40,8 @@ impl Tester<'_> {
         wrapped_if(is_flag, F::IsSet, self.tested(value, stake))
     }
 
-    /// A selected value. The conditions of a `CASE` may be masks, so they see columns as a `WHERE` does. So do functions of time.
+    /// A selected value. The conditions of a `CASE` may be masks, so they see columns as a `WHERE` does. So do functions of time,
+    /// comparisons of collated text, and whatever takes bits for a number, as in `pay * (1 - hidden)`.
     pub(super) fn synced(&self, value: Expr<Cell>) -> Expr<Cell> {
         let Expr::Call(function, arguments) = value else { return value };
         let counts_days = matches!((function, &arguments[..]), (F::Add | F::Subtract, [a, b])
@@ -45,14 +49,26 @@ impl Tester<'_> {
         if function.is_of_time() || counts_days {
             return Expr::Call(F::AsSynced, vec![self.key(Expr::Call(function, arguments))]);
         }
+        let collations = arguments
+            .iter()
+            .map(|it| if let Sort::Text(it) = self.sort(it) { it } else { Default::default() });
+        let collation = collations.max().filter(|it| !it.is_exact());
+        let is_bits = |it: &Expr<Cell>| self.nuance(it) == Nuance::Bits;
+        let has_bits = |it: &Expr<Cell>| choices(&mut it.clone()).into_iter().any(|it| is_bits(it));
+        let compares = function.is_comparison() || matches!(function, F::InList | F::Like);
+        if compares && collation.is_some() {
+            return self.key(Expr::Call(function, arguments));
+        }
+        let code = collation.filter(|_| function == F::Nullif).map(|it| Expr::integer(it.code()));
         let count = arguments.len();
         let arguments = arguments.into_iter().enumerate().map(|(nth, argument)| match function {
             F::Case if nth.is_multiple_of(2) && nth + 1 < count => self.condition(argument, Stake::Either),
             // Text has room for all of a number's digits.
             _ if is_of_text(function) && self.may_be_wide(&argument) => self.key(argument),
+            _ if (compares || takes_numbers(function)) && has_bits(&argument) => self.key(argument),
             _ => self.synced(argument),
         });
-        Expr::Call(function, arguments.collect())
+        Expr::Call(function, arguments.chain(code).collect())
     }
 
     /// Has a [selected](Self::synced) id keep what tells it from the others.
@@ -75,6 +91,15 @@ impl Tester<'_> {
                 )
             }
             _ if self.may_be_wide(&value) || matches!(self.sort(&value), Sort::Text(_)) => self.key(value),
+            // Tablets get NULL for a date that does not exist.
+            Expr::Leaf(Cell::Column(index))
+                if matches!(
+                    self.types.get(index),
+                    Some((ColumnType::IsoTimestamp, _) | (_, Nuance::DigitDate { .. }))
+                ) =>
+            {
+                self.key(value)
+            }
             _ => value,
         }
     }
@@ -85,7 +110,10 @@ impl Tester<'_> {
 
     fn tested(&self, value: Expr<Cell>, stake: Stake) -> Expr<Cell> {
         let (function, mut arguments) = match value {
-            Expr::Call(F::Field, field) => return Expr::Call(F::TestedField, field),
+            Expr::Call(F::Field, field) => {
+                let is_bare = matches!(field[1].as_literal(), Some(Value::Text(name)) if self.bare_fields.contains(&**name));
+                return wrapped_if(is_bare, F::Bare, Expr::Call(F::TestedField, field));
+            }
             Expr::Call(F::Hex | F::Base64, ref bits) if self.nuance(&bits[0]) == Nuance::Bits => {
                 return value;
             }
@@ -221,9 +249,9 @@ impl Tester<'_> {
         };
         let is_wide = |cell: &Cell| matches!(cell, Cell::Tested(index) if matches!(self.types[*index], (ColumnType::BigInteger | ColumnType::Numeric, _) | (_, Nuance::Scale(_))));
         if partners.iter().any(|it| matches!(it, Sort::Single | Sort::Real)) {
-            for (side, _) in sides.iter_mut().zip(sorts).filter(|(side, sort)| {
-                matches!(sort, Sort::Integer | Sort::Decimal) && side.any_leaf(is_wide)
-            }) {
+            for (side, _) in
+                sides.iter_mut().zip(sorts).filter(|(side, sort)| sort.is_number() && side.any_leaf(is_wide))
+            {
                 *side =
                     Expr::Call(F::CastReal, vec![Expr::Call(F::NonFinite, vec![replace(side, Expr::NULL)])]);
             }
@@ -299,8 +327,12 @@ fn arithmetic(function: F, mut operands: Operands, sorts: &[Sort]) -> Expr<Cell>
             of_dates
         }
         (_, &[a, b]) if a.max(b) == Sort::Decimal => exact(function).unwrap_or(function),
-        // MongoDB has no division of integers.
-        (F::Divide, _) if sorts.contains(&Sort::Field) => {
+        // MongoDB has no division of integers. Elsewhere an integer that is chosen in place of a real is one too.
+        (F::Divide, &[a, b])
+            if sorts.contains(&Sort::Field)
+                || matches!(a.max(b), Sort::Single | Sort::Real)
+                    && operands.iter().any(|it| it.calls(F::Coalesce) || it.calls(F::Case)) =>
+        {
             operands[0] = Expr::Call(F::CastReal, vec![replace(&mut operands[0], Expr::NULL)]);
             function
         }
@@ -313,6 +345,13 @@ fn arithmetic(function: F, mut operands: Operands, sorts: &[Sort]) -> Expr<Cell>
         _ => function,
     };
     Expr::Call(function, operands)
+}
+
+fn takes_numbers(function: F) -> bool {
+    exact(function).is_some()
+        || matches!(function, F::Abs | F::CastInteger | F::CastReal | F::CastNumeric)
+        || matches!(function, F::BitAnd | F::BitOr | F::ShiftLeft | F::ShiftRight)
+        || matches!(function, F::And | F::Or | F::Not | F::SqlAnd | F::SqlOr | F::SqlNot)
 }
 
 fn exact(operator: F) -> Option<F> {

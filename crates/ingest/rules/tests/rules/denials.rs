@@ -148,3 +148,18 @@ fn a_token_does_not_escape_a_denial_by_lacking_its_claim() {
     assert_eq!(ids("org IN auth.parameter('orgs')", json!({})), "");
     assert_eq!(ids("org = ifnull(auth.parameter('org'), '')", json!({})), "a b");
 }
+
+#[test]
+fn a_denial_holds_whether_a_claim_has_an_integer_or_its_text() {
+    let condition = "who = auth.user_id() AND org IN auth.parameter('orgs')";
+    let ids = |world: &World, claims: Json| world.ids(&json!({"claims": claims}));
+    let spellings = || [json!(7), json!("7")].into_iter().cartesian_product([json!(8), json!("8")]);
+    for ((who, org), (sub, claimed)) in spellings().cartesian_product(spellings()) {
+        let world = blocked_by(condition, json!({"unit": 1, "who": who, "org": org}));
+        assert_eq!(ids(&world, json!({"sub": sub, "orgs": [claimed]})), "b");
+        assert_eq!(ids(&world, json!({"sub": "07", "orgs": [claimed]})), "a b");
+    }
+    let unpardoned = "NOT EXISTS (SELECT 1 FROM blocks AS pardons WHERE pardons.who = auth.user_id())";
+    let world = blocked_by(unpardoned, json!({"unit": 1, "who": 7}));
+    assert_eq!([json!(7), json!("7")].map(|it| ids(&world, json!({"sub": it}))), ["a b", "b"]);
+}

@@ -1,7 +1,7 @@
 //! Rows with no fixed columns: what `*` gives of them, and what an absent field may not decide.
 
-use bucketsync_model::{Document, Value};
-use bucketsync_rules::{ColumnType, Plan, Schema, Severity, SourceColumn, SourceTable, Star, View};
+use bucketsync_model::{Catalog, Document, Value};
+use bucketsync_rules::{ColumnType, Plan, Revision, Schema, Severity, SourceColumn, SourceTable, Star, View};
 use serde_json::{Value as Json, json};
 
 use crate::world::{World, compile, config, stream, to_value, user};
@@ -289,4 +289,36 @@ fn an_upgrade_checks_a_collection_that_only_a_lookup_reads() {
     let columns = vec![("_id", Star::Always), ("document", Star::Fields)];
     let views = [View { schema: "public", table: "members", columns, ..Default::default() }];
     assert!(plan.bind_views(&views, &[], &[], 0..plan.definitions().len()).depends_on_types());
+}
+
+#[test]
+fn a_field_whose_absence_fails_a_nodes_test_is_reported() {
+    let config =
+        |test: &str| stream(&format!("SELECT id FROM t WHERE folder IN (SELECT _id FROM f WHERE {test})"));
+    for test in [
+        "auth.user_id() NOT IN who",
+        "coalesce(who, auth.user_id()) = auth.user_id()",
+        "NOT EXISTS (SELECT 1 FROM bans WHERE bans._id = f.who)",
+    ] {
+        assert_eq!(review(&config(test)), [(Severity::Warning, "who".into())], "{test}");
+        assert_eq!(review(&format!("# optional-fields: who\n{}", config(test))), [], "{test}");
+    }
+    for test in ["level <= auth.parameter('level')", "who = auth.user_id() AND until > now()"] {
+        assert_eq!(review(&config(test)), [], "{test}");
+    }
+}
+
+#[test]
+fn a_stored_query_that_is_wrong_on_any_source_is_held() {
+    let column = SourceColumn {
+        name: "d".into(),
+        class: ColumnType::Document,
+        nuance: Default::default(),
+        type_name: "d".into(),
+        is_nullable: false,
+    };
+    let documents = [SourceTable { schema: "public".into(), name: "t".into(), columns: vec![column] }];
+    let config = stream("SELECT id FROM t WHERE meta -> 'state' != 'private'");
+    let catalog = Catalog { config, language_revision: Revision::Current as u32, ..Catalog::default() };
+    assert_eq!(Plan::compile_stored(&catalog).unwrap().faults(&documents).len(), 1);
 }

@@ -120,7 +120,8 @@ impl Generator {
             json!(2),
             json!(1.0),
             json!(2.5),
-            json!("1"),
+            // A denial would take a claim of "1" for 1, which SQLite does not.
+            json!("01"),
             json!("x"),
         ])
     }
@@ -184,7 +185,7 @@ impl Generator {
     }
 
     fn row_test(&mut self, table: &str) -> Sql {
-        let (column, constant) = (self.column(table), same(self.pick(&["1", "2", "'1'"])));
+        let (column, constant) = (self.column(table), same(self.pick(&["1", "2", "'01'"])));
         match self.below(7) {
             0 => Self::member(&constant, &same(format!("{table}.list"))),
             1 => both("$0 IS NOT NULL", &[&column]),

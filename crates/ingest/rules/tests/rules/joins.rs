@@ -35,6 +35,7 @@ fn stored(config: &str, plan: &Plan) -> Catalog {
         language_revision: plan.revision() as u32,
         joins: plan.joins(),
         seals: plan.seals().clone(),
+        fit: plan.fit(),
         ..Catalog::default()
     }
 }

@@ -197,6 +197,7 @@ impl Cluster {
         batch.event(Event::Activate(Catalog {
             joins: Default::default(),
             seals: Default::default(),
+            fit: Default::default(),
             version,
             config: config.into(),
             language_revision: plan.revision() as u32,

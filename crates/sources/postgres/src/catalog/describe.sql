@@ -3,6 +3,9 @@
 -- OIDs and transaction ids are cast because JSON would make strings of them.
 SELECT p.oid::int8, p.puballtables AS has_all_tables, p.pubviaroot AS via_partition_root,
        $generated AS has_generated_columns, current_setting('lc_monetary') AS money_locale,
+       (SELECT CASE coalesce(to_json(d) ->> 'datlocprovider', 'c') WHEN 'c' THEN datctype::text
+                   WHEN 'b' THEN to_json(d) ->> 'datlocale' END IN ('C', 'POSIX')
+        FROM pg_database d WHERE datname = current_database()) IS TRUE AS has_ascii_case,
        ARRAY[pg_snapshot_xmin(pg_current_snapshot())::xid::text::int8,
              pg_snapshot_xmax(pg_current_snapshot())::xid::text::int8] AS recent_transactions,
        -- currtid2 follows a row's chain of versions from any slot, and a page has at most 291.

@@ -25,6 +25,7 @@ pub(super) struct PublicationRow {
     via_partition_root: bool,
     has_generated_columns: bool,
     money_locale: String,
+    has_ascii_case: bool,
     recent_transactions: (u32, u32),
     options: RowVersion,
     omitted_actions: Vec<String>,
@@ -374,6 +375,7 @@ impl<'c> PgCatalog<'c> {
             name: name.to_owned(),
             omitted_actions: self.publication.omitted_actions.clone(),
             via_partition_root: self.publication.via_partition_root,
+            has_ascii_case: self.publication.has_ascii_case,
             stale_routes: StaleRoutes {
                 after_attach: server_version < 15_00_00,
                 after_move: self.relations.values().any(|it| it.schema_entry.is_some()),

@@ -161,8 +161,7 @@ impl Judge<'_, '_> {
                 a.sort() == Some(NUMBER) && a.column.is_some() && b.may_be(TEXT) && b.may_be(NUMBER)
             })
         {
-            let message =
-                "if JSON has this number as text, it equals no number, and the denial does not hold";
+            let message = "if JSON has this number as text, it equals no number, and the denial may not hold";
             self.report.warn(Problem::new(self.span.clone(), message, "write `CAST(… AS integer)`"));
         }
     }
@@ -240,6 +239,12 @@ impl Judge<'_, '_> {
             );
             let is_unlike = match own.of.sort() {
                 Some(NUMBER | BLOB) => text.is_some(),
+                // MySQL makes text of it.
+                _ if text.is_none() && matches!(own.of.nuance(), Nuance::Collated(_)) => {
+                    matches!(how, Comparison::Below | Comparison::Above)
+                        || other.of.sort() == Some(NUMBER)
+                        || other.constant_text().is_some_and(|it| it.parse::<f64>().is_ok())
+                }
                 // As text, '09:30' is below '09:30:00'.
                 _ if own.of.is(&ColumnType::Time) => text
                     .zip(other.constant_text())

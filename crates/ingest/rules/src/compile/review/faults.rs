@@ -23,10 +23,12 @@ impl Plan {
     pub fn faults(&self, tables: &[SourceTable]) -> Vec<Fault> {
         let (mut faults, mut report) =
             (Vec::from_iter(self.expiry_faults()), Report::new(&self.queries.config));
+        let mut all = Vec::from_iter(tables);
         if tables.iter().any(SourceTable::has_documents) {
-            return [faults, self.document_faults(tables)].concat();
+            faults.extend(self.document_faults(tables));
+            // They have no types, which leaves the errors of the queries alone.
+            all.clear();
         }
-        let all = Vec::from_iter(tables);
         for (entry, stream) in self.queries.entries.iter().zip(self.streams.values()) {
             let parameters = || entry.iter().filter(|it| it.query.language == Language::Parameters);
             for split in entry {

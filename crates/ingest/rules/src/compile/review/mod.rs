@@ -13,6 +13,7 @@ mod operands;
 mod parameters;
 mod rivals;
 mod spelling;
+mod subtypes;
 mod synced;
 mod ties;
 mod times;

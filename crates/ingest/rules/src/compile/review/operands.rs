@@ -142,6 +142,17 @@ fn misread_numbers(function: F, call: &Typed) -> Option<(&'static str, &'static 
                 "write `a * 1.0 / b`; to drop the fraction, write `(a - a % b) * 1.0 / b`",
             ))
         }
+        F::Add | F::Subtract | F::Multiply | F::Divide | F::Remainder
+            if sides
+                .iter()
+                .filter_map(Typed::constant_text)
+                .any(|it| it.trim().parse().is_ok_and(|it: f64| !it.is_finite())) =>
+        {
+            Some(("queries read this constant as 0", "for infinity, write 9e999"))
+        }
+        F::Divide | F::Remainder if reads(is_of_mysql) && has_a_quoted_operand(call) => {
+            Some(("MySQL reads a number in quotes as a real", "write it without quotes"))
+        }
         F::Divide | F::Remainder if !call.is_of_one_row() && is_exact() => Some((
             "exact numbers are divided exactly only within one row, and here may lose their fractions",
             "cast one side to real",
@@ -198,6 +209,11 @@ fn misread_numbers(function: F, call: &Typed) -> Option<(&'static str, &'static 
     }
 }
 
+fn has_a_quoted_operand(value: &Typed) -> bool {
+    matches!(value.function(), Some(F::Add | F::Subtract | F::Multiply | F::Divide | F::Remainder))
+        && value.arguments.iter().any(|it| it.constant_text().is_some() || has_a_quoted_operand(it))
+}
+
 /// The source gives the choices of a `CASE` or a `coalesce` one type, before it applies `function`. Here each keeps its own.
 fn misread_choices(function: F, call: &Typed, operand: &Typed) -> Option<(&'static str, &'static str)> {
     let choices = operand.choices();
@@ -209,6 +225,7 @@ fn misread_choices(function: F, call: &Typed, operand: &Typed) -> Option<(&'stat
         (|it: &Typed| it.expr.as_literal().is_none(), |it: &Typed| it.constant_text().is_some());
     let is_a_day = |it: &Typed| it.constant_text().is_some_and(is_an_ordinary_day);
     let is_time = |it: &Typed| it.of.column.is_some_and(|it| it.class == C::IsoTimestamp);
+    let is_decimal = |it: &Typed| it.of.is(&C::Float) && matches!(it.of.nuance(), Nuance::Scale(_));
     // MySQL makes text of a time beside a day, unless they meet a time.
     let meets_time = function.is_comparison()
         && !operand.expr.calls(F::Nullif)
@@ -234,6 +251,13 @@ fn misread_choices(function: F, call: &Typed, operand: &Typed) -> Option<(&'stat
             })
         || compares && is_mixed(&|it| matches!(it.of.nuance(), Nuance::Set(_)), &varies)
         || compares && is_mixed(&|it| it.of.is(&C::Numeric), &varies)
+        || compares
+            && call.arguments.iter().all(|it| it.find_column(&|_| true).is_some())
+            && is_mixed(&|it| matches!(it.of.class, Some(C::PaddedText(_))), &varies)
+        || computes && is_mixed(&|it| it.of.column.is_some_and(SourceColumn::is_wide_in_mysql), &is_text)
+        // MySQL rounds each choice by its own type.
+        || function == F::CastInteger && is_mixed(&is_decimal, &|it| it.of.is(&C::Float))
+        || function == F::Length && is_mixed(&is_decimal, &|it| it.of.sort() == Some(TEXT))
         || computes
             && is_mixed(&|it| it.of.tested().sort() == Some(NUMBER), &|it| {
                 it.constant_text().is_some_and(|it| !it.parse().is_ok_and(f64::is_finite))
@@ -267,6 +291,16 @@ fn misread_as_text(
         return Some((
             "with JSON in a list, MySQL compares all of it as JSON",
             "compare one member, using `->>`",
+        ));
+    }
+    if function == F::InList
+        && sides()
+            .any(|it| it.of.column.is_some_and(|it| it.class == C::Other && it.type_name.starts_with("time")))
+        && sides().any(|it| matches!(it.of.class, Some(C::Date | C::Timestamp)))
+    {
+        return Some((
+            "with a date in a list, MySQL gives a date to each time of day",
+            "compare each by itself",
         ));
     }
     let is_made_text = |it: &Typed| {

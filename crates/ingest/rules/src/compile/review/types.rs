@@ -400,7 +400,7 @@ fn of_call<'t>(expr: &Scalar, function: Function, arguments: &[Typed<'_, 't>]) -
         F::ExactAdd | F::ExactSubtract | F::ExactMultiply | F::ExactDivide | F::ExactRemainder => UNKNOWN,
         F::Round | F::RoundToEven | F::Single | F::Unsigned | F::Utf8 | F::DaysBetween => UNKNOWN,
         F::IfComparable | F::Number | F::NumberIfSpelt | F::IsSet => UNKNOWN,
-        F::Collated | F::CollatedLike | F::AsciiLower | F::AsciiUpper => UNKNOWN,
+        F::Collated | F::CollatedLike | F::AsciiLower | F::AsciiUpper | F::Bare => UNKNOWN,
         F::JsonValue | F::LegacyJsonValue if !first.is_known() => UNKNOWN,
         F::JsonValue | F::LegacyJsonValue => {
             return Type { is_double, ..Type::plain(JSON_MEMBER) };
