@@ -407,6 +407,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [Damage that `verify --repair` could not mend](bug-stray-rows.md)
 - [Rows that were streamed otherwise than they were copied](bug-streamed-otherwise-than-copied.md)
 - [A vacuum hid a short-lived table](bug-table-passes-during-vacuum.md)
+- [A skipped hint hid a passing table](bug-a-skipped-hint-hid-a-passing-table.md)
 - [`teardown` forgot what kept the next cluster safe](bug-teardown-forgets.md)
 - [Tests that left their trigger to chance](bug-tests-that-left-their-trigger-to-chance.md)
 - [A claim of `"1"` passed `auth.parameter('level') >= 3`](bug-text-claim-passes-threshold.md)

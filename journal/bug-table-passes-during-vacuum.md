@@ -44,8 +44,7 @@ every version, so that a busy database with temporary tables would never have se
 
 ## What it rests on
 
-Marking an entry is a hint. Postgres skips it if the index page is written during the scan, or if the session's idea of the horizon is
-out of date. Such a row is open to the old coincidence until the horizon next moves. We did not reproduce that.
+Marking an entry is a hint, which Postgres [could skip](bug-a-skipped-hint-hid-a-passing-table.md).
 
 ## Cost
 

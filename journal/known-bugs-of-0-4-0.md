@@ -34,7 +34,7 @@ Models listed 132 bugs, weak tests and leads in that release, by reading and tes
 | KB28 | Fixed in part | `a_number_above_the_clock_outlasts_a_restore`. Of [what is left](what-a-restore-leaves-no-sign-of.md), one case has a design that is not built. |
 | KB29 | No fix | [A request does not show what was only announced](what-a-restore-leaves-no-sign-of.md) |
 | KB30 | Fixed in part | `roles_that_swap_names_and_swap_back_are_noticed_without_statistics`, `a_table_with_money_is_copied_when_lc_monetary_changes`. A column that is added and renamed unseen leaves [no trace in the catalog](the-judges-last-excuses.md). |
-| KB31 | Fixed in part | The dump was reproduced, and is [much narrower](bug-a-dump-passes-for-an-upgrade.md): `a_dump_on_postgres_18_with_the_same_oids_is_not_taken_for_an_upgrade`. The [skipped hint](bug-table-passes-during-vacuum.md) was not reached. |
+| KB31 | Fixed in part | The dump was reproduced, and is [much narrower](bug-a-dump-passes-for-an-upgrade.md): `a_dump_on_postgres_18_with_the_same_oids_is_not_taken_for_an_upgrade`. The [skipped hint](bug-a-skipped-hint-hid-a-passing-table.md) is fixed: `a_write_to_the_index_during_our_scan_hides_no_passing_table`. |
 | KB32 | No fix | [Nothing records what was missed](what-a-disaster-still-costs.md), and a comparison at each upgrade was judged too dear. The changelog gives the step for each. |
 | KB33 | Fixed in part | `a_restore_of_both_sides_from_a_base_backup_undoes_no_deploy`, `a_restore_of_postgres_beside_empty_disks_undoes_no_deploy`. [Disk images and dumps stay](bug-a-restore-of-both-sides-passed-for-a-reboot.md). |
 | KB34 | Fixed in part | Postgres's renames hold nobody: `a_table_is_followed_through_renames_and_copies_until_another_takes_its_name`. The rest has [no fix](held-tablets-wait.md). |

@@ -65,13 +65,15 @@ pub(super) async fn keys_among(
     Ok(found)
 }
 
-/// Stops counting the dead rows that no slot or snapshot needs any more. A plain index scan marks their entries, which
+/// Stops counting the dead rows that no slot or snapshot needs any more. An index scan marks their entries, which
 /// would otherwise stay until the catalog is vacuumed.
+///
+/// It selects nothing, so that it is an index-only scan. Any other lets go of each page, and marks none that is written meanwhile.
 pub(super) async fn forget_expired(source: &Source, range: IndexRange<'_>) -> Result<()> {
     let sql = format!(
         "SET LOCAL enable_seqscan = off; SET LOCAL enable_indexscan = on; SET LOCAL enable_bitmapscan = off;
-         SET LOCAL jit = off; {}",
-        range.query()
+         SET LOCAL enable_indexonlyscan = on; SET LOCAL jit = off; SELECT FROM {} WHERE {}",
+        range.catalog, range.condition
     );
     source.query(&sql).await.map(drop)
 }

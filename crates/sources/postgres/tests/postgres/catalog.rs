@@ -301,6 +301,34 @@ async fn a_dead_row_that_becomes_removable_hides_no_passing_table() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_write_to_the_index_during_our_scan_hides_no_passing_table() {
+    let db =
+        Db::build(Postgres::builder().setting("autovacuum", "off"), "CREATE PUBLICATION powersync").await;
+    let (mut probe, mut catalog) =
+        (db.source.catalog_probe().await.unwrap(), CatalogReader::new(db.source.clone(), PUBLICATION));
+    let scope = CatalogScope { has_open_names: true, ..CatalogScope::default() };
+    let (app, other) = (db.postgres.client().await.unwrap(), db.postgres.client().await.unwrap());
+    let pass = "BEGIN; DO $$ BEGIN FOR n IN 1..30 LOOP EXECUTE format('CREATE TABLE t%s ()', n); END LOOP; END $$; ROLLBACK";
+    // Temporary objects are not counted, but their entries share a page with those that are.
+    let write = "BEGIN; DO $$ BEGIN FOR n IN 1..100 LOOP
+                 EXECUTE format('CREATE COLLATION pg_temp.c%s FROM \"C\"', n); END LOOP; END $$";
+    let scan = "SET enable_seqscan = off; SET enable_bitmapscan = off;
+                SELECT count(xmin::text) FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass";
+    other.batch_execute("CREATE TEMP TABLE scratch ()").await.unwrap();
+    for round in 0..60 {
+        app.batch_execute("VACUUM pg_depend").await.unwrap();
+        app.batch_execute(pass).await.unwrap();
+        let (written, before) = tokio::join!(other.batch_execute(write), probe.version(&scope, &mut catalog));
+        written.unwrap();
+        app.batch_execute(scan).await.unwrap();
+        app.batch_execute(pass).await.unwrap();
+        let after = probe.version(&scope, &mut catalog).await;
+        assert_ne!(after.unwrap().passing_tables, before.unwrap().passing_tables, "round {round}");
+        other.batch_execute("ROLLBACK").await.unwrap();
+    }
+}
+
 #[tokio::test]
 async fn dead_rows_are_not_trusted_once_the_slot_that_kept_them_has_gone() {
     use bucketsync_postgres_api::Source as _;
