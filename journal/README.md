@@ -593,6 +593,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A former name went on standing for a table that had given it up](bug-a-former-name-outlived-its-table.md)
 - [A successor left no sign but dead rows](bug-a-successor-left-only-dead-rows.md)
 - [A dry run missed the rows of a followed rename](bug-a-dry-run-missed-a-followed-rename.md)
+- [One clock judged what was not a filter](bug-one-clock-judged-what-was-not-a-filter.md)
 - [A tablet that dropped a subscription in a hold kept an ended grant](bug-a-dropped-subscription-kept-a-timed-grant.md)
 - [An earlier user's number released a write during a hold](bug-an-earlier-users-number-released-a-write.md)
 - [A spare brought a held tablet a row that had been withdrawn](bug-a-spare-brought-a-withdrawn-row.md)

@@ -84,7 +84,7 @@ impl Plan {
 
     /// The errors and warnings that only the columns' types reveal. None repeats one of [`Plan::warnings`].
     pub fn review(&self, tables: &[SourceTable]) -> Vec<Diagnostic> {
-        let mut found = Vec::from_iter(self.expiry_faults().map(|it| it.error));
+        let mut found = Vec::from_iter(self.clock_faults().into_iter().map(|it| it.error));
         found.dedup();
         if tables.iter().any(SourceTable::has_documents) {
             found.extend(self.review_for_documents(tables));

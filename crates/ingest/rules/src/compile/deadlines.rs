@@ -77,9 +77,9 @@ fn comparisons(value: &Expr<Field>) -> Vec<&[Expr<Field>]> {
     }
 }
 
-fn is_shifted(clock: &Expr<Field>, stake: Stake) -> bool {
+pub fn is_shifted<Leaf>(clock: &Expr<Leaf>, stake: Stake) -> bool {
     let most_days = i64::from(stake != Stake::Moment);
-    let is_short = |unit: &Expr<Field>| {
+    let is_short = |unit: &Expr<Leaf>| {
         matches!(unit.as_literal(), Some(Value::Text(unit))
             if Interval::of_unit(unit).is_some_and(|it| it.months == 0 && it.days <= most_days))
     };

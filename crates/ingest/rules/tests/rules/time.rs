@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 
 use bucketsync_model::{Catalog, FarTime, Period, Value};
-use bucketsync_rules::{DefinitionKind, Limits, Plan, Revision, Scratch, UNKNOWN_ROW};
+use bucketsync_rules::{DefinitionKind, Limits, Plan, Revision, Scratch, Severity, UNKNOWN_ROW};
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use serde_json::{Value as Json, json};
 
-use crate::world::{World, compile, definition, stream, user};
+use crate::world::{World, compile, compile_stored, definition, stream, user};
 
 const SECOND: i64 = 1_000_000;
 const GRANTED: &str =
@@ -70,6 +70,105 @@ fn a_grant_ends_by_the_nodes_clock_wherever_it_stands() {
         assert!(matches!(outcome(condition, 120, 120), (true, Some(121..=205))), "{condition}");
         assert!(!outcome(condition, 120, 205).0, "{condition}");
     }
+}
+
+/// `@` stands for a condition on the clock that ends at 200 s, and then for one that begins at 100 s.
+#[test]
+fn wherever_the_clock_stands_an_outage_grants_no_more_or_the_query_is_refused() {
+    const ENDING: (bool, bool) = (true, false);
+    const BEGINNING: (bool, bool) = (false, true);
+    const BOTH: (bool, bool) = (true, true);
+    const NEITHER: (bool, bool) = (false, false);
+    const OLD: &str = "b.who = ME AND docs.since < now() - interval '30 days'";
+    let granted = |test| format!("site IN (SELECT site FROM grants t WHERE {test})");
+    let denied = |test| format!("NOT EXISTS (SELECT 1 FROM grants t WHERE t.site = docs.site AND {test})");
+    let tree = |columns: &str, inner: &str, outer: &str| {
+        format!(
+            "site IN (WITH RECURSIVE r (site, since, until) AS (SELECT {columns} FROM grants t WHERE who = ME AND {inner} \
+             UNION SELECT d.id, r.since, r.until FROM docs d JOIN r ON d.site = r.site) SELECT site FROM r t WHERE {outer})"
+        )
+    };
+    let conditions = [
+        ("ME IN readers AND @".into(), BOTH),
+        ("CASE WHEN @ THEN site END = 1 AND who = ME".into(), BOTH),
+        ("@ AND who = iif(auth.parameter('days') < unixepoch(), ME, 'bo')".into(), BOTH),
+        (
+            granted(
+                "who = ME AND @ AND EXISTS (SELECT 1 FROM docs d WHERE coalesce(d.since, t.since) <= now() + interval '1 day')",
+            ),
+            BOTH,
+        ),
+        (format!("who = ME AND @ AND NOT EXISTS (SELECT 1 FROM grants b WHERE {OLD})"), BOTH),
+        ("ME IN (CASE WHEN @ THEN readers ELSE '[]' END)".into(), NEITHER),
+        ("iif(@, readers, '[]') && auth.parameter('names')".into(), NEITHER),
+        ("who = ME AND now() >= CASE WHEN @ THEN since END".into(), NEITHER),
+        ("site IN (SELECT id FROM grants t WHERE ME IN iif(@, readers, '[]'))".into(), NEITHER),
+        (granted("ME IN iif(@, readers, '[]')"), NEITHER),
+        (granted("who IN iif(@, auth.parameter('names'), '[]')"), NEITHER),
+        (granted("CASE WHEN @ THEN 'bo' ELSE who END = ME"), NEITHER),
+        (granted("CASE WHEN @ THEN who END = ME"), ENDING),
+        (granted("iif(@, who = ME, false)"), ENDING),
+        (granted("who = ME AND NOT CASE WHEN @ THEN 'bo' END = ME"), NEITHER),
+        (granted("who = ME AND CASE WHEN auth.parameter('days') = 1 THEN true ELSE @ END"), ENDING),
+        (granted("who = ME AND @ - auth.parameter('days') * interval '1 day'"), ENDING),
+        (granted("who = ME AND (@ OR auth.parameter('days') = 1)"), BOTH),
+        (granted("who = ME AND @ AND coalesce(until, now()) > to_timestamp(auth.parameter('days'))"), BOTH),
+        ("site IN (SELECT CASE WHEN @ THEN site END FROM grants t WHERE who = ME)".into(), ENDING),
+        (denied("who = ME AND @"), BOTH),
+        (denied("ME IN iif(@, readers, '[]')"), NEITHER),
+        (denied("CASE WHEN @ THEN who END = ME"), BEGINNING),
+        (granted("who = ME AND NOT EXISTS (SELECT 1 FROM grants b WHERE b.who = ME AND @)"), BEGINNING),
+        ("who = ME AND NOT EXISTS (SELECT 1 FROM grants b WHERE b.who = ME AND @)".into(), ENDING),
+        ("who = ME AND (NOT @ OR NOT EXISTS (SELECT 1 FROM grants b WHERE b.who = ME))".into(), BOTH),
+        (tree("site, since, until", "@", "true"), BOTH),
+        (tree("site, since, until", "true", "@"), ENDING),
+        (tree("iif(@, site, NULL), since, until", "true", "true"), NEITHER),
+    ];
+    let streams =
+        conditions.map(|(it, accepted)| (stream(&format!("SELECT * FROM docs WHERE {it}")), accepted));
+    let definitions = [
+        ("SELECT request.user_id() AS me", "bucket.me IN iif(@, readers, '[]')", NEITHER),
+        (
+            "SELECT iif(@, site, NULL) AS site FROM grants t WHERE who = request.user_id()",
+            "site = bucket.site",
+            ENDING,
+        ),
+    ];
+    let definitions = definitions.map(|(parameters, test, accepted)| {
+        (definition(parameters, &format!("SELECT * FROM docs WHERE {test}")), accepted)
+    });
+    let rows = json!([{
+        "id": 1, "site": 1, "who": "ada", "readers": ["ada"], "since": "1970-01-01 00:01:40Z", "until": "1970-01-01 00:03:20Z",
+    }]);
+    let mut wrong = Vec::new();
+    for (form, (if_ending, if_beginning)) in streams.into_iter().chain(definitions) {
+        for (test, is_accepted) in [("until > now()", if_ending), ("since <= now()", if_beginning)] {
+            let table = if form.contains("grants t") { "t" } else { "docs" };
+            let config = form.replace('@', &format!("{table}.{test}")).replace("ME", "auth.user_id()");
+            let has_row = |source: i64, node: i64| {
+                let mut world = World::new(Plan::compile_joined(&config).expect(&config));
+                world.scratch = Scratch::at(source * SECOND);
+                world.fill(json!({"docs": rows, "grants": rows}));
+                world.join(|| false);
+                let mut querier =
+                    world.querier(&json!({"claims": {"sub": "ada", "names": ["ada"], "days": 0}}));
+                querier.set_time(node * SECOND);
+                let buckets = querier.resolve(&world.plan, Limits::default(), world.lookup()).unwrap();
+                buckets.into_iter().any(|it| world.buckets.contains_key(&(it.definition, it.parameters)))
+            };
+            let (before, after) = if test.starts_with("until") { (150, 210) } else { (50, 110) };
+            assert_ne!(has_row(before, before), has_row(after, after), "{config}");
+            // One that has been deployed still compiles, and its faults hold its readers.
+            let plan = compile_stored(&config).unwrap();
+            let is_refused = plan.review(&[]).iter().any(|it| it.severity == Severity::Error);
+            assert_eq!(is_refused, !plan.faults(&[]).is_empty(), "{config}");
+            let leaks = has_row(before, after);
+            if is_refused == is_accepted || leaks && !is_refused {
+                wrong.push(format!("refused: {is_refused}, leaks: {leaks}, {config}"));
+            }
+        }
+    }
+    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
 }
 
 #[test]

@@ -21,8 +21,7 @@ pub struct Fault {
 impl Plan {
     /// Every error of the review, whichever revision of the language the plan was deployed with.
     pub fn faults(&self, tables: &[SourceTable]) -> Vec<Fault> {
-        let (mut faults, mut report) =
-            (Vec::from_iter(self.expiry_faults()), Report::new(&self.queries.config));
+        let (mut faults, mut report) = (self.clock_faults(), Report::new(&self.queries.config));
         let mut all = Vec::from_iter(tables);
         if tables.iter().any(SourceTable::has_documents) {
             faults.extend(self.document_faults(tables));
@@ -53,7 +52,7 @@ impl Plan {
 
     /// The stream's definitions that read the tables at fault, or else those that the query may give out. Other streams
     /// may share a lookup, so it is not blamed for a query that merely uses it.
-    fn culprits(&self, stream: &Stream, split: &Split, causes: &[&TablePattern]) -> Vec<usize> {
+    pub(super) fn culprits(&self, stream: &Stream, split: &Split, causes: &[&TablePattern]) -> Vec<usize> {
         let lookups = stream.grants.iter().flat_map(|grant| grant.route.lookups());
         let given = || stream.grants.iter().map(|grant| grant.definition);
         let all: IndexSet<_> =

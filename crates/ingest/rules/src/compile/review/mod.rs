@@ -4,6 +4,7 @@
 //! It runs once with no tables, when a config is compiled, and again whenever the source's tables are at hand. Nothing
 //! is said of a column that is not known.
 
+mod clocks;
 mod columns;
 mod comparisons;
 mod differences;
