@@ -524,6 +524,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A revoked tablet was made to drop its token before it was told](bug-a-connected-thief-was-never-told.md)
 - [A stream outlived its key's withdrawal from a JWKS](bug-a-stream-outlived-its-published-key.md)
 - [`issuer` had no effect, and short secrets only drew a warning](bug-defaults-that-let-others-in.md)
+- [A soft clear keeps deleted rows](bug-a-soft-clear-keeps-deleted-rows.md)
 - [Older SDKs never deleted a snapshot's rows](bug-older-sdks-kept-a-snapshots-rows.md)
 - [A revocation spared the thief's token, and refused the honest ones](bug-refused-tokens-and-the-issuers-clock.md)
 - [A hung archive let a lesser log start the cluster](bug-a-hung-archive-let-a-lesser-log-start.md)

@@ -102,6 +102,10 @@ export class App {
     await this.db.disconnect();
   }
 
+  async clear(soft: boolean) {
+    await this.db.disconnectAndClear({ soft });
+  }
+
   async close() {
     await this.opened?.close();
   }
