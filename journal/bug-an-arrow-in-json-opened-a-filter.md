@@ -9,3 +9,5 @@
 Taking the quotes off would agree with MySQL, but would break `= '"public"'`, which works on 0.4.0 and in Postgres. For that reason such constants keep their meaning, and the manual says so.
 
 On MongoDB, a stored config was held only for the errors that documents give rise to, so this one would have been served on. `a_stored_query_that_is_wrong_on_any_source_is_held` shows that it no longer is.
+
+**A slip,** which a model found in a test of this fix: `ifnull(m -> 'a', '') != ''` only tests for presence, and was refused. It is taken again. Other fallbacks are not, since `ifnull(m -> 'state', 'private') != 'private'` has the same form and gives out the private rows.

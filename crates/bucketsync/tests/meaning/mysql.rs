@@ -253,7 +253,7 @@ async fn an_arrow_or_a_wildcard_in_json_opens_no_filter_on_mysql() {
         .unwrap();
     assert_served_or_refused(
         &mysql,
-        r#"doc->>'$.who' != 'ann'; doc->'$.who' IS NOT NULL; doc->>'$."*"' IS NULL"#,
+        r#"doc->>'$.who' != 'ann'; doc->'$.who' IS NOT NULL; ifnull(doc->'$."*"', '') != ''; doc->>'$."*"' IS NULL"#,
         "doc->'$.who' != 'ann'; doc->'$.who' NOT IN ('ann', 'cy'); doc->'$.who' != who; doc->>'$.*' IS NULL;
          coalesce(doc->'$.who', 'cy') != 'ann'; CASE WHEN doc->'$.who' = 'ann' THEN 0 ELSE 1 END;
          NOT EXISTS (SELECT 1 FROM t AS o WHERE o.id = t.id AND o.doc->'$.who' = auth.user_id())",

@@ -50,12 +50,17 @@ pub struct Operand<'a> {
     is_tie: bool,
     /// Whether `->` gives it.
     is_extracted: bool,
+    has_empty_fallback: bool,
 }
 
 impl Operand<'_> {
     /// Whether `other` may stand for a string of this JSON, whose quotes it does not have.
     fn is_quoted_beside(&self, other: &Self) -> bool {
-        self.is_extracted && other.of.may_be(TEXT) && !other.constant.is_some_and(json::is_valid)
+        let tests_presence = self.has_empty_fallback && other.constant == Some("");
+        self.is_extracted
+            && !tests_presence
+            && other.of.may_be(TEXT)
+            && !other.constant.is_some_and(json::is_valid)
     }
 }
 
@@ -70,6 +75,7 @@ impl<'a> From<&'a Typed<'_, 'a>> for Operand<'a> {
             is_of_one_row: false,
             is_collated: false,
             is_tie: false,
+            has_empty_fallback: typed.choices().iter().any(|it| it.constant_text() == Some("")),
             is_extracted: (typed.choices().iter())
                 .any(|it| matches!(it.function(), Some(Function::JsonField | Function::LegacyJsonField))),
         }
@@ -336,6 +342,7 @@ fn element_of<'a>(array: &Typed<'_, 'a>) -> Operand<'a> {
         is_of_one_row: false,
         is_tie: false,
         is_extracted: false,
+        has_empty_fallback: false,
     }
 }
 
