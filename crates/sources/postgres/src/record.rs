@@ -11,6 +11,7 @@
 
 use std::time::Duration;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use bucketsync_postgres_api::Record as Contents;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -62,6 +63,11 @@ fn unreadable(why: impl std::fmt::Display) -> Error {
     Contents::unreadable(why).into()
 }
 
+/// SQL for a text's bytes.
+fn bytea(text: &str) -> String {
+    format!("decode('{}', 'base64')", BASE64_STANDARD.encode(text))
+}
+
 /// Where the copies for one slot prefix are. Each holds a header, its revision in hex, and one line of JSON.
 #[derive(Clone, Debug)]
 struct CopyLocations {
@@ -106,7 +112,7 @@ impl CopyLocations {
 
     fn encode(&self, revision: u64, fields: &Map<String, Value>) -> String {
         let json = serde_json::to_string(fields).expect("JSON values can be printed");
-        hex::encode(format!("{}{revision:0REVISION_DIGITS$x}{json}\n", self.header))
+        format!("{}{revision:0REVISION_DIGITS$x}{json}\n", self.header)
     }
 
     /// A longer, earlier revision may have left bytes after the line.
@@ -164,14 +170,16 @@ impl Source {
         // One transaction and one round trip, so a node that loses power cannot be left holding the lock.
         let sql = format!(
             "SELECT pg_advisory_xact_lock({LOCK_CLASS}, 0);
-             SELECT CASE WHEN (SELECT max({}) FROM {copies}) = '{revision:0REVISION_DIGITS$x}'
+             WITH believed AS (SELECT * FROM {copies})
+             SELECT CASE WHEN (SELECT max({}) FROM believed) = '{revision:0REVISION_DIGITS$x}'
                          THEN (SELECT count(lo_put(own.oid, start, page)) > 0
                                FROM generate_series(0, {} - 1, {PAGE_BYTES}) start,
-                                    substring(decode('{contents}', 'hex'), start + 1, {PAGE_BYTES}) page
+                                    substring({}, start + 1, {PAGE_BYTES}) page
                                WHERE lo_get(own.oid, start, length(page)) <> page) ELSE false END
-             FROM (SELECT oid FROM {copies} WHERE is_own ORDER BY oid LIMIT 1) own",
+             FROM (SELECT oid FROM believed WHERE is_own ORDER BY oid LIMIT 1) own",
             place.revision(),
-            contents.len() / 2,
+            contents.len(),
+            bytea(&contents),
         );
         let mut rows = self.query_objects(&sql).await?;
         if rows.len() < 2 {
@@ -249,10 +257,8 @@ impl Source {
     /// Everyone may read it, or a `pg_dump` by a role other than a superuser would fail. But `GRANT` is DDL, and an event
     /// trigger may need the search path that other sessions have, or may fail for our role whatever we do.
     async fn create_copy(&self, place: &CopyLocations, oid: u32) -> Result<()> {
-        let create = format!(
-            "SELECT lo_put(lo_create('{oid}'), 0, decode('{}', 'hex'))",
-            place.encode(0, &Map::new())
-        );
+        let create =
+            format!("SELECT lo_put(lo_create('{oid}'), 0, {})", bytea(&place.encode(0, &Map::new())));
         let (grant, mut refusal) = (format!("GRANT SELECT ON LARGE OBJECT {oid} TO PUBLIC"), String::new());
         for setting in ["", USE_USUAL_SEARCH_PATH] {
             match self.query_objects(&format!("{create}; {setting} {grant}")).await {

@@ -1,6 +1,21 @@
 -- The catalog's own rows, as of one snapshot: one row for the publication, or none. describe.rs fills in the
 -- placeholders. Nothing here opens a table of the application's, so no lock on one matters.
 -- OIDs and transaction ids are cast because JSON would make strings of them.
+-- Columns that not every version has are read through JSON. That is slow, so the default collation, 100, is read only once.
+WITH collations AS NOT MATERIALIZED (
+    SELECT c.oid,
+           CASE WHEN NOT collisdeterministic THEN 'Nondeterministic'
+                WHEN provider = 'i' OR provider = 'c' AND locale !~* '^(c|posix|c[.]utf-?8)$' THEN 'Linguistic' END AS kind,
+           -- The built-in provider keeps its locale in a column of its own.
+           CASE provider WHEN 'c' THEN ctype
+                         WHEN 'b' THEN coalesce(to_json(c) ->> 'colllocale', to_json(d) ->> 'datlocale')
+                         END IN ('C', 'POSIX') AS has_ascii_case
+    FROM pg_collation c, pg_database d,
+         LATERAL (SELECT CASE collprovider WHEN 'd' THEN coalesce(to_json(d) ->> 'datlocprovider', 'c')
+                                           ELSE collprovider::text END AS provider,
+                         CASE collprovider WHEN 'd' THEN datcollate::text ELSE collcollate::text END AS locale,
+                         CASE collprovider WHEN 'd' THEN datctype::text ELSE collctype::text END AS ctype) effective
+    WHERE datname = current_database())
 SELECT p.oid::int8, p.puballtables AS has_all_tables, p.pubviaroot AS via_partition_root,
        $generated AS has_generated_columns, current_setting('lc_monetary') AS money_locale,
        (SELECT CASE coalesce(to_json(d) ->> 'datlocprovider', 'c') WHEN 'c' THEN datctype::text
@@ -47,26 +62,13 @@ SELECT p.oid::int8, p.puballtables AS has_all_tables, p.pubviaroot AS via_partit
                        format_type(atttypid, atttypmod) AS type_name, attgenerated AS generated,
                        attisdropped AS is_dropped, attnotnull AS not_null, atthasmissing AS has_missing,
                        attinhcount > 0 AS is_inherited, xmin::text::int8 AS writer,
-                       -- The column that names a database's provider is missing from Postgres 14.
-                       (SELECT CASE WHEN NOT collisdeterministic THEN 'Nondeterministic'
-                                    WHEN provider = 'i' OR provider = 'c' AND locale !~* '^(c|posix|c[.]utf-?8)$'
-                                    THEN 'Linguistic' END
-                        FROM pg_collation, pg_database d,
-                             LATERAL (SELECT CASE collprovider WHEN 'd' THEN coalesce(to_json(d) ->> 'datlocprovider', 'c')
-                                                               ELSE collprovider::text END AS provider,
-                                             CASE collprovider WHEN 'd' THEN datcollate::text
-                                                               ELSE collcollate::text END AS locale) effective
-                        WHERE pg_collation.oid = attcollation AND datname = current_database()) AS collation,
-                       -- The built-in provider keeps its locale in a column of its own.
-                       (SELECT CASE coalesce(own ->> 'collprovider', own ->> 'datlocprovider', 'c')
-                                   WHEN 'c' THEN coalesce(own ->> 'collctype', own ->> 'datctype')
-                                   WHEN 'b' THEN coalesce(own ->> 'colllocale', own ->> 'datlocale') END IN ('C', 'POSIX')
-                        FROM pg_collation c, pg_database d,
-                             LATERAL (SELECT CASE collprovider WHEN 'd' THEN to_json(d) ELSE to_json(c) END AS own) effective
-                        -- The text in JSON, an enum or the like has the default collation.
-                        WHERE c.oid = coalesce(nullif(attcollation, 0),
-                                               CASE WHEN atttypid IN (114, 199, 3802, 3807) OR atttypid >= 16384 THEN 100::oid END)
-                          AND datname = current_database()) IS TRUE AS has_ascii_case
+                       CASE attcollation WHEN 100 THEN (SELECT kind FROM collations WHERE oid = 100)
+                           ELSE (SELECT kind FROM collations WHERE oid = attcollation AND attcollation <> 0) END AS collation,
+                       -- The text in JSON, an enum or the like has the default collation.
+                       CASE WHEN attcollation = 100 OR attcollation = 0 AND (atttypid IN (114, 199, 3802, 3807) OR atttypid >= 16384)
+                           THEN (SELECT has_ascii_case FROM collations WHERE oid = 100)
+                           ELSE (SELECT has_ascii_case FROM collations WHERE oid = attcollation AND attcollation <> 0)
+                           END IS TRUE AS has_ascii_case
                 FROM pg_attribute WHERE attrelid = relation AND attnum >= -1) attribute) AS rows
             FROM unnest($relations, $versions) wanted (relation, known),
                  LATERAL (SELECT bit_xor(hashtextextended(xmin::text || CASE WHEN atttypid < 16384 THEN ''

@@ -1,5 +1,5 @@
 use bucketsync_postgres::*;
-use bucketsync_testkit::Postgres;
+use bucketsync_testkit::{Postgres, wait_for};
 
 use crate::support::*;
 
@@ -345,4 +345,19 @@ async fn dead_rows_are_not_trusted_once_the_slot_that_kept_them_has_gone() {
     connection.drop_slot(7).await.unwrap();
     assert!(connection.catalog_version(&scope, None).await.is_err_and(|error| error.is_transient()));
     assert!(connection.describe(&|_, _| true).await.is_err_and(|error| error.is_transient()));
+}
+
+/// Every tablet waits for a description, and a migration may touch thousands of tables.
+#[tokio::test]
+async fn the_databases_locale_is_not_read_for_each_column() {
+    let columns = Vec::from_iter((0..1000).map(|number| format!("c{number} text"))).join(", ");
+    let Db { postgres, source, .. } = Db::start(&format!("CREATE TABLE t ({columns})")).await;
+    assert_eq!(source.describe(PUBLICATION).await.unwrap().unwrap().tables[0].columns.len(), 1000);
+    // A session reports its reads as it ends.
+    drop(source);
+    let count = |sql| postgres.sql(sql).unwrap().parse::<u64>().unwrap();
+    let sessions = "SELECT count(*) FROM pg_stat_activity WHERE backend_type = 'client backend'";
+    wait_for("the session's end", async || (count(sessions) == 1).then_some(())).await.unwrap();
+    let reads = count("SELECT seq_scan + idx_scan FROM pg_stat_sys_tables WHERE relname = 'pg_database'");
+    assert!(reads < 500, "pg_database was read {reads} times");
 }

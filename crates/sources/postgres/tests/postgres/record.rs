@@ -103,3 +103,15 @@ async fn a_small_change_to_a_large_record_writes_only_its_pages() {
         "SELECT count(*) FROM pg_largeobject WHERE xmin = (SELECT xmin FROM pg_largeobject WHERE pageno = 0)";
     assert_eq!(db.postgres.sql(rewritten).unwrap(), "2");
 }
+
+/// Checkpoints wait for some writes, which share their link with any copy.
+#[tokio::test]
+async fn a_write_is_not_twice_the_size_of_the_record() {
+    let db = Db::build(Postgres::builder().setting("track_activity_query_size", "65536"), "").await;
+    let record = db.source.record("").await.unwrap();
+    assert!(db.source.update_record(&record, "bulk", &"x".repeat(3000)).await.unwrap());
+    let sent = db.sql(
+        "SELECT length(query) FROM pg_stat_activity WHERE query LIKE '%lo_put(own%' AND pid <> pg_backend_pid()",
+    );
+    assert!((3000..6000).contains(&sent.parse::<usize>().unwrap()), "{sent} bytes");
+}
