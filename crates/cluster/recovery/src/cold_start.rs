@@ -178,8 +178,15 @@ impl<N: Name> View<'_, N> {
         }
         let mut membership = Membership::of(record.voters.iter().cloned());
         if !record.voters.contains(name) {
-            // A former voter steps in only if it must, and hands over by joint consensus.
-            let is_needed = !record.voters.iter().any(|voter| can_lead(&self.survey.reports[voter]));
+            // A former voter steps in only if it must, and hands over by joint consensus. A log that ends in the middle of the
+            // change still counts it, and may wait for what it holds.
+            let awaits_it = |it: &Report<N>| {
+                it.membership.has_voter(name)
+                    && it.membership.configs.contains(&record.voters)
+                    && it.rank() < coordinator.rank()
+            };
+            let mut voters = record.voters.iter().map(|voter| &self.survey.reports[voter]);
+            let is_needed = voters.all(|it| !can_lead(it) || awaits_it(it));
             (is_needed && coordinator.membership.has_voter(name)).then_some(())?;
             membership.configs.insert(0, [name.clone()].into());
         }

@@ -334,3 +334,16 @@ fn staging_that_restores_productions_archive_never_calls_production() {
         time_until(&mut world, |world| world.counted("second clusters refused") == 1);
     }
 }
+
+#[test]
+fn a_single_node_with_an_old_disk_a_damaged_log_and_no_record_restores_its_archive() {
+    for mut world in archived(1, 0) {
+        let log = world.nodes[0].disks.copy().log;
+        run_for(&mut world, 8000);
+        let data = world.nodes[0].disks.copy().data;
+        run_for(&mut world, 4000);
+        world.replace_disks(0, Disks { log, data });
+        world.replace_record(None);
+        time_until(&mut world, |world| world.counted("cold starts held to the archive") == 1);
+    }
+}

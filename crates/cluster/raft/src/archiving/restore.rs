@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bucketsync_archive::ownership::{Choice, choose, continues};
 use bucketsync_archive::{Archive, Error, Header, Image, Result};
-use bucketsync_recovery::{Lineage, Obstacle, Owner, Report};
+use bucketsync_recovery::{Lineage, Name, Obstacle, Owner, Report};
 use bucketsync_transfer::Download;
 use futures::StreamExt;
 use parking_lot::Mutex;
@@ -74,8 +74,10 @@ impl Restorer {
     ) -> std::result::Result<Advice, Obstacle> {
         let unarchived = Advice::Start { is_archived: false };
         let knows_no_cluster = !own.can_lead() && record.is_none();
+        // A node with no peers goes on from its machine, with or without a record.
+        let is_alone = own.cluster().is_some() && own.membership.voters().iter().all(Name::is_anonymous);
         if knows_no_cluster
-            && (!own.is_whole || self.witness.keeps_record().await.map_err(Obstacle::Witness)?)
+            && (!own.is_whole || !is_alone && self.witness.keeps_record().await.map_err(Obstacle::Witness)?)
         {
             return Ok(unarchived);
         } else if let Some((obstacle, _)) =
@@ -83,7 +85,7 @@ impl Restorer {
         {
             return Err(obstacle);
         } else if knows_no_cluster {
-            let head = self.abandoned_head(own).await.map_err(|error| self.note_failure(error))?;
+            let head = self.abandoned_head(own, is_alone).await.map_err(|error| self.note_failure(error))?;
             return Ok(head.map_or(unarchived, |head| Advice::Restore(head.into())));
         }
         match self.head_for(own, is_current).await.map_err(|error| self.note_failure(error))? {
@@ -159,12 +161,14 @@ impl Restorer {
         }
     }
 
-    /// For a source that keeps no record. The archive is taken for ours if its writer read the same address, and has stopped.
-    async fn abandoned_head(&self, own: &Report) -> Result<Option<Header>> {
+    /// For when there is no record. The archive is taken for ours if its writer read the same address, and has stopped.
+    async fn abandoned_head(&self, own: &Report, is_alone: bool) -> Result<Option<Header>> {
         let Archiving { archive, source_address, .. } = &self.archiving;
         let may_be_ours =
             |head: &Header| head.source.address == *source_address && !own.is_foreign_to(&head.lineage);
-        let Some(head) = archive.restorable().await?.filter(may_be_ours) else { return Ok(None) };
+        let may_have_more = |head: &Header| head.end() > own.machine_end || !continues(&own.lineage, head);
+        let head = archive.restorable().await?.filter(may_be_ours);
+        let Some(head) = head.filter(|it| !is_alone || may_have_more(it)) else { return Ok(None) };
         Ok((!self.is_being_written(&head).await?).then_some(head))
     }
 
