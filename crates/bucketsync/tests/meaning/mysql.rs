@@ -235,7 +235,8 @@ async fn a_wide_integer_is_rounded_beside_a_float_on_mysql() {
     mysql.sql("CREATE TABLE t (id bigint PRIMARY KEY, a float, b bigint, c double); INSERT INTO t VALUES (1 << 60 | 1, 0, 1 << 60, 1 << 60)").unwrap();
     assert_served_or_refused(
         &mysql,
-        "NOT (id >= a AND id <= b); id != c; id > c; id = c; c NOT IN (id, 7); id NOT BETWEEN a AND c; id BETWEEN a AND 100; a BETWEEN 0 AND id",
+        "NOT (id >= a AND id <= b); id != c; id > c; id = c; c NOT IN (id, 7); id NOT IN (c, 1); id NOT IN (a, b);
+         nullif(id, c) IS NULL; nullif(id, a) != b; id NOT BETWEEN a AND c; id BETWEEN a AND 100; a BETWEEN 0 AND id",
         "id NOT BETWEEN a AND b; id BETWEEN a AND 1152921504606846976",
     )
     .await;

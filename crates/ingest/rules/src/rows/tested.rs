@@ -240,27 +240,35 @@ impl Tester<'_> {
         }
     }
 
-    /// The source makes a real of an exact number that it compares with one.
-    fn round_beside_a_real(&self, function: F, sides: &mut [Expr<Cell>], sorts: &[Sort]) {
-        let partners = match function {
-            F::InList => &sorts[..1],
-            _ if function.is_comparison() => sorts,
-            _ => return,
-        };
+    /// The source makes a real of an exact number that it compares with one. `None` if that changes nothing.
+    fn beside_a_real(&self, function: F, sides: &[Expr<Cell>], sorts: &[Sort]) -> Option<Expr<Cell>> {
         let is_wide = |cell: &Cell| matches!(cell, Cell::Tested(index) if matches!(self.types[*index], (ColumnType::BigInteger | ColumnType::Numeric, _) | (_, Nuance::Scale(_))));
-        if partners.iter().any(|it| matches!(it, Sort::Single | Sort::Real)) {
-            for (side, _) in
-                sides.iter_mut().zip(sorts).filter(|(side, sort)| sort.is_number() && side.any_leaf(is_wide))
-            {
-                *side =
-                    Expr::Call(F::CastReal, vec![Expr::Call(F::NonFinite, vec![replace(side, Expr::NULL)])]);
+        let is_real = |nth: usize| matches!(sorts[nth], Sort::Single | Sort::Real);
+        let is_rounded = |nth: usize, other| (is_real(nth) || is_real(other)) && sides[nth].any_leaf(is_wide);
+        let side = |nth: usize, other| {
+            let wrap = |value, function| wrapped_if(is_rounded(nth, other), function, value);
+            [F::NonFinite, F::CastReal].into_iter().fold(sides[nth].clone(), wrap)
+        };
+        let pair = |function, nth| Expr::Call(function, vec![side(0, nth), side(nth, 0)]);
+        if !sorts.iter().all(|it| *it <= Sort::Real)
+            || !(1..sides.len()).any(|nth| is_rounded(0, nth) || is_rounded(nth, 0))
+        {
+            return None;
+        }
+        match function {
+            F::InList => {
+                Some(Expr::Call(F::SqlOr, (1..sides.len()).map(|nth| pair(F::Equal, nth)).collect()))
             }
+            F::Nullif => Some(Expr::Call(F::Case, vec![pair(F::Equal, 1), Expr::NULL, sides[0].clone()])),
+            _ => function.is_comparison().then(|| pair(function, 1)),
         }
     }
 
     fn comparison(&self, function: F, mut sides: Operands, sorts: &[Sort], stake: Stake) -> Expr<Cell> {
         self.heed_ascii_case(function, &mut sides);
-        self.round_beside_a_real(function, &mut sides, sorts);
+        if let Some(rounded) = self.beside_a_real(function, &sides, sorts) {
+            return rounded;
+        }
         let sort = sorts.iter().copied().max().unwrap_or(Sort::Other);
         let collation = sorts.iter().map(|it| self.collation(*it)).max().unwrap_or_default();
         let code = Expr::integer(collation.code());
