@@ -596,6 +596,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A dry run missed the rows of a followed rename](bug-a-dry-run-missed-a-followed-rename.md)
 - [One clock judged what was not a filter](bug-one-clock-judged-what-was-not-a-filter.md)
 - [A tablet that dropped a subscription in a hold kept an ended grant](bug-a-dropped-subscription-kept-a-timed-grant.md)
+- [Compaction in a hold keeps an ended grant on a returning tablet](bug-compaction-in-a-hold-keeps-an-ended-grant.md)
 - [An earlier user's number released a write during a hold](bug-an-earlier-users-number-released-a-write.md)
 - [A spare brought a held tablet a row that had been withdrawn](bug-a-spare-brought-a-withdrawn-row.md)
 - [Any user could make `status` show a problem](bug-any-user-could-raise-a-problem.md)

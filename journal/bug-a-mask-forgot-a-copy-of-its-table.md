@@ -21,7 +21,13 @@ A new mask kept within an earlier [pin](pinning-the-star.md) only if their table
 | Leave out only what the pin has been seen to leave out | It misses a column that was renamed in the same outage. |
 | **Take a table with half of the pinned columns for a copy** | Chosen. Its other columns are left out, unless the first table is still read and has never had them. |
 
-A constant that never covered a column, such as `'todo' AS kind`, passes nothing on. The rule runs only when a mask is first pinned, and spares what the stream already sends. So an upgrade takes no column away.
+A constant that never covered a column, such as `'todo' AS kind`, passes nothing on. The rule runs only when a mask is first pinned, and spares what the stream already sends.
+
+## A regression
+
+The first version covered values that are made from other columns too. A model's test of the fix showed `*, uid AS id FROM orders` losing columns to the pin of `users`, with no deploy, and at the upgrade.
+Such a value has no pin until a column has its name, so the rule ran at every review. It now covers only the masks that are pinned before their table is first served.
+The test is `a_computed_value_takes_no_column…`. So `*, name AS ssn` still forgets a copy, which is a known issue. Covering it only at a deploy, and never for `id`, is untried.
 
 ## Cost and limit
 

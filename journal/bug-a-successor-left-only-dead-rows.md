@@ -41,8 +41,19 @@ We first doubted a column whenever its own past was uneven. `old_disks_follow_th
 A description that shows a rename takes another round trip for each 16 changed tables or columns. Probes are as before. The state and the record have a new field while there is a doubt.
 The simulation's seed 210 has a new digest, since it renames a filter's column while the slot is lost.
 
+## Regressions
+
+A model tested the fix on real nodes, and found these.
+
+| How it showed | Cause | Test |
+| --- | --- | --- |
+| `SELECT *` went on by a doubted `id` | To ask who needs the column we left its rename out, and `*` misses `id` only beside a rename | `a_star_is_held_if…` |
+| A table was followed through a second rename, though a successor had had its first name | A stranger's row under any name passed for one under the new name | `a_table_that_is_renamed_again…` |
+
 ## What is left
 
+- Only what was renamed since the last description is counted. So an unwritten successor that comes and goes after a rename was seen is missed. Counting every followed name at each change could show it, and is untried.
+- A migration that renames one column and adds another holds its readers if it is undone and run again within minutes.
 - A table that takes the name and is dropped unwritten leaves one dead row under that name. So does a swap that we saw a minute ago, and a dropped table is no second suspect. Rows expire unseen, so an earlier count is no baseline.
 - With the slot lost, a successor that was dropped leaves nothing. On an idle source the slot can also pass a migration in the second before the next probe.
 - A doubted column that is only passed through is followed, as in 0.4.0.

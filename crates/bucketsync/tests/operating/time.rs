@@ -270,6 +270,12 @@ async fn known_issue_a_timed_grant_waits_for_a_tablet_that_returns_in_a_hold() {
     assert_returning_tablet_loses_its_grant(&[EDIT, REVOKE, "compact"], &[]).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the grant stays")]
+async fn known_issue_compaction_in_a_hold_passes_an_absent_tablets_checkpoint() {
+    assert_returning_tablet_loses_its_grant(&[EDIT, REVOKE], &["compact"]).await;
+}
+
 /// Ada goes away, a hold begins between these steps, and she returns. All that may change is that her first grant ends.
 async fn assert_returning_tablet_loses_its_grant(before: &[&str], after: &[&str]) {
     for seconds in [4, 15, 45] {

@@ -25,12 +25,12 @@ pub enum Past {
 }
 
 impl Past {
-    /// The first name is the last known one.
+    /// The names begin with the last known one, and end with the new one.
     fn of(FormerRows { own, by_name }: FormerRows) -> Self {
         match (own, by_name.first(), by_name.iter().sum::<u64>()) {
             (0, _, 0) => Self::Unknown,
             (1, Some(1), 1) => Self::OneRename,
-            (1, Some(1), _) => Self::Inheritance,
+            (1, Some(1), named) if by_name.last() == Some(&(named - 1)) => Self::Inheritance,
             (.., named) if named == own => Self::Even,
             _ => Self::Uneven,
         }
@@ -103,9 +103,9 @@ impl KnownColumns {
         }
         let holder = |&number: &i16| {
             let known = then(number).into_iter().flat_map(|it| &it.0).map(String::as_str);
-            // No row may count for two.
+            // No row may count for two, and none has the empty name.
             let new = now.name_of(number).filter(|name| self.by_number.values().all(|it| it.0[0] != *name));
-            let names = known.chain(new).unique().map(str::to_owned).collect();
+            let names = known.chain([new.unwrap_or_default()]).unique().map(str::to_owned).collect();
             NameHolder { table: now.oid, column: Some(number), names }
         };
         changed.iter().filter(|_| changed.len() > 1).map(holder).collect()

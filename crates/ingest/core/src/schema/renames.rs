@@ -118,7 +118,7 @@ pub(super) fn in_doubt(table: &SyncedTable, rules: &Rules) -> Vec<(DefinitionId,
             table.root()
         );
         let mut without = table.evolution.clone();
-        without.renames.retain(|it| it != rename);
+        without.renames.iter_mut().filter(|it| *it == rename).for_each(|it| it.is_followed = false);
         let readers = table.description.iter().flat_map(|it| rules.bind_each(it, &without));
         let unsound = readers.filter(|(it, bound)| it.is_active && !bound.is_sound());
         found.extend(unsound.map(|(target, _)| (target.id, why.clone())));

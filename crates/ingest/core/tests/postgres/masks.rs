@@ -241,6 +241,29 @@ async fn a_mask_takes_nothing_from_another_table_that_has_the_same_masked_name()
 }
 
 #[tokio::test]
+async fn a_computed_value_takes_no_column_from_a_table_that_looks_like_a_masked_one() {
+    let staff = "CREATE TABLE staff (id int PRIMARY KEY, name text, nick text, desk int); INSERT INTO staff VALUES (1, 'bob', 'b', 7)";
+    let columns = "*, name AS ssn";
+    let config = format!("{}  others:\n    query: SELECT {columns} FROM people\n", config(columns, "staff"));
+    let rig = start(&format!("{PEOPLE} {staff}"), &config).await;
+    for step in ["DROP TABLE people", "ALTER TABLE staff ADD ssn text"] {
+        migrate(&rig, &[step]).await;
+        assert_serves(&rig, "id, name, nick, desk, name AS ssn", "staff").await;
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the masked values are sent")]
+async fn known_issue_a_mask_made_from_other_columns_forgets_a_copy_of_its_table() {
+    let rig = Rig::start(PEOPLE, &config("*, name AS ssn", "people")).await;
+    migrate(&rig, &[RETIRE, COPY]).await;
+    rig.deploy(&config("*, name AS ssn", "persons")).await;
+    rig.catch_up().await;
+    let leaks = rig.disks.model.lock().published.rows.values().any(|data| data.contains("secret"));
+    assert!(!leaks, "known issue: the masked values are sent");
+}
+
+#[tokio::test]
 async fn a_column_that_a_restore_has_lost_is_not_taken_for_the_next_that_gets_its_number() {
     let mut rig =
         start(&format!("{PEOPLE} ALTER TABLE people DROP ssn"), &config("id, nick", "people")).await;

@@ -537,6 +537,44 @@ async fn a_followed_column_that_is_replaced_under_its_new_name_holds_its_readers
 }
 
 #[tokio::test]
+async fn a_star_is_held_if_its_followed_id_is_replaced() {
+    let rig =
+        Rig::start(SCHEMA, "config: {edition: 3}\nstreams: {docs: {query: 'SELECT * FROM docs'}}").await;
+    rig.sql("ALTER TABLE docs RENAME id TO number");
+    rig.has_problem("is now number").await;
+    rig.sql("BEGIN; ALTER TABLE docs RENAME number TO old; ALTER TABLE docs ADD number int; COMMIT");
+    rig.has_problem("`docs` wait: column id of public.docs does not exist").await;
+}
+
+#[tokio::test]
+async fn a_table_that_is_renamed_again_is_not_followed_if_a_successor_had_its_first_name() {
+    let mut rig = start().await;
+    let renamer = rig.sql("BEGIN; ALTER TABLE docs RENAME TO papers; SELECT pg_current_xact_id(); COMMIT");
+    let has_expired = format!(
+        "UPDATE papers SET other = other + 1; CHECKPOINT;
+         SELECT bool_and(catalog_xmin::text::int8 > {renamer}) FROM pg_replication_slots"
+    );
+    rig.until("the slot to pass the rename", async || (rig.sql(&has_expired) == "t").then_some(())).await;
+    rig.stop().await;
+    rig.sql("ALTER TABLE papers RENAME TO retired; CREATE TABLE docs (); ALTER TABLE docs RENAME TO files");
+    rig.lead();
+    rig.has_problem("public.docs does not exist").await;
+    rig.has_problem(HELD).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the retired column is read")]
+async fn known_issue_a_later_successor_that_is_never_written_is_missed() {
+    let mut rig = migrate_unseen(&[RETIRE]).await;
+    rig.catch_up().await;
+    rig.stop().await;
+    rig.sql(&[ADD, RENAME].join(";"));
+    rig.lead();
+    rig.write_checkpoint("tablet", None).await;
+    assert!(!follows(&rig).await, "known issue: the retired column is read");
+}
+
+#[tokio::test]
 async fn a_doubt_about_a_column_outlasts_the_partitions_that_raised_it() {
     let low = "CREATE TABLE low PARTITION OF docs FOR VALUES FROM (-9) TO (0)";
     let mut rig = Rig::start(&format!("{ROOT}; {low}; {FIRST_PARTITION}"), CONFIG).await;

@@ -176,6 +176,8 @@ impl Masks {
             (pin, schema.tables().filter(|it| pin.concerns(it, database, mask.name)).collect_vec())
         });
         let namesakes = namesakes.collect_vec();
+        // Any other value may become a mask while tablets already have the columns beside it.
+        let is_pinned_at_once = matches!(mask.kind, MaskKind::Certain | MaskKind::Possible);
         for &table in &tables {
             let mut is_known = false;
             for (pin, _) in namesakes.iter().filter(|(it, _)| it.concerns(table, database, mask.name)) {
@@ -190,12 +192,12 @@ impl Masks {
                 let sent = LazyCell::new(|| sent_today(table));
                 suspects.extend(orphan::suspects(mask, table, &bystanders).filter(|it| !sent.contains(it)));
                 let found = namesakes.iter().flat_map(|(pin, own)| pin.suspects_in_copy(table, own));
-                copied.extend(found.filter(|it| mask.kind != MaskKind::Cast && !sent.contains(it)));
+                copied.extend(found.filter(|it| is_pinned_at_once && !sent.contains(it)));
             }
             is_needed |= is_known || may_hide(mask, table);
         }
         let names = tables.iter().flat_map(|it| names(it)).filter(|it| !copied.contains(it));
-        (is_needed || !copied.is_empty()).then(|| Pin::new(mask.id(), names.collect(), suspects))
+        is_needed.then(|| Pin::new(mask.id(), names.collect(), suspects))
     }
 }
 
