@@ -458,6 +458,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [Emptied voters waited at an old primary](bug-emptied-voters-waited-at-an-old-primary.md)
 - [A restored slot prefix undid a deploy](bug-a-restored-prefix-undid-a-deploy.md)
 - [`erase` missed the earlier of two replicas with one name](bug-erase-missed-the-earlier-twin.md)
+- [The upgrade's sealing ended a hold](bug-sealing-ended-a-hold.md)
 - [A voter of 0.4.0 that leads again](bug-a-voter-of-0-4-0-leads-again.md)
 - [A wait for the source passed for an election](bug-a-wait-for-the-source-passed-for-an-election.md)
 - [A new voter wrote an archive under the mount point](bug-a-new-voter-wrote-under-the-mount-point.md)

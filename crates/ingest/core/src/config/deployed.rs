@@ -273,6 +273,14 @@ impl Configs {
         self.active.is_none() && self.predecessor.is_none() && (self.is_abandoned() || self.is_from_file())
     }
 
+    /// Whether the pending config is the active one, with other seals.
+    pub fn is_sealing(&self) -> bool {
+        self.active.as_ref().zip(self.pending.as_ref()).is_some_and(|(active, pending)| {
+            (&active.config, active.language_revision) == (&pending.config, pending.language_revision)
+                && active.seals != pending.seals
+        })
+    }
+
     /// Whether the pending config is the one by which tablets have their rows, though its buckets are lost.
     pub fn is_resuming(&self) -> bool {
         let pending = self.pending.as_ref().map(|pending| config_hash(&pending.config));

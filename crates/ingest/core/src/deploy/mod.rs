@@ -97,6 +97,8 @@ pub struct Deploys {
     sealing: Sealing,
     /// The version of the active config, once it has been looked over for names that show too much.
     checked_for_seals: Option<u64>,
+    /// Whether it has some, which cannot be sealed before the next review.
+    is_sealing_put_off: bool,
     /// The version that has become active, while its readers wait for the repair of these tables.
     switch: Option<(u64, Vec<TableId>)>,
     /// Whether the last review found that a standby reads something that is gone.
@@ -131,6 +133,7 @@ impl Deploys {
             has_earlier_nodes: false,
             sealing: Sealing::Withheld,
             checked_for_seals: None,
+            is_sealing_put_off: false,
             switch: None,
             standby_lost_a_name: false,
             reviewed: (Arc::default(), writer.now.instant),
@@ -181,12 +184,18 @@ impl Deploys {
 
     /// The tables have been reviewed against this description, under the present rules.
     pub fn note_review(&mut self, writer: &mut Writer, schema: Arc<SourceSchema>) {
-        let find_obstacle = |plan| admission::find_obstacle(&writer.state().configs, Some(&schema), plan);
+        let find_obstacle = |plan| match writer.state().configs.is_sealing() {
+            true => self.obstacle_to_sealing(writer.state(), plan),
+            false => admission::find_obstacle(&writer.state().configs, Some(&schema), plan),
+        };
         self.obstacle = self.rules.pending_plan().and_then(find_obstacle);
         let configs = &writer.state().configs;
         self.better_plan = self.rules.pending_plan().and_then(|it| admission::replan(configs, &schema, it));
         if self.obstacle.is_some() && configs.active.is_some() && configs.is_from_file() {
             writer.state_mut().configs.files.forget_file_deploy();
+        }
+        if std::mem::take(&mut self.is_sealing_put_off) {
+            self.checked_for_seals = None;
         }
         self.takeovers.note_review(writer, &self.rules);
         self.standby_lost_a_name = standby::has_lost_a_name(writer.state(), &self.rules, &schema);
@@ -302,11 +311,26 @@ impl Deploys {
         }
         let plan = Plan::compile_unsealed(active).map(|plan| self.seal(writer, plan));
         let Some(plan) = plan.ok().filter(|it| *it.seals() != active.seals) else { return false };
+        if self.obstacle_to_sealing(writer.state(), &plan).is_some() {
+            self.is_sealing_put_off = true;
+            return false;
+        }
         let config = active.config.clone();
         let renamed = Vec::from_iter(standby::make_way_for(writer, &self.rules, &plan));
         let (version, new) = writer.state_mut().configs.propose(&config, &plan, &renamed, &mut self.rng);
         self.start_copies(writer, &plan, version, &new);
         true
+    }
+
+    /// Why a definition that the `sealed` plan would replace is held, if that is for a lost table. Its successor would have lost
+    /// nothing, and so be served without that table's rows.
+    fn obstacle_to_sealing(&self, state: &State, sealed: &Plan) -> Option<String> {
+        let is_kept = |fingerprint| sealed.definitions().iter().any(|it| it.fingerprint == fingerprint);
+        let active = self.rules.active_plan()?.definitions().iter().enumerate();
+        active
+            .filter(|(_, it)| !is_kept(it.fingerprint))
+            .find_map(|(nth, _)| state.schema.hold_for_lost_table(self.rules.active_target(nth)?.id))
+            .map(Into::into)
     }
 
     /// Switches to the pending config. Every table that it reads must be complete, or postponed.

@@ -108,6 +108,11 @@ impl SchemaState {
         self.restart_stream_at = None;
     }
 
+    /// Why the definition is held, if a table that it was served from is out of reach.
+    pub fn hold_for_lost_table(&self, id: DefinitionId) -> Option<&str> {
+        self.unresolved.get(&id).filter(|it| !it.tables.is_empty()).map(|it| &*it.why)
+    }
+
     /// The definitions that are held while a name in them does not resolve, each with the cause and the fix.
     pub fn unresolved(&self) -> impl Iterator<Item = (DefinitionId, &str)> {
         self.unresolved.iter().map(|(&id, it)| (id, it.why.as_str()))

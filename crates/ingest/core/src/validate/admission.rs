@@ -89,11 +89,7 @@ pub fn admit(
 /// Why the pending config cannot become active even once its tables are copied.
 pub fn find_obstacle(configs: &Configs, schema: Option<&SourceSchema>, pending: &Plan) -> Option<String> {
     // A config that was in service is built again whatever has become of the source, and what is wrong in it is held.
-    let is_active = configs.active.as_ref().zip(configs.pending.as_ref()).is_some_and(|(active, pending)| {
-        (&active.config, active.language_revision) == (&pending.config, pending.language_revision)
-            && active.seals != pending.seals
-    });
-    if configs.is_resuming() || is_active {
+    if configs.is_resuming() || configs.is_sealing() {
         return None;
     }
     let Assessment { mut errors, missing, .. } = assess(configs, schema, pending);

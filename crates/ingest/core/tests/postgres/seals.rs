@@ -50,3 +50,25 @@ async fn names_are_sealed_once_every_node_can_read_them() {
     rig.catch_up().await;
     assert_eq!(names(&rig), sealed, "an edit keeps the buckets");
 }
+
+#[tokio::test]
+async fn sealing_waits_for_a_lost_table_and_ends_no_hold() {
+    let schema = "CREATE TABLE aides (id text PRIMARY KEY, boss text); CREATE SCHEMA away;
+        CREATE TABLE reports (id int PRIMARY KEY, author text); INSERT INTO reports VALUES (1, 'bob@')";
+    let config = "config: {edition: 3}\nstreams:\n  s:\n    auto_subscribe: true
+    query: SELECT id, '' AS author FROM reports WHERE author IN (SELECT boss FROM aides WHERE id = auth.user_id())";
+    let rig = Rig::start(schema, config).await;
+    let (before, is_held) = (names(&rig), || !rig.disks.model.lock().published.holds.is_empty());
+    rig.sql("ALTER TABLE reports SET SCHEMA away");
+    wait_for("a hold", async || is_held().then_some(())).await.unwrap();
+
+    rig.handle().request(Request::SealActiveConfig).await.unwrap();
+    rig.write_checkpoint("ada", None).await;
+    rig.status_until("the end of any deploy", |it| it.deploy.is_none()).await;
+    rig.write_checkpoint("ada", None).await;
+    assert!(is_held() && names(&rig) == before, "the hold has ended");
+
+    rig.sql("ALTER TABLE away.reports SET SCHEMA public");
+    let is_sealed = async || names(&rig).pop_first().filter(|it| !it.contains("bob@"));
+    wait_for("a sealed name", is_sealed).await.unwrap();
+}
