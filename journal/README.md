@@ -247,7 +247,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [The grown load](the-grown-load.md) | Current |
 | [Every load against release 0.3](every-load-against-0-3.md) | Current |
 | [Release 0.4 against three others](release-0-4-against-three-others.md) | Current |
-- [What the fixes of 0.4.1 cost](what-the-fixes-of-0-4-1-cost.md)
+| [What the fixes of 0.4.1 cost](what-the-fixes-of-0-4-1-cost.md) | Current |
 | [The fleet of 0.4.0](the-fleet-of-0-4-0.md) | Current |
 | [What joins and midnights still cost](what-joins-still-cost.md) | Current |
 
@@ -521,6 +521,10 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A timed share changed its bucket as its end neared](bug-a-timed-share-changed-its-bucket.md)
 - [A restore over a slow link never ended](bug-a-restore-over-a-slow-link-never-ended.md)
 - [A wildcard's dropped match lifted its denials](bug-a-wildcards-match-lifted-a-denial.md)
+- [A migration of many tables stalled everyone for longer](bug-a-migration-of-many-tables-stalled-longer.md)
+- [The record's write queued behind a slow copy](bug-the-records-write-queued-behind-a-copy.md)
+- [A single node with a damaged log passed over its archive](bug-a-single-node-passed-over-its-archive.md)
+- [A voter and a former one waited for each other after a restore](bug-two-restored-voters-waited-for-each-other.md)
 - [The checker copied a node that was still running](bug-the-checker-copied-a-running-node.md)
 - [A revoked tablet was made to drop its token before it was told](bug-a-connected-thief-was-never-told.md)
 - [A stream outlived its key's withdrawal from a JWKS](bug-a-stream-outlived-its-published-key.md)
