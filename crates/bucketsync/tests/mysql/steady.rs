@@ -45,7 +45,7 @@ fn commit_of(device: &Device) -> i64 {
     n
 }
 
-async fn readers_go_on(ddl: &str, setting: &str) {
+async fn under_writes(ddl: &str, setting: &str) -> (MySql, Proxy, Cluster) {
     let mysql = MySql::start().unwrap();
     mysql.sql(&format!("{SCHEMA} {ddl}")).unwrap();
     let proxy = Proxy::start(mysql.address()).await.unwrap();
@@ -67,6 +67,11 @@ async fn readers_go_on(ddl: &str, setting: &str) {
             END LOOP; END$$"
         ))
         .unwrap();
+    (mysql, proxy, cluster)
+}
+
+async fn readers_go_on(ddl: &str, setting: &str) {
+    let (_mysql, _proxy, cluster) = under_writes(ddl, setting).await;
     let (mut device, mut last) = (Device::new(), 4);
     for _ in 0..2 {
         let follow = async {
@@ -95,4 +100,32 @@ async fn readers_go_on_under_steady_writes_of_a_virtual_column_on_mysql() {
 #[ignore = "needs MySQL"]
 async fn readers_go_on_under_steady_minimal_rows_on_mysql() {
     readers_go_on("", "binlog_row_image = MINIMAL").await;
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn deploys_end_under_steady_minimal_rows_on_mysql() {
+    let (_mysql, _proxy, cluster) = under_writes("", "binlog_row_image = MINIMAL").await;
+    let (mut device, mut last) = (Device::new(), 4);
+    let edited = RULES.replace("* FROM slots", "*, n AS v FROM slots");
+    let regrouped =
+        edited.replace("* FROM counter", "*, n AS v FROM counter WHERE id = length(auth.user_id()) - 3");
+    for (rules, rows_with_v) in [(RULES, 0), (&edited, 4), (&regrouped, 5)] {
+        let deploy = async {
+            // On a busy machine, the command may stop waiting first.
+            while let Err(error) = cluster.node(0).deploy(rules).await {
+                eprintln!("{error}");
+            }
+            loop {
+                device.next_checkpoint(&cluster).await;
+                let earlier = std::mem::replace(&mut last, commit_of(&device));
+                assert!(last >= earlier, "{last} came after {earlier}");
+                let with_v = device.tablet.rows().filter(|(_, data)| data.contains(r#""v":"#));
+                if last > earlier && with_v.count() == rows_with_v {
+                    break;
+                }
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(120), deploy).await.expect("the deploy waits");
+    }
 }

@@ -175,6 +175,12 @@ impl StreamReader {
                         self.unread = Some((changes, next + 1));
                         break;
                     }
+                    // A deploy waits for a moment with no row to fetch, and the next message would end this one.
+                    Event::Completed => {
+                        copies.release_completed(writer);
+                        self.unread = Some((changes, next + 1));
+                        break;
+                    }
                     _ => self.apply(writer, copies, message, actions)?,
                 };
                 match outcome {
@@ -271,7 +277,6 @@ impl StreamReader {
                 Reading::Mismatch(id) => tracker.note_mismatch(writer, copies, id, *table),
                 Reading::Follow(layout) => copies.refetch(writer, &layout, key)?,
             },
-            Event::Completed => copies.release_completed(writer),
             Event::Recopy { tables, reason } => {
                 for id in self.named_tables(writer, tables.as_deref())? {
                     copies.lose_track(writer, id, reason);
