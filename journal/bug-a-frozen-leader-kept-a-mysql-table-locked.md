@@ -18,7 +18,7 @@ may wait for ingest. The app's next DDL queued behind the frozen session, and ev
 
 It costs two more round trips a page, and a page that is far too large is sent in part twice. Only the first is, unless rows suddenly grow. It was not timed.
 
-Reads by key, and of tables that cannot be paged, do wait for ingest with the lock. They keep the long limits, which is a known issue.
+Reads by key, and of tables that cannot be paged, do wait for ingest with the lock. They kept the long limits, until [a later fix](bug-a-frozen-read-with-no-pages-kept-its-lock.md).
 
 ## Tests
 

@@ -47,6 +47,8 @@ pub struct State {
     pub markers: VecDeque<Marker>,
     /// The tables whose rows ingest has asked the stream to complete.
     pub outrun: Option<Vec<TableName>>,
+    /// How many long reads have lost their session, perhaps since they waited for ingest.
+    pub reads_ended: u32,
     /// The GTIDs of delivered transactions.
     runs: VecDeque<Run>,
 }

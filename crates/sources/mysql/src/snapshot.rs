@@ -5,7 +5,7 @@
 //! and keeps the snapshot. The stream then says whether DDL came in between.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use bucketsync_source_api::{Contents, Field, Position, RowScope, Selection, Table, Tuple, WhenAwaited};
@@ -33,10 +33,17 @@ const CHUNKS_AHEAD: usize = 16;
 const KEYS_AT_ONCE: usize = 500;
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 pub const UNLOCK: &str = "ROLLBACK TO SAVEPOINT unlocked";
-/// While a page has the lock, the server ends a session that has frozen. Otherwise it would keep the lock for days.
-const IMPATIENT: &str = "SET wait_timeout = 30, net_write_timeout = 30";
+/// While a read has a lock, the server ends a session that has frozen for this long. Otherwise it would keep the lock for days.
+const FROZEN_SECONDS: u32 = 30;
+/// A read that waits for ingest can look frozen. Each that is ended gives the later ones four times as long, up to this often.
+const MOST_EXTENSIONS: u32 = 4;
 /// As every session begins.
 const PATIENT: &str = "SET wait_timeout = 604800, net_write_timeout = 3600";
+
+/// Has the server end the session once it has neither read nor written for this long.
+pub async fn limit_silence(client: &mut Client, seconds: u32) -> Result<()> {
+    client.query(&format!("SET wait_timeout = {seconds}, net_write_timeout = {seconds}")).await.map(drop)
+}
 
 /// Starts a snapshot that has at least the transactions in `applied`, and returns those that it surely has.
 pub async fn begin(server: &mut Server, applied: &GtidSet) -> Result<GtidSet> {
@@ -108,8 +115,10 @@ impl AnySnapshot for Snapshot {
             "SELECT SUM(TABLE_ROWS) FROM information_schema.TABLES WHERE (TABLE_SCHEMA, TABLE_NAME) IN ({})",
             names.format(", ")
         );
+        limit_silence(&mut server.client, FROZEN_SECONDS).await?;
         let rows = server.client.try_query(&sql).await?.unwrap_or_default();
         server.client.query(UNLOCK).await?;
+        server.client.query(PATIENT).await?;
         Ok(rows.first().and_then(|row| row.parse(0).ok()).unwrap_or(0))
     }
 
@@ -133,7 +142,7 @@ impl AnySnapshot for Snapshot {
             let keeps_lock = conditions.is_none() && !scan.can_page();
             let read = async {
                 let server = server.as_mut().ok_or_else(released)?;
-                scan.send(server, conditions, &chunks).await?;
+                scan.send(server, stream.as_deref(), conditions, &chunks).await?;
                 scan.check_unaltered(server, stream.as_deref(), statements).await
             };
             let outcome = tokio::select! {
@@ -362,6 +371,7 @@ impl Scan {
     async fn send(
         &self,
         server: &mut Server,
+        stream: Option<&Progress>,
         conditions: Option<Vec<String>>,
         chunks: &Chunks,
     ) -> Result<()> {
@@ -370,6 +380,24 @@ impl Scan {
             None => vec!["TRUE".into()],
             Some(conditions) => conditions,
         };
+        let extensions = stream.map_or(0, |it| it.state().reads_ended).min(MOST_EXTENSIONS);
+        let (seconds, began) = (FROZEN_SECONDS * 4u32.pow(extensions), Instant::now());
+        limit_silence(&mut server.client, seconds).await?;
+        let sent = self.send_matches(server, conditions, chunks).await;
+        let kept = server.client.query(PATIENT).await;
+        if kept.is_err() && began.elapsed().as_secs() >= seconds.into() {
+            stream.inspect(|it| it.state().reads_ended += 1);
+        }
+        sent.and(kept.map(drop))
+    }
+
+    /// It waits for ingest with the lock.
+    async fn send_matches(
+        &self,
+        server: &mut Server,
+        conditions: Vec<String>,
+        chunks: &Chunks,
+    ) -> Result<()> {
         for condition in conditions {
             self.start(server, &format!("WHERE {condition}")).await?;
             while let Some(chunk) = self.next_chunk(server).await? {
@@ -389,7 +417,7 @@ impl Scan {
             drop(chunks.reserve_many(CHUNKS_AHEAD / 2 + 1).await);
             let (mut rows, mut count, mut last, mut is_cut) = (0, 0, None, false);
             let rest = format!("FORCE INDEX ({index}) WHERE {condition} ORDER BY {order} LIMIT {limit}");
-            server.client.query(IMPATIENT).await?;
+            limit_silence(&mut server.client, FROZEN_SECONDS).await?;
             if let Err(error) = self.start(server, &rest).await {
                 _ = server.client.query(PATIENT).await;
                 return Err(error);

@@ -129,7 +129,7 @@ impl Reader {
             None => Server::connect_to(&self.options, &self.progress.server).await?,
         };
         // The server ends the snapshot if ingest stalls.
-        server.client.query("SET wait_timeout = 60").await?;
+        snapshot::limit_silence(&mut server.client, 60).await?;
         let (time, applied) = (server.clock().await?, self.progress.state().applied.clone());
         let lower = snapshot::begin(&mut server, &applied).await?;
         let upper = server.log_status().await?.end;

@@ -198,14 +198,47 @@ async fn a_page_that_ingest_does_not_take_keeps_no_lock_and_loses_no_row_on_mysq
     Ok(())
 }
 
+async fn a_frozen_reader_loses_its_lock(table: &str, extent: RowScope) -> Result<()> {
+    let (mysql, follower) = following(table).await?;
+    let (table, snapshot) = (follower.table("t").await?, follower.snapshot().await?);
+    let selection = Selection { table: &table, needed: &[true, true], extent: &extent };
+    let mut chunks = snapshot.read(&selection, 1).await?;
+    chunks.try_next().await?;
+    mysql.sql("SET lock_wait_timeout = 80; ALTER TABLE t ADD n int")?;
+    assert!(chunks.try_concat().await.is_err_and(|it| it.is_transient()));
+    Ok(())
+}
+
 #[tokio::test]
 #[ignore = "needs MySQL"]
-#[should_panic(expected = "known issue")]
-async fn known_issue_a_reader_that_freezes_in_a_table_with_no_pages_keeps_its_lock_on_mysql() {
-    let (mysql, follower) = following(&WIDE_TABLE.replace("id int", "id double")).await.unwrap();
-    let (table, snapshot) = (follower.table("t").await.unwrap(), follower.snapshot().await.unwrap());
+async fn a_reader_that_freezes_in_a_table_with_no_pages_loses_its_lock_on_mysql() -> Result<()> {
+    a_frozen_reader_loses_its_lock(&WIDE_TABLE.replace("id int", "id double"), RowScope::Whole).await
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_reader_that_freezes_in_a_fetch_by_key_loses_its_lock_on_mysql() -> Result<()> {
+    let keys = (1..=600).map(|id| vec![id.to_string()]);
+    a_frozen_reader_loses_its_lock(WIDE_TABLE, RowScope::Keys(keys.collect())).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs MySQL"]
+async fn a_read_that_ingest_was_too_slow_for_has_longer_the_next_time_on_mysql() -> Result<()> {
+    let (mysql, follower) = following(&WIDE_TABLE.replace("id int", "id double")).await?;
+    let (table, snapshot) = (follower.table("t").await?, follower.snapshot().await?);
     let selection = Selection { table: &table, needed: &[true, true], extent: &RowScope::Whole };
-    let mut chunks = snapshot.read(&selection, 1).await.unwrap();
-    chunks.try_next().await.unwrap();
-    mysql.sql("SET lock_wait_timeout = 80; ALTER TABLE t ADD n int").expect("known issue");
+    let mut chunks = snapshot.read(&selection, 1).await?;
+    chunks.try_next().await?;
+    let readers = "SELECT count(*) FROM information_schema.PROCESSLIST WHERE INFO LIKE '%`t` WHERE TRUE'";
+    wait_for("the server to give up", async || mysql.sql(readers).ok().filter(|it| it.trim() == "0")).await?;
+    assert!(chunks.try_concat().await.is_err());
+
+    mysql.sql("SET GLOBAL log_output = 'TABLE', general_log = 1")?;
+    let snapshot = follower.snapshot().await?;
+    assert_eq!(snapshot.read(&selection, 1).await?.try_concat().await?.len(), 600);
+    let limits =
+        mysql.sql("SELECT CONVERT(argument, CHAR) FROM mysql.general_log WHERE argument LIKE 'SET wait%'")?;
+    assert!(limits.contains("net_write_timeout = 120"), "{limits}");
+    Ok(())
 }

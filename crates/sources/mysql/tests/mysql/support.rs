@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail};
 use bucketsync_mysql::ConnectOptions;
 use bucketsync_source_api::*;
-use bucketsync_testkit::MySql;
+use bucketsync_testkit::{MySql, wait_for};
 use futures::TryStreamExt;
 use itertools::Itertools;
 use tokio::sync::watch;
@@ -45,7 +45,9 @@ impl Follower {
 
     pub async fn start_with(options: ConnectOptions, tables: &[&str]) -> Result<Self> {
         let connector = bucketsync_mysql::MySql::new(options);
-        let connection = connector.connect().await?;
+        let attempt =
+            async || Some(connector.connect().await).filter(|it| !matches!(it, Err(Error::Transient(_))));
+        let connection = wait_for("a connection", attempt).await??;
         let (position, cursor) = connection.start().await?;
         let (wanted, place) = (watch::Sender::new(Arc::new(wanted(tables))), (position, cursor.to_string()));
         let mut follower = Self { connector, connection, wanted, stream: None, place, unfinished: None };

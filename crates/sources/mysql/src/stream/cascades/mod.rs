@@ -335,9 +335,8 @@ async fn prepare(
     };
     let all =
         children.iter().map(|name| format!("SELECT 1 FROM {} WHERE FALSE", quoted(name))).join(" UNION ALL ");
-    let settings =
-        format!("SET wait_timeout = {IDLE_SECONDS}, lock_wait_timeout = 1, @children = {}", literal(&all));
-    server.client.query(&settings).await?;
+    snapshot::limit_silence(&mut server.client, IDLE_SECONDS).await?;
+    server.client.query(&format!("SET lock_wait_timeout = 1, @children = {}", literal(&all))).await?;
     server.client.query("PREPARE children FROM @children").await?;
     Ok(server)
 }
