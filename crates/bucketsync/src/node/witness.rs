@@ -161,19 +161,11 @@ impl bucketsync_cluster::Witness for Witness {
     }
 
     fn is_in_use(&self) -> BoxFuture<'_, Result<bool, String>> {
-        let revision = self.call(move |source| async move {
+        self.call(move |source| async move {
             let control = source.control();
-            Ok(if control.keeps_record() { Some(control.record().await?.revision) } else { None })
-        });
-        let answer = async move {
-            let revision = revision.await?;
-            if revision == Some(0) {
-                // Ingest may write it again in another place, which only a new connection finds.
-                *self.idle.lock() = None;
-            }
-            Ok(revision > Some(0))
-        };
-        answer.boxed()
+            Ok(control.keeps_record() && control.record().await?.revision > 0)
+        })
+        .boxed()
     }
 
     fn has_been_read(&self) -> BoxFuture<'_, Result<bool, String>> {
