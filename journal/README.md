@@ -365,6 +365,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [Names were sealed while a voter of 0.4.0 was booting](bug-names-were-sealed-in-mid-upgrade.md)
 - [Lost disks followed the old primary](bug-lost-disks-followed-the-old-primary.md)
 - [Two fixes for MySQL stalled everyone](bug-two-mysql-fixes-stalled-everyone.md)
+- [Returning tablets waited for a read-only MySQL](bug-returning-tablets-waited-for-a-read-only-mysql.md)
 - [A followed column was replaced under its new name](bug-a-followed-column-was-replaced.md)
 - [A restored MongoDB asked for no deploy](bug-a-restored-mongodb-asked-for-no-deploy.md)
 - [A silent first host blocked every cold start](bug-a-silent-first-host-blocked-cold-starts.md)
@@ -501,6 +502,10 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [MySQL and MongoDB: what stays open](mysql-and-mongodb-what-stays-open.md)
 - [A copy of a MySQL table blocked the app](bug-a-mysql-copy-blocked-the-app.md)
 - [A frozen leader kept a MySQL table locked](bug-a-frozen-leader-kept-a-mysql-table-locked.md)
+- [A frozen read with no pages kept its lock](bug-a-frozen-read-with-no-pages-kept-its-lock.md)
+- [A deploy never ended under minimal rows](bug-a-deploy-never-ended-under-minimal-rows.md)
+- [Each check listed a whole binlog](bug-each-check-listed-a-whole-binlog.md)
+- [A deleted row stayed on a tablet, once](bug-a-deleted-row-stayed-once.md)
 - [MySQL and MongoDB were reached without verified TLS](bug-mysql-and-mongodb-trusted-any-server.md)
 - [A row of another MySQL database filled the leader's memory](bug-a-row-of-another-database-filled-memory.md)
 - [One MongoDB collection or connection stopped everyone](bug-one-mongodb-collection-stopped-everyone.md)

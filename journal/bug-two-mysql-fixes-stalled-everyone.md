@@ -10,4 +10,4 @@
 For the second, keeping the requests and sending markers that confirm none would need each marker to say which it is. SDKs ask again anyway. Undoing the fix would bring back confirmations of writes that the server lacks.
 
 **Left open.** Another model restarted a node beside such a server, after a deploy. That counts as a possible loss, so a returning tablet needs a number before it is served, and it got 503. 0.4.0 served it.
-Serving it with no number could let its write checkpoint go back, so the wait stays.
+Serving it with no number could let its write checkpoint go back, so the wait stayed, until [a later fix](bug-returning-tablets-waited-for-a-read-only-mysql.md).

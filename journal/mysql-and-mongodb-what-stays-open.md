@@ -6,6 +6,8 @@ None of these options was built. For two, we tried what the server can tell us.
 | --- | --- | --- |
 | A write is not logged | Compare a table whose time of last write has no logged write to match | Any logged write hides it. Only comparing all the time finds every one. |
 | A copy of MySQL that lacks nothing is followed | Ask for `adopt` at a server that was never seen as a replica | `SHOW REPLICAS` has no replica's replicas and no members of a group, so lossless failovers would need an operator. |
+| The same, if it is a copy of the disk | Compare the server's id and its time of start | It has the id, the GTIDs and the binlog of a plain restart, which must need no operator. |
+| A MongoDB that the address has left confirms writes for five seconds | Check the address before each write checkpoint, as on MySQL | The driver needs a whole new client for that, with its own lookups and its own connections to every member. At MySQL's 40 a second that would load the source, and at a harmless rate it would delay every write checkpoint. Failovers within a set do not need it, since a deposed primary fails the marker's majority write. |
 | A lagging replica confirms a write early | Refuse replicas | A replica cannot know what it has not received, and many are used on purpose. A read-only one does wait for its relay log. |
 | A checkpoint has part of an `updateMany` | Join its changes | Events do not say which command made them, or that it has ended. MongoDB's own readers see that state too. |
 | MongoDB with no post-images publishes nothing in a backlog of over five minutes | Publish on the way | The server has forgotten those versions. An update's event has only what it changed, and we do not keep documents. So the first whole state is the present. |

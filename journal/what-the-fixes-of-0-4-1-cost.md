@@ -38,4 +38,16 @@ The method is [the manual's](../docs/performance.md#mysql-and-mongodb). Figures 
 | For each CPU second | 66; 68; 69 | 72; 61; 58 |
 
 **MySQL is slower.** By the medians, its copy takes 1.13 s where it took 0.72, and its backlog 0.44 s where it took 0.30. The CPU is the same, so these are probably added waits, and not work for each row.
-Runs this short cannot tell, and we did not look for the cause. MongoDB's ranges overlap, though its medians are 11% and 17% lower.
+MongoDB's ranges overlap, though its medians are 11% and 17% lower.
+
+### The waits
+
+We later read the code, and ran the same load with MySQL's totals for each statement. That machine was busy, so only the counts are exact.
+
+| Run | Wait | Why it stays |
+| --- | --- | --- |
+| The copy | A stream that starts afresh sleeps until the server's next whole second: 0.5 s on average, once. The three runs above were 0.1, 0.4 and 0.7 s over the earlier median. | The catalog's times are whole seconds. Without it, a table that was loaded in that second would be missed, or copied twice. |
+| The backlog | Before each batch of up to 1 MB, the stream asks the catalog for the tables' columns. Two runs had 51 such queries in 65 ms, and 44 in 210 ms. | It keeps unlogged DDL from sending one column's values under another's name. |
+
+Both sources also seek their last change twice in a connect, MySQL only after it has restarted. We left that. The first answer is needed before the record is taken up, and the second reader only after
+that, with the wanted tables.

@@ -74,6 +74,7 @@ pub enum WriteRequest {
     Enroll,
     /// The client may have chosen a higher number than its record, which this op wrote, in a history that is lost. It is
     /// assigned one, unless it has chosen again since. This and [`WriteRequest::Choose`] write the record anew to show that.
+    /// The op is zero if the record is lost too.
     Renew(OpId),
 }
 

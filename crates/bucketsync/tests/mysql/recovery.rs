@@ -295,14 +295,36 @@ async fn tablets_get_the_rows_of_a_replica_that_skipped_a_commit_on_mysql() {
 async fn a_read_only_server_refuses_write_checkpoints_and_nothing_else_on_mysql() {
     _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
     let mysql = mysql();
-    let (cluster, _) = following(&mysql, 1).await;
+    let (cluster, mut device) = following(&mysql, 1).await;
     let url = format!("{}/write-checkpoint2.json?client_id=tablet-1", cluster.node(0).url());
     let ask =
         async || reqwest::Client::new().get(&url).bearer_auth(cluster.token("ada")).send().await.unwrap();
     mysql.sql("SET GLOBAL read_only = 1").unwrap();
     assert_eq!(ask().await.status(), 503);
     cluster.node(0).admin(&["verify"]).await.unwrap();
+    // After a cold start, a returning tablet needs a number before it is served.
+    cluster.node(0).kill();
+    mysql.sql("DELETE FROM jobs WHERE id = 1").unwrap();
+    cluster.node(0).start().unwrap();
+    assert_eq!(device.sync(&cluster, &mysql).await, 1);
+    assert_eq!(ask().await.status(), 503);
+    await_problem(&cluster, "write checkpoints wait").await;
     mysql.sql("SET GLOBAL read_only = 0").unwrap();
     let confirmed = async || ask().await.error_for_status().ok();
     bucketsync_testkit::wait_for("a write checkpoint", confirmed).await.unwrap();
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+#[should_panic(expected = "known issue")]
+async fn known_issue_a_copy_that_lacks_nothing_is_followed_on_mysql() {
+    let mut primary = mysql();
+    let (cluster, mut device) = following(&primary, 1).await;
+    let mut copy = primary.snapshot().unwrap();
+    copy.take_address_of(primary).unwrap();
+    copy.sql("UPDATE jobs SET title = 'staging' WHERE id = 1").unwrap();
+    tokio::select! {
+        _ = device.sync(&cluster, &copy) => panic!("known issue: the tablet has the copy's write"),
+        () = await_problem(&cluster, "bucketsync adopt --yes") => {}
+    }
 }

@@ -88,7 +88,7 @@ pub async fn renew_if_back(
             _ = timeout(PATIENCE, renew(WriteRequest::Enroll)).await;
             Ok(())
         }
-        (Past::Lost, None) => match renew(WriteRequest::Enroll).await {
+        (Past::Lost, None) => match renew(WriteRequest::Renew(OpId::ZERO)).await {
             // A user with too many client ids does without. Its devices would otherwise be let in at two a second.
             Err(refusal) if refusal.reason == Reason::OverQuota => Ok(()),
             outcome => outcome,

@@ -40,10 +40,9 @@ pub trait ControlStore: Send + Sync + 'static {
     /// had committed before this call. It is called on a connection of its own, one call at a time and up to 200 a second.
     async fn emit_marker(&self, content: &[u8]) -> Result<()>;
 
-    /// Comes before each marker that will confirm an app's writes. It fails if those may have gone to another server.
-    /// [`Busy`](crate::Error::Busy) refuses only those write checkpoints, and any other error ends the session.
-    async fn confirm_primary(&self) -> Result<()> {
-        Ok(())
+    /// Comes before each marker that will confirm an app's writes. An error ends the session, as when the address has moved.
+    async fn confirm_primary(&self) -> Result<Confirmation> {
+        Ok(Confirmation::Given)
     }
 
     /// For a source whose markers reach only the stream that is open: soon stores this one in place of the last, if it can.
@@ -56,6 +55,14 @@ pub trait ControlStore: Send + Sync + 'static {
 
     /// The server's clock, since 1970. It takes one round trip.
     async fn clock(&self) -> Result<Duration>;
+}
+
+#[must_use]
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Confirmation {
+    Given,
+    /// Why the app's writes may have gone to another server. This one can still be read.
+    Withheld(String),
 }
 
 /// One revision of a small JSON object in the source, which outlives the nodes' disks. Revision 0 is the absence of one.

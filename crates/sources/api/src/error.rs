@@ -4,7 +4,7 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
-    /// A copy has made way for the application, or no write can be confirmed. Try again soon.
+    /// A copy has made way for the application. Try again soon.
     #[error("{0}")]
     Busy(String),
     /// The same call may succeed later with no one's help.

@@ -30,7 +30,7 @@ mod wanted;
 
 pub use bucketsync_rules::{Collation, ColumnType, Folding, IcuRules, Nuance, Plan, Tailoring, ValueOptions};
 pub use connector::{Connection, Connector, Database, Identity, Resume, Resumed, Standing, is_loopback};
-pub use control::{ControlRecord, ControlStore, ReaderLock};
+pub use control::{Confirmation, ControlRecord, ControlStore, ReaderLock};
 pub use decoder::RowDecoder;
 pub use error::{Error, Result};
 pub use finding::{Finding, Severity};

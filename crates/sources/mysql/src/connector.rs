@@ -6,8 +6,8 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use async_trait::async_trait;
 use bucketsync_source_api::{
-    Catalog, Connection, Connector, ControlRecord, ControlStore, Cursor, Database, Finding, Identity, Plan,
-    Position, ReaderLock, Resume, Resumed, Severity, Standing, TableName, Wanted,
+    Catalog, Confirmation, Connection, Connector, ControlRecord, ControlStore, Cursor, Database, Finding,
+    Identity, Plan, Position, ReaderLock, Resume, Resumed, Severity, Standing, TableName, Wanted,
 };
 use bytes::Bytes;
 use serde_json::Value;
@@ -204,13 +204,14 @@ impl ControlStore for Session {
         Ok(())
     }
 
-    async fn confirm_primary(&self) -> Result<()> {
+    async fn confirm_primary(&self) -> Result<Confirmation> {
         let checked = self.server.lock().await.1;
         tokio::time::sleep_until(checked + ADDRESS_SPACING).await;
         let began = Instant::now();
         self.check_address().await?;
         self.server.lock().await.1 = began;
-        topology::ensure_is_receiving(&mut *self.server().await?).await
+        let is_cut_off = topology::is_cut_off(&mut *self.server().await?).await?;
+        Ok(if is_cut_off { Confirmation::Withheld(topology::CUT_OFF.into()) } else { Confirmation::Given })
     }
 
     fn keep_marker(&self, content: Vec<u8>) {

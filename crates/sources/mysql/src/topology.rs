@@ -10,6 +10,9 @@ use crate::server::Server;
 use crate::stream::Place;
 use crate::{ConnectOptions, Error, Result};
 
+pub const CUT_OFF: &str =
+    "MySQL is read-only, and not connected to a source or a group, so write checkpoints wait";
+
 /// What a server gets from others.
 #[derive(Default)]
 pub struct Inflow {
@@ -39,18 +42,10 @@ impl Inflow {
 }
 
 /// A read-only server that receives from nobody cannot tell which writes it lacks.
-pub async fn ensure_is_receiving(server: &mut Server) -> Result<()> {
-    if server.clock_and_role().await?.1
+pub async fn is_cut_off(server: &mut Server) -> Result<bool> {
+    Ok(server.clock_and_role().await?.1
         && !Inflow::of(server).await?.is_connected
-        && !is_in_group(server).await?
-    {
-        return Err(Error::Busy(
-            "MySQL is read-only, and not connected to a source or a group, so write checkpoints wait. Run START REPLICA, \
-             make it writable, or point the address at the primary"
-                .into(),
-        ));
-    }
-    Ok(())
+        && !is_in_group(server).await?)
 }
 
 /// The function takes no privilege, and fails unless the server is online in a group's majority.

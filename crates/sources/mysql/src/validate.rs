@@ -7,7 +7,7 @@ use crate::gtid::GtidSet;
 use crate::record::RecordTable;
 use crate::server::Server;
 use crate::wire::{code, identifier};
-use crate::{ConnectOptions, Result};
+use crate::{ConnectOptions, Result, topology};
 
 const DAY: u64 = 86_400;
 const GTID_FIX: &str = "SET PERSIST enforce_gtid_consistency = ON; SET GLOBAL gtid_mode = OFF_PERMISSIVE; \
@@ -68,8 +68,9 @@ pub async fn check(options: &ConnectOptions, wanted: &Wanted) -> Result<Vec<Find
     let mut server = Server::connect(options).await?;
     let mut findings = settings(&server);
     let account = account(server.client.query_one("SELECT CURRENT_USER()").await?.text(0));
+    // A limit of 0 would list every event of the oldest binlog.
     for (privilege, probe) in
-        [("REPLICATION CLIENT", "SHOW BINARY LOGS"), ("REPLICATION SLAVE", "SHOW BINLOG EVENTS LIMIT 0")]
+        [("REPLICATION CLIENT", "SHOW BINARY LOGS"), ("REPLICATION SLAVE", "SHOW BINLOG EVENTS LIMIT 1")]
     {
         if server.client.try_query(probe).await?.is_err_and(|refusal| refusal.code == code::PRIVILEGE_DENIED)
         {
@@ -98,7 +99,10 @@ pub async fn check(options: &ConnectOptions, wanted: &Wanted) -> Result<Vec<Find
         let fix = "remove binlog-do-db and binlog-ignore-db from the server's options, and restart it";
         findings.push(finding(Severity::Warning, problem, fix));
     }
-    if server.setting("read_only") == "ON" {
+    if topology::is_cut_off(&mut server).await? {
+        let fix = "run START REPLICA, make it writable, or point the address at the primary";
+        findings.push(finding(Severity::Warning, topology::CUT_OFF, fix));
+    } else if server.setting("read_only") == "ON" {
         let problem =
             "the server is read-only, so if it is a replica, a write checkpoint can come before its write";
         findings.push(finding(Severity::Warning, problem, "connect to the primary"));

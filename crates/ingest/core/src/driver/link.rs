@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bucketsync_row_index::Key;
-use bucketsync_source_api::{Acknowledger, ChangeStream, Snapshotter};
+use bucketsync_source_api::{Acknowledger, ChangeStream, Confirmation, Snapshotter};
 use futures::future::OptionFuture;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt};
@@ -195,13 +195,10 @@ impl SourceLink {
                     // To end the session for want of a connection would give away the one that it has.
                     let own =
                         own.get_or_init(|| source.connect(history).unwrap_or_else(|_| connection)).await;
-                    if confirms_writes {
-                        match own.control().confirm_primary().await {
-                            Err(bucketsync_source_api::Error::Busy(why)) => {
-                                return Ok(Event::WritesUnconfirmed(why));
-                            }
-                            outcome => outcome?,
-                        }
+                    if confirms_writes
+                        && let Confirmation::Withheld(why) = own.control().confirm_primary().await?
+                    {
+                        return Ok(Event::WritesUnconfirmed(why));
                     }
                     own.control().emit_marker(&content).await?;
                     Ok(Event::MarkerSent)

@@ -161,7 +161,10 @@ impl Markers {
             Content { nonce: self.nonce, number: self.last, sent: now - self.started, committed, trail };
         let content = content.encode().into_bytes();
         let keep = std::mem::take(&mut self.has_unmarked).then(|| Action::KeepMarker(content.clone()));
-        let confirms_writes = self.waiting.iter().any(|(_, it)| matches!(it, Waiter::WriteCheckpoint(_)));
+        let confirms_writes = self
+            .waiting
+            .iter()
+            .any(|(_, it)| matches!(it, Waiter::WriteCheckpoint(pending) if pending.confirms_write()));
         Some(keep.into_iter().chain([Action::SendMarker { content, confirms_writes }]))
     }
 
@@ -175,8 +178,8 @@ impl Markers {
     pub fn refuse_writes(&mut self, why: &str) {
         for (first, waiter) in std::mem::take(&mut self.waiting) {
             match waiter {
-                Waiter::WriteCheckpoint(pending) => pending.refuse(why),
-                Waiter::CatchUp => self.waiting.push_back((first, waiter)),
+                Waiter::WriteCheckpoint(pending) if pending.confirms_write() => pending.refuse(why),
+                waiter => self.waiting.push_back((first, waiter)),
             }
         }
         self.end_session();

@@ -49,6 +49,11 @@ impl Pending {
         _ = self.responder.send(Err(Refusal::Unavailable(why.into())));
     }
 
+    /// A renewal only replaces a number that we gave before, when its write was confirmed.
+    pub fn confirms_write(&self) -> bool {
+        !matches!(self.request, WriteRequest::Renew(_))
+    }
+
     pub fn needs_number(&self) -> bool {
         !matches!(self.request, WriteRequest::Choose(_))
     }

@@ -1,9 +1,12 @@
 //! Logins, TLS, what is refused, and what is kept in the source.
 
 use std::process::Command;
+use std::sync::Arc;
 
 use bucketsync_mongodb::PostImages;
-use bucketsync_source_api::{Connector, ControlRecord, Error, Finding, ReaderLock, Severity};
+use bucketsync_source_api::{
+    Confirmation, Connection, Connector, ControlRecord, Error, Finding, ReaderLock, Severity,
+};
 use bucketsync_testkit::{MongoDb, Port, Process, Proxy, Source, wait_for};
 use mongodb::bson::doc;
 use nix::sys::signal::Signal;
@@ -211,9 +214,8 @@ async fn on_mongodb_two_databases_of_one_server_are_two_instances() {
     assert_ne!(instance("app").await, instance("staging").await);
 }
 
-#[tokio::test]
-#[ignore = "needs MongoDB"]
-async fn on_mongodb_a_server_is_left_when_its_address_leads_to_another() {
+/// A connection whose address has just moved to another server, and all that must outlive it.
+async fn left_behind() -> (Arc<dyn Connection>, impl Sized) {
     let (old, new) = (MongoDb::start().await.unwrap(), MongoDb::start().await.unwrap());
     let address_of = |server: &MongoDb| server.url().split('/').nth(2).unwrap().parse().unwrap();
     let proxy = Proxy::start(address_of(&old)).await.unwrap();
@@ -221,8 +223,30 @@ async fn on_mongodb_a_server_is_left_when_its_address_leads_to_another() {
     let connection = connect(&connector(&url, PostImages::Off)).await;
     connection.emit_marker(b"here").await.unwrap();
     proxy.retarget(address_of(&new));
+    (connection, (old, new, proxy))
+}
+
+#[tokio::test]
+#[ignore = "needs MongoDB"]
+async fn on_mongodb_a_server_is_left_when_its_address_leads_to_another() {
+    let (connection, _servers) = left_behind().await;
     let has_left = async || {
         connection.emit_marker(b"late").await.err().filter(|it| it.to_string().contains("another server"))
     };
     wait_for("it to be left", has_left).await.unwrap();
+}
+
+#[tokio::test]
+#[ignore = "needs MongoDB"]
+#[should_panic(expected = "known issue")]
+async fn known_issue_a_server_that_was_just_left_confirms_a_write_on_mongodb() {
+    // The move may happen to come just before the address is checked.
+    for _ in 0..5 {
+        let (connection, _servers) = left_behind().await;
+        let is_confirmed = connection.confirm_primary().await == Ok(Confirmation::Given);
+        assert!(
+            !is_confirmed || connection.emit_marker(b"late").await.is_err(),
+            "known issue: it took the marker"
+        );
+    }
 }

@@ -220,3 +220,25 @@ async fn the_lock_keeps_out_other_clusters_and_passes_to_the_next_leader_on_mysq
         .await?;
     Ok(())
 }
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_check_does_not_read_the_binlog_on_mysql() -> Result<()> {
+    let mysql = MySql::start()?;
+    let (connector, mut costs) = (bucketsync_mysql::MySql::new(options(&mysql)), Vec::new());
+    let sent = || -> Result<u64> {
+        Ok(mysql
+            .sql("SHOW GLOBAL STATUS LIKE 'Bytes_sent'")?
+            .trim()
+            .trim_start_matches("Bytes_sent|")
+            .parse()?)
+    };
+    for sql in ["CREATE TABLE t (id int)", &"INSERT INTO t VALUES (1);".repeat(1000)] {
+        mysql.sql(sql)?;
+        let before = sent()?;
+        connector.check(&wanted(&[]), None).await?;
+        costs.push(sent()? - before);
+    }
+    assert!(costs[1] < costs[0] + 10_000, "{costs:?}");
+    Ok(())
+}

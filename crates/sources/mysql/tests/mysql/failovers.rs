@@ -1,7 +1,7 @@
 //! Which server may be read after another, and when a marker may pass on one that takes no writes.
 
 use anyhow::Result;
-use bucketsync_source_api::{Connector, Event, Standing};
+use bucketsync_source_api::{Confirmation, Connection, Connector, Event, Standing};
 use bucketsync_testkit::{MySql, Proxy, wait_for};
 
 use crate::support::{Follower, options};
@@ -11,6 +11,11 @@ const TABLE: &str = "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (
 async fn standing(mysql: &MySql, follower: &Follower, servers: &[String]) -> Result<Standing> {
     let connection = bucketsync_mysql::MySql::new(options(mysql)).connect().await?;
     Ok(connection.standing(Some(&follower.place.1), servers).await?.expect("MySQL tells its servers apart"))
+}
+
+async fn await_confirmation(connection: &dyn Connection) -> Result<()> {
+    let is_given = async || connection.confirm_primary().await.ok().filter(|it| *it == Confirmation::Given);
+    wait_for("it to connect", is_given).await.map(drop)
 }
 
 async fn await_receipt(replica: &MySql, primary: &MySql) -> Result<()> {
@@ -114,7 +119,7 @@ async fn known_issue_a_replica_confirms_a_write_that_it_has_not_received_on_mysq
     replica.sql(&format!("STOP REPLICA; {follow}; START REPLICA; SET GLOBAL read_only = ON")).unwrap();
     let mut follower = Follower::start(&replica, &["t"]).await.unwrap();
     primary.sql("INSERT INTO t VALUES (1)").unwrap();
-    wait_for("it to connect", async || follower.connection.confirm_primary().await.ok()).await.unwrap();
+    await_confirmation(&*follower.connection).await.unwrap();
     assert_ne!(follower.story().await.unwrap(), "", "known issue: the marker came before the write");
 }
 
@@ -161,7 +166,7 @@ async fn no_write_is_confirmed_by_a_server_that_the_address_has_left_on_mysql() 
     new.promote()?;
     let options = bucketsync_mysql::ConnectOptions { port: address.address().port(), ..options(&old) };
     let connection = bucketsync_mysql::MySql::new(options).connect().await?;
-    connection.confirm_primary().await?;
+    assert_eq!(connection.confirm_primary().await?, Confirmation::Given);
     address.retarget(new.address());
     assert!(connection.confirm_primary().await.is_err());
     Ok(())
@@ -174,12 +179,14 @@ async fn no_write_is_confirmed_by_a_replica_that_is_cut_off_on_mysql() -> Result
     let replica = primary.replica()?;
     replica.sql("STOP REPLICA IO_THREAD; SET GLOBAL read_only = ON")?;
     let connection = bucketsync_mysql::MySql::new(options(&replica)).connect().await?;
-    assert!(connection.confirm_primary().await.is_err_and(|it| it.to_string().contains("START REPLICA")));
+    assert!(matches!(connection.confirm_primary().await?, Confirmation::Withheld(_)));
+    let findings = bucketsync_mysql::MySql::new(options(&replica)).check(&Default::default(), None).await?;
+    assert!(findings.iter().any(|it| it.fix.contains("START REPLICA")), "{findings:?}");
     replica.sql("START REPLICA")?;
-    wait_for("it to connect", async || connection.confirm_primary().await.ok()).await?;
+    await_confirmation(&*connection).await?;
     // As a primary that has been fenced.
     replica.promote()?;
-    assert!(connection.confirm_primary().await.is_err());
+    assert!(matches!(connection.confirm_primary().await?, Confirmation::Withheld(_)));
     Ok(())
 }
 
@@ -214,7 +221,7 @@ async fn a_server_is_left_when_its_address_leads_to_a_copy_of_its_disk_on_mysql(
     copy.restart()?;
     let options = bucketsync_mysql::ConnectOptions { port: address.address().port(), ..options(&old) };
     let connection = bucketsync_mysql::MySql::new(options).connect().await?;
-    connection.confirm_primary().await?;
+    assert_eq!(connection.confirm_primary().await?, Confirmation::Given);
     address.retarget(copy.address());
     assert!(connection.confirm_primary().await.is_err() && connection.snapshotter().await.is_err());
     Ok(())
