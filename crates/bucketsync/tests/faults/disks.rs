@@ -283,6 +283,22 @@ async fn a_download_that_was_cut_off_gets_the_rows_that_a_lost_log_had_supersede
     finish(rig).await;
 }
 
+/// Returns only if `damaged` has met damage since its log was that long, and so waits for `absent`, which may alone hold
+/// the last checkpoints.
+async fn until_new_damage_needs(absent: &Node, damaged: &Node, logged: usize) {
+    let reason =
+        format!("{} to take part, since {} has lost data", absent.peer_address(), damaged.peer_address());
+    loop {
+        let status = damaged.status().await.unwrap_or_default();
+        if status["cluster"]["waiting_for"].as_str().is_some_and(|it| it.contains(&reason))
+            && damaged.log()[logged..].contains("this node's data is damaged")
+        {
+            return;
+        }
+        sleep(Duration::from_millis(100)).await;
+    }
+}
+
 /// Damages each kind of file in each way. The node then has to lead, and `verify` reads what it holds.
 async fn damage_every_kind_of_file(part: Part) {
     let mut rig = setup().start().await.unwrap();
@@ -304,8 +320,12 @@ async fn damage_every_kind_of_file(part: Part) {
         let leader = rig.cluster.leader().await.unwrap();
         if leader.index() != node.index() {
             // A handover would always choose the same voter, whereas either may win an election.
+            let logged = node.log().len();
             leader.kill();
-            rig.recorder.advance_under_fault().await.unwrap();
+            tokio::select! {
+                advanced = rig.recorder.advance_under_fault() => advanced.unwrap(),
+                () = until_new_damage_needs(leader, node, logged) => {}
+            }
             rig.heal().await.unwrap();
         }
         leader.index() == node.index()
