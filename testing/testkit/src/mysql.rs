@@ -4,7 +4,8 @@ use std::io::{Seek, Write};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::thread::sleep;
+use std::sync::mpsc;
+use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 use std::{env, fs};
 
@@ -17,6 +18,8 @@ use crate::process::{Process, Scratch, run};
 use crate::{Certificates, Port, Source};
 
 const PATIENCE: Duration = Duration::from_secs(120);
+/// Only a hang should reach this, and it leaves time to say so before the test is ended.
+const SCRIPT_PATIENCE: Duration = Duration::from_secs(300);
 const PASSWORD: &str = "for-tests-only";
 
 /// They keep its files small and its start quick. With no syncing, a [`MySql::crash`] still loses nothing that was written.
@@ -149,12 +152,24 @@ impl MySql {
     }
 
     fn sql_in(&self, database: &str, script: &str) -> Result<String> {
+        self.sql_within(SCRIPT_PATIENCE, database, script)?.with_context(|| {
+            let sessions = self.sql_within(PATIENCE / 4, "mysql", "SHOW PROCESSLIST");
+            let log = fs::read_to_string(self.dir.path().join("log")).unwrap_or_default();
+            format!("MySQL has not answered `{script:.200}`\nIts sessions: {sessions:?}\nIts log:\n{log}")
+        })
+    }
+
+    /// `None` if the time runs out. The client then lasts until the server ends.
+    fn sql_within(&self, limit: Duration, database: &str, script: &str) -> Result<Option<String>> {
         let mut input = tempfile::tempfile()?;
         input.write_all(script.as_bytes())?;
         input.rewind()?;
-        let output =
-            run(self.client().args(["--batch", "--raw", "--skip-column-names", database]).stdin(input))?;
-        Ok(output.trim_end_matches('\n').replace('\t', "|"))
+        let mut client = self.client();
+        client.args(["--batch", "--raw", "--skip-column-names", database]).stdin(input);
+        let (sender, outcome) = mpsc::channel();
+        thread::spawn(move || _ = sender.send(run(&mut client)));
+        let output = outcome.recv_timeout(limit).ok().transpose()?;
+        Ok(output.map(|it| it.trim_end_matches('\n').replace('\t', "|")))
     }
 
     /// The `mysql` program, logged in as `root`.
