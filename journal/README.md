@@ -618,3 +618,5 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [Two slips in following collations](bug-two-slips-in-following-collations.md)
 - [Ordinary forms were refused](bug-ordinary-forms-were-refused.md)
 - [What the oracles excused](bug-what-the-oracles-excused.md)
+- [A test wanted progress from one sound voter](bug-a-test-wanted-progress-from-one-sound-voter.md)
+- [A MySQL fault test hung](bug-a-mysql-fault-test-hung.md)
