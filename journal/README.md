@@ -531,6 +531,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A single node with a damaged log passed over its archive](bug-a-single-node-passed-over-its-archive.md)
 - [A voter and a former one waited for each other after a restore](bug-two-restored-voters-waited-for-each-other.md)
 - [Three cold starts that are cut short need an operator](bug-three-starts-that-are-cut-short.md)
+- [Disks from two foundings never start](bug-disks-from-two-foundings.md)
 - [The checker copied a node that was still running](bug-the-checker-copied-a-running-node.md)
 - [A revoked tablet was made to drop its token before it was told](bug-a-connected-thief-was-never-told.md)
 - [A stream outlived its key's withdrawal from a JWKS](bug-a-stream-outlived-its-published-key.md)

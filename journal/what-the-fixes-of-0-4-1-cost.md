@@ -51,3 +51,12 @@ We later read the code, and ran the same load with MySQL's totals for each state
 
 Both sources also seek their last change twice in a connect, MySQL only after it has restarted. We left that. The first answer is needed before the record is taken up, and the second reader only after
 that, with the wanted tables.
+
+## Two stalls
+
+These are a bystander's longest waits, in seconds. Each build took turns with c89234af on such a machine.
+
+| Case | Limit | c89234af | b281efb5 | c89234af again | d71c2a3e |
+| --- | --- | --- | --- | --- | --- |
+| [load/many-tables](bug-a-migration-of-many-tables-stalled-longer.md) | 1 | 0.54; 0.76; 0.76 | 1.25; 1.11; 1.83 | 0.82; 0.58; 0.84 | 0.44; 0.45; 0.50 |
+| [scale/copy-beside-many-writes:verify](bug-the-records-write-queued-behind-a-copy.md) | 3 | 1.2; 1.2; 1.3 | 2.5; over 3; 2.5 | 1.3; 1.3; 1.4 | 1.1; 1.3; 1.3 |
