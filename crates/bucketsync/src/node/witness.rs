@@ -21,7 +21,7 @@ type Connection = Arc<dyn SourceConnection>;
 
 /// A leader calls more often than this. Other voters need a connection only while they start.
 const IDLE_LIMIT: Duration = Duration::from_secs(3);
-/// Between two looks at the source's other hosts.
+/// Between two looks at the source's other hosts, or at its address.
 const LOOK_GAP: Duration = Duration::from_secs(2);
 
 /// The field as it is stored.
@@ -50,6 +50,8 @@ pub struct Witness {
     idle: Arc<Mutex<Option<(Connection, Instant)>>>,
     /// Held while the source's other hosts are looked at.
     looking: Arc<tokio::sync::Mutex<()>>,
+    /// Held while the source's address is checked.
+    confirming: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Witness {
@@ -63,6 +65,7 @@ impl Witness {
             last_call: Mutex::default(),
             idle: Arc::default(),
             looking: Arc::default(),
+            confirming: Arc::default(),
         }
     }
 
@@ -77,6 +80,20 @@ impl Witness {
             _ = source.ensure_not_left(SilentHosts::Ignore).await;
             drop(source);
             tokio::time::sleep(LOOK_GAP).await;
+            drop(turn);
+        });
+    }
+
+    /// A leader keeps its connection for as long as it leads, and would go on writing to an old primary. A connection that
+    /// has found its server left is not used again.
+    fn confirm_primary(&self, source: Connection) {
+        let Ok(turn) = self.confirming.clone().try_lock_owned() else { return };
+        let source = Arc::downgrade(&source);
+        tokio::spawn(async move {
+            tokio::time::sleep(LOOK_GAP).await;
+            if let Some(source) = source.upgrade() {
+                _ = source.control().confirm_primary().await;
+            }
             drop(turn);
         });
     }
@@ -100,6 +117,7 @@ impl Witness {
                 return Ok(output);
             }
             let kept_since = kept_since.unwrap_or(now);
+            self.confirm_primary(source.clone());
             *idle.lock() = Some((source, kept_since));
             tokio::spawn(async move {
                 tokio::time::sleep(IDLE_LIMIT).await;

@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use bucketsync_client::{Event, Transport};
-use bucketsync_testkit::{Cluster, Node, Postgres, wait_for};
+use bucketsync_testkit::{Cluster, Node, Postgres, Proxy, wait_for};
 use serde_json::Value;
 
 use crate::support::*;
@@ -112,6 +112,34 @@ async fn a_single_node_that_lists_both_servers_moves_without_a_restart() {
     await_problem(node, "is not the database that tablets are synced from").await;
     node.admin(&["adopt", "--yes"]).await.unwrap();
     assert_goes_on(&mut device, node, &new).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_connection_leaves_an_old_primary_that_runs_on() {
+    for is_listed in [false, true] {
+        let old = postgres();
+        let (new, address) = (old.standby().unwrap(), Proxy::start(old.address()).await.unwrap());
+        let hosts = if is_listed {
+            format!("{},{}", old.address(), new.address())
+        } else {
+            address.address().to_string()
+        };
+        let uri = format!("postgresql://postgres@{hosts}/postgres");
+        let builder =
+            builder(&old, 3).configure(|it| it["replication"]["connections"][0]["uri"] = uri.into());
+        let cluster = builder.start().await.unwrap();
+        let (mut device, node) = (Device::new(&cluster), cluster.node(0));
+        device.sync(node, &old).await;
+        new.promote().unwrap();
+        address.retarget(new.address());
+        assert_goes_on(&mut device, node, &new).await;
+
+        // The cluster's witness has a connection of its own, by which it records changes of voters.
+        let lasting = "SELECT count(*) FROM pg_stat_activity WHERE application_name ^@ 'bucketsync' AND application_name <> 'bucketsync check'";
+        wait_for("the old primary to be left", async || (old.sql(lasting).unwrap() == "0").then_some(()))
+            .await
+            .unwrap();
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -26,6 +26,7 @@ struct Figures {
     source_time: Option<(SourceTime, Instant)>,
     findings: Vec<String>,
     blockers: Vec<String>,
+    unconfirmed: Vec<String>,
 }
 
 /// What a source keeps of its log for our sake, if its positions are bytes.
@@ -54,7 +55,7 @@ impl SharedStatus {
         Status {
             source_time: source_time.filter(|(_, age)| *age < LATE).map(|(time, age)| time.after(age, age)),
             late_because: delay.filter(is_late).map(|(delay, _)| delay.to_string()),
-            warnings: figures.findings.iter().chain(&figures.blockers).cloned().collect(),
+            warnings: [&figures.findings[..], &figures.blockers, &figures.unconfirmed].concat(),
             lag_bytes: figures.source_lsn.map(|lsn| lsn.saturating_sub(figures.status.committed_lsn)),
             staleness_ms: figures.fresh_as_of.map(|then| then.elapsed().as_millis() as u64),
             ..status
@@ -107,6 +108,12 @@ impl SharedStatus {
     /// Replaces what ingest is waiting for in the source, and logs what is new.
     pub fn blockers(&self, blockers: Vec<String>) {
         replace(&mut self.0.lock().blockers, blockers);
+    }
+
+    /// Replaces why the source can confirm no write, and logs it if it is new.
+    pub fn unconfirmed(&self, why: Option<&str>) {
+        let warning = why.map(|why| format!("write checkpoints are refused: {why}"));
+        replace(&mut self.0.lock().unconfirmed, Vec::from_iter(warning));
     }
 
     /// Replaces the problems, and logs those that are new.

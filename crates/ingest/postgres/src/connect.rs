@@ -10,10 +10,11 @@ use bucketsync_ingest::extension::{
 };
 use bucketsync_model::Era;
 use bucketsync_postgres_api::{
-    Changes, Connection, Continuity, Control, ObjectId, Position, Publication, Record, Resumed, Server,
-    SlotStatus, Source, TableName, WalId,
+    Changes, Connection, Continuity, ObjectId, Position, Publication, Record, Resumed, Server, SlotStatus,
+    Source, TableName, WalId,
 };
 
+use crate::control::Control;
 use crate::identity::{self, Found};
 
 const BLOCKER_PATIENCE: Duration = Duration::from_secs(1);
@@ -55,8 +56,13 @@ pub async fn connect(source: &dyn Source, driver: &mut Driver) -> Result<(Arc<dy
             Ok::<_, Stop>(Traces { record, slot, era_mark, later_prefix })
         };
         // All of these only read. The first one's failure explains those of the others.
-        let (subscribed, publication, traces) =
-            tokio::join!(subscribe, connection.describe(&|_, _| false), read);
+        let (subscribed, publication, traces, newest) = tokio::join!(
+            subscribe,
+            connection.describe(&|_, _| false),
+            read,
+            connection.ensure_no_successor(identity::is_given_up)
+        );
+        newest?;
         Ok::<_, Stop>((subscribed?, publication?, traces?, connection))
     };
     let ((mut subscription, server), publication, traces, connection) = driver.serve_during(reach).await??;

@@ -11,8 +11,8 @@
 //! All but the first begin a new *epoch*. A copy that we have left keeps the older epoch in its record, and is refused
 //! from then on. So leaders whose settings name different copies cannot take tablets back and forth.
 
-use bucketsync_ingest::extension::{ABANDONED, Database, Evidence, Origin, Reservations, Timeline};
-use bucketsync_postgres_api::{ObjectId, Server, WalId};
+use bucketsync_ingest::extension::{ABANDONED, Database, Evidence, Origin, Reservations, Timeline, record};
+use bucketsync_postgres_api::{ObjectId, Record, Server, WalId};
 
 /// What a connection has found.
 #[derive(Clone, Copy)]
@@ -100,6 +100,15 @@ pub fn is_later(other: &Reservations, ours: &Reservations) -> bool {
     other.id_ceiling > ours.id_ceiling
         && timelines
             .is_some_and(|(other, ours)| other.system_id == ours.system_id && other.timeline > ours.timeline)
+}
+
+/// As [`IsGivenUp`](bucketsync_postgres_api::IsGivenUp). Such a standby's record names its own timeline, since a leader has read it.
+pub fn is_given_up(standby: &Record, timeline: u32, ours: &Record) -> bool {
+    let [standby, ours] = [standby, ours].map(|it| record::reservations(it).ok().flatten());
+    standby.zip(ours).is_some_and(|(standby, ours)| {
+        standby.origin.database.timeline().is_some_and(|it| it.timeline == timeline)
+            && !is_later(&standby, &ours)
+    })
 }
 
 /// A standby that has taken over the source's address may lack the write that began our epoch. Its timeline is then

@@ -6,6 +6,7 @@
 mod changeover;
 mod columns;
 mod connect;
+mod control;
 mod drift;
 mod evolution;
 mod identity;
@@ -31,11 +32,12 @@ use bucketsync_ingest::extension::{
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use bucketsync_postgres_api::{self as postgres, Control, OtherHost, Snapshots};
+use bucketsync_postgres_api::{self as postgres, OtherHost, Snapshots};
 use bucketsync_rules::Plan;
 use bucketsync_source_api::{ControlStore, Finding, Result, Snapshotter, Wanted};
 use tokio::time::Instant;
 
+use self::control::Control;
 use self::schema::{WholeTable, described, description, schema_of};
 use self::session::SlotSession;
 use self::tracker::CatalogTracker;

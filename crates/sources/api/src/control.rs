@@ -40,9 +40,14 @@ pub trait ControlStore: Send + Sync + 'static {
     /// had committed before this call. It is called on a connection of its own, one call at a time and up to 200 a second.
     async fn emit_marker(&self, content: &[u8]) -> Result<()>;
 
-    /// Comes before each marker that will confirm an app's writes. An error ends the session, as when the address has moved.
-    async fn confirm_primary(&self) -> Result<Confirmation> {
-        Ok(Confirmation::Given)
+    /// Opens a new connection to the source's address, since an address moves without closing the old ones. The answer is
+    /// [`Confirmation::Given`] only if that finds this same server, and the server takes writes. It fails if the address has
+    /// left this server, which ends the session. It comes before each write checkpoint's marker, and every few seconds.
+    async fn confirm_primary(&self) -> Result<Confirmation>;
+
+    /// The least time from one such call for write checkpoints to the next. The requests that come meanwhile share a call.
+    fn confirmation_spacing(&self) -> Duration {
+        Duration::from_millis(50)
     }
 
     /// For a source whose markers reach only the stream that is open: soon stores this one in place of the last, if it can.

@@ -11,7 +11,7 @@ use mongodb::bson::{Bson, Document, RawDocument, RawDocumentBuf, Timestamp, doc}
 use mongodb::error::ErrorKind;
 use mongodb::event::EventHandler;
 use mongodb::event::cmap::CmapEvent;
-use mongodb::options::{ReadConcern, ReadPreference, ServerAddress};
+use mongodb::options::{ClientOptions, ReadConcern, ReadPreference, ServerAddress, ServerMonitoringMode};
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -160,7 +160,7 @@ pub struct Hello {
     /// Of the server's process.
     pub run: u64,
     /// If not, that is random.
-    pub names_run: bool,
+    names_run: bool,
     pub has_snapshots_of_capped: bool,
     /// Why it cannot be a source, and what to do about that.
     pub refusal: Option<(String, &'static str)>,
@@ -168,8 +168,19 @@ pub struct Hello {
 
 impl Client {
     pub async fn connect(options: &ConnectOptions) -> Result<(Arc<Self>, Hello)> {
-        let (end, primary) = (watch::Sender::new(None), Arc::new(OnceLock::new()));
+        Self::start(options, driven(options.for_driver()).await.map_err(Failure::from)?).await
+    }
+
+    /// What the primary says to a new client. That needs no login, and opens as few connections as the driver can.
+    pub async fn greet(options: &ConnectOptions) -> Result<Hello> {
         let mut settings = driven(options.for_driver()).await.map_err(Failure::from)?;
+        (settings.credential, settings.min_pool_size) = (None, None);
+        settings.server_monitoring_mode = Some(ServerMonitoringMode::Poll);
+        Ok(Self::start(options, settings).await?.1)
+    }
+
+    async fn start(options: &ConnectOptions, mut settings: ClientOptions) -> Result<(Arc<Self>, Hello)> {
+        let (end, primary) = (watch::Sender::new(None), Arc::new(OnceLock::new()));
         let (ender, watched) = (end.clone(), primary.clone());
         settings.cmap_event_handler = Some(EventHandler::callback(move |event| {
             if let CmapEvent::PoolCleared(cleared) = event
@@ -202,12 +213,6 @@ impl Client {
 
     pub async fn run(&self, database: &str, command: Document) -> Result<RawDocumentBuf, Failure> {
         self.send(database, raw(&command)?, None, COMMAND_TIMEOUT).await
-    }
-
-    /// Whether the set shows a write only once a majority has it on disk. `None` if our user may not ask.
-    pub async fn journals_commits(&self) -> Option<bool> {
-        let set = self.run("admin", doc! {"replSetGetConfig": 1}).await.ok()?;
-        set.get_document("config").ok()?.get_bool("writeConcernMajorityJournalDefault").ok()
     }
 
     /// Returns once a majority has the write on disk, and so all earlier ones.
@@ -320,6 +325,11 @@ pub fn raw(document: &Document) -> Result<RawDocumentBuf> {
 }
 
 impl Hello {
+    /// Whether the two are of one server's process, or of one member if either names no process.
+    pub fn is_same_server(&self, other: &Self) -> bool {
+        if self.names_run && other.names_run { self.run == other.run } else { self.host == other.host }
+    }
+
     fn of(reply: &RawDocument) -> Result<Self> {
         let refusal = if reply.get_str("msg").is_ok_and(|it| it == "isdbgrid") {
             Some(("this is a sharded cluster, which is not supported", "sync from a replica set"))

@@ -5,8 +5,8 @@ use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
 use bucketsync_source_api::{
-    self as api, Catalog, ControlRecord, Cursor, Error, Finding, Identity, Plan, Position, ReaderLock,
-    Result, Resume, Resumed, Standing, Wanted,
+    self as api, Catalog, Confirmation, ControlRecord, Cursor, Error, Finding, Identity, Plan, Position,
+    ReaderLock, Result, Resume, Resumed, Standing, Wanted,
 };
 use mongodb::bson::doc;
 use parking_lot::Mutex;
@@ -21,6 +21,9 @@ use crate::snapshot::Snapshotter;
 use crate::{ConnectOptions, catalog, stream, validate};
 
 const REGRANTED: &str = "the privileges of MongoDB's user have changed";
+const MOVED: &str = "MongoDB's address now leads to another server";
+/// A new client opens two connections to the primary, and a provider may allow only 15 a second.
+const CONFIRMATION_SPACING: Duration = Duration::from_millis(250);
 /// How often a connection asks whether a new one would still find the same server and record.
 const ADDRESS_LIFE: Duration = Duration::from_secs(5);
 
@@ -42,7 +45,7 @@ impl api::Connector for MongoDb {
 
     async fn connect(&self) -> Result<Arc<dyn api::Connection>> {
         let (control, hello) = open(&self.0).await?;
-        let _watch = AbortOnDropHandle::new(tokio::spawn(end_when_outdated(control.clone(), hello.run)));
+        let _watch = AbortOnDropHandle::new(tokio::spawn(end_when_outdated(control.clone(), hello.clone())));
         Ok(Arc::new(Connection {
             control,
             hello,
@@ -63,13 +66,11 @@ async fn open(options: &ConnectOptions) -> Result<(Control, Hello)> {
 }
 
 /// An address moves without closing connections. A server that refuses new ones is not left for that.
-async fn end_when_outdated(control: Control, run: u64) {
+async fn end_when_outdated(control: Control, first: Hello) {
     let why = loop {
         tokio::time::sleep(ADDRESS_LIFE).await;
         match open(&control.client.options).await {
-            Ok((_, hello)) if hello.names_run && hello.run != run => {
-                break "MongoDB's address now leads to another server";
-            }
+            Ok((_, hello)) if !hello.is_same_server(&first) => break MOVED,
             Ok((fresh, _)) if fresh.collection != control.collection => {
                 break "the record is now kept in another collection";
             }
@@ -216,6 +217,24 @@ impl api::ControlStore for Connection {
 
     async fn emit_marker(&self, content: &[u8]) -> Result<()> {
         self.control.emit(control::MARKER, &String::from_utf8_lossy(content)).await.map(drop)
+    }
+
+    /// A member that has been deposed within its set cannot commit the marker that follows.
+    async fn confirm_primary(&self) -> Result<Confirmation> {
+        match Client::greet(&self.control.client.options).await {
+            Ok(hello) if hello.is_same_server(&self.hello) => Ok(Confirmation::Given),
+            Ok(_) => {
+                self.control.client.end(MOVED);
+                Err(Error::Transient(MOVED.into()))
+            }
+            Err(error) => Ok(Confirmation::Withheld(format!(
+                "it takes a new connection to see that MongoDB is still the primary, and that failed: {error}"
+            ))),
+        }
+    }
+
+    fn confirmation_spacing(&self) -> Duration {
+        CONFIRMATION_SPACING
     }
 
     async fn clock(&self) -> Result<Duration> {

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use crate::{
-    CatalogScope, CatalogVersion, Claim, Copier, Finding, FormerRows, NameHolder, ObjectId, Position,
-    Publication, Record, Result, Subscription, Wanted,
+    CatalogScope, CatalogVersion, Claim, Confirmation, Copier, Finding, FormerRows, NameHolder, ObjectId,
+    Position, Publication, Record, Result, Subscription, Wanted,
 };
 
 /// One database, with the publication that is read from it.
@@ -38,6 +38,9 @@ pub enum OtherHost {
     Silent { host: String, why: String },
 }
 
+/// Whether the cluster has gone back from a promoted standby, which is on this timeline, to the server that it reads.
+pub type IsGivenUp = fn(standby: &Record, timeline: u32, ours: &Record) -> bool;
+
 /// Its calls run in order. It closes when the last handle is dropped.
 #[async_trait]
 pub trait Connection: Send + Sync + 'static {
@@ -52,7 +55,15 @@ pub trait Connection: Send + Sync + 'static {
         Vec::new()
     }
 
-    /// Whether a new connection would try this one's host first.
+    /// As [`ControlStore::confirm_primary`](bucketsync_source_api::ControlStore::confirm_primary).
+    async fn confirm_primary(&self, is_given_up: IsGivenUp) -> Result<Confirmation>;
+
+    /// Fails if another of the source's hosts has been promoted in this one's place, and has later connections go there.
+    async fn ensure_no_successor(&self, _is_given_up: IsGivenUp) -> Result<()> {
+        Ok(())
+    }
+
+    /// Whether a new connection would try this one's host first, and find the same server as far as is known.
     fn is_preferred(&self) -> bool {
         true
     }

@@ -28,18 +28,18 @@ mod value;
 mod visibility;
 
 pub use bucketsync_source_api::{
-    Acknowledger, CommitId, ControlRecord as Record, Error, Field, Fields, Finding, ObjectId, OldTuple,
-    Position, Preview, Previews, ReaderLock as Claim, Result, RowIdentity as ReplicaIdentity, RowScope,
-    Severity, TableName, Tuple, WhenAwaited,
+    Acknowledger, CommitId, Confirmation, ControlRecord as Record, Error, Field, Fields, Finding, ObjectId,
+    OldTuple, Position, Preview, Previews, ReaderLock as Claim, Result, RowIdentity as ReplicaIdentity,
+    RowScope, Severity, TableName, Tuple, WhenAwaited,
 };
 pub use catalog::{
     CatalogScope, CatalogVersion, Collation, Column, Exclusion, FormerRows, Heap, NameHolder, Publication,
     RowVersion, StaleRoutes, Table, Unpublished, Unstreamed, Wanted,
 };
-pub use connection::{Connection, OtherHost, SlotStatus, Source};
+pub use connection::{Connection, IsGivenUp, OtherHost, SlotStatus, Source};
 pub use message::{BARRIER_PREFIX, MARKER_PREFIX, Message, Relation, RelationColumn};
 pub use named_objects::{NamedObject, NamedObjects, ObjectList, ObjectsDigest};
-pub use neutral::{Changes, Control, Snapshots, TextDecoder, class_of};
+pub use neutral::{Changes, Snapshots, TextDecoder, class_of};
 pub use snapshot::{Copier, Selection, Snapshot};
 pub use subscription::{Continuity, Resumed, Server, Stream, Subscription, WalId};
 pub use value::{Precision, Type, ValueOptions};

@@ -27,7 +27,8 @@ use crate::{
 const NEEDS: Needs = Needs {
     // The session's, the markers', the witness's, these checks' and the one that asks why the stream is silent;
     // one for a copy's snapshot, and its four readers. Further copies wait their turn if they cannot connect. The one
-    // that waits for synchronous standbys is seldom needed beside all of those.
+    // that waits for synchronous standbys is seldom needed beside all of those, and the brief one that checks the primary
+    // can use a WAL sender.
     connections: 10,
     wal_senders: 1,
     slots: 1,
@@ -88,6 +89,7 @@ impl source::Source for Database {
         let catalog = Mutex::new(CatalogReader::new(sql.clone(), &self.publication));
         let standbys = Standbys::new(&self.connection, &self.slot_prefix);
         Ok(Arc::new(Connection {
+            primary: net::PrimaryWatch::new(&self.connection, &self.slot_prefix, sql.clone()),
             database: self.clone(),
             slot,
             sql,
@@ -124,6 +126,7 @@ struct Connection {
     database: Database,
     slot: SlotName,
     sql: Source,
+    primary: net::PrimaryWatch,
     catalog: Mutex<CatalogReader>,
     restart_point: Mutex<RestartPoint>,
     /// For the first subscription.
@@ -189,8 +192,16 @@ impl source::Connection for Connection {
         join_all(self.database.connection.for_each_host_but(self.sql.place).into_iter().map(ask)).await
     }
 
+    async fn confirm_primary(&self, is_given_up: source::IsGivenUp) -> Result<source::Confirmation> {
+        self.primary.confirm(is_given_up).await
+    }
+
+    async fn ensure_no_successor(&self, is_given_up: source::IsGivenUp) -> Result<()> {
+        self.primary.check_other_hosts(is_given_up).await.map(drop)
+    }
+
     fn is_preferred(&self) -> bool {
-        self.sql.is_preferred(&self.database.connection)
+        self.sql.is_preferred(&self.database.connection) && !self.primary.is_left()
     }
 
     async fn instance(&self) -> Result<String> {

@@ -25,6 +25,9 @@ pub struct Source {
     pub(crate) version: u32,
     /// The place in the list of the host that answered.
     pub(crate) place: usize,
+    pub(crate) endpoint: net::Endpoint,
+    /// As [`net::ServerInfo::started`].
+    pub(crate) started: f64,
     pub(crate) equalities: Arc<Equalities>,
     pub(crate) role_version: Arc<RoleVersion>,
     /// The `lc_monetary` that its streams are held to.
@@ -38,7 +41,8 @@ impl Source {
         let purpose = net::Purpose::Calls(options.query_timeout / 3);
         let mut connection = Connection::connect(options, "bucketsync", purpose).await?;
         let encoding = net::within(options.connect_timeout, Encoding::of(&mut connection)).await?;
-        let (version, place) = (connection.server.version, connection.server.place);
+        let (net::ServerInfo { version, place, started, .. }, endpoint) =
+            (connection.server, connection.endpoint.clone());
         let (client, driver) = connection.into_client().await?;
         Ok(Self {
             client: Arc::new(client),
@@ -46,6 +50,8 @@ impl Source {
             timeout: options.query_timeout,
             version,
             place,
+            endpoint,
+            started,
             equalities: Arc::default(),
             role_version: Arc::default(),
             money_locale: Arc::default(),

@@ -8,9 +8,10 @@ use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
 use bucketsync_postgres_api::{
-    Acknowledger, CatalogScope, CatalogVersion, Claim, CommitId, Connection, Continuity, Copier, Error,
-    Exclusion, Finding, Message, ObjectId, Position, Publication, Record, Relation, Result, Resumed, Server,
-    SlotStatus, Source, StaleRoutes, Stream, Subscription, Table, Unpublished, Visibility, WalId, Wanted,
+    Acknowledger, CatalogScope, CatalogVersion, Claim, CommitId, Confirmation, Connection, Continuity,
+    Copier, Error, Exclusion, Finding, IsGivenUp, Message, ObjectId, Position, Publication, Record, Relation,
+    Result, Resumed, Server, SlotStatus, Source, StaleRoutes, Stream, Subscription, Table, Unpublished,
+    Visibility, WalId, Wanted,
 };
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -283,6 +284,10 @@ impl Drop for Wire {
 impl Connection for Wire {
     async fn instance(&self) -> Result<String> {
         Ok(Server::instance(SERVER.database, SERVER.started_us))
+    }
+
+    async fn confirm_primary(&self, _: IsGivenUp) -> Result<Confirmation> {
+        self.call(|_| Confirmation::Given).await
     }
 
     async fn clock(&self) -> Result<Duration> {

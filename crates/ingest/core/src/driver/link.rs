@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bucketsync_row_index::Key;
-use bucketsync_source_api::{Acknowledger, ChangeStream, Confirmation, Snapshotter};
+use bucketsync_source_api::{Acknowledger, ChangeStream, Snapshotter};
 use futures::future::OptionFuture;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt};
@@ -188,22 +188,22 @@ impl SourceLink {
             Action::ReadCatalog { probe, wanted } => {
                 self.call(async move { Ok(Event::Catalog(session.read_catalog(probe, &wanted).await?)) })
             }
-            Action::SendMarker { content, confirms_writes } => {
+            Action::SendMarker(content) => {
                 let (source, history, own) =
                     (self.context.source.clone(), self.context.history, self.marker_connection.clone());
                 self.call(async move {
-                    // To end the session for want of a connection would give away the one that it has.
-                    let own =
-                        own.get_or_init(|| source.connect(history).unwrap_or_else(|_| connection)).await;
-                    if confirms_writes
-                        && let Confirmation::Withheld(why) = own.control().confirm_primary().await?
-                    {
-                        return Ok(Event::WritesUnconfirmed(why));
-                    }
+                    let own = own.get_or_init(|| connect_beside(connection, &*source, history)).await;
                     own.control().emit_marker(&content).await?;
                     Ok(Event::MarkerSent)
                 });
             }
+            Action::CheckPrimary => self.call(async move {
+                let confirmation = connection.control().confirm_primary().await?;
+                Ok(Event::PrimaryChecked {
+                    confirmation,
+                    spacing: connection.control().confirmation_spacing(),
+                })
+            }),
             Action::KeepMarker(content) => connection.control().keep_marker(content),
             Action::CompleteRows(tables) => session.complete_rows(tables),
             Action::WriteReservations(write) => self.call(async move {
@@ -268,6 +268,20 @@ impl SourceLink {
             Ok(scan.finds(key, &RowRecord::decode(&bytes)?, &index)?.then_some(key))
         });
         blocking_chunks(self.context.host.clone(), found, KEYS_PER_SCAN).boxed()
+    }
+}
+
+/// A second connection to the session's server, or else the session's own. To end the session for want of a connection would
+/// give away the one that it has.
+async fn connect_beside(
+    session: Arc<dyn SourceConnection>,
+    source: &dyn SourceClient,
+    history: u64,
+) -> Arc<dyn SourceConnection> {
+    let Ok(second) = source.connect(history).await else { return session };
+    match tokio::try_join!(session.instance(), second.instance()) {
+        Ok((ours, theirs)) if ours == theirs => second,
+        _ => session,
     }
 }
 

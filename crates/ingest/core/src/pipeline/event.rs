@@ -1,9 +1,10 @@
 //! All that goes into the [`Pipeline`](super::Pipeline), and all that comes out.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bucketsync_row_index::Key;
-use bucketsync_source_api::{CommitId, ObjectId, Position, Wanted};
+use bucketsync_source_api::{CommitId, Confirmation, ObjectId, Position, Wanted};
 
 use super::tracker::{Probe, SchemaTracker};
 use crate::Request;
@@ -41,8 +42,11 @@ pub enum Event {
     /// Answers [`Action::ReadCatalog`].
     Catalog(Probe),
     MarkerSent,
-    /// The marker was not sent, and why the source can confirm no write for now.
-    WritesUnconfirmed(String),
+    /// Answers [`Action::CheckPrimary`]. The source asks for this `spacing` from one check to the next.
+    PrimaryChecked {
+        confirmation: Confirmation,
+        spacing: Duration,
+    },
     ReservationsWritten(Reservations),
     WriteCeilingRaised(u64),
     UserCeilingsRaised(UserCeilings),
@@ -75,10 +79,9 @@ pub enum Action {
         probe: Probe,
         wanted: Arc<Wanted>,
     },
-    SendMarker {
-        content: Vec<u8>,
-        confirms_writes: bool,
-    },
+    SendMarker(Vec<u8>),
+    /// Ask whether the source's address still leads to the session's server.
+    CheckPrimary,
     /// One that a restore from the archive needs.
     KeepMarker(Vec<u8>),
     /// Fetches by key do not release the readers of these tables.

@@ -9,10 +9,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bucketsync_model::OpId;
-use bucketsync_source_api::Position;
+use bucketsync_source_api::{Confirmation, Position};
 use tokio::time::Instant;
 
 use super::event::Action;
+use super::primary::PrimaryCheck;
 use crate::identity::TrailMark;
 use crate::reconcile::Copies;
 use crate::recorder::Recorder;
@@ -98,6 +99,8 @@ pub struct Markers {
     has_unmarked: bool,
     /// The waiters, each with the number of the first marker that will do, in rising order.
     waiting: VecDeque<(u64, Waiter)>,
+    /// Write checkpoints wait here first.
+    primary: PrimaryCheck,
 }
 
 impl Markers {
@@ -115,6 +118,7 @@ impl Markers {
             marked: None,
             has_unmarked: false,
             waiting: VecDeque::new(),
+            primary: PrimaryCheck::default(),
         }
     }
 
@@ -130,13 +134,39 @@ impl Markers {
         self.waiting.push_back((marker, Waiter::CatchUp));
     }
 
-    /// Has an admitted write checkpoint recorded at the next marker.
+    /// Has an admitted write checkpoint recorded at a later marker.
     pub fn await_write(&mut self, pending: Pending) {
+        if pending.confirms_write() { self.primary.push(pending) } else { self.await_marker(pending) }
+    }
+
+    fn await_marker(&mut self, pending: Pending) {
         let marker = self.request();
         self.waiting.push_back((marker, Waiter::WriteCheckpoint(pending)));
     }
 
+    pub fn check_primary(&mut self, now: Instant) -> Option<Action> {
+        self.primary.begin(now).then_some(Action::CheckPrimary)
+    }
+
+    pub fn note_checked(&mut self, confirmation: Confirmation, spacing: Duration) {
+        let answered = self.primary.finish(spacing).into_iter();
+        match confirmation {
+            Confirmation::Given => {
+                self.status.unconfirmed(None);
+                answered.for_each(|pending| self.await_marker(pending));
+            }
+            Confirmation::Withheld(why) => {
+                self.status.unconfirmed(Some(&why));
+                answered.for_each(|pending| pending.refuse(&why));
+            }
+        }
+    }
+
     pub fn alarm(&self, now: Instant) -> Option<Instant> {
+        self.next_due(now).into_iter().chain(self.primary.alarm(now)).min()
+    }
+
+    fn next_due(&self, now: Instant) -> Option<Instant> {
         let usual = if self.has_unmarked { TRAIL_SPACING } else { self.heartbeat_interval };
         let interval = if self.is_wanted { SPACING } else { usual };
         (!self.is_sending).then(|| self.sent_at.map_or(now, |sent_at| sent_at + interval))
@@ -152,7 +182,7 @@ impl Markers {
         let (now, committed) = (writer.now.instant, writer.committed_id());
         self.is_wanted |= self.named < id_to_mark && id_to_mark <= committed;
         self.has_unmarked = self.marked != writer.trail_mark();
-        self.alarm(now).filter(|&due| due <= now)?;
+        self.next_due(now).filter(|&due| due <= now)?;
         (self.last, self.sent_at, self.is_sending, self.is_wanted) = (self.last + 1, Some(now), true, false);
         (self.named, self.marked) = (committed, writer.trail_mark());
         let trail = self.marked.map(|mark| (incarnation, mark));
@@ -161,11 +191,7 @@ impl Markers {
             Content { nonce: self.nonce, number: self.last, sent: now - self.started, committed, trail };
         let content = content.encode().into_bytes();
         let keep = std::mem::take(&mut self.has_unmarked).then(|| Action::KeepMarker(content.clone()));
-        let confirms_writes = self
-            .waiting
-            .iter()
-            .any(|(_, it)| matches!(it, Waiter::WriteCheckpoint(pending) if pending.confirms_write()));
-        Some(keep.into_iter().chain([Action::SendMarker { content, confirms_writes }]))
+        Some(keep.into_iter().chain([Action::SendMarker(content)]))
     }
 
     /// The source has committed the last marker. Returns the op id that it names.
@@ -174,18 +200,16 @@ impl Markers {
         self.named
     }
 
-    /// The last marker was not sent, so another follows for all else that waits.
-    pub fn refuse_writes(&mut self, why: &str) {
+    pub fn end_session(&mut self) {
+        let mut confirmed = Vec::new();
         for (first, waiter) in std::mem::take(&mut self.waiting) {
             match waiter {
-                Waiter::WriteCheckpoint(pending) if pending.confirms_write() => pending.refuse(why),
+                Waiter::WriteCheckpoint(pending) if pending.confirms_write() => confirmed.push(pending),
                 waiter => self.waiting.push_back((first, waiter)),
             }
         }
-        self.end_session();
-    }
-
-    pub fn end_session(&mut self) {
+        self.primary.end_session(confirmed);
+        self.status.unconfirmed(None);
         (self.sent_at, self.is_sending, self.named, self.marked) = (None, false, OpId::ZERO, None);
     }
 
@@ -244,6 +268,6 @@ impl Markers {
 
     /// Whether further write checkpoints have to be refused.
     pub fn is_crowded(&self, writer: &Writer) -> bool {
-        self.waiting.len() + writer.waiters() >= MAX_WAITING
+        self.waiting.len() + self.primary.waiting() + writer.waiters() >= MAX_WAITING
     }
 }

@@ -27,6 +27,7 @@ mod catalog;
 mod connect;
 mod event;
 mod markers;
+mod primary;
 mod readings;
 mod requests;
 mod row;
@@ -280,7 +281,9 @@ impl Pipeline {
             }
             (Event::Counted(count), _) => deploys.accept_count(count),
             (Event::MarkerSent, _) => copies.note_marked(markers.note_sent()),
-            (Event::WritesUnconfirmed(why), _) => markers.refuse_writes(&why),
+            (Event::PrimaryChecked { confirmation, spacing }, _) => {
+                markers.note_checked(confirmation, spacing)
+            }
             (Event::ReservationsWritten(marks), _) => recorder.note_written(writer, marks),
             (Event::WriteCeilingRaised(ceiling), _) => self.write_checkpoints.note_raised(ceiling),
             (Event::UserCeilingsRaised(recorded), _) => self.note_user_ceilings(recorded),
@@ -351,6 +354,7 @@ impl Pipeline {
             let marker =
                 self.markers.tend(&self.writer, self.recorder.incarnation(), self.copies.id_to_mark());
             self.actions.extend(marker.into_iter().flatten());
+            self.actions.extend(self.markers.check_primary(self.writer.now.instant));
         }
         Ok(())
     }

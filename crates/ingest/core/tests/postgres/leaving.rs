@@ -1,5 +1,7 @@
 //! Teardowns, and servers, slots and settings that are not to be taken for ours.
 
+use std::net::SocketAddr;
+
 use bucketsync_ingest::{Reply, Request, release_record};
 use bucketsync_postgres::{ConnectOptions, SslMode};
 use bucketsync_testkit::Postgres;
@@ -179,8 +181,8 @@ async fn another_slot_prefix_or_publication_is_used_only_once_most_voters_have_i
 }
 
 /// The next leader's settings name these servers, and it has yet to reach either.
-fn list(rig: &mut Rig, first: &Postgres, second: &Postgres) {
-    let uri = format!("postgresql://postgres@{},{}/postgres", first.address(), second.address());
+pub fn list(rig: &mut Rig, first: SocketAddr, second: SocketAddr) {
+    let uri = format!("postgresql://postgres@{first},{second}/postgres");
     rig.source.connection =
         ConnectOptions { ssl_mode: SslMode::Disable, ..ConnectOptions::from_uri(&uri).unwrap() };
 }
@@ -191,9 +193,8 @@ async fn a_stale_copy_is_not_read_for_being_listed_beside_the_source() {
     let mut copy = rig.postgres_mut().snapshot().unwrap();
     copy.restart().unwrap();
     rig.sql("UPDATE items SET body = 'since the copy'");
-    let source = rig.postgres.clone();
-    list(&mut rig, &source, &copy);
-    drop(source);
+    let source = rig.postgres.address();
+    list(&mut rig, source, copy.address());
     rig.change_leader().await;
     rig.catch_up().await;
     rig.postgres_mut().stop().unwrap();
@@ -209,8 +210,8 @@ async fn an_old_primary_that_is_listed_first_does_not_hide_the_new_one() {
     promoted.promote().unwrap();
     let old = repoint(&mut rig, promoted).await;
     rig.catch_up().await;
-    let new = rig.postgres.clone();
-    list(&mut rig, &old, &new);
+    let new = rig.postgres.address();
+    list(&mut rig, old.address(), new);
     rig.change_leader().await;
     rig.sql("UPDATE items SET body = 'since the failover'");
     rig.assert_serves("by_list", ITEMS_BY_LIST).await;

@@ -19,6 +19,7 @@ mod left_out;
 mod masks;
 mod migrations;
 mod named_objects;
+mod old_primaries;
 mod open_transactions;
 mod overlaps;
 mod partitions;

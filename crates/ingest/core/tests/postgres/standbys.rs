@@ -297,6 +297,24 @@ async fn a_crash_beside_an_asynchronous_standby_takes_nothing_back() {
 }
 
 #[tokio::test]
+async fn a_standby_that_keeps_up_is_waited_for_beside_a_synchronous_one() {
+    for names in ["near, second", "ANY 1 (near, second)", "near"] {
+        let (mut rig, mut standby) = start(Postgres::builder()).await;
+        let _near = rig.postgres.standby_with(&[("cluster_name", "near")]).unwrap();
+        until_sql(&rig, STANDBY_STATE, "streaming").await;
+        rig.sql(&format!("ALTER SYSTEM SET synchronous_standby_names = '{names}'; SELECT pg_reload_conf()"));
+        let state = "SELECT sync_state IN ('sync', 'quorum') FROM pg_stat_replication WHERE application_name = 'near'";
+        until_sql(&rig, state, "t").await;
+        rig.sql(&insert_items(2, 2));
+        rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+        standby.crash().unwrap();
+        rig.sql(&insert_items(3, 3));
+        assert_holds_back(&rig).await;
+        fail_over(&mut rig, standby).await;
+    }
+}
+
+#[tokio::test]
 async fn a_new_leader_waits_a_while_for_an_asynchronous_standby_that_has_just_gone() {
     let (mut rig, mut standby) = start(Postgres::builder()).await;
     until_sql(&rig, STANDBY_STATE, "streaming").await;

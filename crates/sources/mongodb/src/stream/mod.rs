@@ -125,7 +125,6 @@ struct Follower {
 
 impl Follower {
     async fn run(mut self) -> Result<std::convert::Infallible> {
-        let is_journaled = self.control.client.journals_commits().await == Some(true);
         let (mut waiting, mut last) = (Vec::<Change>::new(), None);
         loop {
             let is_unclosed = last.is_some_and(|time| time >= self.barrier);
@@ -147,9 +146,10 @@ impl Follower {
             }
             let Some(newest) = arrived.last() else { continue };
             last = (!newest.is_last_of_its_time()).then_some(newest.time);
-            // A crash could still take back what the stream has shown. A barrier needs none, or each would call for the next.
+            // Without `writeConcernMajorityJournalDefault`, which can change at any time, a crash could still take back what the
+            // stream has shown. A barrier puts it on disk. One barrier needs no other, or each would call for the next.
             let is_unsafe = |it: &Change| it.time > self.barrier && !matches!(it.kind, Kind::Marker(None));
-            if !is_journaled && arrived.iter().any(is_unsafe) {
+            if arrived.iter().any(is_unsafe) {
                 self.barrier = self.control.barrier().await?;
             }
             self.configurer.iter().for_each(|it| it.note(&arrived));

@@ -238,15 +238,26 @@ async fn on_mongodb_a_server_is_left_when_its_address_leads_to_another() {
 
 #[tokio::test]
 #[ignore = "needs MongoDB"]
-#[should_panic(expected = "known issue")]
-async fn known_issue_a_server_that_was_just_left_confirms_a_write_on_mongodb() {
-    // The move may happen to come just before the address is checked.
-    for _ in 0..5 {
-        let (connection, _servers) = left_behind().await;
-        let is_confirmed = connection.confirm_primary().await == Ok(Confirmation::Given);
-        assert!(
-            !is_confirmed || connection.emit_marker(b"late").await.is_err(),
-            "known issue: it took the marker"
-        );
-    }
+async fn on_mongodb_a_server_that_was_just_left_confirms_no_write() {
+    let (connection, _servers) = left_behind().await;
+    let error = connection.confirm_primary().await.unwrap_err();
+    assert!(error.to_string().contains("another server"), "{error}");
+    assert!(connection.emit_marker(b"late").await.is_err());
+}
+
+#[tokio::test]
+#[ignore = "needs MongoDB"]
+async fn on_mongodb_no_write_is_confirmed_while_new_connections_are_refused() {
+    let server = MongoDb::start().await.unwrap();
+    let proxy = Proxy::start(server.url().split('/').nth(2).unwrap().parse().unwrap()).await.unwrap();
+    let url =
+        format!("mongodb://{}/app?directConnection=true&serverSelectionTimeoutMS=2000", proxy.address());
+    let connection = connect(&connector(&url, PostImages::Off)).await;
+    assert_eq!(connection.confirm_primary().await, Ok(Confirmation::Given));
+    // Open connections stay.
+    let closed = Proxy::start(proxy.address()).await.unwrap();
+    closed.refuse(true);
+    proxy.retarget(closed.address());
+    assert!(matches!(connection.confirm_primary().await, Ok(Confirmation::Withheld(_))));
+    connection.clock().await.unwrap();
 }

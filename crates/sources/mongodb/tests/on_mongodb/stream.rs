@@ -362,8 +362,10 @@ async fn on_mongodb_a_crash_takes_nothing_back_even_if_a_majority_need_not_journ
     let mut set =
         server.admin(doc! {"replSetGetConfig": 1}).await.unwrap().get_document("config").unwrap().clone();
     set.insert("writeConcernMajorityJournalDefault", false);
-    server.admin(doc! {"replSetReconfig": set, "force": true}).await.unwrap();
+    // The stream is open by the time of the change.
     let mut rig = Rig::on(server, &["t"]).await;
+    rig.catch_up().await;
+    rig.server.admin(doc! {"replSetReconfig": set, "force": true}).await.unwrap();
     for id in 0..3 {
         rig.catch_up().await;
         rig.table("t").insert_one(doc! {"_id": id}).await.unwrap();

@@ -37,19 +37,27 @@ impl ConnectOptions {
         }
     }
 
+    /// Has later connections try this address first.
+    pub(super) fn prefer(&self, host: HostAddress, endpoint: Endpoint) {
+        *self.last_reached.lock() = Preference { host: Some(host), endpoint: Some(endpoint) };
+    }
+
     /// Options that each lead to one host alone, for all but the one at this place.
     pub(crate) fn for_each_host_but(&self, place: usize) -> Vec<Self> {
         let mut hosts = self.hosts();
         hosts.remove(place);
-        let alone = |HostAddress { name, port, address }| Self {
+        hosts.into_iter().map(|host| self.for_host(host)).collect()
+    }
+
+    pub(super) fn for_host(&self, HostAddress { name, port, address }: HostAddress) -> Self {
+        Self {
             host: name,
             port,
             address,
             other_hosts: Vec::new(),
             last_reached: LastReached::default(),
             ..self.clone()
-        };
-        hosts.into_iter().map(alone).collect()
+        }
     }
 
     /// The place in the list of the host that is tried first.
@@ -112,7 +120,7 @@ pub(super) async fn find_primary<F: Future<Output = Result<Connection>>>(
                     standby = Some(connection);
                 }
                 Ok(mut primary) => {
-                    *options.last_reached.lock() = Preference { host: Some(host), endpoint: Some(endpoint) };
+                    options.prefer(host, endpoint);
                     primary.server.place = place;
                     return Ok(primary);
                 }

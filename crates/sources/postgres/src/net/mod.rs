@@ -4,6 +4,7 @@
 mod driver;
 mod hosts;
 mod login;
+mod primary;
 mod scram;
 mod socket;
 mod tls;
@@ -12,6 +13,8 @@ mod wire;
 use std::time::Duration;
 
 pub use hosts::LastReached;
+pub(crate) use primary::PrimaryWatch;
+pub(crate) use socket::Endpoint;
 pub(crate) use wire::{Connection, Frame, Row, server_error};
 
 use crate::{Error, Result};
@@ -42,7 +45,7 @@ const SESSION_OPTIONS: &str = concat!(
     "-c row_security=off ",
     // Copies and slot creation take as long as they take.
     "-c statement_timeout=0 ",
-    "-c default_transaction_read_only=off -c jit=off -c max_parallel_workers_per_gather=0 ",
+    "-c jit=off -c max_parallel_workers_per_gather=0 ",
     // Postgres ends the idle sessions of a node that has vanished.
     "-c tcp_keepalives_idle=10 -c tcp_keepalives_interval=5 -c tcp_keepalives_count=3",
 );
@@ -55,6 +58,10 @@ pub(crate) enum Purpose {
     Replication,
     /// It keeps the role's `synchronous_commit`.
     Barrier,
+    /// It keeps `default_transaction_read_only`, in order to read it.
+    Check,
+    /// As `Check`, by a WAL sender.
+    CheckAsSender,
 }
 
 impl Purpose {
@@ -69,8 +76,10 @@ impl Purpose {
         // It covers the time until the first query.
         let idle =
             if self == Self::Replication { format!("-c {IDLE_TIMEOUT}={limit}") } else { String::new() };
+        let is_check = matches!(self, Self::Check | Self::CheckAsSender);
+        let writable = if is_check { "" } else { "-c default_transaction_read_only=off" };
         format!(
-            "{commit} {idle} -c idle_in_transaction_session_timeout={limit} -c tcp_user_timeout={unread} -c lock_timeout={lock}"
+            "{commit} {idle} {writable} -c idle_in_transaction_session_timeout={limit} -c tcp_user_timeout={unread} -c lock_timeout={lock}"
         )
     }
 
@@ -90,7 +99,7 @@ impl Purpose {
 const SESSION_CHECK: &str = "
     SELECT pg_catalog.current_setting('server_version_num'), pg_catalog.current_setting('search_path'),
            pg_catalog.current_setting('row_security'), pg_catalog.current_setting('TimeZone'),
-           pg_catalog.pg_is_in_recovery(),
+           pg_catalog.pg_is_in_recovery(), pg_catalog.date_part('epoch', pg_catalog.pg_postmaster_start_time()),
            (SELECT pg_catalog.count(pg_catalog.set_config(name, '0', false))
             FROM (VALUES ('idle_session_timeout'), ('transaction_timeout')) timeouts (name)
             WHERE pg_catalog.current_setting(name, true) IS NOT NULL)";
@@ -105,6 +114,8 @@ pub(crate) struct ServerInfo {
     /// As `server_version_num`.
     pub version: u32,
     pub is_standby: bool,
+    /// When its process started, in seconds since 1970 and to the microsecond. It tells one server from another.
+    pub started: f64,
     /// Its host's place in the list.
     pub place: usize,
 }
@@ -127,7 +138,7 @@ fn check_session(rows: &[Row]) -> Result<ServerInfo> {
     if [row.get::<String>(1)?, row.get(2)?, row.get(3)?] != ["pg_catalog,pg_temp", "off", "UTC"] {
         return Err(Error::pooler("it ignored the session settings"));
     }
-    Ok(ServerInfo { version, is_standby: row.get::<char>(4)? == 't', place: 0 })
+    Ok(ServerInfo { version, is_standby: row.get::<char>(4)? == 't', started: row.get(5)?, place: 0 })
 }
 
 pub(crate) async fn within<T>(limit: Duration, work: impl Future<Output = Result<T>>) -> Result<T> {
@@ -144,7 +155,7 @@ mod tests {
     #[test]
     fn a_release_that_cannot_run_our_sql_is_refused_by_name() {
         let check = |version| {
-            let fields = [version, "pg_catalog,pg_temp", "off", "UTC", "f"].map(Field::Text);
+            let fields = [version, "pg_catalog,pg_temp", "off", "UTC", "f", "1.5"].map(Field::Text);
             check_session(&[Row(Tuple::from_fields(fields))]).map(drop).map_err(|error| error.to_string())
         };
         assert_eq!(check("140001"), Err("Postgres 14.1 is too old; use 14.2 or later".into()));

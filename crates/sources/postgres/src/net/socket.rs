@@ -49,14 +49,18 @@ impl Socket for UnixStream {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) enum Endpoint {
+pub(crate) enum Endpoint {
     Tcp { host: String, address: SocketAddr },
     Unix(PathBuf),
 }
 
 impl Endpoint {
+    pub(super) fn is_ipv6(&self) -> bool {
+        matches!(self, Self::Tcp { address, .. } if address.is_ipv6())
+    }
+
     /// A socket that is ready for the startup message. As in libpq, a Unix socket is never encrypted.
-    pub async fn open(&self, options: &ConnectOptions) -> Result<Box<dyn Socket>> {
+    pub(super) async fn open(&self, options: &ConnectOptions) -> Result<Box<dyn Socket>> {
         let (host, address) = match self {
             Self::Unix(path) => return Ok(Box::new(UnixStream::connect(path).await?)),
             Self::Tcp { host, address } => (host, address),

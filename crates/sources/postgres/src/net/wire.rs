@@ -25,7 +25,7 @@ const FAR: Duration = Duration::from_millis(25);
 
 pub(crate) struct Connection {
     pub(super) socket: Box<dyn Socket>,
-    endpoint: Endpoint,
+    pub endpoint: Endpoint,
     pub server: ServerInfo,
     /// How many of its commits have returned without the standbys that they waited for.
     pub cancelled_waits: u64,
@@ -75,7 +75,7 @@ impl Connection {
         Err(failure)
     }
 
-    async fn open(
+    pub(super) async fn open(
         endpoint: Endpoint,
         options: &ConnectOptions,
         application_name: &str,
@@ -100,13 +100,24 @@ impl Connection {
             ("application_name", application_name),
             ("options", settings.trim()),
         ];
-        let replication = (purpose == Purpose::Replication).then_some(("replication", "database"));
+        let replication = matches!(purpose, Purpose::Replication | Purpose::CheckAsSender)
+            .then_some(("replication", "database"));
         let parameters = parameters.into_iter().chain(replication);
         connection.send(|out| frontend::startup_message(parameters, out)).await?;
         login::authenticate(&mut connection, options).await?;
         connection.rows().await.map_err(super::explain_refused_login)?;
         connection.server = super::check_session(&connection.query(&purpose.first_query()).await?)?;
         Ok(connection)
+    }
+
+    /// Takes its leave, so that Postgres logs no broken connection.
+    pub async fn close(mut self) {
+        _ = self
+            .send(|out| {
+                frontend::terminate(out);
+                Ok(())
+            })
+            .await;
     }
 
     /// Hands the socket from the runtime that opened it to the current one.

@@ -63,12 +63,7 @@ impl Asynchronous {
         self.standbys.iter().filter(|it| it.lagged_at.is_none()).map(|it| (it.pid, it.name.clone())).collect()
     }
 
-    pub fn forget(&mut self) {
-        self.samples.clear();
-        self.standbys.clear();
-    }
-
-    /// Returns a position such that the standbys which keep up have every commit that starts before it.
+    /// Returns a position such that the standbys which are seen to keep up have every commit that starts before it.
     pub fn note(&mut self, reading: &Reading, now: Instant) -> Lsn {
         self.samples.push_back(Sample { at: now, flushed: reading.flushed, end: reading.end });
         while self.samples.get(1).is_some_and(|it| now - it.at >= PATIENCE) {
@@ -116,9 +111,12 @@ impl Asynchronous {
             }
         }
         self.standbys.retain(|it| it.lagged_at.is_none() || is_connected(it));
-        let is_any_hidden = reading.senders.iter().any(|it| it.flushed.is_none());
-        let awaited = self.standbys.iter().filter(|it| it.lagged_at.is_none()).map(|it| it.has);
-        awaited.chain(is_any_hidden.then(|| self.flushed_before(now, HEAD_START))).min().unwrap_or(Lsn::MAX)
+        self.standbys.iter().filter(|it| it.lagged_at.is_none()).map(|it| it.has).min().unwrap_or(Lsn::MAX)
+    }
+
+    /// The position that a standby is taken to have reached, if our role may not see it.
+    pub fn head_start(&self, now: Instant) -> Lsn {
+        self.flushed_before(now, HEAD_START)
     }
 
     /// What the primary is known to have flushed that long ago.
@@ -206,10 +204,23 @@ mod tests {
     }
 
     #[test]
-    fn a_standby_whose_position_is_hidden_gets_a_head_start() {
-        let mut note = follower();
-        assert_eq!(note(0, 10, &[(1, None)]), 0);
-        assert_eq!(note(1, 20, &[(1, None)]), 10);
-        assert_eq!(note(1, 20, &[]), NONE);
+    fn a_standby_whose_position_is_hidden_gets_a_head_start_unless_commits_wait_for_it() {
+        let options = crate::ConnectOptions::from_uri("postgresql://sync@localhost/app").unwrap();
+        let mut standbys = crate::standbys::Standbys::new(&options, "");
+        standbys.confirmed = Lsn(20);
+        let mut note = |names, connected: &[&str]| {
+            let hidden = |(name, pid): (&&str, i32)| Sender { pid, name: (*name).into(), flushed: None };
+            let senders = connected.iter().zip(1..).map(hidden).collect();
+            standbys.note_probe(names, Lsn(20), &Reading { flushed: Lsn(20), end: Lsn(20), senders }).0
+        };
+        assert_eq!(note("", &[]), NONE);
+        for (names, connected) in [("a", &["a"][..]), ("ANY 2 (a, b)", &["a", "b"])] {
+            assert_eq!(note(names, connected), 20, "the barrier waits for all of {names}");
+        }
+        for (names, connected) in [("", &["a"][..]), ("a", &["a", "b"]), ("a, b", &["a", "b"]), ("a", &["b"])]
+        {
+            assert_eq!(note(names, connected), 0, "{names} with {connected:?}");
+        }
+        assert_eq!(standbys.asynchronous.head_start(Instant::now() + HEAD_START), Lsn(20));
     }
 }

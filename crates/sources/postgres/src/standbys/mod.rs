@@ -10,7 +10,7 @@
 //! | `barrier` | Our own commit, which waits for the standbys |
 //! | `feedback` | Keeps our acknowledgements from standing in for theirs |
 //! | `senders` | Reads how far each connected standby has got |
-//! | `asynchronous` | Where none is synchronous, waits for those that keep up |
+//! | `asynchronous` | Waits for those that Postgres does not wait for, while they keep up |
 //! | `roster` | Keeps those in the record |
 //! | `stranded` | Our slot on a former primary |
 
@@ -140,10 +140,14 @@ impl Standbys {
             (self.confirmed, self.waiting) = (self.confirmed.max(wal_end), None);
         }
         self.limit.send_replace(FeedbackLimit { position: self.confirmed, has_wildcard });
-        if are_awaited {
-            self.asynchronous.forget();
-            return self.confirmed;
-        }
-        self.asynchronous.note(reading, Instant::now())
+        let now = Instant::now();
+        let kept_up = self.asynchronous.note(reading, now);
+        // Of `a, b` or `ANY 1 (a, b)`, a barrier waits for one. It covers the hidden ones only if it needs them all.
+        let covers_hidden =
+            are_awaited && self.names.needs_all(reading.senders.iter().map(|it| it.name.as_str()));
+        let is_any_hidden = !covers_hidden && reading.senders.iter().any(|it| it.flushed.is_none());
+        let others =
+            [are_awaited.then_some(self.confirmed), is_any_hidden.then(|| self.asynchronous.head_start(now))];
+        others.into_iter().flatten().fold(kept_up, Lsn::min)
     }
 }

@@ -38,6 +38,11 @@ impl StandbyNames {
         self.names.iter().any(|name| name == "*")
     }
 
+    /// Whether a commit waits for every one of these standbys, if they are all that are connected.
+    pub fn needs_all<'a>(&self, mut connected: impl ExactSizeIterator<Item = &'a str>) -> bool {
+        connected.len() <= self.needed && connected.all(|name| self.matches(name))
+    }
+
     pub fn matches(&self, application_name: &str) -> bool {
         self.has_wildcard() || self.names.iter().any(|name| name.eq_ignore_ascii_case(application_name))
     }

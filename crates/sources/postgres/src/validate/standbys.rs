@@ -62,12 +62,12 @@ impl Source {
         let senders = format!(
             "SELECT application_name FROM pg_stat_replication WHERE application_name !~ '^({TERM_LABEL}|pg_basebackup$)'"
         );
-        let mut connected = 0;
-        for sender in self.query(&senders).await? {
-            connected += usize::from(names.matches(&sender.get::<String>(0)?));
-        }
+        let senders =
+            self.query(&senders).await?.iter().map(|it| it.get(0)).collect::<Result<Vec<String>>>()?;
+        let connected = senders.iter().filter(|name| names.matches(name)).count();
         if connected >= names.needed {
-            return Ok(());
+            let are_all_awaited = names.needs_all(senders.iter().map(String::as_str));
+            return if are_all_awaited { Ok(()) } else { self.check_visible(report).await };
         }
         let lack = format!(
             "synchronous_standby_names is {setting}, and {connected} of the {} that it needs are connected",

@@ -7,9 +7,9 @@ use std::time::{Duration, SystemTime};
 use async_trait::async_trait;
 use bucketsync_model::Value;
 use bucketsync_source_api::{
-    Below, Catalog, ChangeStream, Column, ColumnType, CommitId, Connection, Connector, Contents,
-    ControlRecord, ControlStore, Cursor, Database, Error, Event, Finding, Identity, Plan, Position, Result,
-    Resume, Resumed, RowDecoder, RowScope, Selection, Snapshot, Snapshotter, Table, Tuple, Unusable,
+    Below, Catalog, ChangeStream, Column, ColumnType, CommitId, Confirmation, Connection, Connector,
+    Contents, ControlRecord, ControlStore, Cursor, Database, Error, Event, Finding, Identity, Plan, Position,
+    Result, Resume, Resumed, RowDecoder, RowScope, Selection, Snapshot, Snapshotter, Table, Tuple, Unusable,
     ValueOptions, Wanted, WhenAwaited,
 };
 use bytes::Bytes;
@@ -105,6 +105,11 @@ impl ControlStore for MemoryConnector {
             false => self.markers.lock().push_back((server.log.len(), content)),
         }
         Ok(())
+    }
+
+    async fn confirm_primary(&self) -> Result<Confirmation> {
+        pause().await;
+        Ok(Confirmation::Given)
     }
 
     async fn clock(&self) -> Result<Duration> {

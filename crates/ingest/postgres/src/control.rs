@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use bucketsync_postgres_api::{Claim, Confirmation, Connection, MARKER_PREFIX, Record, Result};
 use bucketsync_source_api::ControlStore;
 use serde_json::Value;
 
-use crate::{Claim, Connection, MARKER_PREFIX, Record, Result};
+use crate::identity;
 
 #[derive(Clone)]
 pub struct Control(pub Arc<dyn Connection>);
@@ -36,6 +37,10 @@ impl ControlStore for Control {
 
     async fn emit_marker(&self, content: &[u8]) -> Result<()> {
         self.0.emit_marker(MARKER_PREFIX, content).await
+    }
+
+    async fn confirm_primary(&self) -> Result<Confirmation> {
+        self.0.confirm_primary(identity::is_given_up).await
     }
 
     async fn clock(&self) -> Result<Duration> {

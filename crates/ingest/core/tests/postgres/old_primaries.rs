@@ -1,0 +1,161 @@
+//! A primary that runs on after its standby has been promoted, with our connections to it still open.
+
+use bucketsync_ingest::{Refusal, Request};
+use bucketsync_model::WriteRequest;
+use bucketsync_testkit::{Postgres, Proxy};
+
+use crate::identity::start;
+use crate::leaving::list;
+use crate::support::{BY_LIST, ITEMS, ITEMS_BY_LIST, Rig, insert_items};
+
+/// Returns once the standby is one that commits wait for.
+async fn add_standby(rig: &Rig) -> Postgres {
+    let standby = rig.postgres.standby().unwrap();
+    let streams =
+        "SELECT state FROM pg_stat_replication WHERE application_name !~ '^(bucketsync|pg_basebackup)'";
+    rig.until("the standby", async || (rig.sql(streams) == "streaming").then_some(())).await;
+    rig.catch_up().await;
+    standby
+}
+
+async fn behind_proxy(rig: &mut Rig) -> Proxy {
+    let proxy = Proxy::start(rig.postgres.address()).await.unwrap();
+    rig.source.connection.port = proxy.address().port();
+    rig.change_leader().await;
+    rig.catch_up().await;
+    proxy
+}
+
+/// Promotes the standby, and has the app write there. Returns the old primary, which runs on.
+fn switch_to(rig: &mut Rig, mut standby: Postgres) -> Postgres {
+    standby.promote().unwrap();
+    std::mem::swap(rig.postgres_mut(), &mut standby);
+    rig.sql(&format!("DELETE FROM items WHERE id = 1; {}", insert_items(11, 11)));
+    standby
+}
+
+fn write_checkpoint() -> Request {
+    Request::WriteCheckpoint {
+        user_id: "user".into(),
+        client_id: "client".into(),
+        request: WriteRequest::Assign,
+    }
+}
+
+async fn assert_refuses_writes(rig: &Rig, words: &str) {
+    let reply = rig.ask(write_checkpoint()).await;
+    assert!(matches!(&reply, Err(Refusal::Unavailable(why)) if why.contains(words)), "{reply:?}");
+    assert!(rig.handle().status().warnings.iter().any(|it| it.contains(words)));
+}
+
+#[tokio::test]
+async fn a_write_checkpoint_waits_for_the_server_that_the_address_has_moved_to() {
+    let mut rig = start().await;
+    let proxy = behind_proxy(&mut rig).await;
+    let standby = add_standby(&rig).await;
+    let _old = switch_to(&mut rig, standby);
+    proxy.retarget(rig.postgres.address());
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+}
+
+#[tokio::test]
+async fn a_write_checkpoint_waits_for_a_listed_standby_that_has_been_promoted() {
+    let mut rig = start().await;
+    let (primary, standby) = (rig.postgres.address(), add_standby(&rig).await);
+    list(&mut rig, primary, standby.address());
+    rig.change_leader().await;
+    rig.catch_up().await;
+    let _old = switch_to(&mut rig, standby);
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+}
+
+#[tokio::test]
+async fn an_old_primary_is_left_although_nobody_asks_for_a_write_checkpoint() {
+    let mut rig = start().await;
+    let proxy = behind_proxy(&mut rig).await;
+    let standby = add_standby(&rig).await;
+    let _old = switch_to(&mut rig, standby);
+    proxy.retarget(rig.postgres.address());
+    let has_new_row = || rig.disks.model.lock().published.served("by_list").any(|(_, row)| row["id"] == 11);
+    rig.until("the new primary's row", async || has_new_row().then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_listed_host_that_hangs_or_is_down_stops_no_write_checkpoint() {
+    let mut rig = start().await;
+    let (primary, silent) = (rig.postgres.address(), Proxy::start(rig.postgres.address()).await.unwrap());
+    silent.stall(true);
+    list(&mut rig, primary, silent.address());
+    rig.change_leader().await;
+    rig.catch_up().await;
+    // Each would otherwise wait 2 s for the silent host.
+    let began = std::time::Instant::now();
+    for _ in 0..15 {
+        rig.ask(write_checkpoint()).await.unwrap();
+    }
+    assert!(began.elapsed().as_secs() < 30);
+    drop(silent);
+    rig.ask(write_checkpoint()).await.unwrap();
+}
+
+#[tokio::test]
+async fn rows_flow_and_write_checkpoints_are_refused_while_postgres_is_read_only_or_refuses_logins() {
+    let mut rig =
+        Rig::new(&format!("{ITEMS} CREATE ROLE sync LOGIN REPLICATION; GRANT SELECT ON items TO sync"));
+    rig.source.connection.user = "sync".into();
+    rig.change_leader().await;
+    rig.deploy(BY_LIST).await;
+    rig.catch_up().await;
+    let read_only = "ALTER DATABASE postgres SET default_transaction_read_only";
+    let faults = [
+        (format!("{read_only} = on"), format!("{read_only} = off"), "default_transaction_read_only"),
+        ("ALTER ROLE sync NOLOGIN".into(), "ALTER ROLE sync LOGIN".into(), "it takes a new connection"),
+    ];
+    let app = rig.postgres.client().await.unwrap();
+    for (id, (fault, repair, words)) in (1..).zip(faults) {
+        app.batch_execute(&format!("{fault}; {}", insert_items(id, id))).await.unwrap();
+        assert_refuses_writes(&rig, words).await;
+        let served = || rig.disks.model.lock().published.served("by_list").count();
+        rig.until("the row", async || (served() == id as usize).then_some(())).await;
+        app.batch_execute(&repair).await.unwrap();
+        rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+        assert!(!rig.handle().status().warnings.iter().any(|it| it.contains(words)));
+    }
+}
+
+#[tokio::test]
+async fn write_checkpoints_go_on_while_the_app_has_every_connection() {
+    let schema = format!("{ITEMS} CREATE ROLE sync LOGIN REPLICATION; GRANT SELECT ON items TO sync");
+    let mut rig = Rig::on(Postgres::builder().setting("max_connections", "30").start().unwrap(), &schema);
+    rig.source.connection.user = "sync".into();
+    rig.change_leader().await;
+    rig.deploy(BY_LIST).await;
+    rig.catch_up().await;
+    // These take the superusers' reserve too, so the role gets none for those that it closes.
+    let mut pool = Vec::new();
+    for _ in 0..3 {
+        while let Ok(client) = rig.postgres.client().await {
+            pool.push(client);
+        }
+        rig.ask(write_checkpoint()).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn requests_that_wait_together_share_one_connection() {
+    let rig = Rig::on(Postgres::builder().setting("log_connections", "on").start().unwrap(), ITEMS);
+    rig.deploy(BY_LIST).await;
+    rig.catch_up().await;
+    let checks = || rig.postgres.log().matches("application_name=bucketsync check").count();
+    let (before, began) = (checks(), std::time::Instant::now());
+    let rig = &rig;
+    let write = |user: u32| async move {
+        for _ in 0..5 {
+            let (user_id, client_id) = (user.to_string(), user.to_string());
+            rig.insist(Request::WriteCheckpoint { user_id, client_id, request: WriteRequest::Assign }).await;
+        }
+    };
+    futures::future::join_all((0..100).map(write)).await;
+    let (made, allowed) = (checks() - before, began.elapsed().as_millis() as usize / 50 + 2);
+    assert!((5..=allowed).contains(&made), "{made} checks, where {allowed} were allowed");
+}

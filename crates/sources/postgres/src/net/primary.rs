@@ -1,0 +1,219 @@
+//! Finds out whether the server of an open connection is still the primary.
+//!
+//! | A new connection finds | Verdict |
+//! | --- | --- |
+//! | Another server at the address, by its start time | The server is left |
+//! | A primary on a later timeline, at another listed host or at another address of one | The server is left, unless an operator has gone back from that one |
+//! | A refusal, or that the server has been made read-only | No write is confirmed |
+//! | That another host is down or silent | It is passed over, or every failover would stop write checkpoints |
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
+
+use bucketsync_postgres_api::{self as source, Confirmation, IsGivenUp};
+use futures::future::join_all;
+use tokio::sync::{Mutex, OnceCell};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::hosts::resolve;
+use super::socket::Endpoint;
+use super::{Connection, Purpose, Row, within};
+use crate::slot::application_name;
+use crate::{ConnectOptions, HostAddress, Result, Source, WalId};
+
+const APPLICATION_NAME: &str = "bucketsync check";
+const TOO_MANY_CONNECTIONS: &str = "53300";
+/// Another host that takes longer than this is silent. Until it answers again, it is asked in the background.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// A value that was set for our role alone says nothing of the application's sessions.
+const IS_READ_ONLY: &str = "
+    SELECT FROM pg_settings WHERE current_setting('default_transaction_read_only')::bool
+      AND name = 'default_transaction_read_only' AND source IN ('configuration file', 'command line', 'database')";
+const READ_ONLY: &str = "Postgres has `default_transaction_read_only` on, so the app may be writing to another server. \
+     Point `uri` at the primary, or turn that setting off";
+/// A WAL file's name begins with its timeline. The control file has a promotion only after the next checkpoint.
+const WAL_ID: &str = "
+    SELECT system_identifier, ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int8 FROM pg_control_system()";
+
+pub(crate) struct PrimaryWatch {
+    options: Arc<ConnectOptions>,
+    slot_prefix: String,
+    sql: Source,
+    wal_id: OnceCell<WalId>,
+    /// For each listed host that was silent at the last check, the call that is under way.
+    silent: Vec<Mutex<Option<AbortOnDropHandle<Answer>>>>,
+    is_left: AtomicBool,
+}
+
+/// What was found at the addresses of one host.
+#[derive(Default)]
+struct Answer {
+    primaries: Vec<(Endpoint, Result<WalId>)>,
+    is_silent: bool,
+}
+
+impl PrimaryWatch {
+    pub fn new(options: &ConnectOptions, slot_prefix: &str, sql: Source) -> Self {
+        let silent = options.hosts().iter().map(|_| Mutex::default()).collect();
+        Self {
+            options: options.clone().into(),
+            slot_prefix: slot_prefix.into(),
+            sql,
+            wal_id: OnceCell::new(),
+            silent,
+            is_left: false.into(),
+        }
+    }
+
+    pub fn is_left(&self) -> bool {
+        self.is_left.load(SeqCst)
+    }
+
+    pub async fn confirm(&self, is_given_up: IsGivenUp) -> source::Result<Confirmation> {
+        let (address, others) = tokio::join!(self.check_address(), self.check_other_hosts(is_given_up));
+        Ok(match (others?, address?) {
+            (others, Confirmation::Given) => others,
+            (_, withheld) => withheld,
+        })
+    }
+
+    async fn check_address(&self) -> source::Result<Confirmation> {
+        let ask = async {
+            // An application that has taken every connection leaves the WAL senders free.
+            let mut fresh = match Connection::connect(&self.options, APPLICATION_NAME, Purpose::Check).await {
+                Err(error) if error.has_code(TOO_MANY_CONNECTIONS) => {
+                    Connection::connect(&self.options, &application_name(0), Purpose::CheckAsSender)
+                        .await
+                        .map_err(|_| error)?
+                }
+                fresh => fresh?,
+            };
+            let is_read_only =
+                !within(self.options.query_timeout, fresh.query(IS_READ_ONLY)).await?.is_empty();
+            let started = fresh.server.started;
+            fresh.close().await;
+            Result::Ok((started, is_read_only))
+        };
+        let outcome: Result<_> = ask.await;
+        match outcome {
+            Ok((started, _)) if started != self.sql.started => {
+                Err(self.leave("Postgres's address now leads to another server".into()))
+            }
+            Ok((_, true)) => Ok(Confirmation::Withheld(READ_ONLY.into())),
+            Ok((_, false)) => Ok(Confirmation::Given),
+            Err(error) => Ok(Confirmation::Withheld(format!(
+                "it takes a new connection to see that Postgres is still the primary, and that failed: {error}"
+            ))),
+        }
+    }
+
+    /// Fails if a standby has been promoted in this server's place, and has later connections go there.
+    pub async fn check_other_hosts(&self, is_given_up: IsGivenUp) -> source::Result<Confirmation> {
+        let hosts = self.options.hosts();
+        let answers = join_all(hosts.iter().enumerate().map(|(place, host)| self.ask(place, host))).await;
+        let mut confirmation = Confirmation::Given;
+        for (host, answer) in hosts.iter().zip(answers) {
+            for (endpoint, theirs) in answer.primaries {
+                let name = format!("{}:{}", host.name, host.port);
+                match self.is_successor(host, &endpoint, theirs, is_given_up).await {
+                    Ok(true) => {
+                        self.options.prefer(host.clone(), endpoint);
+                        let own = &hosts[self.sql.place];
+                        return Err(self.leave(format!(
+                            "{}:{} is an old primary: {name} has been promoted. If that was a mistake, stop {name}, or \
+                             take it out of `uri`",
+                            own.name, own.port
+                        )));
+                    }
+                    Ok(false) => {}
+                    Err(error) => {
+                        let why = format!("{name} is a primary too, and the two cannot be compared: {error}");
+                        confirmation = Confirmation::Withheld(why);
+                    }
+                }
+            }
+        }
+        Ok(confirmation)
+    }
+
+    async fn is_successor(
+        &self,
+        host: &HostAddress,
+        endpoint: &Endpoint,
+        theirs: Result<WalId>,
+        is_given_up: IsGivenUp,
+    ) -> Result<bool> {
+        let ours = self.wal_id.get_or_try_init(async || wal_id(&self.sql.query(WAL_ID).await?)).await?;
+        let theirs = theirs?;
+        if theirs.system_id != ours.system_id || theirs.timeline <= ours.timeline {
+            return Ok(false);
+        }
+        let options = self.options.for_host(host.clone());
+        options.prefer(host.clone(), endpoint.clone());
+        let standby = Source::connect(&options).await?.record(&self.slot_prefix).await?.contents;
+        Ok(!is_given_up(&standby, theirs.timeline, &self.sql.record(&self.slot_prefix).await?.contents))
+    }
+
+    fn leave(&self, why: String) -> source::Error {
+        self.is_left.store(true, SeqCst);
+        source::Error::Transient(why)
+    }
+
+    /// A host that is gone for good delays the first check alone.
+    async fn ask(&self, place: usize, host: &HostAddress) -> Answer {
+        let call = || {
+            ask_host(self.options.clone(), host.clone(), self.sql.endpoint.clone(), place == self.sql.place)
+        };
+        let mut background = self.silent[place].lock().await;
+        let earlier = match background.take_if(|it| it.is_finished()) {
+            Some(ended) => ended.await.ok().filter(|it| it.is_silent),
+            None if background.is_some() => return Answer::default(),
+            None => None,
+        };
+        let answer = match earlier {
+            Some(answer) => answer,
+            None => call().await,
+        };
+        if answer.is_silent {
+            *background = Some(AbortOnDropHandle::new(tokio::spawn(call())));
+        }
+        answer
+    }
+}
+
+async fn ask_host(
+    options: Arc<ConnectOptions>,
+    host: HostAddress,
+    own: Endpoint,
+    is_own_host: bool,
+) -> Answer {
+    let Ok(resolved) = tokio::time::timeout(PATIENCE, resolve(&host)).await else {
+        return Answer { is_silent: true, ..Answer::default() };
+    };
+    // A name's addresses of the other IP version lead to the same servers.
+    let is_other = |it: &Endpoint| *it != own && (!is_own_host || it.is_ipv6() == own.is_ipv6());
+    let ask = async |endpoint: Endpoint| {
+        let mut connection =
+            Connection::open(endpoint.clone(), &options, APPLICATION_NAME, Purpose::Check).await.ok()?;
+        let found = match connection.server.is_standby {
+            true => None,
+            false => Some((endpoint, connection.query(WAL_ID).await.and_then(|rows| wal_id(&rows)))),
+        };
+        connection.close().await;
+        found
+    };
+    let calls =
+        resolved.into_iter().flatten().filter(is_other).map(|it| tokio::time::timeout(PATIENCE, ask(it)));
+    let answers = join_all(calls.collect::<Vec<_>>()).await;
+    Answer {
+        is_silent: answers.iter().any(|it| it.is_err()),
+        primaries: answers.into_iter().flatten().flatten().collect(),
+    }
+}
+
+fn wal_id(rows: &[Row]) -> Result<WalId> {
+    let row = Row::first(rows)?;
+    Ok(WalId { system_id: row.get::<i64>(0)? as u64, timeline: row.get(1)? })
+}
