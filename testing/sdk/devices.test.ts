@@ -208,56 +208,63 @@ describe.each(CLIENTS.filter((it) => it.renewsEarly))('$name', (client) => {
     await device.addTodo(`${list}-after`, list, ' after ');
     await device.expectSynced();
   });
+});
 
-  test('is emptied after a write while the source is away, and gets its rows back', async () => {
-    const devices: [Device, string][] = [];
-    for (const hasNumber of [true, false]) {
+test('every SDK is emptied after a write while the source is away, and awaits its writes after an undo', async () => {
+  const devices: [Device, string][] = [];
+  for (const client of CLIENTS) {
+    for (const kind of ['with a number', 'with none', ...(client.hasCheckpointRequests ? ['requests'] : [])]) {
       const { user, list } = await source.user(30);
-      const device = await subscribe(await newDevice(client, user), list);
-      if (hasNumber) await device.addTodo(`${list}-before`, list, ' before ');
+      const device = await newDevice(client, user);
+      await device.app.subscribe('todos', { list });
+      await device.connect(kind === 'requests' ? { checkpointMode: kind } : {});
+      if (kind !== 'with none') await device.addTodo(`${list}-before`, list, ' before ');
       await device.expectSynced();
       devices.push([device, list]);
     }
-    await withoutTheSource(async () => {
-      for (const [device, list] of devices) {
-        device.discardsUploads = true;
-        await device.addTodo(`${list}-during`, list, ' during ');
-        await expect.poll(() => device.app.queuedWrites()).toBe(0);
-        await revoke(device.user);
-        await expectEmptied(device);
-        await expect
-          .poll(() => listed(device.user))
-          .toMatchObject([{ is_told_to_delete: true, may_await_source: false }]);
-      }
+  }
+  const onEach = (act: (device: Device, list: string) => Promise<void>) =>
+    Promise.all(devices.map(([device, list]) => act(device, list)));
+  await withoutTheSource(async () => {
+    await onEach(async (device, list) => {
+      device.discardsUploads = true;
+      await device.addTodo(`${list}-during`, list, ' during ');
+      await expect.poll(() => device.app.queuedWrites()).toBe(0);
     });
-    for (const [device, list] of devices) {
-      device.discardsUploads = false;
-      await revoke(device.user, '--undo');
-      await device.addTodo(`${list}-after`, list, ' after ');
-      await device.expectSynced();
-    }
+    for (const [device] of devices) await revoke(device.user);
+    await onEach(expectEmptied);
+  });
+  for (const [device] of devices) await revoke(device.user, '--undo');
+  await onEach(async (device, list) => {
+    device.discardsUploads = false;
+    await device.addTodo(`${list}-after`, list, ' after ');
+    await device.expectSynced();
   });
 });
 
-test('known_issue_a_write_in_an_outage_keeps_a_revoked_devices_rows', async () => {
-  const { user, list } = await source.user(30);
-  const device = await newDevice(NODE_OVER_HTTP, user);
-  await device.app.subscribe('todos', { list });
-  await device.connect({ checkpointMode: 'requests' });
-  await device.addTodo(`${list}-before`, list, ' before ');
-  await device.expectSynced();
-  await withoutTheSource(async () => {
-    device.discardsUploads = true;
-    await device.addTodo(`${list}-during`, list, ' during ');
-    await expect.poll(() => device.app.queuedWrites()).toBe(0);
-    await revoke(user);
-    await expect
-      .poll(() => listed(user))
-      .toMatchObject([{ is_told_to_delete: true, may_await_source: true }]);
-    await failToBeEmptied(device);
-  });
-  await expectEmptied(device);
-});
+test.for([undefined, 'requests'] as const)(
+  'a device whose upload ends after its empty checkpoint is emptied while the source is away, in mode %s',
+  async (checkpointMode) => {
+    const { user, list } = await source.user(30);
+    const device = await newDevice(NODE_OVER_HTTP, user);
+    await device.app.subscribe('todos', { list });
+    await device.connect(checkpointMode && { checkpointMode });
+    await device.expectSynced();
+    await withoutTheSource(async () => {
+      [device.acceptsUploads, device.discardsUploads] = [false, true];
+      await device.addTodo(`${list}-during`, list, ' during ');
+      await revoke(user);
+      await expect.poll(() => listed(user)).toMatchObject([{ is_told_to_delete: true }]);
+      device.acceptsUploads = true;
+      await expectEmptied(device);
+    });
+
+    await revoke(user, '--undo');
+    await device.expectSynced();
+    const seen = "SELECT cast(value AS text) AS number FROM ps_kv WHERE key = 'last_seen_checkpoint_request_id'";
+    expect(BigInt((await device.app.query(seen))[0].number!)).toBeLessThan(2n ** 62n);
+  },
+);
 
 test('known_issue_a_second_stolen_device_drops_its_token', async () => {
   const device = await newDevice(NODE_OVER_HTTP, (await source.user(0)).user, 2);

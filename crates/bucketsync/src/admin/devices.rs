@@ -56,9 +56,6 @@ pub struct Listed {
     pub is_revoked: bool,
     /// Whether its latest connection was told to delete every synced row.
     pub is_told_to_delete: bool,
-    /// Whether it would still show them if it had written, since the source has not answered since it was told.
-    #[serde(default)]
-    pub may_await_source: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -111,20 +108,9 @@ pub async fn list(State(node): Shared, Json(request): Json<ListRequest>) -> Answ
     let open =
         devices.iter().filter(|it| it.ended.is_none() && it.last_contact_unix_ms >= open_since_unix_ms);
     let connected = still_connected(&node, open.map(ids).collect()).await;
-    let staleness = node.freshness.staleness(node.machine.store.published());
-    let fresh_unix_ms = staleness.map_or(0, |age| now_ms().saturating_sub(age.as_millis() as u64));
-    let mut waiting = BTreeSet::new();
-    for device in devices.iter().filter(|it| it.is_told_to_delete()) {
-        if device.last_checkpoint.is_some_and(|sent| sent.unix_ms > fresh_unix_ms)
-            && node.server.needs_source((&device.user_id, &device.client_id), &device.sdk).await
-        {
-            waiting.insert(ids(device));
-        }
-    }
     let describe = |device: Device| Listed {
         is_revoked: revocations.covers(&device.user_id, &device.client_id),
         is_told_to_delete: device.is_told_to_delete(),
-        may_await_source: waiting.contains(&ids(&device)),
         is_connected: connected.contains(&ids(&device)),
         user_id: device.user_id,
         client_id: device.client_id,

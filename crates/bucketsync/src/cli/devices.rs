@@ -123,9 +123,6 @@ fn describe_listing(Listing { devices, next }: &Listing) -> String {
 
 fn state(device: &Listed) -> String {
     match (device.is_revoked, device.is_told_to_delete, &device.ended) {
-        (true, true, _) if device.may_await_source => {
-            "revoked, told to delete its rows, but may wait for the source".into()
-        }
         (true, true, _) => "revoked, told to delete its rows".into(),
         (true, false, _) => "revoked, not told yet".into(),
         _ if device.is_connected => "connected".into(),

@@ -226,30 +226,32 @@ async fn known_issue_a_number_of_which_a_loss_leaves_no_sign_goes_back() {
     assert!(carried >= 1 << 62, "known issue: a number of which a loss leaves no sign goes back");
 }
 
-async fn try_assign(cluster: &Cluster, user_agent: &str) -> Option<u64> {
+async fn try_assign(cluster: &Cluster) -> Option<u64> {
     _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
     let url = format!("{}/write-checkpoint2.json?client_id=tablet-1", cluster.node(0).url());
-    let request = reqwest::Client::new().get(url).header("x-user-agent", user_agent);
-    let reply = request.bearer_auth(cluster.token("ada")).send().await.unwrap().text().await.unwrap();
+    let request = reqwest::Client::new().get(url).bearer_auth(cluster.token("ada"));
+    let reply = request.send().await.unwrap().text().await.unwrap();
     serde_json::from_str::<Value>(&reply).unwrap()["data"]["write_checkpoint"].as_str()?.parse().ok()
 }
 
 #[tokio::test]
-async fn only_a_revoked_sdk_gets_its_last_number_again_while_the_source_is_away() {
-    const SDK: &str = "powersync-js/2.3.1";
+async fn a_revoked_devices_checkpoints_release_every_write_and_an_undo_brings_its_own_number_back() {
     let (cluster, mut postgres) = start(1).await;
-    let assigned = async || wait_for("a number", async || try_assign(&cluster, SDK).await).await.unwrap();
-    let carried = async || first_carried(&cluster, br#"{"client_id": "tablet-1"}"#).await;
+    let assigned = async || wait_for("a number", async || try_assign(&cluster).await).await.unwrap();
+    let carried = async || {
+        let with_number = first_carried(&cluster, br#"{"client_id": "tablet-1"}"#).await;
+        (with_number, first_carried(&cluster, br#"{"client_id": "new"}"#).await)
+    };
     let last = assigned().await;
     postgres.stop().unwrap();
-    assert_eq!(try_assign(&cluster, SDK).await, None);
+    assert_eq!(carried().await, (Some(last), None));
 
     cluster.node(0).admin(&["devices", "revoke", "--user", "ada"]).await.unwrap();
-    assert_eq!((assigned().await, carried().await), (last, Some(last)));
-    assert_eq!(try_assign(&cluster, "another client").await, None);
+    assert_eq!(carried().await, (Some(i64::MAX as u64), Some(i64::MAX as u64)));
+    assert_eq!(try_assign(&cluster).await, None);
 
     cluster.node(0).admin(&["devices", "revoke", "--user", "ada", "--undo"]).await.unwrap();
-    assert_eq!((try_assign(&cluster, SDK).await, carried().await), (None, Some(last)));
+    assert_eq!(carried().await, (Some(last), Some(0)));
     postgres.restart().unwrap();
-    assert!(assigned().await > last);
+    assert!((last + 1..1 << 62).contains(&assigned().await));
 }

@@ -42,7 +42,6 @@ mod repeated_request;
 mod report;
 mod request;
 mod revocation;
-mod revoked_writes;
 mod routes;
 mod server;
 mod snapshot;

@@ -38,7 +38,7 @@ pub fn takes_any_order(request: &StreamRequest, user_agent: &str) -> bool {
     request.binary_data && (user_agent.is_empty() || is_stock(user_agent))
 }
 
-pub fn is_stock(user_agent: &str) -> bool {
+fn is_stock(user_agent: &str) -> bool {
     SQLITE_SDKS.iter().any(|name| user_agent.starts_with(name))
 }
 

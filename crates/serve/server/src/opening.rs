@@ -206,11 +206,8 @@ impl Applicant {
         let watched = record.clone();
         let open = move || {
             let mut charged = ChargedSession::new(hub.open(request, identity.claims)?, charge)?;
-            if watched.is_revoked() {
-                charged.session.carry_at_least(0);
-            }
             let may_wait = !enrollment::carries_floor(hub.store(), &charged.session, watched.client());
-            let revocations = revocation::Watch::new(hub.store().clone(), watched, &charged.session);
+            let revocations = revocation::Watch::new(hub.store().clone(), watched, &mut charged.session);
             // Its stream may have ended just now.
             let body = shared_body.lock().take().ok_or_else(|| Reason::Failed.because("The stream ended"))?;
             SessionOutput::begin(charged, body, revocations, stage).map(|begun| (begun, may_wait))

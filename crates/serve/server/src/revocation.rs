@@ -5,9 +5,14 @@
 //! is asked to connect again. That makes its client drop its token, so one whose token is refused is first paused for as long as
 //! a new token would be too, and stays so until its client has one. It can still be emptied meanwhile, if a later order names it.
 //! A stock SDK that connects with a refused token gets such a stream too.
+//!
+//! A client that has written applies no checkpoint until one carries the write checkpoint that it awaits. It may be unable to
+//! ask for that number, because the source is away or because it has no token. A revoked device is due no row whatever it wrote,
+//! so its empty checkpoints carry the highest number, which is never recorded. They are repeated, because an SDK passes over a
+//! checkpoint that arrives while it has uploads queued.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bucketsync_model::{LAST_WRITE_CHECKPOINT, Revocations, Standing};
 use bucketsync_store::Store;
@@ -16,7 +21,6 @@ use bucketsync_wire::StreamRequest;
 use tokio::time::sleep;
 
 use crate::auth::unix_now;
-use crate::negotiate::is_stock;
 use crate::refusal::{Reason, Refusal};
 use crate::registry::{End, Registry, StreamInfo};
 
@@ -24,6 +28,8 @@ const CHANGED: &str = "This device's access has changed, so connect again";
 pub const POLL: Duration = Duration::from_millis(250);
 /// An SDK that is asked to renew comes back at once, and with the same token if its app caches that.
 const LEAST_STAY: Duration = Duration::from_secs(3);
+/// How often a revoked device's empty checkpoint is sent again.
+const REPEAT: Duration = Duration::from_secs(10);
 
 /// Whether the device is revoked. It fails if the token is refused.
 fn judge(
@@ -43,6 +49,12 @@ fn judge(
 /// As of what this node has applied.
 pub fn is_revoked(store: &Store, client: (&str, &str), issued_unix_ms: u64) -> Result<bool, Refusal> {
     judge(store.snapshot().revocations(), client, issued_unix_ms)
+}
+
+/// Whether the list still has an order about this device, in force or undone.
+fn was_revoked(store: &Store, (user_id, client_id): (&str, &str)) -> bool {
+    let names = |list: &Arc<Revocations>| list.get(user_id, None).or(list.get(user_id, Some(client_id))).is_some();
+    store.snapshot().revocations().is_some_and(names)
 }
 
 /// Whether a token that was issued now would be let in.
@@ -125,14 +137,19 @@ pub struct Watch {
     /// The store's count of changes, when the stream's standing was last found the same.
     seen: Option<u64>,
     pause: Option<Pause>,
-    was_paused: bool,
 }
 
 impl Watch {
     /// For a stream that has been [checked](check), before its session's first step.
-    pub fn new(store: Arc<Store>, record: Arc<StreamInfo>, session: &Session) -> Self {
+    pub fn new(store: Arc<Store>, record: Arc<StreamInfo>, session: &mut Session) -> Self {
         record.note_follower(session.follower());
-        Self { store, record, seen: None, pause: None, was_paused: false }
+        if record.is_revoked() {
+            session.carry_at_least(LAST_WRITE_CHECKPOINT);
+        } else if was_revoked(&store, record.client()) {
+            // An SDK keeps the last number that it saw, so the highest must be replaced even if the device has none of its own.
+            session.carry_at_least(0);
+        }
+        Self { store, record, seen: None, pause: None }
     }
 
     /// Brings the session into line with its standing. Returns false if the stream is paused or dismissed instead.
@@ -140,20 +157,20 @@ impl Watch {
         self.pause = None;
         match self.change() {
             Some(Change::Paused(pause)) => {
-                (self.pause, self.was_paused) = (Some(pause), true);
+                self.pause = Some(pause);
                 session.stalled();
                 return false;
             }
             Some(Change::Revoked) => {
                 session.unsubscribe_all();
-                // An SDK that has written awaits the highest number until it can ask for its own.
-                session.carry_at_least(if self.may_lack_token() { LAST_WRITE_CHECKPOINT } else { 0 });
+                session.carry_at_least(LAST_WRITE_CHECKPOINT);
                 self.record.set_revoked(true);
             }
             Some(Change::Other) => {
                 self.record.dismiss(End::RevocationChanged);
                 return false;
             }
+            None if self.record.take_repeat() => session.repeat_checkpoint(),
             None => {}
         }
         true
@@ -167,18 +184,6 @@ impl Watch {
     /// Fails if the step may have read past a change. The client keeps its token, which it needs to be told of a revocation.
     pub fn after_step(&mut self) -> Result<(), Refusal> {
         self.change().map_or(Ok(()), |_| Err(Reason::Revoked.because(CHANGED)))
-    }
-
-    /// Whether it is a stock SDK whose token has been refused for another device's sake, here or on a node that was ahead.
-    fn may_lack_token(&self) -> bool {
-        let (user_id, client_id) = self.record.client();
-        let is_refused = self.store.snapshot().revocations().is_some_and(|list| {
-            list.of_user(user_id).iter().any(|order| {
-                order.client_id.as_deref().is_some_and(|it| it != client_id)
-                    && order.refuses(self.record.token_issued_unix_ms)
-            })
-        });
-        (self.was_paused || is_refused) && is_stock(&self.record.origin.user_agent)
     }
 
     fn change(&mut self) -> Option<Change> {
@@ -201,13 +206,23 @@ pub fn refusal_of_change() -> Refusal {
 
 /// Never returns.
 pub async fn enforce(store: &Store, registry: &Registry) {
-    let mut enforced = 0;
+    let (mut enforced, mut repeated) = (0, Instant::now());
     loop {
         let changes = store.revocation_changes();
         if changes != enforced {
             enforced = changes;
             apply_changes(store, registry);
         }
+        if repeated.elapsed() >= REPEAT {
+            repeated = Instant::now();
+            repeat_empty_checkpoints(store, registry);
+        }
         sleep(POLL).await;
+    }
+}
+
+fn repeat_empty_checkpoints(store: &Store, registry: &Registry) {
+    if store.snapshot().revocations().is_some_and(|list| list.in_force().next().is_some()) {
+        registry.open().into_iter().filter(|it| it.is_revoked()).for_each(|it| it.ask_for_repeat());
     }
 }

@@ -26,7 +26,7 @@ use crate::refusal::{Reason, Refusal, excerpt};
 use crate::registry::Origin;
 use crate::server::Shared;
 use crate::snapshot::{self, Snapshot};
-use crate::{Unavailable, negotiate, repeated_request, request, revoked_writes};
+use crate::{Unavailable, negotiate, repeated_request, request};
 
 const STARTUP: &str = "/probes/startup";
 const LIVENESS: &str = "/probes/liveness";
@@ -206,16 +206,7 @@ async fn write_checkpoint(shared: &Shared, request: Request) -> Result<Response,
     let identity = shared.credentials.authenticate(text(&head.headers, header::AUTHORIZATION)).await?;
     let Query(Parameters { client_id }) =
         Query::try_from_uri(&head.uri).map_err(|error| Reason::BadRequest.because(error.body_text()))?;
-    let user_id = identity.user_id.clone();
-    let number =
-        match record_write_checkpoint(shared, identity, client_id.clone(), WriteRequest::Assign).await {
-            Err(refusal)
-                if refusal.reason == Reason::NotReady && negotiate::is_stock(user_agent(&head.headers)) =>
-            {
-                revoked_writes::last_number(shared, (&user_id, &client_id)).await.ok_or(refusal)?
-            }
-            outcome => outcome?,
-        };
+    let number = record_write_checkpoint(shared, identity, client_id, WriteRequest::Assign).await?;
     Ok(Json(json!({"data": {"write_checkpoint": number.to_string()}})).into_response())
 }
 
@@ -245,7 +236,7 @@ async fn record_write_checkpoint(
     request: WriteRequest,
 ) -> Result<u64, Refusal> {
     opening::check_client_id(&client_id)?;
-    // A revoked device gets its number. One that has written applies no checkpoint without it, and so would keep its rows.
+    // Only a refused token fails. A revoked device gets its number, since an SDK ends its stream if a checkpoint request fails.
     crate::revocation::is_revoked(shared.hub.store(), (&user_id, &client_id), issued_unix_ms)?;
     let _place = (shared.descriptors.admit_write(&shared.metrics)).ok_or_else(|| {
         Reason::Overloaded.because("This node has as many waiting write checkpoints as it can hold")

@@ -230,11 +230,6 @@ impl Server {
         self.0.registry.tablets(count)
     }
 
-    /// Whether this device, if it has written, applies even a revoked device's checkpoint only once the source answers.
-    pub async fn needs_source(&self, client: (&str, &str), user_agent: &str) -> bool {
-        crate::revoked_writes::needs_source(self.0.hub.store(), client, user_agent).await
-    }
-
     /// Empties or ends now, and not in a moment, the streams that the store's revocations concern.
     pub fn enforce_revocations(&self) {
         revocation::apply_changes(self.0.hub.store(), &self.0.registry);

@@ -220,6 +220,11 @@ impl Session {
         self.write_record.least = Some(number);
     }
 
+    /// Announces and completes the newest checkpoint, even if it has no news for the tablet.
+    pub fn repeat_checkpoint(&mut self) {
+        self.news = self.news.max(News::Checkpoint);
+    }
+
     /// Takes all of the tablet's streams away, so that its next checkpoint has no bucket. Until then it has completed none.
     pub fn unsubscribe_all(&mut self) {
         self.give_up_round();

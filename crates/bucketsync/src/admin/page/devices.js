@@ -13,8 +13,7 @@ const HEADINGS = ['User', 'Client', 'State', 'Last contact', 'Last checkpoint se
 const ago = (unixMs) => `${duration(Math.max(1000, Date.now() - unixMs))} ago`;
 
 /** @param {Device} device */
-function state({ is_revoked, is_connected, is_told_to_delete, may_await_source, ended }) {
-  if (is_revoked && may_await_source) return 'revoked, told to delete its rows, but may wait for the source';
+function state({ is_revoked, is_connected, is_told_to_delete, ended }) {
   if (is_revoked) return `revoked, ${is_told_to_delete ? 'told to delete its rows' : 'not told yet'}`;
   if (is_connected) return 'connected';
   return ended && ended !== 'client_left' ? `away: ${words(ended)}` : 'away';

@@ -113,7 +113,6 @@ export interface Device {
   app_metadata: Record<string, string>;
   is_revoked: boolean;
   is_told_to_delete: boolean;
-  may_await_source: boolean;
 }
 
 export interface DeviceListing {

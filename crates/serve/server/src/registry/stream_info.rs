@@ -54,6 +54,8 @@ pub struct StreamInfo {
     served_as_revoked: Mutex<Option<bool>>,
     /// Whether the last checkpoint that was completed was a revoked device's.
     is_emptied: AtomicBool,
+    /// Whether the session is to send its checkpoint again.
+    is_repeat_due: AtomicBool,
     follower: Mutex<Weak<Follower>>,
     /// When the last checkpoint was completed.
     completed_unix_ms: AtomicU64,
@@ -86,6 +88,7 @@ impl StreamInfo {
             app_metadata: kept_metadata(request),
             served_as_revoked: Mutex::default(),
             is_emptied: false.into(),
+            is_repeat_due: false.into(),
             follower: Mutex::default(),
             completed_unix_ms: 0.into(),
             told: Mutex::default(),
@@ -133,6 +136,16 @@ impl StreamInfo {
     pub fn wake_session(&self) {
         let follower = self.follower.lock().upgrade();
         follower.inspect(|follower| follower.notify(&BucketKey::new("")));
+    }
+
+    /// Has its session send its checkpoint again.
+    pub fn ask_for_repeat(&self) {
+        self.is_repeat_due.store(true, Relaxed);
+        self.wake_session();
+    }
+
+    pub fn take_repeat(&self) -> bool {
+        self.is_repeat_due.load(Relaxed) && self.is_repeat_due.swap(false, Relaxed)
     }
 
     /// True once when it opens, once at its first checkpoint, once when it is emptied, and then once in each `refresh`.
