@@ -151,23 +151,3 @@ describe.each(CLIENTS)('$name', (client) => {
     },
   );
 });
-
-test('known_issue_a_soft_clear_keeps_deleted_rows', async () => {
-  const { user, list } = await source.user(3);
-  const device = await syncedDevice(NODE_OVER_HTTP, user);
-  const { todos: deleted } = await source.expected(user);
-  await device.app.clear(true);
-  await device.connect();
-  await device.expectSynced();
-
-  await testbed.sql('DELETE FROM todos WHERE list_id = $1', list);
-  await source.addTodos(list, 1);
-  const [later] = (await source.expected(user)).todos;
-  const shown = async () => (await device.app.tables()).todos;
-  await expect.poll(shown).toContainEqual(later);
-  expect(await shown(), 'these are expected to stay').toEqual(expect.arrayContaining(deleted));
-
-  await device.app.clear(false);
-  await device.connect();
-  await device.expectSynced();
-});

@@ -18,6 +18,7 @@ sections! {
         tls: Placed<Tls>,
         peer_tls: Scalar,
         serve_stale_seconds: Scalar,
+        guard_soft_clears: Scalar,
         archive: Placed<Archive>,
         tuning: Tuning,
     } + unused {

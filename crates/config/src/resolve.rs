@@ -42,6 +42,7 @@ impl Reader<'_> {
             serve_stale: Duration::from_secs(
                 self.number(&file.serve_stale_seconds, 0..=7 * 86_400).unwrap_or(0),
             ),
+            guards_soft_clears: self.flag(&file.guard_soft_clears).unwrap_or(true),
             archive: file.archive.and_then(|section| self.archive(&section.keys, section.at)),
             tuning: self.tuning(file.tuning.unwrap_or_default()),
         }

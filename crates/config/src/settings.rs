@@ -24,6 +24,8 @@ pub struct Config {
     pub peer_tls: bool,
     /// For how long a node that has lost the majority serves its last checkpoint.
     pub serve_stale: Duration,
+    /// Whether a JavaScript SDK is kept from syncing after a soft clear, which damages its database.
+    pub guards_soft_clears: bool,
     pub archive: Option<Archive>,
     pub tuning: Tuning,
 }

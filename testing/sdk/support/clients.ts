@@ -23,6 +23,8 @@ export interface Client {
   hasFullStatus: boolean;
   /** Whether it reconnects when its token is about to expire, and so follows a referral. */
   renewsEarly: boolean;
+  /** Whether it has `disconnectAndClear({soft: true})`, and is therefore sent the guard. */
+  hasSoftClear: boolean;
   behindNginx?: true;
   /** Starts the app on an empty database, until the end of the test. */
   launch(backend: Backend, tools: Tools): Promise<App>;
@@ -96,12 +98,12 @@ const inChromium =
     return remoteApp((method, ...args) => page.evaluate(`app.${method}(...${JSON.stringify(args)})`));
   };
 
-const js = { hasCheckpointRequests: true, hasFullStatus: true, renewsEarly: true };
+const js = { hasCheckpointRequests: true, hasFullStatus: true, renewsEarly: true, hasSoftClear: true };
 const node = { ...js, launch: inNode(current) };
 // The two versions agree on all that `App` uses, but their classes are distinct types.
-const olderNode = { ...js, launch: inNode(older as unknown as typeof current), hasCheckpointRequests: false };
+const olderNode = { ...js, launch: inNode(older as unknown as typeof current), hasCheckpointRequests: false, hasSoftClear: false };
 const web = { ...js, launch: inChromium('IDBBatchAtomicVFS') };
-const rust = { launch: inRust, hasCheckpointRequests: false, hasFullStatus: false, renewsEarly: false };
+const rust = { launch: inRust, hasCheckpointRequests: false, hasFullStatus: false, renewsEarly: false, hasSoftClear: false };
 
 export const NODE_OVER_HTTP: Client = { ...node, name: 'node 1.1.1 over HTTP', transport: 'http' };
 

@@ -79,6 +79,7 @@ fn fixed_parts_that_differ(started: &Config, now: &Config) -> Vec<String> {
         logging,
         peer_tls,
         serve_stale,
+        guards_soft_clears,
         archive,
         tuning,
         client_auth: _,
@@ -94,6 +95,7 @@ fn fixed_parts_that_differ(started: &Config, now: &Config) -> Vec<String> {
         ("system.logging", *logging != now.logging),
         ("peer_tls", *peer_tls != now.peer_tls),
         ("serve_stale_seconds", *serve_stale != now.serve_stale),
+        ("guard_soft_clears", *guards_soft_clears != now.guards_soft_clears),
         ("tuning", *tuning != now.tuning),
         ("archive", *archive != now.archive),
     ];

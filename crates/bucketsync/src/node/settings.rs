@@ -78,6 +78,7 @@ pub fn server(config: &Config, snapshots: PathBuf) -> bucketsync_server::Options
     let mut options =
         bucketsync_server::Options { auth: auth(config), tls: tls(config), ..Default::default() };
     options.snapshots = Some(SnapshotOptions::new(snapshots));
+    options.allows_soft_clears = !config.guards_soft_clears;
     options.limits.max_streams = config.limits.max_connections;
     options.limits.max_request_bytes = hub(config).request_bytes();
     let Shares { sessions, unsent, resident, .. } = shares(config);

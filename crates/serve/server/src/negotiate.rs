@@ -64,12 +64,40 @@ pub fn leaves_to_renew(request: &StreamRequest, user_agent: &str) -> bool {
     !user_agent.is_empty() && takes_any_order(request, user_agent)
 }
 
+/// Whether the SDK has `disconnectAndClear({soft: true})`, and with it the fault that [`SoftClearGuard`] stops.
+///
+/// The user agent has the version of `@powersync/shared-internals`, which has had both since 1.3. Earlier SDKs give the version of
+/// `@powersync/common` there, but before its 1.33 they lack the Rust core, and send no `streams`.
+///
+/// [`SoftClearGuard`]: bucketsync_stream::SoftClearGuard
+pub fn has_faulty_soft_clear(request: &StreamRequest, user_agent: &str) -> bool {
+    let minor = user_agent.strip_prefix("powersync-js/1.").and_then(|rest| rest.split('.').next()?.parse().ok());
+    request.binary_data && request.streams.is_given && matches!(minor, Some(3..33u32))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     fn headers(name: HeaderName, value: &str) -> HeaderMap {
         HeaderMap::from_iter([(name, value.parse().unwrap())])
+    }
+
+    #[test]
+    fn only_the_sdks_with_a_soft_clear_have_its_fault() {
+        let (core, older) = (r#"{"binary_data": true, "streams": {}}"#, r#"{"binary_data": true}"#);
+        for (user_agent, request, expected) in [
+            ("powersync-js/1.3.1 powersync-node node/22.1.0", core, true),
+            ("powersync-js/1.6.1 powersync-web", core, true),
+            ("powersync-js/1.2.0 powersync-web", core, false),
+            ("powersync-js/1.54.0 powersync-node", core, false),
+            ("powersync-js/1.20.0 powersync-web", older, false),
+            ("powersync-kotlin/1.9.0", core, false),
+            ("", core, false),
+        ] {
+            let request = serde_json::from_str(request).unwrap();
+            assert_eq!(has_faulty_soft_clear(&request, user_agent), expected, "{user_agent}");
+        }
     }
 
     #[test]

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 use std::time::Instant;
 
-use bucketsync_stream::Footprint;
+use bucketsync_stream::{Footprint, SoftClearGuard};
 use bucketsync_wire::{Body, Encoding, Format, StreamRequest};
 use parking_lot::Mutex;
 use serde::Deserialize;
@@ -64,6 +64,7 @@ enum Start<'a> {
 pub struct Applicant {
     identity: Principal,
     request: StreamRequest,
+    guard: SoftClearGuard,
     charge: Charge,
 }
 
@@ -125,6 +126,8 @@ pub async fn open(shared: &Shared, asked: Box<Asked>) -> Result<Box<Opened<'_>>,
     let Asked { admission, origin, identity, mut request, mut charge, format, encoding } = *asked;
     check_client_id(&request.client_id)?;
     request.takes_any_order = negotiate::takes_any_order(&request, &origin.user_agent);
+    let is_guarded = shared.guards_soft_clears && negotiate::has_faulty_soft_clear(&request, &origin.user_agent);
+    let guard = SoftClearGuard::take_from(&mut request, is_guarded);
     shared.metrics.streams_asked.fetch_add(1, Relaxed);
     let token_expires = identity.expires;
     let mut registration = shared.registry.register(origin, &identity, &request);
@@ -134,7 +137,7 @@ pub async fn open(shared: &Shared, asked: Box<Asked>) -> Result<Box<Opened<'_>>,
     let waiting =
         charge.footprint().own.saturating_sub(request.buckets.len() * POSITION_SAVING) + STREAM_BYTES;
     charge.set(Footprint::own(waiting)).inspect_err(|refusal| registration.refuse(refusal))?;
-    let applicant = Applicant { identity, request, charge };
+    let applicant = Applicant { identity, request, guard, charge };
     let mut body = Body::new(format, encoding);
     body.effort = shared.downloads.effort(registration.record.origin.is_far);
     let start = applicant.refer_or_serve(shared, &registration.record, body).await;
@@ -196,9 +199,10 @@ impl Applicant {
 
     /// On a catch-up thread, reads the tablet's lookups and heads, which may be on the disk, and takes the first step.
     pub fn queue(self, shared: &Shared, place: Share, record: Arc<StreamInfo>, body: Body) -> Queued<'_> {
-        let (hub, Self { identity, mut request, charge }) = (shared.hub.clone(), self);
+        let (hub, Self { identity, mut request, mut guard, charge }) = (shared.hub.clone(), self);
         if record.is_revoked() {
             revocation::strip(&mut request);
+            guard = SoftClearGuard::Unwanted;
         }
         let (user, body) = (charge.user().clone(), Arc::new(Mutex::new(Some(body))));
         let (is_new, shared_body) = (request.buckets.is_empty(), body.clone());
@@ -206,6 +210,7 @@ impl Applicant {
         let watched = record.clone();
         let open = move || {
             let mut charged = ChargedSession::new(hub.open(request, identity.claims)?, charge)?;
+            charged.session.set_guard(guard);
             let may_wait = !enrollment::carries_floor(hub.store(), &charged.session, watched.client());
             let revocations = revocation::Watch::new(hub.store().clone(), watched, &mut charged.session);
             // Its stream may have ended just now.

@@ -12,6 +12,8 @@ pub struct Options {
     pub cluster_secret: String,
     /// Without this, none are served.
     pub snapshots: Option<SnapshotOptions>,
+    /// Whether no SDK is sent a [`SoftClearGuard`](bucketsync_stream::SoftClearGuard).
+    pub allows_soft_clears: bool,
     pub limits: Limits,
     pub timeouts: Timeouts,
 }

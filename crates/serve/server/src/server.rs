@@ -51,6 +51,7 @@ pub struct Server(Arc<Shared>);
 pub struct Shared {
     pub limits: Limits,
     pub timeouts: Timeouts,
+    pub guards_soft_clears: bool,
     pub descriptors: Descriptors,
     pub hub: Arc<Hub>,
     pub backend: Arc<dyn Backend>,
@@ -72,7 +73,7 @@ pub struct Shared {
 
 impl Server {
     pub fn new(options: Options, hub: Arc<Hub>, backend: Arc<dyn Backend>) -> Result<Self, InvalidOptions> {
-        let Options { auth, tls, cluster_secret, snapshots, limits, timeouts } = options;
+        let Options { auth, tls, cluster_secret, snapshots, allows_soft_clears, limits, timeouts } = options;
         let catch_ups = CatchUps::new(limits.catch_up_threads)
             .map(Arc::new)
             .map_err(|error| InvalidOptions(format!("could not start the catch-up threads: {error}")))?;
@@ -90,6 +91,7 @@ impl Server {
             budget: Budget::new(&limits, move || sessions.shared_bytes()),
             descriptors: Descriptors::new(limits.max_streams),
             credentials: Credentials::new(auth, tls.as_ref(), cluster_secret, &timeouts)?,
+            guards_soft_clears: !allows_soft_clears,
             referrals: Default::default(),
             registry: Registry::new(limits.remembered_connections),
             snapshots: snapshots.map(Snapshots::new).transpose()?,

@@ -18,7 +18,7 @@ use crate::skeleton::Skeleton;
 use crate::{ClientSchema, Error, file, packed};
 
 /// Raise it with any change to a part's bytes, or a download could resume on a node that makes other ones.
-const LAYOUT: u64 = 3;
+const LAYOUT: u64 = 4;
 /// A packed snapshot's smallest buckets, up to this much, are a part of their own. Users who share their large buckets then
 /// share the other part. The client holds this one in memory.
 const LIGHT_BYTES: u64 = 4 << 20;

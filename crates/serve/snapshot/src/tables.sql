@@ -44,3 +44,6 @@ INSERT INTO ps_tx (id, next_tx) VALUES (1, 1);
 CREATE TABLE ps_kv (key TEXT PRIMARY KEY NOT NULL, value BLOB);
 -- Without this, the JavaScript SDKs rewrite every key in ps_oplog when they first connect.
 INSERT INTO ps_kv VALUES ('powersync_js_migrated_subkeys', '1');
+-- A soft clear would delete that note and keep ps_oplog, whose keys the rewrite would then set to NULL.
+CREATE TRIGGER keep_migrated_subkeys BEFORE DELETE ON ps_kv WHEN old.key = 'powersync_js_migrated_subkeys'
+BEGIN SELECT RAISE(IGNORE); END;

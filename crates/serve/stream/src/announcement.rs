@@ -8,6 +8,7 @@ use bucketsync_wire::{Body, BucketEntry, Line, StreamEntry, StreamError};
 use crate::bookmark::{Bookmark, Handover};
 use crate::buckets::Buckets;
 use crate::grants::Grants;
+use crate::soft_clear::SoftClearGuard;
 use crate::stats::Counters;
 
 /// What the tablet has yet to hear of the checkpoint aimed at.
@@ -28,17 +29,18 @@ pub(crate) struct Announcement<'a> {
     pub buckets: &'a Buckets,
     pub lost: &'a [String],
     pub grants: &'a Grants,
+    pub guard: &'a mut SoftClearGuard,
 }
 
 impl Announcement<'_> {
     /// Returns false if there is nothing to say.
     pub fn write(self, body: &mut Body, bookmark: &mut Bookmark, counters: &Counters) -> bool {
-        let Self { news, checkpoint, write_checkpoint, buckets, lost, grants } = self;
+        let Self { news, checkpoint, write_checkpoint, buckets, lost, grants, guard } = self;
         let (last_op_id, named) = (checkpoint.wire(), buckets.to_announce(news == News::Everything));
         if news == News::Entries && named.is_empty() && lost.is_empty() {
             return false;
         }
-        let mut entries = Vec::with_capacity(named.len() + 2);
+        let mut entries = Vec::with_capacity(named.len() + 3);
         entries.extend(named.iter().map(|(bucket, name)| buckets.entry(bucket, name)));
         let write_diff = |body: &mut Body, updated: &[BucketEntry], removed: &[String]| {
             let removed = &Vec::from_iter(removed.iter().map(String::as_str));
@@ -46,9 +48,9 @@ impl Announcement<'_> {
         };
         let (moved_from, has_new_count) = (bookmark.move_early(checkpoint), bookmark.mark_told());
         if news != News::Everything {
-            if bookmark.rank_after(&entries) || has_new_count {
-                entries.extend(bookmark.entry());
-            }
+            let has_new_priority = bookmark.rank_after(&entries);
+            entries.extend(bookmark.entry().filter(|_| has_new_priority || has_new_count));
+            entries.extend(has_new_priority.then(|| guard.entry(bookmark)).flatten());
             write_diff(body, &entries, lost);
             moved_from.inspect(|from| bookmark.send_move(*from, body));
             return true;
@@ -61,7 +63,9 @@ impl Announcement<'_> {
         entries.extend(
             old_bookmark.as_deref().zip(bookmark.entry()).map(|(bucket, new)| BucketEntry { bucket, ..new }),
         );
+        entries.extend(guard.entry(bookmark));
         write_whole(body, last_op_id, write_checkpoint, &entries, grants);
+        guard.send_if_missing(body);
         moved_from.inspect(|from| bookmark.send_move(*from, body));
         if old_bookmark.is_some() || !withheld.is_empty() {
             write_diff(body, &withheld, old_bookmark.as_slice());

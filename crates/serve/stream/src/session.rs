@@ -19,6 +19,7 @@ use crate::lines::Sender;
 use crate::passages::{Draft, Found, Kind, Recipe};
 use crate::round::{Round, Sent};
 use crate::rules::Rules;
+use crate::soft_clear::SoftClearGuard;
 use crate::write_checkpoint::WriteRecord;
 use crate::{Allowance, Error, Footprint, Hub, alarms};
 
@@ -56,6 +57,7 @@ pub struct Session {
     grants: Grants,
     buckets: Buckets,
     bookmark: Bookmark,
+    guard: SoftClearGuard,
     takes_any_order: bool,
     write_record: WriteRecord,
     news: News,
@@ -88,6 +90,7 @@ impl Session {
         let mut session = Self {
             following,
             bookmark,
+            guard: SoftClearGuard::Unwanted,
             buckets: Buckets::new(request.buckets, request.live_digest, request.streams.is_given),
             grants: Grants::new(rules, &asker(claims, request.parameters, request.streams)),
             takes_any_order: request.takes_any_order,
@@ -220,6 +223,11 @@ impl Session {
         self.write_record.least = Some(number);
     }
 
+    /// Call it before the first step.
+    pub fn set_guard(&mut self, guard: SoftClearGuard) {
+        self.guard = guard;
+    }
+
     /// Announces and completes the newest checkpoint, even if it has no news for the tablet.
     pub fn repeat_checkpoint(&mut self) {
         self.news = self.news.max(News::Checkpoint);
@@ -229,6 +237,7 @@ impl Session {
     pub fn unsubscribe_all(&mut self) {
         self.give_up_round();
         self.grants.unsubscribe_all();
+        self.guard = SoftClearGuard::Unwanted;
         (self.news, self.is_aimed, self.completed) = (News::Everything, false, None);
     }
 
@@ -442,6 +451,7 @@ impl Session {
             buckets: &self.buckets,
             lost: &lost,
             grants,
+            guard: &mut self.guard,
         };
         self.announced = Some((self.following.checkpoint, carried));
         if !announcement.write(body, &mut self.bookmark, &self.following.hub.counters) {

@@ -28,6 +28,10 @@ pub enum Line<'a> {
         span: Option<Span>,
         ops: &'a [WireOp<'a>],
     },
+    /// A data line whose one op is a PUT of no row, with an op id and a checksum of 0.
+    KeylessPut {
+        bucket: &'a str,
+    },
     Complete {
         last_op_id: WireId,
     },
@@ -206,6 +210,14 @@ impl Line<'_> {
                     out.boolean(key!("has_more"), has_more);
                 }
                 out.objects(key!("data"), ops, |out, op| describe_op(op, out));
+            }),
+            Self::KeylessPut { bucket } => out.object(key!("data"), |out| {
+                out.text(key!("bucket"), bucket);
+                out.objects(key!("data"), &[()], |out, ()| {
+                    out.decimal(key!("op_id"), 0);
+                    out.word(key!("op"), "PUT");
+                    out.integer(key!("checksum"), 0);
+                });
             }),
             Self::Complete { last_op_id } => {
                 out.object(key!("checkpoint_complete"), |out| out.decimal(LAST_OP_ID, last_op_id.0));
