@@ -36,6 +36,62 @@ async fn a_row_counts_as_sent_only_if_the_device_had_its_bucket_at_its_last_chec
 }
 
 #[tokio::test]
+async fn an_emptied_device_is_not_said_to_have_the_row_after_an_undo() {
+    let (cluster, postgres) = start(1).await;
+    let (node, mut device) = (cluster.node(0), Device::new(&cluster));
+    let until = async |part| {
+        let about =
+            async || node.admin(&["explain", "--user", "ada", "--table", "jobs", "--key", "2"]).await.ok();
+        wait_for(part, async || about().await.filter(|it| it.contains(part))).await.unwrap()
+    };
+    let mut connection = device.sync(node, &postgres).await;
+    node.admin(&["devices", "revoke", "--user", "ada"]).await.unwrap();
+    while !device.titles("jobs").is_empty() {
+        if device.complete(&mut connection).await.is_none() {
+            connection = device.connect(&node.url()).await.unwrap();
+        }
+    }
+    drop(connection);
+    node.admin(&["devices", "revoke", "--user", "ada", "--undo"]).await.unwrap();
+    let said = until("The user gets the row").await;
+    assert_has(&said, "No device of theirs is known to have been sent it");
+    assert_has(&said, "Device tablet-1 was last sent the empty checkpoint");
+    device.sync(node, &postgres).await;
+    until("Device tablet-1 was sent the row as it is now").await;
+}
+
+#[tokio::test]
+async fn a_user_is_not_said_to_lack_a_row_while_the_node_with_her_request_is_silent() {
+    let postgres = Postgres::start().unwrap();
+    postgres.sql(SITES).unwrap();
+    let cluster = Cluster::builder(BINARY, &postgres, STREAMS).voters(3).start().await.unwrap();
+    let request =
+        br#"{"streams": {"subscriptions": [{"stream": "sites", "parameters": {"region": "west"}}]}}"#;
+    let (url, token) = (cluster.node(2).url().parse().unwrap(), cluster.token("ada"));
+    let mut connection = Connection::open(&url, &token, request, Default::default()).await.unwrap();
+    connection.next_line().await.unwrap();
+    let about = async |more: &[&str]| {
+        let args =
+            ["explain", "--user", "ada", "--table", "sites", "--key", "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"];
+        wait_for("an answer", async || cluster.node(0).admin(&[&args, more].concat()).await.ok())
+            .await
+            .unwrap()
+    };
+    wait_for("her request", async || about(&[]).await.contains("The user gets the row").then_some(()))
+        .await
+        .unwrap();
+
+    cluster.node(2).kill();
+    let said = about(&[]).await;
+    assert_has(&said, "It is not known whether the user gets the row");
+    assert!(!said.contains("`sites`, line"), "{said}");
+    assert_has(
+        &about(&["--subscribe", r#"sites={"region": "east"}"#]).await,
+        "The user has none of the row's buckets",
+    );
+}
+
+#[tokio::test]
 async fn a_row_is_not_called_current_while_its_change_may_be_waiting() {
     let (cluster, postgres) = start(1).await;
     let (node, mut device) = (cluster.node(0), Device::new(&cluster));

@@ -17,6 +17,8 @@ pub enum Delivery {
     ChangedSince,
     GrantedSince,
     DeployedSince,
+    /// Its last checkpoint was a revoked device's, which has no rows.
+    Emptied,
     /// The device does not get the row, and was sent all that it does get.
     Absent,
     /// The device does not get the row, but has yet to be sent some change, which may be the row's removal.
@@ -27,6 +29,9 @@ pub enum Delivery {
 }
 
 pub fn to(node: &Node, row: &RowReport, connection: &Connection, config_version: u64) -> Delivery {
+    if connection.is_emptied {
+        return Delivery::Emptied;
+    }
     work_out(node, row, connection, config_version).unwrap_or(Delivery::Unknown)
 }
 

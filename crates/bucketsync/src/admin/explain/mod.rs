@@ -76,6 +76,9 @@ pub struct Connection {
     pub duration_ms: u64,
     pub bytes_sent: u64,
     pub last_checkpoint: Option<OpId>,
+    /// Whether that checkpoint was a revoked device's, which has no rows.
+    #[serde(default)]
+    pub is_emptied: bool,
     /// The version of the sync config at that checkpoint.
     pub config_version: u64,
     /// The connection's claims, parameters and subscriptions, unless they are not known.
@@ -106,11 +109,12 @@ pub async fn post(State(node): Shared, Json(request): Json<ExplainRequest>) -> A
     let answers = node
         .ask_each::<Vec<Connection>>(&names, Question::Connections { user: user.clone() }, PEER_LIMIT)
         .await;
-    let mut connections = Vec::new();
+    let (mut connections, mut has_silent_node) = (Vec::new(), false);
     for (name, answer) in names.iter().zip(answers) {
         match answer {
             Ok(found) => connections.extend(found),
             Err(_) => {
+                has_silent_node = true;
                 explanation.notes.push(format!("{name} did not answer, so its connections are not known."))
             }
         }
@@ -126,6 +130,12 @@ pub async fn post(State(node): Shared, Json(request): Json<ExplainRequest>) -> A
     if facts.is_some() && revocations.get(&id, None).is_some_and(|order| order.is_in_force) {
         explanation.verdict = Some(Finding::revoked());
     } else if let Some((row, mut facts)) = explanation.row.as_ref().zip(facts) {
+        facts.lacks_connections = has_silent_node;
+        facts.lacks_requests = has_silent_node && !matches!(basis, Basis::Given);
+        if facts.lacks_requests && matches!(basis, Basis::UserId) {
+            // They would describe a request that no device may have made.
+            facts.denials.clear();
+        }
         let joined = match &row.source {
             SourceRow::Present { joined, .. } if facts.through.is_none() => joined.clone(),
             _ => Vec::new(),
@@ -164,6 +174,7 @@ pub fn connections(node: &Node, user: &str) -> Vec<Connection> {
         duration_ms: it.duration_ms,
         bytes_sent: it.bytes_sent,
         last_checkpoint: it.last_checkpoint,
+        is_emptied: it.is_revoked,
         config_version: it.config_version,
         request: it.asker.and_then(|json| serde_json::from_str(&json).ok()),
         ended: it.ended.map(Into::into),
@@ -231,6 +242,8 @@ fn read_user(
             near_misses: Ok(Vec::new()),
             deliveries: deliveries.collect(),
             is_held,
+            lacks_connections: false,
+            lacks_requests: false,
         })
     };
     let facts = row.map(gather).transpose()?;

@@ -14,12 +14,15 @@ const NOTES_OF_A_KIND: usize = 5;
 #[derive(Serialize, Deserialize)]
 pub struct Finding {
     pub granted: bool,
+    /// Whether `granted` is false only for the requests that are known, while a node that may know others is silent.
+    #[serde(default)]
+    pub is_unknown: bool,
     pub text: String,
 }
 
 impl Finding {
     pub fn revoked() -> Self {
-        Self { granted: false, text: "No: the user is revoked, and gets no rows.".into() }
+        Self { granted: false, is_unknown: false, text: "No: the user is revoked, and gets no rows.".into() }
     }
 }
 
@@ -70,6 +73,10 @@ pub struct Facts {
     pub deliveries: Vec<(String, Delivery)>,
     /// Whether one of the user's buckets is held.
     pub is_held: bool,
+    /// Whether a node did not answer, so that the user may have other connections.
+    pub lacks_connections: bool,
+    /// Whether the requests of those connections would count, because the operator gave none.
+    pub lacks_requests: bool,
 }
 
 impl Facts {
@@ -102,7 +109,15 @@ impl Facts {
                 "One of the user's buckets is held, so they get no checkpoint; `status` says why.".into(),
             );
         }
-        (Finding { granted: self.through.is_some(), text: self.text(row, near_misses) }, notes)
+        let (granted, is_unknown) = (self.through.is_some(), self.is_unknown(row));
+        (Finding { granted, is_unknown, text: self.text(row, near_misses) }, notes)
+    }
+
+    /// Whether a request that is not known could give the user the row.
+    fn is_unknown(&self, row: &RowReport) -> bool {
+        self.lacks_requests
+            && self.through.is_none()
+            && row.buckets.iter().any(|held| !held.object_type.is_empty())
     }
 
     fn text(&self, row: &RowReport, near_misses: &[NearMiss]) -> String {
@@ -111,10 +126,17 @@ impl Facts {
             (Some(bucket), _) => {
                 let delivery = match self.deliveries.len() {
                     _ if is_sent => "A device of theirs was sent a checkpoint after its last change",
-                    0 => "No recent connection of theirs has completed a checkpoint",
+                    0 if !self.lacks_connections => {
+                        "No recent connection of theirs has completed a checkpoint"
+                    }
                     _ => "No device of theirs is known to have been sent it as it is now",
                 };
                 format!("The user gets the row through {bucket}. {delivery}.")
+            }
+            _ if self.is_unknown(row) => {
+                "It is not known whether the user gets the row, because a node that may have their \
+                requests did not answer. Give `--claims`, `--parameters` or `--subscribe` to try one."
+                    .into()
             }
             _ if row.buckets.is_empty() => why_in_no_bucket(row),
             _ if row.buckets.iter().all(|held| held.object_type.is_empty()) => {
@@ -130,7 +152,10 @@ impl Facts {
 
     fn device_notes(&self) -> Vec<String> {
         if self.deliveries.is_empty() && self.through.is_none() {
-            return vec!["No recent connection of theirs has completed a checkpoint. A device that had the row keeps it until one does.".into()];
+            let has = if self.lacks_connections { "is known to have" } else { "has" };
+            return vec![format!(
+                "No recent connection of theirs {has} completed a checkpoint. A device that had the row keeps it until one does."
+            )];
         }
         let notes = self.deliveries.iter().filter_map(|(client, delivery)| {
             let what = match delivery {
@@ -141,6 +166,7 @@ impl Facts {
                 Delivery::ChangedSince => "has completed no checkpoint since the row last changed",
                 Delivery::GrantedSince => "has completed no checkpoint since the row's bucket was granted",
                 Delivery::DeployedSince => "has completed no checkpoint since the sync config was deployed",
+                Delivery::Emptied => "was last sent the empty checkpoint of a revoked device, which takes every row away",
                 Delivery::MayRemain { is_connected: true } => {
                     "does not get the row now. If it had it, the removal comes with its next checkpoint"
                 }

@@ -22,7 +22,8 @@ const connectionRow = (connection) => [
 
 /** @param {Explanation} explanation */
 function showExplanation({ verdict, notes, row, buckets, connections }) {
-  const parts = verdict ? [element('p', `verdict ${verdict.granted ? 'good' : 'bad'}`, verdict.text)] : [];
+  const tone = verdict?.is_unknown ? '' : verdict?.granted ? 'good' : 'bad';
+  const parts = verdict ? [element('p', `verdict ${tone}`, verdict.text)] : [];
   parts.push(element('ul', 'notes', ...notes.map((note) => element('li', '', note))));
   /** @type {(title: string, headings: string, rows: Child[][] | undefined) => void} */
   const section = (title, headings, rows) => {

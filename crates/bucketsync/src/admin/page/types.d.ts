@@ -95,7 +95,7 @@ export interface Grant {
 }
 
 export interface Explanation {
-  verdict: { granted: boolean; text: string } | null;
+  verdict: { granted: boolean; is_unknown: boolean; text: string } | null;
   notes: string[];
   row: { buckets: { bucket: string; object_type: string; object_id: string; op: number }[] } | null;
   buckets: Grant[] | null;
