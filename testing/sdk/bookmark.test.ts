@@ -43,7 +43,9 @@ describe.each(CLIENTS)('$name', (client) => {
     const lost = `!bookmark["${'f'.repeat(32)}"]`;
     await device.app.execute(`UPDATE ps_buckets SET name = ? WHERE ${IS_BOOKMARK}`, lost);
     // Any bucket that it kept would now fail its checksum. The soft-clear guard is the same in every history.
-    await device.app.execute(`UPDATE ps_buckets SET add_checksum = add_checksum + 1 WHERE name NOT IN ('$local', '!guard[]')`);
+    await device.app.execute(
+      `UPDATE ps_buckets SET add_checksum = add_checksum + 1 WHERE name NOT IN ('$local', '!guard[]')`,
+    );
 
     await source.churn(list, 5);
     await device.connect();

@@ -13,7 +13,8 @@ const { testbed, source, newDevice, syncedDevice, moveTo } = useCluster(BUCKET_D
 const each = <T>(devices: Device[], action: (device: Device) => Promise<T>) =>
   Promise.all(devices.map(action));
 
-const firstOp = (device: Device) => device.app.query('SELECT 1 FROM ps_oplog WHERE row_id IS NOT NULL LIMIT 1');
+const firstOp = (device: Device) =>
+  device.app.query('SELECT 1 FROM ps_oplog WHERE row_id IS NOT NULL LIMIT 1');
 
 /** Folds all that Postgres has committed. A new device gets that far only once the node has. */
 async function foldAll(node: number) {

@@ -213,7 +213,11 @@ describe.each(CLIENTS.filter((it) => it.renewsEarly))('$name', (client) => {
 test('every SDK is emptied after a write while the source is away, and awaits its writes after an undo', async () => {
   const devices: [Device, string][] = [];
   for (const client of CLIENTS) {
-    for (const kind of ['with a number', 'with none', ...(client.hasCheckpointRequests ? ['requests'] : [])]) {
+    for (const kind of [
+      'with a number',
+      'with none',
+      ...(client.hasCheckpointRequests ? ['requests'] : []),
+    ]) {
       const { user, list } = await source.user(30);
       const device = await newDevice(client, user);
       await device.app.subscribe('todos', { list });
@@ -261,7 +265,8 @@ test.for([undefined, 'requests'] as const)(
 
     await revoke(user, '--undo');
     await device.expectSynced();
-    const seen = "SELECT cast(value AS text) AS number FROM ps_kv WHERE key = 'last_seen_checkpoint_request_id'";
+    const seen =
+      "SELECT cast(value AS text) AS number FROM ps_kv WHERE key = 'last_seen_checkpoint_request_id'";
     expect(BigInt((await device.app.query(seen))[0].number!)).toBeLessThan(2n ** 62n);
   },
 );

@@ -101,9 +101,20 @@ const inChromium =
 const js = { hasCheckpointRequests: true, hasFullStatus: true, renewsEarly: true, hasSoftClear: true };
 const node = { ...js, launch: inNode(current) };
 // The two versions agree on all that `App` uses, but their classes are distinct types.
-const olderNode = { ...js, launch: inNode(older as unknown as typeof current), hasCheckpointRequests: false, hasSoftClear: false };
+const olderNode = {
+  ...js,
+  launch: inNode(older as unknown as typeof current),
+  hasCheckpointRequests: false,
+  hasSoftClear: false,
+};
 const web = { ...js, launch: inChromium('IDBBatchAtomicVFS') };
-const rust = { launch: inRust, hasCheckpointRequests: false, hasFullStatus: false, renewsEarly: false, hasSoftClear: false };
+const rust = {
+  launch: inRust,
+  hasCheckpointRequests: false,
+  hasFullStatus: false,
+  renewsEarly: false,
+  hasSoftClear: false,
+};
 
 export const NODE_OVER_HTTP: Client = { ...node, name: 'node 1.1.1 over HTTP', transport: 'http' };
 

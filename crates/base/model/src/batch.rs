@@ -16,8 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{Malformed, Reader, put_bytes, put_varint};
 use crate::{
-    ANCESTRY_BUCKET, Catalog, Change, Digest, Holds, Op, OpId, Replaced, Revocations, Row,
-    WRITE_CHECKPOINT_PREFIX, WriteFloor,
+    Catalog, Change, Digest, Holds, Op, OpId, Replaced, Revocations, Row, WriteFloor, is_internal_bucket,
 };
 
 const PLAIN: u8 = 1;
@@ -216,7 +215,7 @@ impl BatchBuilder {
     /// Appends an op and returns its id. `digest` is the row's, which callers work out in parallel.
     pub fn push(&mut self, bucket: &str, change: Change, row: &Row, digest: Digest) -> OpId {
         self.op_count += 1;
-        if !bucket.starts_with(WRITE_CHECKPOINT_PREFIX) && bucket != ANCESTRY_BUCKET {
+        if !is_internal_bucket(bucket) {
             self.bucket_sum = self.bucket_sum.wrapping_add(xxhash_rust::xxh3::xxh3_64(bucket.as_bytes()));
         }
         let (id, out) = (self.last_id(), &mut self.ops);

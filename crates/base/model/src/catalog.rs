@@ -119,6 +119,12 @@ impl Holds {
     }
 }
 
+/// Whether the bucket holds the cluster's own records, and belongs to no sync config. Its name may have user and client ids.
+#[inline]
+pub fn is_internal_bucket(name: &str) -> bool {
+    name.starts_with(crate::WRITE_CHECKPOINT_PREFIX) || name == crate::ANCESTRY_BUCKET
+}
+
 #[inline]
 pub fn bucket_prefix(name: &str) -> &str {
     name.bytes().position(|byte| byte == b'[').map_or(name, |end| &name[..end])

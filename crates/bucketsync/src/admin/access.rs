@@ -12,12 +12,25 @@ use super::handler::{Refused, Shared};
 
 const SUPPORT_PATHS: [&str; 3] = ["/admin/explain", "/admin/devices", "/admin/devices/revoked"];
 
-pub async fn require_token(State(node): Shared, request: Request, next: Next) -> Result<Response, Refused> {
-    check(&node.reloader.admin_tokens(), &request)?;
+/// What the request's token may see. Each route finds it among the request's extensions.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Sight {
+    Users,
+    /// No id of a user or device, except in the name of a sync config's bucket.
+    NoUsers,
+}
+
+pub async fn require_token(
+    State(node): Shared,
+    mut request: Request,
+    next: Next,
+) -> Result<Response, Refused> {
+    let sight = check(&node.reloader.admin_tokens(), &request)?;
+    request.extensions_mut().insert(sight);
     Ok(next.run(request).await)
 }
 
-fn check(tokens: &AdminTokens, request: &Request) -> Result<(), Refused> {
+fn check(tokens: &AdminTokens, request: &Request) -> Result<Sight, Refused> {
     let given =
         request.headers().get(header::AUTHORIZATION).and_then(|value| str::from_utf8(value.as_bytes()).ok());
     let given = given.and_then(bucketsync_server::bearer_token).unwrap_or_default().as_bytes();
@@ -27,10 +40,10 @@ fn check(tokens: &AdminTokens, request: &Request) -> Result<(), Refused> {
     let (is_safe, is_for_support) =
         (request.method().is_safe(), SUPPORT_PATHS.contains(&request.uri().path()));
     let (status, why) = match [&tokens.full, &tokens.support, &tokens.read_only].map(|list| is_among(list)) {
-        [true, ..] => return Ok(()),
-        [_, true, _] if is_safe || is_for_support => return Ok(()),
+        [true, ..] => return Ok(Sight::Users),
+        [_, true, _] if is_safe || is_for_support => return Ok(Sight::Users),
         [_, true, _] => (StatusCode::FORBIDDEN, "this is a support token; use one of `api.tokens`"),
-        [.., true] if is_safe => return Ok(()),
+        [.., true] if is_safe => return Ok(Sight::NoUsers),
         [.., true] if is_for_support => (
             StatusCode::FORBIDDEN,
             "this token is read-only; use one of `api.support_tokens` or `api.tokens`",

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use axum::Json;
 use axum::extract::{Query, State};
+use axum::{Extension, Json};
 use bucketsync_cluster::NodeStatus;
 use bucketsync_ingest as ingest;
 use bucketsync_model::OpId;
@@ -12,6 +12,7 @@ use bucketsync_server::KeyHealth;
 use bucketsync_store::BucketStats;
 use serde::{Deserialize, Serialize};
 
+use super::access::Sight;
 use super::agreement::{SharedSettings, disagreements};
 use super::figures::Figures;
 use super::handler::Shared;
@@ -60,6 +61,13 @@ pub struct Report {
 }
 
 impl Report {
+    fn hide_users(&mut self) {
+        self.lockouts
+            .iter_mut()
+            .chain(&mut self.lockout_warnings)
+            .for_each(bucketsync_server::hide_locked_out_user);
+    }
+
     pub fn of(node: &Node) -> Self {
         let not_ready = match node.readiness.borrow().clone() {
             _ if node.draining.is_cancelled() => Some("this node is draining".to_owned()),
@@ -155,7 +163,11 @@ pub struct StatusQuery {
     detail: bool,
 }
 
-pub async fn get(State(node): Shared, Query(StatusQuery { detail }): Query<StatusQuery>) -> Json<Status> {
+pub async fn get(
+    State(node): Shared,
+    Extension(sight): Extension<Sight>,
+    Query(StatusQuery { detail }): Query<StatusQuery>,
+) -> Json<Status> {
     let (source, members) = tokio::join!(node.source_status(), node.members());
     let answering = members.iter().filter(|member| member.status.is_some());
     let names: Vec<_> = answering.map(|member| member.name.clone()).collect();
@@ -166,7 +178,10 @@ pub async fn get(State(node): Shared, Query(StatusQuery { detail }): Query<Statu
         let report = member.status.and_then(|_| reports.next()?.ok());
         nodes.push(Member { name: member.name, voter: member.voter, lag: member.lag, report });
     }
-    let own = Report::of(&node);
+    let mut own = Report::of(&node);
+    if sight == Sight::NoUsers {
+        nodes.iter_mut().flat_map(|it| &mut it.report).chain([&mut own]).for_each(Report::hide_users);
+    }
     let history = if detail { node.history.samples() } else { Vec::new() };
     let buckets = if detail { Some(rankings(&node).await) } else { None };
     let mut problems = problems(&own, source.as_ref(), &nodes);

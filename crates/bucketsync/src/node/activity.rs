@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
-use bucketsync_model::{Batch, WRITE_CHECKPOINT_PREFIX};
+use bucketsync_model::{Batch, is_internal_bucket};
 
 const WINDOW: Duration = Duration::from_secs(4);
 /// Counting stops this long after the last question.
@@ -25,7 +25,7 @@ impl Activity {
         for op in batch.ops().map_while(Result::ok) {
             if let Some(count) = counts.get_mut(op.bucket) {
                 *count += 1;
-            } else if counts.len() < MAX_BUCKETS && !op.bucket.starts_with(WRITE_CHECKPOINT_PREFIX) {
+            } else if counts.len() < MAX_BUCKETS && !is_internal_bucket(op.bucket) {
                 counts.insert(op.bucket.into(), 1);
             }
         }

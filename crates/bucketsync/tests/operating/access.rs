@@ -44,6 +44,36 @@ async fn every_admin_route_needs_the_whole_token_and_a_read_only_one_changes_not
 }
 
 #[tokio::test]
+async fn a_read_only_token_is_shown_no_user_or_device() {
+    let postgres = postgres();
+    let cluster = builder(&postgres, 3)
+        .configure(|config| config["api"]["read_only_tokens"] = json!(["a-read-only-token"]));
+    let cluster = cluster.start().await.unwrap();
+    let status = async |node: usize, token| {
+        let endpoint = cluster.node(node).url().parse().unwrap();
+        String::from_utf8(get(&endpoint, "/admin/status?detail=true", token).await.unwrap()).unwrap()
+    };
+    crate::write_checkpoints::try_choose(&cluster, "a-rare-name", 5).await.unwrap();
+    postgres.sql("INSERT INTO members SELECT 'locked-out', n FROM generate_series(1, 10001) n").unwrap();
+    let mut device = Device::with_token(cluster.token("locked-out"));
+    let lockout = async || {
+        device.connect(&cluster.node(0).url()).await;
+        status(1, cluster.admin_token()).await.contains(r#"user \"locked-out\" cannot sync"#).then_some(())
+    };
+    wait_for("a lockout", lockout).await.unwrap();
+
+    for node in [0, 1] {
+        let shown = status(node, "a-read-only-token").await;
+        assert_has(&shown, "a tablet of some user cannot sync");
+        let status: Value = serde_json::from_str(&shown).unwrap();
+        assert_has(&status["buckets"]["biggest"].to_string(), "by_crew");
+        for id in ["a-rare-name", "tablet-1", r#"user \"locked-out"#] {
+            assert!(!shown.contains(id), "{id} is in {shown}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn with_an_admin_port_the_tablets_port_has_no_admin_route() {
     let (postgres, port) = (postgres(), bucketsync_testkit::Port::reserve().unwrap());
     let cluster =

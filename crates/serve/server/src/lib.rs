@@ -58,6 +58,6 @@ pub use drain::Drain;
 pub use options::{AuthOptions, InvalidOptions, Limits, Options, SnapshotOptions, Timeouts, TlsOptions};
 pub use overload::{Load, Resource};
 pub use priority::runtime;
-pub use registry::STREAM_LOG;
+pub use registry::{STREAM_LOG, hide_locked_out_user};
 pub use report::{Connection, Histogram, Stats};
 pub use server::Server;

@@ -71,7 +71,8 @@ pub fn leaves_to_renew(request: &StreamRequest, user_agent: &str) -> bool {
 ///
 /// [`SoftClearGuard`]: bucketsync_stream::SoftClearGuard
 pub fn has_faulty_soft_clear(request: &StreamRequest, user_agent: &str) -> bool {
-    let minor = user_agent.strip_prefix("powersync-js/1.").and_then(|rest| rest.split('.').next()?.parse().ok());
+    let minor =
+        user_agent.strip_prefix("powersync-js/1.").and_then(|rest| rest.split('.').next()?.parse().ok());
     request.binary_data && request.streams.is_given && matches!(minor, Some(3..33u32))
 }
 

@@ -126,7 +126,8 @@ pub async fn open(shared: &Shared, asked: Box<Asked>) -> Result<Box<Opened<'_>>,
     let Asked { admission, origin, identity, mut request, mut charge, format, encoding } = *asked;
     check_client_id(&request.client_id)?;
     request.takes_any_order = negotiate::takes_any_order(&request, &origin.user_agent);
-    let is_guarded = shared.guards_soft_clears && negotiate::has_faulty_soft_clear(&request, &origin.user_agent);
+    let is_guarded =
+        shared.guards_soft_clears && negotiate::has_faulty_soft_clear(&request, &origin.user_agent);
     let guard = SoftClearGuard::take_from(&mut request, is_guarded);
     shared.metrics.streams_asked.fetch_add(1, Relaxed);
     let token_expires = identity.expires;

@@ -53,7 +53,8 @@ pub fn is_revoked(store: &Store, client: (&str, &str), issued_unix_ms: u64) -> R
 
 /// Whether the list still has an order about this device, in force or undone.
 fn was_revoked(store: &Store, (user_id, client_id): (&str, &str)) -> bool {
-    let names = |list: &Arc<Revocations>| list.get(user_id, None).or(list.get(user_id, Some(client_id))).is_some();
+    let names =
+        |list: &Arc<Revocations>| list.get(user_id, None).or(list.get(user_id, Some(client_id))).is_some();
     store.snapshot().revocations().is_some_and(names)
 }
 

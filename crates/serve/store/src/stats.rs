@@ -146,7 +146,7 @@ pub(crate) fn gather(tree: &Tree, files: &Files) -> Stats {
     Stats { buckets: stats.buckets.max(most_buckets), ..stats }
 }
 
-/// Each run names its largest buckets, and the memtables are searched.
+/// Each run names its largest buckets, and the memtables are searched. Internal buckets are left out.
 pub(crate) fn biggest_buckets(view: &View, count: usize) -> Result<Vec<BucketStats>> {
     let (layers, mut sizes) = (&view.layers, foldhash::HashMap::<String, u64>::default());
     for (bytes, packed) in layers.version.segments().flat_map(|segment| &segment.summary().largest) {
@@ -162,6 +162,8 @@ pub(crate) fn biggest_buckets(view: &View, count: usize) -> Result<Vec<BucketSta
             *sizes.entry(String::from(name)).or_default() += bytes.max(0).cast_unsigned();
         }
     }
+
+    sizes.retain(|name, _| !bucketsync_model::is_internal_bucket(name));
 
     let mut biggest = Vec::new();
     for (_, name) in largest(sizes.into_iter().map(|(name, bytes)| (bytes, name)).collect(), 2 * count) {

@@ -111,6 +111,21 @@ impl Lockouts {
     }
 }
 
+/// Takes the user's id out of a line of [`Lockouts::report`]. Nodes exchange those lines as text.
+pub fn hide_locked_out_user(line: &mut String) {
+    const START: &str = " of user \"";
+    let Some(start) = line.find(START) else { return };
+    let mut is_escaped = false;
+    let is_closing_quote = |letter| {
+        let closes = letter == '"' && !is_escaped;
+        is_escaped = letter == '\\' && !is_escaped;
+        closes
+    };
+    let id = start + START.len();
+    let end = line[id..].find(is_closing_quote).map_or(line.len(), |at| id + at + 1);
+    line.replace_range(start..end, " of some user");
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -132,6 +147,20 @@ mod tests {
         let one = r#"a tablet of user "0" cannot sync: too many"#;
         assert_eq!(lockouts.report(start + REMEMBERED_FOR).0, [one]);
         assert_eq!(lockouts.report(start + 2 * REMEMBERED_FOR), Default::default());
+    }
+
+    #[test]
+    fn no_part_of_a_hidden_id_is_left() {
+        let (mut lockouts, now) = (Lockouts::default(), Instant::now());
+        lockouts.note_refused(
+            (r#"a" of user "é\"#, "a"),
+            false,
+            &Reason::TooManyBuckets.because("\"why\""),
+            now,
+        );
+        let mut line = lockouts.report(now).0.remove(0);
+        hide_locked_out_user(&mut line);
+        assert_eq!(line, r#"a tablet of some user cannot sync: "why""#);
     }
 
     #[test]

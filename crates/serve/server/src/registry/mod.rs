@@ -15,6 +15,7 @@ use slab::Slab;
 
 pub use self::end::End;
 use self::lockouts::Lockouts;
+pub use self::lockouts::hide_locked_out_user;
 use self::stream_info::Outcome;
 pub use self::stream_info::{Origin, STREAM_LOG, StreamInfo};
 use crate::Connection;
