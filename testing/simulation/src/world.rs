@@ -99,6 +99,7 @@ impl World {
             fill_from_bytes: if seed.is_multiple_of(5) { u64::MAX } else { 0 },
             chunk_bytes: 32,
             name_wait: Duration::from_secs(2),
+            revision: Tuning::default().revision,
         };
         let around = Surroundings {
             peers: (count > 1).then(|| (0..voters).map(|node| address(node).to_string()).collect()),

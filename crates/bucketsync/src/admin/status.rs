@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::extract::{Query, State};
 use axum::{Extension, Json};
-use bucketsync_cluster::NodeStatus;
+use bucketsync_cluster::{NodeStatus, Role};
 use bucketsync_ingest as ingest;
 use bucketsync_model::OpId;
 use bucketsync_server::KeyHealth;
@@ -24,6 +24,7 @@ const PEER_LIMIT: Duration = Duration::from_secs(1);
 const STALE_SECONDS: f64 = 5.0;
 /// A smaller error decides no grant, even without a correction.
 const WRONG_CLOCK_SECONDS: i64 = 3;
+const OUTDATED: &str = "its release is too old for this cluster, so it gets no more of the log; upgrade it";
 
 /// One node, as it sees itself.
 #[derive(Clone, Serialize, Deserialize)]
@@ -106,6 +107,9 @@ pub struct Member {
     pub voter: bool,
     /// Log entries by which this node trails the most advanced node.
     pub lag: Option<u64>,
+    /// It is running, but its release is too old for this cluster. It then has no report.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_outdated: bool,
     /// The node's own report. Absent if it did not answer.
     pub report: Option<Report>,
 }
@@ -175,8 +179,9 @@ pub async fn get(
     let mut reports = reports.into_iter();
     let mut nodes = Vec::new();
     for member in members {
-        let report = member.status.and_then(|_| reports.next()?.ok());
-        nodes.push(Member { name: member.name, voter: member.voter, lag: member.lag, report });
+        let report = member.status.as_ref().and_then(|_| reports.next()?.ok());
+        let bucketsync_cluster::Member { name, voter, lag, is_outdated, .. } = member;
+        nodes.push(Member { name, voter, lag, report, is_outdated });
     }
     let mut own = Report::of(&node);
     if sight == Sight::NoUsers {
@@ -184,14 +189,7 @@ pub async fn get(
     }
     let history = if detail { node.history.samples() } else { Vec::new() };
     let buckets = if detail { Some(rankings(&node).await) } else { None };
-    let mut problems = problems(&own, source.as_ref(), &nodes);
-    if node.machine.has_revocations() {
-        let is_old =
-            |member: &&Member| member.report.as_ref().is_some_and(|it| it.version.starts_with("0.3."));
-        problems.extend(nodes.iter().filter(is_old).map(|Member { name, .. }| {
-            format!("{name}: its release knows no revocations, so it is sent no more of the log; upgrade it")
-        }));
-    }
+    let problems = problems(&own, source.as_ref(), &nodes);
     let mut warnings = once_for_all_nodes(&own, &nodes, |report| &report.keys.warnings);
     warnings.extend(once_for_all_nodes(&own, &nodes, |report| &report.joins_that_would_pay));
     warnings.extend(once_for_all_nodes(&own, &nodes, |report| &report.lockout_warnings));
@@ -235,13 +233,19 @@ fn problems(own: &Report, source: Option<&ingest::Status>, nodes: &[Member]) -> 
         let Some(Report { not_ready, checkpoint, cluster, figures, archive_problem, clock_problem, .. }) =
             report
         else {
-            problem("does not answer");
+            let is_outdated = nodes.iter().any(|it| it.name == *name && it.is_outdated);
+            problem(if is_outdated { OUTDATED } else { "does not answer" });
             continue;
         };
         if let Some(reason) = not_ready {
             problem(
                 &cluster.waiting_for.as_ref().map_or(reason.clone(), |what| format!("{reason} ({what})")),
             );
+        }
+        if let Some(what) =
+            cluster.waiting_for.as_ref().filter(|_| not_ready.is_none() && cluster.role == Role::Leader)
+        {
+            problem(&format!("it leads, but is waiting for {what}"));
         }
         if let Some(left) = figures.serve_stale_left_seconds {
             problem(&format!(

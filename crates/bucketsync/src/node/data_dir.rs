@@ -8,9 +8,14 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use bucketsync_cluster::REVISION;
 use bucketsync_disk::{Dir, final_name};
 
-const LAYOUT: &str = "bucketsync data directory, layout 1\n";
+/// The lock file's text is this, and then the revision of the last program that opened the directory. A release before 0.5
+/// refuses that text, and shows its first 40 bytes.
+const OPENED_BY: &str = "needs bucketsync of revision ";
+/// The lock file's text up to release 0.4.1.
+const FIRST_LAYOUT: &str = "bucketsync data directory, layout 1";
 /// A node that was just killed holds the lock until the kernel has freed its memory.
 const LOCK_PATIENCE: Duration = Duration::from_secs(3);
 /// A freshly made file system has this one entry.
@@ -33,7 +38,7 @@ pub enum Part {
     Snapshots,
     /// The list of devices, if the node is or was a voter.
     Devices,
-    /// Locked while a node runs. It holds the layout's version.
+    /// Locked while a node runs. It names the oldest release that may open the directory.
     Lock,
     /// A hash of the sync config file that this node last offered to the cluster, and the version in the reply.
     OfferedConfig,
@@ -115,18 +120,7 @@ impl DataDir {
             }
             std::thread::sleep(LOCK_PATIENCE / 100);
         }
-        let mut layout = Vec::new();
-        if lock.read_to_end(&mut layout)? == 0 {
-            lock.write_all(LAYOUT.as_bytes())?;
-            lock.sync_all()?;
-            File::open(path)?.sync_all()?;
-        } else {
-            ensure!(
-                layout == LAYOUT.as_bytes(),
-                "its file `lock` says \"{}\", so another version of bucketsync wrote it; if that file is only damaged, empty it",
-                layout[..layout.len().min(40)].trim_ascii().escape_ascii()
-            );
-        }
+        claim(&mut lock, path)?;
         Ok(Self { path: path.to_owned(), _lock: lock })
     }
 
@@ -240,6 +234,32 @@ impl DataDir {
     }
 }
 
+/// Refuses a directory that a later release has opened, and keeps earlier releases out of this one. Two voters whose
+/// programs were rolled back could otherwise lead on data that they misread.
+fn claim(lock: &mut File, directory: &Path) -> Result<()> {
+    let (mut found, own) = (Vec::new(), format!("{OPENED_BY}{REVISION}\n"));
+    lock.read_to_end(&mut found)?;
+    if found == own.as_bytes() {
+        return Ok(());
+    }
+    let text = str::from_utf8(&found).unwrap_or("?").trim_end();
+    match text.strip_prefix(OPENED_BY).and_then(|it| it.parse::<u32>().ok()) {
+        Some(revision) => ensure!(
+            revision <= REVISION,
+            "a later release has opened it; run that release, or give this one an empty directory"
+        ),
+        None => ensure!(
+            ["", FIRST_LAYOUT].contains(&text),
+            "its file `lock` says \"{}\", so another version of bucketsync wrote it; if that file is only damaged, empty it",
+            found[..found.len().min(40)].trim_ascii().escape_ascii()
+        ),
+    }
+    lock.set_len(0)?;
+    lock.write_all(own.as_bytes())?;
+    lock.sync_all()?;
+    Ok(File::open(directory)?.sync_all()?)
+}
+
 pub fn ignore_missing(result: io::Result<()>) -> io::Result<()> {
     result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
@@ -272,6 +292,20 @@ mod tests {
         assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1);
         fs::write(dir.path().join(Part::Lock.name()), "layout 2").unwrap();
         assert!(refusal(dir.path()).contains("another version"));
+    }
+
+    #[test]
+    fn a_directory_is_opened_by_no_release_before_the_last_that_did() {
+        let dir = tempfile::tempdir().unwrap();
+        let (lock, text) =
+            (dir.path().join(Part::Lock.name()), |revision| format!("{OPENED_BY}{revision}\n"));
+        for earlier in [format!("{FIRST_LAYOUT}\n"), text(REVISION - 1)] {
+            fs::write(&lock, earlier).unwrap();
+            DataDir::open(dir.path()).unwrap();
+            assert_eq!(fs::read_to_string(&lock).unwrap(), text(REVISION));
+        }
+        fs::write(&lock, text(REVISION + 1)).unwrap();
+        assert!(refusal(dir.path()).contains("a later release has opened it"));
     }
 
     #[test]

@@ -1,7 +1,6 @@
 //! Runs ingest for each term in which this node leads, and reaches it from any node.
 
 mod fitness;
-mod language;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -49,19 +48,7 @@ impl Ingest {
 
     /// Fails unless this node leads.
     pub async fn request_here(&self, request: Request) -> Result<Reply, Refusal> {
-        let handle = self.local().ok_or(Refusal::NotLeader)?;
-        if let Some(config) = language::proposed_config(&request) {
-            language::check(&self.cluster, &handle, config.to_owned()).boxed().await?;
-        }
-        if matches!(request, Request::Revoke(_))
-            && let Some(name) = self.cluster.earlier_node().boxed().await
-        {
-            let why = format!(
-                "{name} runs an earlier release, which knows no revocations. Fix: upgrade every node first"
-            );
-            return Err(Refusal::Invalid(why));
-        }
-        handle.request(request).await
+        self.local().ok_or(Refusal::NotLeader)?.request(request).await
     }
 
     /// Follows a change of leader, since every request is safe to repeat. The caller sets the time limit.

@@ -35,10 +35,6 @@ pub struct Machine {
 }
 
 impl Machine {
-    pub fn has_revocations(&self) -> bool {
-        self.store.snapshot().revocations().is_some_and(|list| list.in_force().next().is_some())
-    }
-
     pub fn new(store: Arc<Store>, index: Arc<RowIndex>) -> Self {
         Self { store, index, history: Mutex::default(), activity: Mutex::default(), quarantine: None }
     }
@@ -111,15 +107,6 @@ impl bucketsync_cluster::Machine for Machine {
 
     fn pack(&self, shared: &Bytes) -> Option<Bytes> {
         self.store.pack_entry(shared)
-    }
-
-    fn unpack(&self, shared: &Bytes) -> io::Result<Option<Bytes>> {
-        if self.has_revocations() {
-            return Err(io::Error::other(
-                "release 0.3 would serve users who have been revoked; upgrade that node",
-            ));
-        }
-        bucketsync_store::unpack_entry(shared).map_err(io::Error::other)
     }
 
     fn applied(&self) -> u64 {
@@ -212,27 +199,6 @@ mod tests {
     use bucketsync_model::{BatchBuilder, Change, Digest, Era, Row};
 
     use super::*;
-
-    #[test]
-    fn nothing_is_unpacked_for_release_0_3_while_a_revocation_is_in_force() {
-        let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        let store = Store::open(dirs[0].path(), Default::default()).unwrap();
-        let machine = Machine::new(store, RowIndex::open(dirs[1].path()).unwrap());
-        for (index, is_in_force) in [(1, true), (2, false)] {
-            let order = bucketsync_model::Revocation {
-                user_id: "ann".into(),
-                client_id: None,
-                unix_ms: index,
-                is_in_force,
-                tokens_until_unix_ms: None,
-            };
-            let mut batch = BatchBuilder::new(Era::FIRST.start());
-            batch.event(bucketsync_model::Event::Revoke(vec![order].into()));
-            let shared = batch.finish(false, 0).unwrap().0;
-            machine.apply(index, &Entry { shared: shared.clone(), voters_only: Default::default() }).unwrap();
-            assert_eq!(machine.unpack(&shared).is_err(), is_in_force);
-        }
-    }
 
     #[test]
     fn heads_add_up_to_one_checkpoint_while_transactions_go_on() {

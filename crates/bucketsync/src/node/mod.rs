@@ -20,7 +20,6 @@ mod open_files;
 mod peer;
 mod presence;
 mod ready_peers;
-mod releases;
 mod reload;
 mod repair;
 mod samples;

@@ -103,6 +103,7 @@ impl Node {
             voter: false,
             status: None,
             lag: None,
+            is_outdated: false,
         }));
         members
     }

@@ -30,8 +30,7 @@ use super::reload::{ConfigLoader, Reloader};
 use super::signals::Signals;
 use super::witness::Witness;
 use super::{
-    Admin, Ingest, Node, devices, freshness, index_cache, leader, open_files, presence, releases, repair,
-    settings,
+    Admin, Ingest, Node, devices, freshness, index_cache, leader, open_files, presence, repair, settings,
 };
 use crate::logging;
 
@@ -232,7 +231,6 @@ async fn run(
             freshness::track(node).map(Ok),
             devices::track(node).map(Ok),
             presence::track(node).map(Ok),
-            releases::track(node).map(Ok),
             node.admin.run(node, admin_listener).map(Ok),
             index_cache::keep_filled(&node.machine.index, is_copying).map(Ok),
             repair::watch(node),

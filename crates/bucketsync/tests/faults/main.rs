@@ -8,6 +8,7 @@ mod archive;
 mod disks;
 mod fills;
 mod holds;
+mod last_release;
 mod migrations;
 mod no_majority;
 mod other_sources;
@@ -17,7 +18,6 @@ mod postgres;
 mod processes;
 mod shapes;
 mod together;
-mod upgrade;
 mod voters;
 mod wide_rows;
 

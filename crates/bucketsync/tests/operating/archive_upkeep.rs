@@ -155,30 +155,3 @@ async fn new_voters_that_lack_the_mount_write_nothing_under_it() {
     assert_has(&refused(leader, &["erase"]).await, "link: NOT erased");
     assert!(!mount_point.path().join("data").exists());
 }
-
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "needs the program of the previous release, which RELEASE names"]
-async fn an_erasure_through_an_earlier_node_does_not_pass_over_the_archive_during_an_upgrade() {
-    let (bucket, postgres) = (Bucket::folder(), postgres());
-    let cluster = bucket.builder(&postgres, 3).replicas(1).build().unwrap();
-    let (replica, config) = (cluster.node(3), fs::read_to_string(cluster.config_path()).unwrap());
-    cluster.nodes()[..3].iter().for_each(|voter| voter.start().unwrap());
-    for voter in &cluster.nodes()[..3] {
-        voter.wait_ready().await.unwrap();
-    }
-    // Release 0.3 knows no such setting.
-    let mut config: serde_json::Value = serde_json::from_str(&config).unwrap();
-    config.as_object_mut().unwrap().remove("archive");
-    fs::write(cluster.config_path(), config.to_string()).unwrap();
-    replica.set_binary(std::env::var("RELEASE").unwrap().into());
-    replica.start().unwrap();
-    replica.wait_ready().await.unwrap();
-    bucketsync_testkit::await_archive(&cluster).await;
-
-    let segments = bucket.objects("log");
-    match replica.admin(&["erase"]).await {
-        Ok(_) => assert!(segments.iter().all(|(path, _)| !path.exists()), "the archive was passed over"),
-        Err(error) => assert_has(&format!("{error:#}"), "run `erase` against an upgraded node"),
-    }
-    assert_has(&cluster.node(0).admin(&["erase"]).await.unwrap(), "link: erased");
-}

@@ -16,6 +16,7 @@ mod explain;
 mod extreme_keys;
 mod far_sites;
 mod joins;
+mod last_release;
 mod lifecycle;
 mod manual;
 mod mongodb;

@@ -118,15 +118,3 @@ async fn emptied_voters_wait_for_the_learner_that_has_their_data() {
     cluster.wait_ready().await.unwrap();
     assert_eq!(rows_sent(&mut device, &voters[0], &postgres).await, before);
 }
-
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "needs the program of the previous release, which RELEASE names"]
-async fn a_leader_that_would_ignore_it_is_not_asked_for_a_learner() {
-    let postgres = postgres();
-    let cluster = builder(&postgres, 1).replicas(1).build().unwrap();
-    cluster.node(0).set_binary(std::env::var("RELEASE").unwrap().into());
-    cluster.nodes().iter().try_for_each(Node::start).unwrap();
-    cluster.wait_ready().await.unwrap();
-    let (node, name) = (cluster.node(1), cluster.node(1).peer_address().to_string());
-    assert_has(&refused(node, &["voters", "add-learner", &name]).await, "upgrade it first");
-}

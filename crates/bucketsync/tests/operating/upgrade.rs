@@ -198,39 +198,3 @@ pub fn save_record(fixture: &Path, postgres: &Postgres) {
     let record = postgres.sql("SELECT oid, convert_from(lo_get(oid), 'UTF8') FROM pg_largeobject_metadata");
     fs::write(fixture.join("record.txt"), record.unwrap()).unwrap();
 }
-
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "needs the program of release 0.4.0, which RELEASE names"]
-#[should_panic(expected = "known issue: the row has left")]
-async fn known_issue_a_voter_of_0_4_0_misfiles_a_key_when_it_leads_again() {
-    let postgres = postgres();
-    let table = r#"CREATE TABLE docs (id int PRIMARY KEY, owner text COLLATE "C", title text);
-        INSERT INTO docs VALUES (1, 'ÉMILE', '')"#;
-    postgres.sql(table).unwrap();
-    let config = "{config: {edition: 3}, streams: {mine: {auto_subscribe: true, queries: [
-        'SELECT * FROM docs WHERE lower(owner) = auth.user_id()', 'SELECT * FROM notices']}}}";
-    let cluster = Cluster::builder(std::env::var("RELEASE").unwrap(), &postgres, config).voters(3);
-    let cluster = cluster.start().await.unwrap();
-    let (upgraded, mut device) = (cluster.node(0), Device::with_token(cluster.token("Émile")));
-    upgraded.set_binary(BINARY.into());
-    upgraded.restart().unwrap();
-    for (is_to_lead, failure) in [(true, "the row never came"), (false, "known issue: the row has left")] {
-        loop {
-            cluster.wait_ready().await.unwrap();
-            let leader = cluster.leader().await.unwrap();
-            if (leader.index() == 0) == is_to_lead {
-                break;
-            }
-            leader.restart().unwrap();
-        }
-        let title = is_to_lead.to_string();
-        postgres
-            .sql(&format!("UPDATE docs SET title = '{title}'; UPDATE notices SET title = '{title}'"))
-            .unwrap();
-        let mut connection = device.connect(&upgraded.url()).await.unwrap();
-        while !device.titles("notices").values().any(|it| *it == title) {
-            device.complete(&mut connection).await.unwrap();
-        }
-        assert!(device.titles("docs").into_values().eq([title]), "{failure}");
-    }
-}

@@ -14,7 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Error, Result};
 
-const FORMAT: u32 = 1;
+/// Rises with each release, so that an older one restores nothing that a later leader wrote. Formats 1 and 2 have one layout.
+pub const FORMAT: u32 = 2;
 pub(crate) const SEGMENTS: &str = "log";
 pub(crate) const CHUNKS: &str = "data";
 /// A terabyte is then 260,000 objects, and their list 20 MB.
@@ -161,8 +162,10 @@ impl Segment {
             |why: &dyn std::fmt::Display| Error::Damaged(format!("{}: {why}", segment_name(sequence)));
         let (header, mut rest) = frame::split(bytes).map_err(|why| damaged(&why))?;
         let Versioned { format, header } = serde_json::from_slice(header).map_err(|why| damaged(&why))?;
-        if format != FORMAT {
-            return Err(Error::Refused(format!("it has format {format}, and this release reads {FORMAT}")));
+        if format > FORMAT {
+            return Err(Error::Refused(format!(
+                "a later release wrote it, in format {format}; upgrade this node"
+            )));
         }
         let (header, mut entries) =
             (serde_json::from_value(header).map_err(|why| damaged(&why))?, Vec::new());

@@ -31,7 +31,7 @@ mod upload_timeout;
 mod write;
 
 pub use blocks::ImagePart;
-pub use format::{BLOCK_BYTES, Chunk, Header, Image, ImageLink, Segment, Source};
+pub use format::{BLOCK_BYTES, Chunk, FORMAT, Header, Image, ImageLink, Segment, Source};
 pub use image::{KnownFiles, Uploaded, upload_time};
 pub use object_store;
 pub use objects::Archive;

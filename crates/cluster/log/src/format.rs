@@ -50,6 +50,8 @@ pub enum Payload {
     Blank,
     Data(Body),
     Membership(Membership),
+    /// See [`Data::Gate`]. Releases before 0.5 cannot decode it, which is how it stops them.
+    Gate(u32),
 }
 
 /// An entry for the machine.
@@ -168,6 +170,7 @@ impl EntryRecord {
     pub fn of(entry: &LogEntry) -> io::Result<Self> {
         let payload = match &entry.payload {
             types::Payload::Blank => Payload::Blank,
+            types::Payload::Normal(Data::Gate(revision)) => Payload::Gate(*revision),
             types::Payload::Normal(data) => {
                 let (shared, voters_only) = data.parts()?;
                 Payload::Data(Body::Zstd { shared: shared.frame(), voters_only: voters_only.frame() })
@@ -185,6 +188,7 @@ impl EntryRecord {
                 voters_only: voters_only.into(),
             }),
             Payload::Membership(membership) => types::Payload::Membership(membership.try_into()?),
+            Payload::Gate(revision) => types::Payload::Normal(Data::Gate(revision)),
         };
         Ok(LogEntry { log_id: self.id.into(), payload })
     }

@@ -91,14 +91,13 @@ impl Packed {
     }
 }
 
-/// The body of a log entry that is meant for the machine. The parts are packed apart, so that a read
-/// replica can be sent one without the other.
+/// The body of a log entry.
 #[derive(Clone, PartialEq, Eq)]
 pub enum Data {
-    Loaded {
-        shared: Packed,
-        voters_only: Packed,
-    },
+    /// For the machine. The parts are packed apart, so that a read replica can be sent one without the other.
+    Loaded { shared: Packed, voters_only: Packed },
+    /// Says that only a program of this revision, or a later one, may take the entries that follow. The machine never sees it.
+    Gate(u32),
     /// Stands for a body that was left on disk. Trying to send or store it is an error.
     OnDisk,
 }
@@ -115,6 +114,7 @@ impl Data {
     pub(crate) fn parts(&self) -> io::Result<(&Packed, &Packed)> {
         match self {
             Self::Loaded { shared, voters_only } => Ok((shared, voters_only)),
+            Self::Gate(_) => Err(io::Error::other("a gate has nothing for the machine")),
             Self::OnDisk => Err(io::Error::other("the entry was not loaded")),
         }
     }
@@ -134,7 +134,7 @@ impl Data {
     pub fn size(&self) -> usize {
         match self {
             Self::Loaded { shared, voters_only } => shared.frame.len() + voters_only.frame.len(),
-            Self::OnDisk => 0,
+            Self::Gate(_) | Self::OnDisk => 0,
         }
     }
 }

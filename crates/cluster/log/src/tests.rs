@@ -246,6 +246,7 @@ async fn format_2_is_written_and_read_byte_for_byte() {
         Payload::Membership(membership),
         Payload::Blank,
         Payload::Normal(Data::Loaded { shared, voters_only }),
+        Payload::Normal(Data::Gate(3)),
     ];
     let entries: Vec<_> = (0..)
         .zip(payloads)
@@ -255,6 +256,7 @@ async fn format_2_is_written_and_read_byte_for_byte() {
         b"\xac\x02\x00\x02\x01\x01\x07\x02\x07\x03a:1\x08\x03b:1",
         b"\xac\x02\x01\x00",
         b"\xac\x02\x02\x01\x00\x03all\x04some",
+        b"\xac\x02\x03\x03\x03",
     ]);
     let manifest =
         framed(&[b"\x02", b"\x01\xac\x02\x01\x01\xac\x02\x00\x01\x01\x07\x02\x07\x03a:1\x08\x03b:1\x00\x01\x07\x02\x07\x01\x00\x08\x02\x01\x04\x05\x01"]);

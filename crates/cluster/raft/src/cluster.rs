@@ -1,6 +1,6 @@
 //! The handle that the rest of a node holds.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -142,7 +142,7 @@ impl Cluster {
     }
 
     /// Holds a handle while this node leads, from when it has committed in its own term and applied
-    /// everything before that.
+    /// everything before that. A leader that runs a later release than most voters gets none.
     pub fn leadership(&self) -> watch::Receiver<Option<Leader>> {
         self.node.leadership.watch()
     }
@@ -280,41 +280,6 @@ impl Cluster {
         self.absent(self.known_replicas(gone).await.into_iter().collect()).await
     }
 
-    /// The [`REVISION`](crate::REVISION) of every member, and of every read replica that a voter remembers. It is `None`
-    /// for one that does not answer.
-    pub async fn revisions(&self) -> BTreeMap<String, Option<u32>> {
-        let mut names = self.known_replicas(&[]).await;
-        names.extend(self.known_names().await);
-        self.node.surveyor.revisions(names.into_iter().collect()).await
-    }
-
-    /// Whether every voter answers a survey of [all nodes](Self::revisions) with this revision or a later one.
-    pub async fn all_voters_run(&self, revision: u32) -> bool {
-        let answers = self.revisions().await;
-        let voters = named(&self.node.storage.log().membership()).voters();
-        voters.iter().all(|voter| answers.get(voter).is_some_and(|it| *it >= Some(revision)))
-    }
-
-    /// Some node that runs release 0.3, or a voter that did before it went away.
-    pub async fn earlier_node(&self) -> Option<String> {
-        self.node_before(1).await
-    }
-
-    /// The same, for any release before that of this [`REVISION`](crate::REVISION).
-    pub async fn node_before(&self, revision: u32) -> Option<String> {
-        // This survey is quick even if a voter hangs, and notes the release of each node that answers.
-        self.members().await;
-        if self.node.surveyor.earlier_nodes.is_empty() {
-            return None;
-        }
-        let answers = self.revisions().await;
-        self.node.surveyor.earlier_nodes.find(
-            revision,
-            answers,
-            &named(&self.node.storage.log().membership()).voters(),
-        )
-    }
-
     async fn known_replicas(&self, gone: &[String]) -> BTreeSet<String> {
         let voters = named(&self.node.storage.log().membership()).voters();
         let ask = async |voter: &String| match timeout(
@@ -391,12 +356,6 @@ impl Cluster {
 
     /// Gives the read replica at `name` a voter's data, and no vote. It can then [recover](Cluster::recover) the cluster.
     pub async fn add_learner(&self, name: &str) -> Result<(), Error> {
-        // As leader it would ignore this request, and drop every learner at the next change of voters.
-        if let Some(earlier) = self.earlier_node().await {
-            return Err(Error::refused(format!(
-                "{earlier} runs a release that keeps no learner; upgrade it first"
-            )));
-        }
         self.request_change(MembershipChange { add: None, remove: None, learner: Some(name.to_owned()) })
             .await
     }

@@ -25,11 +25,6 @@ pub trait Machine: Send + Sync + 'static {
         None
     }
 
-    /// Undoes any node's [`Machine::pack`], for a peer of the previous release. `None` if the part is not packed.
-    fn unpack(&self, _shared: &Bytes) -> io::Result<Option<Bytes>> {
-        Ok(None)
-    }
-
     /// The highest index that any part of the machine holds, or 0 if it is empty.
     fn applied(&self) -> u64;
 

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::{Archiving, MemoryWitness, Witness};
+use crate::{Archiving, MemoryWitness, REVISION, Witness};
 
 /// The settings of one node.
 #[derive(Clone)]
@@ -93,6 +93,8 @@ pub struct Tuning {
     pub chunk_bytes: u64,
     /// How long an empty node waits for a silent voter's name to lead to it, before it becomes a read replica.
     pub name_wait: Duration,
+    /// The [`REVISION`] that the node says that it runs. Tests mix two, as an upgrade does.
+    pub revision: u32,
 }
 
 impl Tuning {
@@ -116,6 +118,7 @@ impl Default for Tuning {
             chunk_bytes: 16 << 10,
             // Kubernetes caches DNS records for 30 s.
             name_wait: Duration::from_secs(40),
+            revision: REVISION,
         }
     }
 }

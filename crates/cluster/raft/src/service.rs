@@ -19,7 +19,8 @@ use crate::membership::gossip::Gossip;
 use crate::membership::leadership::Leadership;
 use crate::membership::report::Reporter;
 use crate::membership::survey::Surveyor;
-use crate::peer::{self, Call, Refusal, Reply, Request, revision};
+use crate::peer::revision::Revisions;
+use crate::peer::{self, Call, Refusal, Reply, Request};
 use crate::retention::backlog::BacklogRetention;
 use crate::storage::known_replicas::KnownReplicas;
 use crate::tasks::Tasks;
@@ -45,6 +46,7 @@ pub struct Service {
     pub reconfigurer: Arc<Reconfigurer>,
     pub known_replicas: Arc<KnownReplicas>,
     pub backlog: Arc<BacklogRetention>,
+    pub revisions: Arc<Revisions>,
     pub tasks: Tasks,
     pub handler: Mutex<Option<Handler>>,
 }
@@ -92,7 +94,7 @@ impl Connection {
         Self { displacements: service.identity.displacements(), service, ip }
     }
 
-    async fn dispatch(&self, to: &str, request: Request) -> Result<Reply, Error> {
+    async fn dispatch(&self, to: &str, request: Request, revision: u32) -> Result<Reply, Error> {
         let Service { surveyor, lifecycle, reporter, barrier, gossip, feeder, exporter, leadership, .. } =
             &*self.service;
         match request {
@@ -115,7 +117,7 @@ impl Connection {
                 Some(voter) if voter.name() != to => {
                     Err(Error::unavailable(format!("{to} leads to the voter {}", voter.name())))
                 }
-                Some(voter) => voter.answer(call).await.map(Reply::Raft),
+                Some(voter) => voter.answer(call, revision).await.map(Reply::Raft),
                 None => {
                     // This node may have forgotten that the caller exists.
                     reporter.note_caller(&call.caller);
@@ -175,11 +177,8 @@ impl peer::Service for Connection {
     type Reply = Result<Reply, Refusal>;
 
     async fn answer(&self, call: Call) -> Result<Reply, Refusal> {
-        if revision::is_from_too_old_a_release(&call) {
-            return Err(Refusal::Invalid(revision::too_old("the caller")));
-        }
-        let Call { to, mut request, history, tail } = call;
-        let Service { identity, log, lifecycle, known_replicas, .. } = &*self.service;
+        let Call { to, mut request, history, tail, revision } = call;
+        let Service { identity, log, lifecycle, known_replicas, revisions, .. } = &*self.service;
         if identity.displacements() != self.displacements {
             return Err(Refusal::WrongNode("a node that has given up its name".into()));
         }
@@ -196,6 +195,8 @@ impl peer::Service for Connection {
                 _ => return Err(Refusal::WrongNode("a node of another cluster".into())),
             }
         }
+        request.caller().inspect(|caller| revisions.note_peer(caller, revision));
+        revisions.check_call(revision, &request).map_err(Refusal::Invalid)?;
         let replica = match &request {
             Request::Report { caller } if history.is_some() => caller.as_ref(),
             Request::StartCopy { caller, with_voter_part: false } => Some(caller),
@@ -207,7 +208,7 @@ impl peer::Service for Connection {
         if let Some((caller, tail)) = request.caller().zip(tail) {
             self.service.backlog.note_tail(caller, tail);
         }
-        Ok(self.dispatch(&to, request).await?)
+        Ok(self.dispatch(&to, request, revision).await?)
     }
 
     fn caller(call: &Call) -> Option<&str> {

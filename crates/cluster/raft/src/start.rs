@@ -30,7 +30,7 @@ use crate::membership::leadership::Leadership;
 use crate::membership::marks::MarkSchedule;
 use crate::membership::report::Reporter;
 use crate::membership::survey::Surveyor;
-use crate::peer::revision::Unpacker;
+use crate::peer::revision::Revisions;
 use crate::peer::{self, Credentials, Endpoint, Peers, TrafficClass};
 use crate::recovery::cold_start::Coordinator;
 use crate::recovery::discovery::Discovery;
@@ -133,15 +133,16 @@ pub fn start(
         advertised: options.peering.as_ref().and_then(|it| it.advertise.clone()),
         zone: options.peering.as_ref().and_then(|it| it.zone.clone()),
         seeds,
+        revision: tuning.revision,
     };
     let identity =
         Arc::new(NodeIdentity::open(tasks.random(), given, dir, workers.clone()).map_err(Error::refused)?);
     let direct_archive = direct_reads.as_ref().map(|reads| reads.archive());
     let (sync_state, lifecycle, pins): (Arc<SyncState>, Arc<Lifecycle>, Arc<Pins>) = Default::default();
-    let unpacker = Unpacker { machine: machine.clone(), workers: workers.clone() };
-    let peers = Arc::new(Peers::new(endpoint.clone(), detector.clone(), log.clone(), unpacker));
+    let revisions = Arc::new(Revisions::new(tuning.revision));
+    let peers = Arc::new(Peers::new(endpoint.clone(), detector.clone(), log.clone(), revisions.clone()));
     let witness = Arc::new(WitnessClient::new(options.witness.clone()));
-    let applier = Arc::new(Applier::new(machine, log.clone(), workers.clone()));
+    let applier = Arc::new(Applier::new(machine, log.clone(), workers.clone(), revisions.clone()));
     let storage = Arc::new(Storage::new(log.clone(), applier.clone(), sync_state.clone()));
 
     let barrier = Arc::new(Barrier::new(
@@ -263,6 +264,7 @@ pub fn start(
     });
     let reconfigurer = Arc::new(Reconfigurer::new(log.clone(), surveyor.clone(), witness.clone(), marks));
     let leadership = Arc::new(Leadership::new(
+        lifecycle.clone(),
         storage.clone(),
         surveyor.clone(),
         reconfigurer.clone(),
@@ -334,6 +336,7 @@ pub fn start(
         leadership: leadership.clone(),
         reconfigurer,
         backlog,
+        revisions,
         known_replicas: known_replicas.clone(),
         tasks: tasks.clone(),
         handler: Default::default(),

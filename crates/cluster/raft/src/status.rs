@@ -81,4 +81,6 @@ pub struct Member {
     pub status: Option<NodeStatus>,
     /// Entries by which it trails the most advanced node.
     pub lag: Option<u64>,
+    /// It is running, but its release is too old for this cluster. It then has no `status`.
+    pub is_outdated: bool,
 }

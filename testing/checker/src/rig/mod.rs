@@ -124,10 +124,11 @@ pub struct Rig<S = Postgres> {
     pub cluster: Cluster,
     pub source: S,
     pub random: StdRng,
+    /// The program that restores the archive at the end, and runs any second cluster.
+    pub server: PathBuf,
     shim: Shim,
     dir: TempDir,
     voters: usize,
-    server: PathBuf,
     archive: Option<Folder>,
     serves_stale: bool,
 }

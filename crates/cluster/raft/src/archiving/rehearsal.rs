@@ -10,6 +10,7 @@ use futures::TryStreamExt;
 
 use crate::Machine;
 use crate::host::{Threads, Workers};
+use crate::packed::Data;
 use crate::types::{LogEntry, Payload};
 
 pub struct Rehearsal {
@@ -79,6 +80,7 @@ pub(super) async fn stage(
 
 fn apply(machine: &dyn Machine, entries: Vec<LogEntry>) -> io::Result<()> {
     entries.into_iter().try_for_each(|LogEntry { log_id, payload }| match payload {
+        Payload::Normal(Data::Gate(_)) => Ok(()),
         Payload::Normal(data) => machine.apply(log_id.index, &data.unpack(true)?),
         _ => Ok(()),
     })

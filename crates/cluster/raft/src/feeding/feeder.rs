@@ -71,17 +71,6 @@ impl Feeder {
         self.batching.release(end);
     }
 
-    async fn records(
-        &self,
-        mut entries: Vec<LogEntry>,
-        reads_packed: bool,
-    ) -> Result<Vec<EntryRecord>, Error> {
-        if !reads_packed {
-            entries = self.peers.unpacker.unpack(entries).await.map_err(Error::unavailable)?;
-        }
-        entries.iter().map(EntryRecord::of).collect::<Result<_, _>>().map_err(Error::unavailable)
-    }
-
     pub async fn answer_voter(&self, request: CatchUp) -> Result<Reply, Error> {
         let check = || {
             let voter =
@@ -95,7 +84,7 @@ impl Feeder {
         }
         self.pins.renew(&request.caller, from, SLOW_DISK);
         let entries = self.log.read_retained(from..committed).await.map_err(Error::unavailable)?;
-        let entries = self.records(entries, request.reads_packed).await?;
+        let entries = records(&entries)?;
         check().map(|()| Reply::Entries { entries, committed })
     }
 
@@ -130,8 +119,12 @@ impl Feeder {
                 data.drop_voter_part();
             }
         }
-        let entries = self.records(entries, pull.reads_packed).await?;
+        let entries = records(&entries)?;
         // Checked again, in case the log changed hands during the wait.
         Ok(Pulled { entries, path: self.path_for(&pull)?, leader: self.lifecycle.leader_name() })
     }
+}
+
+fn records(entries: &[LogEntry]) -> Result<Vec<EntryRecord>, Error> {
+    entries.iter().map(EntryRecord::of).collect::<Result<_, _>>().map_err(Error::unavailable)
 }

@@ -41,6 +41,7 @@ pub struct Given {
     pub zone: Option<Zone>,
     /// The first voters.
     pub seeds: BTreeSet<String>,
+    pub revision: u32,
 }
 
 pub struct NodeIdentity {
@@ -119,6 +120,10 @@ impl NodeIdentity {
         let names = self.names.lock();
         let claim = self.claim(&names).filter(|_| !names.is_displaced);
         names.confirmed.as_ref().or(claim).or(names.guessed.as_ref()).cloned()
+    }
+
+    pub fn revision(&self) -> u32 {
+        self.given.revision
     }
 
     pub fn zone(&self) -> Option<&Zone> {

@@ -16,7 +16,7 @@ fn voters() -> Membership {
 fn start(dir: &TempDir, advertised: Option<&str>) -> NodeIdentity {
     let (listen, advertised) = (Some((IP, 1).into()), advertised.map(String::from));
     let workers = Arc::new(Threads(tokio::runtime::Handle::current()));
-    let given = Given { listen, advertised, zone: None, seeds: voters().voters() };
+    let given = Given { listen, advertised, zone: None, seeds: voters().voters(), revision: crate::REVISION };
     NodeIdentity::open(OWN, given, Dir::existing(dir.path()), workers).unwrap()
 }
 

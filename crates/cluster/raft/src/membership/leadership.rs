@@ -6,11 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bucketsync_recovery::{Unreachable, review_callers};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use openraft::ServerState;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
 use crate::Leader;
+use crate::consensus::phase::Lifecycle;
 use crate::consensus::voter::Voter;
 use crate::host::Workers;
 use crate::leases::Leases;
@@ -19,7 +22,7 @@ use crate::membership::gossip::Gossip;
 use crate::membership::survey::Surveyor;
 use crate::peer::Peers;
 use crate::storage::Storage;
-use crate::types::{named, term_of};
+use crate::types::{LogId, named, term_of};
 
 const RETRY: Duration = Duration::from_millis(20);
 const CONTACT_CHECK: Duration = Duration::from_millis(200);
@@ -29,6 +32,7 @@ const CALLER_LEASE: Duration = Duration::from_secs(1);
 const UNREACHABLE_LEASES: u32 = 3;
 
 pub struct Leadership {
+    lifecycle: Arc<Lifecycle>,
     storage: Arc<Storage>,
     surveyor: Arc<Surveyor>,
     reconfigurer: Arc<Reconfigurer>,
@@ -56,8 +60,18 @@ impl Drop for Withdrawal<'_> {
     }
 }
 
+/// Clears what the node says that it waits for, however the wait ends.
+struct Waiting<'a>(&'a Lifecycle);
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.0.wait_for(None);
+    }
+}
+
 impl Leadership {
     pub fn new(
+        lifecycle: Arc<Lifecycle>,
         storage: Arc<Storage>,
         surveyor: Arc<Surveyor>,
         reconfigurer: Arc<Reconfigurer>,
@@ -66,7 +80,18 @@ impl Leadership {
         gossip: Arc<Gossip>,
     ) -> Self {
         let (handle, candidacy, callers) = Default::default();
-        Self { storage, surveyor, reconfigurer, workers, handle, candidacy, peers, gossip, callers }
+        Self {
+            lifecycle,
+            storage,
+            surveyor,
+            reconfigurer,
+            workers,
+            handle,
+            candidacy,
+            peers,
+            gossip,
+            callers,
+        }
     }
 
     pub fn watch(&self) -> watch::Receiver<Option<Leader>> {
@@ -102,18 +127,16 @@ impl Leadership {
     }
 
     async fn lead(&self, voter: &Voter, term: u64) -> Option<Superseded> {
+        let may_write = self.is_upgraded(voter);
+        let first = if may_write { voter.commit_gate().await } else { voter.commit_blank().await };
+        let first = first.ok().filter(|first| term_of(first) == term)?;
         // Once this is applied, so is all that any earlier handle will ever land.
-        let first = voter.commit_blank().await.ok().filter(|first| term_of(first) == term)?;
-        let applier = self.storage.applier();
-        applier.reach(first.index + 1).await;
+        self.storage.applier().reach(first.index + 1).await;
         assert!(voter.has_caught_up(), "a leader's log has reached its admission point");
 
-        let (leader, proposing) = Leader::begin(voter, first, applier, self.workers.clone());
-        let _withdrawal = Withdrawal(&self.handle);
-        tracing::info!(term, "leading");
-        let earlier = self.handle.send_replace(Some(leader));
-        assert!(earlier.is_none(), "one leadership ends before the next begins");
-
+        let write_or_wait = async {
+            if may_write { self.lend_handle(voter, first).await } else { self.await_upgrade(voter).await }
+        };
         let cut_off = async {
             while voter.is_connected() {
                 sleep(CONTACT_CHECK).await;
@@ -122,10 +145,50 @@ impl Leadership {
         tokio::select! {
             biased;
             () = cut_off => None,
-            () = proposing => None,
+            () = write_or_wait => None,
             () = self.reconfigurer.keep_record(voter) => Some(Superseded),
             never = self.surveyor.call_outsiders(|time| self.gossip.heard_within(time)) => match never {},
             never = self.hand_over_if_unreachable(voter) => match never {},
+        }
+    }
+
+    /// Returns when the handle has ended.
+    async fn lend_handle(&self, voter: &Voter, first: LogId) {
+        let (leader, proposing) = Leader::begin(voter, first, self.storage.applier(), self.workers.clone());
+        let _withdrawal = Withdrawal(&self.handle);
+        tracing::info!(term = leader.term(), "leading");
+        let earlier = self.handle.send_replace(Some(leader));
+        assert!(earlier.is_none(), "one leadership ends before the next begins");
+        proposing.await;
+    }
+
+    /// Whether most voters are known to run this node's release, or a later one.
+    fn is_upgraded(&self, voter: &Voter) -> bool {
+        let upgraded = self.peers.revisions.upgraded_peers();
+        named(&self.storage.log().membership()).is_quorum(|it| it == voter.name() || upgraded.contains(it))
+    }
+
+    /// Returns once most voters run this node's release. Meanwhile it hands over, if the older voters can elect one of
+    /// themselves. If they cannot, it still confirms reads and admits voters, so that the upgrade can go on.
+    async fn await_upgrade(&self, voter: &Voter) {
+        let revisions = &self.peers.revisions;
+        let _waiting = Waiting(&self.lifecycle);
+        loop {
+            let others = voter.other_voters();
+            let mut answers = FuturesUnordered::from_iter(others.iter().map(|name| self.surveyor.ask(name)));
+            while !self.is_upgraded(voter) && answers.next().await.is_some() {}
+            if self.is_upgraded(voter) {
+                return;
+            }
+            self.lifecycle
+                .wait_for("most voters to run this node's release; upgrade the next voter".to_owned());
+            let (older, answering) = (revisions.peers_before(revisions.own()), voter.answering());
+            let can_elect = |name: &String| older.contains(name) && answering.contains_key(name);
+            if named(&self.storage.log().membership()).is_quorum(can_elect) {
+                tracing::info!("most voters run an older release, so this node hands over the lead");
+                let _ = voter.hand_over_among(can_elect).await;
+            }
+            sleep(CONTACT_CHECK).await;
         }
     }
 

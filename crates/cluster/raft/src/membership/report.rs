@@ -13,7 +13,6 @@ use crate::host::WallClock;
 use crate::identity::NodeIdentity;
 use crate::leases::Leases;
 use crate::log::Contents;
-use crate::peer::revision::REVISION;
 use crate::peer::{Details, Display};
 use crate::storage::Storage;
 use crate::storage::sync_state::SyncState;
@@ -119,7 +118,7 @@ impl Reporter {
             is_filling: status.fill.is_some(),
             has_borrowed_members: self.identity.has_borrowed_members(self.storage.log()),
             date: (self.wall_clock)().duration_since(UNIX_EPOCH).ok(),
-            revision: REVISION,
+            revision: self.identity.revision(),
             archive: self.seen.as_ref().and_then(|seen| seen.latest()),
             awaits_witness: matches!(self.lifecycle.phase(), Phase::Recovering { .. })
                 && matches!(self.witness.as_ref().and_then(|it| it.recent()), Some(Err(_))),

@@ -15,7 +15,6 @@ use crate::archiving::seen::Sighting;
 use crate::identity::NodeIdentity;
 use crate::leases::Leases;
 use crate::membership::report::Reporter;
-use crate::peer::revision::EarlierNodes;
 use crate::peer::{Details, Peers, Reply, Request, TrafficClass, unexpected_reply};
 use crate::tasks::Tasks;
 use crate::{Error, Member};
@@ -59,7 +58,6 @@ pub struct Surveyor {
     /// Nodes whose last call timed out, each with whether a call to it is under way in the background.
     unresponsive: Leases<bool>,
     names_checked_at: Mutex<Instant>,
-    pub earlier_nodes: EarlierNodes,
 }
 
 impl Surveyor {
@@ -76,7 +74,6 @@ impl Surveyor {
             tasks,
             unresponsive: Leases::default(),
             names_checked_at: Instant::now().into(),
-            earlier_nodes: EarlierNodes::default(),
         }
     }
 
@@ -100,11 +97,8 @@ impl Surveyor {
         }
         let Reply::Report { report, details, caller_ip } = reply? else { return Err(unexpected_reply()) };
         self.identity.note_answer(name, report.process, caller_ip);
-        self.earlier_nodes.note(name, details.revision);
-        if details.revision == 0 {
-            let check = timeout(self.patience(name), self.peers.check_release(name, report.process));
-            check.await.map_err(|_| no_answer(name))??;
-        }
+        self.peers.revisions.note_peer(name, details.revision);
+        self.peers.revisions.check_peer(name, details.revision).map_err(Error::Unavailable)?;
         Ok((*report, *details))
     }
 
@@ -258,16 +252,24 @@ impl Surveyor {
         };
         let listed = || voters.iter().chain(&learners);
         let front = details.values().filter_map(|it| Some(it.status.read()?.applied)).max().unwrap_or(0);
+        let outdated = self.peers.revisions.outdated_peers();
         let member = |name: &String| {
             let status = details.get(name).and_then(|it| it.status.read());
             let lag = status.as_ref().map(|status| front - status.applied);
-            Member { name: name.clone(), voter: voters.contains(name), status, lag }
+            Member {
+                name: name.clone(),
+                voter: voters.contains(name),
+                status,
+                lag,
+                is_outdated: outdated.contains(name),
+            }
         };
         // A node may have been reached under several names.
         let mut seen: BTreeSet<u64> =
             listed().filter_map(|name| Some(survey.reports.get(name)?.process)).collect();
         let others = survey.reports.iter().filter(|(_, report)| seen.insert(report.process));
-        listed().chain(others.map(|(name, _)| name)).map(member).collect()
+        let unlisted = outdated.iter().filter(|name| !voters.contains(*name) && !learners.contains(*name));
+        listed().chain(others.map(|(name, _)| name)).chain(unlisted).map(member).collect()
     }
 
     pub async fn archive_sightings(&self) -> Vec<Sighting> {
@@ -280,14 +282,6 @@ impl Surveyor {
         let survey = self.gather(Reach::Members, names.clone(), ask).await.survey;
         names.retain(|name| !survey.reports.contains_key(name));
         names
-    }
-
-    /// The revision of each of these nodes' programs, or `None` if it does not answer as a node of this cluster.
-    pub async fn revisions(&self, names: Vec<String>) -> BTreeMap<String, Option<u32>> {
-        let ask = |name: String| async move { (self.ask(&name).await, name) };
-        let Answers { survey, details, .. } = self.gather(Reach::Members, names.clone(), ask).await;
-        let revision = |name: &String| survey.reports.contains_key(name).then(|| details[name].revision);
-        names.iter().map(|name| (name.clone(), revision(name))).collect()
     }
 
     /// The names of all members, and of the read replicas that have called lately, whether or not they answer now.

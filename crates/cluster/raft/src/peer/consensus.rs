@@ -29,7 +29,7 @@ pub struct RaftCall {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum RaftRequest {
     Append(Append),
-    /// The same, but its entries may be [packed](crate::Machine::pack). Release 0.3 refuses it.
+    /// The same. Only a leader of release 0.4.1 sends it.
     AppendPacked(Append),
     Vote(Candidacy),
     PreVote(Candidacy),

@@ -33,6 +33,9 @@ pub struct Call {
     /// Comes with the calls that every node keeps making to the voters, so that they know what to keep for it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tail: Option<LogTail>,
+    /// The [`REVISION`](crate::REVISION) of the caller's program.
+    #[serde(default = "super::revision::unnamed")]
+    pub revision: u32,
 }
 
 /// After a crash, a node would need the log from somewhere between these two ends.
@@ -127,6 +130,19 @@ pub enum Request {
 }
 
 impl Request {
+    /// Whether it is answered with this node's entries or files, or has them uploaded.
+    pub fn asks_for_data(&self) -> bool {
+        matches!(
+            self,
+            Self::Pull(_)
+                | Self::CatchUp(_)
+                | Self::StartCopy { .. }
+                | Self::Piece { .. }
+                | Self::Read { .. }
+                | Self::Image(_)
+        )
+    }
+
     /// The name of the node that sent it, if it says.
     pub fn caller(&self) -> Option<&str> {
         match self {
@@ -262,7 +278,7 @@ pub struct Pull {
     pub incarnation: u64,
     pub from: u64,
     pub even_if_full: bool,
-    /// Whether the caller can apply [packed](crate::Machine::pack) entries. Release 0.3 cannot.
+    /// Always true. A peer of release 0.4.1 sends [packed](crate::Machine::pack) entries only to a caller that says so.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub reads_packed: bool,
 }
@@ -275,7 +291,7 @@ pub struct CatchUp {
     /// The entries start as soon after this as they can, and no later than `end`.
     pub from: u64,
     pub end: u64,
-    /// Whether the caller can apply [packed](crate::Machine::pack) entries. Release 0.3 cannot.
+    /// Always true. A peer of release 0.4.1 sends [packed](crate::Machine::pack) entries only to a caller that says so.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub reads_packed: bool,
 }
@@ -305,7 +321,7 @@ pub struct Offer {
 pub struct MembershipChange {
     pub add: Option<String>,
     pub remove: Option<String>,
-    /// A node that is to keep a voter's data, and not vote. An older leader ignores it, and changes nothing.
+    /// A node that is to keep a voter's data, and not vote.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub learner: Option<String>,
 }

@@ -20,8 +20,7 @@ pub use message::{
     Refusal, Reply, Request, Rumour,
 };
 
-use self::revision::Unpacker;
-use crate::leases::Leases;
+use self::revision::Revisions;
 use crate::log::Log;
 use crate::{Error, MAX_ENTRY_BYTES};
 
@@ -32,9 +31,7 @@ pub struct Peers {
     connections: Option<bucketsync_transport::Peers<Call, Result<Reply, Refusal>>>,
     detector: Arc<FailureDetector>,
     log: Arc<Log>,
-    /// Each peer's process that has been probed for its release, and whether it passed.
-    probed: Leases<(u64, bool)>,
-    pub unpacker: Unpacker,
+    pub revisions: Arc<Revisions>,
 }
 
 impl Peers {
@@ -42,15 +39,9 @@ impl Peers {
         endpoint: Option<Endpoint>,
         detector: Arc<FailureDetector>,
         log: Arc<Log>,
-        unpacker: Unpacker,
+        revisions: Arc<Revisions>,
     ) -> Self {
-        Self {
-            connections: endpoint.map(bucketsync_transport::Peers::new),
-            detector,
-            log,
-            probed: Leases::default(),
-            unpacker,
-        }
+        Self { connections: endpoint.map(bucketsync_transport::Peers::new), detector, log, revisions }
     }
 
     pub fn detector(&self) -> &Arc<FailureDetector> {
@@ -67,10 +58,8 @@ impl Peers {
             let progress = self.log.progress();
             LogTail { committed: progress.committed.min(progress.durable), end: self.log.range().end }
         });
-        match peers
-            .call(name, class, Call { to: name.to_owned(), request, history: self.log.history(), tail })
-            .await
-        {
+        let (history, revision) = (self.log.history(), self.revisions.own());
+        match peers.call(name, class, Call { to: name.to_owned(), request, history, tail, revision }).await {
             Ok(Ok(reply)) => Ok(reply),
             Ok(Err(Refusal::WrongNode(here))) => {
                 peers.hang_up(name, class);
@@ -82,29 +71,6 @@ impl Peers {
             Err(CallError::Failed(reason)) => Err(Error::Unavailable(reason)),
             Err(CallError::Stopped) => Err(Error::Stopped),
         }
-    }
-
-    /// Fails if that process, which has named no revision, is too old to share a cluster with this one.
-    pub async fn check_release(&self, name: &str, process: u64) -> Result<(), Error> {
-        let Some(peers) = &self.connections else { return Ok(()) };
-        let is_supported = match self.probed.current().remove(name) {
-            Some((probed, is_supported)) if probed == process => is_supported,
-            _ => {
-                let call =
-                    Call { to: name.to_owned(), request: revision::probe(), history: None, tail: None };
-                let is_supported = match peers.call(name, TrafficClass::Control, call).await {
-                    Ok(_) => true,
-                    Err(error) if revision::fails_probe(&error) => {
-                        tracing::warn!("{}", revision::too_old(name));
-                        false
-                    }
-                    Err(error) => return Err(Error::unavailable(error)),
-                };
-                self.probed.renew(name, (process, is_supported), revision::VERDICT_LIFETIME);
-                is_supported
-            }
-        };
-        is_supported.then_some(()).ok_or_else(|| Error::Unavailable(revision::too_old(name)))
     }
 
     pub fn hang_up(&self, name: &str, class: TrafficClass) {

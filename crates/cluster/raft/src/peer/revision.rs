@@ -1,107 +1,111 @@
-//! Which releases may run in one cluster: this one, and the one before it.
+//! The one gate between releases. New code reads what older code stored and sent, and never writes for an older peer.
+//!
+//! Two neighbouring releases may run in one cluster, while it is upgraded node by node:
+//!
+//! - A node gives no copy of its files to an older peer, and feeds none. Only Raft sends entries to one.
+//! - A leader writes for the machine only once most voters run its revision. Until then it hands over if it can.
+//! - Its first entry is then a [gate](crate::packed::Data::Gate), which an older node cannot take. So an older voter lacks every
+//!   later entry, and Raft cannot elect it once the gate is committed. That holds whatever is done to the other voters.
+//! - A node that has passed a gate refuses every call of an older peer, and says why.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::io;
-use std::sync::Arc;
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use bucketsync_transport::CallError;
-
-use super::message::{Call, Request};
-use crate::Machine;
-use crate::host::Workers;
+use super::message::Request;
 use crate::leases::Leases;
-use crate::packed::{Data, Packed};
+use crate::packed::Data;
 use crate::types::{LogEntry, Payload};
 
-/// Rises with each release. It is 0 for release 0.3, and 1 for 0.4.0.
-pub const REVISION: u32 = 2;
+/// Rises with each release. It is 0 up to release 0.3, 1 for 0.4.0, 2 for 0.4.1 and 3 for 0.5.0.
+pub const REVISION: u32 = 3;
 
-/// For how long the verdict on a process is remembered.
-pub const VERDICT_LIFETIME: Duration = Duration::from_secs(3600);
+// A node with an empty disk could otherwise pass the gate by way of the archive.
+const _: () =
+    assert!(bucketsync_archive::FORMAT == REVISION - 1, "raise the archive's format with the revision");
 
-/// For how long a voter that is away is taken to run the release that it last did.
-const MEMORY: Duration = Duration::from_secs(24 * 3600);
+/// For how long a peer's revision is remembered. A running node calls each voter several times a second.
+const MEMORY: Duration = Duration::from_secs(15);
 
-/// The nodes that ran an earlier release when they last answered, with its revision.
-#[derive(Default)]
-pub struct EarlierNodes(Leases<u32>);
+/// The revision of a caller that names none. Calls have named theirs since revision 3.
+pub const fn unnamed() -> u32 {
+    2
+}
 
-impl EarlierNodes {
-    pub fn note(&self, name: &str, revision: u32) {
-        match revision < REVISION {
-            true => self.0.renew(name, revision, MEMORY),
-            false => _ = self.0.remove(name),
+/// The highest revision that a gate among these entries asks for.
+pub fn gate_in(entries: &[LogEntry]) -> Option<u32> {
+    let gate = |entry: &LogEntry| match entry.payload {
+        Payload::Normal(Data::Gate(revision)) => Some(revision),
+        _ => None,
+    };
+    entries.iter().filter_map(gate).max()
+}
+
+/// This node's revision, and those of its peers.
+pub struct Revisions {
+    own: u32,
+    /// The lowest that may take part in the cluster. Each gate raises it.
+    least: AtomicU32,
+    heard: Leases<u32>,
+}
+
+impl Revisions {
+    pub fn new(own: u32) -> Self {
+        Self { own, least: own.saturating_sub(1).into(), heard: Leases::default() }
+    }
+
+    pub fn own(&self) -> u32 {
+        self.own
+    }
+
+    pub fn note_peer(&self, name: &str, revision: u32) {
+        self.heard.renew(name, revision, MEMORY);
+    }
+
+    pub fn note_gate(&self, revision: u32) {
+        self.least.fetch_max(revision, Relaxed);
+    }
+
+    /// The peers that have lately been heard to run this node's revision, or a later one.
+    pub fn upgraded_peers(&self) -> BTreeSet<String> {
+        self.peers(|revision| revision >= self.own)
+    }
+
+    /// The peers that have lately been heard to run a revision below this one.
+    pub fn peers_before(&self, revision: u32) -> BTreeSet<String> {
+        self.peers(|theirs| theirs < revision)
+    }
+
+    /// The peers that have lately been heard to run a revision that can take no part in the cluster.
+    pub fn outdated_peers(&self) -> BTreeSet<String> {
+        self.peers_before(self.least.load(Relaxed))
+    }
+
+    fn peers(&self, is_wanted: impl Fn(u32) -> bool) -> BTreeSet<String> {
+        self.heard.current().into_iter().filter(|&(_, it)| is_wanted(it)).map(|(name, _)| name).collect()
+    }
+
+    /// Fails if the peer that has reported this revision can take no part in the cluster.
+    pub fn check_peer(&self, name: &str, revision: u32) -> Result<(), String> {
+        if revision + 1 < self.own {
+            Err(format!(
+                "{name} runs a release that is too old to share a cluster with this one; stop every node, and then start \
+                 each with the new program"
+            ))
+        } else if revision < self.least.load(Relaxed) {
+            Err(format!("{name} runs an older release than the cluster; upgrade it"))
+        } else {
+            Ok(())
         }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.0.current().is_empty()
+    /// Fails if a caller with this revision gets no answer to this request. The caller shows the reason to its operator.
+    pub fn check_call(&self, revision: u32, request: &Request) -> Result<(), String> {
+        if revision < self.least.load(Relaxed) || revision < self.own && request.asks_for_data() {
+            return Err("it runs a later release, for which this node is too old; upgrade this node".into());
+        }
+        Ok(())
     }
-
-    /// Picks one with a revision below `least` from a survey's answers. A silent read replica does not count, since it may have gone for good.
-    pub fn find(
-        &self,
-        least: u32,
-        answers: BTreeMap<String, Option<u32>>,
-        voters: &BTreeSet<String>,
-    ) -> Option<String> {
-        let known = self.0.current();
-        let is_earlier = |(name, revision): &(String, Option<u32>)| {
-            revision
-                .or(known.get(name).copied().filter(|_| voters.contains(name)))
-                .is_some_and(|it| it < least)
-        };
-        answers.into_iter().find(is_earlier).map(|(name, _)| name)
-    }
-}
-
-/// Undoes [`Machine::pack`] for a peer of release 0.3. So the log need not wait for the end of an upgrade, or know when
-/// that is.
-pub struct Unpacker {
-    pub machine: Arc<dyn Machine>,
-    pub workers: Arc<dyn Workers>,
-}
-
-impl Unpacker {
-    pub async fn unpack(&self, mut entries: Vec<LogEntry>) -> io::Result<Vec<LogEntry>> {
-        let machine = self.machine.clone();
-        let unpack = move || {
-            for entry in &mut entries {
-                if let Payload::Normal(Data::Loaded { shared, .. }) = &mut entry.payload
-                    && let Some(plain) = machine.unpack(&shared.unpack()?)?
-                {
-                    *shared = Packed::new(&plain)?;
-                }
-            }
-            Ok(entries)
-        };
-        self.workers.run(unpack).await
-    }
-}
-
-/// Releases up to 0.3 all leave out their revision. Of those, only 0.3 knows this request, which changes nothing.
-pub fn probe() -> Request {
-    Request::Replicas { forget: Vec::new() }
-}
-
-pub fn fails_probe(error: &CallError) -> bool {
-    matches!(error, CallError::Failed(why) if is_unknown_request(why))
-}
-
-/// Goes by the words with which every release answers a request that it does not know.
-pub fn is_unknown_request(why: &str) -> bool {
-    why.contains("it cannot read the request")
-}
-
-/// Only a node with a history makes these calls, and since release 0.3 it names that history.
-pub fn is_from_too_old_a_release(call: &Call) -> bool {
-    call.history.is_none()
-        && matches!(call.request, Request::Raft(_) | Request::Pull(_) | Request::ReadPoint { .. })
-}
-
-pub fn too_old(name: &str) -> String {
-    format!("{name} runs a release before 0.3, which cannot share a cluster with this one; upgrade it")
 }
 
 #[cfg(test)]
@@ -109,30 +113,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_member_that_names_no_history_is_of_too_old_a_release() {
-        let is_too_old = |request, history: Option<u64>| {
-            let call = serde_json::json!({"to": "voter", "request": request, "history": history});
-            is_from_too_old_a_release(&serde_json::from_value(call).unwrap())
-        };
-        let read_point = serde_json::json!({"ReadPoint": {"caller": "replica"}});
-        let probe = serde_json::json!(probe());
-        assert!(is_too_old(&read_point, None));
-        assert!(!is_too_old(&read_point, Some(1)) && !is_too_old(&probe, None));
-    }
-
-    #[test]
-    fn a_voter_that_is_away_counts_as_the_release_that_it_last_ran() {
-        let (nodes, voters) = (EarlierNodes::default(), BTreeSet::from(["voter".to_owned()]));
-        let find =
-            |name: &str, answer| nodes.find(REVISION, [(name.to_owned(), answer)].into(), &voters).is_some();
-        assert!(!find("voter", None));
-        nodes.note("voter", 0);
-        nodes.note("replica", 0);
-        assert_eq!(
-            [find("voter", None), find("replica", None), find("replica", Some(0))],
-            [true, false, true]
-        );
-        nodes.note("voter", REVISION);
-        assert!(!find("voter", None));
+    fn the_previous_release_gets_no_data_and_after_a_gate_no_answer() {
+        let revisions = Revisions::new(5);
+        let report = Request::Report { caller: None };
+        let copy = Request::StartCopy { caller: "peer".into(), with_voter_part: false };
+        let answered = |request| [3, 4, 5, 6].map(|it| revisions.check_call(it, request).is_ok());
+        assert_eq!(answered(&report), [false, true, true, true]);
+        assert_eq!(answered(&copy), [false, false, true, true]);
+        assert!(revisions.check_peer("peer", 3).unwrap_err().contains("stop every node"));
+        assert_eq!(revisions.check_peer("peer", 4), Ok(()));
+        revisions.note_gate(5);
+        revisions.note_gate(4);
+        assert_eq!(answered(&report), [false, false, true, true]);
+        assert!(revisions.check_peer("peer", 4).unwrap_err().ends_with("upgrade it"));
     }
 }

@@ -12,6 +12,9 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+/// Stands for no process. A real one's id is random.
+const NOBODY: u64 = 0;
+
 /// Of two holders of a name, the greater was admitted later.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Holder {
@@ -31,6 +34,11 @@ impl Roster {
         let holder = Holder { term, serial: earlier.map_or(0, |earlier| earlier.serial + 1), process };
         self.0.insert(name.to_owned(), earlier.map_or(holder, |earlier| earlier.max(holder)));
         self.0[name] == holder
+    }
+
+    /// On the leader of `term`: gives the name to no process, so that its holder leaves Raft. False if that has been done.
+    pub fn evict(&mut self, name: &str, term: u64) -> bool {
+        self.0.get(name).is_none_or(|holder| holder.process != NOBODY) && self.admit(name, NOBODY, term)
     }
 
     /// Takes the later holder of each name.

@@ -19,8 +19,6 @@ pub struct Peer<'a> {
     pub is_stalled: bool,
     /// Its own files are still arriving.
     pub is_filling: bool,
-    /// It runs release 0.3, whose copies cannot be served until they are whole.
-    pub is_old: bool,
     /// The nodes through which it is fed.
     pub path: &'a [String],
     /// It is in another region.
@@ -49,7 +47,6 @@ pub fn peers<'a>(own: &str, zone: Option<&Zone>, answers: &'a Answers, incarnati
                 is_leader: matches!(report.state, State::Voting { is_leader: true, .. }),
                 is_stalled: !details.is_in_sync,
                 is_filling: details.is_filling,
-                is_old: details.revision == 0,
                 path,
                 is_far: is_far(name),
                 gateway: steps.find(|(_, feeder)| is_far(feeder)).map(|(fed, _)| fed.as_str()),
@@ -98,7 +95,7 @@ pub fn sources<'a>(own: &str, peers: &[Peer<'a>], shunned: &BTreeSet<String>) ->
     };
     let mut sources: Vec<_> = peers.iter().filter(is_fit).cloned().collect();
     sources.sort_by_key(|peer| {
-        (peer.is_stalled, shunned.contains(peer.name), peer.is_old, peer.is_filling, preference(own, peer))
+        (peer.is_stalled, shunned.contains(peer.name), peer.is_filling, preference(own, peer))
     });
     sources
 }
@@ -168,9 +165,9 @@ mod tests {
     }
 
     #[test]
-    fn a_peer_that_can_send_a_fill_comes_before_one_of_release_0_3() {
-        let all = [Peer { is_old: true, ..whole("o") }, Peer { is_filling: true, ..whole("r") }, whole("w")];
-        assert_eq!(names(sources("me", &all, &BTreeSet::new())), "wro");
+    fn a_whole_peer_comes_before_one_that_is_still_filling() {
+        let all = [Peer { is_filling: true, ..whole("r") }, whole("w")];
+        assert_eq!(names(sources("me", &all, &BTreeSet::new())), "wr");
     }
 
     #[test]

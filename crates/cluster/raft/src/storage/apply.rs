@@ -15,6 +15,8 @@ use crate::Machine;
 use crate::host::Workers;
 use crate::log::{Contents, Log};
 use crate::machine::end_of;
+use crate::packed::Data;
+use crate::peer::revision::Revisions;
 use crate::tasks::until;
 use crate::types::{LogEntry, Payload};
 
@@ -25,6 +27,7 @@ pub struct Applier {
     machine: Arc<dyn Machine>,
     log: Arc<Log>,
     workers: Arc<dyn Workers>,
+    revisions: Arc<Revisions>,
     /// Entries before this have been given to the machine, or skipped.
     end: watch::Sender<u64>,
     /// The machine's own figures, kept here because asking it may block.
@@ -54,7 +57,12 @@ impl Drop for Alarm<'_> {
 
 impl Applier {
     /// Blocks, as it asks the machine where it is.
-    pub fn new(machine: Arc<dyn Machine>, log: Arc<Log>, workers: Arc<dyn Workers>) -> Self {
+    pub fn new(
+        machine: Arc<dyn Machine>,
+        log: Arc<Log>,
+        workers: Arc<dyn Workers>,
+        revisions: Arc<Revisions>,
+    ) -> Self {
         let (end, (machine_end, already_held, gate, failed)) =
             (watch::Sender::new(log.range().start), Default::default());
         let workers = workers.dedicated("apply").unwrap_or(workers);
@@ -63,6 +71,7 @@ impl Applier {
             machine,
             log,
             workers,
+            revisions,
             end,
             machine_end,
             already_held,
@@ -196,9 +205,13 @@ impl Applier {
     fn apply(&self, entries: Vec<LogEntry>, with_voter_part: bool) -> io::Result<()> {
         for LogEntry { log_id, payload } in entries {
             assert_eq!(log_id.index, self.end(), "entries are applied in order, with no gap");
-            if let Payload::Normal(data) = payload {
-                self.machine_end.fetch_max(log_id.index + 1, Ordering::SeqCst);
-                self.machine.apply(log_id.index, &data.unpack(with_voter_part)?)?;
+            match payload {
+                Payload::Normal(Data::Gate(revision)) => self.revisions.note_gate(revision),
+                Payload::Normal(data) => {
+                    self.machine_end.fetch_max(log_id.index + 1, Ordering::SeqCst);
+                    self.machine.apply(log_id.index, &data.unpack(with_voter_part)?)?;
+                }
+                Payload::Blank | Payload::Membership(_) => {}
             }
             self.end.send_replace(log_id.index + 1);
         }

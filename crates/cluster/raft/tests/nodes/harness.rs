@@ -162,6 +162,7 @@ pub const SMALL: Tuning = Tuning {
     fill_from_bytes: 8 << 10,
     chunk_bytes: 1 << 10,
     name_wait: Duration::from_secs(1),
+    revision: bucketsync_cluster::REVISION,
 };
 
 pub fn entry(number: usize) -> Entry {
@@ -420,7 +421,15 @@ impl Nodes {
     }
 
     pub async fn waiting_for(&self, at: usize, words: &str) {
-        eventually(words, || self.at(at).status().waiting_for.filter(|reason| reason.contains(words))).await;
+        let deadline = Instant::now() + Duration::from_secs(40);
+        loop {
+            let status = self.at(at).status();
+            if status.waiting_for.as_ref().is_some_and(|reason| reason.contains(words)) {
+                return;
+            }
+            assert!(Instant::now() < deadline, "node {at} never waited for {words}: {status:#?}");
+            sleep(Duration::from_millis(10)).await;
+        }
     }
 
     /// Checks that every running node, after a barrier, holds exactly what was written.

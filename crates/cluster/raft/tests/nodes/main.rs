@@ -7,6 +7,7 @@ mod full_disk;
 mod harness;
 mod names;
 mod network;
+mod releases;
 mod replicas;
 mod restarts;
 mod strangers;

@@ -36,6 +36,8 @@ pub struct Options {
     pub standby_time: Duration,
     /// If there is an archive: the most WAL that the source keeps for what is [not yet in it](crate::Log::unarchived).
     pub archive_wal_bytes: Option<u64>,
+    /// Only tests turn this off: to read the parameters in buckets' names, or to store a config as release 0.4.0 did.
+    pub seals_names: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -91,6 +93,7 @@ impl Default for Options {
             first_reservation: 1 << 20,
             standby_time: Duration::from_secs(3600),
             archive_wal_bytes: None,
+            seals_names: true,
         }
     }
 }

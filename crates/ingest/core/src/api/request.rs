@@ -66,14 +66,6 @@ pub enum Request {
     /// Most voters have this leader's settings for the source, so a slot prefix or a publication that is new is meant.
     /// Answered with [`Reply::Noted`].
     ConfirmSettings,
-    /// No node ran release 0.3 when this term began. Answered with [`Reply::Noted`].
-    NoteUpgraded,
-    /// Whether some node runs release 0.3 now. If so, deploys add no join at ingest. Answered with [`Reply::Noted`].
-    NoteEarlierNodes(bool),
-    /// No node runs release 0.4, so buckets' names may be sealed. Answered with [`Reply::Noted`].
-    AllowSeals,
-    /// Every voter has been seen to know sealed names, so the active config can get them too.
-    SealActiveConfig,
     /// Builds the definitions with these prefixes again under new names, because their buckets do not hold what the row
     /// index says. Answered with [`Reply::Noted`] once that is recorded.
     Rebuild { prefixes: BTreeSet<String> },

@@ -41,7 +41,7 @@ use crate::stop::{self, Stop};
 use crate::table::{CopyReason, SyncedTable};
 use crate::validate::admission::{self, IfMissing, admit, compile};
 use crate::writer::Writer;
-use crate::{DeployReply, DeployStatus, Refusal, Reply, Request, config_hash};
+use crate::{DeployReply, DeployStatus, Options, Refusal, Reply, Request, config_hash};
 
 /// Gives every node time to move its tablets to the new config before the old buckets go.
 const RETIREMENT: Duration = Duration::from_secs(2);
@@ -66,15 +66,6 @@ impl Proposal {
     }
 }
 
-/// Which configs may be given sealed names, which release 0.4 cannot read.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Sealing {
-    Withheld,
-    NewConfigs,
-    /// The active one too.
-    AllConfigs,
-}
-
 pub struct Deploys {
     /// The stored configs, compiled. They are replaced whenever the configs change.
     rules: Arc<Rules>,
@@ -82,6 +73,7 @@ pub struct Deploys {
     schema: Option<Arc<SourceSchema>>,
     incarnation: u64,
     standby_time: Duration,
+    seals_names: bool,
     status: Arc<SharedStatus>,
     /// Draws the names of new buckets.
     rng: StdRng,
@@ -92,9 +84,6 @@ pub struct Deploys {
     /// What the pending config's plan is to become, given the keys of its tables.
     better_plan: Option<Plan>,
     takeovers: Takeovers,
-    /// Whether some node runs a release that knows no joins.
-    pub has_earlier_nodes: bool,
-    sealing: Sealing,
     /// The version of the active config, once it has been looked over for names that show too much.
     checked_for_seals: Option<u64>,
     /// Whether it has some, which cannot be sealed before the next review.
@@ -112,7 +101,7 @@ impl Deploys {
     pub fn open(
         writer: &mut Writer,
         incarnation: u64,
-        standby_time: Duration,
+        options: &Options,
         status: Arc<SharedStatus>,
         rng: StdRng,
     ) -> Self {
@@ -124,14 +113,13 @@ impl Deploys {
             rules: Arc::new(rules.unwrap_or_default()),
             schema: None,
             incarnation,
-            standby_time,
+            standby_time: options.standby_time,
+            seals_names: options.seals_names,
             status,
             rng,
             obstacle: None,
             better_plan: None,
             takeovers: Takeovers::default(),
-            has_earlier_nodes: false,
-            sealing: Sealing::Withheld,
             checked_for_seals: None,
             is_sealing_put_off: false,
             switch: None,
@@ -220,11 +208,11 @@ impl Deploys {
             return Ok(());
         }
         if let Some(plan) = self.better_plan.take() {
-            let plan = self.seal(writer, self.fit(writer, plan));
+            let plan = self.seal(writer, self.fit(plan));
             self.replace_plan(writer, &plan);
             return Ok(());
         }
-        if self.sealing == Sealing::AllConfigs && self.seal_active_config(writer) {
+        if self.seal_active_config(writer) {
             return Ok(());
         }
         let (rules, rng) = (&self.rules, &mut self.rng);
@@ -259,19 +247,8 @@ impl Deploys {
         Ok(())
     }
 
-    pub fn allow_sealing(&mut self, sealing: Sealing) {
-        self.sealing = self.sealing.max(sealing);
-    }
-
-    /// `None` while the source is unknown, or some node may ignore a fit.
-    fn schema_to_fit(&self, writer: &Writer) -> Option<&SourceSchema> {
-        let configs = &writer.state().configs;
-        let has_fit = configs.active.iter().chain(&configs.pending).any(|it| !it.fit.is_none());
-        self.schema.as_deref().filter(|_| self.sealing >= Sealing::NewConfigs || has_fit)
-    }
-
-    fn fit(&self, writer: &Writer, plan: Plan) -> Plan {
-        match self.schema_to_fit(writer) {
+    fn fit(&self, plan: Plan) -> Plan {
+        match &self.schema {
             Some(schema) => schema.fitted(plan),
             None => plan,
         }
@@ -281,22 +258,15 @@ impl Deploys {
     fn plan_to_refit(&self, writer: &Writer) -> Option<Plan> {
         let Configs { active, pending: Some(pending), .. } = &writer.state().configs else { return None };
         if active.as_ref().is_some_and(|it| (&it.config, it.fit) == (&pending.config, pending.fit))
-            || self.schema_to_fit(writer)?.best_fit(self.rules.pending_plan()?) == pending.fit
+            || self.schema.as_ref()?.best_fit(self.rules.pending_plan()?) == pending.fit
         {
             return None;
         }
         Plan::compile_unsealed(&Catalog { fit: Default::default(), ..pending.clone() }).ok()
     }
 
-    /// No node of release 0.4 can have been serving a config that has seals.
     fn seal(&mut self, writer: &Writer, plan: Plan) -> Plan {
-        let configs = &writer.state().configs;
-        let has_seals = configs.active.iter().chain(&configs.pending).any(|it| !it.seals.is_empty());
-        if self.sealing >= Sealing::NewConfigs || has_seals {
-            configs.seal(plan, &mut self.rng)
-        } else {
-            plan
-        }
+        if self.seals_names { writer.state().configs.seal(plan, &mut self.rng) } else { plan }
     }
 
     /// Deploys the active config again if an earlier release left hidden values in its names. Returns whether it did.
@@ -429,13 +399,13 @@ impl Deploys {
         config: &str,
         if_missing: IfMissing,
     ) -> Result<DeployReply, Refusal> {
-        let plan = compile(&writer.state().configs, config, !self.has_earlier_nodes)?;
-        let plan = self.seal(writer, self.fit(writer, plan));
+        let plan = compile(&writer.state().configs, config)?;
+        let plan = self.seal(writer, self.fit(plan));
         let mut warnings = admit(&writer.state().configs, self.schema.as_deref(), &plan, if_missing)?;
         if let Some(newest) = writer.state().configs.newest()
             && is_same_text(&newest.config, config)
             && newest.language_revision == plan.revision() as u32
-            && (newest.fit == plan.fit() || self.schema_to_fit(writer).is_none())
+            && (newest.fit == plan.fit() || self.schema.is_none())
             && self.broken_config.is_none()
         {
             let version = newest.version;

@@ -117,7 +117,7 @@ impl Pipeline {
         Ok(Self {
             markers: Markers::new(rng.random(), options.heartbeat_interval, status.clone(), now.instant),
             recorder: Recorder::new(incarnation, bucketsync_model::Branch(rng.random()), address, options),
-            deploys: Deploys::open(&mut writer, incarnation, options.standby_time, status.clone(), rng),
+            deploys: Deploys::open(&mut writer, incarnation, options, status.clone(), rng),
             schema: SchemaRecorder::default(),
             revoker: Revoker::default(),
             write_checkpoints: WriteCheckpoints::new(options.clients_per_user),

@@ -2,7 +2,7 @@
 
 use super::Pipeline;
 use crate::api::request::Responder;
-use crate::deploy::{Proposal, Sealing};
+use crate::deploy::Proposal;
 use crate::stop::{Result, Stop};
 use crate::{Refusal, Reply, Request};
 
@@ -38,22 +38,6 @@ impl Pipeline {
             (Request::Adopt, _) => self.recorder.adopt_source(responder),
             (Request::ConfirmSettings, _) => {
                 self.recorder.confirm_settings();
-                _ = responder.send(Ok(Reply::Noted));
-            }
-            (Request::NoteUpgraded, _) => {
-                self.recorder.note_upgraded();
-                _ = responder.send(Ok(Reply::Noted));
-            }
-            (Request::NoteEarlierNodes(are_there), _) => {
-                self.deploys.has_earlier_nodes = are_there;
-                _ = responder.send(Ok(Reply::Noted));
-            }
-            (Request::AllowSeals, _) => {
-                self.deploys.allow_sealing(Sealing::NewConfigs);
-                _ = responder.send(Ok(Reply::Noted));
-            }
-            (Request::SealActiveConfig, _) => {
-                self.deploys.allow_sealing(Sealing::AllConfigs);
                 _ = responder.send(Ok(Reply::Noted));
             }
             (Request::Revoke(request), _) => self.revoker.order(writer, request, responder)?,

@@ -9,13 +9,11 @@ pub(super) struct Branches {
     drawn: Branch,
     /// Where that found the log's end, while tablets with no bookmark are still believed past it.
     open_fork: Option<OpId>,
-    /// Whether this term began with no node that ignores bookmarks.
-    began_upgraded: bool,
 }
 
 impl Branches {
     pub fn new(drawn: Branch) -> Self {
-        Self { drawn, open_fork: None, began_upgraded: false }
+        Self { drawn, open_fork: None }
     }
 
     /// A cold start has found that the log ends at `after`.
@@ -28,19 +26,15 @@ impl Branches {
 
     /// Tablets may have seen other ops than ours above `after`.
     pub fn doubt(&mut self, writer: &mut Writer, after: OpId) {
-        tracing::info!("the source may have been restored, so no node of release 0.3 serves from now on");
+        tracing::info!("the source may have been restored, so each tablet is judged by its bookmark");
         writer.extend_ancestry(AncestryEntry::Doubt { after });
         self.open_fork = None;
         assume_loss(writer);
     }
 
-    pub fn note_upgraded(&mut self) {
-        self.began_upgraded = true;
-    }
-
-    /// If every node gives out bookmarks, a tablet that is past the fork without one is from before a restore that left no trace.
+    /// Every node gives out bookmarks, so a tablet that is past the fork without one is from before a restore that left no trace.
     pub fn tend(&mut self, writer: &mut Writer) {
-        if let Some(after) = self.open_fork.take_if(|_| self.began_upgraded) {
+        if let Some(after) = self.open_fork.take() {
             writer.extend_ancestry(AncestryEntry::Doubt { after });
         }
     }

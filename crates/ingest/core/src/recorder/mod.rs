@@ -412,11 +412,6 @@ impl Recorder {
         self.are_settings_confirmed = true;
     }
 
-    /// Every node that can have served since this term began gives out bookmarks.
-    pub fn note_upgraded(&mut self) {
-        self.branches.note_upgraded();
-    }
-
     pub fn request_era(&mut self, responder: Responder) {
         self.eras.request(responder);
     }

@@ -33,17 +33,16 @@ struct Assessment {
     warnings: Vec<Finding>,
 }
 
-/// Streams that are new get joins at ingest, if `may_join`. A config that is active or on standby gets those that it had.
-pub fn compile(configs: &Configs, config: &str, may_join: bool) -> Result<Plan, Refusal> {
+/// Streams that are new get joins at ingest. A config that is active or on standby gets those that it had.
+pub fn compile(configs: &Configs, config: &str) -> Result<Plan, Refusal> {
     if config.len() > MAX_CONFIG_BYTES {
         return Err(Refusal::Invalid("the sync config is over 1 MiB".into()));
     }
     let mut known = configs.active.iter().chain(configs.standbys().map(|it| &it.catalog));
     let plan = match (known.find(|it| it.config == config), &configs.active) {
         (Some(same), _) => Plan::compile_again(same),
-        (None, Some(active)) if may_join || !active.joins.is_empty() => Plan::compile_after(config, active),
-        (None, None) if may_join => Plan::compile_joined(config),
-        (None, _) => Plan::compile(config),
+        (None, Some(active)) => Plan::compile_after(config, active),
+        (None, None) => Plan::compile_joined(config),
     };
     plan.map_err(|errors| Refusal::Invalid(errors.to_string()))
 }

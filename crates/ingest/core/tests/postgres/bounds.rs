@@ -19,6 +19,7 @@ async fn start(schema: &str, config: &str) -> Rig {
     let mut rig = Rig::new(schema);
     rig.options.largest_entry_bytes = LARGEST_ENTRY_BYTES;
     rig.options.in_flight_bytes = 1 << 20;
+    rig.options.seals_names = false;
     rig.change_leader().await;
     rig.deploy(config).await;
     rig

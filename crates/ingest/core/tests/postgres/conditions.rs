@@ -79,7 +79,6 @@ async fn kept_buckets_follow_a_deploy_that_changes_the_case_of_a_claim() {
     let rig = Rig::new(
         "CREATE TABLE t (id int PRIMARY KEY, who text); INSERT INTO t VALUES (1, 'ÉMILE'), (2, 'Ann')",
     );
-    rig.handle().request(Request::AllowSeals).await.unwrap();
     let of_all_letters = "lower(ifnull(auth.user_id(), ''É''))";
     for (claim, collation) in [
         ("lower(auth.user_id())", "C"),

@@ -31,7 +31,7 @@ const OPEN_DOCS: &str =
     "SELECT jsonb_build_array(crew), jsonb_build_object('id', id, 'body', body) FROM docs WHERE NOT private";
 
 async fn start() -> Rig {
-    let rig = Rig::start(SCHEMA, CONFIG).await;
+    let rig = Rig::start_unsealed(SCHEMA, CONFIG).await;
     forbid_leaks(&rig);
     rig
 }

@@ -1,6 +1,6 @@
 //! No op id means two things, whichever disk the cluster goes on from.
 
-use bucketsync_ingest::{Request, Status};
+use bucketsync_ingest::Status;
 use bucketsync_model::OpId;
 
 use crate::identity::{back_up, checkpoint, start, start_on};
@@ -42,20 +42,15 @@ async fn a_large_transaction_stops_at_the_ceiling_until_that_is_raised() {
     rig.assert_serves("by_list", ITEMS_BY_LIST).await;
 }
 
-/// An old node's tablets have no bookmarks. With no such node, one that is past a cold start is from a lost history.
+/// Every node gives out bookmarks, so a tablet that is past a cold start without one is from a lost history.
 #[tokio::test]
-async fn positions_past_a_cold_start_need_a_bookmark_once_every_node_is_upgraded() {
+async fn positions_past_a_cold_start_need_a_bookmark() {
     let mut rig = start().await;
-    for is_upgraded in [false, true] {
-        rig.stop().await;
-        let (disks, last) = (back_up(&rig), checkpoint(&rig));
-        start_on(&mut rig, &disks);
-        if is_upgraded {
-            rig.insist(Request::NoteUpgraded).await;
-        }
-        rig.catch_up().await;
-        let published = &rig.disks.model.lock().published;
-        assert_eq!(published.ancestry().unmarked_through(), if is_upgraded { last } else { OpId::MAX });
-        assert_eq!(published.confirmed_incarnation, Some(rig.incarnation));
-    }
+    rig.stop().await;
+    let (disks, last) = (back_up(&rig), checkpoint(&rig));
+    start_on(&mut rig, &disks);
+    rig.catch_up().await;
+    let published = &rig.disks.model.lock().published;
+    assert_eq!(published.ancestry().unmarked_through(), last);
+    assert_eq!(published.confirmed_incarnation, Some(rig.incarnation));
 }

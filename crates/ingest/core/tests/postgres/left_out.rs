@@ -167,7 +167,7 @@ async fn a_timed_row_is_counted_by_the_copies_that_it_has_at_once() {
 async fn many_paths_to_a_bucket_count_as_one_copy() {
     let shares = "INSERT INTO shares (folder, crew) SELECT f, c FROM generate_series(1, 300) f, generate_series(1, 240) c;";
     let config = notes_where("id", &format!("folders && (SELECT folder FROM shares WHERE {MY_CREWS})"));
-    let rig = Rig::start(&format!("{WIDELY_READ}{shares}"), &config).await;
+    let rig = Rig::start_unsealed(&format!("{WIDELY_READ}{shares}"), &config).await;
     rig.sql(&note(300, 1));
     assert_eq!(copies(&rig).await, 240);
 }

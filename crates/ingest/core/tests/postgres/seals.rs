@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use bucketsync_ingest::Request;
 use bucketsync_model::bucket_prefix;
 use bucketsync_testkit::wait_for;
 
@@ -22,25 +21,24 @@ fn names(rig: &Rig) -> BTreeSet<String> {
         .collect()
 }
 
+/// With the config active, and its names not sealed until the leader changes.
+async fn start_unsealed(schema: &str, config: &str) -> Rig {
+    let mut rig = Rig::start_unsealed(schema, config).await;
+    rig.options.seals_names = true;
+    rig
+}
+
 #[tokio::test]
-async fn names_are_sealed_once_every_node_can_read_them() {
+async fn the_names_that_an_earlier_release_left_are_sealed() {
     let schema =
         "CREATE TABLE bans (author text PRIMARY KEY); CREATE TABLE reports (id int PRIMARY KEY, author text);
         INSERT INTO reports VALUES (1, 'bob@'), (2, 'bob@')";
     let config = "config: {edition: 3}\nstreams:\n  s:\n    auto_subscribe: true
     query: SELECT id FROM reports WHERE NOT EXISTS (SELECT 1 FROM bans WHERE bans.author = reports.author)";
-    let mut rig = Rig::start(schema, config).await;
+    let mut rig = start_unsealed(schema, config).await;
     assert!(names(&rig).first().unwrap().contains("bob@"));
 
-    rig.handle().request(Request::AllowSeals).await.unwrap();
-    rig.catch_up().await;
-    let is_deploying = rig.handle().status().deploy.is_some();
-    assert!(
-        !is_deploying && names(&rig).first().unwrap().contains("bob@"),
-        "an unseen voter may be of 0.4.0"
-    );
-
-    rig.handle().request(Request::SealActiveConfig).await.unwrap();
+    rig.change_leader().await;
     let sealed =
         async || Some(names(&rig)).filter(|it| it.len() == 1 && !it.first().unwrap().contains("bob@"));
     let sealed = wait_for("a sealed name", sealed).await.unwrap();
@@ -57,16 +55,16 @@ async fn sealing_waits_for_a_lost_table_and_ends_no_hold() {
         CREATE TABLE reports (id int PRIMARY KEY, author text); INSERT INTO reports VALUES (1, 'bob@')";
     let config = "config: {edition: 3}\nstreams:\n  s:\n    auto_subscribe: true
     query: SELECT id, '' AS author FROM reports WHERE author IN (SELECT boss FROM aides WHERE id = auth.user_id())";
-    let rig = Rig::start(schema, config).await;
-    let (before, is_held) = (names(&rig), || !rig.disks.model.lock().published.holds.is_empty());
+    let mut rig = start_unsealed(schema, config).await;
+    let (before, is_held) = (names(&rig), |rig: &Rig| !rig.disks.model.lock().published.holds.is_empty());
     rig.sql("ALTER TABLE reports SET SCHEMA away");
-    wait_for("a hold", async || is_held().then_some(())).await.unwrap();
+    wait_for("a hold", async || is_held(&rig).then_some(())).await.unwrap();
 
-    rig.handle().request(Request::SealActiveConfig).await.unwrap();
+    rig.change_leader().await;
     rig.write_checkpoint("ada", None).await;
     rig.status_until("the end of any deploy", |it| it.deploy.is_none()).await;
     rig.write_checkpoint("ada", None).await;
-    assert!(is_held() && names(&rig) == before, "the hold has ended");
+    assert!(is_held(&rig) && names(&rig) == before, "the hold has ended");
 
     rig.sql("ALTER TABLE away.reports SET SCHEMA public");
     let is_sealed = async || names(&rig).pop_first().filter(|it| !it.contains("bob@"));

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
@@ -13,17 +12,13 @@ use openraft::raft::{
 use openraft::type_config::alias::SnapshotOf;
 use openraft::{BasicNode, RaftNetworkFactory, RaftNetworkV2};
 use tokio::sync::watch;
-use tokio::time::Instant;
 
-use crate::peer::revision::is_unknown_request;
+use crate::peer::revision::gate_in;
 use crate::peer::roster::Roster;
 use crate::peer::{
     Append, Candidacy, Peers, RaftCall, RaftReply, RaftRequest, Reply, Request, TrafficClass, Transfer,
 };
 use crate::types::{Types, Vote};
-
-/// For how long a voter that has refused packed entries is sent none.
-const UNPACKING_TIME: Duration = Duration::from_secs(30);
 
 #[derive(Clone)]
 pub struct Dialer {
@@ -31,13 +26,13 @@ pub struct Dialer {
     pub name: String,
     pub process: u64,
     pub incarnation: u64,
-    pub roster: watch::Receiver<Roster>,
+    pub roster: watch::Sender<Roster>,
     pub is_cut_off: Arc<AtomicBool>,
 }
 
 impl Dialer {
     fn client(&self, node: &BasicNode, append_class: TrafficClass) -> Client {
-        Client { dialer: self.clone(), name: node.addr.clone(), append_class, refused_packed_at: None }
+        Client { dialer: self.clone(), name: node.addr.clone(), append_class }
     }
 }
 
@@ -57,7 +52,6 @@ pub struct Client {
     dialer: Dialer,
     name: String,
     append_class: TrafficClass,
-    refused_packed_at: Option<Instant>,
 }
 
 fn unreachable(reason: impl ToString) -> RPCError<Types> {
@@ -80,24 +74,17 @@ impl Client {
         }
     }
 
-    async fn append(
-        &mut self,
-        mut request: AppendEntriesRequest<Types>,
-    ) -> Result<RaftReply, RPCError<Types>> {
-        if !request.entries.is_empty() {
-            if self.refused_packed_at.is_none_or(|at| at.elapsed() > UNPACKING_TIME) {
-                let packed = RaftRequest::AppendPacked(Append::of(request.clone()).map_err(unreachable)?);
-                match self.call(self.append_class, packed).await {
-                    Err(error) if is_unknown_request(&error.to_string()) => {
-                        self.refused_packed_at = Some(Instant::now());
-                    }
-                    reply => return reply,
-                }
-            }
-            request.entries =
-                self.dialer.peers.unpacker.unpack(request.entries).await.map_err(unreachable)?;
+    /// A voter that is too old for its next entry would otherwise go on answering heartbeats, and keep this node leading
+    /// although nothing can be committed. Outside Raft, it also tells its operator what is wrong.
+    fn evict_if_too_old(&self, request: &AppendEntriesRequest<Types>) {
+        let Dialer { peers, roster, .. } = &self.dialer;
+        if let Some(gate) = gate_in(&request.entries)
+            && peers.revisions.peers_before(gate).contains(&self.name)
+            && roster.send_if_modified(|roster| roster.evict(&self.name, request.vote.leader_id.term))
+        {
+            peers.revisions.note_gate(gate);
+            tracing::warn!("{} runs an older release, so it gets no more of the log; upgrade it", self.name);
         }
-        self.call(self.append_class, RaftRequest::Append(Append::of(request).map_err(unreachable)?)).await
     }
 
     async fn poll(&self, request: RaftRequest) -> Result<VoteResponse<Types>, RPCError<Types>> {
@@ -116,7 +103,9 @@ impl RaftNetworkV2<Types> for Client {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        match self.append(request).await? {
+        self.evict_if_too_old(&request);
+        let request = RaftRequest::Append(Append::of(request).map_err(unreachable)?);
+        match self.call(self.append_class, request).await? {
             RaftReply::Append(appended) => Ok(appended.into_raft()),
             _ => Err(unexpected()),
         }

@@ -5,11 +5,13 @@ use openraft::{LogIdOptionExt, Snapshot};
 
 use super::Voter;
 use crate::Error;
-use crate::peer::{Appended, Ballot, RaftCall, RaftReply, RaftRequest, Transferred};
+use crate::peer::revision::gate_in;
+use crate::peer::{Appended, Ballot, Candidacy, RaftCall, RaftReply, RaftRequest, Transferred};
 use crate::types::{Position, Vote};
 
 impl Voter {
-    pub async fn answer(&self, call: RaftCall) -> Result<RaftReply, Error> {
+    /// `revision` is that of the caller's program.
+    pub async fn answer(&self, call: RaftCall, revision: u32) -> Result<RaftReply, Error> {
         let RaftCall { caller, process, incarnation, roster, request, is_cut_off } = call;
         if incarnation != self.admission_point().incarnation {
             return Err(Error::unavailable("the peer is in another incarnation"));
@@ -28,6 +30,9 @@ impl Voter {
         Ok(match request {
             RaftRequest::Append(append) | RaftRequest::AppendPacked(append) => {
                 let request = append.into_raft().map_err(Error::refused)?;
+                if gate_in(&request.entries) > Some(self.peers.revisions.own()) {
+                    return Err(Error::unavailable("the peer's release is too old for these entries"));
+                }
                 let term = request.vote.leader_id.term;
                 if term >= self.term() {
                     self.leader_watch.note_heartbeat(caller, term, is_cut_off);
@@ -36,6 +41,9 @@ impl Voter {
             }
             RaftRequest::Vote(it) if !self.may_elect(it.last.map(Into::into)) => {
                 return Err(too_short());
+            }
+            RaftRequest::Vote(it) if self.outranks(&it, revision) => {
+                return Err(Error::unavailable("the candidate runs an older release than the peer"));
             }
             RaftRequest::Transfer(_) if !self.has_caught_up() => return Err(too_short()),
             RaftRequest::Vote(it) => {
@@ -46,7 +54,7 @@ impl Voter {
             }
             RaftRequest::PreVote(it) => {
                 let is_led = self.has_leader() || self.is_leader() && self.is_connected();
-                if is_led || !self.may_elect(it.last.map(Into::into)) {
+                if is_led || !self.may_elect(it.last.map(Into::into)) || self.outranks(&it, revision) {
                     // A leader that has handed over, and cannot be called, learns of the new term only from this.
                     let refusal = VoteResponse::new(self.vote(), self.log.last_id(), false);
                     return Ok(RaftReply::Vote(Ballot::of(refusal)));
@@ -64,6 +72,13 @@ impl Voter {
                 RaftReply::Floor(self.accept_floor(caller, vote.into(), position).await?.into())
             }
         })
+    }
+
+    /// A voter does not vote for an older release, unless that candidate's log is ahead of its own. The candidate would then
+    /// refuse its vote in turn, and the two could neither elect a leader nor admit a third voter. That vote is safe, since an older
+    /// node's log is never ahead of one that holds a committed gate.
+    fn outranks(&self, candidacy: &Candidacy, revision: u32) -> bool {
+        revision < self.peers.revisions.own() && candidacy.last.map(Into::into) <= self.log.last_id()
     }
 
     async fn accept_floor(&self, leader: String, vote: Vote, position: Position) -> Result<Vote, Error> {

@@ -22,6 +22,7 @@ use tokio::time::{sleep, timeout};
 use crate::Error;
 use crate::consensus::adapter::{self, Dialer, Floor, LogStore, Raft};
 use crate::log::Log;
+use crate::packed::Data;
 use crate::peer::Peers;
 use crate::peer::roster::Roster;
 use crate::tasks::until;
@@ -77,7 +78,7 @@ impl Voter {
             name: name.clone(),
             process,
             incarnation,
-            roster: roster.subscribe(),
+            roster: roster.clone(),
             is_cut_off: is_cut_off.clone(),
         };
         let config = adapter::config().validate().map_err(io::Error::other)?;
@@ -234,6 +235,12 @@ impl Voter {
     /// On the leader, commits an entry that is written after this call.
     pub async fn commit_blank(&self) -> Result<LogId, Error> {
         Ok(self.raft.write_blank().await.map_err(|_| Error::NotLeader)?.log_id)
+    }
+
+    /// On the leader, commits the entry past which no voter of an older release can follow.
+    pub async fn commit_gate(&self) -> Result<LogId, Error> {
+        let gate = Data::Gate(self.peers.revisions.own());
+        Ok(self.raft.client_write(gate).await.map_err(|_| Error::NotLeader)?.log_id)
     }
 
     /// On the leader, for a voter that is recovering.

@@ -114,6 +114,15 @@ impl Rig {
         rig
     }
 
+    /// The same, with buckets' parameters in their names as they are, so that a test can compare them with the source.
+    pub async fn start_unsealed(schema: &str, config: &str) -> Self {
+        let mut rig = Self::new(schema);
+        rig.options.seals_names = false;
+        rig.change_leader().await;
+        rig.deploy(config).await;
+        rig
+    }
+
     pub fn as_source(&self) -> Arc<dyn bucketsync_ingest::Source> {
         bucketsync_ingest_postgres::postgres(self.source.clone())
     }
