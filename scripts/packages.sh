@@ -50,11 +50,11 @@ install_wanted() {
 export BUCKETSYNC_PG_VERSIONS=${BUCKETSYNC_PG_VERSIONS:-/var/tmp/bucketsync-postgres-$EUID}
 
 # install_server FOLDER PROGRAM PACKAGE...
-# Fails if the program is missing, and there is no micromamba to install it.
+# Ends the script if the program is missing, and there is no micromamba to install it.
 install_server() {
   local own=$BUCKETSYNC_PG_VERSIONS/$1
   [[ ! -x $own/bin/$2 ]] || return 0
-  have micromamba || return 1
+  have micromamba || fail "$3 is not in $own; install it there, or install micromamba to have that done"
   micromamba create --quiet --yes --prefix "$own" --channel conda-forge "${@:3}" || fail "cannot install $3"
 }
 
@@ -64,6 +64,6 @@ install_mysql() {
 
 # The build of version 8 there is a debug build, so only the tests of its own features use it.
 install_mongodb() {
-  [[ -x ${MONGOBIN:-}/mongod ]] || install_server mongodb7.0 mongod mongodb=7.0 || return
+  [[ -x ${MONGOBIN:-}/mongod ]] || install_server mongodb7.0 mongod mongodb=7.0
   install_server mongodb8.0 mongod mongodb=8.0
 }
