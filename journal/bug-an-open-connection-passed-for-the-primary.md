@@ -55,4 +55,4 @@ primary confirms writes until it is stopped or made read-only.
 
 `writeConcernMajorityJournalDefault` was read once for each stream, and a reconfiguration can change it under one. Reading it every few seconds leaves those seconds open. So the
 [barrier](bug-sources-that-show-what-they-may-lose.md) is now always written, as it already was for a user who may not read the setting, and the code that read it is gone. It costs one majority write for each batch.
-The test now changes the setting under an open stream.
+The test now changes the setting under an open stream. It passed even with no barrier, because a lone change waits for one anyway. With two changes in a row it fails 3 times of 3.

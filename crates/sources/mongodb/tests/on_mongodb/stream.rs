@@ -368,8 +368,10 @@ async fn on_mongodb_a_crash_takes_nothing_back_even_if_a_majority_need_not_journ
     rig.server.admin(doc! {"replSetReconfig": set, "force": true}).await.unwrap();
     for id in 0..3 {
         rig.catch_up().await;
-        rig.table("t").insert_one(doc! {"_id": id}).await.unwrap();
-        rig.until(|log| log.rows("t").len() > id as usize).await;
+        // The second ends the first's transaction. A lone change would wait for a barrier in any case.
+        let known = rig.log.rows("t").len();
+        rig.table("t").insert_many([doc! {"_id": id}, doc! {"_id": id + 100}]).await.unwrap();
+        rig.until(|log| log.rows("t").len() > known).await;
         rig.server.crash().unwrap();
         rig.server.restart().await.unwrap();
         let kept = wait_for("an answer", async || rig.table("t").find_one(doc! {"_id": id}).await.ok()).await;
