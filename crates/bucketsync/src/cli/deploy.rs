@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use bucketsync_ingest::{ConfigHistory, ConfigVersion, DeployReply, Preview};
-use bucketsync_rules::Plan;
+use bucketsync_rules::{Plan, Revision};
 use clap::Args;
 use tokio::time::sleep;
 
@@ -50,7 +50,7 @@ pub struct Rollback {
 impl Rollback {
     pub async fn run(self) -> Result<()> {
         let history: ConfigHistory = self.rollout.remote.connect()?.get("config", &()).await?;
-        let ConfigVersion { version, config, is_unfinished, .. } = match self.version {
+        let ConfigVersion { version, config, language_revision, is_unfinished, .. } = match self.version {
             Some(version) => find(&history, version)?,
             None if current(&history)?.is_last_deploy_undone => bail!(
                 "the leader refused the last deploy and has already undone it; to go further back, name a version \
@@ -60,10 +60,12 @@ impl Rollback {
         };
         let origin = format!("sync config {version}");
         eprintln!("Going back to the text of {origin}.");
+        let text = Plan::text_with_its_nulls(config, language_revision.unwrap_or(Revision::Spares as u32));
+        if text != *config {
+            eprintln!("It gets `nulls: powersync`, which is the meaning that it had.");
+        }
         // One that never became active may have been waiting for its migration.
-        self.rollout
-            .run(&origin, DeployRequest { config: config.clone(), before_migration: *is_unfinished })
-            .await
+        self.rollout.run(&origin, DeployRequest { config: text, before_migration: *is_unfinished }).await
     }
 }
 

@@ -22,6 +22,7 @@ mod manual;
 mod mongodb;
 mod moves;
 mod no_majority;
+mod nulls;
 mod old_disks;
 mod open_files;
 mod released_data;

@@ -199,6 +199,11 @@ impl Plan {
         })
     }
 
+    /// Compiles a config that an earlier release deployed, and whose catalog is lost.
+    pub fn compile_resumed(config: &str) -> Result<Self, Diagnostics> {
+        compile(config, Some(Revision::Spares), &|_, asked| asked.unwrap_or(Joining::ByNames))
+    }
+
     /// Compiles a config to be deployed again with the joins that it had.
     pub fn compile_again(earlier: &Catalog) -> Result<Self, Diagnostics> {
         Self::compile_with(&earlier.config, None, &earlier.joins)
@@ -231,7 +236,7 @@ impl Plan {
         let mut joins = (!keys.is_empty()).then(|| self.joins())?;
         joins.ambiguous_keys.extend(keys);
         // Other joins may take it over a limit of the compiler.
-        let plan = Self::compile_with(self.queries.config(), None, &joins)
+        let plan = Self::compile_with(self.queries.config(), Some(self.revision), &joins)
             .ok()
             .or_else(|| self.compile_unjoined())?;
         Some(plan.without_ambiguous_parents(may_repeat).unwrap_or(plan))

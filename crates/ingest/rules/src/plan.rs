@@ -47,10 +47,24 @@ pub enum Revision {
     Joins = 2,
     /// Joins more forms, lets nodes end a synced row that is a grant, and tells the end of 9999 from `infinity` in constants.
     Deadlines = 3,
-    /// Keeps a spare copy of each row that is granted for a time. A config that needs nothing since [`Revision::Editions`] is stored as
-    /// that, which nodes of 0.3.0 can read.
+    /// Keeps a spare copy of each row that is granted for a time.
+    Spares = 4,
+    /// Gives NULL the source's meaning, unless the config says `nulls: powersync`.
     #[default]
-    Current = 4,
+    Current = 5,
+}
+
+impl Revision {
+    /// The revision that a catalog's `language_revision` stands for. `None` if it is a later release's.
+    pub fn numbered(number: u32) -> Option<Self> {
+        let all = [Self::Original, Self::Editions, Self::Joins, Self::Deadlines, Self::Spares, Self::Current];
+        all.into_iter().find(|it| *it as u32 == number)
+    }
+
+    /// Whether NULL has the source's meaning in a config that does not set `nulls`.
+    pub fn has_source_nulls(self) -> bool {
+        self > Self::Spares
+    }
 }
 
 impl Plan {
@@ -67,10 +81,7 @@ impl Plan {
 
     /// The same, with every value in its buckets' names.
     pub fn compile_unsealed(catalog: &Catalog) -> Result<Self, Diagnostics> {
-        let mut revisions =
-            [Revision::Original, Revision::Editions, Revision::Joins, Revision::Deadlines, Revision::Current]
-                .into_iter();
-        match revisions.find(|revision| *revision as u32 == catalog.language_revision) {
+        match Revision::numbered(catalog.language_revision) {
             Some(revision) => Self::compile_with(&catalog.config, Some(revision), &catalog.joins)
                 .map(|it| it.fitted(catalog.fit)),
             None => Err(Diagnostics(vec![Diagnostic {
@@ -91,6 +102,8 @@ impl Plan {
         } else {
             found.extend(self.queries.review(tables).into_iter().filter(|it| !self.warnings.contains(it)));
         }
+        found.extend(self.queries.review_nulls(tables).into_iter().filter(|it| !self.warnings.contains(it)));
+        found.extend(self.earlier_nulls());
         found
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bucketsync_model::Catalog;
 
-use crate::compile::{Dialect, Joining, compile_in_part};
+use crate::compile::{Dialect, Joining, Reading, compile_in_part};
 use crate::expr::Expr;
 use crate::plan::{Grant, Slot, Step, Stream};
 use crate::selection::{Field, Member, Shape};
@@ -36,15 +36,13 @@ impl Upgrade {
             return None;
         }
         let stored = Plan::compile_stored(catalog).ok()?;
+        let read_anew = |planning| {
+            let reading = Reading { stored_as: None, planning, nulls_as_in: Revision::Original };
+            let unjoined = &|_: &str, _| Joining::Never;
+            compile_in_part(&catalog.config, reading, unjoined, &BTreeSet::new(), Default::default())
+        };
         // Lookups are ordered as they were, since their order changes what a route costs but not what it gives.
-        let (reread, found) = compile_in_part(
-            &catalog.config,
-            None,
-            Revision::Original,
-            &|_, _| Joining::Never,
-            &BTreeSet::new(),
-            Default::default(),
-        );
+        let (reread, found) = read_anew(Revision::Original);
         let reread = reread?;
         let error = found.iter().find(|it| it.severity == Severity::Error);
         let mut changes = Vec::new();
@@ -73,8 +71,9 @@ impl Upgrade {
         }
         let fingerprints =
             |plan: &Plan| BTreeSet::from_iter(plan.definitions.iter().map(|it| it.fingerprint));
-        let has_same_buckets = Plan::compile(&catalog.config).is_ok_and(|current| {
-            fingerprints(&current) == fingerprints(&stored)
+        let has_same_buckets = read_anew(Revision::Current).0.is_some_and(|current| {
+            error.is_none()
+                && fingerprints(&current) == fingerprints(&stored)
                 && !current.definitions.iter().any(|it| current.may_write_otherwise(&stored, it, &[]))
         });
         Some(Self { has_other_star: reread.hides_private_columns(), stored, changes, has_same_buckets })

@@ -7,18 +7,23 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bucketsync_model::{Catalog, Fingerprint, Seals};
-use bucketsync_rules::Plan;
+use bucketsync_rules::{Plan, Revision};
 use itertools::Itertools;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::config::files::ConfigFiles;
+use crate::config::files::{ConfigFiles, spellings};
 use crate::index::record::DefinitionId;
 
 /// Identifies a config file's text, for [`Request::OfferConfig`](crate::Request).
 pub fn config_hash(config: &str) -> u64 {
     xxh3_64(config.as_bytes())
+}
+
+/// Whether a stored config has the source's meaning of NULL, unless it names another.
+pub fn has_source_nulls(catalog: &Catalog) -> bool {
+    Revision::numbered(catalog.language_revision).is_none_or(Revision::has_source_nulls)
 }
 
 /// Two, so that a hasty second deploy does not cost the way back to the last good config.
@@ -83,6 +88,9 @@ pub struct Unchecked {
 struct Predecessor {
     /// Of its text, if that is known.
     hash: Option<u64>,
+    /// As in [`ConfigMark`](crate::identity::ConfigMark).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_source_nulls: bool,
 }
 
 /// A config that was replaced. Its buckets are served to nobody but kept up, so that going back to it needs no copy, and
@@ -284,12 +292,23 @@ impl Configs {
     /// Whether the pending config is the one by which tablets have their rows, though its buckets are lost.
     pub fn is_resuming(&self) -> bool {
         let pending = self.pending.as_ref().map(|pending| config_hash(&pending.config));
-        self.has_lost_predecessor() && self.predecessor == Some(Predecessor { hash: pending })
+        self.has_lost_predecessor() && self.predecessor.is_some_and(|it| it.hash == pending)
     }
 
     /// No config is active, but tablets have rows by an earlier one. `hash` is of its text, if that is known.
-    pub fn note_predecessor(&mut self, hash: Option<u64>) {
-        self.predecessor = Some(Predecessor { hash });
+    pub fn note_predecessor(&mut self, hash: Option<u64>, has_source_nulls: bool) {
+        self.predecessor = Some(Predecessor { hash, has_source_nulls });
+    }
+
+    /// Whether tablets have rows by a lost config that had PowerSync's meaning of NULL without saying so.
+    pub fn has_lost_earlier_nulls(&self) -> bool {
+        self.has_lost_predecessor() && self.predecessor.is_some_and(|it| !it.has_source_nulls)
+    }
+
+    /// Whether this is the text of that config.
+    pub fn resumes_earlier_nulls(&self, config: &str) -> bool {
+        let hash = self.predecessor.and_then(|it| it.hash);
+        self.has_lost_earlier_nulls() && hash.is_some_and(|it| spellings(config).contains(&it))
     }
 
     /// Whether tablets have rows by a config that is not known here.
@@ -355,7 +374,7 @@ impl Configs {
     /// Gives up on every config. Nodes go on serving the active one's last checkpoint.
     pub fn abandon(&mut self) {
         if let Some(active) = self.active.take() {
-            self.note_predecessor(Some(config_hash(&active.config)));
+            self.note_predecessor(Some(config_hash(&active.config)), has_source_nulls(&active));
         }
         self.pending = None;
         self.keep_standbys(0);

@@ -21,6 +21,9 @@ pub struct ConfigVersion {
     /// Until when its buckets are kept up for a rollback, if they are.
     pub standby_until_unix_ms: Option<u64>,
     pub config: String,
+    /// As in its catalog. Up to release 0.4 it was not kept.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub language_revision: Option<u32>,
     /// Whether it is pending, or was replaced while it was.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_unfinished: bool,
@@ -88,7 +91,15 @@ impl ConfigHistory {
 impl ConfigVersion {
     fn of(catalog: &bucketsync_model::Catalog, activated_unix_ms: Option<u64>) -> Self {
         let (version, config) = (catalog.version, catalog.config.clone());
-        Self { version, activated_unix_ms, standby_until_unix_ms: None, config, is_unfinished: false }
+        let language_revision = Some(catalog.language_revision);
+        Self {
+            version,
+            activated_unix_ms,
+            standby_until_unix_ms: None,
+            config,
+            language_revision,
+            is_unfinished: false,
+        }
     }
 }
 
@@ -150,6 +161,7 @@ mod tests {
             activated_unix_ms: None,
             standby_until_unix_ms: None,
             config: text.to_lowercase().to_string(),
+            language_revision: None,
             is_unfinished: text.is_uppercase(),
         });
         let versions = versions.collect_vec().into_iter().rev().collect();

@@ -39,7 +39,7 @@ use crate::shared_status::SharedStatus;
 use crate::state::State;
 use crate::stop::{self, Stop};
 use crate::table::{CopyReason, SyncedTable};
-use crate::validate::admission::{self, IfMissing, admit, compile};
+use crate::validate::admission::{self, IfMissing, admit};
 use crate::writer::Writer;
 use crate::{DeployReply, DeployStatus, Options, Refusal, Reply, Request, config_hash};
 
@@ -178,7 +178,8 @@ impl Deploys {
         };
         self.obstacle = self.rules.pending_plan().and_then(find_obstacle);
         let configs = &writer.state().configs;
-        self.better_plan = self.rules.pending_plan().and_then(|it| admission::replan(configs, &schema, it));
+        self.better_plan = admission::resume(configs)
+            .or_else(|| self.rules.pending_plan().and_then(|it| admission::replan(configs, &schema, it)));
         if self.obstacle.is_some() && configs.active.is_some() && configs.is_from_file() {
             writer.state_mut().configs.files.forget_file_deploy();
         }
@@ -350,7 +351,8 @@ impl Deploys {
     }
 
     fn deploy(&mut self, writer: &mut Writer, config: &str, if_missing: IfMissing, responder: Responder) {
-        let outcome = self.start_deploy(writer, config, if_missing);
+        let plan = admission::compile(&writer.state().configs, config);
+        let outcome = plan.and_then(|plan| self.start_deploy(writer, config, plan, if_missing));
         if outcome.is_ok() {
             let (incarnation, state) = (self.incarnation, writer.state_mut());
             state.identity.torn_down = None;
@@ -380,7 +382,9 @@ impl Deploys {
                 responder,
             );
         }
-        let outcome = self.start_deploy(writer, config, IfMissing::Wait);
+        let configs = &writer.state().configs;
+        let plan = admission::compile_restored(configs, config, lost.is_none_or(|it| it.has_source_nulls));
+        let outcome = plan.and_then(|plan| self.start_deploy(writer, config, plan, IfMissing::Wait));
         let Configs { files, unchecked_deploys, .. } = &mut writer.state_mut().configs;
         if let (Ok(_), Some(unchecked)) = (&outcome, unchecked_deploys.last_mut()) {
             unchecked.file = Some(file);
@@ -397,9 +401,9 @@ impl Deploys {
         &mut self,
         writer: &mut Writer,
         config: &str,
+        plan: Plan,
         if_missing: IfMissing,
     ) -> Result<DeployReply, Refusal> {
-        let plan = compile(&writer.state().configs, config)?;
         let plan = self.seal(writer, self.fit(plan));
         let mut warnings = admit(&writer.state().configs, self.schema.as_deref(), &plan, if_missing)?;
         if let Some(newest) = writer.state().configs.newest()

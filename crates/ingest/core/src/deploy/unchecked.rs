@@ -4,7 +4,7 @@
 use super::Deploys;
 use crate::config::deployed::{Configs, Unchecked};
 use crate::config::files::remember;
-use crate::validate::admission::{IfMissing, MAX_CONFIG_BYTES, admit};
+use crate::validate::admission::{IfMissing, MAX_CONFIG_BYTES, admit, compile_restored};
 use crate::writer::Writer;
 
 const DEPLOYS_KEPT: usize = 16;
@@ -45,9 +45,10 @@ impl Deploys {
         tracing::warn!(version, "a sync config was not deployed: {why}");
 
         let config = displaced.unwrap_or_else(|| active.config.clone());
+        let plan = compile_restored(&state.configs, &config, true);
         // The description does not cover its tables. It was admitted before, or is checked next.
         let schema = self.schema.take();
-        let outcome = self.start_deploy(writer, &config, IfMissing::Wait);
+        let outcome = plan.and_then(|plan| self.start_deploy(writer, &config, plan, IfMissing::Wait));
         self.schema = schema;
         let configs = &mut writer.state_mut().configs;
         configs.unchecked_deploys.clear();

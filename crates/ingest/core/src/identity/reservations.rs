@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::limits::afford;
 use super::source::Origin;
-use crate::config::deployed::Configs;
+use crate::config::deployed::{Configs, has_source_nulls};
 use crate::config::files::spellings;
 use crate::config::files::{TEXTS_REMEMBERED, remember};
 use crate::config_hash;
@@ -59,6 +59,9 @@ pub struct ConfigMark {
     pub version: u64,
     pub is_active: bool,
     pub hash: u64,
+    /// Whether it was deployed with the source's meaning of NULL as the default. Up to release 0.4, none was.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_source_nulls: bool,
 }
 
 impl ConfigMark {
@@ -70,7 +73,8 @@ impl ConfigMark {
         let hash = config_hash(&catalog.config);
         let is_same = hash == self.hash;
         let version = catalog.version.max(self.version + u64::from(!is_same));
-        Self { version, is_active: is_active || is_same && self.is_active, hash }
+        let has_source_nulls = if is_same { self.has_source_nulls } else { has_source_nulls(catalog) };
+        Self { version, is_active: is_active || is_same && self.is_active, hash, has_source_nulls }
     }
 
     pub fn is_of(&self, catalog: Option<&Catalog>) -> bool {
@@ -290,6 +294,7 @@ impl Successor<'_> {
             version: self.own_mark().version.max(found.map_or(0, |it| it.config.version)) + 1,
             is_active: true,
             hash,
+            has_source_nulls: true,
         })
     }
 

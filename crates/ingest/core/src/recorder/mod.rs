@@ -287,7 +287,10 @@ impl Recorder {
             && found.history != recovery.reservations.history
             && found.config != ConfigMark::default()
         {
-            writer.state_mut().configs.note_predecessor(found.config.is_active.then_some(found.config.hash));
+            writer.state_mut().configs.note_predecessor(
+                found.config.is_active.then_some(found.config.hash),
+                found.config.has_source_nulls,
+            );
         }
         let known = writer.state().identity.recorded.known_config;
         if !recovery.is_founding && known.is_some_and(|it| it.version < recovery.reservations.config.version)

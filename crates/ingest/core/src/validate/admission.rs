@@ -2,13 +2,15 @@
 
 use std::collections::BTreeSet;
 
+use bucketsync_model::Catalog;
 use bucketsync_rules::Plan;
 use bucketsync_source_api::{Severity, Table};
 use itertools::Itertools;
 
 use crate::Refusal;
 use crate::api::finding::Finding;
-use crate::config::deployed::Configs;
+use crate::config::deployed::{Configs, has_source_nulls};
+use crate::config::files::is_same_text;
 use crate::schema::SourceSchema;
 use crate::schema::names::{Subject, absent, unresolved};
 use crate::validate::check_plan;
@@ -38,6 +40,9 @@ pub fn compile(configs: &Configs, config: &str) -> Result<Plan, Refusal> {
     if config.len() > MAX_CONFIG_BYTES {
         return Err(Refusal::Invalid("the sync config is over 1 MiB".into()));
     }
+    if configs.resumes_earlier_nulls(config) {
+        return compile_restored(configs, config, false);
+    }
     let mut known = configs.active.iter().chain(configs.standbys().map(|it| &it.catalog));
     let plan = match (known.find(|it| it.config == config), &configs.active) {
         (Some(same), _) => Plan::compile_again(same),
@@ -45,6 +50,53 @@ pub fn compile(configs: &Configs, config: &str) -> Result<Plan, Refusal> {
         (None, None) => Plan::compile_joined(config),
     };
     plan.map_err(|errors| Refusal::Invalid(errors.to_string()))
+}
+
+/// Compiles a config that is put back in service, with the meaning that it had. `had_source_nulls` tells that meaning if no catalog
+/// of the text is left.
+pub fn compile_restored(configs: &Configs, config: &str, had_source_nulls: bool) -> Result<Plan, Refusal> {
+    let plan = match configs.pending.iter().chain(&configs.active).find(|it| is_same_text(&it.config, config))
+    {
+        Some(same) if !has_source_nulls(same) => Plan::compile_unsealed(&Catalog {
+            config: config.into(),
+            fit: Default::default(),
+            ..same.clone()
+        }),
+        _ if !had_source_nulls => Plan::compile_resumed(config),
+        _ => return compile(configs, config),
+    };
+    plan.map_err(|errors| Refusal::Invalid(errors.to_string()))
+}
+
+/// The plan to deploy instead of a pending config that turns out to be the one by which tablets have their rows.
+pub fn resume(configs: &Configs) -> Option<Plan> {
+    let pending = configs.pending.as_ref().filter(|it| has_source_nulls(it))?;
+    configs.resumes_earlier_nulls(&pending.config).then(|| Plan::compile_resumed(&pending.config).ok())?
+}
+
+/// Refuses a plan that would change the meaning of NULL for tablets without saying so.
+fn unnamed_nulls(configs: &Configs, plan: &Plan) -> Option<Finding> {
+    let earlier = configs.active.as_ref().filter(|it| !has_source_nulls(it));
+    if !plan.revision().has_source_nulls() || earlier.is_none() && !configs.has_lost_earlier_nulls() {
+        return None;
+    }
+    let in_service = earlier.and_then(|it| Plan::compile_stored(it).ok());
+    if in_service.is_some_and(|it| it.queries_that_depend_on_nulls().is_empty()) {
+        return None;
+    }
+    let places = plan.queries_that_depend_on_nulls();
+    Some(Finding {
+        severity: Severity::Error,
+        place: Some(places.first()?.clone()),
+        problem: format!(
+            "the sync config in service takes NULL for false, as PowerSync does, and this one does not say what NULL \
+             means. That decides the rows or the buckets of the queries on these lines: {}",
+            places.iter().map(|it| it.line).dedup().join(", ")
+        ),
+        fix: "under `config`, put `nulls: source` for the source's rows, or `nulls: powersync` to keep the present ones"
+            .into(),
+        is_missing_table: false,
+    })
 }
 
 /// The plan to deploy instead, if this one finds a parent by columns that lack some of its table's key. Each child would be copied for
@@ -99,9 +151,11 @@ pub fn find_obstacle(configs: &Configs, schema: Option<&SourceSchema>, pending: 
     errors.first().map(ToString::to_string)
 }
 
-/// Finds nothing until the source's catalog has been read.
+/// Finds little until the source's catalog has been read.
 fn assess(configs: &Configs, schema: Option<&SourceSchema>, plan: &Plan) -> Assessment {
-    let Some(schema) = schema else { return Assessment::default() };
+    let mut assessment = Assessment::default();
+    assessment.errors.extend(unnamed_nulls(configs, plan));
+    let Some(schema) = schema else { return assessment };
     let active = configs.active.iter().flat_map(|it| it.prefixes.keys());
     let active: BTreeSet<_> = active.copied().collect();
     let kept = plan.definitions().iter().filter(|it| active.contains(&it.fingerprint)).count();
@@ -126,7 +180,6 @@ fn assess(configs: &Configs, schema: Option<&SourceSchema>, plan: &Plan) -> Asse
         }
         names.insert(name.finding.to_string());
     }
-    let mut assessment = Assessment::default();
     let absent = absent.into_iter().map(|it| it.finding).unique_by(ToString::to_string);
     for finding in check_plan(plan, schema).into_iter().chain(absent) {
         let text = finding.to_string();

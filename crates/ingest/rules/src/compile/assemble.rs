@@ -62,7 +62,7 @@ fn attempt(
         ..Shared::default()
     };
     let mut streams = IndexMap::new();
-    let mut queries = Queries::new(report.text);
+    let mut queries = Queries::new(report.text, config.nulls.is_some());
     check_named_queries(config, &[&config.with], report);
     for entry in &config.entries {
         let mut builder = Builder {
@@ -88,10 +88,7 @@ fn attempt(
     let definitions = Vec::from_iter(shared.definitions.into_values());
     (*repeats, *shares) = (shared.repeats, shared.shares);
     Plan {
-        revision: match config.revision {
-            Revision::Current if !report.needs_current_revision => Revision::Editions,
-            revision => revision,
-        },
+        revision: config.revision,
         reads_clock: report.reads_clock,
         seals: Default::default(),
         fit: Default::default(),
@@ -110,16 +107,7 @@ fn attempt(
 
 /// Checks the first set of `with` entries, even those that nothing uses.
 fn check_named_queries(config: &Config, with: &[&NamedQueries], report: &mut Report) {
-    let Config { revision, dialect, options, fixed_json_extract, .. } = *config;
-    let context = Context {
-        language: Language::Stream,
-        revision,
-        dialect,
-        options,
-        fixed_json_extract,
-        with,
-        is_named: true,
-    };
+    let context = Context { is_named: true, ..Context::new(config, Language::Stream, with) };
     for sql in with[0].values() {
         each_branch(sql, context, report, |_, _, _| Ok(()));
     }
@@ -136,8 +124,8 @@ fn each_branch(
         return None;
     }
     let result = lower(sql, context, report).and_then(|mut query| {
-        let branches =
-            branches(&query.condition, &query.span, query.dialect.logic(), &mut query.sources, report)?;
+        let branches = branches(&query.condition, &query.span, query.logic, &mut query.sources, report)?;
+        query.settle_values(report)?;
         for branch in &branches {
             report.spend(query.weight_of_a_branch(), &query.span)?;
             visit(&query, branch.clone(), report)?;
@@ -160,13 +148,12 @@ struct Shared {
 }
 
 impl Shared {
-    fn numbered(&mut self, selection: Selection, report: &mut Report) -> Selection {
+    fn numbered(&mut self, selection: Selection) -> Selection {
         self.selected += 1;
         let repeat = match self.buckets {
             Buckets::ByLine => selection.table.place.line,
             _ => self.repeats.count(&selection),
         };
-        report.needs_current_revision |= repeat > 0;
         Selection { order: self.selected, repeat, ..selection }
     }
 }
@@ -203,8 +190,7 @@ impl Registry for Builder<'_> {
 
 impl Builder<'_> {
     fn context<'w>(&self, language: Language, with: &'w [&'w NamedQueries]) -> Context<'w> {
-        let Config { revision, dialect, options, fixed_json_extract, .. } = *self.config;
-        Context { language, revision, dialect, options, fixed_json_extract, with, is_named: false }
+        Context::new(self.config, language, with)
     }
 
     fn define(&mut self, name: &str, kind: DefinitionKind, selections: Selections) -> usize {
@@ -298,7 +284,6 @@ impl Builder<'_> {
                     let is_bridged = part.keys.len() > keys;
                     let mut halves =
                         if is_bridged { Vec::new() } else { self.join(&selection, &part, &branch, sources) };
-                    report.needs_current_revision |= !halves.is_empty();
                     if halves.is_empty() {
                         let may_bridge = self.planning != Revision::Original && !is_bridged;
                         let bridged = may_bridge.then(|| bridge(&part, &mut branch, sources)).flatten();
@@ -313,8 +298,7 @@ impl Builder<'_> {
                         routes.into_iter().map(move |route| (selection[0].clone(), route))
                     });
                     for (selection, route) in Vec::from_iter(halves) {
-                        let (selection, route) =
-                            (self.shared.numbered(selection, report), routes.entry(route));
+                        let (selection, route) = (self.shared.numbered(selection), routes.entry(route));
                         let order = selection.order;
                         let (selection, reached_by) =
                             reached.entry(selection.canonical()).or_insert((selection, BTreeSet::new()));
@@ -393,8 +377,7 @@ impl Builder<'_> {
                 self.context(Language::Data, &with),
                 report,
                 |query, branch, report| {
-                    let selection =
-                        self.shared.numbered(data_selection(query, branch, &names, report)?, report);
+                    let selection = self.shared.numbered(data_selection(query, branch, &names, report)?);
                     let order = selection.order;
                     selections.entry(selection.canonical()).or_insert(selection).order = order;
                     Ok(())

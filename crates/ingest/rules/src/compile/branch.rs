@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use bucketsync_model::Value;
 
-use super::dialect::Logic;
+use super::logic::{Connectives, Logic, Outcome};
 use super::query::{Condition, Scalar, SourceId, Sources, Term, Test, Tree, equal, is_null};
 use super::report::{Checked, Problem, Report, Span};
 use crate::expr::{Expr, Function, Literal, is_true};
@@ -118,9 +118,10 @@ struct Splitter<'a, 't> {
 
 impl Splitter<'_, '_> {
     fn condition(&mut self, condition: &Condition, negated: bool) -> Checked<Vec<Branch>> {
+        let outcome = if negated { Outcome::TRUE.under(self.logic.connectives().not) } else { Outcome::TRUE };
         match condition {
             Condition::Not(inner) => self.condition(inner, !negated),
-            Condition::Test(test) => self.test(&test.value, &test.span, negated),
+            Condition::Test(test) => self.test(&test.value, &test.span, outcome),
             Condition::Present(_, span) if negated => Err(Problem::new(
                 span.clone(),
                 "this subquery cannot be negated",
@@ -132,12 +133,20 @@ impl Splitter<'_, '_> {
             {
                 self.denial(parts, *is_membership)
             }
+            // It has no FROM, and is false where its WHERE is unknown.
+            Condition::Subquery { .. }
+                if negated
+                    && self.logic == Logic::Source
+                    && let Some(value) = as_scalar(condition, self.logic) =>
+            {
+                self.test(&value, &condition.span().unwrap_or(self.query.clone()), outcome)
+            }
             Condition::All(parts) | Condition::Any(parts) | Condition::Subquery { parts, .. } => {
                 let needs_all = matches!(condition, Condition::Any(_)) == negated;
                 if !needs_all
                     && let Some(value) = as_scalar(condition, self.logic).filter(|value| self.is_whole(value))
                 {
-                    return self.test(&value, &condition.span().unwrap_or(self.query.clone()), negated);
+                    return self.test(&value, &condition.span().unwrap_or(self.query.clone()), outcome);
                 }
                 self.combine(needs_all, parts, |splitter, part| splitter.condition(part, negated))
             }
@@ -153,9 +162,9 @@ impl Splitter<'_, '_> {
                 } else {
                     std::slice::from_ref(value)
                 };
-                let mut matches = self.test(value, span, false)?;
+                let mut matches = self.test(value, span, Outcome::TRUE)?;
                 for side in sides.iter().filter(|it| it.as_literal().is_none_or(|it| *it == Value::Null)) {
-                    matches.extend(self.test(&is_null(side.clone()), span, false)?);
+                    matches.extend(self.test(&is_null(side.clone()), span, Outcome::TRUE)?);
                 }
                 let rows = self.condition(rows, false)?;
                 self.product(rows, &matches)?
@@ -163,7 +172,6 @@ impl Splitter<'_, '_> {
             _ => self.combine(true, parts, |splitter, part| splitter.condition(part, false))?,
         };
         denials.iter().try_for_each(|branch| self.check_size(branch))?;
-        self.report.needs_current_revision = true;
         Ok(vec![Branch { denials, ..Branch::default() }])
     }
 
@@ -178,7 +186,7 @@ impl Splitter<'_, '_> {
         self.report.spend(branch.inner_weight(self.sources), self.query)
     }
 
-    fn test(&mut self, value: &Scalar, span: &Span, negated: bool) -> Checked<Vec<Branch>> {
+    fn test(&mut self, value: &Scalar, span: &Span, outcome: Outcome) -> Checked<Vec<Branch>> {
         self.report.spend(value.weight(), span)?;
         super::time::check_still(value, span)?;
         let mut sources = BTreeSet::new();
@@ -187,23 +195,29 @@ impl Splitter<'_, '_> {
             sources.insert(id);
             Expr::Leaf(Term::Element(id))
         };
-        let Logic { and, or, not } = self.logic;
-        let value = match value {
-            Expr::Literal(Literal(Value::Null)) if not == Function::SqlNot => value.clone(),
-            Expr::Literal(literal) if is_true(&literal.0) != negated => return Ok(vec![Branch::default()]),
-            Expr::Call(function, operand) if *function == not => {
-                return self.test(&operand[0], span, !negated);
+        let passes = |constant: &Value| match constant {
+            Value::Null => outcome.or_unknown,
+            known => is_true(known) == outcome.is_true,
+        };
+        let mut value = match value {
+            Expr::Literal(Literal(constant)) if passes(constant) => return Ok(vec![Branch::default()]),
+            Expr::Literal(Literal(Value::Null)) if self.logic == Logic::Sqlite => value.clone(),
+            Expr::Call(not @ (Function::Not | Function::SqlNot), operand) if self.logic.splits_at(*not) => {
+                return self.test(&operand[0], span, outcome.under(*not));
             }
-            Expr::Call(function, parts) if [and, or].contains(function) && !self.is_whole(value) => {
-                let needs_all = (*function == and) != negated;
-                return self.combine(needs_all, parts, |splitter, part| splitter.test(part, span, negated));
+            Expr::Call(function, parts) if self.logic.splits_at(*function) && !self.is_whole(value) => {
+                let needs_all = matches!(function, Function::And | Function::SqlAnd) == outcome.is_true;
+                let outcome = outcome.under(*function);
+                return self.combine(needs_all, parts, |splitter, part| splitter.test(part, span, outcome));
             }
-            _ if negated => Expr::Call(not, vec![value.clone()]),
+            // For what is never NULL, true and not false are the same.
+            Expr::Call(Function::Is, _) if outcome.is_true => value.clone(),
+            _ if outcome != Outcome::TRUE => outcome.test(value.clone()),
             _ if self.is_whole(value) => value.clone(),
             Expr::Call(Function::InList, arguments) => {
                 let (needle, items) = (&arguments[0], &arguments[1..]);
                 return self.combine(false, items, |splitter, item| {
-                    splitter.test(&equal(needle.clone(), item.clone()), span, false)
+                    splitter.test(&equal(needle.clone(), item.clone()), span, Outcome::TRUE)
                 });
             }
             Expr::Call(Function::InJson, arguments) => {
@@ -214,6 +228,7 @@ impl Splitter<'_, '_> {
             }
             _ => value.clone(),
         };
+        self.logic.settle(&mut value, true, span, self.report)?;
         Ok(vec![Branch { sources, tests: vec![Test { value, span: span.clone() }], denials: Vec::new() }])
     }
 
@@ -267,10 +282,16 @@ impl Splitter<'_, '_> {
 /// The condition as one expression, unless it holds a subquery.
 fn as_scalar(condition: &Condition, logic: Logic) -> Option<Scalar> {
     let all = |parts: &[Condition]| parts.iter().map(|part| as_scalar(part, logic)).collect::<Option<_>>();
+    let Connectives { and, or, not } = logic.connectives();
     Some(match condition {
-        Condition::All(parts) | Condition::Subquery { parts, .. } => Expr::Call(logic.and, all(parts)?),
-        Condition::Any(parts) => Expr::Call(logic.or, all(parts)?),
-        Condition::Not(inner) => Expr::Call(logic.not, vec![as_scalar(inner, logic)?]),
+        Condition::Subquery { parts, is_membership } if logic == Logic::Source => {
+            let mut parts: Vec<Scalar> = all(parts)?;
+            parts[0] = std::mem::replace(&mut parts[0], Expr::NULL).wrapped(Function::And);
+            Expr::Call(if *is_membership { and } else { Function::And }, parts)
+        }
+        Condition::All(parts) | Condition::Subquery { parts, .. } => Expr::Call(and, all(parts)?),
+        Condition::Any(parts) => Expr::Call(or, all(parts)?),
+        Condition::Not(inner) => Expr::Call(not, vec![as_scalar(inner, logic)?]),
         Condition::Test(test) => test.value.clone(),
         Condition::Present(..) => return None,
     })

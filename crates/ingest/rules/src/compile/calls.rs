@@ -4,6 +4,7 @@ use bucketsync_model::Value;
 use sqlparser::ast;
 
 use super::dialect::Dialect;
+use super::logic::{Logic, may_be_null};
 use super::lower::{Language, Lowerer};
 use super::query::{Scalar, Term};
 use super::report::{Checked, Problem, Span, suggest};
@@ -141,6 +142,12 @@ impl Lowerer<'_, '_, '_> {
             return refuse(format!("`{name}` has the wrong number of arguments"), format!("give it {count}"));
         }
         check_constants(name, &arguments)?;
+        if function.may_keep_null()
+            && self.context.logic == Logic::Source
+            && may_be_null(&arguments[0], &|_| false)
+        {
+            arguments.push(Expr::integer(1));
+        }
         self.build(function, arguments)
     }
 

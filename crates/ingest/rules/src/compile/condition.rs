@@ -24,7 +24,7 @@ impl Lowerer<'_, '_, '_> {
                 let inner = self.condition(expr);
                 self.is_under_not = outer;
                 let mut inner = inner?;
-                inner.prepare_negation(self.context.dialect);
+                inner.prepare_negation(self.context.logic);
                 Some((inner, true))
             }
             ast::Expr::Exists { subquery, negated } => Some((

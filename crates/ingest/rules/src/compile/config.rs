@@ -6,6 +6,7 @@ use indexmap::IndexMap;
 
 use super::Joining;
 use super::dialect::Dialect;
+use super::logic::Logic;
 use super::report::{Problem, Report, Span, suggest};
 use super::sql::{self, Sql};
 use super::yaml::{Key, Node, Yaml};
@@ -18,6 +19,9 @@ pub struct Config {
     pub revision: Revision,
     pub options: ValueOptions,
     pub dialect: Dialect,
+    pub logic: Logic,
+    /// The value of `nulls`, if it is given.
+    pub nulls: Option<Logic>,
     pub fixed_json_extract: bool,
     pub with: NamedQueries,
     pub entries: Vec<Entry>,
@@ -55,12 +59,15 @@ const PRECISIONS: [&str; 4] = ["seconds", "milliseconds", "microseconds", "nanos
 
 type Field<'n> = Option<&'n (Key, Node)>;
 
-pub fn read(root: &Node, revision: Revision, report: &mut Report) -> Config {
+pub fn read(root: &Node, revision: Revision, nulls_as_in: Revision, report: &mut Report) -> Config {
     let mut reader = Reader { report, revision };
     let [options, buckets, streams, with, events] =
         reader.fields(root, ["config", "bucket_definitions", "streams", "with", "event_definitions"]);
     let (edition, mut config) = reader.options(options);
     config.revision = revision;
+    let default = if nulls_as_in.has_source_nulls() { Logic::Source } else { Logic::TwoValued };
+    config.logic =
+        if config.dialect == Dialect::Sqlite { Logic::Sqlite } else { config.nulls.unwrap_or(default) };
     config.with = reader.named_queries(with);
 
     if let Some((key, node)) = buckets {
@@ -171,6 +178,7 @@ impl Reader<'_, '_> {
             engine,
             booleans,
             tables,
+            nulls,
         ] = self.fields(
             node,
             [
@@ -184,6 +192,7 @@ impl Reader<'_, '_> {
                 "unstable_sqlite_expression_engine",
                 "fixed_booleans_in_json",
                 "source_table_options",
+                "nulls",
             ],
         );
         let edition = edition.map_or(1, |edition| self.integer(Some(edition), 1, 3).unwrap_or(2));
@@ -206,7 +215,6 @@ impl Reader<'_, '_> {
             self.error(&key.span, "a precision needs ISO 8601 timestamps", "add `timestamps_iso8601: true`");
         }
         self.source_table_options(tables);
-        self.report.needs_current_revision |= booleans.or(tables).is_some();
         // Bucket names always carry their version, and there is one storage format.
         self.flag(versioned_ids);
         self.integer(storage, 1, 9);
@@ -217,7 +225,12 @@ impl Reader<'_, '_> {
             self.report.warn(Problem::new(key.span.clone(), message, "remove it, or set `edition: 3`"));
         }
         let dialect = Dialect::of(self.revision, edition, has_sqlite_engine);
-        (edition, Config { options, dialect, fixed_json_extract, ..Config::default() })
+        let nulls = self.scalar(nulls, "`source` or `powersync`", |value| match value {
+            Yaml::Text(name) if name == "source" => Some(Logic::Source),
+            Yaml::Text(name) if name == "powersync" => Some(Logic::TwoValued),
+            _ => None,
+        });
+        (edition, Config { options, dialect, nulls, fixed_json_extract, ..Config::default() })
     }
 
     /// The only option of a table is a filter for MongoDB. It is refused, since to ignore it would sync more rows.
@@ -293,7 +306,6 @@ impl Reader<'_, '_> {
             Yaml::Text(all) if all == "all" => Some(Joining::All),
             _ => as_flag(value).map(|flag| if flag { Joining::ByNames } else { Joining::Never }),
         });
-        self.report.needs_current_revision |= joins.is_some();
         let body = self.queries(query.or(queries)).map(|queries| Body::Stream {
             auto_subscribe,
             joining,

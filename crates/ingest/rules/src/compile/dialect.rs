@@ -1,7 +1,6 @@
 //! The same SQL means different things in different editions, and in configs that an earlier release stored.
 
 use crate::Revision;
-use crate::expr::Function;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Dialect {
@@ -15,14 +14,6 @@ pub enum Dialect {
     Sqlite,
 }
 
-/// The functions that `AND`, `OR` and `NOT` stand for.
-#[derive(Clone, Copy)]
-pub struct Logic {
-    pub and: Function,
-    pub or: Function,
-    pub not: Function,
-}
-
 impl Dialect {
     pub fn of(revision: Revision, edition: u32, has_sqlite_engine: bool) -> Self {
         match (revision, edition, has_sqlite_engine) {
@@ -30,13 +21,6 @@ impl Dialect {
             (_, 3, true) => Self::Sqlite,
             (_, 3, false) => Self::Edition3,
             _ => Self::Classic,
-        }
-    }
-
-    pub fn logic(self) -> Logic {
-        match self {
-            Self::Sqlite => Logic { and: Function::SqlAnd, or: Function::SqlOr, not: Function::SqlNot },
-            _ => Logic { and: Function::And, or: Function::Or, not: Function::Not },
         }
     }
 

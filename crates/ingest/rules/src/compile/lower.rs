@@ -7,8 +7,9 @@ use std::collections::BTreeSet;
 
 use sqlparser::ast::{self, Spanned};
 
-use super::config::NamedQueries;
+use super::config::{Config, NamedQueries};
 use super::dialect::Dialect;
+use super::logic::Logic;
 use super::query::{Condition, Form, Item, ItemKind, Query, Source, SourceId, Sources, Table, Test};
 use super::report::{Checked, Problem, Report, Span};
 use super::scope::Relation;
@@ -29,12 +30,23 @@ pub struct Context<'a> {
     pub language: Language,
     pub revision: Revision,
     pub dialect: Dialect,
+    pub logic: Logic,
+    /// Whether the config has the key `nulls`.
+    pub names_nulls: bool,
     pub options: ValueOptions,
     pub fixed_json_extract: bool,
     /// The stream's `with` entries, which win, and then the config's.
     pub with: &'a [&'a NamedQueries],
     /// Whether the query is itself a `with` entry.
     pub is_named: bool,
+}
+
+impl<'a> Context<'a> {
+    pub fn new(config: &Config, language: Language, with: &'a [&'a NamedQueries]) -> Self {
+        let Config { revision, dialect, logic, nulls, options, fixed_json_extract, .. } = *config;
+        let (names_nulls, is_named) = (nulls.is_some(), false);
+        Self { language, revision, dialect, logic, names_nulls, options, fixed_json_extract, with, is_named }
+    }
 }
 
 pub fn lower<'a>(sql: &'a Sql, context: Context<'a>, report: &mut Report) -> Checked<Query> {
@@ -61,9 +73,10 @@ pub fn lower<'a>(sql: &'a Sql, context: Context<'a>, report: &mut Report) -> Che
         (lowerer.sources, lowerer.notes, lowerer.refusals) = Default::default();
         lowered = lowerer.whole_query()?;
     }
-    let (Context { language, dialect, options, .. }, (items, condition)) = (context, lowered);
+    let (Context { language, dialect, logic, options, .. }, (items, condition)) = (context, lowered);
     let query = Query {
         dialect,
+        logic,
         options,
         language,
         sources: lowerer.sources,

@@ -3,6 +3,7 @@
 //! ```text
 //! yaml, config, sql, grammar               entries, with their queries parsed
 //! lower, scope, condition, scalar, calls   each query flat: sources, a condition and columns
+//! logic                                    what AND, OR and NOT make of NULL
 //! time                                     dates, intervals, and comparisons with the clock
 //! with                                     inline WITH, and the trees that recursive queries become
 //! branch                                   its ORs multiplied out
@@ -29,6 +30,7 @@ mod denials;
 mod dialect;
 mod grammar;
 mod joins;
+mod logic;
 mod lower;
 mod names;
 mod order;
@@ -79,6 +81,17 @@ pub enum Buckets {
     ByLine,
 }
 
+/// Which revision of the language decides each part of a config's meaning.
+#[derive(Clone, Copy)]
+pub struct Reading {
+    /// The revision that the config was deployed with, or `None` for one that is yet to be.
+    pub stored_as: Option<Revision>,
+    /// Orders its lookups.
+    pub planning: Revision,
+    /// Gives `nulls` its default.
+    pub nulls_as_in: Revision,
+}
+
 /// Tells what to join of a stream, by its name and its `join_at_ingest`.
 pub type MayJoin<'a> = &'a (dyn Fn(&str, Option<Joining>) -> Joining + Sync);
 
@@ -95,25 +108,18 @@ pub fn compile_knowing(
     ambiguous_keys: &BTreeSet<String>,
     buckets: Buckets,
 ) -> Result<Plan, Diagnostics> {
-    match compile_in_part(
-        text,
-        stored_as,
-        stored_as.unwrap_or(Revision::Current),
-        may_join,
-        ambiguous_keys,
-        buckets,
-    ) {
+    let revision = stored_as.unwrap_or(Revision::Current);
+    let reading = Reading { stored_as, planning: revision, nulls_as_in: revision };
+    match compile_in_part(text, reading, may_join, ambiguous_keys, buckets) {
         (Some(plan), found) if !Diagnostics::has_errors(&found) => Ok(Plan { warnings: found, ..plan }),
         (_, found) => Err(Diagnostics(found)),
     }
 }
 
-/// Reads queries as one revision does, and orders their lookups as another does. If there are errors, the plan lacks
-/// the queries that have them, and must not be served.
+/// If there are errors, the plan lacks the queries that have them, and must not be served.
 pub fn compile_in_part(
     text: &str,
-    stored_as: Option<Revision>,
-    planning: Revision,
+    reading: Reading,
     may_join: MayJoin,
     ambiguous_keys: &BTreeSet<String>,
     buckets: Buckets,
@@ -132,8 +138,7 @@ pub fn compile_in_part(
     }
     std::thread::scope(|scope| {
         let thread = std::thread::Builder::new().name("compile".into()).stack_size(STACK_BYTES);
-        match thread.spawn_scoped(scope, || run(text, stored_as, planning, may_join, ambiguous_keys, buckets))
-        {
+        match thread.spawn_scoped(scope, || run(text, reading, may_join, ambiguous_keys, buckets)) {
             Ok(running) => running.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)),
             Err(error) => refuse(Problem::new(0..0, format!("cannot start a thread: {error}"), "try again")),
         }
@@ -142,8 +147,7 @@ pub fn compile_in_part(
 
 fn run(
     text: &str,
-    stored_as: Option<Revision>,
-    planning: Revision,
+    Reading { stored_as, planning, nulls_as_in }: Reading,
     may_join: MayJoin,
     ambiguous_keys: &BTreeSet<String>,
     buckets: Buckets,
@@ -152,7 +156,8 @@ fn run(
     report.is_stored = stored_as.is_some();
     let document = yaml::parse(text);
     let plan = report.check(document).map(|document| {
-        let mut config = config::read(&document, stored_as.unwrap_or(Revision::Current), &mut report);
+        let mut config =
+            config::read(&document, stored_as.unwrap_or(Revision::Current), nulls_as_in, &mut report);
         config.ambiguous_keys.clone_from(ambiguous_keys);
         config.buckets = buckets;
         for entry in &mut config.entries {

@@ -8,8 +8,9 @@ use indexmap::IndexMap;
 
 use super::branch::Branch;
 use super::dialect::Dialect;
+use super::logic::Logic;
 use super::lower::Language;
-use super::report::{Problem, Span};
+use super::report::{Checked, Problem, Report, Span};
 use crate::expr::{Expr, Function};
 use crate::plan::Document;
 use crate::selection::Field;
@@ -68,6 +69,7 @@ pub fn is_null(value: Scalar) -> Scalar {
 #[derive(Debug)]
 pub struct Query {
     pub dialect: Dialect,
+    pub logic: Logic,
     pub options: ValueOptions,
     pub language: Language,
     pub sources: Sources,
@@ -95,6 +97,21 @@ pub enum Form {
 }
 
 impl Query {
+    /// [Settles](Logic::settle) its columns and arrays. Its tests are settled as they are put into branches.
+    pub fn settle_values(&mut self, report: &mut Report) -> Checked<()> {
+        for Item { kind, span } in &mut self.items {
+            if let ItemKind::Value { value, .. } = kind {
+                self.logic.settle(value, false, span, report)?;
+            }
+        }
+        for source in &mut self.sources.0 {
+            if let Source::Each { array, span, .. } = source {
+                self.logic.settle(array, false, span, report)?;
+            }
+        }
+        Ok(())
+    }
+
     /// What each branch copies besides its tests.
     pub fn weight_of_a_branch(&self) -> usize {
         let of_source = |source: &Source| match source {

@@ -46,8 +46,6 @@ pub struct Report<'a> {
     pub text: &'a str,
     /// Whether the config has been deployed already.
     pub is_stored: bool,
-    /// Whether it has a form that only [`Revision::Current`](crate::Revision::Current) reads in this way.
-    pub needs_current_revision: bool,
     pub reads_clock: bool,
     pub optional_fields: Accepted<'a>,
     line_starts: Vec<usize>,
@@ -66,7 +64,6 @@ impl<'a> Report<'a> {
         Self {
             text,
             is_stored: false,
-            needs_current_revision: false,
             reads_clock: false,
             optional_fields: Accepted::under("optional-fields:", text),
             line_starts,

@@ -5,11 +5,13 @@ use sqlparser::ast::{self, BinaryOperator as Operator};
 
 use super::calls::user_id;
 use super::condition::chain;
-use super::dialect::{Dialect, Logic};
+use super::dialect::Dialect;
 use super::grammar::needs_parentheses;
+use super::logic::{Connectives, Logic, keeps_null};
 use super::lower::{Context, Language, Lowerer};
 use super::query::{Form, Scalar, Test};
 use super::report::{Checked, Problem, Span};
+use super::review::nulls;
 use super::{sql, time};
 use crate::expr::{Expr, Function, json};
 
@@ -63,7 +65,7 @@ impl Lowerer<'_, '_, '_> {
         if function.is_of_time() {
             return self.time_call(function, arguments);
         }
-        if time::tells_null_from_false(function) && self.context.dialect != Dialect::Sqlite {
+        if time::tells_null_from_false(function) && self.context.logic == Logic::TwoValued {
             arguments.iter_mut().for_each(|it| _ = it.keep_unknown_times());
         }
         if arguments.iter().any(time::is_temporal)
@@ -77,9 +79,14 @@ impl Lowerer<'_, '_, '_> {
         };
         match (function, &arguments[..]) {
             (Function::InJson, [_, array]) if let Some(array) = array.as_literal() => {
-                let elements = json::elements(array).map_err(fails)?;
-                let elements =
-                    elements.into_iter().filter(|element| *element != Value::Null).map(Expr::literal);
+                let mut elements = json::elements(array).map_err(fails)?;
+                elements.extend((*array == Value::Null).then_some(Value::Null));
+                if self.context.logic != Logic::Source {
+                    elements.retain(|element| *element != Value::Null);
+                } else if elements.contains(&Value::Null) {
+                    self.warn_of_a_constant_null();
+                }
+                let elements = elements.into_iter().map(Expr::literal);
                 return self.call(
                     Function::InList,
                     arguments[..1].iter().cloned().chain(elements).collect(),
@@ -95,6 +102,9 @@ impl Lowerer<'_, '_, '_> {
             ) if let Some(Value::Text(path)) = path.as_literal() => {
                 json::check_path(path).map_err(fails)?;
             }
+            _ if is_constant && arguments.contains(&Expr::NULL) && keeps_null(function, &arguments) => {
+                self.warn_of_a_constant_null();
+            }
             _ => {}
         }
         self.report.spend(1 + arguments.len(), span)?;
@@ -107,6 +117,13 @@ impl Lowerer<'_, '_, '_> {
             return self.copied(folded, span);
         }
         Ok(call)
+    }
+
+    /// The review cannot tell that a constant which has been worked out depends on `nulls`.
+    fn warn_of_a_constant_null(&mut self) {
+        if self.context.logic == Logic::Source && !self.context.names_nulls {
+            self.report.differs(&self.sql.whole(), nulls::THERE, nulls::FIX);
+        }
     }
 
     /// Accounts for an expression that is used in one more place.
@@ -143,7 +160,8 @@ impl Lowerer<'_, '_, '_> {
         if self.names_a_subquery(expr)? {
             return misplaced_subquery();
         }
-        let (dialect, Logic { and, not, .. }) = (self.context.dialect, self.context.dialect.logic());
+        let Context { dialect, logic, .. } = self.context;
+        let Connectives { and, not, .. } = logic.connectives();
         if dialect != Dialect::Original && needs_parentheses(expr) {
             let message = "these operators bind in one order in SQL, and in another on PowerSync Service";
             let fix = "add parentheses, as in `(flags >> 2) & 1` or `(level = 3) IS TRUE`";
@@ -250,7 +268,7 @@ impl Lowerer<'_, '_, '_> {
                     let found = self.build(Function::InList, items)?;
                     return self.opposite_if(*negated, found);
                 }
-                (self.in_json(needle, items.pop().unwrap_or(Expr::NULL), *negated)?, *negated)
+                (self.in_json(needle, items.pop().unwrap_or(Expr::text("[]")), *negated)?, *negated)
             }
             Sql::In { expr, target: ast::InTarget::Unnest(array), negated, global: false } => {
                 (self.in_array(expr, array, *negated)?, *negated)
@@ -260,6 +278,7 @@ impl Lowerer<'_, '_, '_> {
             }
             Sql::Between { expr, negated, low, high } => {
                 if dialect == Dialect::Edition3
+                    && logic == Logic::TwoValued
                     && !negated
                     && !self.is_under_not
                     && self.test_depth != Some(self.depth)
@@ -289,10 +308,9 @@ impl Lowerer<'_, '_, '_> {
                     matches!(expr, Sql::IsNotTrue(_) | Sql::IsNotFalse(_)),
                 )
             }
-            Sql::IsNotTrue(operand) => (self.truth_operand(operand)?, true),
-            Sql::IsTrue(operand) => {
+            Sql::IsTrue(operand) | Sql::IsNotTrue(operand) => {
                 let operand = self.truth_operand(operand)?;
-                (self.build(Function::Not, [operand])?, true)
+                (self.build(Function::Not, [operand])?, matches!(expr, Sql::IsTrue(_)))
             }
             Sql::IsFalse(operand) | Sql::IsNotFalse(operand) => {
                 // NULL is neither true nor false.
@@ -300,7 +318,7 @@ impl Lowerer<'_, '_, '_> {
                 if let Expr::Call(Function::Coalesce, shielded) = &mut operand
                     && let [test] = &mut shielded[..]
                 {
-                    test.prepare_negation(dialect);
+                    test.prepare_negation(logic);
                 }
                 let known = self.build(Function::Coalesce, [operand, Expr::integer(1)])?;
                 (self.build(Function::Not, [known])?, matches!(expr, Sql::IsNotFalse(_)))
@@ -324,7 +342,7 @@ impl Lowerer<'_, '_, '_> {
             }
         };
         if negated && matches!(expr, Sql::UnaryOp { .. } | Sql::Between { .. }) {
-            value.prepare_negation(dialect);
+            value.prepare_negation(logic);
         }
         if negated { self.build(not, [value]) } else { Ok(value) }
     }
@@ -335,7 +353,7 @@ impl Lowerer<'_, '_, '_> {
         self.note(Form::TruthTest, &value, expr)?;
         // The result is never unknown, so a `NOT` around it must leave the operand as it is.
         let mut negated = value.clone();
-        negated.prepare_negation(self.context.dialect);
+        negated.prepare_negation(self.context.logic);
         Ok(if negated == value { value } else { value.wrapped(Function::Coalesce) })
     }
 
@@ -399,7 +417,7 @@ impl Lowerer<'_, '_, '_> {
         op: &Operator,
         right: &ast::Expr,
     ) -> Checked<Scalar> {
-        let Logic { and, or, not } = self.context.dialect.logic();
+        let Connectives { and, or, not } = self.context.logic.connectives();
         let function = match op {
             Operator::And => return self.apply(and, chain(whole, op)),
             Operator::Or => return self.apply(or, chain(whole, op)),
@@ -412,8 +430,12 @@ impl Lowerer<'_, '_, '_> {
             Operator::Eq => Function::Equal,
             // So it holds for a NULL, in two-valued logic.
             Operator::NotEq if self.context.dialect == Dialect::Edition3 => {
-                let mut sides = self.all([left, right])?;
-                if sides.iter_mut().any(|it| time::is_temporal(it) || it.keep_unknown_times()) {
+                let (mut sides, is_two_valued) =
+                    (self.all([left, right])?, self.context.logic == Logic::TwoValued);
+                if sides
+                    .iter_mut()
+                    .any(|it| time::is_temporal(it) || is_two_valued && it.keep_unknown_times())
+                {
                     return self.build(Function::NotEqual, sides);
                 }
                 let equal = self.build(Function::Equal, sides)?;

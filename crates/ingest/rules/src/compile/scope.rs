@@ -85,7 +85,6 @@ impl<'a> Lowerer<'a, '_, '_> {
                 "write one entry with WITH RECURSIVE; for a table of an entry's name, write `public.name`";
             return Err(Problem::new(named.whole(), "this `with` entry uses itself, through another", fix));
         }
-        self.report.needs_current_revision |= self.context.is_named;
         let outer =
             (self.sql, self.context, std::mem::take(&mut self.scopes), std::mem::take(&mut self.inlines));
         self.users.push(self.sql);

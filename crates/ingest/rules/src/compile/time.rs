@@ -6,7 +6,7 @@
 use bucketsync_model::Value;
 use sqlparser::ast;
 
-use super::dialect::Dialect;
+use super::logic::Logic;
 use super::lower::Lowerer;
 use super::query::{Condition, ItemKind, Query, Scalar, Source};
 use super::report::{Checked, Problem, Span};
@@ -73,11 +73,11 @@ impl Scalar {
     }
 
     /// Prepares it for a `NOT` that takes NULL as false. As in Postgres, that must not make an unknown time pass.
-    pub fn prepare_negation(&mut self, dialect: Dialect) {
+    pub fn prepare_negation(&mut self, logic: Logic) {
         match self {
-            _ if dialect == Dialect::Sqlite => {}
+            _ if logic != Logic::TwoValued => {}
             Expr::Call(F::And | F::Or | F::Not, operands) => {
-                operands.iter_mut().for_each(|it| it.prepare_negation(dialect));
+                operands.iter_mut().for_each(|it| it.prepare_negation(logic));
             }
             Expr::Call(F::TrueIfUnknown, operand) => *self = operand.remove(0),
             _ if self.is_time_test() => *self = std::mem::replace(self, Expr::NULL).wrapped(F::TrueIfUnknown),
@@ -85,7 +85,7 @@ impl Scalar {
         }
     }
 
-    /// Outside the dialect with three-valued logic, its operators come only from tests of times.
+    /// In two-valued logic, the three-valued operators come only from tests of times.
     fn is_time_test(&self) -> bool {
         match self {
             Expr::Call(F::Equal, sides) if sides[0].gives(F::gives_time) => true,
@@ -123,13 +123,11 @@ pub fn tells_null_from_false(function: F) -> bool {
 
 impl Condition {
     /// As [`Scalar::prepare_negation`].
-    pub fn prepare_negation(&mut self, dialect: Dialect) {
+    pub fn prepare_negation(&mut self, logic: Logic) {
         match self {
-            Self::All(parts) | Self::Any(parts) => {
-                parts.iter_mut().for_each(|it| it.prepare_negation(dialect))
-            }
-            Self::Not(inner) => inner.prepare_negation(dialect),
-            Self::Test(test) => test.value.prepare_negation(dialect),
+            Self::All(parts) | Self::Any(parts) => parts.iter_mut().for_each(|it| it.prepare_negation(logic)),
+            Self::Not(inner) => inner.prepare_negation(logic),
+            Self::Test(test) => test.value.prepare_negation(logic),
             Self::Present(..) | Self::Subquery { .. } => {}
         }
     }
@@ -254,7 +252,6 @@ impl Lowerer<'_, '_, '_> {
         for (nth, argument) in arguments.iter().enumerate() {
             argument.as_literal().map_or(Ok(()), |it| check_constant(function, nth, it)).map_err(fails)?;
         }
-        self.report.needs_current_revision = true;
         self.report.reads_clock |= arguments.iter().any(Expr::reads_clock);
         let call = self.copied(Expr::Call(function, arguments), &UNPLACED)?;
         let trial = match steps_from_clock(&call) {
@@ -281,7 +278,6 @@ impl Lowerer<'_, '_, '_> {
         for argument in arguments {
             if matches!(argument.as_literal(), Some(Value::Text(text)) if text.starts_with("9999-12-31")) {
                 *argument = argument.clone().wrapped(F::Finite);
-                self.report.needs_current_revision = true;
             }
         }
     }
@@ -469,7 +465,7 @@ impl Lowerer<'_, '_, '_> {
                 Ok(if self.sources.is_local(&any) {
                     any
                 } else {
-                    Expr::Call(self.context.dialect.logic().or, tests)
+                    Expr::Call(self.context.logic.connectives().or, tests)
                 })
             }
             (F::InJson, [needle, _]) if !matches!(needle, Expr::Call(F::CastDate, _)) => {

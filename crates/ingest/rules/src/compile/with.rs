@@ -44,7 +44,6 @@ enum Progress {
 
 impl Lowerer<'_, '_, '_> {
     pub fn declare(&mut self, with: &ast::With) -> Checked<()> {
-        self.report.needs_current_revision = true;
         let first = self.inlines.len();
         for query in &with.cte_tables {
             let ast::Cte { alias, query: _, from, materialized: _, closing_paren_token: _ } = query;
@@ -196,7 +195,8 @@ impl Lowerer<'_, '_, '_> {
                 "name the columns that it needs",
             )),
         });
-        let values = values.collect::<Checked<Vec<_>>>()?;
+        let mut values = values.collect::<Checked<Vec<_>>>()?;
+        values.iter_mut().try_for_each(|it| self.context.logic.settle(it, false, span, self.report))?;
         if values.len() != width {
             return Err(Problem::new(
                 span.clone(),
@@ -204,8 +204,7 @@ impl Lowerer<'_, '_, '_> {
                 format!("select {width} on each"),
             ));
         }
-        let branches =
-            branches(condition, span, self.context.dialect.logic(), &mut self.sources, self.report)?;
+        let branches = branches(condition, span, self.context.logic, &mut self.sources, self.report)?;
         self.report.spend(branches.len() * items.iter().map(Item::weight).sum::<usize>(), span)?;
         Ok(branches.into_iter().map(|branch| Arm { branch, values: values.clone() }).collect())
     }

@@ -168,9 +168,15 @@ fn apply<'a>(function: Function, a: Value<'a>, b: Option<Value<'a>>, c: Option<V
             scalar::as_text(a).map_or(Value::Null, Value::Text)
         }
         F::Typeof => Value::Text(scalar::type_name(&a).into()),
+        _ if function.may_keep_null() && b.is_some() && a == Value::Null => Value::Null,
         F::Hex => text::hex(a),
         F::Base64 => text::base64(a),
         F::JsonValid => boolean(scalar::as_text(a).is_some_and(|text| json::is_valid(&text))),
+        F::IfNotFound => {
+            let mut is_unknown = *second == Value::Null;
+            json::each_element(second, |each| is_unknown |= a == Value::Null || each == Value::Null)?;
+            if is_unknown { Value::Null } else { boolean(false) }
+        }
 
         // Everything below gives NULL for NULL.
         _ if [Some(&a), b.as_ref(), c.as_ref()].contains(&Some(&Value::Null)) => Value::Null,

@@ -64,6 +64,8 @@ functions! {
     InList = "in_list", Syntax;
     /// Whether the first argument is an element of the second, which is JSON.
     InJson = "IN", Infix;
+    /// For the same arguments, what SQL's `IN` gives if no element is equal: NULL if one might have been, and otherwise 0.
+    IfNotFound = "if_not_found", Syntax;
     Overlaps = "&&", Infix;
     /// Its argument, if that is NULL or a JSON array.
     JsonArray = "json_array_only", Syntax;
@@ -231,6 +233,11 @@ impl Function {
             Self::LegacyJsonValue => Some(Self::LegacyJsonField),
             _ => None,
         }
+    }
+
+    /// Whether it gives a value for NULL, as in SQLite, unless it has a second argument. Then it gives NULL, as in the sources.
+    pub fn may_keep_null(self) -> bool {
+        matches!(self, Self::Hex | Self::Base64 | Self::JsonValid)
     }
 
     pub fn is_comparison(self) -> bool {

@@ -86,6 +86,13 @@ fn hoisted(expr: &Expr<Cell>, level: usize, is_scanned: bool, shared: &mut [Vec<
             let needle = hoisted(&sides[0], level, true, shared).into();
             Expr::Leaf(Part::Among { needle, array: share(&sides[1], shared) })
         }
+        // The array has one answer for a NULL, and one for any other value.
+        Expr::Call(F::IfNotFound, sides) if level_of(&sides[1]) < level => {
+            let answer = |needle| Expr::Call(F::IfNotFound, vec![needle, sides[1].clone()]);
+            let is_null = Expr::Call(F::Is, vec![sides[0].clone(), Expr::NULL]);
+            let choice = Expr::Call(F::Case, vec![is_null, answer(Expr::NULL), answer(Expr::integer(0))]);
+            hoisted(&choice, level, is_scanned, shared)
+        }
         Expr::Call(function, sides) if function.extraction().is_some() && level_of(&sides[0]) < level => {
             let selector = hoisted(&sides[1], level, true, shared).into();
             Expr::Leaf(Part::Member { function: *function, json: share(&sides[0], shared), selector })

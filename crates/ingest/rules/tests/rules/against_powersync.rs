@@ -15,7 +15,7 @@ use serde_json::{Value as Json, json};
 
 use crate::against_sqlite::seeds;
 use crate::typed::{Case, KINDS, schema};
-use crate::world::World;
+use crate::world::{World, with_nulls};
 
 /// What PowerSync takes, and is refused here without the columns' types.
 const MISTAKES: [&str; 5] =
@@ -110,7 +110,8 @@ enum Verdict {
     Equal,
 }
 
-fn judge(seed: u64, oracle: &mut Oracle) -> Result<Verdict, String> {
+/// PowerSync is given the config without `nulls`.
+fn judge(seed: u64, nulls: Option<&str>, oracle: &mut Oracle) -> Result<Verdict, String> {
     let case = Case::new(seed);
     let Case { config, tables, requests } = &case;
     let encoded = tables.iter().map(|(name, rows)| {
@@ -121,6 +122,7 @@ fn judge(seed: u64, oracle: &mut Oracle) -> Result<Verdict, String> {
     let question = json!({"config": config, "tables": encoded.collect::<Vec<_>>(), "requests": requests});
     let Answer::Synced(expected) = oracle.ask(&question) else { return Ok(Verdict::RefusedThere) };
 
+    let config = &nulls.map_or(config.clone(), |meaning| with_nulls(meaning, config));
     let plan = match Plan::compile(config) {
         Ok(plan) => plan,
         Err(errors) if errors.0.iter().any(|it| it.severity == Severity::Error && is_mistake(it, config)) => {
@@ -163,12 +165,22 @@ fn judge(seed: u64, oracle: &mut Oracle) -> Result<Verdict, String> {
 #[test]
 #[ignore = "needs Node.js and `npm ci`"]
 fn a_config_gives_the_rows_that_it_gives_on_powersync_or_is_named() {
+    compare(Some("powersync"));
+}
+
+#[test]
+#[ignore = "needs Node.js and `npm ci`"]
+fn the_sources_meaning_of_null_is_named_wherever_powersync_differs() {
+    compare(None);
+}
+
+fn compare(nulls: Option<&str>) {
     const WORKERS: u64 = 4;
     let count = seeds().end * 10;
     let work = |worker| {
         let mut oracle = Oracle::start();
         let mine = (0..count).filter(|seed| seed / KINDS % WORKERS == worker);
-        mine.map(|seed| (seed, judge(seed, &mut oracle))).collect::<Vec<_>>()
+        mine.map(|seed| (seed, judge(seed, nulls, &mut oracle))).collect::<Vec<_>>()
     };
     let outcomes: BTreeMap<_, _> = std::thread::scope(|scope| {
         let workers: Vec<_> = (0..WORKERS).map(|worker| scope.spawn(move || work(worker))).collect();

@@ -10,7 +10,7 @@ use rusqlite::{Connection, params_from_iter};
 use serde_json::{Value as Json, json};
 
 use crate::generate::{COLUMNS, Generator, Sql, TABLES};
-use crate::world::{World, compile_stored, compile_with_joins, stream, to_value, user};
+use crate::world::{World, compile_stored, compile_with_joins, stream, to_value, user, with_nulls};
 
 pub fn seeds() -> Range<u64> {
     0..std::env::var("RULES_SEEDS").map_or(2000, |count| count.parse().unwrap())
@@ -27,12 +27,12 @@ fn to_sqlite(value: &Value) -> Sqlite {
 }
 
 /// The value of the column `v` for one row, as both sides can tell it, or nothing if evaluation fails.
-fn our_value(expression: &str, row: &[Value]) -> Option<Sqlite> {
+fn our_value(expression: &str, nulls: &str, row: &[Value]) -> Option<Sqlite> {
     let query = format!("SELECT 1 AS id, typeof({expression}) AS kind, hex({expression}) AS bytes FROM t");
-    let mut world = World::new(compile_stored(&stream(&query)).ok()?);
+    let mut world = World::new(compile_stored(&with_nulls(nulls, &stream(&query))).ok()?);
     world.insert("t", &["a", "b", "c", "doc"], row);
     let data: Json = serde_json::from_str(&world.rows(&user("ada")).pop_first()?.data).unwrap();
-    let bytes = hex::decode(data["bytes"].as_str().unwrap()).unwrap();
+    let bytes = hex::decode(data["bytes"].as_str().unwrap_or_default()).unwrap();
     let text = || String::from_utf8(bytes.clone()).unwrap();
     Some(match data["kind"].as_str().unwrap() {
         "null" => Sqlite::Null,
@@ -90,8 +90,7 @@ fn expressions_have_the_values_that_sqlite_gives_them() {
         [r#"{"k": [true, "x"]}"#, r#"{"k": null}"#, r#"{"k": 1.5}"#, r#"[0, "a b", {"k": 2}]"#, "3"];
 
     let mut compared = 0;
-    for seed in seeds() {
-        let mut generator = Generator::new(seed);
+    for (seed, mut generator) in generators() {
         let Sql { ours, sqlite } = generator.expression(1 + seed as usize % 3);
         let mut statement =
             database.prepare(&format!("SELECT {sqlite} FROM (SELECT ? a, ? b, ? c, ? doc)")).unwrap();
@@ -102,16 +101,25 @@ fn expressions_have_the_values_that_sqlite_gives_them() {
             if let Ok(expected) =
                 statement.query_one(params_from_iter(row.iter().map(to_sqlite)), |row| row.get(0))
             {
-                assert_eq!(our_value(&ours, &row), Some(expected), "seed {seed}: {ours} on {row:?}");
+                assert_eq!(
+                    our_value(&ours, generator.nulls(), &row),
+                    Some(expected),
+                    "seed {seed}: {ours} on {row:?}"
+                );
                 compared += 1;
             }
         }
     }
-    assert!(compared > seeds().end * 39 / 10);
+    assert!(compared > 2 * seeds().end * 39 / 10);
 }
 
+/// Each seed twice, for the two values of `nulls`.
 fn generators() -> impl Iterator<Item = (u64, Generator)> {
-    seeds().map(|seed| (seed, Generator::new(seed)))
+    itertools::iproduct!(seeds(), [true, false]).map(|(seed, takes_null_for_false)| {
+        let mut generator = Generator::new(seed);
+        generator.takes_null_for_false = takes_null_for_false;
+        (seed, generator)
+    })
 }
 
 /// The same random rows in SQLite and in buckets.
@@ -185,7 +193,7 @@ fn a_user_of_streams_gets_exactly_the_rows_that_sqlite_selects() {
 #[test]
 fn joins_at_ingest_change_nobodys_rows() {
     let joined = compare_streams(true);
-    assert!(joined > seeds().end / 4, "only {joined} configs have a join");
+    assert!(joined > 2 * seeds().end / 4, "only {joined} configs have a join");
 }
 
 /// Returns how many configs had a join.
@@ -196,7 +204,7 @@ fn compare_streams(is_joined: bool) -> u64 {
         let streams =
             [(); 2].map(|()| (0..=generator.below(2)).map(|_| generator.stream_query()).collect::<Vec<_>>());
         let config = json!({
-            "config": {"edition": 3},
+            "config": {"edition": 3, "nulls": generator.nulls()},
             "streams": {"0": {"queries": ours(&streams[0])}, "1": {"queries": ours(&streams[1]), "join_at_ingest": "all"}},
         });
         let Some(twins) = Twins::new(&config, &mut generator) else { continue };
@@ -221,7 +229,7 @@ fn compare_streams(is_joined: bool) -> u64 {
         }
     }
     println!("{with_rows} requests got rows");
-    assert!(with_rows > seeds().end, "too few requests get any rows for the test to mean much");
+    assert!(with_rows > 2 * seeds().end, "too few requests get any rows for the test to mean much");
     joined
 }
 
@@ -234,7 +242,7 @@ fn a_user_of_bucket_definitions_gets_exactly_the_rows_that_sqlite_selects() {
             ([(); 2].map(|()| generator.parameter_query()), [(); 2].map(|()| generator.data_query()));
         let config = json!({
             // Without this, `->>` makes a JSON null into text, unlike SQLite.
-            "config": {"fixed_json_extract": true},
+            "config": {"fixed_json_extract": true, "nulls": generator.nulls()},
             "bucket_definitions": {"b": {"parameters": ours(&parameters), "data": ours(&data)}},
         });
         let Some(twins) = Twins::new(&config, &mut generator) else { continue };
@@ -252,5 +260,5 @@ fn a_user_of_bucket_definitions_gets_exactly_the_rows_that_sqlite_selects() {
         }
     }
     println!("{with_rows} requests got rows");
-    assert!(with_rows > seeds().end, "too few requests get any rows for the test to mean much");
+    assert!(with_rows > 2 * seeds().end, "too few requests get any rows for the test to mean much");
 }

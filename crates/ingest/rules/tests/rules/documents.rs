@@ -4,7 +4,7 @@ use bucketsync_model::{Catalog, Document, Value};
 use bucketsync_rules::{ColumnType, Plan, Revision, Schema, Severity, SourceColumn, SourceTable, Star, View};
 use serde_json::{Value as Json, json};
 
-use crate::world::{World, compile, config, stream, to_value, user};
+use crate::world::{World, compile, config, stream, to_value, user, with_nulls};
 
 fn insert<'a>(world: &mut World, table: &str, fields: impl IntoIterator<Item = (&'a str, Value<'a>)>) {
     let mut bytes = Vec::new();
@@ -96,6 +96,7 @@ fn an_absent_field_opens_no_filter_unless_it_is_listed_as_optional() {
         (3, r#"'{"owner":"ada","boss":"bo"}' ->> iif(private, 'boss', 'owner') = auth.user_id()"#),
     ] {
         let strict = config(edition, &format!("SELECT id, * FROM t WHERE {condition}"));
+        let strict = with_nulls(if condition == "NOT private" { "powersync" } else { "source" }, &strict);
         let lenient = format!("# optional-fields: other, private\n{strict}");
         let [closed, open] = [&strict, &lenient].map(|config| world(config, documents.clone()));
         assert_eq!(
@@ -194,7 +195,7 @@ fn an_absent_field_removes_no_mask_that_is_inside_another_function() {
         ("substring(ifnull(private, '') || body, 1, 4)", json!("b")),
         ("private IS NULL AND pay > 5", json!(1)),
     ] {
-        let strict = stream(&format!("SELECT id, {mask} AS v FROM t"));
+        let strict = with_nulls("source", &stream(&format!("SELECT id, {mask} AS v FROM t")));
         let value = |config: &str, flag: &str| {
             sent(config, json!({"id": 1, flag: null, "meta": {"body": "b"}, "body": "b", "pay": 7})).1["v"]
                 .clone()
@@ -227,7 +228,10 @@ fn a_mask_beside_a_star_is_refused_and_sends_no_other_field() {
         assert_eq!(review(&format!("# optional-fields: ssn\n{config}")), []);
     }
     assert_eq!(
-        review(&stream("SELECT *, _id AS id, base64(photo) AS photo, CAST(a AS text) AS a FROM t")),
+        review(&with_nulls(
+            "source",
+            &stream("SELECT *, _id AS id, base64(photo) AS photo, CAST(a AS text) AS a FROM t")
+        )),
         []
     );
 }
@@ -293,8 +297,8 @@ fn an_upgrade_checks_a_collection_that_only_a_lookup_reads() {
 
 #[test]
 fn a_field_whose_absence_fails_a_nodes_test_is_reported() {
-    let config =
-        |test: &str| stream(&format!("SELECT id FROM t WHERE folder IN (SELECT _id FROM f WHERE {test})"));
+    let query = |test: &str| format!("SELECT id FROM t WHERE folder IN (SELECT _id FROM f WHERE {test})");
+    let config = |test: &str| with_nulls("powersync", &stream(&query(test)));
     for test in [
         "auth.user_id() NOT IN who",
         "coalesce(who, auth.user_id()) = auth.user_id()",

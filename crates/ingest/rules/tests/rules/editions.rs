@@ -2,7 +2,7 @@
 
 use serde_json::{Value as Json, json};
 
-use crate::world::{World, config, definition, stream};
+use crate::world::{World, config, definition, stream, with_nulls};
 
 fn tables() -> Json {
     json!({"t": [
@@ -51,7 +51,8 @@ fn null_and_what_is_no_array_follow_the_edition() {
         ("id IN auth.parameter('n')", ["", "", "2"]),
     ] {
         let query = format!("SELECT * FROM t WHERE {filter}");
-        let found = [config(2, &query), config(3, &query), with_sqlite(&query)].map(|config| ids(&config));
+        let found = [config(2, &query), config(3, &query), with_sqlite(&query)]
+            .map(|config| ids(&with_nulls("powersync", &config)));
         assert_eq!(found, [second, third, sqlite], "{filter}");
     }
 }

@@ -8,7 +8,7 @@ use crate::world::{World, compile, stream, user};
 /// The JSON that a tablet gets for the expression, or `error`.
 fn value_of(edition: u32, expression: &str) -> String {
     let data = format!("SELECT {expression} AS v FROM t");
-    let config = json!({"config": {"edition": edition}, "bucket_definitions": {"b": {"data": [data]}}});
+    let config = json!({"config": {"edition": edition, "nulls": "powersync"}, "bucket_definitions": {"b": {"data": [data]}}});
     let mut world = World::new(compile(&config.to_string()));
     let text = |text: &'static str| Value::Text(text.into());
     let (columns, row): (Vec<_>, Vec<_>) = [
@@ -36,7 +36,7 @@ fn check(edition: u32, cases: &[(&str, &str)]) {
 }
 
 #[test]
-fn and_or_and_not_take_null_as_false() {
+fn and_or_and_not_take_null_as_false_under_powersyncs_meaning() {
     check(
         2,
         &[

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bucketsync_rules::DefinitionKind;
 
-use crate::world::{compile, definition, stream};
+use crate::world::{compile, definition, stream, with_nulls};
 
 fn fingerprints(config: &str, kind: DefinitionKind) -> BTreeSet<u64> {
     let plan = compile(config);
@@ -21,7 +21,8 @@ const QUERY: &str = "SELECT id, upper(title) AS title FROM items \
 /// If this fails, the release would make every tablet download everything again.
 #[test]
 fn fingerprints_are_the_same_in_every_release() {
-    assert_eq!(data(&stream(QUERY)), [17046986579853060465].into());
+    assert_eq!(data(&with_nulls("powersync", &stream(QUERY))), [17046986579853060465].into());
+    assert_eq!(data(&stream(QUERY)), [6298314267969627320].into());
     assert_eq!(fingerprints(&stream(QUERY), DefinitionKind::Lookup), [1472978981123493780].into());
 }
 

@@ -74,6 +74,8 @@ pub struct Generator {
     pub legacy: bool,
     /// Whether the streams `0` and `1` are joined at ingest. Their queries then have more chains of subqueries.
     pub is_joined: bool,
+    /// Whether the config has `nulls: powersync`.
+    pub takes_null_for_false: bool,
     /// Set once something is written that may be refused.
     pub is_doubtful: bool,
     /// Whether an odd number of negations lie around what is being written.
@@ -87,9 +89,20 @@ impl Generator {
             aliases: 0,
             legacy: false,
             is_joined: false,
+            takes_null_for_false: false,
             is_doubtful: false,
             is_negated: false,
         }
+    }
+
+    /// The value of `nulls`.
+    pub fn nulls(&self) -> &'static str {
+        if self.takes_null_for_false { "powersync" } else { "source" }
+    }
+
+    /// `two_valued` is how SQLite has to write the form to take NULL for false.
+    fn logic(&self, form: &str, two_valued: &str, parts: &[&Sql]) -> Sql {
+        fill(form, if self.takes_null_for_false { two_valued } else { form }, parts)
     }
 
     pub fn below(&mut self, end: usize) -> usize {
@@ -107,7 +120,10 @@ impl Generator {
         }
         let (ours, sqlite) = self.pick(OPERATORS);
         let [a, b, c] = [(); 3].map(|()| self.expression(depth - 1));
-        both("($0)", &[&fill(ours, if sqlite.is_empty() { ours } else { sqlite }, &[&a, &b, &c])])
+        let keeps_null = ours == "hex($0)" && !self.takes_null_for_false;
+        let sqlite = if keeps_null { "iif($0 IS NULL, NULL, hex(txt($0)))" } else { sqlite };
+        let is_alike = sqlite.is_empty() || sqlite.contains("coalesce") && !self.takes_null_for_false;
+        both("($0)", &[&fill(ours, if is_alike { ours } else { sqlite }, &[&a, &b, &c])])
     }
 
     /// Few enough to meet often, and alike enough to be confused.
@@ -180,27 +196,31 @@ impl Generator {
         format!("s{}", self.aliases)
     }
 
-    fn member(value: &Sql, array: &Sql) -> Sql {
-        fill("$0 IN $1", "EXISTS (SELECT 1 FROM json_each($1) e WHERE e.value = $0)", &[value, array])
+    fn member(&self, value: &Sql, array: &Sql) -> Sql {
+        let sqlite = match self.takes_null_for_false {
+            true => "EXISTS (SELECT 1 FROM json_each($1) e WHERE e.value = $0)",
+            false => "iif($1 IS NULL, NULL, $0 IN (SELECT e.value FROM json_each($1) e))",
+        };
+        fill("$0 IN $1", sqlite, &[value, array])
     }
 
     fn row_test(&mut self, table: &str) -> Sql {
         let (column, constant) = (self.column(table), same(self.pick(&["1", "2", "'01'"])));
         match self.below(7) {
-            0 => Self::member(&constant, &same(format!("{table}.list"))),
+            0 => self.member(&constant, &same(format!("{table}.list"))),
             1 => both("$0 IS NOT NULL", &[&column]),
             2 => both("$0 IN (2, 'x')", &[&column]),
             3 => both("$0 = $1", &[&column, &self.column(table)]),
-            4 => fill("NOT ($0 = $1)", "NOT coalesce($0 = $1, 0)", &[&column, &constant]),
+            4 => self.logic("NOT ($0 = $1)", "NOT coalesce($0 = $1, 0)", &[&column, &constant]),
             _ => self.comparison(&["$0 = $1", "$0 >= $1", "$0 != $1"], &column, &constant),
         }
     }
 
-    /// In edition 3, `!=` holds for a NULL. Where a claim is ordered, text against a number counts as a number, and a word as
+    /// In edition 3, `!=` holds for a NULL that is taken for false. Where a claim is ordered, text against a number counts as a number, and a word as
     /// whatever grants less.
     fn comparison(&mut self, forms: &[&str], a: &Sql, b: &Sql) -> Sql {
         match self.pick(forms) {
-            form @ "$0 != $1" if !self.legacy => fill(form, "NOT coalesce($0 = $1, 0)", &[a, b]),
+            form @ "$0 != $1" if !self.legacy => self.logic(form, "NOT coalesce($0 = $1, 0)", &[a, b]),
             form @ ("$0 < $1" | "$0 > $1") if [a, b].iter().any(|it| it.sqlite.contains(":claims")) => {
                 let numerically = form.replace("$0", "$0 + 0").replace("$1", "$1 + 0");
                 let unless_a_word = format!(
@@ -260,12 +280,19 @@ impl Generator {
         let filter = match form {
             0 | 1 => self.row_test(table),
             2..=4 => both(self.pick(&["$0 = $1", "$1 = $0"]), &[&column, &other]),
-            5 => Self::member(&column, &self.input("list")),
-            6 => Self::member(&other, &list),
+            5 => {
+                let array = self.input("list");
+                self.member(&column, &array)
+            }
+            6 => self.member(&other, &list),
             7 => {
                 let sqlite =
                     "EXISTS (SELECT 1 FROM json_each($0) e, json_each($1) f WHERE e.value = f.value)";
-                fill("$0 && $1", sqlite, &[&list, &self.input("list")])
+                fill(
+                    "$0 && $1",
+                    &format!("iif($0 IS NULL OR $1 IS NULL, NULL, {sqlite})"),
+                    &[&list, &self.input("list")],
+                )
             }
             8 => both("$0 IN ($1, 2)", &[&column, &other]),
             9 => {
@@ -305,11 +332,13 @@ impl Generator {
             }
             _ => {
                 self.is_doubtful = true;
-                both("NOT $0", &[&self.negated(true, |it| it.filter(scope, depth - 1))])
+                let forms = ["NOT $0", "NOT $0", "$0 IS NOT TRUE", "$0 IS FALSE"];
+                let form = if self.takes_null_for_false { forms[0] } else { self.pick(&forms) };
+                both(form, &[&self.negated(true, |it| it.filter(scope, depth - 1))])
             }
         };
-        // A NULL counts as false, unless it comes from `IN (SELECT …)`.
-        fill("($0)", if matches!(form, 0..=9 | 22) { "coalesce($0, 0)" } else { "($0)" }, &[&filter])
+        // Where a NULL counts as false, it does not if it comes from `IN (SELECT …)`.
+        self.logic("($0)", if matches!(form, 0..=9 | 22) { "coalesce($0, 0)" } else { "($0)" }, &[&filter])
     }
 
     fn negated(&mut self, is_negated: bool, write: impl FnOnce(&mut Self) -> Sql) -> Sql {
@@ -364,7 +393,7 @@ impl Generator {
     fn parameter_match(&mut self, table: &str, parameter: &str) -> Sql {
         let parameter = same(parameter);
         match self.below(6) {
-            0 => Self::member(&parameter, &same(format!("{table}.list"))),
+            0 => self.member(&parameter, &same(format!("{table}.list"))),
             choice @ (1 | 2) => {
                 let [a, b] = [(); 2].map(|()| self.parameter_match(table, &parameter.ours));
                 both(if choice == 1 { "($0 OR $1)" } else { "($0 AND $1)" }, &[&a, &b])

@@ -11,6 +11,7 @@ mod fingerprints;
 mod generate;
 mod joins;
 mod large_rows;
+mod nulls;
 mod planner;
 mod refusals;
 mod repeats;

@@ -21,13 +21,10 @@ fn streams<Q: AsRef<str>>(queries: &[Q], per_stream: usize) -> String {
 
 #[test]
 fn a_repeat_gets_buckets_of_its_own_only_where_a_rival_would_beat_it() {
-    let compiled = |queries: [&str; 3]| {
-        let plan = compile(&streams(&queries, 1));
-        (plan.definitions().len(), plan.revision())
-    };
-    assert_eq!(compiled([DIRECTORY, ME, PARTNER]), (3, Revision::Current));
-    assert_eq!(compiled([DIRECTORY, PARTNER, ME]), (2, Revision::Editions));
-    assert_eq!(compiled([DIRECTORY, ME, DIRECTORY]), (2, Revision::Editions));
+    let compiled = |queries: [&str; 3]| compile(&streams(&queries, 1)).definitions().len();
+    assert_eq!(compiled([DIRECTORY, ME, PARTNER]), 3);
+    assert_eq!(compiled([DIRECTORY, PARTNER, ME]), 2);
+    assert_eq!(compiled([DIRECTORY, ME, DIRECTORY]), 2);
     let optional = streams(&[DIRECTORY, ME, DIRECTORY], 1).replace("s2: {auto_subscribe: true,", "s2: {");
     assert_eq!(compile(&optional).definitions().len(), 3);
 }

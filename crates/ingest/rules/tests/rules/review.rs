@@ -4,7 +4,7 @@ use bucketsync_rules::Severity::{self, Error, Warning};
 use bucketsync_rules::{ColumnType, Diagnostic, Plan, SourceColumn, SourceTable};
 
 use crate::typed::schema;
-use crate::world::{compile, compile_stored, config, definition, stream};
+use crate::world::{compile, compile_stored, config, definition, stream, with_nulls};
 
 fn findings(config: &str) -> Vec<Diagnostic> {
     let column = |name: &str, class| SourceColumn {
@@ -101,7 +101,7 @@ fn ordinary_queries_and_the_suggested_fixes_get_no_finding() {
     ] {
         for edition in [2, 3] {
             assert_eq!(
-                findings(&config(edition, &format!("SELECT * FROM t WHERE {filter}"))),
+                findings(&with_nulls("source", &config(edition, &format!("SELECT * FROM t WHERE {filter}")))),
                 [],
                 "{filter}"
             );
@@ -111,8 +111,10 @@ fn ordinary_queries_and_the_suggested_fixes_get_no_finding() {
 
 #[test]
 fn a_test_that_a_token_passes_by_lacking_a_claim_is_refused() {
-    let is_refused =
-        |config: &str| Plan::compile(config).is_err_and(|it| it.to_string().contains("lacks the claim"));
+    let is_refused = |config: &str| {
+        Plan::compile(&with_nulls("powersync", config))
+            .is_err_and(|it| it.to_string().contains("lacks the claim"))
+    };
     for (filter, in_edition_2, in_edition_3) in [
         ("auth.parameter('role') != 'guest'", false, true),
         ("owner = auth.user_id() OR lower(auth.parameter('role')) <> 'guest'", false, true),
@@ -358,7 +360,7 @@ fn a_side_of_an_or_that_the_client_chooses_is_warned_of() {
 fn a_stored_config_that_is_now_refused_still_compiles_and_has_faults() {
     let plain = |query: &str| {
         format!(
-            "config: {{edition: 3}}\nwith: {{mine: SELECT n FROM u}}\nstreams:\n  other: {{query: SELECT id FROM w}}\n  s:\n    query: {query}\n"
+            "config: {{edition: 3, nulls: powersync}}\nwith: {{mine: SELECT n FROM u}}\nstreams:\n  other: {{query: SELECT id FROM w}}\n  s:\n    query: {query}\n"
         )
     };
     for (query, words) in [

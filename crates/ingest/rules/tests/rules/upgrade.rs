@@ -6,7 +6,7 @@ use serde_json::json;
 
 use crate::against_sqlite::seeds;
 use crate::typed::{Case, schema};
-use crate::world::{World, config, definition, stream, user};
+use crate::world::{World, config, definition, stream, user, with_nulls};
 
 fn stored(config: &str) -> Catalog {
     Catalog { config: config.into(), language_revision: Revision::Original as u32, ..Catalog::default() }
@@ -77,7 +77,7 @@ fn no_random_config_changes_its_rows_unnamed() {
             continue;
         }
         let before = Plan::compile_stored(&catalog).unwrap();
-        let Ok(after) = Plan::compile(&case.config) else {
+        let Ok(after) = Plan::compile(&with_nulls("powersync", &case.config)) else {
             assert!(!upgrade.has_same_buckets(), "seed {seed}: {}", case.config);
             continue;
         };

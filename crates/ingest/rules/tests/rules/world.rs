@@ -37,6 +37,14 @@ pub fn config(edition: u32, query: &str) -> String {
     }
 }
 
+/// Gives a config that is written in JSON the key `nulls`.
+pub fn with_nulls(meaning: &str, config: &str) -> String {
+    let (before, after) = config.split_once('{').unwrap();
+    let mut config: Json = serde_json::from_str(&format!("{{{after}")).unwrap();
+    config["config"]["nulls"] = meaning.into();
+    format!("{before}{config}")
+}
+
 /// A config with one bucket definition, `b`.
 pub fn definition(parameters: &str, data: &str) -> String {
     json!({"bucket_definitions": {"b": {"parameters": parameters, "data": [data]}}}).to_string()

@@ -5,6 +5,7 @@
 use std::collections::HashSet;
 
 use super::super::dialect::Dialect;
+use super::super::logic::Logic;
 use super::super::lower::Language;
 use super::super::query::{Form, ItemKind, Query, Scalar, Term};
 use super::super::report::{Report, Span};
@@ -119,7 +120,8 @@ impl Walk<'_, '_> {
                 "cast the claim, as in `CAST(auth.parameter('level') AS integer)`",
             );
         }
-        let is_lazy = matches!(typed.function(), Some(F::And | F::Or | F::Coalesce | F::Case));
+        let is_lazy = matches!(typed.function(), Some(F::And | F::Or | F::Coalesce | F::Case))
+            || self.query.logic == Logic::Source && matches!(typed.function(), Some(F::SqlAnd | F::SqlOr));
         for (nth, argument) in typed.arguments.iter().enumerate() {
             self.visit(argument, Role::of_argument(typed, nth, role), is_optional || is_lazy && nth > 0);
         }

@@ -1,10 +1,11 @@
 //! Refuses a test that shuts some users out by a claim, and so lets in every token that lacks the claim.
 //!
-//! PowerSync's `NOT` takes NULL as false, and its edition 3 reads `a != b` as `NOT a = b`.
+//! That arises under `nulls: powersync`, where `NOT` takes NULL as false and edition 3 reads `a != b` as `NOT a = b`.
 
 use bucketsync_model::Value;
 
 use super::super::branch::Branch;
+use super::super::logic::Logic;
 use super::super::query::{Form, ItemKind, Query, Scalar, Term, Test};
 use super::super::report::{Problem, Report};
 use super::types::{NULL, Typed, Typing};
@@ -12,6 +13,9 @@ use crate::expr::{Expr, Function};
 use crate::plan::Document;
 
 pub fn check(query: &Query, branch: &Branch, typing: &Typing, report: &mut Report) {
+    if query.logic != Logic::TwoValued {
+        return;
+    }
     // A parameter query may select the outcome of a test.
     let selected = query.items.iter().filter_map(|item| match &item.kind {
         ItemKind::Value { value, .. } => Some((value, &item.span)),

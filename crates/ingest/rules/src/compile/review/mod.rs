@@ -10,6 +10,7 @@ mod comparisons;
 mod differences;
 mod faults;
 mod missing_claims;
+pub(super) mod nulls;
 mod operands;
 mod parameters;
 mod rivals;
@@ -51,6 +52,8 @@ pub struct Queries {
     entries: Vec<Vec<Split>>,
     /// Whether clients get each entry without subscribing.
     are_default: Vec<bool>,
+    /// Whether the config has the key `nulls`.
+    names_nulls: bool,
 }
 
 impl Queries {
@@ -58,8 +61,8 @@ impl Queries {
         &self.config
     }
 
-    pub(super) fn new(config: &str) -> Self {
-        Self { config: config.into(), entries: Vec::new(), are_default: Vec::new() }
+    pub(super) fn new(config: &str, names_nulls: bool) -> Self {
+        Self { config: config.into(), entries: Vec::new(), are_default: Vec::new(), names_nulls }
     }
 
     pub(super) fn add_entry(&mut self, queries: Vec<Split>, is_default: bool) {
@@ -71,6 +74,7 @@ impl Queries {
     pub(super) fn review_offline(&self, report: &mut Report) {
         let is_excused = report.is_stored && !report.has_errors();
         self.review_into(&[], report);
+        self.warn_of_nulls(&[], report);
         if is_excused {
             report.take_errors();
         }
@@ -253,7 +257,7 @@ impl Role {
             (Some(F::And | F::Or | F::Not | F::SqlAnd | F::SqlOr | F::SqlNot), _) => Self::Condition,
             (Some(F::Case), _) if nth.is_multiple_of(2) && !is_last => Self::Condition,
             (Some(F::Case | F::Coalesce), _) => role,
-            (Some(F::InJson), 1)
+            (Some(F::InJson | F::IfNotFound), 1)
             | (
                 Some(
                     F::Overlaps

@@ -366,6 +366,7 @@ fn of_call<'t>(expr: &Scalar, function: Function, arguments: &[Typed<'_, 't>]) -
         F::CastInterval | F::IntervalAdd | F::IntervalTimes | F::IntervalLength => {
             return Type::of_class(&ColumnType::Other, null != 0);
         }
+        F::IfNotFound => return Type::of_class(&ColumnType::Boolean, true),
         F::Epoch => REAL | null,
         F::EndOf | F::OwnSlotOf | F::DeadlineOf | F::WantsSpares => NUMBER | NULL,
         F::LegacySlotOf | F::LegacyDeadlineOf => NUMBER | NULL,
