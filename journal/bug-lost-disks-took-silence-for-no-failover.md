@@ -15,5 +15,5 @@
 | Name `voters recover` as the way out | My first message did. That command is refused while the voters can start by themselves. |
 | **Wait if the log has lost entries** | No plain restart has |
 
-**What is left.** Disks that have all that the old primary knows of give the bytes of a power cut with a dead standby: `known_issue_disks_from_the_moment_of_a_failover_follow_the_old_primary`.
-A record that 0.4.0 last wrote has no marks, and so shows only empty disks. An archive that has been away since before the failover is believed, since the loss of a zone must need no operator beside a sound one.
+**What was left.** Disks that have all that the old primary knows of give the bytes of a power cut with a dead standby.
+[Every cold start now waits](bug-a-cold-start-followed-the-old-primary.md).

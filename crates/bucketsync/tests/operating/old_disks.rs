@@ -46,10 +46,15 @@ async fn failed_over(missed_starts: usize) -> (Cluster, [Postgres; 2], TempDir) 
     new.restart().unwrap();
     new.promote().unwrap();
     new.sql("DELETE FROM jobs WHERE id > 10").unwrap();
+    let config = std::fs::read_to_string(cluster.config_path()).unwrap();
+    std::fs::write(cluster.config_path(), config.replace(&format!("{},", old.address()), "")).unwrap();
     node.start().unwrap();
     node.wait_ready().await.unwrap();
     Device::new(&cluster).sync(node, &new).await;
     old.restart().unwrap();
+    std::fs::write(cluster.config_path(), config).unwrap();
+    node.restart().unwrap();
+    node.wait_ready().await.unwrap();
     (cluster, [old, new], disk)
 }
 
@@ -87,15 +92,39 @@ async fn empty_disks_go_on_once_a_dead_host_is_no_longer_listed() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it serves")]
-async fn known_issue_disks_from_the_moment_of_a_failover_follow_the_old_primary() {
+async fn disks_from_the_moment_of_a_failover_do_not_follow_the_old_primary() {
     let (cluster, [_old, mut new], disk) = failed_over(0).await;
     let node = cluster.node(0);
     node.wipe().unwrap();
     copy(disk.path(), &node.data_dir());
     new.stop().unwrap();
     node.start().unwrap();
-    await_refusal(node, "had taken over").await;
+    await_refusal(node, &format!("if {} had taken over", new.address())).await;
+    new.restart().unwrap();
+    node.wait_ready().await.unwrap();
+    Device::new(&cluster).sync(node, &new).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_first_start_does_not_take_an_old_primary_that_no_cluster_has_read() {
+    let mut old = postgres();
+    let mut new = old.standby().unwrap();
+    let hosts = format!("{},{}", old.address(), new.address());
+    old.stop().unwrap();
+    new.promote().unwrap();
+    new.sql("DELETE FROM jobs WHERE id > 10").unwrap();
+    let cluster = builder(&new, 1).start().await.unwrap();
+    let (node, config) = (cluster.node(0), std::fs::read_to_string(cluster.config_path()).unwrap());
+    std::fs::write(cluster.config_path(), config.replace(&new.address().to_string(), &hosts)).unwrap();
+
+    node.wipe().unwrap();
+    new.stop().unwrap();
+    old.restart().unwrap();
+    node.start().unwrap();
+    await_refusal(node, &format!("if {} had taken over", new.address())).await;
+    new.restart().unwrap();
+    node.wait_ready().await.unwrap();
+    Device::new(&cluster).sync(node, &new).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -114,10 +143,13 @@ async fn emptied_voters_pass_over_an_old_primary_that_names_a_former_voter() {
     new.promote().unwrap();
     new.sql("DELETE FROM jobs WHERE id > 10").unwrap();
     assert!(offline(&present, &["teardown", "--yes"]).status.success());
+    let config = std::fs::read_to_string(present.config_path()).unwrap();
+    std::fs::write(present.config_path(), config.replace(&format!("{},", old.address()), "")).unwrap();
     present.nodes().iter().try_for_each(Node::start).unwrap();
     present.wait_ready().await.unwrap();
 
     present.nodes().iter().try_for_each(Node::wipe).unwrap();
+    std::fs::write(present.config_path(), config).unwrap();
     old.restart().unwrap();
     present.nodes().iter().try_for_each(Node::start).unwrap();
     present.wait_ready().await.unwrap();
@@ -140,13 +172,13 @@ async fn a_cold_start_passes_over_an_old_primary_that_is_listed_first() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_cold_start_gets_past_a_first_host_that_is_silent() {
+async fn a_cold_start_names_a_first_host_that_is_silent_and_goes_on_when_that_answers() {
     let (cluster, [mut old, new], _) = failed_over(0).await;
     old.freeze().unwrap();
     cluster.node(0).restart().unwrap();
-    let ready = cluster.node(0).wait_ready().await;
+    await_refusal(cluster.node(0), &format!("if {} had taken over", old.address())).await;
     old.thaw().unwrap();
-    ready.unwrap();
+    cluster.node(0).wait_ready().await.unwrap();
     Device::new(&cluster).sync(cluster.node(0), &new).await;
 }
 

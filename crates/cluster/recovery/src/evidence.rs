@@ -49,12 +49,6 @@ impl<N: Name> Owner<N> {
             && self.marks.as_ref().is_some_and(|marks| report.rank() >= marks.committed)
     }
 
-    /// Whether the witness knows of entries that this log lacks.
-    pub fn shows_loss_in(&self, report: &Report<N>) -> bool {
-        report.lineage.history() != Some(self.history)
-            || self.marks.as_ref().is_some_and(|marks| report.rank() < marks.committed)
-    }
-
     /// Those of another history mean nothing.
     pub(crate) fn marks_for(&self, lineage: &Lineage) -> Option<&Marks<N>> {
         self.marks.as_ref().filter(|_| lineage.history() == Some(self.history))

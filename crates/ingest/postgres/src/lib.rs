@@ -117,21 +117,20 @@ impl SourceConnection for Connection {
             return Ok(());
         }
         let reservations = |it: &_| record::reservations(it).ok().flatten();
-        let Some(ours) = reservations(&connection.record().await?) else { return Ok(()) };
+        let ours = reservations(&connection.record().await?);
+        let is_later = |other: &_| ours.as_ref().is_none_or(|ours| identity::is_later(other, ours));
         let mut doubt = None;
         for other in others {
             match other {
-                OtherHost::Primary(it)
-                    if reservations(&it).is_some_and(|it| identity::is_later(&it, &ours)) =>
-                {
+                OtherHost::Primary(it) if reservations(&it).is_some_and(|it| is_later(&it)) => {
                     connection.pass_over();
                     let why = format!("{address} is an old primary: another host has taken over");
                     return Err(postgres::Error::Lasting(why));
                 }
                 OtherHost::Silent { host, why } if silent == SilentHosts::Await => {
                     doubt = Some(format!(
-                        "the voters have lost data, so they would not know if {host} had taken over from {address}, and it \
-                         cannot be asked ({why}). Start it, or take it out of `uri` if it is gone for good"
+                        "{host} cannot be asked ({why}), and starting voters would not know if {host} had taken over from \
+                         {address}. Start it. If it is gone for good, take it out of `uri`, and restart the voters"
                     ));
                 }
                 _ => {}

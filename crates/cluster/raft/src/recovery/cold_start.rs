@@ -67,14 +67,6 @@ impl Coordinator {
         self.restorer.as_ref().map_or(0, |restorer| restorer.attempts.load(Ordering::SeqCst))
     }
 
-    /// A log that has lost entries may have lost a failover with them, and only the server that took over would know.
-    async fn check_no_lost_failover(&self, start: &ColdStart, own: &Report) -> Result<(), Obstacle> {
-        match start.record.as_ref().is_some_and(|record| record.shows_loss_in(own)) {
-            true => self.witness.ensure_no_successor().await.map_err(Obstacle::Witness),
-            false => Ok(()),
-        }
-    }
-
     async fn consult(
         &self,
         own: &Report,
@@ -140,6 +132,10 @@ impl Coordinator {
         if let Err(obstacle) = self.check_no_reader(start, is_forced).await {
             return Ok(Err(obstacle));
         }
+        // The disks, the archive and this server's record may all be from before a failover. Only the new primary would know.
+        if let Err(why) = self.witness.ensure_no_successor().await {
+            return Ok(Err(Obstacle::Witness(why)));
+        }
         let mut own = answers.own.clone();
         let is_current = !is_forced && start.inherits_everything(&answers.survey);
         let advice = match self.consult(&own, start.record.as_ref(), is_current).await {
@@ -159,12 +155,6 @@ impl Coordinator {
             let log = self.storage.log();
             (own.lineage, own.last) = (log.manifest().lineage, log.last_id().map(plain));
             own.membership = named(&log.membership());
-        }
-        if !is_forced
-            && !is_archived
-            && let Err(obstacle) = self.check_no_lost_failover(start, &own).await
-        {
-            return Ok(Err(obstacle));
         }
         let start = start.above(&own.lineage);
         let source_date = match self.witness.date().await {

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketsync_recovery::{Owner, View, check_forced_start, should_leave};
+use bucketsync_recovery::{Owner, Refusal, View, check_forced_start, should_leave};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -149,6 +149,10 @@ impl Discovery {
         if let Some(reader) = self.witness.active_reader().await.map_err(Error::Unavailable)? {
             return Err(Error::refused(format!("another cluster is reading this database: {reader}")));
         }
+        self.witness
+            .ensure_no_successor()
+            .await
+            .map_err(|why| Error::refused(Refusal::<String>::Witness(why)))?;
         tracing::warn!("starting without the voters that do not answer, as an operator has ordered");
         let _withdrawal = Withdrawal(&self.is_forced);
         self.is_forced.send_replace(true);
