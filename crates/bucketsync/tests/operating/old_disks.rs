@@ -304,7 +304,6 @@ async fn an_archive_that_is_older_than_restored_disks_does_not_vouch_for_them() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it serves")]
-async fn known_issue_an_archive_that_missed_a_deploy_vouches_for_earlier_backups() {
+async fn an_archive_that_missed_a_deploy_does_not_vouch_for_earlier_backups() {
     assert_restore_beside_a_stale_archive_waits(&[&[Kept::Postgres], &[Kept::Archive]]).await;
 }

@@ -71,7 +71,6 @@ impl<N: Name> ColdStart<N> {
             learners: self.membership.learners.clone(),
             as_of: Some(entry),
             marks: self.record.as_ref().and_then(|it| it.marks_for(&lineage)).cloned(),
-            began_unarchived: false,
             may_be_copy: false,
         };
         let invitation =

@@ -60,7 +60,6 @@ pub fn review_record<N: Name>(
             learners,
             as_of: Some(as_of),
             marks: record.and_then(|it| it.marks_for(lineage)).cloned(),
-            began_unarchived: record.is_some_and(|it| it.incarnation == incarnation && it.began_unarchived),
             may_be_copy: false,
         }),
     }

@@ -25,9 +25,6 @@ pub struct Owner<N: Ord = String> {
     /// `None` until a leader has written them, which that of release 0.4 does not.
     #[serde(default = "Option::default", skip_serializing_if = "Option::is_none")]
     pub marks: Option<Marks<N>>,
-    /// That cold start had an archive, which did not hold all of its log.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub began_unarchived: bool,
     /// The witness has not held this since it was written, as far as it can tell. It may be a copy in some other
     /// deployment's source, so it is no reason to call its voters. A leader writes it again.
     #[serde(skip)]

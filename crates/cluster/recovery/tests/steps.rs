@@ -22,7 +22,6 @@ fn record(lineage: &Lineage, voters: &str, as_of: Option<LogId>) -> Owner {
         learners: BTreeSet::new(),
         as_of,
         marks: None,
-        began_unarchived: false,
         may_be_copy: false,
     }
 }

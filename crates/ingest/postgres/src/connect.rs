@@ -150,8 +150,6 @@ async fn take_up(
         found.has_upgraded_tables = kept.filter(|table| is_later(table.version)).count() == earlier.len();
     }
     let reservations = record::reservations(&record)?;
-    let logged = driver.pipeline.state().identity.recorded.reservations.as_ref();
-    let is_log_ahead = logged.map(|it| it.serial) > reservations.as_ref().map(|it| it.serial);
     let facts = SourceFacts {
         database: identity::database(server),
         name: None,
@@ -164,7 +162,6 @@ async fn take_up(
         acknowledged: slot.as_ref().and_then(|slot| slot.confirmed_flush),
         has_our_slot: slot.is_some_and(|slot| !slot.lost),
         seems_restored,
-        is_archive_behind: record::began_unarchived(&record)? || !is_log_ahead,
         reservations,
         era_mark: era_mark.map(Era),
     };

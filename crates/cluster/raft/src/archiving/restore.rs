@@ -40,10 +40,8 @@ const DISPUTED: &str = "it holds a later branch of the log than the disks and th
 /// What a voter should do before a cold start.
 pub enum Advice {
     Restore(Box<Header>),
-    /// Go on from its disk. Its log `is_archived` if the archive holds all of it.
-    Start {
-        is_archived: bool,
-    },
+    /// Go on from its disk.
+    Start,
 }
 
 pub struct Restorer {
@@ -72,27 +70,26 @@ impl Restorer {
         record: Option<&Owner>,
         is_current: bool,
     ) -> std::result::Result<Advice, Obstacle> {
-        let unarchived = Advice::Start { is_archived: false };
         let knows_no_cluster = !own.can_lead() && record.is_none();
         // A node with no peers goes on from its machine, with or without a record.
         let is_alone = own.cluster().is_some() && own.membership.voters().iter().all(Name::is_anonymous);
         if knows_no_cluster
             && (!own.is_whole || !is_alone && self.witness.keeps_record().await.map_err(Obstacle::Witness)?)
         {
-            return Ok(unarchived);
+            return Ok(Advice::Start);
         } else if let Some((obstacle, _)) =
             self.failure.lock().clone().filter(|(_, until)| Instant::now() < *until)
         {
             return Err(obstacle);
         } else if knows_no_cluster {
             let head = self.abandoned_head(own, is_alone).await.map_err(|error| self.note_failure(error))?;
-            return Ok(head.map_or(unarchived, |head| Advice::Restore(head.into())));
+            return Ok(head.map_or(Advice::Start, |head| Advice::Restore(head.into())));
         }
         match self.head_for(own, is_current).await.map_err(|error| self.note_failure(error))? {
             Some(head) => self.compare(head, own, record).await,
             None => {
                 *self.failure.lock() = None;
-                Ok(unarchived)
+                Ok(Advice::Start)
             }
         }
     }
@@ -136,8 +133,6 @@ impl Restorer {
         own: &Report,
         record: Option<&Owner>,
     ) -> std::result::Result<Advice, Obstacle> {
-        let is_archived = head.lineage.incarnation().is_some_and(|it| own.lineage.includes(it))
-            && head.lineage.rank_of(head.last) >= own.rank();
         match choose(&head, own, record, &self.archiving.source_address) {
             Choice::ArchiveIfSameRun
                 if self.witness.instance().await.map_err(Obstacle::Witness)?.as_ref()
@@ -147,13 +142,13 @@ impl Restorer {
             }
             Choice::Disk | Choice::ArchiveIfSameRun => {
                 *self.failure.lock() = None;
-                Ok(Advice::Start { is_archived })
+                Ok(Advice::Start)
             }
             Choice::Archive => Ok(Advice::Restore(head.into())),
             Choice::DisputedIfQuiet
                 if self.is_being_written(&head).await.map_err(|error| self.note_failure(error))? =>
             {
-                Ok(Advice::Start { is_archived })
+                Ok(Advice::Start)
             }
             Choice::Disputed | Choice::DisputedIfQuiet => {
                 Err(self.note_failure(Error::Refused(DISPUTED.into())))

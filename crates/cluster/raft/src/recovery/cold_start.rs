@@ -73,7 +73,7 @@ impl Coordinator {
         record: Option<&Owner>,
         is_current: bool,
     ) -> Result<Advice, Obstacle> {
-        let Some(restorer) = &self.restorer else { return Ok(Advice::Start { is_archived: false }) };
+        let Some(restorer) = &self.restorer else { return Ok(Advice::Start) };
         restorer.consult(own, record, is_current).await
     }
 
@@ -144,7 +144,6 @@ impl Coordinator {
             }
             advice => advice,
         };
-        let is_archived = matches!(advice, Ok(Advice::Restore(_) | Advice::Start { is_archived: true }));
         let is_restored = match self.restore(advice).await? {
             // A founder goes on with the voters that it has found, since the archive's may be gone for good.
             Ok(true) if !own.is_blank() => return Ok(Err(Obstacle::Election)),
@@ -179,8 +178,7 @@ impl Coordinator {
             (own.last, own.membership) = (base, Membership::default());
         }
 
-        let Opening { mut record, invitation, membership_entry } = start.opening(self.tasks.random(), &own);
-        record.began_unarchived = self.restorer.is_some() && !is_archived;
+        let Opening { record, invitation, membership_entry } = start.opening(self.tasks.random(), &own);
         let generation = record.generation;
         match self.witness.compare_and_set(start.record.clone(), record).await {
             Ok(true) => {}

@@ -41,7 +41,6 @@ impl Scene {
             learners: names(""),
             as_of: Some(at(0)),
             marks: None,
-            began_unarchived: false,
             may_be_copy: false,
         };
         let survey = Survey { reports, ..Survey::default() };

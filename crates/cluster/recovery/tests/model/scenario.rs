@@ -123,7 +123,6 @@ impl Scenario {
             learners,
             as_of: disk.last(),
             marks: None,
-            began_unarchived: false,
             may_be_copy: false,
         };
         (world.record, world.observer.incarnations) = (Some(record.into()), 1);

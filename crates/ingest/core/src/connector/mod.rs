@@ -142,8 +142,6 @@ async fn take_up(driver: &mut Driver, connected: &Connected) -> stop::Result {
         address: connection.address(),
         settings: None,
         seems_restored,
-        // Such a source seems restored only to a log that is ahead of it.
-        is_archive_behind: record::began_unarchived(&record)?,
         has_our_slot: true,
         acknowledged: None,
         reservations: match keeps_record {

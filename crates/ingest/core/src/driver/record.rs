@@ -27,8 +27,6 @@ const SLOT_FIELD: &str = "slot";
 #[derive(Deserialize)]
 struct Owner {
     incarnation: u64,
-    #[serde(default)]
-    began_unarchived: bool,
 }
 
 /// An incarnation's hold on the record.
@@ -64,10 +62,6 @@ pub fn is_owner(record: &ControlRecord, incarnation: u64) -> Result<bool> {
         )),
         named => Ok(named.is_some()),
     }
-}
-
-pub fn began_unarchived(record: &ControlRecord) -> Result<bool> {
-    Ok(record.get::<Owner>(OWNER_FIELD)?.is_some_and(|owner| owner.began_unarchived))
 }
 
 pub fn reservations(record: &ControlRecord) -> Result<Option<Reservations>> {

@@ -141,8 +141,8 @@ pub struct Successor<'a> {
     pub is_slot_ahead: bool,
     /// Whether an earlier cold start has yet to see its stream continue, so that its ids may have been used before.
     pub is_unproven: bool,
-    /// Whether the source seems to be a backup, and there is no archive to know of what came after that.
-    pub may_have_forgotten: bool,
+    /// Whether the source seems to be a backup. The log may then be one too, even if it came from an archive.
+    pub seems_restored: bool,
     /// Whether this leader has yet to number an op.
     pub is_new_term: bool,
     /// What release 0.1 left on this server.
@@ -290,7 +290,7 @@ impl Successor<'_> {
             .chain(found)
             .all(|it| Some(it.server_started_us) != self.server_started_us);
         let hash = self.early_deploy.unwrap_or(ConfigMark::UNKNOWN_HASH);
-        (self.may_have_forgotten && is_new_run).then(|| ConfigMark {
+        (self.seems_restored && is_new_run).then(|| ConfigMark {
             version: self.own_mark().version.max(found.map_or(0, |it| it.config.version)) + 1,
             is_active: true,
             hash,

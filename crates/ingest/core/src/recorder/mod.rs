@@ -42,8 +42,6 @@ pub struct SourceFacts {
     pub has_our_slot: bool,
     /// Whether it lacks something that a restart keeps, and a backup does not.
     pub seems_restored: bool,
-    /// Whether the archive may have been away since before the disks or the source were backed up, and so have missed any deploy.
-    pub is_archive_behind: bool,
     /// How far our slot has been acknowledged.
     pub acknowledged: Option<Position>,
     /// The reservations in the source's record, which may be of another history than ours.
@@ -82,7 +80,6 @@ pub struct Recorder {
     /// Where the source keeps no record, a write goes to the log. This is the entry that has it.
     keeps_record: bool,
     promised_in: Option<EntryNumber>,
-    has_archive: bool,
     unsent: Option<Box<ReservationWrite>>,
     eras: Eras,
     branches: Branches,
@@ -107,7 +104,6 @@ impl Recorder {
             is_writing: false,
             keeps_record: true,
             promised_in: None,
-            has_archive: options.archive_wal_bytes.is_some(),
             unsent: None,
             eras: Eras::new(options.era_length, options.first_reservation),
             branches: Branches::new(branch),
@@ -273,7 +269,7 @@ impl Recorder {
                     || !facts.has_our_slot && Some(slot.timeline) == facts.database.timeline()
             }),
             is_unproven: state.identity.recorded.is_unproven,
-            may_have_forgotten: facts.seems_restored && (!self.has_archive || facts.is_archive_behind),
+            seems_restored: facts.seems_restored,
             is_new_term: self.is_new_term,
             era_mark: facts.era_mark,
             now_ms: writer.now.unix_ms(),
