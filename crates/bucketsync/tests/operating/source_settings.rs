@@ -68,8 +68,7 @@ async fn disks_and_settings_from_before_a_change_of_prefix_undo_no_deploy() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it serves")]
-async fn known_issue_an_earlier_prefix_whose_slot_continues_the_disks_undoes_a_deploy() {
+async fn an_earlier_prefix_whose_slot_continues_the_disks_undoes_no_deploy() {
     assert_an_earlier_prefix_is_refused(false).await;
 }
 

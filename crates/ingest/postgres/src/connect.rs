@@ -10,8 +10,8 @@ use bucketsync_ingest::extension::{
 };
 use bucketsync_model::Era;
 use bucketsync_postgres_api::{
-    Changes, Connection, Continuity, ObjectId, Position, Publication, Record, Resumed, Server, SlotStatus,
-    Source, TableName, WalId,
+    Changes, Connection, Continuity, ObjectId, Publication, Record, Resumed, Server, SlotStatus, Source,
+    TableName, WalId,
 };
 
 use crate::control::Control;
@@ -37,8 +37,10 @@ pub async fn connect(source: &dyn Source, driver: &mut Driver) -> Result<(Arc<dy
     status.update(|status| status.slot = Some(slot));
     let (prefixed, identity) = (source.slot_name(0)?, &driver.pipeline.state().identity);
     let has_new_prefix = identity.recorded.settings.as_ref().is_some_and(|then| then.slot != prefixed);
+    // Old disks, which may be from before a change of prefix, only come in by a cold start.
+    let may_have_lost_prefix = driver.pipeline.is_cold_start() && !has_new_prefix;
     let read_to =
-        identity.slot.filter(|_| !has_new_prefix).map(|_| driver.pipeline.resume_point().0.position);
+        identity.slot.filter(|_| may_have_lost_prefix).map(|_| driver.pipeline.resume_point().0.position);
     let reach = async {
         source.prepare();
         let connection = source.connect(history).await?;
@@ -50,7 +52,7 @@ pub async fn connect(source: &dyn Source, driver: &mut Driver) -> Result<(Arc<dy
             let (record, slot, era_mark) =
                 tokio::try_join!(connection.record(), connection.slot(), connection.era_mark())?;
             let later_prefix = match read_to {
-                Some(position) => later_prefix(&*connection, slot.as_ref(), position).await?,
+                Some(position) => connection.later_prefix(position).await?,
                 None => None,
             };
             Ok::<_, Stop>(Traces { record, slot, era_mark, later_prefix })
@@ -185,17 +187,6 @@ async fn take_up(
         connection.drop_slot(replaced.history).await?;
     }
     driver.pipeline.ensure_config_is_current()
-}
-
-/// The slot prefix that the cluster went on under, if a log that has read ours up to `position` has lost that change. A log that
-/// our slot continues has none, since the other slot may be a clone's.
-async fn later_prefix(
-    connection: &dyn Connection,
-    slot: Option<&SlotStatus>,
-    position: Position,
-) -> Result<Option<String>> {
-    let is_continued = slot.is_some_and(|it| !it.lost && it.confirmed_flush <= Some(position));
-    Ok(if is_continued { None } else { connection.later_prefix(position).await? })
 }
 
 /// If this server is of a later version than the last, the OID that each followed table had there.

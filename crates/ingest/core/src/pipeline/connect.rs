@@ -132,6 +132,12 @@ impl Pipeline {
         *history = xxhash_rust::xxh3::xxh3_64_with_seed(&database.to_le_bytes(), *history);
     }
 
+    /// Whether no leader has taken up the source since the voters last started together.
+    pub fn is_cold_start(&self) -> bool {
+        let logged = self.state().identity.recorded.reservations.as_ref();
+        logged.is_none_or(|logged| logged.incarnation != self.recorder.incarnation())
+    }
+
     pub fn rules(&self) -> &Rules {
         self.deploys.rules()
     }
