@@ -307,3 +307,25 @@ async fn an_archive_that_is_older_than_restored_disks_does_not_vouch_for_them() 
 async fn an_archive_that_missed_a_deploy_does_not_vouch_for_earlier_backups() {
     assert_restore_beside_a_stale_archive_waits(&[&[Kept::Postgres], &[Kept::Archive]]).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_earlier_clusters_disk_is_not_recovered_beside_a_voter_of_the_present_one() {
+    let ((cluster, postgres), disk) = (start(3).await, tempfile::tempdir().unwrap());
+    let (restored, survivor) = (cluster.node(0), cluster.node(1));
+    restored.stop().await.unwrap();
+    copy(&restored.data_dir(), disk.path());
+    cluster.nodes().iter().try_for_each(Node::wipe).unwrap();
+    cluster.nodes().iter().try_for_each(Node::start).unwrap();
+    cluster.wait_ready().await.unwrap();
+
+    cluster.nodes().iter().for_each(Node::kill);
+    restored.wipe().unwrap();
+    copy(disk.path(), &restored.data_dir());
+    [survivor, restored].into_iter().try_for_each(Node::start).unwrap();
+    await_refusal(restored, "hold data from different clusters").await;
+    let refusal = refused(restored, &["voters", "recover"]).await;
+    assert_has(&refusal, &format!("{} holds the cluster that owns", survivor.peer_address()));
+    survivor.admin(&["voters", "recover"]).await.unwrap();
+    survivor.wait_ready().await.unwrap();
+    Device::new(&cluster).sync(survivor, &postgres).await;
+}

@@ -9,7 +9,10 @@ use std::fmt;
 use std::time::Duration;
 
 use crate::branches::Dispute;
-use crate::{Admission, AdmissionPoint, ColdStart, Membership, Name, Obstacle, Owner, Report, State, Survey};
+use crate::{
+    Admission, AdmissionPoint, ColdStart, Membership, Name, Obstacle, Owner, Report, Standing, State, Survey,
+    may_take_over,
+};
 
 /// How long absent voters are waited for. They may hold entries that a rolled-back disk has lost.
 pub const GRACE: Duration = Duration::from_secs(1);
@@ -271,6 +274,8 @@ pub enum Refusal<N = String> {
     NotNeeded,
     NotAVoter,
     BetterSurvivor(N),
+    /// That node holds the cluster that the record names, and this one holds another.
+    RecordedElsewhere(N),
     Witness(String),
 }
 
@@ -282,7 +287,14 @@ pub fn check_forced_start<N: Name>(view: &View<N>) -> Result<(), Refusal<N>> {
     if let Some(leader) = leader.or_else(|| view.foreign_leader(|it| view.is_recorded(it))) {
         return Err(Refusal::HasLeader(leader.clone()));
     }
-    view.record.map_err(|why| Refusal::Witness(why.to_owned()))?;
+    let record = view.record.map_err(|why| Refusal::Witness(why.to_owned()))?;
+    // A restore of the source may have brought back the record of a cluster that this node's has replaced.
+    let record = record.filter(|it| !may_take_over(it, &own.lineage, Standing::Source));
+    let holds_recorded =
+        |it: &Report<N>| it.can_lead() && record.is_some_and(|record| it.cluster() == Some(record.history));
+    if let Some((holder, _)) = survey.strangers.iter().find(|(_, it)| holds_recorded(it)) {
+        return Err(Refusal::RecordedElsewhere(holder.clone()));
+    }
     let dispute = view.dispute();
     let is_open = matches!(dispute, Some(Dispute::Open(..)));
     if !is_open && survey.reports.keys().any(|name| view.cold_start_by(name, false).is_ok()) {
@@ -312,6 +324,11 @@ impl<N: Name> fmt::Display for Refusal<N> {
             Self::NotNeeded => write!(f, "there is nothing to recover from: enough voters are present"),
             Self::NotAVoter => write!(f, "this node is not a voter, or does not hold a voter's data"),
             Self::BetterSurvivor(name) => write!(f, "{name} holds more of the log; recover on that node"),
+            Self::RecordedElsewhere(name) => write!(
+                f,
+                "this node holds another cluster's data, and {name} holds the cluster that owns the source database; \
+                 empty this node's data directory, and recover on {name} if that still waits"
+            ),
             Self::Witness(why) => write!(f, "a recovery needs the source database: {why}"),
         }
     }

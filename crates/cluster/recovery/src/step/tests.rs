@@ -233,6 +233,28 @@ fn a_start_is_not_forced_needlessly_or_on_a_node_that_holds_less() {
 }
 
 #[test]
+fn a_start_is_not_forced_on_an_earlier_clusters_disk_beside_a_voter_of_the_recorded_one() {
+    // The disk of a is of the history 1 and the generation 5, and b holds the recorded history 2.
+    let scene = |generation, may_be_copy| {
+        let scene = Scene::new(&[9, 4])
+            .report("a", |it| it.lineage = Lineage::default().extended(1, 5, None))
+            .report("b", |it| it.lineage = Lineage::default().extended(2, generation, None))
+            .record(|it| (it.history, it.incarnation, it.generation) = (2, 2, generation))
+            .record(|it| it.may_be_copy = may_be_copy);
+        scene.with(|it| {
+            let (own, other) = (it.survey.reports["a"].clone(), it.survey.reports.remove("b").unwrap());
+            assert!(!it.survey.add(&own, "b".into(), other));
+        })
+    };
+    let refusal = Err(Refusal::RecordedElsewhere("b".into()));
+    for (generation, may_be_copy) in [(6, false), (6, true), (4, false)] {
+        assert_eq!(check_forced_start(&scene(generation, may_be_copy).view("a")), refusal);
+    }
+    assert_eq!(check_forced_start(&scene(4, true).view("a")), Ok(()));
+    assert_eq!(check_forced_start(&scene(6, false).with(|it| it.survey.strangers.clear()).view("a")), Ok(()));
+}
+
+#[test]
 fn not_even_an_order_starts_the_cluster_from_a_machine_that_was_given_up() {
     for is_whole in [true, false] {
         let scene = Scene::new(&[5]).report("a", |it| it.is_whole = is_whole);
