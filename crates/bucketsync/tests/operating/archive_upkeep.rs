@@ -3,9 +3,10 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
-use bucketsync_testkit::{Node, wait_for};
+use bucketsync_testkit::{Node, await_archive, wait_for};
 
 use crate::archive::{Bucket, await_marker, await_problem};
+use crate::cold_starts::start_again;
 use crate::support::*;
 
 const RESET: [&str; 3] = ["archive", "reset", "--yes"];
@@ -154,4 +155,24 @@ async fn new_voters_that_lack_the_mount_write_nothing_under_it() {
     await_problem(leader, "mount its share").await;
     assert_has(&refused(leader, &["erase"]).await, "link: NOT erased");
     assert!(!mount_point.path().join("data").exists());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_a_reboot_of_both_sides_the_archive_is_written_again_once_no_other_writer_shows() {
+    let bucket = Bucket::folder();
+    let (cluster, mut postgres) = bucket.start(1).await;
+    let (node, mut device) = (cluster.node(0), Device::new(&cluster));
+    node.kill();
+    postgres.stop().unwrap();
+    postgres.restart().unwrap();
+    start_again(node).await;
+    postgres.sql("UPDATE jobs SET title = 'later' WHERE id = 2").unwrap();
+    device.sync(node, &postgres).await;
+    await_archive(&cluster).await;
+    assert_has(&node.log(), "to see that no other cluster writes the archive");
+
+    node.wipe().unwrap();
+    start_again(node).await;
+    assert_has(&node.log(), "restored from the archive");
+    device.sync(node, &postgres).await;
 }

@@ -286,17 +286,22 @@ impl Uploader {
                         sleep(RETRY / 20).await;
                     }
                 }
-                Right::OnceQuiet if quiet_at.replace(next) != Some(next) => sleep(QUIET).await,
+                Right::OnceQuiet if quiet_at.replace(next) != Some(next) => self.await_quiet().await,
                 _ => return Ok((next, head, end.is_some())),
             }
         }
     }
 
-    /// Calls off a reset if the segment `next` appears. A small upload would otherwise fit between two of its writer's.
-    async fn check_quiet(&self, next: u64) -> Result<()> {
+    async fn await_quiet(&self) {
+        tracing::info!("waiting {} s to see that no other cluster writes the archive", QUIET.as_secs());
         self.update(|standing| standing.note_progress(Some("its last writer may still be running".into())));
         sleep(QUIET).await;
         self.update(|standing| standing.note_progress(None));
+    }
+
+    /// Calls off a reset if the segment `next` appears. A small upload would otherwise fit between two of its writer's.
+    async fn check_quiet(&self, next: u64) -> Result<()> {
+        self.await_quiet().await;
         if self.archive.head().await?.next == next {
             return Ok(());
         }
