@@ -6,5 +6,4 @@
 before it follows, and then goes by its address, as a displaced voter does. Test: `a_replica_that_advertises_anothers_name_is_known_by_its_address`. One that starts before its twin is still missed until it restarts.
 Calling every 2 s would find that, but costs hundreds of replicas a handshake each time. [It was done later](bug-erase-missed-the-earlier-twin.md).
 
-**The voters were restored to before a replica joined, and it was down.** Their list of replicas is a file beside the log, which they write within half a second. This is **not fixed**. The source's record could
-hold the list, but is rewritten every 2 s, and `--forget` would have to reach it. Test: `known_issue_restored_voters_forget_a_later_replica_that_is_down`.
+**The voters were restored to before a replica joined, and it was down.** Their list of replicas is a file beside the log, which they write within half a second. [The list is now in the source too](bug-restored-voters-forgot-a-replica.md).

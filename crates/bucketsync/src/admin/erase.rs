@@ -86,9 +86,15 @@ pub async fn post(State(node): Shared, request: Option<Json<Option<EraseRequest>
     info!("an operator is erasing deleted data");
     let checkpoint = settle(&node).await?;
     await_fills(&node).await;
-    let absent = node.cluster.absent_replicas(&forget).await;
+    let mut absent = BTreeSet::from_iter(node.cluster.absent_replicas(&forget).await);
+    let recorded = node.cluster.recorded_replicas(&forget).await.map_err(|why| {
+        Refused::unavailable(format!(
+            "nothing was erased: the source's list of read replicas cannot be read: {why}"
+        ))
+    })?;
     let gone = node.cluster.absent(forget).await;
     let names = known_names(&node, &gone).await;
+    absent.extend(recorded.into_iter().filter(|name| !names.contains(name)));
     let seals = node.ask_each::<Sealed>(&names, Question::SealForErasure, ANSWER_LIMIT).await;
     let before = open_era(&node, checkpoint).await?;
     let takes_names = seals.iter().all(|sealed| sealed.as_ref().is_ok_and(|it| it.reads_stand_ins));

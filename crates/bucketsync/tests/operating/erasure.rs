@@ -6,6 +6,7 @@ use std::path::Path;
 
 use bucketsync_testkit::{Cluster, Node, Postgres, wait_for};
 
+use crate::both_restored::await_refusal;
 use crate::cold_starts::{back_up, restore, start_again};
 use crate::support::*;
 use crate::trees_and_denials::{Follower, config, expected, snapshot};
@@ -229,8 +230,7 @@ async fn a_replica_that_is_down_fails_it_until_an_operator_forgets_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the replica was forgotten")]
-async fn known_issue_restored_voters_forget_a_later_replica_that_is_down() {
+async fn restored_or_emptied_voters_know_of_a_later_replica_that_is_down() {
     let postgres = postgres();
     let cluster = builder(&postgres, 3).replicas(1).build().unwrap();
     let (voters, replica) = (&cluster.nodes()[..3], cluster.node(3));
@@ -247,8 +247,34 @@ async fn known_issue_restored_voters_forget_a_later_replica_that_is_down() {
         restore(voter, disk).await;
     }
     start_voters().await;
-    let said = format!("{:?}", voters[0].admin(&["erase"]).await);
-    assert!(said.contains(&replica.peer_address().to_string()), "known issue: the replica was forgotten");
+    let name = replica.peer_address().to_string();
+    assert_has(&refused(&voters[0], &["erase"]).await, &format!("{name}: NOT erased: it is down"));
+
+    voters.iter().try_for_each(Node::wipe).unwrap();
+    start_voters().await;
+    assert_has(&refused(&voters[0], &["erase"]).await, &format!("{name}: NOT erased: it is down"));
+    voters[0].admin(&["erase", "--forget", &name]).await.unwrap();
+    voters[0].admin(&["erase"]).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_new_replica_waits_for_a_source_that_is_down() {
+    let mut postgres = postgres();
+    let cluster = builder(&postgres, 1).replicas(2).build().unwrap();
+    let [voter, known, new] = [0, 1, 2].map(|index| cluster.node(index));
+    for node in [voter, known] {
+        start_again(node).await;
+    }
+    postgres.stop().unwrap();
+    known.wipe().unwrap();
+    start_again(known).await;
+
+    new.start().unwrap();
+    await_refusal(new, "so that `erase` cannot miss it").await;
+    assert!(places(new, "confidential").is_empty() && !places(known, "confidential").is_empty());
+    postgres.restart().unwrap();
+    new.wait_ready().await.unwrap();
+    Device::new(&cluster).sync(new, &postgres).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

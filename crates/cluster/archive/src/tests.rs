@@ -214,6 +214,7 @@ fn a_later_branch_in_the_archive_replaces_the_disks_unless_the_record_names_thei
             learners,
             as_of: end,
             marks: None,
+            replicas: Default::default(),
             may_be_copy,
         };
         choose(&head, &own, Some(&record), address)

@@ -17,7 +17,7 @@ use crate::health::disk::DiskWatch;
 use crate::host::{Host, IDENTITY_FILE, LOCK_FILE, Network, Tcp, Threads, lock_dir};
 use crate::log::Contents;
 use crate::membership::change::check_name;
-use crate::peer::{MembershipChange, Reply, Request, TrafficClass, unexpected_reply};
+use crate::peer::{MembershipChange, RecordedReplicas, Reply, Request, TrafficClass, unexpected_reply};
 use crate::service::within_limit;
 use crate::start::{self, Parts};
 use crate::types::named;
@@ -280,11 +280,21 @@ impl Cluster {
         self.absent(self.known_replicas(gone).await.into_iter().collect()).await
     }
 
+    /// The read replicas that the source's record lists, once those that are `gone` have been taken off. It knows of those
+    /// that restored or emptied voters have forgotten.
+    pub async fn recorded_replicas(&self, gone: &[String]) -> Result<Vec<String>, Error> {
+        let request = || Request::Replicas { forget: gone.to_vec(), record: Some(RecordedReplicas::List) };
+        match self.call_leader(request).await? {
+            Reply::Replicas(names) => Ok(names),
+            _ => Err(unexpected_reply()),
+        }
+    }
+
     async fn known_replicas(&self, gone: &[String]) -> BTreeSet<String> {
         let voters = named(&self.node.storage.log().membership()).voters();
         let ask = async |voter: &String| match timeout(
             LEADER_WAIT,
-            self.call(voter, Request::Replicas { forget: gone.to_vec() }),
+            self.call(voter, Request::Replicas { forget: gone.to_vec(), record: None }),
         )
         .await
         {

@@ -20,7 +20,7 @@ use crate::membership::leadership::Leadership;
 use crate::membership::report::Reporter;
 use crate::membership::survey::Surveyor;
 use crate::peer::revision::Revisions;
-use crate::peer::{self, Call, Refusal, Reply, Request};
+use crate::peer::{self, Call, RecordedReplicas, Refusal, Reply, Request};
 use crate::retention::backlog::BacklogRetention;
 use crate::storage::known_replicas::KnownReplicas;
 use crate::tasks::Tasks;
@@ -72,9 +72,22 @@ impl Service {
                 self.tasks.run(async move { reconfigurer.change(&leader, change).await }).await?;
                 Ok(Reply::Done)
             }
-            Request::Replicas { forget } => {
+            Request::Replicas { forget, record } => {
                 self.known_replicas.forget(&forget).await.map_err(Error::unavailable)?;
-                Ok(Reply::Replicas(self.known_replicas.names()))
+                let Some(record) = record else { return Ok(Reply::Replicas(self.known_replicas.names())) };
+                let leader = self.lifecycle.leading_voter().ok_or(Error::NotLeader)?;
+                let reconfigurer = self.reconfigurer.clone();
+                let names = async move {
+                    match record {
+                        RecordedReplicas::List => {
+                            reconfigurer.recorded_replicas(&leader, &forget).await.map(Vec::from_iter)
+                        }
+                        RecordedReplicas::Add(name) => {
+                            reconfigurer.record_replica(&leader, name).await.map(|()| Vec::new())
+                        }
+                    }
+                };
+                self.tasks.run(names).await.map(Reply::Replicas)
             }
             _ => Err(Error::refused("only a peer may ask that")),
         }
@@ -188,6 +201,7 @@ impl peer::Service for Connection {
                 Request::Report { caller } => *caller = None,
                 // The caller has checked that it may join this cluster.
                 Request::Admit { .. }
+                | Request::Replicas { record: Some(RecordedReplicas::Add(_)), .. }
                 | Request::StartCopy { .. }
                 | Request::Piece { .. }
                 | Request::Read { .. }

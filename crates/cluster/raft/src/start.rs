@@ -262,7 +262,13 @@ pub fn start(
             hurry: Default::default(),
         })
     });
-    let reconfigurer = Arc::new(Reconfigurer::new(log.clone(), surveyor.clone(), witness.clone(), marks));
+    let reconfigurer = Arc::new(Reconfigurer::new(
+        log.clone(),
+        surveyor.clone(),
+        witness.clone(),
+        marks,
+        known_replicas.clone(),
+    ));
     let leadership = Arc::new(Leadership::new(
         lifecycle.clone(),
         storage.clone(),

@@ -69,6 +69,7 @@ impl<N: Name> ColdStart<N> {
             generation: self.generation,
             voters: recorded.filter(|voters| configs.contains(voters)).unwrap_or(&configs[0]).clone(),
             learners: self.membership.learners.clone(),
+            replicas: self.record.as_ref().map(|it| it.replicas.clone()).unwrap_or_default(),
             as_of: Some(entry),
             marks: self.record.as_ref().and_then(|it| it.marks_for(&lineage)).cloned(),
             may_be_copy: false,

@@ -58,6 +58,7 @@ pub fn review_record<N: Name>(
             generation,
             voters: voters.clone(),
             learners,
+            replicas: record.map(|it| it.replicas.clone()).unwrap_or_default(),
             as_of: Some(as_of),
             marks: record.and_then(|it| it.marks_for(lineage)).cloned(),
             may_be_copy: false,

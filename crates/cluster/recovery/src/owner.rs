@@ -20,6 +20,10 @@ pub struct Owner<N: Ord = String> {
     /// These may hold the cluster's data when no voter does.
     #[serde(default = "BTreeSet::new", skip_serializing_if = "BTreeSet::is_empty")]
     pub learners: BTreeSet<N>,
+    /// The read replicas that have been given data, by this cluster or one that it replaced. An erasure must account for them.
+    /// They may be another deployment's, so this is no reason to call them.
+    #[serde(default = "BTreeSet::new", skip_serializing_if = "BTreeSet::is_empty")]
+    pub replicas: BTreeSet<N>,
     /// An entry of that incarnation's log as of which `voters` held.
     pub as_of: Option<LogId>,
     /// `None` until a leader has written them, which that of release 0.4 does not.

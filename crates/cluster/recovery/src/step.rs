@@ -56,7 +56,7 @@ pub enum Step<N: Ord = String> {
     Follow {
         leader: N,
     },
-    Coordinate(ColdStart<N>),
+    Coordinate(Box<ColdStart<N>>),
     /// `is_candidate` goes into the node's reports.
     Wait {
         obstacle: Obstacle<N>,
@@ -110,7 +110,7 @@ fn step_without_leader<N: Name>(view: &View<N>) -> Step<N> {
     // Its machine may have been found damaged since the order was given.
     if view.is_forced && own.is_whole {
         let start = view.cold_start_by(name, true).or_else(|_| view.cold_start_alone(name));
-        return start.map_or_else(wait, Step::Coordinate);
+        return start.map_or_else(wait, |start| Step::Coordinate(start.into()));
     }
     match view.dispute() {
         Some(Dispute::Open(best, rival)) => wait(view.obstacle_of_dispute(best, rival)),
@@ -126,7 +126,7 @@ fn unforced_step<N: Name>(view: &View<N>, name: &N) -> Step<N> {
     match view.cold_start_by(name, false) {
         Ok(start) => match view.reason_to_defer(&start) {
             Some(obstacle) => Step::Wait { obstacle, is_candidate: true },
-            None => Step::Coordinate(start),
+            None => Step::Coordinate(start.into()),
         },
         Err(
             Obstacle::Coordinator(_)

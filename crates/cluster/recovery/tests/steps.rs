@@ -22,6 +22,7 @@ fn record(lineage: &Lineage, voters: &str, as_of: Option<LogId>) -> Owner {
         learners: BTreeSet::new(),
         as_of,
         marks: None,
+        replicas: Default::default(),
         may_be_copy: false,
     }
 }

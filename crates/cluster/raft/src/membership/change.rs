@@ -18,6 +18,7 @@ use crate::log::Log;
 use crate::membership::marks::{MarkSchedule, marked};
 use crate::membership::survey::{Reach, Surveyor};
 use crate::peer::MembershipChange;
+use crate::storage::known_replicas::KnownReplicas;
 use crate::types::{self, Payload, id_of, named, plain};
 use crate::witness::WitnessClient;
 
@@ -47,8 +48,11 @@ pub struct Reconfigurer {
     surveyor: Arc<Surveyor>,
     witness: Arc<WitnessClient>,
     marks: Arc<MarkSchedule>,
+    known_replicas: Arc<KnownReplicas>,
     /// Held for the whole of a change.
     changing: Mutex<()>,
+    /// Held while replicas' names are recorded on request, so that many which start together share a write.
+    recording_replicas: Mutex<()>,
 }
 
 impl Reconfigurer {
@@ -57,8 +61,10 @@ impl Reconfigurer {
         surveyor: Arc<Surveyor>,
         witness: Arc<WitnessClient>,
         marks: Arc<MarkSchedule>,
+        known_replicas: Arc<KnownReplicas>,
     ) -> Self {
-        Self { log, surveyor, witness, marks, changing: Mutex::default() }
+        let (changing, recording_replicas) = Default::default();
+        Self { log, surveyor, witness, marks, known_replicas, changing, recording_replicas }
     }
 
     fn membership(&self) -> Membership {
@@ -256,6 +262,7 @@ impl Reconfigurer {
     /// incarnation owns the source.
     pub async fn keep_record(&self, leader: &Voter) {
         self.marks.begin_leadership();
+        self.known_replicas.note_recorded(BTreeSet::new());
         loop {
             let (are_marks_due, began, end) =
                 (self.marks.take_due(), Instant::now(), self.log.progress().committed);
@@ -288,11 +295,52 @@ impl Reconfigurer {
             return Ok(false);
         }
         let Some(record) = self.update_record(leader, record).await? else { return Ok(true) };
-        // They stay true whoever leads by now, so no entry has to confirm this node.
-        if are_marks_due && let Some(new) = marked(&record, leader, &self.log).filter(|new| *new != record) {
-            self.witness.compare_and_set(Some(record), new).await.map_err(Error::Unavailable)?;
+        self.known_replicas.note_recorded(record.replicas.clone());
+        // These stay true whoever leads by now, so no entry has to confirm this node.
+        if are_marks_due && let Some(mut new) = marked(&record, leader, &self.log) {
+            new.replicas = self.known_replicas.to_record(&record.replicas, &[]);
+            if new != record {
+                self.witness.compare_and_set(Some(record), new).await.map_err(Error::Unavailable)?;
+            }
         }
         Ok(false)
+    }
+
+    /// Returns once the record has the name of this read replica, or the source is found to keep none.
+    pub async fn record_replica(&self, leader: &Voter, name: String) -> Result<(), Error> {
+        self.known_replicas.add([name.clone()]);
+        if self.known_replicas.is_recorded(&name) {
+            return Ok(());
+        }
+        let _only = self.recording_replicas.lock().await;
+        if !self.known_replicas.is_recorded(&name) {
+            self.recorded_replicas(leader, &[]).await?;
+        }
+        Ok(())
+    }
+
+    /// Gives the record this node's list of read replicas, takes off those that are `gone`, and returns what it then lists.
+    pub async fn recorded_replicas(
+        &self,
+        leader: &Voter,
+        gone: &[String],
+    ) -> Result<BTreeSet<String>, Error> {
+        loop {
+            let record = self.witness.read().await.map_err(Error::Unavailable)?;
+            if record.is_none() && !self.witness.is_in_use().await.map_err(Error::Unavailable)? {
+                return Ok(BTreeSet::new());
+            }
+            let record = self.update_record(leader, record).await?.ok_or(Error::NotLeader)?;
+            let replicas = self.known_replicas.to_record(&record.replicas, gone);
+            let new = Owner { replicas: replicas.clone(), ..record.clone() };
+            // The marks may be written in between.
+            if new == record
+                || self.witness.compare_and_set(Some(record), new).await.map_err(Error::Unavailable)?
+            {
+                self.known_replicas.note_recorded(replicas.clone());
+                return Ok(replicas);
+            }
+        }
     }
 }
 

@@ -119,6 +119,9 @@ pub enum Request {
     /// Asks a voter which read replicas it remembers, once it has forgotten these.
     Replicas {
         forget: Vec<String>,
+        /// Asks the leader about the list in the source's record instead. A leader of 0.4 keeps none, and ignores this.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        record: Option<RecordedReplicas>,
     },
     /// Answered at once, with the loads that the other node knows.
     Gossip {
@@ -127,6 +130,13 @@ pub enum Request {
     },
     /// From the leader that wrote this head: asks a voter to upload the archive's next image.
     Image(Box<Header>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RecordedReplicas {
+    List,
+    /// Answered with no names, once the record has this one.
+    Add(String),
 }
 
 impl Request {

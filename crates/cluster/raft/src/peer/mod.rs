@@ -17,7 +17,7 @@ pub use consensus::{
 };
 pub use message::{
     Call, CatchUp, Details, Display, LogTail, MembershipChange, NewImage, Offer, Pull, Pulled, ReadPoint,
-    Refusal, Reply, Request, Rumour,
+    RecordedReplicas, Refusal, Reply, Request, Rumour,
 };
 
 use self::revision::Revisions;

@@ -24,7 +24,7 @@ use crate::identity::NodeIdentity;
 use crate::leases::Leases;
 use crate::log::Contents;
 use crate::membership::survey::{Answers, Reach, Surveyor};
-use crate::peer::{Peers, Pull, Pulled, Reply, Request, TrafficClass, unexpected_reply};
+use crate::peer::{Peers, Pull, Pulled, RecordedReplicas, Reply, Request, TrafficClass, unexpected_reply};
 use crate::retention::trim::Trimmer;
 use crate::storage::Storage;
 use crate::tasks::until;
@@ -46,6 +46,8 @@ const LATE: Duration = Duration::from_millis(400);
 const SHUN_TIME: Duration = Duration::from_secs(30);
 /// How long a replica waits for another to bring a copy into their region.
 const FORERUNNER_TIME: Duration = Duration::from_secs(8);
+/// How long a new replica waits for its name to be recorded, before it surveys the cluster again.
+const RECORDING_TIME: Duration = Duration::from_secs(10);
 
 pub struct Replica {
     pub identity: Arc<NodeIdentity>,
@@ -81,7 +83,7 @@ impl Replica {
         answers: &Answers,
         interruption: impl Future<Output = ()>,
     ) -> io::Result<()> {
-        let leader = &answers.survey.reports[leader];
+        let (leader_name, leader) = (leader, &answers.survey.reports[leader]);
         let has_answered = |member: &String| answers.survey.reports.contains_key(member);
         if let Some(silent) = leader.membership.voters().into_iter().find(|voter| !has_answered(voter))
             && self.may_be_a_voter()
@@ -98,6 +100,14 @@ impl Replica {
         let Some(name) = self.identity.name() else { return Ok(()) };
         let (log, incarnation) = (self.storage.log(), leader.lineage.incarnation().unwrap_or_default());
         self.lifecycle.enter(Phase::Preparing(None));
+        let has_data = log.history() == leader.lineage.history() && self.storage.applier().machine_end() > 0;
+        if !has_data && let Err(why) = self.have_name_recorded(leader_name, &name).await {
+            self.lifecycle.wait_for(format!(
+                "the leader to write this new read replica's name to the source database, so that `erase` cannot miss it ({why})"
+            ));
+            sleep(4 * RETRY).await;
+            return Ok(());
+        }
 
         let peers = peer_selection::peers(&name, self.identity.zone(), answers, incarnation);
         let conform = || self.storage.conform(&leader.lineage, Contents::SharedOnly);
@@ -148,6 +158,13 @@ impl Replica {
         self.lifecycle.wait_for("a peer to feed this read replica".to_owned());
         sleep(RETRY).await;
         Ok(())
+    }
+
+    async fn have_name_recorded(&self, leader: &str, name: &str) -> Result<(), Error> {
+        let request =
+            Request::Replicas { forget: Vec::new(), record: Some(RecordedReplicas::Add(name.into())) };
+        let reply = timeout(RECORDING_TIME, self.peers.call(leader, TrafficClass::Ask, request)).await;
+        reply.map_err(|_| Error::unavailable("it takes too long"))?.map(drop)
     }
 
     /// An emptied voter whose name is late would otherwise be ready, and a rolling restart would go on to the next voter.

@@ -2,6 +2,9 @@
 //!
 //! Every replica calls every voter, so each voter keeps a list of its own. The leader gives its list to a voter that it admits,
 //! since that one's disk may be new. Only an operator takes a name off.
+//!
+//! Every voter's disk may be lost or restored, so the leader also keeps its list in the witness's record. An empty replica takes
+//! no data until its name is there.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -23,13 +26,15 @@ pub struct KnownReplicas {
     names: Mutex<BTreeSet<String>>,
     /// As they are on disk.
     saved: tokio::sync::Mutex<BTreeSet<String>>,
+    /// On the leader: those that the record had when it was last read.
+    recorded: Mutex<BTreeSet<String>>,
 }
 
 impl KnownReplicas {
     /// Blocks while it reads its file.
     pub fn open(log: Arc<Log>, file: Sidecar) -> Self {
         let names: BTreeSet<String> = file.load().unwrap_or_default();
-        Self { log, file, names: names.clone().into(), saved: names.into() }
+        Self { log, file, names: names.clone().into(), saved: names.into(), recorded: Mutex::default() }
     }
 
     pub fn add(&self, names: impl IntoIterator<Item = String>) {
@@ -43,8 +48,25 @@ impl KnownReplicas {
         names.iter().cloned().collect()
     }
 
+    /// What the record should list, if it now lists `recorded`.
+    pub fn to_record(&self, recorded: &BTreeSet<String>, gone: &[String]) -> BTreeSet<String> {
+        let voters = named(&self.log.membership()).voters();
+        let kept = recorded.iter().filter(|name| !voters.contains(*name) && !gone.contains(name));
+        kept.cloned().chain(self.names()).collect()
+    }
+
+    pub fn note_recorded(&self, names: BTreeSet<String>) {
+        *self.recorded.lock() = names;
+    }
+
+    pub fn is_recorded(&self, name: &str) -> bool {
+        self.recorded.lock().contains(name)
+    }
+
     pub async fn forget(&self, gone: &[String]) -> io::Result<()> {
-        gone.iter().for_each(|name| _ = self.names.lock().remove(name));
+        for names in [&self.names, &self.recorded] {
+            names.lock().retain(|name| !gone.contains(name));
+        }
         self.save().await
     }
 

@@ -41,6 +41,7 @@ impl Scene {
             learners: names(""),
             as_of: Some(at(0)),
             marks: None,
+            replicas: Default::default(),
             may_be_copy: false,
         };
         let survey = Survey { reports, ..Survey::default() };

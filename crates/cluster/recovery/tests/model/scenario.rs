@@ -123,6 +123,7 @@ impl Scenario {
             learners,
             as_of: disk.last(),
             marks: None,
+            replicas: Default::default(),
             may_be_copy: false,
         };
         (world.record, world.observer.incarnations) = (Some(record.into()), 1);
