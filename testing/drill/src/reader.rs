@@ -29,6 +29,8 @@ pub enum Breach {
 
 pub struct Reader {
     user: u32,
+    /// As its token gives it.
+    pub user_id: String,
     pub tablet: Tablet,
     pub session: Option<Session>,
     in_flight: VecDeque<Bytes>,
@@ -46,6 +48,7 @@ impl Reader {
         let tablet = Tablet::new(format!("tablet{user}"), mode);
         Self {
             user,
+            user_id: format!("user{user}"),
             tablet,
             session: None,
             in_flight: VecDeque::new(),
@@ -68,7 +71,7 @@ impl Reader {
         self.cut();
         let request = serde_json::from_slice(&self.tablet.connect()).expect("the request is valid");
         let request = StreamRequest { takes_any_order: self.takes_any_order, ..request };
-        let claims = [("sub".to_owned(), json!(format!("user{}", self.user)))];
+        let claims = [("sub".to_owned(), json!(self.user_id))];
         self.session = Some(hub.open(request, claims.into_iter().collect())?);
         Ok(())
     }
@@ -132,7 +135,7 @@ impl Reader {
         if rows.into_iter().eq(truth) { Ok(()) } else { Err(Breach::WrongRows(checkpoint)) }
     }
 
-    fn next_request(&self) -> StreamRequest {
+    pub fn next_request(&self) -> StreamRequest {
         serde_json::from_slice(&self.tablet.clone().connect()).expect("the request is valid")
     }
 

@@ -10,10 +10,10 @@ use bucketsync_cluster::{Cluster, Entry, Leader, MAX_ENTRY_BYTES};
 use bucketsync_ingest::{
     Deposed, Handle, Log, Options, Refusal, Reply, Request, Source, Surroundings, System, config_hash,
 };
+use bucketsync_witness::LocalIngest;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
-use parking_lot::RwLock;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tracing::{info, warn};
@@ -32,9 +32,6 @@ pub struct Ingest {
     cluster: Cluster,
     local: LocalIngest,
 }
-
-/// Holds a handle while this node leads.
-pub type LocalIngest = Arc<RwLock<Option<Handle>>>;
 
 impl Ingest {
     pub fn new(cluster: Cluster, local: LocalIngest) -> Self {

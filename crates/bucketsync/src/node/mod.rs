@@ -27,7 +27,6 @@ mod serve;
 pub mod settings;
 mod signals;
 mod totals;
-mod witness;
 
 use std::net::SocketAddr;
 use std::sync::Arc;

@@ -15,6 +15,7 @@ use bucketsync_rules::{Plan, Revision};
 use bucketsync_server::{Drain, Server, Unavailable};
 use bucketsync_store::Maintenance;
 use bucketsync_stream::Hub;
+use bucketsync_witness::{LocalIngest, Witness};
 use futures::FutureExt;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::{self, Runtime};
@@ -28,7 +29,6 @@ use super::data_dir::DataDir;
 use super::ready_peers::ReadyPeers;
 use super::reload::{ConfigLoader, Reloader};
 use super::signals::Signals;
-use super::witness::Witness;
 use super::{
     Admin, Ingest, Node, devices, freshness, index_cache, leader, open_files, presence, repair, settings,
 };
@@ -165,8 +165,10 @@ fn assemble(
     let (machine, refill) = repair::open_machine(&data_dir, &config, has_peers)?;
     let store = machine.store.clone();
     store.pause_compaction(!config.tuning.compaction_enabled);
-    let local_ingest = leader::LocalIngest::default();
-    let witness = Arc::new(Witness::new(&config, machine.index.clone(), local_ingest.clone()));
+    let local_ingest = LocalIngest::default();
+    let (source, deployment) =
+        (crate::sources::open(&config, None), crate::sources::deployment(&config).into());
+    let witness = Arc::new(Witness::new(source, deployment, machine.index.clone(), local_ingest.clone()));
     let options = bucketsync_cluster::Options {
         peering,
         refill,

@@ -41,8 +41,8 @@ use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
 
 use self::answers::Answers;
-pub use self::block::Builder as Changes;
-use self::block::{Entries, FORMAT};
+use self::block::FORMAT;
+pub use self::block::{Builder as Changes, Entries};
 pub use self::buffer::Buffer;
 pub use self::key::{Key, TableId};
 pub use self::manifest::may_outlast_erasure;

@@ -3,19 +3,19 @@
 //! A source that keeps no record is a witness that has always just lost it.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bucketsync_cluster::{Owner, Standing};
-use bucketsync_config::Config;
-use bucketsync_ingest::{OWNER_FIELD, RowIndex, SilentHosts, Source, SourceConnection, is_torn_down};
+use bucketsync_ingest::{Handle, OWNER_FIELD, RowIndex, SilentHosts, Source, SourceConnection, is_torn_down};
 use bucketsync_source_api::{ControlRecord, Error, Result};
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
-use super::leader::LocalIngest;
-use crate::sources;
+/// Holds a handle while this node leads.
+pub type LocalIngest = Arc<RwLock<Option<Handle>>>;
 
 type Connection = Arc<dyn SourceConnection>;
 
@@ -33,7 +33,13 @@ struct Stamped {
     written_in: Option<String>,
 }
 
-fn owner(record: &ControlRecord, instance: &str) -> Result<Option<Owner>> {
+/// The value of the field for this owner, as it is written in that instance of the database.
+pub fn stamped(owner: Owner, instance: &str) -> serde_json::Value {
+    serde_json::json!(Stamped { owner, written_in: Some(instance.to_owned()) })
+}
+
+/// The owner that a record names, as it is read in that instance of the database.
+pub fn owner(record: &ControlRecord, instance: &str) -> Result<Option<Owner>> {
     let stamped = record.get::<Stamped>(OWNER_FIELD)?;
     Ok(stamped.map(|it| Owner { may_be_copy: it.written_in.as_deref() != Some(instance), ..it.owner }))
 }
@@ -55,8 +61,13 @@ pub struct Witness {
 }
 
 impl Witness {
-    pub fn new(config: &Config, index: Arc<RowIndex>, ingest: LocalIngest) -> Self {
-        let (source, deployment) = (sources::open(config, None), sources::deployment(config).into());
+    /// `deployment` tells apart the clusters that read one database.
+    pub fn new(
+        source: Arc<dyn Source>,
+        deployment: String,
+        index: Arc<RowIndex>,
+        ingest: LocalIngest,
+    ) -> Self {
         Self {
             source,
             deployment,
@@ -159,14 +170,14 @@ impl bucketsync_cluster::Witness for Witness {
                 source.ensure_not_left(SilentHosts::Ignore).await?;
             }
             let instance = source.instance().await?;
-            let new = Stamped { owner: new, written_in: Some(instance.clone()) };
+            let new = stamped(new, &instance);
             // Ingest may write its own field in between.
             loop {
                 let record = control.record().await?;
                 if owner(&record, &instance)? != expected {
                     return Ok(false);
                 }
-                if control.update_record(&record, OWNER_FIELD, serde_json::json!(new)).await? {
+                if control.update_record(&record, OWNER_FIELD, new.clone()).await? {
                     return Ok(true);
                 }
             }
