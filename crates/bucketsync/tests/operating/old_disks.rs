@@ -34,6 +34,10 @@ async fn failed_over(missed_starts: usize) -> (Cluster, [Postgres; 2], TempDir) 
         .await
         .unwrap();
     new.stop().unwrap();
+    // A start waits for every host that is listed.
+    let config = std::fs::read_to_string(cluster.config_path()).unwrap();
+    let list = |listed: &str| std::fs::write(cluster.config_path(), config.replace(&hosts, listed)).unwrap();
+    list(&old.address().to_string());
     for _ in 0..missed_starts {
         node.start().unwrap();
         node.wait_ready().await.unwrap();
@@ -46,13 +50,12 @@ async fn failed_over(missed_starts: usize) -> (Cluster, [Postgres; 2], TempDir) 
     new.restart().unwrap();
     new.promote().unwrap();
     new.sql("DELETE FROM jobs WHERE id > 10").unwrap();
-    let config = std::fs::read_to_string(cluster.config_path()).unwrap();
-    std::fs::write(cluster.config_path(), config.replace(&format!("{},", old.address()), "")).unwrap();
+    list(&new.address().to_string());
     node.start().unwrap();
     node.wait_ready().await.unwrap();
     Device::new(&cluster).sync(node, &new).await;
     old.restart().unwrap();
-    std::fs::write(cluster.config_path(), config).unwrap();
+    list(&hosts);
     node.restart().unwrap();
     node.wait_ready().await.unwrap();
     (cluster, [old, new], disk)
