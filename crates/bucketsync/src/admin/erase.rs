@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 use axum::Json;
 use axum::extract::State;
 use bucketsync_cluster::Member;
-use bucketsync_ingest::{Problem, ProblemKind, Refusal, Reply, Request, Status};
+use bucketsync_ingest::{Phase, Problem, ProblemKind, Refusal, Reply, Request, Status};
 use bucketsync_model::{Era, OpId};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -31,6 +31,8 @@ use crate::node::{ArchiveOrder, Node, Question};
 
 const POLL: Duration = Duration::from_millis(100);
 const SETTLE_LIMIT: Duration = Duration::from_secs(60);
+/// Time for ingest to connect again after a passing fault. A longer stop is the operator's to mend.
+const STOP_LIMIT: Duration = Duration::from_secs(3);
 const ANSWER_LIMIT: Duration = Duration::from_secs(30);
 /// How long a node may take to erase, which rewrites all of its files.
 const ERASE_LIMIT: Duration = Duration::from_secs(4 * 3600);
@@ -223,6 +225,8 @@ async fn settle(node: &Node) -> Result<OpId, Refused> {
 struct Settling {
     /// The term in which the leader had nothing left to clear away, and a time after that was seen.
     clear: Option<(u64, Duration)>,
+    /// Since when the leader has had no connection to the source, if it has none.
+    stopped_since: Option<Duration>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -237,6 +241,12 @@ impl Settling {
     /// Judges one status of the leader's. That status is as of some time between `asked` and `answered`, which count
     /// from the start of the erasure.
     fn judge(&mut self, source: &Status, asked: Duration, answered: Duration) -> Verdict {
+        let has_stopped = matches!(source.phase, Phase::Stopped | Phase::AwaitingConfig);
+        self.stopped_since = has_stopped.then(|| self.stopped_since.unwrap_or(asked));
+        if self.stopped_since.is_some_and(|since| asked >= since + STOP_LIMIT) {
+            let why = source.stopped_because.as_deref().unwrap_or("no sync config has been deployed");
+            return Verdict::Fails(why.into());
+        }
         let is_fresh_as_of =
             |time| source.staleness_ms.is_some_and(|age| Duration::from_millis(age + 1) + time < asked);
         match self.clear.filter(|(term, _)| *term == source.term) {
@@ -272,6 +282,17 @@ mod tests {
     fn judge(settling: &mut Settling, second: u64, status: Status) -> Verdict {
         let time = Duration::from_secs(second);
         settling.judge(&Status { staleness_ms: Some(1000), ..status }, time, time)
+    }
+
+    #[test]
+    fn it_waits_out_a_reconnect_but_not_a_stop_that_lasts() {
+        let settling = &mut Settling::default();
+        let stopped =
+            || Status { phase: Phase::Stopped, stopped_because: Some("why".into()), ..Status::default() };
+        assert_eq!(judge(settling, 0, stopped()), Verdict::Waits("why".into()));
+        judge(settling, 1, Status::default());
+        assert_eq!(judge(settling, 10, stopped()), Verdict::Waits("why".into()));
+        assert_eq!(judge(settling, 10 + STOP_LIMIT.as_secs(), stopped()), Verdict::Fails("why".into()));
     }
 
     #[test]

@@ -136,6 +136,48 @@ async fn a_former_voter_keeps_no_row_index() {
     assert_gone(&cluster, &secret);
 }
 
+/// `erase` would wait for a minute, and `verify` for ever.
+async fn assert_refuses_soon(node: &Node, why: &str) {
+    for args in [&["erase"][..], &["verify"], &["compact", "--fold-all"]] {
+        let said = tokio::time::timeout(std::time::Duration::from_secs(45), refused(node, args)).await;
+        assert_has(&said.unwrap_or_else(|_| panic!("{args:?} gave no answer")), why);
+    }
+}
+
+async fn await_status(node: &Node, part: &str) {
+    let has_it = async || node.get("/admin/status").await.ok()?.contains(part).then_some(());
+    wait_for(part, has_it).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commands_refuse_while_restored_nodes_wait_for_a_deploy() {
+    let (cluster, _postgres) = start(1).await;
+    let node = cluster.node(0);
+    let disk = back_up(node).await;
+    start_again(node).await;
+    node.deploy(&rules_with_notices()).await.unwrap();
+    restore(node, &disk).await;
+    node.start().unwrap();
+    await_status(node, "these nodes have lost it").await;
+    assert_refuses_soon(node, "run `bucketsync deploy`").await;
+
+    node.deploy(&rules_with_notices()).await.unwrap();
+    node.wait_ready().await.unwrap();
+    node.admin(&["erase"]).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commands_refuse_before_the_first_deploy() {
+    let postgres = postgres();
+    let no_config =
+        |config: &mut serde_json::Value| _ = config.as_object_mut().unwrap().remove("sync_config");
+    let cluster = builder(&postgres, 1).configure(no_config).build().unwrap();
+    let node = cluster.node(0);
+    node.start().unwrap();
+    await_status(node, "awaiting_config").await;
+    assert_refuses_soon(node, "no sync config has been deployed").await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn it_refuses_while_a_definition_is_held_and_waits_for_a_replaced_config_to_go() {
     let (cluster, postgres) = start(1).await;

@@ -46,6 +46,11 @@ impl Pipeline {
                 return Err(Stop::TornDown);
             }
             (_, Some(outage)) => _ = responder.send(Err(Refusal::Unavailable(outage.clone()))),
+            _ if writer.state().configs.newest().is_none() => {
+                _ = responder.send(Err(Refusal::Unavailable(
+                    "no sync config has been deployed; run `bucketsync deploy` first".into(),
+                )))
+            }
             (Request::WriteCheckpoint { .. }, _) if self.markers.is_crowded(writer) => {
                 _ = responder.send(Err(Refusal::busy()))
             }
