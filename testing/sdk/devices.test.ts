@@ -271,6 +271,33 @@ test.for([undefined, 'requests'] as const)(
   },
 );
 
+test('stolen devices that one command names all keep their tokens, and are emptied', async () => {
+  const [{ user }, stolen] = [await source.user(0), [] as Device[]];
+  for (const node of [0, 1, 2]) {
+    const device = await newDevice(NODE_OVER_HTTP, user, node);
+    await device.connect({ checkpointMode: 'requests' });
+    await device.expectSynced();
+    device.hasSession = false;
+    stolen.push(device);
+  }
+  const ids = await Promise.all(stolen.map(clientId));
+  const flags = ids.flatMap((id) => ['--client', id]);
+  await expect.poll(() => listed(user)).toHaveLength(3);
+  await stolen[2].link.goOffline();
+  const fetched = stolen.map((device) => device.tokensFetched);
+
+  const said = await revoke(user, ...flags, '--client', 'mistyped');
+  for (const id of ids) expect(said).toContain(`Device "${id}" of user "${user}" is revoked.`);
+  expect(said).toContain('No such device is listed: ["mistyped"]');
+  await stolen[2].link.goOnline();
+  for (const device of stolen) await expectEmptied(device);
+  expect(stolen.map((device) => device.tokensFetched)).toEqual(fetched);
+
+  await expect(revoke(user, ...flags, '--client', 'never', '--undo')).rejects.toThrow('no such revocation');
+  await revoke(user, ...flags, '--client', 'mistyped', '--undo');
+  for (const device of stolen) await device.expectSynced();
+});
+
 test('known_issue_a_second_stolen_device_drops_its_token', async () => {
   const device = await newDevice(NODE_OVER_HTTP, (await source.user(0)).user, 2);
   await device.connect({ checkpointMode: 'requests' });

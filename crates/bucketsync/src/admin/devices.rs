@@ -9,6 +9,8 @@ use axum::extract::State;
 use bucketsync_devices::{Device, Page, Query, SentCheckpoint};
 use bucketsync_ingest::{Refusal, Reply, Request, RevokeRequest};
 use bucketsync_model::{Revocation, Revocations};
+use futures::future::try_join_all;
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use tracing::info;
@@ -19,6 +21,8 @@ use crate::node::{Node, Question};
 
 pub const MAX_PAGE: usize = 2_000;
 const DEFAULT_PAGE: usize = 100;
+/// In one order.
+const MAX_CLIENTS: usize = 100;
 const LIST_LIMIT: Duration = Duration::from_secs(10);
 const CONNECTED_LIMIT: Duration = Duration::from_secs(3);
 const RECORD_LIMIT: Duration = Duration::from_secs(10);
@@ -63,28 +67,35 @@ pub struct Listed {
 pub struct Order {
     pub user_id: String,
     pub client_id: Option<String>,
-    /// By default they are refused with one device, whose thief would otherwise need only another client id.
+    /// Names several devices, beside or instead of `client_id`. It must not be empty.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub client_ids: Option<Vec<String>>,
+    /// By default they are refused with a device, whose thief would otherwise need only another client id.
     pub refuse_tokens: Option<bool>,
     #[serde(default)]
     pub undo: bool,
 }
 
 impl From<Order> for RevokeRequest {
-    fn from(Order { user_id, client_id, refuse_tokens, undo }: Order) -> Self {
-        Self {
-            refuse_tokens: refuse_tokens.unwrap_or(client_id.is_some() && !undo),
-            user_id,
-            client_id,
-            undo,
-        }
+    fn from(Order { user_id, client_id, client_ids, refuse_tokens, undo }: Order) -> Self {
+        let mut clients = client_id.into_iter().chain(client_ids.into_iter().flatten()).unique();
+        let client_id = clients.next();
+        let refuse_tokens = refuse_tokens.unwrap_or(client_id.is_some() && !undo);
+        Self { user_id, client_id, other_client_ids: clients.collect(), refuse_tokens, undo }
     }
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct Revoked {
     pub order: Revocation,
-    /// Whether the order concerns a device that is listed. If not, an id may be mistyped.
+    /// The further devices that got the same order.
+    #[serde(default)]
+    pub other_client_ids: Vec<String>,
+    /// Whether each order concerns a device that is listed. If not, an id may be mistyped.
     pub is_listed: Option<bool>,
+    /// The client ids that are not listed.
+    #[serde(default)]
+    pub unlisted: Vec<String>,
     /// After an undo, the user's other revocations.
     pub still_in_force: Vec<Revocation>,
     /// The nodes that did not say in time that they have applied it.
@@ -175,11 +186,19 @@ async fn enforce(node: &Arc<Node>) -> Vec<String> {
 }
 
 pub async fn revoke(State(node): Shared, Json(order): Json<Order>) -> Answer<Revoked> {
-    let Reply::Revocation(order) = ask_ingest(&node, Request::Revoke(order.into())).await? else {
+    if order.client_ids.as_ref().is_some_and(|ids| !(1..=MAX_CLIENTS).contains(&ids.len())) {
+        return Err(Refused::invalid(format!("name from 1 to {MAX_CLIENTS} clients in one order")));
+    }
+    let request = RevokeRequest::from(order);
+    let other_client_ids = request.other_client_ids.clone();
+    let Reply::Revocation(order) = ask_ingest(&node, Request::Revoke(request)).await? else {
         return Err(Refused::unexpected_reply());
     };
     let (user, client) = (&order.user_id, order.client_id.as_deref());
-    info!(user, client, is_undone = !order.is_in_force, "an operator changed a revocation");
+    let clients = Vec::from_iter([client].into_iter().chain(other_client_ids.iter().map(|id| Some(&**id))));
+    for client in &clients {
+        info!(user, client, is_undone = !order.is_in_force, "an operator changed a revocation");
+    }
     let (unconfirmed, recorded) =
         tokio::join!(enforce(&node), timeout(RECORD_LIMIT, node.ingest.request(Request::RecordRevocations)));
     let unrecorded_because = match recorded {
@@ -187,11 +206,26 @@ pub async fn revoke(State(node): Shared, Json(order): Json<Order>) -> Answer<Rev
         Err(_) => Some("the source did not answer in time".into()),
     };
 
-    let from = Some((user.clone(), client.unwrap_or_default().into()));
-    let first = find(&node, Query { user_id: Some(user.clone()), from, limit: 1, ..Query::default() }).await;
-    let is_listed =
-        first.ok().map(|page| page.devices.iter().any(|it| client.is_none_or(|id| id == it.client_id)));
+    let listed = try_join_all(clients.iter().map(|&client| is_listed(&node, user, client))).await.ok();
+    let is_listed = listed.as_ref().map(|each| each.iter().all(|&is_listed| is_listed));
+    let missing = clients.iter().zip(listed.unwrap_or_default()).filter(|(_, is_listed)| !is_listed);
+    let unlisted = missing.filter_map(|(client, _)| client.map(String::from)).collect();
     let is_left = |other: &&Revocation| other.is_in_force && !order.is_in_force;
     let still_in_force = revocations(&node).of_user(user).iter().filter(is_left).cloned().collect();
-    Ok(Json(Revoked { order, is_listed, still_in_force, unconfirmed, unrecorded_because }))
+    Ok(Json(Revoked {
+        order,
+        other_client_ids,
+        is_listed,
+        unlisted,
+        still_in_force,
+        unconfirmed,
+        unrecorded_because,
+    }))
+}
+
+/// Whether the list has this device, or with no `client`, any of the user's.
+async fn is_listed(node: &Arc<Node>, user: &str, client: Option<&str>) -> Result<bool, Refused> {
+    let from = Some((user.into(), client.unwrap_or_default().into()));
+    let first = find(node, Query { user_id: Some(user.into()), from, limit: 1, ..Query::default() }).await?;
+    Ok(first.devices.iter().any(|it| client.is_none_or(|id| id == it.client_id)))
 }

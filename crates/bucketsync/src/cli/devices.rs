@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use bucketsync_ingest::RevokeRequest;
 use bucketsync_model::Revocation;
 use clap::{Args, Subcommand};
 use itertools::Itertools;
@@ -16,7 +15,7 @@ use crate::admin::devices::{ListRequest, Listed, Listing, MAX_PAGE, Order, Revok
 pub enum Devices {
     /// Show each device's user, last contact, last checkpoint, SDK and app_metadata; it may lag by minutes
     List(List),
-    /// Cut off a user or one device, and take its rows off it at its next contact
+    /// Cut off a user or some devices, and take the rows off each at its next contact
     Revoke(Revoke),
     /// Show the revocations that are in force
     Revoked(Remote),
@@ -42,9 +41,9 @@ pub struct Revoke {
     /// The `sub` of the user's token
     #[arg(long)]
     user: String,
-    /// Only the device with this client id, as `devices list` shows it [default: all of the user's]
+    /// Only the device with this client id, as `devices list` shows it; repeat it for several [default: all of the user's]
     #[arg(long, value_name = "ID")]
-    client: Option<String>,
+    client: Vec<String>,
     /// Refuse the tokens that the user has been issued so far, on any device [default with --client]
     #[arg(long)]
     refuse_tokens: bool,
@@ -64,8 +63,11 @@ impl Devices {
             Self::List(list) => list.run().await,
             Self::Revoke(Revoke { user, client, refuse_tokens, keep_tokens, undo, remote }) => {
                 let refuse_tokens = (refuse_tokens || keep_tokens).then_some(refuse_tokens);
-                let request =
-                    RevokeRequest::from(Order { user_id: user, client_id: client, refuse_tokens, undo });
+                let (client_id, client_ids) = match &client[..] {
+                    [] | [_] => (client.first().cloned(), None),
+                    _ => (None, Some(client)),
+                };
+                let request = Order { user_id: user, client_id, client_ids, refuse_tokens, undo };
                 let client = remote.connect()?;
                 let revoked = client.post("devices/revoke", &request).await?;
                 super::archive::sync(&client, "order").await;
@@ -143,13 +145,22 @@ fn describe_in_force(orders: &[Revocation]) -> String {
 }
 
 fn describe_order(revoked: &Revoked) -> String {
-    let Revoked { order, is_listed, still_in_force, unconfirmed, unrecorded_because } = revoked;
-    let subject = match &order.client_id {
-        Some(client) => format!("Device {client:?} of user {:?}", order.user_id),
-        None => format!("User {:?}", order.user_id),
-    };
+    let Revoked {
+        order,
+        other_client_ids,
+        is_listed,
+        unlisted,
+        still_in_force,
+        unconfirmed,
+        unrecorded_because,
+    } = revoked;
+    let (user, state) = (&order.user_id, if order.is_in_force { "revoked" } else { "no longer revoked" });
+    let clients = order.client_id.iter().chain(other_client_ids);
     let mut lines =
-        vec![format!("{subject} is {}revoked.", if order.is_in_force { "" } else { "no longer " })];
+        Vec::from_iter(clients.map(|client| format!("Device {client:?} of user {user:?} is {state}.")));
+    if lines.is_empty() {
+        lines.push(format!("User {user:?} is {state}."));
+    }
     if let Some(until) = order.tokens_until_unix_ms {
         lines.push(format!("The user's tokens that were issued until {} are refused. Their other devices go on with a later one.", time(until)));
     } else if order.is_in_force && order.client_id.is_some() {
@@ -158,7 +169,8 @@ fn describe_order(revoked: &Revoked) -> String {
         );
     }
     if order.is_in_force && *is_listed == Some(false) {
-        lines.push("No such device is listed. Check the ids with `bucketsync devices list`.".into());
+        let which = if other_client_ids.is_empty() { String::new() } else { format!(": {unlisted:?}") };
+        lines.push(format!("No such device is listed{which}. Check the ids with `bucketsync devices list`."));
     }
     if !unconfirmed.is_empty() {
         let names = unconfirmed.join(", ");

@@ -3,6 +3,7 @@
 //! The source's record is given a copy afterwards, for nodes that lose their disks or are restored.
 
 use bucketsync_model::{Revocation, Revocations};
+use itertools::Itertools;
 
 use crate::api::request::{Responder, RevokeRequest};
 use crate::stop::Result;
@@ -22,10 +23,11 @@ pub struct Revoker {
 
 impl Revoker {
     pub fn order(&mut self, writer: &mut Writer, request: RevokeRequest, responder: Responder) -> Result {
-        match next_order(&writer.revocations()?, request, writer.now.unix_ms()) {
-            Ok(order) => {
-                writer.revoke(vec![order.clone()].into())?;
-                writer.when_committed(move |_| _ = responder.send(Ok(Reply::Revocation(order))));
+        match next_orders(&writer.revocations()?, request, writer.now.unix_ms()) {
+            Ok(orders) => {
+                let first = orders[0].clone();
+                writer.revoke(orders.into())?;
+                writer.when_committed(move |_| _ = responder.send(Ok(Reply::Revocation(first))));
                 self.is_due = true;
             }
             Err(why) => _ = responder.send(Err(Refusal::Invalid(why))),
@@ -67,8 +69,31 @@ impl Revoker {
     }
 }
 
-fn next_order(list: &Revocations, request: RevokeRequest, now_ms: u64) -> Result<Revocation, String> {
-    let RevokeRequest { user_id, client_id, refuse_tokens, undo } = request;
+/// One order for each device that the request names, or else one for the user. If any is refused, all are.
+fn next_orders(list: &Revocations, request: RevokeRequest, now_ms: u64) -> Result<Vec<Revocation>, String> {
+    let clients = [request.client_id.as_ref()].into_iter().chain(request.other_client_ids.iter().map(Some));
+    let orders: Vec<_> =
+        clients.unique().map(|id| next_order(list, &request, id.cloned(), now_ms)).try_collect()?;
+    let is_new = |order: &&Revocation| {
+        order.is_in_force
+            && !list.get(&order.user_id, order.client_id.as_deref()).is_some_and(|it| it.is_in_force)
+    };
+    let added: usize = orders.iter().filter(is_new).map(Revocation::size).sum();
+    if added > 0 && added + list.in_force().map(Revocation::size).sum::<usize>() > Revocations::MAX_BYTES {
+        return Err(
+            "the list of revocations is full; undo those of users who can no longer get a token".into()
+        );
+    }
+    Ok(orders)
+}
+
+fn next_order(
+    list: &Revocations,
+    request: &RevokeRequest,
+    client_id: Option<String>,
+    now_ms: u64,
+) -> Result<Revocation, String> {
+    let (user_id, refuse_tokens, undo) = (request.user_id.clone(), request.refuse_tokens, request.undo);
     if user_id.len().max(client_id.as_ref().map_or(0, String::len)) > MAX_ID_BYTES {
         return Err(format!("a user or client id is over {MAX_ID_BYTES} bytes"));
     } else if undo && refuse_tokens {
@@ -84,15 +109,7 @@ fn next_order(list: &Revocations, request: RevokeRequest, now_ms: u64) -> Result
         (_, true) => Some(unix_ms + Revocation::MAX_ISSUER_LEAD.as_millis() as u64),
         _ => earlier.and_then(|earlier| earlier.tokens_until_unix_ms),
     };
-    let is_new = !undo && !earlier.is_some_and(|earlier| earlier.is_in_force);
-    let order = Revocation { user_id, client_id, unix_ms, is_in_force: !undo, tokens_until_unix_ms };
-    if is_new && list.in_force().chain([&order]).map(Revocation::size).sum::<usize>() > Revocations::MAX_BYTES
-    {
-        return Err(
-            "the list of revocations is full; undo those of users who can no longer get a token".into()
-        );
-    }
-    Ok(order)
+    Ok(Revocation { user_id, client_id, unix_ms, is_in_force: !undo, tokens_until_unix_ms })
 }
 
 #[cfg(test)]
@@ -101,6 +118,25 @@ mod tests {
 
     fn request(user: &str) -> RevokeRequest {
         RevokeRequest { user_id: user.into(), ..RevokeRequest::default() }
+    }
+
+    fn next_order(list: &Revocations, request: RevokeRequest, now_ms: u64) -> Result<Revocation, String> {
+        Ok(next_orders(list, request, now_ms)?.remove(0))
+    }
+
+    #[test]
+    fn several_devices_get_their_orders_together_or_not_at_all() {
+        let of = |others: &[&str], undo| RevokeRequest {
+            client_id: Some("a".into()),
+            other_client_ids: others.iter().map(|&it| it.into()).collect(),
+            undo,
+            ..request("ann")
+        };
+        let orders = next_orders(&Revocations::default(), of(&["b", "a"], false), 1).unwrap();
+        assert_eq!(Vec::from_iter(orders.iter().flat_map(|it| &it.client_id)), ["a", "b"]);
+        let list = orders.into();
+        assert!(next_orders(&list, of(&["b", "c"], true), 2).is_err());
+        assert!(next_orders(&list, of(&["b"], true), 2).unwrap().iter().all(|it| !it.is_in_force));
     }
 
     #[test]

@@ -81,6 +81,9 @@ pub struct RevokeRequest {
     pub user_id: String,
     /// Absent for all of the user's devices.
     pub client_id: Option<String>,
+    /// Further devices that get the same order, in the same entry of the log.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub other_client_ids: Vec<String>,
     /// Whether also to refuse the tokens that the user has been issued until now, on any device.
     #[serde(default)]
     pub refuse_tokens: bool,
