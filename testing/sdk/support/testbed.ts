@@ -68,6 +68,7 @@ export class Testbed {
   restart = (node: number) => this.ask('restart', { node });
   /** Kills every node, and starts them together. */
   restartAll = () => this.ask('restartAll');
+  dataDirs = () => this.ask<string[]>('dataDirs');
   /** Drains the node, and starts it again. */
   restartGently = (node: number) => this.ask('restartGently', { node });
   /** An nginx in front of all nodes. */

@@ -64,6 +64,7 @@ enum Request {
         node: usize,
     },
     RestartAll,
+    DataDirs,
     RestartGently {
         node: usize,
     },
@@ -178,6 +179,7 @@ impl Testbed {
                 nodes.iter().try_for_each(Node::start)?;
                 json!(self.cluster()?.wait_ready().await?)
             }
+            Request::DataDirs => json!(Vec::from_iter(self.cluster()?.nodes().iter().map(Node::data_dir))),
             Request::RestartGently { node } => {
                 self.node(node)?.stop().await?;
                 self.node(node)?.start()?;
