@@ -293,6 +293,7 @@ test('stolen devices that one command names all keep their tokens, and are empti
   for (const device of stolen) await expectEmptied(device);
   expect(stolen.map((device) => device.tokensFetched)).toEqual(fetched);
 
+  for (const device of stolen) device.hasSession = true;
   await expect(revoke(user, ...flags, '--client', 'never', '--undo')).rejects.toThrow('no such revocation');
   await revoke(user, ...flags, '--client', 'mistyped', '--undo');
   for (const device of stolen) await device.expectSynced();
