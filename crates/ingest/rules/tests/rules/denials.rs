@@ -132,7 +132,7 @@ fn a_denial_may_not_read_a_wildcard_but_the_rest_of_its_query_may() {
     let refusal = Plan::compile(&config.to_string()).map(drop).unwrap_err().to_string();
     assert!(refusal.contains("a denial cannot read a wildcard"), "{refusal}");
     compile(&stream(
-        r#"SELECT * FROM "t_%" AS t WHERE a IN (SELECT a FROM "grants_%" WHERE u = auth.user_id()) AND NOT EXISTS (SELECT 1 FROM bans WHERE bans.a = t.a)"#,
+        r#"SELECT * FROM "t_%" AS t WHERE a IN (SELECT a FROM "grants_%" AS g WHERE g.table_suffix() = t.table_suffix() AND u = auth.user_id()) AND NOT EXISTS (SELECT 1 FROM bans WHERE bans.a = t.a)"#,
     ));
 }
 

@@ -24,4 +24,5 @@ mod time;
 mod trees;
 mod typed;
 mod upgrade;
+mod wildcards;
 mod world;

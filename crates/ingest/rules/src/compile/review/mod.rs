@@ -20,6 +20,7 @@ mod synced;
 mod ties;
 mod times;
 mod types;
+mod wildcards;
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
@@ -103,8 +104,11 @@ fn review_queries<'q>(
     tables: &[&SourceTable],
     report: &mut Report,
 ) {
-    let mut parameters = BTreeMap::new();
+    let (mut parameters, mut givers) = (BTreeMap::new(), Vec::new());
     for split in queries {
+        let gives_parameters = split.query.language == Language::Parameters;
+        wildcards::check(split, if gives_parameters { &[] } else { &givers }, report);
+        givers.extend(gives_parameters.then_some(split));
         differences::check_entry_names(&split.query, tables, report);
         for tables in one_match_at_a_time(split, tables) {
             review_query(split, &Typing::new(&split.query, &tables, &parameters), report);
