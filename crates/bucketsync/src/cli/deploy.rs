@@ -87,7 +87,7 @@ struct Rollout {
 impl Rollout {
     /// `origin` names the config in messages.
     async fn run(self, origin: &str, request: DeployRequest) -> Result<()> {
-        if let Err(errors) = Plan::compile(&request.config) {
+        if let Err(errors) = Plan::check(&request.config) {
             bail!("nothing was deployed\n{}", errors.render(&request.config, origin, stderr().is_terminal()));
         }
         let client = self.remote.connect()?;

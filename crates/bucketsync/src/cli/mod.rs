@@ -161,7 +161,7 @@ impl SyncFile {
     }
 
     fn compile(&self) -> Result<Plan> {
-        Plan::compile(&self.text).map_err(|errors| {
+        Plan::check(&self.text).map_err(|errors| {
             anyhow!("the sync config is invalid\n{}", errors.render(&self.text, &self.origin, false))
         })
     }

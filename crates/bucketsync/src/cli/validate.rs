@@ -124,7 +124,7 @@ impl Validate {
             None => config.as_ref().and_then(SyncFile::named_by),
         };
         let compiled = file.as_ref().and_then(|file| {
-            let plan = Plan::compile(&file.text);
+            let plan = Plan::check(&file.text);
             let found = plan.as_ref().map_or_else(|errors| errors.0.clone(), |plan| plan.warnings().to_vec());
             found.into_iter().for_each(|found| findings.in_sync_config(file, found));
             Some((file, plan.ok()?))

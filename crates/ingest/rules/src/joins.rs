@@ -182,6 +182,14 @@ impl Plan {
         compile(config, None, &|_, asked| asked.unwrap_or(Joining::ByNames))
     }
 
+    /// As [`Plan::compile`], but it refuses all that a deploy would which can be told without the source.
+    pub fn check(config: &str) -> Result<Self, Diagnostics> {
+        let plan = Self::compile(config)?;
+        Self::compile_joined(config)?;
+        let found = [plan.review(&[]), plan.warnings().to_vec()].concat();
+        if Diagnostics::has_errors(&found) { Err(Diagnostics(found)) } else { Ok(plan) }
+    }
+
     /// Compiles a config that is to replace the `active` one. A stream that is in service unjoined stays so, and so keeps its
     /// buckets, even if it is edited or renamed.
     pub fn compile_after(config: &str, active: &Catalog) -> Result<Self, Diagnostics> {

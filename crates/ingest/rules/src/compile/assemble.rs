@@ -74,10 +74,12 @@ fn attempt(
             connection_inputs: BTreeSet::new(),
             subscription_inputs: IndexSet::new(),
         };
-        let split = match &entry.body {
+        let mut split = match &entry.body {
             Body::Buckets { parameters, data } => builder.bucket_definition(parameters, data, report),
             Body::Stream { with, queries, .. } => builder.stream(with, queries, report),
         };
+        // A stored config must still compile, so that each of its queries can be held.
+        split.iter_mut().for_each(|it| it.query.refusals.extend(config.refusal.clone()));
         queries.add_entry(split, !matches!(entry.body, Body::Stream { auto_subscribe: false, .. }));
         if streams.insert(entry.name.clone(), builder.finish(report)).is_some() {
             let message = format!("`{}` names both a stream and a bucket definition", entry.name);

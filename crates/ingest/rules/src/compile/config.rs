@@ -27,6 +27,8 @@ pub struct Config {
     pub entries: Vec<Entry>,
     pub ambiguous_keys: BTreeSet<String>,
     pub buckets: super::Buckets,
+    /// Why the whole config is refused, although an earlier release took it.
+    pub refusal: Option<Problem>,
 }
 
 pub type NamedQueries = IndexMap<String, Sql>;
@@ -89,7 +91,19 @@ pub fn read(root: &Node, revision: Revision, nulls_as_in: Revision, report: &mut
         }
         config.entries.extend(entries.iter().filter_map(|(key, node)| reader.stream(key, node)));
     }
-    if let Some((key, _)) = events {
+    let custom = ["write_checkpoints", "checkpoint_requests"];
+    let custom_checkpoints = events.and_then(|(_, node)| match &node.value {
+        Yaml::Map(entries) => entries.iter().find(|(key, _)| custom.contains(&key.name.as_str())),
+        _ => None,
+    });
+    if let Some((key, _)) = custom_checkpoints {
+        config.refusal = Some(Problem::new(
+            key.span.clone(),
+            "custom write checkpoints are not supported, and the app's edits would vanish while their upload is queued",
+            "have the backend write to the source before it answers an upload, have the app use the service's own \
+             checkpoints, and remove this event",
+        ));
+    } else if let Some((key, _)) = events {
         let message = "bucketsync has no server-side hooks, so `event_definitions` has no effect";
         report.warn(Problem::new(key.span.clone(), message, "remove it"));
     }

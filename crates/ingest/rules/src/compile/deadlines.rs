@@ -104,7 +104,7 @@ impl Plan {
             let error = Diagnostic {
                 severity: Severity::Error,
                 message: "this table's rows expire by a shifted clock, so access would not end while the source is away".into(),
-                fix: "compare with `now()` itself, as in `until > now()` or `until - interval '1 hour' > now()`; for a date, write `due >= current_date`".into(),
+                fix: "compare with `now()` itself, as in `until > now()` or `until - interval '1 hour' > now()`; for a date, write `due >= current_date`; if the table is a parent or a share, `join_at_ingest: false` also mends it".into(),
                 place: selection.table.place.clone(),
             };
             Fault { definition, tables: Vec::new(), error }

@@ -24,5 +24,6 @@ mod time;
 mod trees;
 mod typed;
 mod upgrade;
+mod verdicts;
 mod wildcards;
 mod world;

@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 
 use bucketsync_model::Value;
+use itertools::Itertools;
 
 use super::super::branch::{Branch, Inner};
 use super::super::deadlines::{Stake, is_shifted};
@@ -14,9 +15,10 @@ use super::super::lower::Language;
 use super::super::output::Output;
 use super::super::query::{ItemKind, Scalar, SourceId, Sources};
 use super::super::report::{Report, Span};
+use super::super::{Joining, Reading, compile_in_part};
 use super::Split;
 use crate::expr::{Expr, Function as F, is_true};
-use crate::{Diagnostic, Fault, Plan, Severity};
+use crate::{Diagnostic, Fault, Plan, Revision, Severity};
 
 const MESSAGE: &str =
     "the clock decides who gets a row here in a way that would grant too much while the source is away";
@@ -29,8 +31,7 @@ impl Plan {
         if !self.reads_clock {
             return Vec::new();
         }
-        let (mut faults, mut report) =
-            (Vec::from_iter(self.expiry_faults()), Report::new(&self.queries.config));
+        let (mut faults, mut report) = (self.expiry_faults_of_any_plan(), Report::new(&self.queries.config));
         for (entry, stream) in self.queries.entries.iter().zip(self.streams.values()) {
             for split in entry {
                 let Some(span) = misplaced_clock(split, &mut report) else { continue };
@@ -42,6 +43,51 @@ impl Plan {
             }
         }
         faults
+    }
+
+    /// Whether an expiry is a fault depends on what is joined at ingest, and that depends on the cluster's past. So that a config has
+    /// one verdict everywhere, it also has the faults of its plans with every join that it allows, and with only those that it asks for.
+    fn expiry_faults_of_any_plan(&self) -> Vec<Fault> {
+        let mut faults = Vec::from_iter(self.expiry_faults());
+        let reading = Reading {
+            stored_as: Some(Revision::Current),
+            planning: Revision::Current,
+            nulls_as_in: self.revision,
+        };
+        for default in [Joining::Never, Joining::ByNames] {
+            let may_join = |_: &str, asked: Option<_>| asked.unwrap_or(default);
+            let (other, _) = compile_in_part(
+                &self.queries.config,
+                reading,
+                &may_join,
+                &BTreeSet::new(),
+                Default::default(),
+            );
+            let Some(other) = other else { continue };
+            for Fault { definition, error, .. } in other.expiry_faults() {
+                if faults.iter().any(|it| {
+                    it.error == error
+                        && self.definitions[it.definition].fingerprint
+                            == other.definitions[definition].fingerprint
+                }) {
+                    continue;
+                }
+                let tables = Vec::from_iter(&other.definitions[definition].tables);
+                for ((name, stream), entry) in self.streams.iter().zip(&self.queries.entries) {
+                    let is_concerned = other
+                        .streams
+                        .get(name)
+                        .is_some_and(|it| other.definitions_read_by(it).contains(&definition));
+                    let culprits = entry
+                        .first()
+                        .filter(|_| is_concerned)
+                        .map(|split| self.culprits(stream, split, &tables));
+                    let fault = |definition| Fault { definition, tables: Vec::new(), error: error.clone() };
+                    faults.extend(culprits.into_iter().flatten().map(fault));
+                }
+            }
+        }
+        faults.into_iter().unique_by(|it| (it.definition, it.error.place.clone())).collect()
     }
 }
 

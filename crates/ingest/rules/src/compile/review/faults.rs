@@ -53,10 +53,7 @@ impl Plan {
     /// The stream's definitions that read the tables at fault, or else those that the query may give out. Other streams
     /// may share a lookup, so it is not blamed for a query that merely uses it.
     pub(super) fn culprits(&self, stream: &Stream, split: &Split, causes: &[&TablePattern]) -> Vec<usize> {
-        let lookups = stream.grants.iter().flat_map(|grant| grant.route.lookups());
-        let given = || stream.grants.iter().map(|grant| grant.definition);
-        let all: IndexSet<_> =
-            given().chain(lookups).chain(given().flat_map(|it| self.definitions[it].links())).collect();
+        let all = self.definitions_read_by(stream);
         let reads = |definition, patterns: &[_]| self.tables_among(definition, patterns).next().is_some();
         let readers = Vec::from_iter(all.iter().copied().filter(|&it| reads(it, causes)));
         if !readers.is_empty() {
@@ -68,6 +65,13 @@ impl Plan {
                 && (split.query.language != Language::Stream || reads(it, &own))
         };
         all.into_iter().filter(is_given_out).collect()
+    }
+
+    /// Those that it gives out, its lookups and its links.
+    pub(super) fn definitions_read_by(&self, stream: &Stream) -> IndexSet<usize> {
+        let lookups = stream.grants.iter().flat_map(|grant| grant.route.lookups());
+        let given = || stream.grants.iter().map(|grant| grant.definition);
+        given().chain(lookups).chain(given().flat_map(|it| self.definitions[it].links())).collect()
     }
 
     fn tables_among(
