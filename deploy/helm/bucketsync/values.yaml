@@ -42,6 +42,8 @@ archive:
 voters:
   # Changing it on a running cluster also takes `bucketsync voters add` or `remove`.
   count: 3
+  # In place of image.tag. It keeps the voters on the old release while the read replicas are upgraded.
+  imageTag: ""
   resources:
     requests: { cpu: "2", memory: 4Gi }
   storage: { size: 50Gi, className: "" }

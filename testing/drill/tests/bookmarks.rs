@@ -117,27 +117,6 @@ fn bookmark_position(reader: &Reader) -> Option<WireId> {
     request.buckets.iter().find(|it| Branch::of_bookmark(&it.name).is_some()).map(|it| it.after)
 }
 
-#[test]
-fn a_bookmark_is_withheld_only_while_positions_count_without_one() {
-    let (mut source, replica, mut reader) = world();
-    cut_after(3, &mut reader, &replica, &source);
-    assert!(bookmark_position(&reader).is_some());
-    replica.hub.withhold_bookmarks(true);
-    cut_after(3, &mut reader, &replica, &source);
-    let puts = reader.counters().puts + reader.sync(&replica.hub, &source).unwrap().puts;
-    assert_eq!((bookmark_position(&reader), puts), (None, ROWS.into()));
-
-    source.doubt();
-    source.fork(Branch(2));
-    source.put(Key::Item(0), 0);
-    source.publish();
-    replica.catch_up(&source);
-    assert_eq!(reader.read(usize::MAX, &source).unwrap(), Some(source.published()));
-    for _ in 0..2 {
-        assert_eq!(reader.sync(&replica.hub, &source).unwrap().puts, 0);
-    }
-}
-
 /// A partial completion must not cover the bookmark while a less urgent bucket may still need a MOVE of it.
 #[test]
 fn the_bookmark_never_goes_back_for_a_tablet_that_gains_a_less_urgent_bucket() {

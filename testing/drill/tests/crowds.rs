@@ -140,11 +140,9 @@ fn returning_tablets_that_lack_just_over_a_line_are_sent_it_with_no_read() {
 }
 
 #[test]
-fn a_long_update_moves_a_tablets_bookmark_though_the_crowd_before_it_has_none() {
+fn a_long_update_moves_a_tablets_bookmark_after_a_crowd_has_had_the_same_lines() {
     let replica = Replica::new(Replica::tiny_pages());
-    replica.hub.withhold_bookmarks(true);
     let (mut source, mut readers) = crowd(&replica, 1 << 20);
-    replica.hub.withhold_bookmarks(false);
     readers[9].sync(&replica.hub, &source).unwrap();
     (100..135).for_each(|id| source.put(Key::Item(id), 0));
     // From a few stored pages, the update's lines are all made in one step.

@@ -4,8 +4,8 @@
 //! cold start begins a [`Branch`] with a random name. A tablet keeps that name as a bucket with no rows, its *bookmark*, and
 //! so repeats it in every request.
 //!
-//! The [`Ancestry`] says where each branch ended. It is stored as the rows of a bucket, which every copy of a store carries,
-//! even one that passes through a node of release 0.3. A cold start adds about 200 bytes to it.
+//! The [`Ancestry`] says where each branch ended. It is stored as the rows of a bucket, which every copy of a store carries.
+//! A cold start adds about 200 bytes to it.
 
 use std::collections::BTreeMap;
 
@@ -136,8 +136,7 @@ impl Ancestry {
     }
 }
 
-/// What the log confirms in place of an incarnation, once a cold start has been in doubt. A node of release 0.3 ignores
-/// bookmarks, and does not take this for its own incarnation, so it serves nobody until it is upgraded.
+/// What the log confirms in place of an incarnation, once a cold start has been in doubt. Stores since release 0.4 hold this form.
 pub const fn fenced_incarnation(incarnation: u64) -> u64 {
     incarnation ^ 1 << 63
 }

@@ -116,44 +116,23 @@ impl Batch {
         mut pack: impl FnMut(&mut P, &Op, &mut Vec<u8>),
         dictionary: impl FnOnce(&mut P, &mut Vec<u8>),
     ) -> Result<Bytes, Malformed> {
-        let mut row = Vec::new();
-        let mut out = self.recode(PACKED, |op, out| {
+        let (mut out, mut row) = (Vec::with_capacity(1 + self.header.len() + self.ops.len()), Vec::new());
+        out.push(PACKED);
+        out.extend_from_slice(&self.header);
+        let mut reader = Reader(&self.ops);
+        for nth in 1..=u64::from(self.op_count) {
+            let (op, before_row) = read_op(&mut reader, self.after.plus(nth), self.dictionary.is_some())?;
+            out.extend_from_slice(before_row);
             row.clear();
-            pack(packer, op, &mut row);
-            put_bytes(out, &row);
-            Ok(())
-        })?;
+            pack(packer, &op, &mut row);
+            put_bytes(&mut out, &row);
+        }
         let start = out.len();
         dictionary(packer, &mut out);
         out.extend_from_slice(&((out.len() - start) as u32).to_le_bytes());
         // A memtable keeps it for seconds.
         out.shrink_to_fit();
         Ok(out.into())
-    }
-
-    /// Encodes it as it was before [`Batch::with_packed_rows`]. `unpack` appends each op's plain row.
-    pub fn with_plain_rows(
-        &self,
-        unpack: impl FnMut(&Op, &mut Vec<u8>) -> Result<(), Malformed>,
-    ) -> Result<Bytes, Malformed> {
-        self.recode(PLAIN, unpack).map(Bytes::from)
-    }
-
-    fn recode(
-        &self,
-        format: u8,
-        mut write_row: impl FnMut(&Op, &mut Vec<u8>) -> Result<(), Malformed>,
-    ) -> Result<Vec<u8>, Malformed> {
-        let mut out = Vec::with_capacity(1 + self.header.len() + self.ops.len());
-        out.push(format);
-        out.extend_from_slice(&self.header);
-        let mut reader = Reader(&self.ops);
-        for nth in 1..=u64::from(self.op_count) {
-            let (op, before_row) = read_op(&mut reader, self.after.plus(nth), self.dictionary.is_some())?;
-            out.extend_from_slice(before_row);
-            write_row(&op, &mut out)?;
-        }
-        Ok(out)
     }
 }
 
@@ -315,14 +294,16 @@ mod tests {
     }
 
     #[test]
-    fn unpacking_gives_back_the_very_bytes() {
+    fn packing_changes_only_the_rows() {
         let batch = Batch::decode(&packed(&sample().0)).unwrap();
         assert_eq!(batch.dictionary.as_deref(), Some(&[9][..]));
-        let plain = batch.with_plain_rows(|op, out| {
-            out.extend(op.row.iter().rev());
-            Ok(())
-        });
-        assert_eq!(plain, Ok(sample().0));
+        let plain = Batch::decode(&sample().0).unwrap();
+        assert_eq!((&batch.events, batch.last_id()), (&plain.events, plain.last_id()));
+        assert_eq!(batch.ops().count(), plain.ops().count());
+        for (packed, plain) in batch.ops().flatten().zip(plain.ops().flatten()) {
+            assert_eq!((packed.id, packed.bucket, packed.change), (plain.id, plain.bucket, plain.change));
+            assert!(packed.row.iter().rev().eq(plain.row));
+        }
     }
 
     #[test]

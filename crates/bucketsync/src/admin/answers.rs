@@ -48,7 +48,7 @@ pub async fn answer(node: &Arc<Node>, question: Question) -> Bytes {
             encode(Ok(blocking(move || server.connected_among(devices)).await))
         }
         Question::SealForErasure => encode(erasure::seal(node).await.map_err(unavailable)),
-        Question::EraseFiles(order) => encode(super::erase::obey(node, *order).await.map_err(unavailable)),
+        Question::EraseFiles(order) => encode(erasure::erase(node, *order).await.map_err(unavailable)),
         Question::ConfirmErasure(of) => encode(erasure::confirm(node, of).await.map_err(unavailable)),
     }
 }

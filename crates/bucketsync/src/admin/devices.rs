@@ -7,7 +7,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::State;
 use bucketsync_devices::{Device, Page, Query, SentCheckpoint};
-use bucketsync_ingest::{Refusal, Reply, Request, RevokeRequest};
+use bucketsync_ingest::{Reply, Request, RevokeRequest};
 use bucketsync_model::{Revocation, Revocations};
 use futures::future::try_join_all;
 use itertools::Itertools;
@@ -144,10 +144,6 @@ async fn still_connected(
     }
     let (names, question) = (node.member_names().await, Question::Connected(devices.clone()));
     let answers = node.ask_each::<BTreeSet<_>>(&names, question, CONNECTED_LIMIT).await;
-    // A node of an earlier release cannot say.
-    if answers.iter().any(|answer| matches!(answer, Err(Refusal::Invalid(_)))) {
-        return devices;
-    }
     answers.into_iter().flatten().flatten().collect()
 }
 

@@ -26,7 +26,7 @@ use tracing::info;
 
 use super::handler::{Answer, Refused, Shared, ask_ingest};
 use super::{Report, archive};
-use crate::node::erasure::{self, Order, Sealed};
+use crate::node::erasure::{Order, Sealed};
 use crate::node::{ArchiveOrder, Node, Question};
 
 const POLL: Duration = Duration::from_millis(100);
@@ -99,12 +99,11 @@ pub async fn post(State(node): Shared, request: Option<Json<Option<EraseRequest>
     absent.extend(recorded.into_iter().filter(|name| !names.contains(name)));
     let seals = node.ask_each::<Sealed>(&names, Question::SealForErasure, ANSWER_LIMIT).await;
     let before = open_era(&node, checkpoint).await?;
-    let takes_names = seals.iter().all(|sealed| sealed.as_ref().is_ok_and(|it| it.reads_stand_ins));
 
     let erase_on = async |(name, sealed): (&String, Result<Sealed, Refusal>)| {
         let (sealed, ids) = (sealed?, ids.clone());
         let provenance = sealed.provenance;
-        let order = Box::new(Order { sealed, before, ids, covers_archive: true, takes_names });
+        let order = Box::new(Order { sealed, before, ids, takes_names: true });
         Ok((provenance, node.ask::<u64>(name, Question::EraseFiles(order), ERASE_LIMIT).await?))
     };
     let outcomes = join_all(names.iter().zip(seals).map(erase_on)).await;
@@ -129,19 +128,6 @@ pub async fn post(State(node): Shared, request: Option<Json<Option<EraseRequest>
     let archive = erase_archive(&node, &nodes).await;
     let mut problems = nodes.iter().map(|node| &node.problem).chain(archive.iter().map(|it| &it.problem));
     Ok(Json(Erasure { done: problems.all(Option::is_none), nodes, archive }))
-}
-
-/// One node's share. The order does not say who sent it.
-pub async fn obey(node: &Arc<Node>, order: Order) -> anyhow::Result<u64> {
-    if !order.covers_archive && node.config.archive.is_some() {
-        let reports =
-            node.ask_each::<Report>(&node.member_names().await, Question::Report, ANSWER_LIMIT).await;
-        anyhow::ensure!(
-            !reports.iter().flatten().any(|report| report.version.starts_with("0.3.")),
-            "a node of release 0.3 would pass over the archive; run `erase` against an upgraded node"
-        );
-    }
-    erasure::erase(node, order).await
 }
 
 /// `None` if no voter has an archive. This node may be a read replica, which needs no such setting.

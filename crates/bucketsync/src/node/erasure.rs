@@ -32,9 +32,8 @@ pub struct Sealed {
     /// The end of the log's entries that must go.
     log_end: u64,
     files: BTreeSet<String>,
-    /// Whether the node can read a store that has lost emptied buckets' names. Release 0.4 cannot.
-    #[serde(default)]
-    pub reads_stand_ins: bool,
+    /// Always true. A node of release 0.4.1 leaves the names of emptied buckets unless every node says so.
+    reads_stand_ins: bool,
 }
 
 /// Stays the same for as long as a node runs on files that it has not taken from a peer.
@@ -50,11 +49,7 @@ pub struct Order {
     /// An era that opened after the seal.
     pub before: Era,
     pub ids: Option<Vec<String>>,
-    /// Whether the sender will have the archive renewed. Release 0.4 does without saying so, and 0.3 does not.
-    #[serde(default)]
-    pub covers_archive: bool,
-    /// Whether every node [reads stand-ins](Sealed::reads_stand_ins).
-    #[serde(default)]
+    /// Always true. A node of release 0.4.1 leaves the names of emptied buckets without it.
     pub takes_names: bool,
 }
 
@@ -65,12 +60,12 @@ pub async fn seal(node: &Arc<Node>) -> Result<Sealed> {
 }
 
 /// Returns in how many buckets a REMOVE was forgotten.
-pub async fn erase(node: &Arc<Node>, Order { sealed, before, ids, takes_names, .. }: Order) -> Result<u64> {
+pub async fn erase(node: &Arc<Node>, Order { sealed, before, ids, .. }: Order) -> Result<u64> {
     confirm(node, sealed.provenance).await?;
     let mut buckets = 0;
     for part in Part::ALL {
         match part {
-            Part::Store => buckets = erase_store(node, before, ids.as_deref(), takes_names).await?,
+            Part::Store => buckets = erase_store(node, before, ids.as_deref()).await?,
             Part::Index => {
                 let index = node.machine.index.clone();
                 blocking(move || index.rewrite()).await?;
@@ -121,10 +116,8 @@ impl Provenance {
     }
 }
 
-async fn erase_store(node: &Node, before: Era, ids: Option<&[String]>, takes_names: bool) -> Result<u64> {
-    let (store, mut erasure, started) =
-        (node.machine.store.clone(), Erasure::new(before, ids), Instant::now());
-    erasure.keeps_names = !takes_names;
+async fn erase_store(node: &Node, before: Era, ids: Option<&[String]>) -> Result<u64> {
+    let (store, erasure, started) = (node.machine.store.clone(), Erasure::new(before, ids), Instant::now());
     ensure!(store.published().era() >= before, "it has not reached the erasure's era");
     while started.elapsed() < READER_GRACE {
         let store = store.clone();

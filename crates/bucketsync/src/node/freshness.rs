@@ -19,7 +19,7 @@ const POLL_LIMIT: Duration = Duration::from_secs(2);
 /// How long an operator's question waits for the leader, before it makes do with the last poll.
 const PATIENCE: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(10);
-/// How long a node that has just started waits for the leader's first heartbeat. The source may be away, or the leader of release 0.4.
+/// How long a node that has just started waits for the leader's first heartbeat. The source may be away.
 const FIRST_HEARTBEAT: Duration = Duration::from_secs(5);
 /// A node that is this far behind forgets some claims, and only looks staler for it.
 const MAX_CLAIMS: usize = 4096;

@@ -66,7 +66,7 @@ pub enum TrafficClass {
     /// The handlers' requests, and the operator's.
     Ask,
     Copy,
-    /// The pieces of a copy that readers wait for. Release 0.3 does not know it.
+    /// The pieces of a copy that readers wait for.
     Read,
 }
 

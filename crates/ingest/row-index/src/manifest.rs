@@ -21,7 +21,7 @@ pub fn may_outlast_erasure(name: &str) -> bool {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Manifest {
     pub index: u64,
-    /// Those of the newest run first. Release 0.3 takes each for a run, which comes to the same.
+    /// Those of the newest run first.
     #[serde(rename = "runs")]
     pub segments: Vec<Listing>,
     /// No segment has had this number, or a higher one.

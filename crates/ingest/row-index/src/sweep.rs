@@ -2,7 +2,7 @@
 //! with the index.
 //!
 //! The new run lies *under* those that it comes from. They hide it with the same values until they go, so the index is a
-//! plain list of runs after every step. A crash then needs no recovery, and release 0.3 can read it.
+//! plain list of runs after every step. A crash then needs no recovery.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;

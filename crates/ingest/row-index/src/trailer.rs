@@ -4,7 +4,7 @@
 //! frame(filter | fences) | outline
 //! ```
 //!
-//! Release 0.3 reads the frame whole, and stops there. Its files have no outline, so opening one reads the frame.
+//! A file that release 0.3 wrote has no outline, so opening it reads the frame whole.
 
 use std::borrow::Cow;
 use std::ops::{Range, RangeInclusive};

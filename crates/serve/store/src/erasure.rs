@@ -23,18 +23,12 @@ pub struct Erasure {
     pub(crate) before: Era,
     /// In lower case. `None` stands for all.
     ids: Option<HashSet<String>>,
-    /// Leaves the names of emptied buckets, so that release 0.4 can still read the store.
-    pub keeps_names: bool,
 }
 
 impl Erasure {
     /// With `ids`, only the REMOVEs of rows with those ids are forgotten, in any table and in either case.
     pub fn new(before: Era, ids: Option<&[String]>) -> Self {
-        Self {
-            before,
-            ids: ids.map(|ids| ids.iter().map(|id| id.to_lowercase()).collect()),
-            keeps_names: false,
-        }
+        Self { before, ids: ids.map(|ids| ids.iter().map(|id| id.to_lowercase()).collect()) }
     }
 
     /// Given all of a bucket's records.
@@ -43,7 +37,7 @@ impl Erasure {
         let is_emptied = newest == settled
             && newest.live_rows == 0
             && newest.last_op.era() < self.before.min(horizon.era());
-        is_emptied && !self.keeps_names && shows_parameters(records[0].name())
+        is_emptied && shows_parameters(records[0].name())
     }
 
     pub(crate) fn forgets(

@@ -41,7 +41,6 @@ mod tree;
 mod upgrade;
 mod version;
 
-pub use codec::unpack_entry;
 pub use compaction::Report;
 pub use cpu_cache::prefetch;
 pub use erasure::{Erasure, may_outlast_erasure};

@@ -97,7 +97,6 @@ impl Store {
     }
 
     /// For the leader: an entry that means the same, and whose rows no store has to pack. `None` if that would not pay.
-    /// [`unpack_entry`](crate::unpack_entry) undoes it.
     pub fn pack_entry(&self, entry: &Bytes) -> Option<Bytes> {
         let dictionary = self.tree.version().dictionary.clone();
         (entry.len() >= self.options.pack_from_bytes).then(|| self.entry_packers.pack(&dictionary, entry))?

@@ -175,7 +175,7 @@ mod formats_3_and_4 {
     }
 
     #[test]
-    fn they_open_and_a_store_with_no_cut_run_is_written_as_release_0_3_reads_it() {
+    fn they_open_and_are_written_in_the_present_format() {
         for format in [3, 4] {
             let home = TempDir::new().unwrap();
             copy_files(&fixture(format), &home.path().join("current"));
@@ -186,7 +186,7 @@ mod formats_3_and_4 {
             while store.compact_step().unwrap() {}
             store.erase(&bucketsync_store::Erasure::new(Era::FIRST, None)).unwrap();
             check(&Store::open(&home, options()).unwrap());
-            assert_eq!(stored_format(), 3);
+            assert_eq!(stored_format(), 5);
         }
     }
 

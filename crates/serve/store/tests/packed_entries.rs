@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bucketsync_model::{Batch, BatchBuilder, Catalog, Change, Era, Event, OpId, Replaced, Row};
-use bucketsync_store::{Options, Store, unpack_entry};
+use bucketsync_store::{Options, Store};
 use bytes::Bytes;
 use rand::prelude::*;
 use tempfile::TempDir;
@@ -105,14 +105,12 @@ impl Source {
 }
 
 #[test]
-fn a_packed_entry_is_smaller_and_unpacks_to_the_same_bytes() {
+fn a_packed_entry_is_smaller() {
     let entry = Source::new().write(notes(1, 0..2000));
     let packed = Node::knowing(1).pack(&entry);
     let row_bytes =
         |entry| Batch::decode(entry).unwrap().ops().map(|op| op.unwrap().row.len()).sum::<usize>();
     assert!(2 * row_bytes(&packed) < row_bytes(&entry));
-    assert_eq!(unpack_entry(&packed), Ok(Some(entry.clone())));
-    assert_eq!(unpack_entry(&entry), Ok(None));
 }
 
 #[test]
@@ -194,7 +192,6 @@ fn a_damaged_entry_causes_no_panic() {
         let (mut bytes, replica) = (packed.to_vec(), Node::new());
         *bytes.choose_mut(&mut rng).unwrap() = rng.random();
         let bytes = bytes.into();
-        let _ = unpack_entry(&bytes);
         let applied = replica.0.apply(1, &bytes).and_then(|()| replica.0.flush());
         refused += usize::from(applied.and_then(|()| replica.0.scrub()).is_err());
     }

@@ -49,7 +49,7 @@ impl Announcement<'_> {
         let (moved_from, has_new_count) = (bookmark.move_early(checkpoint), bookmark.mark_told());
         if news != News::Everything {
             let has_new_priority = bookmark.rank_after(&entries);
-            entries.extend(bookmark.entry().filter(|_| has_new_priority || has_new_count));
+            entries.extend((has_new_priority || has_new_count).then(|| bookmark.entry()));
             entries.extend(has_new_priority.then(|| guard.entry(bookmark)).flatten());
             write_diff(body, &entries, lost);
             moved_from.inspect(|from| bookmark.send_move(*from, body));
@@ -59,10 +59,8 @@ impl Announcement<'_> {
         bookmark.rank_among(&entries);
         let Handover { old_bookmark, doubted } = bookmark.take_handover();
         let withheld: Vec<_> = entries.extract_if(.., |it| doubted.contains_key(it.bucket)).collect();
-        entries.extend(bookmark.entry());
-        entries.extend(
-            old_bookmark.as_deref().zip(bookmark.entry()).map(|(bucket, new)| BucketEntry { bucket, ..new }),
-        );
+        entries.push(bookmark.entry());
+        entries.extend(old_bookmark.as_deref().map(|bucket| BucketEntry { bucket, ..bookmark.entry() }));
         entries.extend(guard.entry(bookmark));
         write_whole(body, last_op_id, write_checkpoint, &entries, grants);
         guard.send_if_missing(body);

@@ -57,8 +57,6 @@ pub(crate) struct Bookmark {
     told_count: u32,
     priority: u8,
     is_terse: bool,
-    /// Whether checkpoints leave it out, until the next cold start.
-    is_withheld: bool,
     /// Where the request's stood, if this history has that. It may be of an earlier branch.
     pub claimed: OpId,
     handover: Option<Box<Handover>>,
@@ -93,19 +91,10 @@ impl Bookmark {
             told_count: 0,
             priority: DEFAULT_PRIORITY,
             is_terse,
-            is_withheld: false,
             claimed: known.map_or(OpId::ZERO, |(_, place)| place.aim),
             handover: is_needed.then(|| Box::new(handover)),
             history,
         })
-    }
-
-    /// Serves the tablet with no bookmark, as release 0.3 does, unless its positions would then not count.
-    pub fn withhold(&mut self) {
-        if self.history.ancestry.unmarked_through() == OpId::MAX {
-            (self.is_withheld, self.place, self.count) = (true, Place::default(), 0);
-            self.handover.iter_mut().for_each(|it| it.old_bookmark = None);
-        }
     }
 
     pub fn history(&self) -> &History {
@@ -116,7 +105,6 @@ impl Bookmark {
     pub fn follow(&mut self, history: Arc<History>) -> bool {
         let earlier = std::mem::replace(&mut self.history, history);
         let is_new = earlier.bookmark != self.history.bookmark;
-        self.is_withheld &= !is_new;
         if is_new && std::mem::take(&mut self.place) != Place::default() {
             self.handover.get_or_insert_default().old_bookmark = Some(earlier.bookmark.clone());
             self.count = 0;
@@ -158,7 +146,7 @@ impl Bookmark {
 
     /// Returns where it was, if it has moved.
     fn move_to(&mut self, aim: OpId) -> Option<Place> {
-        (aim > self.place.aim && !self.is_withheld).then(|| {
+        (aim > self.place.aim).then(|| {
             self.count = (self.count + 1).min(Era::LAST.0);
             std::mem::replace(&mut self.place, Place { aim, unfinished_count: self.count })
         })
@@ -192,16 +180,15 @@ impl Bookmark {
         std::mem::replace(&mut self.told_count, self.count) != self.count
     }
 
-    /// `None` while it is withheld.
-    pub fn entry(&self) -> Option<BucketEntry<'_>> {
-        (!self.is_withheld).then(|| BucketEntry {
+    pub fn entry(&self) -> BucketEntry<'_> {
+        BucketEntry {
             bucket: &self.history.bookmark,
             checksum: Checksum(0),
             count: self.count.into(),
             priority: Some(self.priority).filter(|&priority| !self.is_terse || priority != DEFAULT_PRIORITY),
             subscriptions: &[],
             live: None,
-        })
+        }
     }
 }
 

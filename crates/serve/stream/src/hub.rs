@@ -1,8 +1,6 @@
 //! What all of a node's sessions share.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 
 use bucketsync_rules::JsonObject;
 use bucketsync_store::Store;
@@ -59,7 +57,6 @@ pub struct Hub {
     pub(crate) counters: Counters,
     pub(crate) rules: RuleCache,
     pub(crate) histories: HistoryCache,
-    pub(crate) withholds_bookmarks: AtomicBool,
     pub(crate) alarms: Alarms,
     pub(crate) lookups: Arc<SharedLookups>,
 }
@@ -77,7 +74,6 @@ impl Hub {
             counters,
             alarms: Alarms::default(),
             histories: HistoryCache::default(),
-            withholds_bookmarks: false.into(),
         })
     }
 
@@ -103,11 +99,6 @@ impl Hub {
     pub fn cached_history(&self) -> Option<Arc<History>> {
         let (rewinds, confirmed_at) = (self.store.rewinds(), self.store.snapshot().confirmed_at());
         self.histories.get(rewinds, confirmed_at)
-    }
-
-    /// While this is set, new streams get no bookmark if their positions count without one.
-    pub fn withhold_bookmarks(&self, withholds: bool) {
-        self.withholds_bookmarks.store(withholds, Relaxed);
     }
 
     pub fn store(&self) -> &Arc<Store> {

@@ -106,9 +106,6 @@ impl Session {
             completed: None,
             completed_config: 0,
         };
-        if session.following.hub.withholds_bookmarks.load(Relaxed) {
-            session.bookmark.withhold();
-        }
         session.aim(true)?;
         // It followed nothing when it aimed, so a broadcast just then has not woken it.
         if session.following.hub.store().snapshot().broadcasts() != broadcasts {

@@ -40,7 +40,7 @@ pub struct Configs {
     /// Newest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     standbys: Vec<Standby>,
-    /// Likewise. Release 0.3 looks for them here.
+    /// The standbys of which only some definitions are kept up. Newest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     partial_standbys: Vec<Standby>,
     /// Active definitions that are being built again, each with the one that will replace it in every config.

@@ -92,8 +92,7 @@ impl Reservations {
         self.renamings + self.doubts
     }
 
-    /// As the source's record has them. Release 0.3 knows no bookmarks. It finds more renamings there than in the log, so if
-    /// it leads after a doubt it renames every bucket, as it would have for its own.
+    /// As the source's record has them, where `renamings` counts the doubts too.
     pub fn to_record(&self) -> Self {
         Self { renamings: self.all_doubts(), ..self.clone() }
     }

@@ -72,7 +72,7 @@ impl StateWriter {
 
     pub fn write(&mut self, state: &State, changes: &mut Changes) -> ExtraEntries {
         let mut object = encode(state);
-        // Parked tables are in the object, where release 0.3 looks for them, unless that makes it too large.
+        // Parked tables are in the object, unless that makes it too large.
         let parks_apart = object.len() > self.table_bytes_per_entry / 2;
         if parks_apart {
             let mut rest = state.clone();
@@ -95,7 +95,7 @@ mod tests {
 
     use super::*;
 
-    /// A node of an earlier release reads what a later leader stores, and the other way round.
+    /// A leader reads what earlier releases stored.
     #[test]
     fn every_field_keeps_the_name_and_the_place_that_releases_stored() {
         let table = json!({"schema": "public", "name": "items"});

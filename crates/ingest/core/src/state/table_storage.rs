@@ -3,8 +3,6 @@
 //! One migration can change more of them than an entry holds, and they must still change together with the rest of the
 //! state. So they are first *staged* under other keys, by entries that do nothing else. The entry that has the state puts
 //! them in force, and further entries move them to their own keys. The log may end anywhere among these.
-//!
-//! An earlier release cannot read the phase of that, nor a parked table, so it refuses to lead with half a state.
 
 use std::collections::BTreeMap;
 

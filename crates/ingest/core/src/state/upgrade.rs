@@ -16,7 +16,7 @@ use crate::identity::Database;
 use crate::rows::rules::Rules;
 use crate::table::{CopyReason, SyncedTable};
 
-/// The steps that a state has had. A leader of release 0.3 drops those that it does not know, which are then taken again.
+/// The steps that a state has had.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Upgrades {

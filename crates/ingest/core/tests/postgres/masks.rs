@@ -470,18 +470,3 @@ async fn the_record_of_an_earlier_release_keeps_its_masks() {
     rig.deploy(&config(MASKED, "people")).await;
     assert_serves(&rig, "id, name, '***' AS ssn", "people").await;
 }
-
-/// It can take the lead again during a rolling upgrade, and knows no pins.
-#[tokio::test]
-async fn the_state_tells_release_0_3_each_column_that_a_pin_leaves_out() {
-    let rig = start(PEOPLE, &config(MASKED, "people")).await;
-    migrate(&rig, &[RENAME, "ALTER TABLE people ADD size int DEFAULT 7"]).await;
-    assert_serves(&rig, SERVED, "people").await;
-    let oid = rig.sql("SELECT 'people'::regclass::oid");
-    let log = rig.disks.entries.lock().iter().map(|it| String::from_utf8_lossy(&it.1)).collect::<String>();
-    for (name, number) in [("tax_id", 4), ("size", 6)] {
-        let root = r#""root":{"schema":"public","name":"people"}"#;
-        let column = format!(r#"{root},"masked_as":"ssn","name":"{name}","place":[{oid},{number}]"#);
-        assert!(log.contains(&column), "no entry has {column}");
-    }
-}

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use bucketsync_model::codec::Malformed;
 use bucketsync_model::{Batch, Op};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -35,15 +34,4 @@ impl EntryPackers {
     pub fn clear(&self) {
         self.0.lock().clear();
     }
-}
-
-/// The log entry as it was before it was packed. `None` if it never was.
-pub fn unpack_entry(entry: &Bytes) -> Result<Option<Bytes>, Malformed> {
-    let batch = Batch::decode(entry)?;
-    let Some(excerpt) = &batch.dictionary else { return Ok(None) };
-    let dictionary = Excerpt::decode(excerpt)?.to_dictionary();
-    let unpack = |op: &Op, out: &mut Vec<u8>| {
-        dictionary.unpack(op.row, op.size as usize, BucketContext::of(op.bucket), out)
-    };
-    batch.with_plain_rows(unpack).map(Some)
 }

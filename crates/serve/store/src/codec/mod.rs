@@ -26,7 +26,6 @@ mod value;
 
 pub(crate) use dictionary::{Dictionary, Usage};
 pub(crate) use entry::EntryPackers;
-pub use entry::unpack_entry;
 pub(crate) use excerpt::{Excerpt, Renumbering};
 pub(crate) use packer::Packer;
 pub(crate) use value::{BucketContext, pack_parameters, unpack_parameters};

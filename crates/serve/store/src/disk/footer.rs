@@ -4,7 +4,7 @@
 //! frame(summary | filter | each block's first key and place) | frame(pieces) | outline | the length of those three
 //! ```
 //!
-//! Release 0.3 reads the two frames whole, and ignores the outline. Its runs have none, and may lack the pieces.
+//! A run that release 0.3 wrote has no outline, and may lack the pieces.
 
 use bucketsync_disk::frame;
 use bucketsync_disk::paged::{PAGE_BYTES, Page, Span, WordsOutline, put_frame, put_outline, read_outline};

@@ -16,11 +16,9 @@ use crate::version::Schedule;
 
 pub const NAME: &str = "root";
 
-/// Covers every file of the store.
+/// Covers every file of the store. Format 4 added [`RootLane::cuts`], and 5 [stand-ins](crate::stand_in).
 pub const FORMAT: u32 = 5;
-/// Format 5 adds only [stand-ins](crate::stand_in). A store with none stays in this format, so that release 0.4 can take a copy.
-const NAMED_FORMAT: u32 = 4;
-/// Format 4 adds only [`RootLane::cuts`]. A root with none is written in this format, so that release 0.3 can take a copy.
+/// The first format that opens with no conversion.
 pub const UNCUT_FORMAT: u32 = 3;
 
 /// A [`Version`](crate::version::Version), with its files by name.
@@ -87,9 +85,7 @@ impl RootFile {
 impl Root {
     /// Replaces the file atomically. All that it leads to must be synced already.
     pub fn commit(&self, dir: &Dir) -> Result<()> {
-        let is_cut = self.lanes.iter().any(|lane| !lane.cuts.is_empty());
-        let named = if is_cut { NAMED_FORMAT } else { UNCUT_FORMAT };
-        let mut body = if self.has_stand_ins { FORMAT } else { named }.to_le_bytes().to_vec();
+        let mut body = FORMAT.to_le_bytes().to_vec();
         serde_json::to_writer(&mut body, self).expect("the root is plain data");
         Ok(dir.replace(NAME, &[&crc32fast::hash(&body).to_le_bytes(), &body[..]].concat())?)
     }

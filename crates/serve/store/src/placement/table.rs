@@ -4,7 +4,7 @@
 //! frame((affinity | group)*) | outline
 //! ```
 //!
-//! Release 0.3 reads the frame whole, and ignores the outline. Its tables have none.
+//! A table that release 0.3 wrote has no outline.
 
 use std::sync::Arc;
 

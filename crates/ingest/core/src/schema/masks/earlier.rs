@@ -1,15 +1,11 @@
 //! A masked column as earlier releases stored it, in the state and in the source's record.
 //!
 //! It becomes part of a pin when a query with its mask first reads its table, which may be long after the upgrade.
-//!
-//! Release 0.3 can take the lead again during a rolling upgrade, and knows no pins. So the state also has in this form each
-//! column that a pin leaves out.
 
 use std::collections::BTreeSet;
 
-use bucketsync_rules::{Mask, StarLimit};
+use bucketsync_rules::Mask;
 use bucketsync_source_api::{ObjectId, Table, TableName};
-use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::identity::{Database, DatabaseId};
@@ -32,34 +28,12 @@ pub struct MaskedColumn {
     /// The names of all that table's columns.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     columns: BTreeSet<String>,
-    /// It only repeats a pin, and tells this release nothing.
+    /// It only repeats a pin. Releases 0.4.0 and 0.4.1 stored such columns.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(super) is_from_pin: bool,
 }
 
 impl MaskedColumn {
-    /// The columns that these limits leave out, once for each root.
-    pub(super) fn left_out(
-        limits: &[(&Table, StarLimit)],
-        database: DatabaseId,
-    ) -> impl Iterator<Item = Self> {
-        let columns = limits.iter().flat_map(move |(table, limit)| {
-            let left_out =
-                table.numbered_columns().filter(|it| it.0 != "id" && !limit.columns.contains(it.0));
-            left_out.map(move |(name, number)| Self {
-                root: table.names().last().unwrap_or(&table.name).clone(),
-                masked_as: limit.mask.name.clone(),
-                name: name.into(),
-                place: (table.id, number),
-                siblings: Vec::new(),
-                database: Some(database),
-                columns: BTreeSet::new(),
-                is_from_pin: true,
-            })
-        });
-        columns.unique_by(|it| (it.root.clone(), it.masked_as.clone(), it.name.clone()))
-    }
-
     /// Says which database it was seen in, unless it knows.
     pub fn locate(&mut self, database: Database) {
         self.database.get_or_insert(database.id());

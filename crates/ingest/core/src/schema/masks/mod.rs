@@ -100,7 +100,6 @@ impl Masks {
             self.pins.iter_mut().for_each(|pin| pin.note_rename(former, now));
         }
         self.earlier.retain(|it| !it.is_from_pin);
-        self.earlier.extend(MaskedColumn::left_out(&limits, database.id()));
         let mut limits = limits.into_iter().map(|(table, limit)| (table.id, limit)).into_group_map();
         let (mut affected, mut has_changed) = (Vec::new(), false);
         for (id, tracked) in tables.iter_mut() {
