@@ -10,3 +10,9 @@ it has not been ruled out.
 
 **The change** is no fix. `MySql::sql` now fails after 300 s with the script, the server's sessions and its log, and the rig
 then keeps the nodes' logs.
+
+## A likely cause
+
+A later probe, with no bucketsync, killed busy TLS sessions of MySQL 8.4.2. In 14 of 3,158 `KILL`s, TLS bytes went to the next new connection, and the `mysql` program then waits for ever.
+`lose_position` started that program just after each `KILL`. Now one connection sends all the kills and waits for the sessions to end, and only then is another opened.
+The whole test was never made to hang, so this is not proven to be the cause.

@@ -20,6 +20,7 @@ use crate::{Certificates, Port, Source};
 const PATIENCE: Duration = Duration::from_secs(120);
 /// Only a hang should reach this, and it leaves time to say so before the test is ended.
 const SCRIPT_PATIENCE: Duration = Duration::from_secs(300);
+const UNKNOWN_THREAD: u16 = 1094;
 const PASSWORD: &str = "for-tests-only";
 
 /// They keep its files small and its start quick. With no syncing, a [`MySql::crash`] still loses nothing that was written.
@@ -257,6 +258,30 @@ impl MySql {
         std::mem::swap(&mut self.port, &mut other.port);
         drop(other);
         self.restart()
+    }
+
+    /// Kills every session of this user, and returns once they have ended. Lock the account first, or more will come.
+    ///
+    /// MySQL can send a killed TLS session's last bytes to the next new connection, whose client then waits for ever. So
+    /// one connection sends all the kills, and no other is opened until the sessions have gone.
+    pub fn end_sessions_of(&self, user: &str) -> Result<()> {
+        self.sql_in(
+            "mysql",
+            &format!(
+                "SET sql_log_bin = 0;\nDELIMITER $$
+                 CREATE PROCEDURE end_sessions() BEGIN
+                    DECLARE victim BIGINT UNSIGNED;
+                    -- A session may end by itself before it is killed.
+                    DECLARE CONTINUE HANDLER FOR {UNKNOWN_THREAD} BEGIN END;
+                    REPEAT
+                        SET victim = (SELECT MIN(id) FROM information_schema.processlist WHERE user = '{user}');
+                        IF victim IS NOT NULL THEN KILL victim; DO SLEEP(0.005); END IF;
+                    UNTIL victim IS NULL END REPEAT;
+                 END$$
+                 CALL end_sessions()$$ DROP PROCEDURE end_sessions$$"
+            ),
+        )
+        .map(drop)
     }
 
     /// Purges every binlog of what has been committed so far. A file is kept for as long as it has a reader.

@@ -182,9 +182,7 @@ impl Server for MySql {
     async fn lose_position(&mut self) -> Result<()> {
         // The service is kept out until a transaction that it has not read is gone.
         self.sql("ALTER USER sync ACCOUNT LOCK")?;
-        for id in self.sql("SELECT id FROM information_schema.processlist WHERE user = 'sync'")?.lines() {
-            _ = self.sql(&format!("KILL {id}"));
-        }
+        self.end_sessions_of("sync")?;
         self.sql("CREATE TABLE unread (id int); DROP TABLE unread")?;
         self.lose_log()?;
         self.sql("ALTER USER sync ACCOUNT UNLOCK").map(drop)
