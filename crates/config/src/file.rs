@@ -50,6 +50,7 @@ sections! {
         slot_name_prefix: Scalar,
         connect_timeout: Scalar,
         post_images: Scalar,
+        app_writes_here: Scalar,
     } + unused {
         "id" | "name" | "tag" => "there is one source",
         "max_pool_size" => "there is no connection pool",

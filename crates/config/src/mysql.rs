@@ -31,6 +31,7 @@ impl Reader<'_> {
         options.password = self.text(&keys.password).map_or(options.password, Secret);
         let timeout = self.number(&keys.connect_timeout, 1..=3600).map(Duration::from_secs);
         options.connect_timeout = timeout.unwrap_or(options.connect_timeout);
+        options.app_writes_here = self.flag(&keys.app_writes_here).unwrap_or_default();
         if !is_uri_invalid && [&options.host, &options.database, &options.user].iter().any(|it| it.is_empty())
         {
             self.error::<()>(

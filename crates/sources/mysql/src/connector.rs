@@ -108,16 +108,18 @@ impl Session {
         if !server.client.is_usable() {
             *server = Server::connect_to(&self.options, &self.run).await?;
         } else if checked.elapsed() > ADDRESS_LIFE {
-            self.check_address().await?;
+            // A server that refuses new connections is not left for that.
+            if let Ok(mut fresh) = Server::connect(&self.options).await {
+                self.check_address(&mut fresh).await?;
+                fresh.client.quit().await;
+            }
             *checked = Instant::now();
         }
         Ok(MutexGuard::map(guard, |(server, _)| server))
     }
 
-    /// Fails if a new session would find another server, or a record that this one lacks. A server that refuses new
-    /// connections is not left for that.
-    async fn check_address(&self) -> Result<()> {
-        let Ok(mut fresh) = Server::connect(&self.options).await else { return Ok(()) };
+    /// Fails if a new connection has found another server, or a record that this session lacks.
+    async fn check_address(&self, fresh: &mut Server) -> Result<()> {
         if fresh.run().await? != self.run {
             return Err(another_server());
         }
@@ -127,7 +129,6 @@ impl Session {
         {
             return Err(Error::Transient("the table for bucketsync's record has been added".into()));
         }
-        fresh.client.quit().await;
         Ok(())
     }
 
@@ -207,11 +208,19 @@ impl ControlStore for Session {
     async fn confirm_primary(&self) -> Result<Confirmation> {
         let checked = self.server.lock().await.1;
         tokio::time::sleep_until(checked + ADDRESS_SPACING).await;
-        let began = Instant::now();
-        self.check_address().await?;
-        self.server.lock().await.1 = began;
-        let is_cut_off = topology::is_cut_off(&mut *self.server().await?).await?;
-        Ok(if is_cut_off { Confirmation::Withheld(topology::CUT_OFF.into()) } else { Confirmation::Given })
+        self.server.lock().await.1 = Instant::now();
+        let mut fresh = match Server::connect(&self.options).await {
+            Ok(fresh) => fresh,
+            Err(error) => {
+                return Ok(Confirmation::Withheld(format!(
+                    "a new connection to MySQL fails, so the address may lead to another server now: {error}"
+                )));
+            }
+        };
+        self.check_address(&mut fresh).await?;
+        let doubt = topology::why_not_primary(&mut fresh, &self.options).await?;
+        fresh.client.quit().await;
+        Ok(doubt.map_or(Confirmation::Given, |it| Confirmation::Withheld(it.problem)))
     }
 
     fn keep_marker(&self, content: Vec<u8>) {

@@ -18,6 +18,8 @@ pub struct ConnectOptions {
     pub tls: TlsOptions,
     /// The limit for TCP, TLS and logging in together.
     pub connect_timeout: Duration,
+    /// The operator's word that the app writes to this server, although the server also gets writes from others.
+    pub app_writes_here: bool,
 }
 
 impl Default for ConnectOptions {
@@ -30,6 +32,7 @@ impl Default for ConnectOptions {
             password: "".into(),
             tls: TlsOptions { mode: SslMode::Prefer, ..TlsOptions::default() },
             connect_timeout: Duration::from_secs(10),
+            app_writes_here: false,
         }
     }
 }

@@ -11,7 +11,8 @@ use crate::{ConnectOptions, Error, Result};
 const SETTINGS: &str = "'version', 'server_uuid', 'log_bin', 'gtid_mode', 'binlog_format', 'binlog_row_image', \
                         'binlog_row_value_options', 'binlog_order_commits', 'log_slave_updates', 'log_replica_updates', \
                         'lower_case_table_names', 'sync_binlog', 'innodb_flush_log_at_trx_commit', 'read_only', \
-                        'binlog_expire_logs_seconds', 'innodb_native_foreign_keys', 'group_replication_group_name'";
+                        'binlog_expire_logs_seconds', 'innodb_native_foreign_keys', 'group_replication_group_name', \
+                        'group_replication_single_primary_mode'";
 /// A transaction is in the binlog a moment before it is visible, or until a semisynchronous replica has it.
 const VISIBILITY_SECONDS: u32 = 10;
 

@@ -3,22 +3,19 @@
 //! A server that lacks what we have read is behind, until it takes writes of its own. Only then has it lost that, and
 //! only an operator can say that tablets are to lose it too.
 
-use bucketsync_source_api::{Resumed, Standing};
+use bucketsync_source_api::{Finding, Resumed, Severity, Standing};
 
 use crate::gtid::GtidSet;
 use crate::server::Server;
 use crate::stream::Place;
 use crate::{ConnectOptions, Error, Result};
 
-pub const CUT_OFF: &str =
-    "MySQL is read-only, and not connected to a source or a group, so write checkpoints wait";
-
 /// What a server gets from others.
 #[derive(Default)]
 pub struct Inflow {
     pub is_replicating: bool,
-    /// To any source.
-    is_connected: bool,
+    /// Whether it has been given a source, even if replication is stopped.
+    has_source: bool,
     /// The transactions of its relay logs, whether or not it has applied them.
     pub received: GtidSet,
 }
@@ -26,14 +23,13 @@ pub struct Inflow {
 impl Inflow {
     pub async fn of(server: &mut Server) -> Result<Self> {
         let channels = show(server, "REPLICA STATUS", "SLAVE STATUS").await?;
-        let mut inflow = Self::default();
+        let mut inflow = Self { has_source: !channels.is_empty(), ..Self::default() };
         for (column, name) in server.client.column_names().enumerate() {
             for channel in &channels {
                 if name == b"Retrieved_Gtid_Set" {
                     inflow.received.extend(&channel.parse(column)?);
                 } else if name.ends_with(b"_IO_Running") {
                     inflow.is_replicating |= channel.text(column) != "No";
-                    inflow.is_connected |= channel.text(column) == "Yes";
                 }
             }
         }
@@ -41,16 +37,35 @@ impl Inflow {
     }
 }
 
-/// A read-only server that receives from nobody cannot tell which writes it lacks.
-pub async fn is_cut_off(server: &mut Server) -> Result<bool> {
-    Ok(server.clock_and_role().await?.1
-        && !Inflow::of(server).await?.is_connected
-        && !is_in_group(server).await?)
+/// Why the app's writes may go to another server, with the fix. This server cannot tell which of those it still lacks.
+pub async fn why_not_primary(server: &mut Server, options: &ConnectOptions) -> Result<Option<Finding>> {
+    let is_in_group = !server.setting("group_replication_group_name").is_empty();
+    let (role, fix) = if server.clock_and_role().await?.1 {
+        ("is read-only", "point the address at the primary, or make this server writable")
+    } else if options.app_writes_here {
+        return Ok(None);
+    } else if Inflow::of(server).await?.has_source {
+        (
+            "is a replica",
+            "point the address at the primary. If this server has been promoted: STOP REPLICA; RESET REPLICA ALL. \
+             If it only takes in other data, set `app_writes_here: true` on the connection",
+        )
+    } else if is_in_group && !leads_group(server).await? {
+        (
+            "is not the only primary of a working group",
+            "point the address at the group's primary. If the app writes only to this server, set \
+             `app_writes_here: true` on the connection",
+        )
+    } else {
+        return Ok(None);
+    };
+    let problem = format!("MySQL {role}, and may lack the app's writes, so write checkpoints wait");
+    Ok(Some(Finding { severity: Severity::Warning, table: None, problem, fix: fix.into() }))
 }
 
-/// The function takes no privilege, and fails unless the server is online in a group's majority.
-async fn is_in_group(server: &mut Server) -> Result<bool> {
-    Ok(!server.setting("group_replication_group_name").is_empty()
+/// For a writable member. The function takes no privilege, and fails unless the server is online in a group's majority.
+async fn leads_group(server: &mut Server) -> Result<bool> {
+    Ok(server.setting("group_replication_single_primary_mode") == "ON"
         && server.client.try_query("SELECT group_replication_get_communication_protocol()").await?.is_ok())
 }
 

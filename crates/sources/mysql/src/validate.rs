@@ -99,14 +99,9 @@ pub async fn check(options: &ConnectOptions, wanted: &Wanted) -> Result<Vec<Find
         let fix = "remove binlog-do-db and binlog-ignore-db from the server's options, and restart it";
         findings.push(finding(Severity::Warning, problem, fix));
     }
-    if topology::is_cut_off(&mut server).await? {
-        let fix = "run START REPLICA, make it writable, or point the address at the primary";
-        findings.push(finding(Severity::Warning, topology::CUT_OFF, fix));
-    } else if server.setting("read_only") == "ON" {
-        let problem =
-            "the server is read-only, so if it is a replica, a write checkpoint can come before its write";
-        findings.push(finding(Severity::Warning, problem, "connect to the primary"));
-    } else if let Some(table) = RecordTable::find(&mut server.client, &options.database).await?
+    findings.extend(topology::why_not_primary(&mut server, options).await?);
+    if server.setting("read_only") == "OFF"
+        && let Some(table) = RecordTable::find(&mut server.client, &options.database).await?
         && !table.is_writable(&mut server.client).await?
     {
         let setup = RecordTable::setup(&options.database, &account);

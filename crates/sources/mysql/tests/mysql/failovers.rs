@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use bucketsync_source_api::{Confirmation, Connection, Connector, Event, Standing};
-use bucketsync_testkit::{MySql, Proxy, wait_for};
+use bucketsync_testkit::{MySql, Port, Proxy, wait_for};
 
 use crate::support::{Follower, options};
 
@@ -13,9 +13,8 @@ async fn standing(mysql: &MySql, follower: &Follower, servers: &[String]) -> Res
     Ok(connection.standing(Some(&follower.place.1), servers).await?.expect("MySQL tells its servers apart"))
 }
 
-async fn await_confirmation(connection: &dyn Connection) -> Result<()> {
-    let is_given = async || connection.confirm_primary().await.ok().filter(|it| *it == Confirmation::Given);
-    wait_for("it to connect", is_given).await.map(drop)
+async fn is_withheld(connection: &dyn Connection, because: &str) -> Result<bool> {
+    Ok(matches!(connection.confirm_primary().await?, Confirmation::Withheld(why) if why.contains(because)))
 }
 
 async fn await_receipt(replica: &MySql, primary: &MySql) -> Result<()> {
@@ -107,20 +106,22 @@ async fn no_marker_is_placed_on_a_primary_that_has_just_been_demoted_on_mysql() 
 
 #[tokio::test]
 #[ignore = "needs MySQL"]
-#[should_panic(expected = "known issue")]
-async fn known_issue_a_replica_confirms_a_write_that_it_has_not_received_on_mysql() {
-    let mut primary = MySql::start().unwrap();
-    primary.sql("CREATE TABLE t (id int PRIMARY KEY)").unwrap();
-    let replica = primary.replica().unwrap();
+async fn a_connected_replica_confirms_no_write_on_mysql() -> Result<()> {
+    let mut primary = MySql::start()?;
+    primary.sql("CREATE TABLE t (id int PRIMARY KEY)")?;
+    let replica = primary.replica()?;
     // It is connected, but to a relay that is behind.
-    let relay = primary.replica().unwrap();
-    relay.sql("STOP REPLICA").unwrap();
+    let relay = primary.replica()?;
+    relay.sql("STOP REPLICA")?;
     let follow = format!("CHANGE REPLICATION SOURCE TO SOURCE_PORT = {}", relay.address().port());
-    replica.sql(&format!("STOP REPLICA; {follow}; START REPLICA; SET GLOBAL read_only = ON")).unwrap();
-    let mut follower = Follower::start(&replica, &["t"]).await.unwrap();
-    primary.sql("INSERT INTO t VALUES (1)").unwrap();
-    await_confirmation(&*follower.connection).await.unwrap();
-    assert_ne!(follower.story().await.unwrap(), "", "known issue: the marker came before the write");
+    replica.sql(&format!("STOP REPLICA; {follow}; START REPLICA; SET GLOBAL read_only = ON"))?;
+    let is_connected = async || replica.sql("SHOW REPLICA STATUS").ok().filter(|it| it.contains("|Yes|Yes|"));
+    wait_for("it to connect", is_connected).await?;
+    let mut follower = Follower::start(&replica, &["t"]).await?;
+    primary.sql("INSERT INTO t VALUES (1)")?;
+    assert_eq!(follower.story().await?, "", "a marker here comes before the write");
+    assert!(is_withheld(&*follower.connection, "is read-only").await?);
+    Ok(())
 }
 
 #[tokio::test]
@@ -174,19 +175,65 @@ async fn no_write_is_confirmed_by_a_server_that_the_address_has_left_on_mysql() 
 
 #[tokio::test]
 #[ignore = "needs MySQL"]
-async fn no_write_is_confirmed_by_a_replica_that_is_cut_off_on_mysql() -> Result<()> {
+async fn only_a_writable_server_with_no_source_confirms_writes_on_mysql() -> Result<()> {
     let mut primary = MySql::start()?;
     let replica = primary.replica()?;
-    replica.sql("STOP REPLICA IO_THREAD; SET GLOBAL read_only = ON")?;
-    let connection = bucketsync_mysql::MySql::new(options(&replica)).connect().await?;
-    assert!(matches!(connection.confirm_primary().await?, Confirmation::Withheld(_)));
-    let findings = bucketsync_mysql::MySql::new(options(&replica)).check(&Default::default(), None).await?;
-    assert!(findings.iter().any(|it| it.fix.contains("START REPLICA")), "{findings:?}");
-    replica.sql("START REPLICA")?;
-    await_confirmation(&*connection).await?;
-    // As a primary that has been fenced.
+    let connector = bucketsync_mysql::MySql::new(options(&replica));
+    let vouched = bucketsync_mysql::ConnectOptions { app_writes_here: true, ..options(&replica) };
+    let (connection, vouched) =
+        (connector.connect().await?, bucketsync_mysql::MySql::new(vouched).connect().await?);
+    for step in ["DO 0", "STOP REPLICA"] {
+        replica.sql(step)?;
+        assert!(is_withheld(&*connection, "is a replica").await?, "{step}");
+        assert_eq!(vouched.confirm_primary().await?, Confirmation::Given);
+    }
+    let findings = connector.check(&Default::default(), None).await?;
+    assert!(findings.iter().any(|it| it.fix.contains("RESET REPLICA ALL")), "{findings:?}");
     replica.promote()?;
-    assert!(matches!(connection.confirm_primary().await?, Confirmation::Withheld(_)));
+    assert_eq!(connection.confirm_primary().await?, Confirmation::Given);
+    // As a primary that has been fenced.
+    replica.sql("SET GLOBAL read_only = ON")?;
+    assert!(
+        is_withheld(&*connection, "is read-only").await? && is_withheld(&*vouched, "is read-only").await?
+    );
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_member_of_a_group_confirms_writes_only_as_its_one_primary_on_mysql() -> Result<()> {
+    let (mysql, port) = (MySql::builder().option("--performance-schema=ON").start()?, Port::reserve()?);
+    mysql.sql(&format!(
+        "INSTALL PLUGIN group_replication SONAME 'group_replication.so';
+         SET GLOBAL group_replication_group_name = UUID(), GLOBAL group_replication_bootstrap_group = ON,
+            GLOBAL group_replication_local_address = '{}', GLOBAL group_replication_ip_allowlist = '127.0.0.1'",
+        port.address()
+    ))?;
+    let connection = bucketsync_mysql::MySql::new(options(&mysql)).connect().await?;
+    assert!(is_withheld(&*connection, "working group").await?);
+    mysql.sql("START GROUP_REPLICATION")?;
+    let is_given = async || connection.confirm_primary().await.ok().filter(|it| *it == Confirmation::Given);
+    _ = wait_for("it to be the primary", is_given).await?;
+    let switch = async || mysql.sql("SELECT group_replication_switch_to_multi_primary_mode()").ok();
+    wait_for("the group to allow several primaries", switch).await?;
+    assert!(is_withheld(&*connection, "working group").await?);
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn no_write_is_confirmed_while_the_address_refuses_new_connections_on_mysql() -> Result<()> {
+    let mut old = MySql::start()?;
+    old.sql(TABLE)?;
+    let (new, address) = (old.replica()?, Proxy::start(old.address()).await?);
+    new.promote()?;
+    new.sql("ALTER USER sync ACCOUNT LOCK")?;
+    let options = bucketsync_mysql::ConnectOptions { port: address.address().port(), ..options(&old) };
+    let mut follower = Follower::start_with(options, &["t"]).await?;
+    address.retarget(new.address());
+    assert!(is_withheld(&*follower.connection, "a new connection").await?);
+    old.sql("DELETE FROM t")?;
+    assert_eq!(follower.story().await?, "-1;", "the stream goes on");
     Ok(())
 }
 
