@@ -8,7 +8,7 @@ use itertools::Itertools;
 use crate::support::{BINARY, Device, RULES, assert_has, builder, mysql};
 
 /// Whether it succeeded, and all that it printed.
-fn offline(cluster: &Cluster, args: &[&str]) -> (bool, String) {
+pub fn offline(cluster: &Cluster, args: &[&str]) -> (bool, String) {
     let output = Command::new(BINARY).args(args).arg("--config").arg(cluster.config_path()).output().unwrap();
     (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
 }

@@ -10,3 +10,4 @@ mod random;
 mod recovery;
 mod steady;
 mod support;
+mod unsafe_settings;

@@ -16,7 +16,7 @@ use crate::binlog::Offset;
 use crate::column::{Column, Type};
 use crate::generated::depends_on_session;
 use crate::gtid::GtidSet;
-use crate::server::{LogStatus, Server};
+use crate::server::Server;
 use crate::wire::{Client, Row, code, identifier};
 
 pub const RECORD_TABLE: &str = "_bucketsync";
@@ -178,7 +178,6 @@ impl Reading {
             next = Wanted { names, ..Wanted::default() };
         }
         let status = server.log_status().await?;
-        tables.values_mut().for_each(|table| check_logged(table, &status));
         let tables = tables.into_iter().map(|(name, table)| (name, Arc::new(table))).collect();
         Ok(Self { tables, after, before: status.end })
     }
@@ -210,7 +209,7 @@ impl Reading {
         catalog
     }
 
-    /// We cannot see whether further tables cascade to one that we may not read, nor changes to one that is not logged.
+    /// We cannot see whether further tables cascade to one that we may not read.
     fn hidden_ancestor(&self, table: &Definition) -> Option<(String, String)> {
         let (mut seen, mut open) = (BTreeSet::new(), vec![table]);
         while let Some(child) = open.pop() {
@@ -224,19 +223,6 @@ impl Reading {
             }
         }
         None
-    }
-}
-
-fn check_logged(table: &mut Definition, status: &LogStatus) {
-    let database = &table.name.schema;
-    if if status.only.is_empty() {
-        status.ignored.contains(database)
-    } else {
-        !status.only.contains(database)
-    } {
-        table.columns.clear();
-        let fix = "remove binlog-do-db and binlog-ignore-db from the server's options, and restart it";
-        table.problem = Some(("is in a database that the binlog leaves out".into(), fix.into()));
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use async_trait::async_trait;
 use bucketsync_source_api::{
     Catalog, Confirmation, Connection, Connector, ControlRecord, ControlStore, Cursor, Database, Finding,
-    Identity, Plan, Position, ReaderLock, Resume, Resumed, Severity, Standing, TableName, Wanted,
+    Identity, Plan, Position, ReaderLock, Resume, Resumed, Standing, TableName, Wanted,
 };
 use bytes::Bytes;
 use serde_json::Value;
@@ -61,9 +61,7 @@ impl Connector for MySql {
 
     async fn connect(&self) -> Result<Arc<dyn Connection>> {
         let mut server = Server::connect(&self.options).await?;
-        if let Some(fault) = validate::settings(&server).iter().find(|it| it.severity == Severity::Error) {
-            return Err(Error::Lasting(fault.to_string()));
-        }
+        validate::refuse(validate::settings(&server))?;
         Ok(Arc::new(Session {
             options: self.options.clone(),
             current: self.current.clone(),
@@ -118,11 +116,12 @@ impl Session {
         Ok(MutexGuard::map(guard, |(server, _)| server))
     }
 
-    /// Fails if a new connection has found another server, or a record that this session lacks.
+    /// Fails if a new connection has found another server, a setting that is an error now, or a record that this session lacks.
     async fn check_address(&self, fresh: &mut Server) -> Result<()> {
         if fresh.run().await? != self.run {
             return Err(another_server());
         }
+        validate::refuse(validate::settings(fresh))?;
         if self.record.is_none()
             && let Ok(Some(table)) = RecordTable::find(&mut fresh.client, &self.options.database).await
             && table.is_writable(&mut fresh.client).await?
@@ -319,6 +318,7 @@ impl Connection for Session {
     async fn standing(&self, cursor: Option<&str>, servers: &[String]) -> Result<Option<Standing>> {
         let place = cursor.and_then(|it| Place::parse(it.strip_prefix(stream::SHORT_OF).unwrap_or(it)));
         let mut server = self.server().await?;
+        validate::refuse(validate::unfit_to_follow(&mut server).await?)?;
         topology::standing(&mut server, &self.options, place.as_ref(), servers).await.map(Some)
     }
 

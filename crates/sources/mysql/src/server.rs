@@ -31,9 +31,8 @@ pub struct LogStatus {
     pub end: Offset,
     /// It was read before the end.
     pub executed: GtidSet,
-    /// Of `binlog-do-db` and `binlog-ignore-db`.
-    pub only: Vec<String>,
-    pub ignored: Vec<String>,
+    /// Whether `binlog-do-db` or `binlog-ignore-db` is set. Only a restart changes those.
+    pub is_filtered: bool,
 }
 
 impl Server {
@@ -80,9 +79,9 @@ impl Server {
             .client
             .query_one(if is_old { "SHOW MASTER STATUS" } else { "SHOW BINARY LOG STATUS" })
             .await?;
-        let list = |column| row.text(column).split_terminator(',').map(str::to_owned).collect();
+        let is_filtered = !row.text(2).is_empty() || !row.text(3).is_empty();
         let end = Offset::new(row.text(0).as_bytes(), row.parse(1)?)?;
-        Ok(LogStatus { end, executed: row.parse(4)?, only: list(2), ignored: list(3) })
+        Ok(LogStatus { end, executed: row.parse(4)?, is_filtered })
     }
 
     /// Waits until these transactions are visible, and returns all that are. `None` if that takes longer than `seconds`.

@@ -7,7 +7,7 @@ use crate::gtid::GtidSet;
 use crate::record::RecordTable;
 use crate::server::Server;
 use crate::wire::{code, identifier};
-use crate::{ConnectOptions, Result, topology};
+use crate::{ConnectOptions, Error, Result, topology};
 
 const DAY: u64 = 86_400;
 const GTID_FIX: &str = "SET PERSIST enforce_gtid_consistency = ON; SET GLOBAL gtid_mode = OFF_PERMISSIVE; \
@@ -64,6 +64,24 @@ pub fn settings(server: &Server) -> Vec<Finding> {
     findings
 }
 
+/// Fails with the first error among these.
+pub fn refuse(findings: Vec<Finding>) -> Result<()> {
+    let error = findings.into_iter().find(|it| it.severity == Severity::Error);
+    error.map_or(Ok(()), |it| Err(Error::Lasting(it.to_string())))
+}
+
+/// The errors that keep a leader from following this server, beyond its [`settings`]. Other commands may still use it.
+pub async fn unfit_to_follow(server: &mut Server) -> Result<Vec<Finding>> {
+    let mut findings = Vec::new();
+    if server.log_status().await?.is_filtered {
+        let problem = "the binlog is filtered by database, so it lacks each TRUNCATE or RENAME that a session in another \
+                       database runs";
+        let fix = "remove binlog-do-db and binlog-ignore-db from the server's options, and restart it";
+        findings.push(finding(Severity::Error, problem, fix));
+    }
+    Ok(findings)
+}
+
 pub async fn check(options: &ConnectOptions, wanted: &Wanted) -> Result<Vec<Finding>> {
     let mut server = Server::connect(options).await?;
     let mut findings = settings(&server);
@@ -93,12 +111,7 @@ pub async fn check(options: &ConnectOptions, wanted: &Wanted) -> Result<Vec<Find
     if findings.iter().any(|it| it.severity == Severity::Error) {
         return Ok(findings);
     }
-    let status = server.log_status().await?;
-    if !status.only.is_empty() || !status.ignored.is_empty() {
-        let problem = "the binlog is filtered by database, so it lacks DDL that is run from a database that it leaves out";
-        let fix = "remove binlog-do-db and binlog-ignore-db from the server's options, and restart it";
-        findings.push(finding(Severity::Warning, problem, fix));
-    }
+    findings.extend(unfit_to_follow(&mut server).await?);
     findings.extend(topology::why_not_primary(&mut server, options).await?);
     if server.setting("read_only") == "OFF"
         && let Some(table) = RecordTable::find(&mut server.client, &options.database).await?
