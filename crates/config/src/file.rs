@@ -51,6 +51,7 @@ sections! {
         connect_timeout: Scalar,
         post_images: Scalar,
         app_writes_here: Scalar,
+        record: Scalar,
     } + unused {
         "id" | "name" | "tag" => "there is one source",
         "max_pool_size" => "there is no connection pool",

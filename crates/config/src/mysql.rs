@@ -32,6 +32,8 @@ impl Reader<'_> {
         let timeout = self.number(&keys.connect_timeout, 1..=3600).map(Duration::from_secs);
         options.connect_timeout = timeout.unwrap_or(options.connect_timeout);
         options.app_writes_here = self.flag(&keys.app_writes_here).unwrap_or_default();
+        let needs = [("required", false), ("optional", true)];
+        options.is_record_optional = self.choice(&keys.record, &needs).unwrap_or_default();
         if !is_uri_invalid && [&options.host, &options.database, &options.user].iter().any(|it| it.is_empty())
         {
             self.error::<()>(

@@ -29,7 +29,7 @@ impl Reader<'_> {
         if let Some(key) = keys.post_images.filter(|_| !kind.trim().eq_ignore_ascii_case("mongodb")) {
             self.notice(key.at, "`post_images` has no effect: it is for MongoDB");
         }
-        for key in [&keys.app_writes_here].into_iter().flatten() {
+        for key in [&keys.app_writes_here, &keys.record].into_iter().flatten() {
             if !matches!(source, Source::MySql(_)) {
                 self.notice(key.at, "this key has no effect: it is for MySQL");
             }

@@ -324,6 +324,9 @@ fn a_mysql_source_takes_powersyncs_keys() {
     for key in ["hostname: localhost", "hostname: 127.0.0.1", "sslmode: prefer"] {
         assert_eq!(source(&format!("      {key}\n")).tls.mode, SslMode::Prefer, "{key}");
     }
+    assert!(!plain.is_record_optional && !plain.app_writes_here);
+    assert!(source("      record: optional\n").is_record_optional);
+    assert!(source("      app_writes_here: true\n").app_writes_here);
     let verified = source("      port: 3307\n      cacert: PEM\n");
     assert_eq!((verified.port, verified.tls.mode), (3307, SslMode::VerifyCa));
     assert_eq!(source("      cacert: PEM\n      tls_servername: x\n").tls.mode, SslMode::VerifyFull);

@@ -116,7 +116,7 @@ impl Source for MySql {
     }
 
     fn connection(&self) -> Value {
-        let mut entry = json!({ "type": "mysql", "uri": self.sync_url() });
+        let mut entry = json!({ "type": "mysql", "uri": self.sync_url(), "record": "optional" });
         if let Some(certificates) = &self.certificates {
             entry["cacert"] = certificates.authority.as_str().into();
         }

@@ -41,3 +41,17 @@ async fn a_setting_that_turns_unsafe_stops_the_stream_until_it_is_mended_on_mysq
     mysql.sql("SET GLOBAL binlog_order_commits = ON").unwrap();
     assert_eq!(device.sync(&cluster, &mysql).await, 1);
 }
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_database_with_no_record_is_refused_until_the_printed_fix_is_run_on_mysql() {
+    let mysql = mysql();
+    let by_default = |config: &mut serde_json::Value| {
+        config["replication"]["connections"][0].as_object_mut().unwrap().remove("record");
+    };
+    let cluster = builder(&mysql, 1).configure(by_default).build().unwrap();
+    let text = assert_refused(&cluster, "no table for bucketsync's record").await;
+    mysql.sql(text[text.find("CREATE TABLE").unwrap()..].lines().next().unwrap()).unwrap();
+    Device::new().sync(&cluster, &mysql).await;
+    assert_has(&mysql.sql("SELECT fields FROM _bucketsync").unwrap(), "id_ceiling");
+}

@@ -126,7 +126,7 @@ impl Session {
             && let Ok(Some(table)) = RecordTable::find(&mut fresh.client, &self.options.database).await
             && table.is_writable(&mut fresh.client).await?
         {
-            return Err(Error::Transient("the table for bucketsync's record has been added".into()));
+            return Err(record_added());
         }
         Ok(())
     }
@@ -143,6 +143,11 @@ impl Session {
             .as_ref()
             .ok_or_else(|| Error::Lasting("the database has no table for bucketsync's record".into()))
     }
+}
+
+/// A session finds the record only when it connects.
+fn record_added() -> Error {
+    Error::Transient("the table for bucketsync's record has been added".into())
 }
 
 #[async_trait]
@@ -318,7 +323,10 @@ impl Connection for Session {
     async fn standing(&self, cursor: Option<&str>, servers: &[String]) -> Result<Option<Standing>> {
         let place = cursor.and_then(|it| Place::parse(it.strip_prefix(stream::SHORT_OF).unwrap_or(it)));
         let mut server = self.server().await?;
-        validate::refuse(validate::unfit_to_follow(&mut server).await?)?;
+        validate::refuse(validate::unfit_to_follow(&mut server, &self.options).await?)?;
+        if self.record.is_none() && !self.options.is_record_optional {
+            return Err(record_added());
+        }
         topology::standing(&mut server, &self.options, place.as_ref(), servers).await.map(Some)
     }
 

@@ -20,6 +20,8 @@ pub struct ConnectOptions {
     pub connect_timeout: Duration,
     /// The operator's word that the app writes to this server, although the server also gets writes from others.
     pub app_writes_here: bool,
+    /// Whether a database with no table for the record may be followed.
+    pub is_record_optional: bool,
 }
 
 impl Default for ConnectOptions {
@@ -33,6 +35,7 @@ impl Default for ConnectOptions {
             tls: TlsOptions { mode: SslMode::Prefer, ..TlsOptions::default() },
             connect_timeout: Duration::from_secs(10),
             app_writes_here: false,
+            is_record_optional: false,
         }
     }
 }

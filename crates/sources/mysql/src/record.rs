@@ -19,7 +19,7 @@ impl RecordTable {
     pub fn setup(database: &str, account: &str) -> String {
         let name = Self::name(database);
         format!(
-            "CREATE TABLE {name} (id INT PRIMARY KEY, revision BIGINT UNSIGNED NOT NULL, fields LONGBLOB NOT NULL); \
+            "CREATE TABLE IF NOT EXISTS {name} (id INT PRIMARY KEY, revision BIGINT UNSIGNED NOT NULL, fields LONGBLOB NOT NULL); \
              GRANT SELECT, INSERT, UPDATE, DELETE ON {name} TO {account}"
         )
     }

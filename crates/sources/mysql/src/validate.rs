@@ -71,13 +71,21 @@ pub fn refuse(findings: Vec<Finding>) -> Result<()> {
 }
 
 /// The errors that keep a leader from following this server, beyond its [`settings`]. Other commands may still use it.
-pub async fn unfit_to_follow(server: &mut Server) -> Result<Vec<Finding>> {
+pub async fn unfit_to_follow(server: &mut Server, options: &ConnectOptions) -> Result<Vec<Finding>> {
     let mut findings = Vec::new();
     if server.log_status().await?.is_filtered {
         let problem = "the binlog is filtered by database, so it lacks each TRUNCATE or RENAME that a session in another \
                        database runs";
         let fix = "remove binlog-do-db and binlog-ignore-db from the server's options, and restart it";
         findings.push(finding(Severity::Error, problem, fix));
+    }
+    if !options.is_record_optional
+        && RecordTable::find(&mut server.client, &options.database).await?.is_none()
+    {
+        let problem = "the login has no table for bucketsync's record, so nodes with old or empty disks would forget \
+                       deploys and revoked devices. To accept that risk, set `record: optional` on the connection";
+        let account = account(server.client.query_one("SELECT CURRENT_USER()").await?.text(0));
+        findings.push(finding(Severity::Error, problem, RecordTable::setup(&options.database, &account)));
     }
     Ok(findings)
 }
@@ -111,7 +119,7 @@ pub async fn check(options: &ConnectOptions, wanted: &Wanted) -> Result<Vec<Find
     if findings.iter().any(|it| it.severity == Severity::Error) {
         return Ok(findings);
     }
-    findings.extend(unfit_to_follow(&mut server).await?);
+    findings.extend(unfit_to_follow(&mut server, options).await?);
     findings.extend(topology::why_not_primary(&mut server, options).await?);
     if server.setting("read_only") == "OFF"
         && let Some(table) = RecordTable::find(&mut server.client, &options.database).await?

@@ -35,6 +35,7 @@ impl Subject for Server {
 
     fn source(&self) -> Arc<dyn Source> {
         let (options, _) = ConnectOptions::from_uri(&self.mysql.sync_url()).unwrap();
+        let options = ConnectOptions { is_record_optional: true, ..options };
         bucketsync_ingest::connector(bucketsync_mysql::MySql::new(options))
     }
 

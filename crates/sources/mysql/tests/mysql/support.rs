@@ -14,7 +14,8 @@ use tokio::sync::watch;
 pub type Texts = Vec<Option<String>>;
 
 pub fn options(mysql: &MySql) -> ConnectOptions {
-    ConnectOptions::from_uri(&mysql.sync_url()).expect("the fixture's URI").0
+    let (options, _) = ConnectOptions::from_uri(&mysql.sync_url()).expect("the fixture's URI");
+    ConnectOptions { is_record_optional: true, ..options }
 }
 
 pub fn wanted(tables: &[&str]) -> Wanted {
