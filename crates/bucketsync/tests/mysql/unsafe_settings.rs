@@ -55,3 +55,61 @@ async fn a_database_with_no_record_is_refused_until_the_printed_fix_is_run_on_my
     Device::new().sync(&cluster, &mysql).await;
     assert_has(&mysql.sql("SELECT fields FROM _bucketsync").unwrap(), "id_ceiling");
 }
+
+/// InnoDB then writes its log only once a minute, so that a killed process loses what a power cut would.
+fn slow_to_flush() -> MySql {
+    let options = ["--sync-binlog=1", "--innodb-log-writer-threads=OFF", "--innodb-flush-log-at-timeout=60"];
+    let mysql = options.iter().fold(MySql::builder(), |builder, it| builder.option(it)).start().unwrap();
+    mysql.sql(SCHEMA).unwrap();
+    mysql
+}
+
+/// The setting is safe before and after, and the leader has no time to see it change.
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_commit_that_a_crash_leaves_only_in_the_binlog_is_taken_off_tablets_on_mysql() {
+    let mut mysql = slow_to_flush();
+    let (cluster, mut device) = (builder(&mysql, 1).start().await.unwrap(), Device::new());
+    device.sync(&cluster, &mysql).await;
+    // InnoDB may write its log sooner for reasons of its own.
+    for id in 3.. {
+        assert!(id < 13, "no crash has lost its commit");
+        mysql.sql("DELETE FROM members WHERE id > 2; FLUSH ENGINE LOGS").unwrap();
+        device.sync(&cluster, &mysql).await;
+        let grant = format!("INSERT INTO members VALUES ({id}, 'ada', 2)");
+        mysql.sql(&format!("SET GLOBAL innodb_flush_log_at_trx_commit = 0; {grant}")).unwrap();
+        assert_eq!(device.sync(&cluster, &mysql).await, 200);
+        mysql.crash().unwrap();
+        mysql.restart().unwrap();
+        if mysql.sql("SELECT id FROM members WHERE id > 2").unwrap().is_empty() {
+            break;
+        }
+    }
+    device.sync(&cluster, &mysql).await;
+    assert_eq!(device.rows().len(), 200);
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn nothing_is_published_over_what_a_lossy_restart_may_have_changed_on_mysql() {
+    let mut mysql = mysql();
+    let (cluster, mut device) = (builder(&mysql, 1).start().await.unwrap(), Device::new());
+    device.sync(&cluster, &mysql).await;
+    // After a logged write, the table is no longer watched for the load of a dump.
+    mysql.sql("DELETE FROM members WHERE id = 2; DELETE FROM jobs WHERE id = 1").unwrap();
+    device.sync(&cluster, &mysql).await;
+    cluster.node(0).stop().await.unwrap();
+    // As a commit that a crash has cut off the binlog. The next one follows it.
+    mysql.sql("SET sql_log_bin = 0; DELETE FROM members WHERE id = 1").unwrap();
+    mysql.sql("DO SLEEP(1)").unwrap();
+    mysql.restart().unwrap();
+    mysql.sql("INSERT INTO jobs VALUES (1000, 1, 'after she has left')").unwrap();
+    cluster.node(0).start().unwrap();
+    let follow = async {
+        while !device.rows().is_empty() {
+            device.next_checkpoint(&cluster).await;
+            assert!(!device.rows().contains_key("1000"));
+        }
+    };
+    tokio::time::timeout(std::time::Duration::from_secs(120), follow).await.expect("she keeps her rows");
+}

@@ -59,6 +59,11 @@ pub trait Connection: Database {
         Ok(None)
     }
 
+    /// Whether the server that gave this cursor has restarted since. Its tables may then differ from what its stream has said.
+    fn restart_since(&self, _cursor: &str) -> Option<Restart> {
+        None
+    }
+
     /// Equal for two connections that have reached one database, in one run of one server. Any node may ask, so it must not write.
     async fn instance(&self) -> Result<String> {
         let Identity { database, run } = self.identify(None).await?;
@@ -94,6 +99,15 @@ pub struct Standing {
     pub objection: Option<String>,
     /// Whether it has lost commits that were read, as a backup of the source has.
     pub seems_restored: bool,
+}
+
+/// After either kind, every table is compared with a snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Restart {
+    /// No setting is known that could have lost a commit, so readers wait only if a row differs.
+    Durable,
+    /// The settings let a crash lose commits from the tables or from the stream. Readers wait for the comparison.
+    Lossy,
 }
 
 pub struct Resume {

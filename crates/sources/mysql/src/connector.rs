@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use async_trait::async_trait;
 use bucketsync_source_api::{
     Catalog, Confirmation, Connection, Connector, ControlRecord, ControlStore, Cursor, Database, Finding,
-    Identity, Plan, Position, ReaderLock, Resume, Resumed, Standing, TableName, Wanted,
+    Identity, Plan, Position, ReaderLock, Restart, Resume, Resumed, Standing, TableName, Wanted,
 };
 use bytes::Bytes;
 use serde_json::Value;
@@ -66,6 +66,7 @@ impl Connector for MySql {
             options: self.options.clone(),
             current: self.current.clone(),
             run: server.run().await?,
+            is_lossy: server.is_lossy(),
             record: RecordTable::find(&mut server.client, &self.options.database).await?,
             server: Mutex::new((server, Instant::now())),
             described: Mutex::default(),
@@ -80,6 +81,8 @@ struct Session {
     options: Arc<ConnectOptions>,
     current: Current,
     run: Run,
+    /// When the session began.
+    is_lossy: bool,
     record: Option<RecordTable>,
     /// With the time at which its address was last checked.
     server: Mutex<(Server, Instant)>,
@@ -122,6 +125,9 @@ impl Session {
             return Err(another_server());
         }
         validate::refuse(validate::settings(fresh))?;
+        if let Ok(Some(stream)) = self.stream() {
+            stream.state().is_lossy |= fresh.is_lossy();
+        }
         if self.record.is_none()
             && let Ok(Some(table)) = RecordTable::find(&mut fresh.client, &self.options.database).await
             && table.is_writable(&mut fresh.client).await?
@@ -328,6 +334,12 @@ impl Connection for Session {
             return Err(record_added());
         }
         topology::standing(&mut server, &self.options, place.as_ref(), servers).await.map(Some)
+    }
+
+    /// Any restart may hide writes: the settings may have changed just before a crash, or a run in between may have had no binlog.
+    fn restart_since(&self, cursor: &str) -> Option<Restart> {
+        let place = Place::parse(cursor).filter(|it| it.server.0 == self.run.0 && it.server != self.run)?;
+        Some(if place.was_lossy || self.is_lossy { Restart::Lossy } else { Restart::Durable })
     }
 
     async fn start(&self) -> Result<(Position, Cursor)> {

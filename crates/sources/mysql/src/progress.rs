@@ -43,6 +43,8 @@ pub struct State {
     pub described: Option<u64>,
     /// Those that the stream has yet to check.
     pub times: Option<Times>,
+    /// Whether a new connection has found the server [lossy](server::Server::is_lossy).
+    pub is_lossy: bool,
     pub renames: Renames,
     pub markers: VecDeque<Marker>,
     /// The tables whose rows ingest has asked the stream to complete.

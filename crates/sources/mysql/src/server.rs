@@ -12,7 +12,10 @@ const SETTINGS: &str = "'version', 'server_uuid', 'log_bin', 'gtid_mode', 'binlo
                         'binlog_row_value_options', 'binlog_order_commits', 'log_slave_updates', 'log_replica_updates', \
                         'lower_case_table_names', 'sync_binlog', 'innodb_flush_log_at_trx_commit', 'read_only', \
                         'binlog_expire_logs_seconds', 'innodb_native_foreign_keys', 'group_replication_group_name', \
-                        'group_replication_single_primary_mode'";
+                        'group_replication_single_primary_mode', 'binlog_error_action'";
+/// Unless each of these settings has its value, a crash or a full disk can leave the tables and the binlog different.
+pub const DURABLE: [(&str, &str); 3] =
+    [("sync_binlog", "1"), ("innodb_flush_log_at_trx_commit", "1"), ("binlog_error_action", "ABORT_SERVER")];
 /// A transaction is in the binlog a moment before it is visible, or until a semisynchronous replica has it.
 const VISIBILITY_SECONDS: u32 = 10;
 
@@ -63,6 +66,10 @@ impl Server {
 
     pub async fn run(&mut self) -> Result<Run> {
         Ok((self.uuid().into(), self.started().await?))
+    }
+
+    pub fn is_lossy(&self) -> bool {
+        DURABLE.iter().any(|(name, value)| self.setting(name) != *value)
     }
 
     pub fn folds_names(&self) -> bool {

@@ -5,7 +5,7 @@ use bucketsync_source_api::{Finding, Severity, Wanted};
 use crate::catalog::{Reading, account, quoted};
 use crate::gtid::GtidSet;
 use crate::record::RecordTable;
-use crate::server::Server;
+use crate::server::{DURABLE, Server};
 use crate::wire::{code, identifier};
 use crate::{ConnectOptions, Error, Result, topology};
 
@@ -49,9 +49,10 @@ pub fn settings(server: &Server) -> Vec<Finding> {
     expect(Warning, "binlog_row_image", "FULL", fetched, None);
     expect(Warning, "binlog_row_value_options", "", fetched, None);
     let lost =
-        "a power cut can leave the tables and the binlog different, which only `bucketsync verify` finds";
-    expect(Warning, "sync_binlog", "1", lost, None);
-    expect(Warning, "innodb_flush_log_at_trx_commit", "1", lost, None);
+        "the binlog can come to differ from the tables, and tablets wait for a comparison after each restart";
+    for (name, value) in DURABLE {
+        expect(Warning, name, value, lost, None);
+    }
     if server.setting("binlog_expire_logs_seconds").parse().is_ok_and(|seconds| (1..DAY).contains(&seconds)) {
         let problem =
             "binlogs expire within a day, so every table is compared with the source after a longer outage";

@@ -161,6 +161,9 @@ async fn take_up(driver: &mut Driver, connected: &Connected) -> stop::Result {
         driver.pipeline.note_kept_marker(&content);
     }
     server.into_iter().for_each(|server| driver.pipeline.note_server(server));
+    if let Some(restart) = cursor.and_then(|it| connection.restart_since(&it)) {
+        driver.pipeline.note_restart(restart);
+    }
     driver.pipeline.ensure_config_is_current()
 }
 

@@ -38,7 +38,7 @@ mod waits;
 
 use std::sync::Arc;
 
-use bucketsync_source_api::{Error, Position};
+use bucketsync_source_api::{Error, Position, Restart};
 use itertools::Itertools;
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -64,6 +64,7 @@ use crate::rows::keys::KeyColumns;
 use crate::rows::rules::Rules;
 use crate::shared_status::SharedStatus;
 use crate::stop::{Result, Stop};
+use crate::table::CopyReason;
 use crate::table::OwnForm;
 use crate::write_checkpoints::WriteCheckpoints;
 use crate::writer::Writer;
@@ -231,6 +232,19 @@ impl Pipeline {
         }
         (self.writer.progress.transaction, self.writer.progress.last_commit, self.writer.cursor) =
             (None, None, None);
+    }
+
+    /// Has every table compared. That is in the log no later than the first cursor of the server's new run.
+    pub fn note_restart(&mut self, restart: Restart) {
+        for (_, table) in self.writer.state_mut().tables.iter_mut() {
+            match restart {
+                Restart::Durable => table.require(CopyReason::Check, "the source has restarted"),
+                Restart::Lossy => table.require(
+                    self.deploys.rules().urgency_of_fault(table),
+                    "the source has restarted, and its settings let a crash lose commits",
+                ),
+            }
+        }
     }
 
     fn is_torn_down(&self) -> bool {

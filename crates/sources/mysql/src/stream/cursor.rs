@@ -28,6 +28,9 @@ pub struct Place {
     pub last_at: Option<Offset>,
     /// The one that was being read.
     pub server: Run,
+    /// Whether that run was ever seen to be [lossy](Server::is_lossy). A restart undoes a `SET GLOBAL`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_lossy: bool,
     /// The [digests](crate::catalog::Definition::digest) of the definitions that are known to hold here.
     pub definitions: BTreeSet<u32>,
     /// The tables that each prepared XA transaction has written, or `None` if it may be any.
@@ -46,7 +49,8 @@ impl Place {
         let now = server.clock().await?;
         let second = now.as_secs() + 1;
         tokio::time::sleep(Duration::from_secs(second) - now).await;
-        Ok(Self { applied, server: run, unlogged: Unlogged::since(second), ..Self::default() })
+        let was_lossy = server.is_lossy();
+        Ok(Self { applied, server: run, was_lossy, unlogged: Unlogged::since(second), ..Self::default() })
     }
 
     pub fn parse(text: &str) -> Option<Self> {
@@ -74,6 +78,7 @@ impl Place {
         let earlier_at = self.last_at.filter(|_| self.server.0 == run.0);
         let is_same_run = std::mem::replace(&mut self.server, run) == self.server;
         self.last_at.take_if(|_| !is_same_run);
+        self.was_lossy = self.was_lossy && is_same_run || server.is_lossy();
         let run = &self.server;
         let Some(last) = self.last.as_ref().filter(|last| !purged.contains(&last.gtid)) else {
             let why = "MySQL has restarted, and its binlog no longer shows that it was not restored";
@@ -192,6 +197,10 @@ impl Trail {
 
     pub fn unlogged(&self) -> &Unlogged {
         &self.base.unlogged
+    }
+
+    pub fn was_lossy(&self) -> bool {
+        self.base.was_lossy
     }
 
     pub fn cursor(&self) -> Cursor {

@@ -163,6 +163,10 @@ impl Reader {
             return if passed < self.first_end { Ok(()) } else { Err(Error::Gap(why.into())) };
         }
         self.complete_rows(passed).await?;
+        if self.progress.state().is_lossy && !self.output.trail.was_lossy() {
+            self.output.trail.place_mut().was_lossy = true;
+            self.output.step();
+        }
         let times = self.progress.state().times.take_if(|it| it.before <= passed);
         times.into_iter().for_each(|times| self.check_times(times));
         loop {

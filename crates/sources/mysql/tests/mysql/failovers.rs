@@ -1,7 +1,7 @@
 //! Which server may be read after another, and when a marker may pass on one that takes no writes.
 
 use anyhow::Result;
-use bucketsync_source_api::{Confirmation, Connection, Connector, Event, Standing};
+use bucketsync_source_api::{Confirmation, Connection, Connector, Event, Restart, Standing};
 use bucketsync_testkit::{MySql, Port, Proxy, wait_for};
 
 use crate::support::{Follower, options};
@@ -290,5 +290,25 @@ async fn a_recovery_that_leaves_a_commit_out_is_told_from_a_restart_on_mysql() -
     recovered.take_address_of(mysql)?;
     recovered.sql(&format!("INSERT INTO t VALUES (2); {last}"))?;
     assert!(follower.resume().await.is_err_and(|it| it.to_string().contains("written again")));
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_restart_is_lossy_if_the_last_run_was_ever_seen_to_be_on_mysql() -> Result<()> {
+    let mut mysql = MySql::builder().option("--sync-binlog=1").start()?;
+    let mut follower = Follower::start(&mysql, &["t"]).await?;
+    for (setting, expected) in [(2, Restart::Lossy), (1, Restart::Durable)] {
+        mysql
+            .sql(&format!("SET GLOBAL innodb_flush_log_at_trx_commit = {setting}; DROP TABLE IF EXISTS t"))?;
+        assert_eq!(follower.connection.confirm_primary().await?, Confirmation::Given);
+        follower.events().await?;
+        assert_eq!(follower.connection.restart_since(&follower.place.1), None);
+        // Runs are told apart by the second in which they began.
+        mysql.sql("SET GLOBAL innodb_flush_log_at_trx_commit = 1; DO SLEEP(1)")?;
+        mysql.restart()?;
+        follower.resume().await?;
+        assert_eq!(follower.connection.restart_since(&follower.place.1), Some(expected));
+    }
     Ok(())
 }
