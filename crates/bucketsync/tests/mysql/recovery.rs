@@ -231,6 +231,45 @@ async fn a_renamed_table_keeps_its_rows_and_a_dropped_one_does_not_on_mysql() {
 
 #[tokio::test]
 #[ignore = "needs MySQL"]
+async fn a_table_that_has_gone_unseen_keeps_its_rows_until_a_drop_is_logged_on_mysql() {
+    const UNSEEN: &str = "no drop of it was seen";
+    let mysql = mysql();
+    mysql.add_record_table().unwrap();
+    let (cluster, mut device) = following(&mysql, 1).await;
+    let node = cluster.node(0);
+    // An earlier drop says nothing of the table that has the name now.
+    mysql.sql("CREATE TABLE saved LIKE jobs; INSERT INTO saved TABLE jobs; DROP TABLE jobs").unwrap();
+    assert_eq!(device.sync(&cluster, &mysql).await, 200);
+    mysql.sql("CREATE TABLE jobs LIKE saved; INSERT INTO jobs TABLE saved").unwrap();
+    assert_eq!(device.sync(&cluster, &mysql).await, 200);
+
+    for (fault, id) in [("no binlog", 1), ("a purge", 4), ("an empty disk", 7)] {
+        let is_recorded = |record: &String| record.contains(r#""lost":[]"#);
+        let record = async || mysql.sql("SELECT fields FROM _bucketsync").ok().filter(is_recorded);
+        bucketsync_testkit::wait_for("the record to have no hold", record).await.unwrap();
+        if fault == "no binlog" {
+            mysql.sql("SET sql_log_bin = 0; RENAME TABLE jobs TO work").unwrap();
+        } else {
+            node.kill();
+            mysql.sql("RENAME TABLE jobs TO work").unwrap();
+            if fault == "a purge" { mysql.lose_log() } else { node.wipe() }.unwrap();
+            node.start().unwrap();
+        }
+        await_problem(&cluster, UNSEEN).await;
+        device.assert_keeps_its_rows(&cluster).await;
+        mysql.sql(&format!("DELETE FROM work WHERE id = {id}; RENAME TABLE work TO jobs")).unwrap();
+        device.sync(&cluster, &mysql).await;
+    }
+
+    mysql.sql("SET sql_log_bin = 0; DROP TABLE jobs").unwrap();
+    await_problem(&cluster, "DROP TABLE IF EXISTS `app`.`jobs`").await;
+    mysql.sql("DROP TABLE IF EXISTS `app`.`jobs`").unwrap();
+    device.sync(&cluster, &mysql).await;
+    assert!(device.rows().is_empty());
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
 async fn a_running_cluster_takes_up_a_record_that_is_added_on_mysql() {
     let mysql = mysql();
     let (cluster, mut device) = following(&mysql, 1).await;

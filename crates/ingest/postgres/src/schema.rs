@@ -59,6 +59,7 @@ pub fn schema_of(publication: &Publication) -> SourceSchema {
         table.unstreamed.iter().map(|(name, why)| ((table.oid, name.clone()), explain(*why)))
     });
     SourceSchema {
+        absent: Default::default(),
         tables: tables().map(|it| description(it.clone())).collect(),
         excluded: publication.unpublished.iter().map(|it| excluded(it, &publication.name)).collect(),
         containers: publication.partitioned.clone(),

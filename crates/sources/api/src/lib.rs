@@ -39,6 +39,6 @@ pub use finding::{Finding, Severity};
 pub use position::{CommitId, Cursor, Position};
 pub use snapshot::{Below, Contents, RowScope, Selection, Snapshot, Snapshotter, WhenAwaited};
 pub use stream::{Acknowledger, ChangeStream, Event, OldTuple, Preview, Previews};
-pub use table::{Catalog, Column, ObjectId, RowIdentity, Table, TableName, Unusable};
+pub use table::{Absence, Catalog, Column, ObjectId, RowIdentity, Table, TableName, Unusable};
 pub use tuple::{Field, Fields, Tuple};
 pub use wanted::{Pattern, Wanted};

@@ -1,6 +1,7 @@
 //! Tables, as far as ingest has to know them.
 
 use std::any::Any;
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
@@ -31,11 +32,22 @@ impl fmt::Display for TableName {
     }
 }
 
-/// The wanted tables at one moment. One that is in neither list does not exist, and its rows are removed from tablets.
+/// The wanted tables at one moment. One that is in neither list does not exist. Its rows are removed from tablets, unless
+/// its absence is [unexplained](Absence::Unexplained).
 #[derive(Clone, Debug, Default)]
 pub struct Catalog {
     pub tables: Vec<Table>,
     pub unusable: Vec<Unusable>,
+    /// What is known of the named tables that do not exist, for a source whose catalog cannot tell a drop from a rename.
+    pub absent: BTreeMap<TableName, Absence>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Absence {
+    /// The stream has shown its drop.
+    Dropped,
+    /// Its rows may live on under another name. If tablets have been served from it, its readers are held. With the fix.
+    Unexplained(String),
 }
 
 /// A table that exists and cannot be synced. Its readers are held until it can.

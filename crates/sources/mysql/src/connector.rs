@@ -276,10 +276,10 @@ impl Database for Session {
         known.retain(|name| wanted.contains(name));
         catalog::add_hidden(&mut self.server().await?.client, &mut catalog, &known).await?;
         *known = catalog::names(&catalog);
+        let mut server = self.server().await?;
+        let departures = stream.as_ref().map(|it| it.state().departures.clone()).unwrap_or_default();
+        departures.add_to(&mut catalog, &mut server.client, wanted).await?;
         if let Some(stream) = stream {
-            let mut server = self.server().await?;
-            let renames = stream.state().renames.clone();
-            renames.add_to(&mut catalog, &mut server.client, wanted).await?;
             let times = Times::read(&mut server, wanted).await?;
             stream.state().times.get_or_insert(times);
             stream.state().described = Some(reading.digest());

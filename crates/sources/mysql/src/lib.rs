@@ -6,7 +6,7 @@
 //! | `server`, `validate` | What a server says of itself, and whether that will do |
 //! | `topology` | Replicas and failovers |
 //! | `catalog`, `column`, `generated` | Tables as they are now |
-//! | `renames`, `unlogged` | Tables that have left their names, or changed outside the binlog |
+//! | `departures`, `unlogged` | Tables that have left their names, or changed outside the binlog |
 //! | `stream` | From the binlog to ingest's events: transactions, DDL, cascades and markers |
 //! | `snapshot` | Copies, and rows by key |
 //! | `record`, `lock`, `kept_marker` | The control record, the reader lock and the last marker, if the login has a table for the record |
@@ -21,6 +21,7 @@ mod catalog;
 mod collation;
 mod column;
 mod connector;
+mod departures;
 mod generated;
 mod gtid;
 mod kept_marker;
@@ -28,7 +29,6 @@ mod lock;
 mod options;
 mod progress;
 mod record;
-mod renames;
 mod server;
 mod snapshot;
 mod stream;

@@ -10,8 +10,8 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, watch};
 
 use crate::binlog::Offset;
+use crate::departures::Departures;
 use crate::gtid::{Gtid, GtidSet};
-use crate::renames::Renames;
 use crate::unlogged::Times;
 use crate::{Error, Result, server};
 
@@ -45,7 +45,7 @@ pub struct State {
     pub times: Option<Times>,
     /// Whether a new connection has found the server [lossy](server::Server::is_lossy).
     pub is_lossy: bool,
-    pub renames: Renames,
+    pub departures: Departures,
     pub markers: VecDeque<Marker>,
     /// The tables whose rows ingest has asked the stream to complete.
     pub outrun: Option<Vec<TableName>>,
@@ -93,8 +93,8 @@ impl State {
 }
 
 impl Progress {
-    pub fn new(server: server::Run, applied: GtidSet, renames: Renames) -> Self {
-        let state = Mutex::new(State { applied, renames, ..State::default() });
+    pub fn new(server: server::Run, applied: GtidSet, departures: Departures) -> Self {
+        let state = Mutex::new(State { applied, departures, ..State::default() });
         Self { server, state, read_to: watch::Sender::new(Some(Offset::default())), news: Notify::new() }
     }
 

@@ -32,7 +32,7 @@ impl DefaultSchema {
         }
     }
 
-    pub fn schema_of(&self, Catalog { tables, unusable }: Catalog) -> SourceSchema {
+    pub fn schema_of(&self, Catalog { tables, unusable, absent }: Catalog) -> SourceSchema {
         let aliases = |name: &TableName| Vec::from_iter(self.alias_of(name));
         let excluded = |Unusable { name, problem, fix, is_view }| Excluded {
             aliases: aliases(&name),
@@ -50,6 +50,7 @@ impl DefaultSchema {
                 .map(|it| Description::plain(Table { aliases: aliases(&it.name), is_public_an_alias, ..it }))
                 .collect(),
             excluded: unusable.into_iter().map(excluded).collect(),
+            absent,
             default_schema: Some(self.0.clone()),
             wildcards_match_excluded: true,
             missing_table_fix: "correct the name, or create the table and let the login read it",

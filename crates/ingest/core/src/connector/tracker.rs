@@ -65,7 +65,8 @@ impl SchemaTracker for StreamTracker {
         let schema: Arc<SourceSchema> = answer.downcast().map(Arc::from).expect("a connector has answered");
         self.due = writer.now.instant + self.interval;
         if !self.must_review
-            && (&schema.tables, &schema.excluded) == (&self.schema.tables, &self.schema.excluded)
+            && (&schema.tables, &schema.excluded, &schema.absent)
+                == (&self.schema.tables, &self.schema.excluded, &self.schema.absent)
         {
             return Ok(None);
         }

@@ -8,7 +8,7 @@ use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bucketsync_row_index::TableId;
-use bucketsync_source_api::{ObjectId, TableName};
+use bucketsync_source_api::{Absence, ObjectId, TableName};
 use itertools::Itertools;
 
 use super::names::{Subject, Unresolved, unresolved};
@@ -305,19 +305,33 @@ impl Review<'_> {
             let lives_on = |name| relations(name).any(&survives);
             let patterns =
                 self.rules.active_plan().map_or(&[][..], |it| &it.definitions()[*definition].tables);
+            let was_served = |name| was_lost(name) || relations(name).next().is_some();
+            let mut why = finding.to_string();
             let lost = match subject {
                 // These wait until the columns' former names are known.
                 Subject::Column(_) | Subject::Output(_) => continue,
-                Subject::Table(name) => Vec::from_iter((was_lost(name) || lives_on(name)).then_some(name)),
+                Subject::Table(name) => {
+                    let resolved = self.schema.resolved(name.clone());
+                    let is_lost = match self.schema.absent.get(&resolved) {
+                        Some(Absence::Dropped) => false,
+                        Some(Absence::Unexplained(fix)) if was_served(name) => {
+                            why = format!(
+                                "{resolved} does not exist, and may have been renamed, since no drop of it was seen. Fix: {fix}"
+                            );
+                            true
+                        }
+                        _ => was_lost(name) || lives_on(name),
+                    };
+                    Vec::from_iter(is_lost.then_some(name))
+                }
                 Subject::Unpublished(names) => {
-                    let was_served = |name| was_lost(name) || relations(name).next().is_some();
                     names.iter().filter(|it| was_served(it) || self.schema.is_needed(it, patterns)).collect()
                 }
             };
             // A denial must not take rows that are out of reach for absent.
             let denies = self.rules.active_plan().is_some_and(|it| it.definitions()[*definition].denies());
             if denies || !lost.is_empty() {
-                let first = || UnresolvedDefinition { why: finding.to_string(), tables: BTreeSet::new() };
+                let first = || UnresolvedDefinition { why, tables: BTreeSet::new() };
                 held.entry(target.id).or_insert_with(first).tables.extend(lost.into_iter().cloned());
             }
         }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bucketsync_model::Fit;
 use bucketsync_rules::{Plan, TablePattern};
-use bucketsync_source_api::{ObjectId, Table, TableName};
+use bucketsync_source_api::{Absence, ObjectId, Table, TableName};
 
 use super::source_tables::source_tables;
 use crate::table::Description;
@@ -21,6 +21,8 @@ pub struct SourceSchema {
     pub containers: Vec<(ObjectId, TableName)>,
     /// Every table that is known to exist, wanted or not.
     pub existing: BTreeSet<ObjectId>,
+    /// As [`Catalog::absent`](bucketsync_source_api::Catalog::absent), by the source's names.
+    pub absent: BTreeMap<TableName, Absence>,
     /// From statistics, so it may be far off.
     pub estimated_rows: BTreeMap<ObjectId, u64>,
 

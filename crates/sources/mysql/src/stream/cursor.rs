@@ -9,8 +9,8 @@ use bucketsync_source_api::{Cursor, Resumed, TableName};
 use serde::{Deserialize, Serialize};
 
 use crate::binlog::{Dump, Event, Item, Offset, Start, Statement};
+use crate::departures::Departures;
 use crate::gtid::GtidSet;
-use crate::renames::Renames;
 use crate::server::{Run, Server};
 use crate::unlogged::Unlogged;
 use crate::{ConnectOptions, Error, Result};
@@ -35,8 +35,8 @@ pub struct Place {
     pub definitions: BTreeSet<u32>,
     /// The tables that each prepared XA transaction has written, or `None` if it may be any.
     pub prepared: BTreeMap<String, Option<BTreeSet<TableName>>>,
-    #[serde(default, skip_serializing_if = "Renames::is_empty")]
-    pub renames: Renames,
+    #[serde(flatten)]
+    pub departures: Departures,
     #[serde(default)]
     pub unlogged: Unlogged,
 }

@@ -53,7 +53,7 @@ pub async fn resume(
         Err(error) => return Err(error),
     };
     let progress =
-        Arc::new(Progress::new(place.server.clone(), place.applied.clone(), place.renames.clone()));
+        Arc::new(Progress::new(place.server.clone(), place.applied.clone(), place.departures.clone()));
     let mut reader = Reader::new(options, server, dump, progress.clone(), place, from).await?;
     let (sender, batches) = mpsc::channel(1);
     let task = tokio::spawn(async move {

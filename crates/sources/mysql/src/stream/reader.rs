@@ -225,7 +225,10 @@ impl Reader {
     pub fn note_tables_changed(&mut self) {
         self.maps.clear();
         self.output.written = None;
-        self.output.trail.place_mut().definitions = self.tables.settled_digests();
+        let place = self.output.trail.place_mut();
+        place.definitions = self.tables.settled_digests();
+        place.departures.forget_drops(|name| self.tables.settled(name).is_some());
+        self.progress.state().departures = place.departures.clone();
         self.output.step();
     }
 }

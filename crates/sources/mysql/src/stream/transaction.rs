@@ -12,7 +12,7 @@ use super::reader::Reader;
 use super::rows::Layout;
 use crate::Result;
 use crate::binlog::{Change, Event, Name, Offset, RowsEvent, Statement, TableMap};
-use crate::renames::Renames;
+use crate::departures::Departures;
 
 /// Of the rows of all prepared XA transactions. One that does not fit has its tables copied when it commits.
 const PREPARED_BYTES: usize = 32 << 20;
@@ -271,19 +271,20 @@ impl Reader {
             Statement::Renames(pairs, columns) => {
                 let (names, wanted) =
                     (self.rename_columns(pairs.concat(), columns), self.tables.wanted.clone());
-                self.edit_renames(|it| {
+                self.edit_departures(|it| {
                     names.iter().tuples().for_each(|(old, new)| it.rename(old, new, &wanted))
                 });
                 names
             }
             Statement::Drops(names) => {
-                let names = self.tables.names(names);
-                self.edit_renames(|it| it.drop(|name| names.contains(name)));
+                let (names, wanted) = (self.tables.names(names), self.tables.wanted.clone());
+                self.edit_departures(|it| it.drop(|name| names.contains(name), &wanted));
                 names
             }
             Statement::DropDatabase(database) => {
                 let schema = self.tables.name((database.clone(), String::new())).schema;
-                self.edit_renames(|it| it.drop(|name| name.schema == schema));
+                let wanted = self.tables.wanted.clone();
+                self.edit_departures(|it| it.drop(|name| name.schema == schema, &wanted));
                 self.tables.all().filter(|name| self.tables.is_in(name, &database)).cloned().collect()
             }
             Statement::Unknown => {
@@ -302,10 +303,10 @@ impl Reader {
         tables
     }
 
-    fn edit_renames(&mut self, edit: impl FnOnce(&mut Renames)) {
-        let renames = &mut self.output.trail.place_mut().renames;
-        edit(renames);
-        if std::mem::replace(&mut self.progress.state().renames, renames.clone()) != *renames {
+    fn edit_departures(&mut self, edit: impl FnOnce(&mut Departures)) {
+        let departures = &mut self.output.trail.place_mut().departures;
+        edit(departures);
+        if std::mem::replace(&mut self.progress.state().departures, departures.clone()) != *departures {
             self.output.push(Out::SchemaChanged);
         }
     }
