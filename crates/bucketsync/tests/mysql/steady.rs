@@ -129,3 +129,60 @@ async fn deploys_end_under_steady_minimal_rows_on_mysql() {
         tokio::time::timeout(Duration::from_secs(120), deploy).await.expect("the deploy waits");
     }
 }
+
+/// The lock on `slots` keeps its row from being fetched for as long as the test likes.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs MySQL"]
+async fn an_outage_during_a_fetch_leaves_the_last_checkpoint_to_every_reader_on_mysql() {
+    let mut mysql = MySql::start().unwrap();
+    mysql.sql(SCHEMA).unwrap();
+    let cluster = Cluster::builder(BINARY, &mysql, &with_slots_apart(true)).voters(1).start().await.unwrap();
+    Device::new().next_checkpoint(&cluster).await;
+    block_a_fetch(&mysql).await;
+    mysql.freeze().unwrap();
+    // Longer than a fetch is waited for while the stream goes on.
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    mysql.crash().unwrap();
+    let mut fresh = Device::new();
+    let served = tokio::time::timeout(Duration::from_secs(60), fresh.next_checkpoint(&cluster)).await;
+    served.expect("a fresh tablet gets no checkpoint");
+    assert_eq!(commit_of(&fresh), 4);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs MySQL"]
+async fn a_fetch_that_is_stuck_holds_only_its_own_readers_on_mysql() {
+    let mysql = MySql::start().unwrap();
+    mysql.sql(SCHEMA).unwrap();
+    let rules = with_slots_apart(false);
+    let cluster = Cluster::builder(BINARY, &mysql, &rules).voters(1).start().await.unwrap();
+    let mut device = Device::new();
+    device.next_checkpoint(&cluster).await;
+    block_a_fetch(&mysql).await;
+    mysql.sql("UPDATE counter SET note = 'later'").unwrap();
+    let follow = async {
+        while !device.tablet.rows().any(|(_, data)| data.contains("later")) {
+            device.next_checkpoint(&cluster).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), follow).await.expect("the other readers wait");
+}
+
+/// `slots` has buckets of its own, so a hold on that table is not one on every definition.
+fn with_slots_apart(is_subscribed: bool) -> String {
+    let query = "SELECT * FROM slots";
+    let stream = format!("  slots: {{ auto_subscribe: {is_subscribed}, query: \"{query}\" }}\n");
+    RULES.replace("      - SELECT * FROM slots\n", "") + &stream
+}
+
+/// Commits a minimal row of `slots` and keeps that table locked. Returns once the leader's fetch waits for the lock.
+async fn block_a_fetch(mysql: &MySql) {
+    let script = "SET binlog_row_image = MINIMAL; LOCK TABLES slots WRITE; UPDATE slots SET note = 'minimal'; DO SLEEP(600)";
+    // The client ends with the server.
+    let mut client = mysql.client();
+    std::thread::spawn(move || client.args(["--execute", script, "app"]).output());
+    let waiting =
+        "SELECT id FROM information_schema.processlist WHERE user = 'sync' AND state LIKE '%metadata lock%'";
+    let is_waiting = async || mysql.sql(waiting).ok().filter(|it| !it.is_empty());
+    bucketsync_testkit::wait_for("the fetch to wait", is_waiting).await.unwrap();
+}

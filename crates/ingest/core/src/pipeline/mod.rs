@@ -271,6 +271,7 @@ impl Pipeline {
             }
             (_, None) => unreachable!("other events come only during a session"),
             (Event::Changes(changes), Some(session)) => {
+                writer.note_arrival();
                 writer.warm(changes.keys());
                 session.stream.offer(changes);
             }

@@ -133,6 +133,7 @@ fn describe_stall(publish_gate: PublishGate) -> Option<&'static str> {
         PublishGate::AwaitIds => {
             Some("op ids are reserved in the source; look for a lock or a missing standby")
         }
+        PublishGate::AwaitFetch => Some("rows that the stream left out are fetched from the source"),
         PublishGate::Publish
         | PublishGate::AwaitCommit
         | PublishGate::AwaitRepair

@@ -24,7 +24,7 @@ use bucketsync_model::Holds;
 use serde::{Deserialize, Serialize};
 
 pub use self::hold::{Held, Hold};
-pub use self::publish_gate::PublishGate;
+pub use self::publish_gate::{FetchWait, PublishGate};
 pub use self::storage::{StateWriter, is_torn_down};
 pub use self::table_storage::ExtraEntries;
 use self::upgrade::Upgrades;

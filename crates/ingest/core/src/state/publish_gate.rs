@@ -4,11 +4,17 @@
 //! row and the hold that hides it always reach the nodes together, under any leader.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use bucketsync_model::Holds;
+use tokio::time::Instant;
 
 use super::State;
 use super::hold::{Held, Hold};
+use crate::table::CopyReason;
+
+/// A fetch takes milliseconds, and one under steady writes about half a second.
+const FETCH_PATIENCE: Duration = Duration::from_secs(2);
 
 /// May the open entry publish, and if not why?
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,6 +25,8 @@ pub enum PublishGate {
     AwaitVisibility(u32),
     /// A repair of every definition has yet to end. A new checkpoint would hold tablets, and the last one serves them all.
     AwaitRepair,
+    /// Rows are about to be fetched by key. A checkpoint would hold their readers, for the whole of any outage that began now.
+    AwaitFetch,
     /// Nodes serve by a config that is no longer kept up, and its replacement is being built.
     AwaitRebuild,
     /// The source's record names a later config than the log has.
@@ -31,6 +39,22 @@ pub enum PublishGate {
     AwaitIds,
 }
 
+/// Limits [`PublishGate::AwaitFetch`], so that a fetch which is stuck holds only its own table's readers.
+///
+/// It goes by the arrivals of the stream, and not by a timer. So it never runs out while the source is away.
+#[derive(Default)]
+pub struct FetchWait {
+    since: Option<Instant>,
+    pub is_over: bool,
+}
+
+impl FetchWait {
+    /// The stream has brought something while the gate was shut for a fetch.
+    pub fn note_arrival(&mut self, now: Instant) {
+        self.is_over = now >= *self.since.get_or_insert(now) + FETCH_PATIENCE;
+    }
+}
+
 impl State {
     /// Whether a repair is under way that has, or began with, every definition.
     pub fn repairs_all(&self, held: &Held) -> bool {
@@ -40,15 +64,29 @@ impl State {
             && (self.is_in_full_repair || repaired.len() == self.configs.active_definitions().len())
     }
 
+    /// Whether a checkpoint would begin to hold a definition only for rows that are to be fetched by key.
+    pub fn awaits_fetch(&self, held: &Held) -> bool {
+        let is_fetch = |hold: &Hold| matches!(hold, Hold::Repair { table, .. } if self.tables[table].need_urgency() != Some(CopyReason::Repair));
+        self.begins_hold(held, is_fetch) && !self.has_new_suspension(held)
+    }
+
+    /// The last checkpoint gives out too much of a suspended definition, so that hold cannot wait.
+    fn has_new_suspension(&self, held: &Held) -> bool {
+        self.begins_hold(held, |hold| matches!(hold, Hold::Suspended { .. }))
+    }
+
+    /// Whether a hold of this kind has a definition that the last checkpoint did not hold.
+    fn begins_hold(&self, held: &Held, is_of_kind: impl Fn(&Hold) -> bool) -> bool {
+        let mut definitions = held.iter().filter(|(hold, _)| is_of_kind(hold)).flat_map(|(_, ids)| ids);
+        definitions.any(|id| !self.holds.covers(&self.configs.definitions[id]))
+    }
+
     /// The prefixes that a checkpoint must hold, or why this state allows none. `held` is [`State::held`].
     pub fn holds_to_publish(&self, held: &Held) -> Result<Holds, PublishGate> {
         if let Some(&xid) = self.schema.unseen().first() {
             return Err(PublishGate::AwaitVisibility(xid));
         }
-        // The last checkpoint gives out too much of a suspended definition, so that hold cannot wait.
-        let suspended = held.iter().filter(|(hold, _)| matches!(hold, Hold::Suspended { .. }));
-        let mut suspended = suspended.flat_map(|(_, definitions)| definitions);
-        if self.repairs_all(held) && suspended.all(|id| self.holds.covers(&self.configs.definitions[id])) {
+        if self.repairs_all(held) && !self.has_new_suspension(held) {
             return Err(PublishGate::AwaitRepair);
         } else if self.configs.is_abandoned() {
             return Err(PublishGate::AwaitRebuild);

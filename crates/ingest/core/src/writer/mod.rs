@@ -36,7 +36,7 @@ use crate::index::progress::{Progress, load_cursor};
 use crate::rows::definition_diff::Watch;
 use crate::rows::rules::Rules;
 use crate::shared_status::SharedStatus;
-use crate::state::{ExtraEntries, Held, PublishGate, State, StateWriter};
+use crate::state::{ExtraEntries, FetchWait, Held, PublishGate, State, StateWriter};
 use crate::stop::Result;
 use crate::table::{CopyReason, OwnForm, SyncedTable};
 use crate::{Counters, Options, Problem, ProblemKind, RowIndex};
@@ -65,6 +65,7 @@ pub struct Writer {
     state_changed: bool,
     state_writer: StateWriter,
     summary: OnceLock<Summary>,
+    fetch_wait: FetchWait,
     sealed_progress: Progress,
     committed_id: OpId,
     trail_mark: Option<TrailMark>,
@@ -99,6 +100,7 @@ pub struct Writer {
 struct Summary {
     held: Held,
     holds: Result<Holds, PublishGate>,
+    awaits_fetch: bool,
     tables_in_need: Vec<(TableId, CopyReason)>,
     incomplete_tables: Vec<TableId>,
 }
@@ -130,6 +132,7 @@ impl Writer {
             state_writer,
             state: state.unwrap_or_else(|| State::new(rng)),
             summary: OnceLock::new(),
+            fetch_wait: FetchWait::default(),
             sealed_progress: progress,
             committed_id: progress.last_id,
             trail_mark: None,
@@ -174,10 +177,18 @@ impl Writer {
         match self.summary().holds {
             Err(publish_gate) => publish_gate,
             Ok(_) if !self.is_reviewed => PublishGate::AwaitCatalog,
+            Ok(_) if self.summary().awaits_fetch && !self.fetch_wait.is_over => PublishGate::AwaitFetch,
             Ok(_) if self.progress.transaction.is_some() => PublishGate::AwaitCommit,
             Ok(_) if self.backlog.delays_checkpoint(self.progress.clock) => PublishGate::AwaitCommit,
             Ok(_) if !self.state.identity.recorded.has_reserved(self.next_id()) => PublishGate::AwaitIds,
             Ok(_) => PublishGate::Publish,
+        }
+    }
+
+    /// The stream has brought something, so the source was there a moment ago.
+    pub fn note_arrival(&mut self) {
+        if self.publish_gate() == PublishGate::AwaitFetch {
+            self.fetch_wait.note_arrival(self.now.instant);
         }
     }
 
@@ -212,6 +223,7 @@ impl Writer {
             let (tables, held) = (|| self.state.tables.iter(), self.state.held());
             Summary {
                 holds: self.state.holds_to_publish(&held),
+                awaits_fetch: self.state.awaits_fetch(&held),
                 held,
                 tables_in_need: tables().filter_map(|(&id, table)| Some((id, table.urgency()?))).collect(),
                 incomplete_tables: tables()
@@ -423,6 +435,9 @@ impl Writer {
         if let Some(holds) = self.new_holds().filter(|_| is_cleared).cloned() {
             self.state_mut().holds = holds.clone();
             self.event(Event::Hold(holds));
+        }
+        if is_cleared {
+            self.fetch_wait = FetchWait::default();
         }
         let publishes = is_cleared && self.progress.unpublished;
         self.assert_sound(publishes);
