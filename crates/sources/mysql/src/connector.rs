@@ -11,7 +11,7 @@ use bucketsync_source_api::{
 };
 use bytes::Bytes;
 use serde_json::Value;
-use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard};
+use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::Instant;
 
 use crate::catalog::{self, Reading};
@@ -28,10 +28,7 @@ use crate::{ConnectOptions, Error, Result, validate};
 
 /// How long a reading of the catalog serves while the binlog has no statement. Only DDL that is not logged waits for it.
 const CATALOG_LIFE: Duration = Duration::from_secs(5);
-/// How often a session that is in use asks whether the address still leads to its server. A primary is replaced
-/// without closing its connections.
-const ADDRESS_LIFE: Duration = Duration::from_secs(3);
-/// Write checkpoints have it asked this often at most. Each connection keeps a port for a minute after it is closed.
+/// Write checkpoints have the address checked this often at most. Each connection keeps a port for a minute after it is closed.
 const ADDRESS_SPACING: Duration = Duration::from_millis(25);
 
 pub struct MySql {
@@ -68,7 +65,7 @@ impl Connector for MySql {
             run: server.run().await?,
             is_lossy: server.is_lossy(),
             record: RecordTable::find(&mut server.client, &self.options.database).await?,
-            server: Mutex::new((server, Instant::now())),
+            server: Mutex::new(server),
             described: Mutex::default(),
             known: Mutex::default(),
             keeper: Mutex::default(),
@@ -84,8 +81,7 @@ struct Session {
     /// When the session began.
     is_lossy: bool,
     record: Option<RecordTable>,
-    /// With the time at which its address was last checked.
-    server: Mutex<(Server, Instant)>,
+    server: Mutex<Server>,
     described: Mutex<Option<Described>>,
     /// The tables that ingest was last told of.
     known: Mutex<BTreeSet<TableName>>,
@@ -103,20 +99,12 @@ struct Described {
 
 impl Session {
     /// A call that was dropped has left its answer unread, so the connection is then replaced.
-    async fn server(&self) -> Result<MappedMutexGuard<'_, Server>> {
-        let mut guard = self.server.lock().await;
-        let (server, checked) = &mut *guard;
+    async fn server(&self) -> Result<MutexGuard<'_, Server>> {
+        let mut server = self.server.lock().await;
         if !server.client.is_usable() {
             *server = Server::connect_to(&self.options, &self.run).await?;
-        } else if checked.elapsed() > ADDRESS_LIFE {
-            // A server that refuses new connections is not left for that.
-            if let Ok(mut fresh) = Server::connect(&self.options).await {
-                self.check_address(&mut fresh).await?;
-                fresh.client.quit().await;
-            }
-            *checked = Instant::now();
         }
-        Ok(MutexGuard::map(guard, |(server, _)| server))
+        Ok(server)
     }
 
     /// Fails if a new connection has found another server, a setting that is an error now, or a record that this session lacks.
@@ -216,9 +204,6 @@ impl ControlStore for Session {
     }
 
     async fn confirm_primary(&self) -> Result<Confirmation> {
-        let checked = self.server.lock().await.1;
-        tokio::time::sleep_until(checked + ADDRESS_SPACING).await;
-        self.server.lock().await.1 = Instant::now();
         let mut fresh = match Server::connect(&self.options).await {
             Ok(fresh) => fresh,
             Err(error) => {
@@ -231,6 +216,10 @@ impl ControlStore for Session {
         let doubt = topology::why_not_primary(&mut fresh, &self.options).await?;
         fresh.client.quit().await;
         Ok(doubt.map_or(Confirmation::Given, |it| Confirmation::Withheld(it.problem)))
+    }
+
+    fn confirmation_spacing(&self) -> Duration {
+        ADDRESS_SPACING
     }
 
     fn keep_marker(&self, content: Vec<u8>) {

@@ -99,9 +99,10 @@ async fn no_marker_is_placed_on_a_primary_that_has_just_been_demoted_on_mysql() 
     old.sql("SET GLOBAL super_read_only = ON")?;
     address.retarget(new.address());
     assert!(follower.connection.emit_marker(b"early").await.is_err());
-    // One that stays writable is left too, though not at once.
+    // One that stays writable is left too, at the next check.
     old.sql("SET GLOBAL read_only = OFF")?;
-    wait_for("it to be left", async || follower.connection.emit_marker(b"late").await.err()).await.map(drop)
+    assert!(follower.connection.confirm_primary().await.is_err());
+    Ok(())
 }
 
 #[tokio::test]
