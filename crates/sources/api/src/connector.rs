@@ -8,8 +8,8 @@ use async_trait::async_trait;
 use tokio::sync::watch;
 
 use crate::{
-    Catalog, ChangeStream, CommitId, ControlStore, Cursor, Finding, Plan, Position, Result, Snapshotter,
-    Table, TableName, Wanted,
+    Catalog, ChangeStream, CommitId, ControlStore, Cursor, Finding, Plan, Position, Restart, Result,
+    Snapshotter, Table, TableName, Wanted,
 };
 
 /// One source, as its settings name it. All the connections of one term of leadership come from one value.
@@ -59,11 +59,6 @@ pub trait Connection: Database {
         Ok(None)
     }
 
-    /// Whether the server that gave this cursor has restarted since. Its tables may then differ from what its stream has said.
-    fn restart_since(&self, _cursor: &str) -> Option<Restart> {
-        None
-    }
-
     /// Equal for two connections that have reached one database, in one run of one server. Any node may ask, so it must not write.
     async fn instance(&self) -> Result<String> {
         let Identity { database, run } = self.identify(None).await?;
@@ -75,6 +70,11 @@ pub trait Connection: Database {
     async fn start(&self) -> Result<(Position, Cursor)>;
 
     async fn resume(&self, from: Resume) -> Result<Resumed>;
+
+    /// Whether the server that gave this cursor has restarted since. Its tables may then differ from what its stream has said.
+    fn restart_since(&self, _cursor: &str) -> Option<Restart> {
+        None
+    }
 
     /// Ingest's fetches by key keep being outrun by further rows of these tables. It says so after each fetch. The stream may
     /// then bring the rows that were written since the last call, as of one commit, and [`Completed`](crate::Event::Completed).
@@ -99,15 +99,6 @@ pub struct Standing {
     pub objection: Option<String>,
     /// Whether it has lost commits that were read, as a backup of the source has.
     pub seems_restored: bool,
-}
-
-/// After either kind, every table is compared with a snapshot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Restart {
-    /// No setting is known that could have lost a commit, so readers wait only if a row differs.
-    Durable,
-    /// The settings let a crash lose commits from the tables or from the stream. Readers wait for the comparison.
-    Lossy,
 }
 
 pub struct Resume {

@@ -29,16 +29,14 @@ mod tuple;
 mod wanted;
 
 pub use bucketsync_rules::{Collation, ColumnType, Folding, IcuRules, Nuance, Plan, Tailoring, ValueOptions};
-pub use connector::{
-    Connection, Connector, Database, Identity, Restart, Resume, Resumed, Standing, is_loopback,
-};
+pub use connector::{Connection, Connector, Database, Identity, Resume, Resumed, Standing, is_loopback};
 pub use control::{Confirmation, ControlRecord, ControlStore, ReaderLock};
 pub use decoder::RowDecoder;
 pub use error::{Error, Result};
 pub use finding::{Finding, Severity};
 pub use position::{CommitId, Cursor, Position};
 pub use snapshot::{Below, Contents, RowScope, Selection, Snapshot, Snapshotter, WhenAwaited};
-pub use stream::{Acknowledger, ChangeStream, Event, OldTuple, Preview, Previews};
+pub use stream::{Acknowledger, ChangeStream, Event, OldTuple, Preview, Previews, Restart};
 pub use table::{Absence, Catalog, Column, ObjectId, RowIdentity, Table, TableName, Unusable};
 pub use tuple::{Field, Fields, Tuple};
 pub use wanted::{Pattern, Wanted};

@@ -134,6 +134,15 @@ impl Event {
     }
 }
 
+/// Of the source's server, while its stream was closed. After either kind, every table is compared with a snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Restart {
+    /// No setting is known that could have lost a commit, so readers wait only if a row differs.
+    Durable,
+    /// The settings let a crash lose commits from the tables or from the stream. Readers wait for the comparison.
+    Lossy,
+}
+
 /// The row before an update or delete. Both kinds have a field for every column.
 #[derive(Clone, Debug, PartialEq)]
 pub enum OldTuple {
