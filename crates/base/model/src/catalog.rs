@@ -38,8 +38,6 @@ pub struct Catalog {
 pub struct Fit {
     /// Nodes change the case of ASCII alone, as under Postgres's collation C.
     pub has_ascii_case: bool,
-    /// Though the config makes blobs, only the fields that meet one lose their subtypes.
-    pub keeps_subtypes: bool,
 }
 
 impl Fit {

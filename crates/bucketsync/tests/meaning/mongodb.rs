@@ -194,6 +194,37 @@ async fn a_collections_collation_hides_what_it_hides_in_the_source_on_mongodb() 
 
 #[tokio::test]
 #[ignore = "needs MongoDB"]
+async fn a_constant_beside_a_date_is_an_instant_on_mongodb() {
+    let server = MongoDb::start().await.unwrap();
+    let collection = server.database().await.unwrap().collection::<Document>("t");
+    let at = |time: &str| DateTime::parse_rfc3339_str(format!("2024-03-06T{time}:00Z")).unwrap();
+    let documents = ["00:00", "09:00", "12:00", "13:00"].into_iter().zip(0..);
+    collection
+        .insert_many(documents.map(|(time, id)| doc! {"_id": id, "at": at(time), "meta": {"at": at(time)}}))
+        .await
+        .unwrap();
+    let copied = copy(&server).await;
+    for (constant, time) in
+        [("2024-03-06 12:00:00", "12:00"), ("2024-03-06T07:00:00-05:00", "12:00"), ("2024-03-06", "00:00")]
+    {
+        for ((operator, name), field) in
+            OPERATORS.into_iter().flat_map(|it| [(it, "at"), (it, "meta ->> 'at'")])
+        {
+            let query = format!("SELECT _id AS id FROM t WHERE {field} {operator} '{constant}'");
+            assert_eq!(
+                copied.serve(&query).map(|it| it.ids),
+                ask(&collection, doc! {"at": {name: at(time)}}).await,
+                "{query}"
+            );
+        }
+    }
+    assert!(
+        copied.serve("SELECT _id AS id FROM t WHERE meta -> 'at' NOT IN (SELECT o.at FROM t AS o)").is_none()
+    );
+}
+
+#[tokio::test]
+#[ignore = "needs MongoDB"]
 async fn binaries_of_two_subtypes_are_two_values_on_mongodb() {
     let copied = copy_binaries().await;
     let ids = |query: &str| Vec::from_iter(copied.serve(query).expect(query).ids);
@@ -205,11 +236,6 @@ async fn binaries_of_two_subtypes_are_two_values_on_mongodb() {
         ("_id NOT IN (SELECT o._id FROM t AS o WHERE o.n = 3)", &["0"]),
         ("list IN (SELECT o.list FROM t AS o WHERE o.n = 0)", &["0"]),
         ("_id IN list AND length(_id) = 16 AND hex(_id) = '01010101010101010101010101010101'", &["0", "3"]),
-        ("_id = uuid_blob('01010101-0101-0101-0101-010101010101')", &["0", "3"]),
-        (
-            "_id = uuid_blob(ifnull(auth.parameter('key'), '01010101-0101-0101-0101-010101010101'))",
-            &["0", "3"],
-        ),
     ] {
         assert_eq!(ids(&format!("SELECT n AS id FROM t WHERE {test}")), expected, "{test}");
     }
@@ -217,29 +243,25 @@ async fn binaries_of_two_subtypes_are_two_values_on_mongodb() {
 
 #[tokio::test]
 #[ignore = "needs MongoDB"]
-async fn only_the_fields_that_meet_a_made_blob_lose_their_subtypes_on_mongodb() {
+async fn a_field_is_matched_with_a_made_blob_only_by_its_hex_on_mongodb() {
     let copied = copy_binaries().await;
+    let made = "uuid_blob(ifnull(auth.parameter('key'), '01010101-0101-0101-0101-010101010101'))";
     for (test, expected) in [
-        ("legacy = MADE AND _id IN (SELECT o._id FROM t AS o WHERE o.n = 3)", &["3"][..]),
-        ("_id IN (SELECT o._id FROM t AS o WHERE o.n = 3 AND o.legacy = MADE)", &["3"]),
-        ("hex(_id) = hex(MADE) AND _id NOT IN (SELECT o._id FROM t AS o WHERE o.n = 3)", &["0"]),
-        ("MADE IN list", &["0", "3"]),
-        ("legacy = MADE AND _id IN (SELECT o.legacy FROM t AS o) AND n = 3", &["3"]),
-        ("NOT EXISTS (SELECT 1 FROM t AS o WHERE o.n = t.n AND MADE IN o.list)", &[]),
+        ("legacy = MADE", None),
+        ("MADE IN list", None),
+        ("_id = uuid_blob('01010101-0101-0101-0101-010101010101')", None),
+        ("_id != CAST(n AS blob) AND _id IN (SELECT o._id FROM t AS o WHERE o.n = 3)", None),
+        ("hex(legacy) = hex(MADE)", Some(&["0", "3"][..])),
+        ("hex(legacy) = hex(MADE) AND _id IN (SELECT o._id FROM t AS o WHERE o.n = 3)", Some(&["3"])),
+        ("hex(_id) = hex(MADE) AND _id NOT IN (SELECT o._id FROM t AS o WHERE o.n = 3)", Some(&["0"])),
     ] {
-        let made = "uuid_blob(ifnull(auth.parameter('key'), '01010101-0101-0101-0101-010101010101'))";
         let served = copied.serve(&format!("SELECT n AS id FROM t WHERE {}", test.replace("MADE", made)));
-        assert_eq!(Vec::from_iter(served.expect(test).ids), expected, "{test}");
+        assert_eq!(
+            served.map(|it| it.ids),
+            expected.map(|it| it.iter().map(|it| it.to_string()).collect()),
+            "{test}"
+        );
     }
-    assert_eq!(copied.serve("SELECT * FROM t WHERE _id != CAST(n AS blob)").unwrap().ids.len(), 2);
-}
-
-#[tokio::test]
-#[ignore = "needs MongoDB"]
-#[should_panic(expected = "left == right")]
-async fn known_issue_a_field_that_meets_a_made_blob_has_no_subtype_on_mongodb() {
-    let query = "SELECT n AS id FROM t WHERE _id != CAST(n AS blob) AND _id IN (SELECT o._id FROM t AS o WHERE o.n = 3)";
-    assert_eq!(copy_binaries().await.serve(query).unwrap().ids.len(), 1);
 }
 
 async fn copy_binaries() -> Copied {

@@ -54,7 +54,7 @@ const EVERYDAY: &str =
     coalesce(at, '2099-01-01') > exact; coalesce(at, '2024-03-04') = exact; NOT (coalesce(stamp, '2024-03-02') < at);
     coalesce(stamp, '2024-03-02') < stamp; (n | 2) < 9; (n >> 1) < 4; (n << 1) < 4; (n & big) < 1;
     CAST((price + text_cs) AS integer); (serial | 1) = serial; ((serial >> 1) & 1) = 1;
-    CAST(coalesce(price, '1') AS integer) = 1; (serial + 1) != coalesce(serial, dual_); coalesce(text_cs, 0) != 'a';
+    (serial + 1) != coalesce(serial, dual_); CAST(coalesce(rate, dual_) AS integer) = 2;
     CASE WHEN id > 20 THEN single ELSE big END / 8 <= 0.2;
     wide IN (SELECT wide FROM t AS o WHERE o.id < 2); serial IN (SELECT serial FROM t AS o WHERE o.id < 2);
     wide IN (SELECT serial FROM t AS o WHERE o.id < 2)";
@@ -96,8 +96,9 @@ async fn a_query_gives_the_rows_that_the_source_gives_or_is_refused_on_mysql() {
          lower(text_bin) != due; coalesce(doc, tags) = meta; coalesce(stamp, '2024-03-02') > '2024-03-02'; rtrim(coalesce(text_old, tiny)) > 'b';
          NOT (nullif(at, exact) > '2024-11-30'); starts IN ('-01:00:00', meta);
          (text_bin || flag) != 'a1'; (coalesce(wide, text_latin) % 2) = 0; coalesce(text_cs, false) < '';
-         starts IN ('100:00:00', stamp); CAST(coalesce(rate, dual_) AS integer) = 2; length(coalesce(text_level, price)) > 2;
-         wide BETWEEN (0 - dual_) AND serial; n / '2' < 1; (n - '1') % 0.7 = 0; coalesce(serial, '1') + 1 > wide",
+         starts IN ('100:00:00', stamp); length(coalesce(text_level, price)) > 2;
+         wide BETWEEN (0 - dual_) AND serial; n / '2' < 1; (n - '1') % 0.7 = 0; coalesce(serial, '1') + 1 > wide;
+         CAST(coalesce(price, '1') AS integer) = 1; coalesce(text_cs, 0) != 'a'",
     ) {
         assert!(copied.serve(&format!("SELECT id FROM t WHERE {test}")).is_none(), "{test}");
     }
@@ -264,6 +265,26 @@ async fn an_arrow_or_a_wildcard_in_json_opens_no_filter_on_mysql() {
 
 #[tokio::test]
 #[ignore = "needs MySQL"]
+async fn a_json_member_is_its_text_on_mysql() {
+    let mysql = MySql::start().unwrap();
+    mysql
+        .sql(
+            r#"CREATE TABLE t (id int PRIMARY KEY, site varchar(9) COLLATE utf8mb4_0900_bin, hash binary(1), at datetime, doc json);
+            INSERT INTO t (id, site, doc) VALUES (1, '7', '{"k": 7}'), (2, 'true', '{"k": true}'), (3, '8', '{"k": null}'), (4, 'a', '{"k": "b"}')"#,
+        )
+        .unwrap();
+    assert_served_or_refused(
+        &mysql,
+        "doc->>'$.k' != site; doc->>'$.k' = site; doc->>'$.k' IS NULL; doc->>'$.k[0]' != '7'; doc->>'$.k' NOT IN ('true', 'null');
+         site NOT IN (SELECT o.doc->>'$.k' FROM t AS o); CAST(doc->>'$.k' AS text) NOT IN (SELECT o.site FROM t AS o)",
+        "doc->>'$.k' NOT IN (SELECT o.site FROM t AS o); hash NOT IN (SELECT o.doc->>'$.k' FROM t AS o);
+         NOT EXISTS (SELECT 1 FROM t AS o WHERE o.at = t.doc->>'$.k')",
+    )
+    .await;
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
 async fn selected_values_follow_bits_collations_and_zero_dates_on_mysql() {
     let mysql = MySql::start().unwrap();
     mysql
@@ -285,13 +306,13 @@ async fn selected_values_follow_bits_collations_and_zero_dates_on_mysql() {
 
 #[tokio::test]
 #[ignore = "needs MySQL"]
-#[should_panic(expected = "left == right")]
-async fn known_issue_a_tiny_quotient_is_not_zero_on_mysql() {
+async fn a_quotient_of_exact_numbers_is_refused_on_mysql() {
     let mysql = MySql::start().unwrap();
     mysql
         .sql("CREATE TABLE t (id bigint PRIMARY KEY, price decimal(10,2)); INSERT INTO t VALUES (1 << 60, 1)")
         .unwrap();
-    assert_served_or_refused(&mysql, "price / id != 0", "").await;
+    assert_served_or_refused(&mysql, "CAST(price AS real) / id != 0", "price / id != 0; id * 1.0 / 3 > 1")
+        .await;
 }
 
 async fn assert_served_or_refused(mysql: &MySql, served: &str, refused: &str) {

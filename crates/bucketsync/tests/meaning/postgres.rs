@@ -141,6 +141,37 @@ async fn assert_cases_agree_as(are_fitted: &[bool], tests: &str) {
 }
 
 #[tokio::test]
+async fn members_and_constants_are_read_as_postgres_reads_them() {
+    let table = r#"CREATE TABLE t (id int PRIMARY KEY, s text, doc jsonb, mail citext, code char(4), cost numeric(10,2), price numeric,
+            at timestamptz, local timestamp, day date, starts time, key uuid);
+        INSERT INTO t VALUES
+        (1, '7', '{"k": 7}', 'Banned', 'ab', 0, 5.0, '2024-03-06 12:00Z', '2024-03-06 12:00', '2024-03-06', '09:30', 'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'),
+        (2, 'true', '{"k": true}', 'ann', 'abc', 1, 1, '2024-03-06 12:00:00.5Z', '2024-03-06 12:00', '2024-03-07', '09:30:00.5', gen_random_uuid()),
+        (3, '2.50', '{"k": 2.50}', 'A@Rival.com', 'b', 5, 7, '2024-03-06 00:00Z', '2024-03-07', '2024-03-06', '08:00', gen_random_uuid()),
+        (4, '{"a": 1}', '{"k": {"a": 1}}', 'b', 'c', 2, 2.0, '2024-03-05 23:00Z', '2024-03-01', '2024-03-01', '17:00', gen_random_uuid()),
+        (5, '2.5', '{"k": "x"}', 'c', 'd', 2, 3, '2024-03-07 00:00Z', '2024-03-01', '2024-03-01', '17:00', gen_random_uuid())"#;
+    let postgres = Postgres::start().unwrap();
+    let (client, copied) = copy(&postgres, table).await;
+    for test in items(
+        r#"doc ->> 'k' != s; doc ->> 'k' = s; doc ->> 'k' NOT IN ('7', 'true', '{"a": 1}'); doc ->> 'k' NOT LIKE 'tr%';
+        lower(coalesce(doc ->> 'k', 'false')) != 'true'; length(doc ->> 'k') > 3; s NOT IN (SELECT o.doc ->> 'k' FROM t AS o);
+        NOT EXISTS (SELECT 1 FROM t AS o WHERE o.doc ->> 'k' = t.s); NOT EXISTS (SELECT 1 FROM t AS o WHERE o.doc ->> 'k' = (t.id + 6)::text);
+        CAST(doc ->> 'k' AS text) NOT IN (SELECT o.s FROM t AS o);
+        mail != 'banned'; mail NOT IN ('ANN', 'b'); mail NOT LIKE '%@rival.com'; mail IS DISTINCT FROM 'banned'; code != 'ab'; code::text != 'ab';
+        cost != '0.0'; cost != '-0.00'; cost != '01.00'; price != '5'; price = cost; coalesce(nullif(price, cost), id) > 4;
+        at > '2024-03-06 12:00'; at <= '2024-03-06T07:00:00-05:00'; at = '2024-03-06'; at != day; day < at; at > local; at = local;
+        starts > '09:30'; starts = '09:30:00'; coalesce(starts, '09:30') <= '09:30:00'; key != 'A0EEBC999C0B4EF8BB6D6BB9BD380A11'"#,
+    ) {
+        let query = format!("SELECT id FROM t WHERE {test}");
+        assert_eq!(
+            copied.serve(&query).expect(&query).ids,
+            ask(&client, &query).await.expect(&query),
+            "{query}"
+        );
+    }
+}
+
+#[tokio::test]
 async fn only_ascii_has_a_case_under_the_collation_c() {
     assert_cases_agree(
         "lower(a) != b; lower(a) = b; upper(a) != b; lower(words) != b; a ILIKE b; lower(a) != 'Éa'; id != 3 AND a NOT ILIKE 'É%';
@@ -210,8 +241,8 @@ async fn a_query_gives_the_rows_that_postgres_gives_or_is_refused() {
     for test in items(
         "short != lower(nick); length(coalesce(code, short)) != 2; trim(coalesce(short, words)) < 'ab'; nullif(trim(short), words) > 'a';
          substring(coalesce(hash, 'ab'), 1, 1) != '1'; date_trunc('month', day) IS DISTINCT FROM '2025-01-01';
-         (bytes || flag) != 'atrue'; length(bytes || true) < 4; coalesce(ends, '09:30') < '09:30:00'; bytes IN (coalesce(bytes, code), '');
-         double < 'infinity'::float8; exact::numeric != 'NaN'::numeric; coalesce(price, owed) != price;
+         (bytes || flag) != 'atrue'; length(bytes || true) < 4; bytes IN (coalesce(bytes, code), '');
+         double < 'infinity'::float8; exact::numeric != 'NaN'::numeric;
          double + 'NaN' < 2; words = CASE WHEN id > 20 THEN words ELSE code END",
     ) {
         assert!(copied.serve(&format!("SELECT id FROM t WHERE {test}")).is_none(), "{test}");

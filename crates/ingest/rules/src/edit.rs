@@ -42,7 +42,6 @@ impl Plan {
     ) -> Vec<TablePattern> {
         let writes_alike = self.options == earlier.options
             && self.dialect == earlier.dialect
-            && !self.has_other_bare_fields(earlier, definition)
             && !self.changes_case_otherwise(definition, earlier, predecessor);
         let shared =
             if writes_alike { &definition.queries() & &predecessor.queries() } else { BTreeSet::new() };

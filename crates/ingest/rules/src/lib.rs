@@ -50,6 +50,7 @@ mod selection;
 mod source_types;
 mod spares;
 mod synced_query;
+mod typing;
 mod upgrade;
 mod wording;
 
@@ -61,14 +62,14 @@ pub use encode::{MAX_PARAMETER_BYTES, UNKNOWN_KEY, UNKNOWN_ROW, push_string};
 pub use expr::{IcuRules, Tailoring};
 pub use joins::{Hop, QueryPlan, Role, as_key_parts};
 pub use masks::{Mask, MaskId, MaskKind, StarLimit};
-pub use plan::{Definition, DefinitionKind, Plan, Revision, ValueOptions};
+pub use plan::{Definition, DefinitionKind, Plan, Revision};
 pub use querier::{Asker, JsonObject, Querier, Reference, StreamStatus, Subscription, SubscriptionError};
 pub use resolve::{Bucket, Explanation, LimitError, Limits, LookupRow, REFERENCE_BYTES, Reached};
 pub use rows::{
     BoundTable, EvalError, HiddenColumn, MissingColumn, NamedBy, Output, Remedy, Renamed, Scratch, Star, View,
 };
 pub use selection::TablePattern;
-pub use source_types::{Collation, ColumnType, Folding, Nuance, SourceColumn, SourceTable};
+pub use source_types::{Collation, ColumnType, Folding, Nuance, SourceColumn, SourceTable, ValueOptions};
 pub use spares::CommonBuckets;
 pub use synced_query::SyncedQuery;
 pub use upgrade::{ChangedDefinition, Upgrade};

@@ -12,7 +12,7 @@ use crate::compile::{Dialect, Joining, Queries};
 use crate::expr::Expr;
 use crate::querier::InputValue;
 use crate::selection::Selection;
-use crate::{Diagnostic, Diagnostics, SourceTable, TablePattern};
+use crate::{Diagnostic, Diagnostics, SourceTable, TablePattern, ValueOptions};
 
 /// A compiled sync config. Immutable, `Send` and `Sync`.
 #[derive(Debug)]
@@ -31,8 +31,6 @@ pub struct Plan {
     pub(crate) reads_clock: bool,
     pub(crate) seals: Seals,
     pub(crate) fit: Fit,
-    /// Under [`Fit::keeps_subtypes`], the fields that lose them all the same.
-    pub(crate) bare_fields: Vec<(TablePattern, String)>,
 }
 
 /// Which release's reading of the language a config gets. A stored config keeps the one that it was deployed with,
@@ -99,9 +97,8 @@ impl Plan {
         found.dedup();
         if tables.iter().any(SourceTable::has_documents) {
             found.extend(self.review_for_documents(tables));
-        } else {
-            found.extend(self.queries.review(tables).into_iter().filter(|it| !self.warnings.contains(it)));
         }
+        found.extend(self.queries.review(tables).into_iter().filter(|it| !self.warnings.contains(it)));
         found.extend(self.queries.review_nulls(tables).into_iter().filter(|it| !self.warnings.contains(it)));
         found.extend(self.earlier_nulls());
         found
@@ -135,18 +132,17 @@ impl Plan {
         read.filter(|all| all.len() > 1).flatten()
     }
 
-    /// Sets [`ValueOptions::makes_blobs`].
-    pub(crate) fn noting_blobs(mut self) -> Self {
+    /// Whether a query makes a blob, as by `uuid_blob`. Releases before 0.5 then ignored the subtypes of MongoDB's binaries.
+    pub fn makes_blobs(&self) -> bool {
         fn makes_blob<Leaf>(value: &Expr<Leaf>) -> bool {
             value.any_part(&Expr::is_made_blob)
         }
         let selections = self.definitions.iter().flat_map(|it| &it.selections);
         let mut inputs = self.streams.values().flat_map(|it| &it.subscription_inputs).chain(&self.inputs);
         let grants = self.streams.values().flat_map(|it| &it.grants);
-        self.options.makes_blobs = selections.flat_map(Selection::values).any(makes_blob)
+        selections.flat_map(Selection::values).any(makes_blob)
             || inputs.any(|it| makes_blob(&it.value))
-            || grants.flat_map(|it| it.route.values()).any(makes_blob);
-        self
+            || grants.flat_map(|it| it.route.values()).any(makes_blob)
     }
 
     pub fn warnings(&self) -> &[Diagnostic] {
@@ -175,36 +171,6 @@ impl Plan {
         }
         names.iter_mut().for_each(Vec::dedup);
         names
-    }
-}
-
-/// How Postgres values are to be mapped before rules see them.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize)]
-pub struct ValueOptions {
-    pub timestamps_iso8601: bool,
-    /// `timestamp_max_precision` as digits after the second: 0, 3, 6 or 9. `None` if the config has no such key.
-    pub max_subsecond_digits: Option<u8>,
-    pub custom_postgres_types: bool,
-    pub fixed_booleans_in_json: bool,
-    /// Whether a query matches a blob of its own making, as by `uuid_blob`. That has no subtype, so the source's are then ignored.
-    #[serde(skip)]
-    pub makes_blobs: bool,
-}
-
-impl ValueOptions {
-    /// As they apply to a [`ColumnType::IsoTimestamp`](crate::ColumnType).
-    pub fn always_iso_8601(self) -> Self {
-        let digits = self.max_subsecond_digits.filter(|_| self.timestamps_iso8601).map_or(3, |it| it.min(6));
-        Self { timestamps_iso8601: true, max_subsecond_digits: Some(digits), ..self }
-    }
-
-    /// What comes between a timestamp's date and its zone, at the start of a day.
-    pub(crate) fn midnight(self) -> String {
-        match (self.timestamps_iso8601, self.max_subsecond_digits.unwrap_or(6).min(6)) {
-            (false, _) => " 00:00:00".into(),
-            (true, 0) => "T00:00:00".into(),
-            (true, digits) => format!("T00:00:00.{}", "0".repeat(digits.into())),
-        }
     }
 }
 

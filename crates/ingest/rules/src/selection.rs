@@ -217,7 +217,6 @@ pub fn fingerprint(options: ValueOptions, canonical: &str) -> Fingerprint {
         max_subsecond_digits,
         custom_postgres_types,
         fixed_booleans_in_json,
-        makes_blobs: _,
     } = options;
     let digits = max_subsecond_digits.map_or(-1, i16::from);
     let booleans = if fixed_booleans_in_json { " booleans" } else { "" };

@@ -1,6 +1,22 @@
 //! A source's tables and types, as far as they decide what a query means.
 
-use crate::ValueOptions;
+/// How Postgres values are to be mapped before rules see them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, serde::Serialize)]
+pub struct ValueOptions {
+    pub timestamps_iso8601: bool,
+    /// `timestamp_max_precision` as digits after the second: 0, 3, 6 or 9. `None` if the config has no such key.
+    pub max_subsecond_digits: Option<u8>,
+    pub custom_postgres_types: bool,
+    pub fixed_booleans_in_json: bool,
+}
+
+impl ValueOptions {
+    /// As they apply to a [`ColumnType::IsoTimestamp`].
+    pub fn always_iso_8601(self) -> Self {
+        let digits = self.max_subsecond_digits.filter(|_| self.timestamps_iso8601).map_or(3, |it| it.min(6));
+        Self { timestamps_iso8601: true, max_subsecond_digits: Some(digits), ..self }
+    }
+}
 
 /// A table as queries can name it.
 #[derive(Clone, Debug)]
@@ -91,18 +107,6 @@ pub enum Nuance {
     AsciiCase,
     /// An array of collated texts, which the source does not keep as JSON.
     Set(Collation),
-}
-
-impl Nuance {
-    /// That of its text or its members, unless those are equal only if their bytes are.
-    pub(crate) fn collation(self) -> Option<Collation> {
-        let (Self::Collated(collation) | Self::Set(collation)) = self else { return None };
-        Some(collation).filter(|it| !it.is_exact())
-    }
-
-    pub(crate) fn is_unlike_its_text(self) -> bool {
-        matches!(self, Self::UnlikeItsText | Self::Set(_))
-    }
 }
 
 /// What an equality of text ignores.

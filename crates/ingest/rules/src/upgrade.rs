@@ -157,9 +157,6 @@ impl Plan {
         extracts_json && self.dialect.respells_numbers() != earlier.dialect.respells_numbers()
             || self.hides_private_columns() != earlier.hides_private_columns()
                 && definition.column_that_star_decides(tables).is_some()
-            || self.options.makes_blobs != earlier.options.makes_blobs
-                && read().any(SourceTable::has_documents)
-            || self.has_other_bare_fields(earlier, definition)
             || self.changes_case_otherwise(definition, earlier, definition)
                 && read().flat_map(|it| &it.columns).any(|it| it.nuance == Nuance::AsciiCase)
     }

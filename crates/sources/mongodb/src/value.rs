@@ -87,13 +87,13 @@ fn scalar(bson: RawBsonRef, options: ValueOptions) -> Option<Value> {
 }
 
 /// What conditions and keys read for a scalar that would not compare as it does in MongoDB once it is synced.
-fn stand_in(bson: RawBsonRef, synced: &Value, options: ValueOptions) -> Option<Value<'static>> {
+fn stand_in(bson: RawBsonRef, synced: &Value) -> Option<Value<'static>> {
     use RawBsonRef as B;
     match (bson, synced) {
         (B::MinKey, _) => Some(Value::Blob(b"\0MinKey".into())),
         (B::MaxKey, _) => Some(Value::Blob(b"\0MaxKey".into())),
         (B::Binary(binary), Value::Blob(bytes)) => {
-            let subtype = if options.makes_blobs { 0 } else { binary.subtype.into() };
+            let subtype = binary.subtype.into();
             (subtype != 0 || Subtyped::of(synced).is_some()).then(|| Subtyped { subtype, bytes }.value())
         }
         (B::Timestamp(time), Value::Real(_)) => WideNumber::stand_in(&Time::from(time).0.to_string()),
@@ -167,7 +167,7 @@ impl Json {
 
     fn scalar<'a>(&mut self, bson: RawBsonRef<'a>) -> Option<Value<'a>> {
         let synced = scalar(bson, self.options)?;
-        let stand_in = stand_in(bson, &synced, self.options);
+        let stand_in = stand_in(bson, &synced);
         self.has_stand_in |= stand_in.is_some();
         Some(stand_in.filter(|_| self.is_tested).unwrap_or(synced))
     }

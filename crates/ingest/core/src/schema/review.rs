@@ -263,23 +263,32 @@ impl Review<'_> {
             let tied = self.rules.active_plan().into_iter().flat_map(|it| it.tied_to_others());
             BTreeSet::from_iter(tied.filter_map(|it| Some(self.rules.active_target(it)?.id)))
         });
-        for (id, table) in tables.iter_mut().filter(|(_, it)| !it.heeds_types) {
+        for (id, table) in tables.iter_mut().filter(|(_, it)| !it.heeds_types || !it.follows_type_table) {
             let Some(description) = &table.description else { continue };
             let readers = Vec::from_iter(self.rules.bind_each(description, &table.evolution));
-            if readers.iter().any(|it| it.1.depends_on_types())
-                || self.rules.overlaps().concern(&Vec::from_iter(table.names()))
+            let is_untyped = !table.heeds_types;
+            let lost_subtypes =
+                description.has_documents && self.rules.active_plan().is_some_and(|it| it.makes_blobs());
+            if lost_subtypes
+                || readers.iter().any(|it| it.1.depends_on_the_table_of_types(false))
+                || is_untyped
+                    && (readers.iter().any(|it| it.1.depends_on_types())
+                        || self.rules.overlaps().concern(&Vec::from_iter(table.names())))
             {
                 // A row that is filed now would miss the grants and the denials that still have their old keys.
                 let may_differ =
                     |nth: usize| description.columns.get(nth).is_none_or(|it| it.type_name != "bigint");
-                let is_rekeyed = readers
-                    .iter()
-                    .any(|(target, bound)| tied.contains(&target.id) && bound.has_typed_keys(may_differ));
+                let is_rekeyed = readers.iter().any(|(target, bound)| {
+                    tied.contains(&target.id)
+                        && (lost_subtypes
+                            || bound.depends_on_the_table_of_types(true)
+                            || is_untyped && bound.has_typed_keys(may_differ))
+                });
                 let urgency = if is_rekeyed { CopyReason::Repair } else { CopyReason::Check };
                 table.require(urgency, "an earlier release may have misread its values");
                 outcome.changed.push(id);
             }
-            table.heeds_types = true;
+            (table.heeds_types, table.follows_type_table) = (true, true);
         }
     }
 

@@ -28,6 +28,9 @@ pub struct SyncedTable {
     /// Whether its rows have been filed with operators that heed their columns' types. Release 0.4 did not, and drops this.
     #[serde(default, skip_serializing_if = "is_default")]
     pub heeds_types: bool,
+    /// Whether its rows have been filed by the table of types. Release 0.4.1 had none.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub follows_type_table: bool,
     /// The definitions that read it or, while it has a need, may still hold rows of it.
     #[serde(default, deserialize_with = "empty_if_null")]
     pub readers: BTreeSet<DefinitionId>,
@@ -105,6 +108,7 @@ impl SyncedTable {
             incomplete: None,
             keeps_every_value: false,
             heeds_types: true,
+            follows_type_table: true,
             readers: BTreeSet::new(),
             evolution: Evolution::default(),
             changeover: None,

@@ -94,7 +94,6 @@ fn attempt(
         reads_clock: report.reads_clock,
         seals: Default::default(),
         fit: Default::default(),
-        bare_fields: Vec::new(),
         queries,
         ambiguous_keys: config.ambiguous_keys.clone(),
         dialect: config.dialect,
@@ -104,7 +103,6 @@ fn attempt(
         streams,
         inputs: shared.inputs.into_iter().collect(),
     }
-    .noting_blobs()
 }
 
 /// Checks the first set of `with` entries, even those that nothing uses.

@@ -214,7 +214,6 @@ impl Reader<'_, '_> {
             timestamps_iso8601: self.flag(iso8601).unwrap_or(edition > 1),
             custom_postgres_types: self.flag(custom_types).unwrap_or(edition > 1),
             fixed_booleans_in_json: self.flag(booleans).unwrap_or(false),
-            makes_blobs: false,
             max_subsecond_digits: self.scalar(
                 precision,
                 &format!("one of: {}", PRECISIONS.join(", ")),

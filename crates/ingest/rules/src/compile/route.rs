@@ -8,9 +8,10 @@ use super::denials::{Untied, any_term, substitute};
 use super::order::Order;
 use super::query::{Arm, Dependency, Owners, Scalar, SourceId, Sources, Term, Test, is_null};
 use crate::Revision;
-use crate::expr::{Expr, Function};
+use crate::expr::{Expr, Function, Stake};
 use crate::plan::{Denial, Document, Input, Route, Slot, Step, Tree};
 use crate::selection::{Selection, Shape};
+use crate::typing::heeding_claims;
 
 /// Where a route registers the lookups and inputs that it shares with others.
 pub trait Registry {
@@ -208,40 +209,31 @@ impl<R: Registry> Router<'_, R> {
     }
 
     fn on_route(&mut self, value: &Scalar, is_expanded: bool) -> Expr<Slot> {
-        let value = self.with_numeric_claims(value, None);
+        let value = self.heeding_claims(value, None);
         self.with_slots(&value, is_expanded)
     }
 
     fn test(&mut self, value: &Scalar) -> Expr<Slot> {
-        let value = self.with_numeric_claims(value, Some(self.setting.is_negated));
+        let stake = if self.setting.is_negated { Stake::False } else { Stake::True };
+        let value = self.heeding_claims(value, Some(stake));
         self.with_slots(&value, false)
     }
 
-    /// An issuer may send `"1"` for 1, and as text that would sort above every number. Where text spells no number, a comparison is
-    /// whichever of true and false grants less. That is `safe`, if it is known. Otherwise the comparison fails.
-    fn with_numeric_claims(&mut self, value: &Scalar, safe: Option<bool>) -> Scalar {
-        use Function as F;
-        let Expr::Call(function, arguments) = value else { return value.clone() };
-        let within = match function {
-            F::And | F::Or | F::SqlAnd | F::SqlOr => safe,
-            F::Not | F::SqlNot => safe.map(|it| !it),
-            _ => None,
-        };
-        let call =
-            Expr::Call(*function, arguments.iter().map(|it| self.with_numeric_claims(it, within)).collect());
-        if !matches!(function, F::Less | F::LessOrEqual | F::Greater | F::GreaterOrEqual)
-            || !self.may_read_claims(value)
+    fn heeding_claims(&mut self, value: &Scalar, stake: Option<Stake>) -> Scalar {
+        let value = heeding_claims(value, stake, self.setting.is_negated, &|term| self.is_claim(term));
+        self.add_unguarded_orders(&value);
+        value
+    }
+
+    /// An order of a claim that spells no number grants nothing. As an input that fails, it still tells the client why.
+    fn add_unguarded_orders(&mut self, value: &Scalar) {
+        let Expr::Call(function, arguments) = value else { return };
+        arguments.iter().for_each(|it| self.add_unguarded_orders(it));
+        if *function == Function::Numerically
+            && self.sources.owners(value) == Owners::from([Dependency::Request])
         {
-            return call;
+            self.with_slots(&arguments[0].clone().wrapped(Function::Numerically), false);
         }
-        // As an input that fails, it still tells the client why.
-        if self.sources.owners(value) == Owners::from([Dependency::Request]) {
-            self.with_slots(&call.clone().wrapped(F::Numerically), false);
-        }
-        Expr::Call(
-            F::Numerically,
-            [call].into_iter().chain(safe.map(|it| Expr::integer(it.into()))).collect(),
-        )
     }
 
     fn has_claims(&self, tree: SourceId) -> bool {
@@ -249,12 +241,16 @@ impl<R: Registry> Router<'_, R> {
     }
 
     fn may_read_claims(&self, value: &Scalar) -> bool {
-        value.any_leaf(|term| match term {
+        value.any_leaf(|term| self.is_claim(term))
+    }
+
+    fn is_claim(&self, term: &Term) -> bool {
+        match term {
             Term::Element(id) => self.stops.iter().any(|stop| stop.source == *id && stop.is_of_claims),
             Term::Cell(id, _) => self.has_claims(*id),
             Term::Argument(_) => self.setting.is_given_claims,
             term => *term == Term::Document(Document::Claims),
-        })
+        }
     }
 
     /// Replaces the largest parts that need only a lookup's row, or only the request, by their stored values.

@@ -107,6 +107,10 @@ impl Time {
         self.micros as f64 * if self.is_infinite() { f64::INFINITY } else { 1.0 } / 1e6
     }
 
+    pub fn saturated_micros(self) -> i64 {
+        self.micros.clamp(i64::MIN.into(), i64::MAX.into()) as i64
+    }
+
     pub fn is_infinite(self) -> bool {
         is_infinite(self.micros)
     }
@@ -283,9 +287,4 @@ impl Step {
 
 fn offset_at(zone: &TimeZone, instant: i64) -> i64 {
     i64::from(zone.to_offset(instant_of(instant)).seconds()) * SECOND
-}
-
-/// No row has the first moment of a day that stands for never.
-pub fn is_an_ordinary_day(text: &str) -> bool {
-    text.len() == "2024-03-06".len() && ("1971".."2100").contains(&text)
 }

@@ -44,26 +44,3 @@ fn find<'a>(function: Function, document: Document<'a>, name: &str) -> Option<Va
 pub fn as_synced(value: Value) -> Value {
     if matches!(value, Value::Real(real) if !real.is_finite()) { Value::Null } else { value }
 }
-
-pub fn without_subtypes(value: Value) -> Value {
-    let opening = Value::BLOB_IN_JSON[0];
-    match &value {
-        _ if let Some(Subtyped { bytes, .. }) = Subtyped::of(&value) => {
-            let bare = Value::Blob(bytes.to_vec().into());
-            if Subtyped::of(&bare).is_some() { Subtyped { subtype: 0, bytes }.value() } else { bare }
-        }
-        Value::Text(json) if let Some((start, blobs)) = json.split_once(opening) => {
-            let bare = |piece: &str| {
-                let (digits, rest) = piece.split_at(piece.find('"')?);
-                let Value::Blob(bytes) = without_subtypes(Value::Blob(hex::decode(digits).ok()?.into()))
-                else {
-                    return None;
-                };
-                Some(hex::encode(bytes) + rest)
-            };
-            let pieces = blobs.split(opening).map(|it| bare(it).unwrap_or_else(|| it.to_owned()));
-            Value::Text(pieces.fold(start.to_owned(), |json, piece| json + opening + &piece).into())
-        }
-        _ => value,
-    }
-}

@@ -80,7 +80,8 @@ fn call<'a, Leaf>(
         Function::Coalesce => values.find(|value| value != &Ok(Value::Null)).unwrap_or(Ok(Value::Null)),
         Function::Respelt => {
             let Expr::Call(inner, operands) = &arguments[0] else { unreachable!("it wraps an extraction") };
-            let how = Extract { respells: true, ..inner.extraction().expect("it wraps an extraction") };
+            let how = inner.extraction().expect("it wraps an extraction");
+            let how = Extract { respells: true, ..how.with(operands.get(2).and_then(Expr::as_literal)) };
             match (operands[0].eval_at(clock, read)?, operands[1].eval_at(clock, read)?) {
                 (Value::Null, _) | (_, Value::Null) => Ok(Value::Null),
                 (json, selector) => json::extract(json, &selector, how).and_then(text::within_limit),
@@ -99,6 +100,9 @@ fn call<'a, Leaf>(
                 }
                 (Value::Text(a), b) if decimal::is_number(&b) => scalar::parse_number(&a).map(|a| (a, b)),
                 (a, Value::Text(b)) if decimal::is_number(&a) => scalar::parse_number(&b).map(|b| (a, b)),
+                (a, b) if let Some([a, b]) = untyped::as_instants(&a, &b) => {
+                    Ok((Value::Integer(a), Value::Integer(b)))
+                }
                 (a, b) => {
                     let a = far::against_a_time(a, &b);
                     let b = far::against_a_time(b, &a);
@@ -109,6 +113,15 @@ fn call<'a, Leaf>(
                 (Ok((a, b)), _) => apply(*order, a, Some(b), code),
                 (Err(_), Some(otherwise)) => otherwise.eval_at(clock, read),
                 (Err(failure), None) => Err(failure),
+            }
+        }
+        Function::Loosely => {
+            let Expr::Call(test, sides) = &arguments[0] else { unreachable!("it wraps a comparison") };
+            let sides = sides.iter().map(|it| it.eval_at(clock, read)).collect::<Result<Vec<_>, _>>()?;
+            let is_untyped = [1, 2].map(|nth| arguments[nth].as_literal().is_some_and(is_true));
+            match (untyped::test_loosely(*test, sides, is_untyped, arguments.len() > 3)?, arguments.get(3)) {
+                (None, Some(otherwise)) => otherwise.eval_at(clock, read),
+                (outcome, _) => Ok(outcome.unwrap_or_default()),
             }
         }
         Function::Case => {
@@ -245,7 +258,7 @@ fn apply<'a>(function: Function, a: Value<'a>, b: Option<Value<'a>>, c: Option<V
             number
         }
         F::NumberIfSpelt => a,
-        F::Bare => document::without_subtypes(a),
+        F::DateMicros => untyped::date(&a).map_or(Value::Null, |it| Value::Integer(it.saturated_micros())),
         F::IsSet => untyped::is_set(&a),
         F::Collated => collation::key(a, scalar::as_integer(second)),
         F::Abs if let Some(wide) = WideNumber::of(&a) => decimal::abs(wide),
@@ -286,7 +299,7 @@ fn apply<'a>(function: Function, a: Value<'a>, b: Option<Value<'a>>, c: Option<V
         F::LegacyJsonNulls => json::nulls_as_text(a)?,
         F::JsonEntries => json::entries(&a)?,
         F::JsonField | F::JsonValue | F::LegacyJsonField | F::LegacyJsonValue => {
-            json::extract(a, second, function.extraction().expect("these extract"))?
+            json::extract(a, second, function.extraction().expect("these extract").with(c.as_ref()))?
         }
         F::JsonArrayLength => json::array_length(&text::of(a))?,
         F::JsonKeys => json::keys(&text::of(a))?,

@@ -75,6 +75,7 @@ functions! {
     LegacyJsonNulls = "legacy_nulls", Syntax;
     /// The rows of `json_each`, as an array of `[key, value]`.
     JsonEntries = "json_entries", Syntax;
+    /// Once a table is bound, these may have [flags](Extract::with) as a third argument.
     JsonField = "->", Infix;
     JsonValue = "->>", Infix;
     /// The two above without `fixed_json_extract`.
@@ -93,6 +94,9 @@ functions! {
     Numerically = "numerically", Syntax;
     /// As [`Function::Numerically`], but any two values of different types give the second argument, or fail.
     IfComparable = "if_comparable", Syntax;
+    /// Its first argument, which tests for equality. The next two say whether that test's first operand is untyped, and whether its others
+    /// are. Untyped text equals the number or the boolean that it spells. A fourth argument is the result where other text meets a number.
+    Loosely = "loosely", Syntax;
     /// These stand for the operators above once the columns' types are known, so they are in no fingerprint.
     ExactAdd = "exact+", Infix;
     ExactSubtract = "exact-", Infix;
@@ -125,8 +129,8 @@ functions! {
     CollatedLike = "collated_like", Syntax;
     /// As [`Function::Field`], with any blob that its JSON leaves out.
     WholeField = "whole_field", Syntax;
-    /// Its argument, with no subtype to any binary in it.
-    Bare = "bare", Syntax;
+    /// A document's date as microseconds since 1970, and NULL for any other value.
+    DateMicros = "date_micros", Syntax;
     /// A document and a name: that field as it is synced, as conditions see it, and 1. All are NULL if it is absent.
     Field = "field", Syntax;
     TestedField = "tested_field", Syntax;
@@ -221,7 +225,7 @@ impl Function {
             Self::LegacyJsonValue => (false, true),
             _ => return None,
         };
-        Some(Extract { as_json, legacy, respells: false })
+        Some(Extract { as_json, legacy, respells: false, as_written: false, is_of_mysql: false })
     }
 
     /// `->` for `->>`, and the reverse.
@@ -245,6 +249,51 @@ impl Function {
         matches!(self, Equal | NotEqual | Is | Less | LessOrEqual | Greater | GreaterOrEqual)
     }
 
+    /// Whether it compares its first argument with the others, or with their elements.
+    pub fn compares(self) -> bool {
+        self.is_comparison()
+            || matches!(self, Self::InList | Self::InJson | Self::Overlaps | Self::Like | Self::Nullif)
+    }
+
+    /// Whether its first argument is a comparison, of which it only changes the meaning.
+    pub fn wraps_a_comparison(self) -> bool {
+        matches!(self, Self::Numerically | Self::IfComparable | Self::Loosely)
+    }
+
+    /// Whether only the truth of this argument matters, of `count` in all.
+    pub fn tests_argument(self, nth: usize, count: usize) -> bool {
+        use Function::*;
+        matches!(self, And | Or | Not | SqlAnd | SqlOr | SqlNot)
+            || self == Case && nth.is_multiple_of(2) && nth + 1 < count
+    }
+
+    /// Whether it is arithmetic.
+    pub fn computes(self) -> bool {
+        matches!(
+            self,
+            Self::Add | Self::Subtract | Self::Multiply | Self::Divide | Self::Remainder | Self::Abs
+        )
+    }
+
+    pub fn gives_number(self) -> bool {
+        use Function::*;
+        self.computes()
+            || matches!(self, BitAnd | BitOr | ShiftLeft | ShiftRight | CastInteger | CastReal | CastNumeric)
+            || matches!(self, Length | Instr | JsonArrayLength | Round | RoundToEven | DaysBetween)
+            || matches!(self, ExactAdd | ExactSubtract | ExactMultiply | ExactDivide | ExactRemainder)
+    }
+
+    /// Whether it makes text of text.
+    pub fn makes_text(self) -> bool {
+        use Function::*;
+        matches!(self, CastText | Concat | Upper | Lower | Substring | Replace | Trim | Ltrim | Rtrim)
+    }
+
+    /// Whether it readies its argument for `IN`, `&&` or `json_each`.
+    pub fn prepares_an_array(self) -> bool {
+        matches!(self, Self::JsonArray | Self::JsonOfNumber | Self::LegacyJsonNulls | Self::JsonEntries)
+    }
+
     /// Whether it takes a [`FarTime`](bucketsync_model::FarTime) for a time. Any other function reads its text.
     pub fn knows_far_times(self) -> bool {
         use Function::*;
@@ -257,7 +306,7 @@ impl Function {
     pub fn knows_stand_ins(self) -> bool {
         use Function::*;
         self.knows_far_times()
-            || matches!(self, Abs | Number | NumberIfSpelt | Collated | Unsigned | Bare)
+            || matches!(self, Abs | Number | NumberIfSpelt | Collated | Unsigned | DateMicros)
             || matches!(self, BitAnd | BitOr | ShiftLeft | ShiftRight)
     }
 
@@ -267,7 +316,7 @@ impl Function {
         matches!(self, ExactAdd | ExactSubtract | ExactMultiply | ExactDivide | ExactRemainder)
             || matches!(self, Round | RoundToEven | Single | Unsigned | Utf8 | DaysBetween)
             || matches!(self, IfComparable | Number | NumberIfSpelt | IsSet | TestedField | WholeField)
-            || matches!(self, Collated | CollatedLike | AsciiLower | AsciiUpper | Bare)
+            || matches!(self, Collated | CollatedLike | AsciiLower | AsciiUpper | DateMicros | Loosely)
     }
 
     pub fn gives_time(self) -> bool {

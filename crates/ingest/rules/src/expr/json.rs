@@ -245,6 +245,21 @@ pub struct Extract {
     pub legacy: bool,
     /// The resulting JSON is written anew, as by [`respell`].
     pub respells: bool,
+    /// The result is the source's text: JSON keeps its spaces, and a number or a boolean its spelling.
+    pub as_written: bool,
+    /// As in MySQL, `->>` gives the text 'null' for a JSON null, and `[0]` of what is no array is that value.
+    pub is_of_mysql: bool,
+}
+
+impl Extract {
+    pub const AS_WRITTEN: i64 = 1;
+    pub const OF_MYSQL: i64 = 2;
+
+    /// With the flags above, which an extraction may have as its third argument.
+    pub fn with(self, flags: Option<&Value>) -> Self {
+        let flags = flags.map_or(0, super::as_integer);
+        Self { as_written: flags & Self::AS_WRITTEN != 0, is_of_mysql: flags & Self::OF_MYSQL != 0, ..self }
+    }
 }
 
 /// `selector` is an array index, a key, or a path that starts with `$`.
@@ -300,7 +315,12 @@ fn extract_from<'a>(
 ) -> Outcome<'a> {
     let mut found = Some(json);
     let mut descend = |step| {
-        found = found.map(|parent| child(parent, step)).transpose()?.flatten();
+        if !(how.is_of_mysql
+            && matches!(step, Step::Index(0))
+            && found.is_some_and(|it| !opens_with(it, '[')))
+        {
+            found = found.map(|parent| child(parent, step)).transpose()?.flatten();
+        }
         Ok(())
     };
     let name = text::of(selector.borrowed());
@@ -313,7 +333,10 @@ fn extract_from<'a>(
     }
     match found.map(str::trim_ascii) {
         None => Ok(Value::Null),
-        Some("null") if how.as_json == how.legacy => Ok(Value::Null),
+        Some("null") if how.as_json == how.legacy && !how.is_of_mysql => Ok(Value::Null),
+        Some(found) if how.as_written && (how.as_json || !found.starts_with('"')) => {
+            Ok(Value::Text(found.into()))
+        }
         Some(found) if how.respells && (how.as_json || found.starts_with(['[', '{'])) => {
             let mut respelt = String::with_capacity(found.len());
             respell(&mut respelt, found, MAX_RESPELT_DEPTH).map(|()| Value::Text(respelt.into()))

@@ -24,15 +24,15 @@ use std::fmt;
 use std::hash::{Hash, Hasher};
 
 use bucketsync_model::{FarTime, Value};
-pub use calendar::{Kind, Time, is_an_ordinary_day};
+pub use calendar::{Kind, Time};
 pub use clock::{COMMON_SLOT, Clock, LASTING_SLOT, MAX_STRETCHES, TOO_MANY_STRETCHES, check_constant};
 pub use collation::{IcuRules, Tailoring, are_equal_by_default, as_in_older_tables, loose};
 pub use document::ABSENT;
 pub use function::{Function, Notation};
 pub use interval::Interval;
-pub use scalar::{as_real, as_text, compare, exact_integer, is_true, read};
+pub use scalar::{as_integer, as_real, as_text, compare, exact_integer, is_true, read};
 pub use stake::Stake;
-pub use text::like;
+pub use untyped::other_spellings;
 
 /// Why an expression has no value. It never quotes the data.
 pub type Failure = &'static str;
@@ -159,8 +159,10 @@ impl<Leaf: fmt::Display> fmt::Display for Expr<Leaf> {
                 f.write_str(&json)
             }
             Self::Leaf(leaf) => leaf.fmt(f),
-            // It is only on routes, which have no fingerprint.
-            Self::Call(Function::Numerically, comparison) => comparison[0].fmt(f),
+            // These are only on routes and in bound queries, which have no fingerprint.
+            Self::Call(Function::Numerically | Function::Loosely | Function::IsSet, comparison) => {
+                comparison[0].fmt(f)
+            }
             Self::Call(Function::CompareTimes, parts)
                 if let Some(Value::Text(operator)) = parts[1].as_literal() =>
             {
@@ -169,6 +171,7 @@ impl<Leaf: fmt::Display> fmt::Display for Expr<Leaf> {
             }
             Self::Call(function, arguments) => {
                 let (name, notation) = function.spelling();
+                let arguments = if function.extraction().is_some() { &arguments[..2] } else { arguments };
                 let infix = notation == Notation::Infix && arguments.len() > 1;
                 write!(f, "{}(", if infix { "" } else { name })?;
                 for (nth, argument) in arguments.iter().enumerate() {

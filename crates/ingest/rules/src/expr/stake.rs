@@ -37,6 +37,7 @@ impl Stake {
             | (F::Equal | F::Is, Some(Value::Integer(1))) => self,
             (F::Case, _) if nth.is_multiple_of(2) && nth + 1 < arguments.len() => Self::Either,
             (F::Case, _) => self,
+            _ if function.wraps_a_comparison() => self,
             _ if self == Self::Neither => self,
             _ => Self::Either,
         }

@@ -1,10 +1,13 @@
-//! A document's fields and JSON's members have no type to review, so each value is checked as it is used.
+//! A document's fields, JSON's members and a token's claims have no type to review, so each value is checked as it is used.
+
+use std::collections::HashSet;
 
 use bucketsync_model::{FarTime, Value, WideNumber};
 
 use super::decimal::is_number;
-use super::scalar::{boolean, is_true, parse_number};
-use super::{Failure, Outcome};
+use super::scalar::{as_text, boolean, compare, exact_integer, is_true, parse_number};
+use super::{Failure, Function, Outcome, Time, json};
+use crate::encode::push_key;
 
 pub const UNLIKE: Failure = "values of two types are compared";
 
@@ -34,6 +37,132 @@ pub fn is_set(value: &Value) -> Value<'static> {
 
 /// Whether MongoDB would put the two in an order.
 pub fn are_comparable(a: &Value, b: &Value) -> bool {
-    let is_text = |it: &Value| matches!(it, Value::Text(_)) || FarTime::of(it).is_some();
-    [a, b].contains(&&Value::Null) || (is_number(a), is_text(a)) == (is_number(b), is_text(b))
+    let kind =
+        |it: &Value| (is_number(it), date(it).is_some(), date(it).is_none() && matches!(it, Value::Text(_)));
+    let is_nested =
+        |it: &Value| matches!(it, Value::Text(text) if text.starts_with(['{', '[']) && json::is_valid(text));
+    // The text of a subdocument or an array does not sort as its values do.
+    [a, b].contains(&&Value::Null) || kind(a) == kind(b) && !is_nested(a) && !is_nested(b)
+}
+
+/// The time of a document's date. That is held as text, in a form that always has the zone `Z`.
+pub fn date(value: &Value) -> Option<Time> {
+    let text = match (FarTime::of(value), value) {
+        (Some(far), _) => far.text,
+        (None, Value::Text(text)) if text.ends_with('Z') && matches!(text.len(), 20 | 24) => text,
+        _ => return None,
+    };
+    Time::parse(text).ok()
+}
+
+/// Both as microseconds, if one is a [`date`] and the other is text that spells a time.
+pub fn as_instants(a: &Value, b: &Value) -> Option<[i64; 2]> {
+    let spelt = |it: &Value| if let Value::Text(text) = it { Time::parse(text).ok() } else { None };
+    let (a, b) = match (date(a), date(b)) {
+        (None, None) => return None,
+        (first, second) => (first.or_else(|| spelt(a))?, second.or_else(|| spelt(b))?),
+    };
+    Some([a, b].map(Time::saturated_micros))
+}
+
+/// The number that text spells. JSON's true and false are 1 and 0.
+fn spelt_number(text: &str) -> Option<Value<'static>> {
+    let flag = || ["false", "true"].iter().position(|it| it.eq_ignore_ascii_case(text));
+    WideNumber::stand_in(text)
+        .or_else(|| parse_number(text).ok())
+        .or_else(|| Some(Value::Integer(flag()? as i64)))
+}
+
+fn canonical_uuid(text: &str) -> Option<String> {
+    Some(uuid::Uuid::try_parse(text).ok()?.hyphenated().to_string())
+}
+
+/// What else an issuer may mean by a claim: 7 by "7", "7" by 7, true by "true", and a UUID by its capitals.
+pub fn other_spellings(value: &Value) -> Vec<Value<'static>> {
+    let text = |text: String| Value::Text(text.into());
+    match value {
+        Value::Text(own) => spelt_number(own)
+            .into_iter()
+            .chain(canonical_uuid(own).filter(|it| it != own).map(text))
+            .collect(),
+        _ if is_number(value) => {
+            let whole =
+                if let Value::Real(real) = value { exact_integer(*real).map(Value::Integer) } else { None };
+            let digits = as_text(whole.unwrap_or(value.borrowed())).unwrap_or_default().into_owned();
+            let flag = ["0", "1"].iter().position(|it| *it == digits).map(|it| (it == 1).to_string());
+            [digits].into_iter().chain(flag).map(text).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+/// Neither is NULL. `None` if one is a number, and the other is untyped text that spells none.
+fn are_loosely_equal(a: &Value, b: &Value, is_untyped: [bool; 2]) -> Option<bool> {
+    let equal = |a: &Value, b: &Value| compare(a, b).is_some_and(|it| it.is_eq());
+    Some(match (a, b) {
+        (Value::Text(text), number) if is_number(number) && is_untyped[0] => {
+            equal(&spelt_number(text)?, number)
+        }
+        (Value::Text(_), number) if is_number(number) => other_spellings(number).contains(a),
+        (number, Value::Text(_)) if is_number(number) => {
+            are_loosely_equal(b, a, [is_untyped[1], is_untyped[0]])?
+        }
+        _ if let Some([a, b]) = as_instants(a, b) => a == b,
+        (Value::Text(a), Value::Text(b)) => {
+            a == b || canonical_uuid(a).is_some_and(|it| Some(it) == canonical_uuid(b))
+        }
+        _ => equal(a, b),
+    })
+}
+
+/// A test for equality, by [`Function::Loosely`]. With `needs_a_number`, it is `None` if text that spells none meets a number.
+pub fn test_loosely<'a>(
+    test: Function,
+    mut sides: Vec<Value<'a>>,
+    is_untyped: [bool; 2],
+    needs_a_number: bool,
+) -> Result<Option<Value<'a>>, Failure> {
+    use Function as F;
+    let nulls = sides.iter().filter(|it| **it == Value::Null).count();
+    let elements;
+    let others = match test {
+        F::InJson | F::Overlaps if nulls > 0 => return Ok(Some(Value::Null)),
+        F::Overlaps => return overlap_loosely(&sides[0], &sides[1]).map(|it| Some(boolean(it))),
+        F::InJson => {
+            elements = json::elements(&sides[1])?;
+            &elements[..]
+        }
+        _ => &sides[1..],
+    };
+    let (mut is_found, mut is_unspelt) = (false, false);
+    for other in others.iter().filter(|it| **it != Value::Null && sides[0] != Value::Null) {
+        let is_equal = are_loosely_equal(&sides[0], other, is_untyped);
+        (is_found, is_unspelt) = (is_found || is_equal == Some(true), is_unspelt || is_equal.is_none());
+    }
+    Ok(Some(match test {
+        _ if is_unspelt && needs_a_number && !is_found => return Ok(None),
+        F::Is => boolean(is_found || nulls == 2),
+        F::Nullif if is_found => Value::Null,
+        F::Nullif => sides.swap_remove(0),
+        _ if nulls > 0 && !is_found => Value::Null,
+        _ => boolean(is_found != (test == F::NotEqual)),
+    }))
+}
+
+fn overlap_loosely(a: &Value, b: &Value) -> Result<bool, Failure> {
+    let [a, b] = [a, b].map(|array| {
+        let (mut own, mut others) = (HashSet::new(), HashSet::new());
+        let key = |value: &Value| {
+            let mut key = String::new();
+            push_key(&mut key, value);
+            key
+        };
+        let visit = |element: Value| {
+            others.extend(other_spellings(&element).iter().map(key));
+            own.extend((element != Value::Null).then(|| key(&element)));
+        };
+        json::each_element(array, visit).map(|()| (own, others))
+    });
+    let ((a, spelt_a), (b, spelt_b)) = (a?, b?);
+    Ok(!a.is_disjoint(&b) || !a.is_disjoint(&spelt_b) || !spelt_a.is_disjoint(&b))
 }

@@ -10,7 +10,7 @@ use bucketsync_model::Value;
 use indexmap::IndexMap;
 
 use super::limits::BYTES_PER_STEP;
-use super::walk::{Frame, frames, trail};
+use super::walk::{Frame, frames, respellings, trail};
 use super::{LimitError, LookupRow, Search, Walk};
 use crate::encode::{MAX_PARAMETER_BYTES, UNKNOWN_KEY, push_key};
 use crate::expr::{Expr, Failure, Outcome};
@@ -91,7 +91,9 @@ impl Search<'_> {
     pub(crate) fn grow(&mut self, walk: &Walk, tree: &Tree) -> Result<Rc<Results>, LimitError> {
         self.gather((std::ptr::from_ref(tree).addr(), String::new()), |search| {
             tree.seeds.iter().try_for_each(|seed| search.follow(&walk.inner(seed, &[]), 0, None))?;
-            let mut followed = 0;
+            let of_seed = |seed: &Route| walk.inner(seed, &[]).claims_among(&seed.parameters);
+            let (mut followed, claim_arguments) =
+                (0, tree.seeds.iter().map(of_seed).fold(0, |all, it| all | it));
             while let Some(Row { values, trail }) =
                 search.results.rows.get_index(followed).map(|(_, row)| row.clone())
             {
@@ -104,9 +106,9 @@ impl Search<'_> {
                     trail: &trail,
                     outer: None,
                 };
-                tree.rounds
-                    .iter()
-                    .try_for_each(|round| search.follow(&walk.inner(round, &values), 0, Some(&start)))?;
+                tree.rounds.iter().try_for_each(|round| {
+                    search.follow(&Walk { claim_arguments, ..walk.inner(round, &values) }, 0, Some(&start))
+                })?;
                 followed += 1;
             }
             search.results.is_in_doubt |= !search.results.doubtful.is_empty();
@@ -129,14 +131,25 @@ impl Search<'_> {
         if probe.contains(&Value::Null) {
             return Ok(Verdict::Passes);
         }
-        let results = self.gather((std::ptr::from_ref(denial).addr(), given), |search| {
-            search.follow(
-                &Walk { is_negated: !walk.is_negated, ..walk.inner(&denial.route, &arguments) },
-                0,
-                None,
-            )
-        })?;
-        Ok(match results.find(&wanted, &probe) {
+        let inner = Walk {
+            is_negated: !walk.is_negated,
+            claim_arguments: walk.claims_among(&denial.arguments),
+            ..walk.inner(&denial.route, &arguments)
+        };
+        let results =
+            self.gather((std::ptr::from_ref(denial).addr(), given), |search| search.follow(&inner, 0, None))?;
+        // An issuer may send 7 for "7", or the reverse.
+        let is_claim = |nth: usize| {
+            inner.is_negated
+                && (walk.reads_claims(&denial.probe[nth])
+                    || inner.reads_claims(&denial.route.parameters[nth]))
+        };
+        let respelt = respellings(&probe, is_claim);
+        let found = respelt
+            .iter()
+            .filter_map(|it| results.find(&identity(it), it))
+            .chain(results.find(&wanted, &probe));
+        Ok(match found.max_by_key(|it| it.0) {
             Some((Match::Yes, row)) => Verdict::Denied(row.trail.clone()),
             found
                 if matches!(found, Some((Match::Perhaps, _)))

@@ -195,6 +195,7 @@ impl Querier {
             grant,
             route,
             arguments: None,
+            claim_arguments: 0,
             instance,
             connection_values,
             fresh_start,

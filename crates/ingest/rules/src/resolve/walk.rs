@@ -6,13 +6,27 @@ use super::search::BucketRef;
 use super::{LimitError, LookupRow};
 use crate::Plan;
 use crate::encode::push_keys;
-use crate::expr::{ABSENT, Clock, Expr, Failure, Outcome};
+use crate::expr::{ABSENT, Clock, Expr, Failure, Outcome, other_spellings};
 use crate::notes::LACKS_A_FIELD;
 use crate::plan::{Document, Grant, Route, Slot, Step};
 use crate::querier::{InputValue, Instance};
 
-/// Both types of four claims.
-const MAX_RETYPED_KEYS: usize = 16;
+/// All spellings of four claims.
+const MAX_RESPELLINGS: usize = 81;
+
+/// The lists that differ from `values` only in how their claims are spelt.
+pub(super) fn respellings<'v>(values: &[Value<'v>], is_claim: impl Fn(usize) -> bool) -> Vec<Vec<Value<'v>>> {
+    let mut all = vec![values.to_vec()];
+    for (nth, value) in values.iter().enumerate().filter(|(nth, _)| is_claim(*nth)) {
+        let count = all.len();
+        for other in other_spellings(value).into_iter().filter(|_| count < MAX_RESPELLINGS) {
+            let start = all.len();
+            all.extend_from_within(..count);
+            all[start..].iter_mut().for_each(|it| it[nth] = other.clone());
+        }
+    }
+    all.split_off(1)
+}
 
 /// The steps of a grant that are lookups, with their definitions.
 pub(super) fn lookups_of(grant: &Grant) -> impl DoubleEndedIterator<Item = (usize, usize)> {
@@ -53,6 +67,8 @@ pub(crate) struct Walk<'a> {
     /// The grant's own, or one of a tree or a denial in it. Only those have `arguments`.
     pub(super) route: &'a Route,
     pub(super) arguments: Option<&'a [Value<'a>]>,
+    /// A bit for each argument that comes from a claim.
+    pub(super) claim_arguments: u64,
     /// Whether an odd number of denials lie around the route.
     pub(super) is_negated: bool,
     pub(super) instance: Instance<'a>,
@@ -141,38 +157,35 @@ impl Walk<'_> {
         if !self.is_negated || !values.iter().any(|it| self.reads_claims(it)) {
             return Vec::new();
         }
-        let mut all = vec![Vec::from_iter(values.iter().map(|it| self.eval(it, frame).unwrap_or_default()))];
-        for (nth, value) in values.iter().enumerate().filter(|(_, it)| self.reads_claims(it)) {
-            let other = match self.eval(value, frame) {
-                _ if all.len() >= MAX_RETYPED_KEYS => break,
-                Ok(Value::Integer(integer)) => Value::Text(integer.to_string().into()),
-                Ok(Value::Text(text))
-                    if let Ok(integer) = text.parse::<i64>()
-                        && integer.to_string() == text =>
-                {
-                    Value::Integer(integer)
-                }
-                _ => continue,
-            };
-            let count = all.len();
-            all.extend_from_within(..);
-            all[count..].iter_mut().for_each(|it| it[nth] = other.clone());
-        }
-        let keys = all.into_iter().skip(1).filter_map(|values| {
-            let mut key = String::new();
-            push_keys::<()>(&mut key, values.into_iter().map(Ok)).ok()?.then_some(key)
-        });
+        let own = Vec::from_iter(values.iter().map(|it| self.eval(it, frame).unwrap_or_default()));
+        let keys =
+            respellings(&own, |nth| self.reads_claims(&values[nth])).into_iter().filter_map(|values| {
+                let mut key = String::new();
+                push_keys::<()>(&mut key, values.into_iter().map(Ok)).ok()?.then_some(key)
+            });
         keys.collect()
     }
 
-    fn reads_claims(&self, value: &Expr<Slot>) -> bool {
+    pub(super) fn reads_claims(&self, value: &Expr<Slot>) -> bool {
         value.any_leaf(|slot| match *slot {
             Slot::Connection(index) => self.plan.inputs[index].value.any_leaf(|it| *it == Document::Claims),
-            Slot::Produced { step, .. } => {
-                matches!(&self.route.steps[step], Step::Each(array) if self.reads_claims(array))
-            }
-            Slot::Subscription(_) | Slot::Argument(_) => false,
+            Slot::Produced { step, column } => match &self.route.steps[step] {
+                Step::Each(array) => self.reads_claims(array),
+                Step::Tree(tree) => tree
+                    .seeds
+                    .iter()
+                    .any(|route| Self { route, ..*self }.reads_claims(&route.parameters[column])),
+                _ => false,
+            },
+            Slot::Argument(index) => self.claim_arguments >> index.min(63) & 1 == 1,
+            Slot::Subscription(_) => false,
         })
+    }
+
+    /// For [`Self::claim_arguments`].
+    pub(super) fn claims_among<'v>(&self, values: impl IntoIterator<Item = &'v Expr<Slot>>) -> u64 {
+        let of_claims = values.into_iter().enumerate().filter(|(_, it)| self.reads_claims(it));
+        of_claims.fold(0, |bits, (nth, _)| bits | 1 << nth.min(63))
     }
 
     pub(super) fn check(&self, count: usize, limit: usize, what: &'static str) -> Result<(), LimitError> {

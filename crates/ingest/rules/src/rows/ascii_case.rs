@@ -12,8 +12,17 @@ use crate::letter_case::{CASES, Partner, of_ascii};
 const MAX_COMBINED: usize = 5;
 
 impl Tester<'_> {
-    /// Gives that meaning to the values of one row that `function` compares.
-    pub(super) fn heed_ascii_case(&self, function: F, sides: &mut [Expr<Cell>]) {
+    /// Gives that meaning to every comparison in a value.
+    pub(super) fn heeding_ascii_case(&self, value: Expr<Cell>) -> Expr<Cell> {
+        let Expr::Call(function, arguments) = value else { return value };
+        let mut arguments = Vec::from_iter(arguments.into_iter().map(|it| self.heeding_ascii_case(it)));
+        if function.compares() {
+            self.heed_ascii_case(function, &mut arguments);
+        }
+        Expr::Call(function, arguments)
+    }
+
+    fn heed_ascii_case(&self, function: F, sides: &mut [Expr<Cell>]) {
         for (case, convert) in CASES.into_iter().zip([str::to_lowercase, str::to_uppercase]) {
             // The compiler has made 'é' of the 'É' in `name NOT ILIKE 'É'`, and an 'É' must still match that.
             let is_folded = |it: &Expr<Cell>| matches!(it.as_literal(), Some(Value::Text(text)) if !text.is_ascii() && convert(text) == *text);
@@ -26,12 +35,14 @@ impl Tester<'_> {
     }
 
     /// Gives it to the keys and results, as far as their partners have it too. A denial misses no partner in either case.
+    /// `other_forms` has those that its row is filed under for another reason, each with the place of the value that it stands in for.
     pub(super) fn in_ascii_case(
         &self,
         mut selection: BoundSelection,
+        mut other_forms: Vec<(usize, Expr<Cell>)>,
         partners: impl Fn(F) -> Partner,
     ) -> Vec<BoundSelection> {
-        let (mut other_forms, denies) = (Vec::new(), selection.denies);
+        let denies = selection.denies;
         for (nth, value) in selection.matched_values().enumerate() {
             let is_plain = !CASES.iter().any(|it| value.calls(*it));
             if is_plain && !(denies && self.has_ascii_case(value) == Some(true)) {
@@ -81,7 +92,7 @@ impl Tester<'_> {
                 let (class, nuance) = *self.types.get(*index)?;
                 (nuance == Nuance::AsciiCase || class.is_collatable()).then_some(nuance == Nuance::AsciiCase)
             }
-            Expr::Call(..) if self.sort(value).is_number() => None,
+            Expr::Call(function, _) if function.gives_number() => None,
             Expr::Call(F::Case, arms) => {
                 arms.chunks(2).filter_map(|it| self.has_ascii_case(it.last()?)).min()
             }

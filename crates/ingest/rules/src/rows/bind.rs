@@ -5,7 +5,7 @@ use std::cell::LazyCell;
 use indexmap::{IndexMap, IndexSet};
 
 use super::loops::level_of;
-use super::tested::{Tester, as_synced};
+use super::tested::Tester;
 use super::{Bound, BoundSelection, BoundShape, BoundTable, Cell, Entry, Level, Object};
 use super::{HiddenColumn, MissingColumn, Remedy, Renamed, Star, View};
 use crate::encode::push_string;
@@ -13,6 +13,7 @@ use crate::expr::{Expr, Function, Stake};
 use crate::letter_case::{CASES, Partner};
 use crate::masks::find_masks;
 use crate::selection::{Field, Member, Selection, Shape};
+use crate::typing::as_synced;
 use crate::{Collation, ColumnType, Plan, StarLimit, notes};
 
 impl Plan {
@@ -65,7 +66,7 @@ impl Plan {
                         columns: &columns,
                         document: stars.iter().position(|star| *star == Star::Fields),
                         stars,
-                        tester: Tester { types: &view.types, options: self.options, elements: Vec::new(), ascii_elements: Vec::new(), bare_fields: self.bare_fields(selection) },
+                        tester: Tester::new(&view.types, self.options),
                         is_meant: view.named_by.admits(&selection.table),
                         renamed,
                         limits,
@@ -163,8 +164,7 @@ impl<'a> Binder<'a> {
         let Selection { expansions, filters, keys, shape, order, .. } = self.selection;
         for array in expansions {
             let array = self.expr(array).expr;
-            self.tester.elements.push(self.tester.sort_of_elements(&array));
-            self.tester.ascii_elements.push(self.tester.has_ascii_case(&array));
+            self.tester.expand(&array);
         }
         let expands = expansions.iter().map(|array| Some(self.condition(array))).chain([None]);
         let mut levels: Vec<_> = expands.map(|expands| Level { filters: Vec::new(), expands }).collect();
@@ -180,12 +180,13 @@ impl<'a> Binder<'a> {
             // A row that fails even with NULL for an absent field is not worth a report.
             let lenient =
                 (self.needs_its_fields(filter) && !self.selection.denies).then(|| self.expr(filter));
-            let lenient = lenient.map(|it| Bound { expr: self.tester.condition(it.expr, stake), ..it });
+            let lenient = lenient.map(|it| Bound { expr: self.tester.condition(&it.expr, stake), ..it });
             for filter in lenient.into_iter().chain([self.filter(filter, stake)]) {
                 levels[level_of(&filter.expr)].filters.push(filter);
             }
         }
         let (notes, required) = (self.collation_notes(), self.required_results());
+        let other_spellings = self.other_spellings(&notes);
         let shape = match shape {
             Shape::Tuple(values) => {
                 BoundShape::Tuple(values.iter().chain(&notes).map(|value| self.condition(value)).collect())
@@ -214,7 +215,7 @@ impl<'a> Binder<'a> {
             seal: self.selection.seal.clone().filter(|_| self.selection.hops.is_empty()),
             shared: Vec::new(),
         };
-        let mut all = self.tester.in_ascii_case(bound, partners);
+        let mut all = self.tester.in_ascii_case(bound, other_spellings, partners);
         all.iter_mut().for_each(BoundSelection::hoist);
         all
     }
@@ -225,12 +226,24 @@ impl<'a> Binder<'a> {
         let values = selection.results().iter().chain(&selection.keys).filter(|_| selection.denies);
         let digits = String::from_iter(values.map(|value| {
             let value = self.expr(value).expr;
-            char::from(notes::digit(self.tester.collation(self.tester.sort(&value))))
+            char::from(notes::digit(self.tester.collation(&value)))
         }));
         if digits.bytes().all(|it| it == notes::digit(Collation::default())) {
             return Vec::new();
         }
         [vec![Expr::text(&digits)], selection.keys.clone()].concat()
+    }
+
+    /// A denial's row is also filed under the text of each JSON member among its keys and results, or under the number that the text spells.
+    fn other_spellings(&mut self, notes: &[Expr<Field>]) -> Vec<(usize, Expr<Cell>)> {
+        let selection = self.selection;
+        let matched =
+            selection.keys.iter().chain(selection.results()).chain(notes).filter(|_| selection.denies);
+        let spelt = matched.enumerate().filter_map(|(nth, value)| {
+            let value = self.expr(value).expr;
+            Some((nth, self.tester.other_spelling(&value)?))
+        });
+        spelt.collect()
     }
 
     /// The results of a grant's lookup that are NULL for an absent field, in a form that fails for one.
@@ -319,7 +332,7 @@ impl<'a> Binder<'a> {
             }
             _ => self.field(field),
         });
-        is_whole.then(|| Bound { expr: self.tester.synced(expr), text: value.to_string(), in_loop: None })
+        is_whole.then(|| Bound { expr: self.tester.synced(&expr), text: value.to_string(), in_loop: None })
     }
 
     /// Binds what decides where a row goes.
@@ -338,12 +351,12 @@ impl<'a> Binder<'a> {
 
     fn condition(&mut self, expr: &Expr<Field>) -> Bound {
         let bound = self.deciding(expr);
-        Bound { expr: self.tester.key(bound.expr), ..bound }
+        Bound { expr: self.tester.key(&bound.expr), ..bound }
     }
 
     fn filter(&mut self, expr: &Expr<Field>, stake: Stake) -> Bound {
         let bound = self.deciding(expr);
-        Bound { expr: self.tester.condition(bound.expr, stake), ..bound }
+        Bound { expr: self.tester.condition(&bound.expr, stake), ..bound }
     }
 
     fn field(&mut self, field: &Field) -> Expr<Cell> {

@@ -60,7 +60,7 @@ impl Binder<'_> {
             let strict = self.strict(value, &|field| masks.contains(&field));
             bound.expr = Expr::Call(Function::NullIfAbsent, vec![strict]);
         }
-        Bound { expr: self.tester.synced(bound.expr), ..bound }
+        Bound { expr: self.tester.synced(&bound.expr), ..bound }
     }
 
     pub(super) fn document_object(&mut self, object_type: &str, members: &[Member], column: usize) -> Object {

@@ -55,6 +55,15 @@ impl BoundTable {
         self.matched().any(|it| is_typed(&it.expr) || it.expr.any_leaf(is_misread))
     }
 
+    /// Whether its outputs may differ from those of release 0.4.1, which had no table of types. With `only_keys`, whether its keys
+    /// or its lookups' results may.
+    pub fn depends_on_the_table_of_types(&self, only_keys: bool) -> bool {
+        match only_keys {
+            true => self.matched().any(|it| it.expr.any_part(&is_new_in_the_table)),
+            false => self.expressions().any(|it| it.any_part(&is_new_in_the_table)),
+        }
+    }
+
     /// For the same queries and columns under other types.
     pub fn computes_as(&self, other: &Self) -> bool {
         self.expressions().eq(other.expressions())
@@ -119,6 +128,27 @@ fn is_typed(expr: &Expr<Cell>) -> bool {
             (F::Rtrim | F::NonFinite, [_]) | (F::Rtrim, [Expr::Call(F::Case | F::Coalesce, _), _])
         )
         || arguments.iter().any(is_typed)
+}
+
+fn is_new_in_the_table(expr: &Expr<Cell>) -> bool {
+    let Expr::Call(function, arguments) = expr else { return false };
+    let is_converted = |choice: &Expr<Cell>| match choice {
+        Expr::Call(conversion, _) => matches!(conversion, F::ExactAdd | F::CastReal | F::Single),
+        _ => matches!(choice.as_literal(), Some(Value::Text(time)) if time.contains(':')),
+    };
+    // The constant of a time or a UUID may have been spelt otherwise in the query.
+    let is_converted_side = |side: &Expr<Cell>| match side {
+        Expr::Call(conversion, _) => {
+            matches!(conversion, F::Rtrim | F::Lower | F::CastTimestamptz | F::ExactAdd)
+        }
+        _ => {
+            matches!(side.as_literal(), Some(Value::Text(text)) if text.contains(':') || uuid::Uuid::try_parse(text).is_ok())
+        }
+    };
+    matches!(function, F::Loosely | F::NumberIfSpelt | F::DateMicros | F::Number | F::ExactRemainder)
+        || function.extraction().is_some() && arguments.len() > 2
+        || matches!(function, F::Case | F::Coalesce) && arguments.iter().any(is_converted)
+        || function.compares() && arguments.iter().any(is_converted_side)
 }
 
 impl View<'_> {

@@ -93,7 +93,19 @@ fn hoisted(expr: &Expr<Cell>, level: usize, is_scanned: bool, shared: &mut [Vec<
             let choice = Expr::Call(F::Case, vec![is_null, answer(Expr::NULL), answer(Expr::integer(0))]);
             hoisted(&choice, level, is_scanned, shared)
         }
-        Expr::Call(function, sides) if function.extraction().is_some() && level_of(&sides[0]) < level => {
+        // The comparison must stay a call.
+        Expr::Call(guard, arguments)
+            if guard.wraps_a_comparison()
+                && let Expr::Call(test, sides) = &arguments[0] =>
+        {
+            let sides = sides.iter().map(|it| hoisted(it, level, !test.is_comparison(), shared));
+            let test = Expr::Call(*test, sides.collect());
+            let otherwise = arguments[1..].iter().map(|it| hoisted(it, level, false, shared));
+            Expr::Call(*guard, [test].into_iter().chain(otherwise).collect())
+        }
+        Expr::Call(function, sides)
+            if function.extraction().is_some() && sides.len() == 2 && level_of(&sides[0]) < level =>
+        {
             let selector = hoisted(&sides[1], level, true, shared).into();
             Expr::Leaf(Part::Member { function: *function, json: share(&sides[0], shared), selector })
         }

@@ -6,11 +6,9 @@
 mod ascii_case;
 mod bind;
 mod bind_document;
-mod choices;
 mod inspect;
 mod loops;
 mod run;
-mod sorts;
 mod tested;
 
 use std::collections::BTreeSet;

@@ -17,19 +17,12 @@ use crate::against_sqlite::seeds;
 use crate::typed::{Case, KINDS, schema};
 use crate::world::{World, with_nulls};
 
-/// What PowerSync takes, and is refused here without the columns' types.
+/// What PowerSync takes, and is refused here without the columns' types. The table of types has the last two.
 const MISTAKES: [&str; 5] =
-    ["the id is a blob", "lacks the claim", "bind in one order", "a number in JSON", "values of two types"];
+    ["the id is a blob", "lacks the claim", "bind in one order", "this reads ", "`->` gives JSON"];
 
-/// JSON is a mistake only where it is put in order.
-fn is_mistake(error: &Diagnostic, config: &str) -> bool {
-    let is_ordered = || {
-        [" < ", " <= ", " > ", " >= ", " BETWEEN "]
-            .iter()
-            .any(|it| config[error.place.bytes.clone()].contains(it))
-    };
+fn is_mistake(error: &Diagnostic) -> bool {
     MISTAKES.iter().any(|words| error.message.contains(words))
-        || error.message.contains("`->` gives JSON") && is_ordered()
 }
 
 /// A row as a tablet sees it, without its NULLs. Each value is a letter for its type, and then its text.
@@ -125,7 +118,7 @@ fn judge(seed: u64, nulls: Option<&str>, oracle: &mut Oracle) -> Result<Verdict,
     let config = &nulls.map_or(config.clone(), |meaning| with_nulls(meaning, config));
     let plan = match Plan::compile(config) {
         Ok(plan) => plan,
-        Err(errors) if errors.0.iter().any(|it| it.severity == Severity::Error && is_mistake(it, config)) => {
+        Err(errors) if errors.0.iter().any(|it| it.severity == Severity::Error && is_mistake(it)) => {
             return Ok(Verdict::RefusedAsAMistake);
         }
         Err(errors) => return Err(format!("{config}\n  is refused: {errors}")),

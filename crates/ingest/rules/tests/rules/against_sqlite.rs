@@ -211,10 +211,10 @@ fn compare_streams(is_joined: bool) -> u64 {
         joined += u64::from(!twins.world.plan.joins().is_empty());
         for _ in 0..4 {
             let chosen: Vec<_> =
-                (0..=generator.below(2)).map(|_| (generator.below(2), generator.record(0))).collect();
+                (0..=generator.below(2)).map(|_| (generator.below(2), generator.inputs())).collect();
             let subscriptions: Vec<_> =
                 chosen.iter().map(|(stream, input)| json!([stream.to_string(), input])).collect();
-            let request = json!({"claims": generator.record(0), "parameters": generator.record(0), "subscriptions": subscriptions});
+            let request = json!({"claims": generator.inputs(), "parameters": generator.inputs(), "subscriptions": subscriptions});
             let queries = chosen
                 .iter()
                 .flat_map(|(stream, input)| streams[*stream].iter().map(move |query| (query, input)));
@@ -249,7 +249,7 @@ fn a_user_of_bucket_definitions_gets_exactly_the_rows_that_sqlite_selects() {
         let union = |[a, b]: &[Sql; 2]| format!("{} UNION ALL {}", a.sqlite, b.sqlite);
         let query = format!("WITH bucket AS ({}) {}", union(&parameters), union(&data));
         for _ in 0..4 {
-            let request = json!({"claims": generator.record(0), "parameters": generator.record(0)});
+            let request = json!({"claims": generator.inputs(), "parameters": generator.inputs()});
             let expected = twins.expected(&query, &request, &Json::Null);
             assert_eq!(
                 twins.wrong(&request, &expected),

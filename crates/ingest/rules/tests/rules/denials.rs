@@ -157,7 +157,7 @@ fn a_denial_holds_whether_a_claim_has_an_integer_or_its_text() {
     for ((who, org), (sub, claimed)) in spellings().cartesian_product(spellings()) {
         let world = blocked_by(condition, json!({"unit": 1, "who": who, "org": org}));
         assert_eq!(ids(&world, json!({"sub": sub, "orgs": [claimed]})), "b");
-        assert_eq!(ids(&world, json!({"sub": "07", "orgs": [claimed]})), "a b");
+        assert_eq!(ids(&world, json!({"sub": "07", "orgs": [claimed]})), if who == 7 { "b" } else { "a b" });
     }
     let unpardoned = "NOT EXISTS (SELECT 1 FROM blocks AS pardons WHERE pardons.who = auth.user_id())";
     let world = blocked_by(unpardoned, json!({"unit": 1, "who": 7}));

@@ -136,16 +136,20 @@ impl Generator {
             json!(2),
             json!(1.0),
             json!(2.5),
-            // A denial would take a claim of "1" for 1, which SQLite does not.
             json!("01"),
             json!("x"),
         ])
     }
 
-    /// A row, or the parameters of a request.
+    /// A row.
     pub fn record(&mut self, id: usize) -> Json {
         let list = (self.below(6) > 0).then(|| (0..self.below(4)).map(|_| self.value()).collect::<Vec<_>>());
         json!({"id": id, "a": self.value(), "b": self.value(), "list": list})
+    }
+
+    /// The parameters of a request. A denial would take a claim of "01" for 1, which SQLite does not, and no column has 1.5.
+    pub fn inputs(&mut self) -> Json {
+        serde_json::from_str(&self.record(0).to_string().replace(r#""01""#, r#""1.5""#)).unwrap()
     }
 
     fn input(&mut self, key: &str) -> Sql {
@@ -228,6 +232,10 @@ impl Generator {
                     self.is_negated
                 );
                 fill(form, &format!("iif(typeof($0) = typeof($1), {form}, {unless_a_word})"), &[a, b])
+            }
+            // Where that grants less, a word counts as the number.
+            form @ "$0 = 1" if self.is_negated && a.sqlite.contains(":claims") => {
+                fill(form, "($0 = 1 OR $0 = 'x')", &[a])
             }
             form => both(form, &[a, b]),
         }

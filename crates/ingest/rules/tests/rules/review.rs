@@ -1,7 +1,7 @@
 //! Mistakes that compile, and would give wrong rows in silence.
 
 use bucketsync_rules::Severity::{self, Error, Warning};
-use bucketsync_rules::{ColumnType, Diagnostic, Plan, SourceColumn, SourceTable};
+use bucketsync_rules::{ColumnType, Diagnostic, Nuance, Plan, SourceColumn, SourceTable};
 
 use crate::typed::schema;
 use crate::world::{compile, compile_stored, config, definition, stream, with_nulls};
@@ -18,7 +18,7 @@ fn findings(config: &str) -> Vec<Diagnostic> {
     tables[0].columns.extend([
         column("mail", ColumnType::CaselessText),
         column("nick", ColumnType::LooseText),
-        SourceColumn { type_name: "numeric(10,2)".into(), ..column("cost", ColumnType::Numeric) },
+        SourceColumn { nuance: Nuance::Scale(2), ..column("cost", ColumnType::Numeric) },
         column("code", ColumnType::PaddedText(5)),
         column("passwordHash", ColumnType::Text),
         column("name", ColumnType::CollatedText),
@@ -69,11 +69,11 @@ fn a_comparison_that_the_type_defeats_is_refused_or_warned_of() {
         ("coalesce(local, at) AT TIME ZONE 'Asia/Tokyo' > now()", Error, "with and without a zone"),
         ("coalesce(local, '2024-03-06') AT TIME ZONE 'Asia/Tokyo' > now()", Error, "with and without a zone"),
         ("at > '3/6/2024'", Error, "no date of the same form"),
-        ("uid = 'A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11'", Error, "never equals"),
+        ("uid = 'A0EEBC99'", Error, "never equals"),
         ("tags = '{a}'", Error, "see as JSON"),
         ("1 IN tags", Error, "see as text"),
         ("mail = auth.parameter('email')", Warning, "case-sensitively"),
-        ("code = 'ab'", Warning, "spaces that pad it"),
+        ("code = auth.parameter('code')", Warning, "spaces that pad it"),
         ("n = auth.user_id()", Warning, "subject"),
         ("price = auth.parameter('price')", Warning, "same digits"),
     ] {
@@ -211,68 +211,65 @@ fn a_difference_from_powersync_is_named_at_its_line() {
 #[test]
 fn a_comparison_that_can_give_more_rows_than_in_postgres_is_refused() {
     for (filter, expected) in [
-        ("mail != 'banned'", Some(Error)),
-        ("mail NOT IN ('a', 'b')", Some(Error)),
-        ("mail NOT LIKE '%@rival.com'", Some(Error)),
-        ("mail IS DISTINCT FROM 'banned'", Some(Error)),
-        ("CASE WHEN mail = 'banned' THEN 0 ELSE 1 END", Some(Error)),
-        ("NOT (mail != 'ann')", Some(Warning)),
+        ("mail != s", Some(Error)),
+        ("NOT EXISTS (SELECT 1 FROM t AS o WHERE o.mail = t.mail)", Some(Error)),
+        ("mail IN (SELECT o.mail FROM t AS o)", Some(Warning)),
         ("lower(mail) != 'banned'", None),
         ("mail != '' AND mail NOT LIKE '%+%'", None),
         ("nick != '1'", Some(Error)),
         ("cost != '0.00' AND cost NOT IN ('-1.50', '10.00')", None),
-        ("cost != '0.0'", Some(Error)),
-        ("cost != '-0.00'", Some(Error)),
-        ("cost != '01.00'", Some(Error)),
-        ("coalesce(cost, '0') != '0.00'", Some(Error)),
-        ("doc ->> 'private' NOT LIKE 'tr%'", Some(Error)),
         ("doc ->> 'name' NOT LIKE 'test%'", None),
-        ("at >= '2024-01-01T00:00:00Z'", Some(Warning)),
-        ("at < '2024-01-01T00:00:00Z'", Some(Error)),
-        ("at >= '2024-01-01 00:00:00Z'", Some(Error)),
-        ("code != 'ab'", Some(Error)),
-        ("price != '5'", Some(Error)),
         ("level < 'high'", Some(Error)),
         ("level != 'renamed'", Some(Error)),
         ("level != 'high'", None),
         ("name < 'm'", Some(Error)),
         ("lower(name) < 'm'", Some(Error)),
-        ("code::text != 'ab'", Some(Error)),
         ("name >= '2024-03' AND name != 'm'", None),
-        ("doc ->> 'private' != 'true'", Some(Error)),
-        ("lower(coalesce(doc ->> 'private', 'false')) != 'true'", Some(Error)),
-        ("doc ->> 'n' != '5'", Some(Error)),
-        ("doc ->> 'private' = 'false'", Some(Warning)),
         ("doc ->> 'private' != true AND doc ->> 'secret' NOT IN (true, 'true')", None),
         ("CAST(doc ->> 'n' AS text) != '5'", None),
         ("CAST(flag AS text) != 'true'", Some(Error)),
         ("n::numeric / 4 <= 1 AND price / cost < 0.5 AND day - day <= 7 AND day + n > '2024-03-06'", None),
         ("coalesce(price, n) > 100", None),
         ("coalesce(price, n) > cost", Some(Error)),
-        ("coalesce(nullif(price, cost), n) > 100", Some(Error)),
         ("during::numeric < 1000", Some(Error)),
         ("unixepoch(at + during) < 5", Some(Error)),
         ("NOT bin", Some(Error)),
         ("NOT EXISTS (SELECT 1 FROM t AS o WHERE o.during = t.during)", Some(Error)),
-        ("at > '2024-03-06 12:00'", Some(Error)),
         ("at >= '2024-03-06T12:00'", None),
-        ("at != day", Some(Error)),
-        ("day < at", Some(Error)),
-        ("at = day", Some(Warning)),
         ("at >= day", None),
-        ("at > local", Some(Error)),
         ("day < '2024-03-06 00:00:00'", Some(Error)),
         ("starts > '9:30'", Some(Error)),
-        ("starts > '09:30'", Some(Error)),
-        ("starts = '09:30:00'", Some(Warning)),
         ("starts >= '09:30' AND starts < '17:00'", None),
     ] {
         assert_eq!(verdict(&stream(&format!("SELECT * FROM t WHERE {filter}"))), expected, "{filter}");
     }
-    let two_times = "SELECT a.* FROM t AS \"a\" WHERE a.at < a.at";
+    let two_times =
+        "SELECT * FROM u WHERE n IN (SELECT a.n FROM t AS a JOIN t AS b ON a.id = b.n WHERE a.at < b.at)";
     assert_eq!([1, 3].map(|edition| verdict(&config(edition, two_times))), [Some(Error), None]);
-    assert_eq!(verdict(&stream("SELECT id, iif(mail = 'private', NULL, s) AS s FROM t")), Some(Error));
-    assert_eq!(verdict(&stream("SELECT id, mail != 'a' AS other FROM t")), Some(Warning));
+    assert_eq!(verdict(&stream("SELECT id, iif(nick = 'private', NULL, s) AS s FROM t")), Some(Error));
+    assert_eq!(verdict(&stream("SELECT id, nick != 'a' AS other FROM t")), Some(Warning));
+}
+
+#[test]
+fn what_the_table_of_types_lacks_is_refused_with_what_to_write() {
+    for (filter, fix) in [
+        ("auth.parameter('app') -> 'role' NOT IN ('guest', 'suspended')", "write `->>`"),
+        ("NOT EXISTS (SELECT 1 FROM u WHERE u.s = auth.parameters() -> 'email')", "write `->>`"),
+        (r#"doc -> 'access' != '{"scope": "private"}'"#, "write `->>`"),
+        ("doc -> 'n' != '2'", "write `->>`"),
+        (r#"doc ->> 'access' NOT IN (SELECT s FROM u)"#, "cast the member"),
+        ("doc ->> 'k' IN (SELECT o.doc ->> 'k' FROM t AS o)", "CAST(… AS text)"),
+        ("doc ->> 'name' < 'm'", "hex(…)"),
+        ("CAST(flag AS text) != s", "compare the value itself"),
+        ("coalesce(n, s) != 'a'", "cast each choice"),
+        ("s + 1 > 2", "CAST(s AS numeric)"),
+        ("during = '[1,5)'", "CAST(during AS text)"),
+    ] {
+        let found = findings(&stream(&format!("SELECT * FROM t WHERE {filter}")));
+        assert!(found.iter().any(|it| it.severity == Error && it.fix.contains(fix)), "{filter}: {found:?}");
+    }
+    let mask = r#"SELECT id, iif(doc -> 'access' = '{"scope": "private"}', NULL, s) AS s FROM t"#;
+    assert_eq!(verdict(&stream(mask)), Some(Error));
 }
 
 #[test]

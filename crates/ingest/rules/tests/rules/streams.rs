@@ -260,6 +260,43 @@ fn a_request_that_multiplies_out_is_stopped() {
 }
 
 #[test]
+fn a_claim_of_another_type_does_not_pass_a_test_that_shuts_it_out() {
+    let key = "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11";
+    let zeroes = [json!(0), json!("0"), json!("0.0")];
+    let (flags, keys) = ([json!(true), json!("true")], [json!(key), json!(key.to_uppercase())]);
+    let sevens = [json!(7), json!("7"), json!(7.0)];
+    for (condition, shut_out, admitted) in [
+        ("CLAIM != 0", &[&zeroes[..], &[json!("none")]].concat()[..], json!("1")),
+        ("CLAIM NOT IN (0, 5)", &zeroes, json!("1")),
+        ("CLAIM IS DISTINCT FROM 0", &zeroes, json!(null)),
+        ("nullif(CLAIM, 0) IS NOT NULL", &zeroes, json!(1)),
+        ("CLAIM != '7'", &sevens[..2], json!(8)),
+        ("NOT CLAIM", &[&flags[..], &[json!("yes")]].concat(), json!("false")),
+        ("CLAIM != 'true'", &flags, json!(false)),
+        ("lower(CLAIM) != 'true'", &flags, json!(false)),
+        ("7 NOT IN auth.parameter('list')", &sevens, json!(8)),
+        ("EXISTS (SELECT 1 FROM bans WHERE bans.id = 1 AND bans.n != CLAIM)", &sevens, json!(8)),
+        (
+            "NOT EXISTS (SELECT 1 FROM bans WHERE bans.id = 1 AND bans.n IS NOT DISTINCT FROM CLAIM)",
+            &sevens,
+            json!(8),
+        ),
+        ("NOT EXISTS (SELECT 1 FROM bans WHERE bans.flag = CLAIM)", &flags, json!(false)),
+        ("NOT EXISTS (SELECT 1 FROM bans WHERE bans.key = CLAIM)", &keys, json!("b")),
+        ("n NOT IN (SELECT value FROM json_each(auth.parameter('list')))", &sevens, json!(8)),
+    ] {
+        let query =
+            format!("SELECT * FROM items WHERE {}", condition.replace("CLAIM", "auth.parameter('c')"));
+        let tables =
+            json!({"items": [{"id": "a", "n": 7}], "bans": [{"id": 1, "n": 7, "flag": 1, "key": key}]});
+        let world = World::of(&stream(&query), tables);
+        let ids = |claim: &Json| world.ids(&json!({"claims": {"c": claim, "list": [claim]}}));
+        shut_out.iter().for_each(|claim| assert_eq!(ids(claim), "", "{condition} for {claim}"));
+        assert_eq!(ids(&admitted), "a", "{condition}");
+    }
+}
+
+#[test]
 fn a_claim_that_is_text_is_ordered_as_the_number_that_it_spells() {
     for condition in [
         "auth.parameter('level') >= 3",

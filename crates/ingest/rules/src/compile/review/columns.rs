@@ -46,7 +46,7 @@ pub fn check(query: &Query, typing: &Typing, report: &mut Report) {
         (Some(_), _) => None,
         (None, Some((source, span))) => Some((source, "id", span)),
         // Compiling has warned of this. It waits for a table, since a config with no tables is not being deployed.
-        (None, None) if (0..query.sources.0.len()).any(|source| !typing.tables(source).is_empty()) => {
+        (None, None) if (0..query.sources.0.len()).any(|source| typing.tables(source).next().is_some()) => {
             return refuse(&query.span, "the query selects no `id`".into());
         }
         (None, None) => None,
@@ -75,7 +75,7 @@ fn check_masks(
     report: &mut Report,
 ) {
     let is_classic = query.dialect == Dialect::Classic;
-    let columns = typing.tables(source).iter().flat_map(|table| &table.columns).map(|column| &column.name);
+    let columns = typing.tables(source).flat_map(|table| &table.columns).map(|column| &column.name);
     for column in columns.filter(|name| !(is_classic && name.starts_with('_'))) {
         let own = Term::Field(source, Field::Column(column.clone()));
         // A column's text hides nothing of it.

@@ -4,15 +4,18 @@
 
 use std::collections::HashSet;
 
+use bucketsync_model::Value;
+
 use super::super::dialect::Dialect;
 use super::super::logic::Logic;
 use super::super::lower::Language;
 use super::super::query::{Form, ItemKind, Query, Scalar, Term};
 use super::super::report::{Report, Span};
 use super::Role;
-use super::types::{BLOB, ColumnType, INTEGER, NULL, NUMBER, REAL, SourceTable, TEXT, Type, Typed, Typing};
-use crate::expr::{Expr, Function};
+use super::types::{BLOB, INTEGER, NULL, NUMBER, REAL, SourceTable, Sql, TEXT, Type, Typed, Typing};
+use crate::expr::{Expr, Function, Stake, other_spellings};
 use crate::plan::Document;
+use crate::typing::heeding_claims;
 
 /// What PowerSync does, and how to write it so that both agree.
 pub type Difference = (&'static str, &'static str);
@@ -46,14 +49,10 @@ pub fn check_query(query: &Query, typing: &Typing, report: &mut Report) {
     for (form, operand) in &query.notes {
         let of = typing.of(&operand.value).of;
         let (there, fix) = match form {
-            Form::TruthTest
-                if query.dialect.is_edition_3() && of.is_known() && !of.is(&ColumnType::Boolean) =>
-            {
-                (
-                    "IS TRUE holds only for 1, and IS FALSE only for the number 0",
-                    "write `= true` or `= false`",
-                )
-            }
+            Form::TruthTest if query.dialect.is_edition_3() && of.is_known() && of.sql != Sql::Boolean => (
+                "IS TRUE holds only for 1, and IS FALSE only for the number 0",
+                "write `= true` or `= false`",
+            ),
             Form::SubqueryColumn
                 if (query.dialect, query.language) == (Dialect::Classic, Language::Stream)
                     && !is_simple(&operand.value) =>
@@ -120,6 +119,11 @@ impl Walk<'_, '_> {
                 "cast the claim, as in `CAST(auth.parameter('level') AS integer)`",
             );
         }
+        if typed.is_read_otherwise_than_as_synced() {
+            let there =
+                "it compares the two sides as it syncs them, and here they are compared as in the source";
+            self.report.differs(self.span, there, "check that these rows are meant to sync");
+        }
         let is_lazy = matches!(typed.function(), Some(F::And | F::Or | F::Coalesce | F::Case))
             || self.query.logic == Logic::Source && matches!(typed.function(), Some(F::SqlAnd | F::SqlOr));
         for (nth, argument) in typed.arguments.iter().enumerate() {
@@ -138,8 +142,7 @@ fn reads_the_request(typed: &Typed) -> bool {
 
 /// Whether it may hold characters that UTF-16 takes two units for.
 fn is_free_text(typed: &Typed) -> bool {
-    use ColumnType as C;
-    match (typed.function(), typed.of.class) {
+    match (typed.function(), typed.of.sql) {
         _ if let Some(text) = typed.constant_text() => text.chars().any(|it| it.len_utf16() > 1),
         (
             Some(
@@ -152,7 +155,7 @@ fn is_free_text(typed: &Typed) -> bool {
             _,
         ) => typed.arguments.iter().any(is_free_text),
         (Some(Function::Hex | Function::Base64 | Function::Typeof), _) => false,
-        (_, Some(C::Numeric | C::Uuid | C::Time | C::Date | C::Timestamp | C::LocalTimestamp)) => false,
+        (_, sql) if sql.is_time() || matches!(sql, Sql::Numeric(_) | Sql::Uuid | Sql::Time) => false,
         _ => typed.of.may_be(TEXT | BLOB),
     }
 }
@@ -161,11 +164,11 @@ fn is_free_text(typed: &Typed) -> bool {
 fn failure(typed: &Typed) -> Option<Difference> {
     use Function as F;
     let (function, operand) = (typed.function()?, &typed.arguments[0]);
-    let is_json = operand.of.is(&ColumnType::Json) || operand.of.is_array();
+    let is_json = operand.of.is_json() || operand.of.is_array();
     let may_fail = match function {
         F::JsonArray => !operand.of.is_array(),
         F::JsonArrayLength => !is_json,
-        F::UuidBlob => !operand.of.is(&ColumnType::Uuid),
+        F::UuidBlob => operand.of.sql != Sql::Uuid,
         F::JsonKeys | F::StAsGeoJson | F::StAsText | F::StX | F::StY => true,
         _ => is_extraction(function) && !is_json && operand.of.may_be(TEXT | BLOB | REAL),
     };
@@ -221,9 +224,8 @@ fn with_javascript(typed: &Typed, role: Role) -> Option<Difference> {
         }
         F::Equal | F::NotEqual | F::Less | F::LessOrEqual | F::Greater | F::GreaterOrEqual | F::Is => {
             // The text 'null' for NULL matters to `=` only if the other side may be that text too.
-            let may_match = |it: &Typed| {
-                is_entry(it) || it.of.is(&ColumnType::Json) || it.function() == Some(F::LegacyJsonValue)
-            };
+            let may_match =
+                |it: &Typed| is_entry(it) || it.of.is_json() || it.function() == Some(F::LegacyJsonValue);
             return [(first, &arguments[1]), (&arguments[1], first)].into_iter().find_map(|(side, other)| {
                 let extraction =
                     side.function().filter(|it| is_extraction(*it) && !is_entry(&side.arguments[0]))?;
@@ -346,19 +348,16 @@ fn with_sqlite(typed: &Typed, role: Role) -> Option<Difference> {
 }
 
 fn is_a_timestamp_and_a_date(time: &Typed, date: &Typed) -> bool {
-    matches!(
-        (time.expr, time.of.class),
-        (Expr::Leaf(Term::Field(..)), Some(ColumnType::Timestamp | ColumnType::LocalTimestamp))
-    ) && date.constant_text().is_some_and(|text| text.len() == "2024-03-06".len())
+    matches!((time.expr, time.of.sql), (Expr::Leaf(Term::Field(..)), Sql::Timestamp { .. }))
+        && date.constant_text().is_some_and(|text| text.len() == "2024-03-06".len())
 }
 
 fn with_either(typed: &Typed, role: Role, query: &Query) -> Option<Difference> {
-    use ColumnType as C;
     use Function as F;
     let (function, arguments) = (typed.function()?, &typed.arguments[..]);
     let first = &arguments[0];
     let has_a_double = arguments.iter().any(|it| it.of.is_double && it.of.may_be(INTEGER));
-    let is_time = |it: &Typed| [C::Date, C::Timestamp, C::LocalTimestamp].iter().any(|class| it.of.is(class));
+    let is_time = |it: &Typed| it.of.sql.is_time();
     let is_last_day = |it: &Typed| matches!(it.constant_text(), Some(text) if text.ends_with("infinity") || text.starts_with("9999-12-31"));
     Some(match function {
         _ if function != F::Coalesce
@@ -406,7 +405,8 @@ fn with_either(typed: &Typed, role: Role, query: &Query) -> Option<Difference> {
             let modifiers: Vec<_> = arguments[1..].iter().filter_map(Typed::constant_text).collect();
             let is_ordered =
                 modifiers.len() < 2 || modifiers[0] == "unixepoch" && modifiers[1] != "unixepoch";
-            let is_safe = matches!(first.of.class, Some(C::Date | C::Timestamp | C::LocalTimestamp))
+            let is_safe = is_time(first)
+                || first.function() == Some(F::Datetime)
                 || !first.of.may_be(TEXT | REAL) && modifiers.first() == Some(&"unixepoch");
             if is_ordered && (is_safe || !first.of.is_known()) {
                 return None;
@@ -449,6 +449,22 @@ fn may_order_a_claim_as_text(typed: &Typed) -> bool {
     };
     typed.expr.any_leaf(|term| *term == Term::Document(Document::Claims))
         && (a.of.may_be(TEXT) && b.of.may_be(NUMBER) || a.of.may_be(NUMBER) && b.of.may_be(TEXT))
+}
+
+/// `stake` is that of `test`.
+pub fn check_claims(test: &Scalar, stake: Stake, span: &Span, report: &mut Report) {
+    let is_word = |it: &Scalar| matches!(it.as_literal(), Some(word @ Value::Text(_)) if other_spellings(word).is_empty());
+    let converts = |it: &Scalar| match it {
+        Expr::Call(Function::Loosely, arguments) if let Expr::Call(_, sides) = &arguments[0] => {
+            !is_word(&sides[0]) && !sides[1..].iter().all(is_word)
+        }
+        _ => false,
+    };
+    let is_claim = |term: &Term| *term == Term::Document(Document::Claims);
+    if heeding_claims(test, Some(stake), false, &is_claim).any_part(&converts) {
+        let there = "a claim of '1' differs from 1, and here text counts as the number that it spells";
+        report.differs(span, there, "cast the claim, as in `CAST(auth.parameter('level') AS integer)`");
+    }
 }
 
 pub fn check_entry_names(query: &Query, tables: &[&SourceTable], report: &mut Report) {

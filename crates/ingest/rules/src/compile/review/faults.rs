@@ -22,11 +22,9 @@ impl Plan {
     /// Every error of the review, whichever revision of the language the plan was deployed with.
     pub fn faults(&self, tables: &[SourceTable]) -> Vec<Fault> {
         let (mut faults, mut report) = (self.clock_faults(), Report::new(&self.queries.config));
-        let mut all = Vec::from_iter(tables);
+        let all = Vec::from_iter(tables);
         if tables.iter().any(SourceTable::has_documents) {
             faults.extend(self.document_faults(tables));
-            // They have no types, which leaves the errors of the queries alone.
-            all.clear();
         }
         for (entry, stream) in self.queries.entries.iter().zip(self.streams.values()) {
             let parameters = || entry.iter().filter(|it| it.query.language == Language::Parameters);

@@ -6,37 +6,34 @@
 
 mod clocks;
 mod columns;
-mod comparisons;
 mod differences;
 mod faults;
+mod flaws;
 mod missing_claims;
 pub(super) mod nulls;
-mod operands;
 mod parameters;
 mod rivals;
-mod spelling;
-mod subtypes;
 mod synced;
 mod ties;
-mod times;
 mod types;
 mod wildcards;
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
-use self::comparisons::Judge;
 pub use self::faults::Fault;
+use self::flaws::Judge;
 pub use self::parameters::ParameterType;
 pub use self::synced::ClientType;
-use self::types::{Nuance, SourceTable, Type, Typed, Typing};
+use self::types::{SourceTable, Type, Typed, Typing};
 use super::branch::{Branch, Inner};
 use super::dialect::Dialect;
 use super::lower::Language;
-use super::query::{Form, ItemKind, Query, Source, Test};
+use super::query::{ItemKind, Query, Source};
 use super::report::Report;
 use crate::Diagnostic;
 use crate::expr::{Function, Stake};
+use crate::typing::Purpose;
 
 /// A query, and the branches that its condition was split into.
 #[derive(Debug)]
@@ -167,8 +164,15 @@ fn review_query<'q, 't>(
     // One side of an OR is a branch of its own here, which the other's failure does not reach.
     let has_branches = branches.len() > 1;
     let mut review = |typed: &Typed, role, stake, is_optional, span| {
-        Judge { options: query.options, notes: &query.notes, span, is_tie: false, report }
-            .check(typed, role, stake);
+        let purpose = match (role, stake) {
+            (Role::Condition, _) => Purpose::Condition,
+            (Role::Value, Stake::Either) => Purpose::Id,
+            _ => Purpose::Value,
+        };
+        Judge { query, report }.check(typed, purpose, stake, span);
+        if role != Role::Value {
+            differences::check_claims(typed.expr, stake, span, report);
+        }
         differences::check_expression(typed, role, is_optional, query, span, report);
     };
     for test in branches.iter().flat_map(|branch| &branch.tests) {
@@ -189,16 +193,13 @@ fn review_query<'q, 't>(
             let role = if query.language == Language::Parameters { Role::Compared } else { Role::Value };
             let stake = if role == Role::Compared || name == "id" { Stake::Either } else { Stake::Neither };
             review(&typed, role, stake, !later_names.insert(name) || precedes_a_star, &item.span);
-            selected.push((name.as_str(), typed.of));
+            selected.push((name.as_str(), typed.of.selected()));
         }
     }
     for inner in branches.iter().flat_map(|branch| branch.inner(&query.sources)) {
         review_inner(query, &inner, typing, report);
     }
-    for (_, Test { value, span }) in query.notes.iter().filter(|(form, _)| *form == Form::Between) {
-        Judge { options: query.options, notes: &query.notes, span, is_tie: false, report }
-            .check_between(&typing.of(value));
-    }
+    Judge { query, report }.check_betweens(typing);
     if query.language != Language::Parameters {
         columns::check(query, typing, report);
     }
@@ -213,43 +214,19 @@ fn review_query<'q, 't>(
 
 /// PowerSync has no trees or denials, so it cannot differ in them.
 fn review_inner(query: &Query, inner: &Inner, typing: &Typing, report: &mut Report) {
-    let (options, stake) = (query.options, if inner.is_negated { Stake::False } else { Stake::True });
+    let mut judge = Judge { query, report };
     for test in &inner.branch.tests {
-        let typed = typing.of(&test.value);
-        let is_tie = inner.is_negated && is_tie(&typed, inner.branch);
-        let mut judge = Judge { options, notes: &query.notes, span: &test.span, is_tie, report };
-        judge.check(&typed, Role::Condition, stake);
-        if inner.is_negated {
-            judge.check_denying(&typed);
+        match inner.is_negated {
+            true => judge.check_denying(&typing.of(&test.value), inner.branch, &test.span),
+            false => judge.check(&typing.of(&test.value), Purpose::Condition, Stake::True, &test.span),
         }
     }
     for (values, span) in inner.selected.iter() {
-        for value in *values {
-            Judge { options, notes: &query.notes, span, is_tie: false, report }.check(
-                &typing.of(value),
-                Role::Compared,
-                Stake::Either,
-            );
-        }
+        values.iter().for_each(|it| judge.check(&typing.of(it), Purpose::Value, Stake::Either, span));
     }
     if !inner.is_negated {
         missing_claims::check(query, inner.branch, typing, report);
     }
-}
-
-/// Whether it is an equality in which each side that reads the branch's own sources is a collated value of one row. Whichever is looked
-/// up last, its [notes](crate::notes) then have the collation.
-fn is_tie(test: &Typed, branch: &Branch) -> bool {
-    let is_own =
-        |side: &&Typed| side.expr.any_leaf(|it| it.source().is_some_and(|id| branch.sources.contains(&id)));
-    let own = Vec::from_iter(test.arguments.iter().filter(is_own));
-    test.function() == Some(Function::Equal)
-        && !own.is_empty()
-        && own.iter().all(|it| match it.of.nuance() {
-            Nuance::Collated(_) => it.is_of_one_row(),
-            Nuance::Set(_) => it.function().is_none(),
-            _ => false,
-        })
 }
 
 impl Role {

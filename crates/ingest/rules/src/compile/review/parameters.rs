@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::super::query::{Source, Term};
 use super::Split;
-use super::types::{ColumnType, NUMBER, SourceTable, TEXT, Typed, Typing};
+use super::types::{NUMBER, SourceTable, Sql, TEXT, Typed, Typing};
 use crate::Plan;
 use crate::expr::{Expr, Function as F};
 use crate::plan::Document;
@@ -92,7 +92,7 @@ fn visit(typed: &Typed, wanted: Option<ParameterType>, found: &mut Found) {
 
 fn matching(other: &Typed) -> Option<ParameterType> {
     match other.of.sort()? {
-        _ if other.of.is(&ColumnType::Boolean) => Some(ParameterType::Boolean),
+        _ if other.of.sql == Sql::Boolean => Some(ParameterType::Boolean),
         NUMBER => Some(ParameterType::Number),
         TEXT => Some(ParameterType::Text),
         _ => None,

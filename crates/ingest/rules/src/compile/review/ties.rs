@@ -9,7 +9,7 @@ use super::super::lower::Language;
 use super::super::query::{Dependency, Query, Scalar, Term};
 use super::super::report::Report;
 use super::differences::{CHECK, Difference};
-use super::types::{BLOB, INTEGER, NULL, NUMBER, Typed, Typing};
+use super::types::{BLOB, INTEGER, NULL, NUMBER, Sql, Typed, Typing};
 use crate::expr::{Expr, Function};
 
 pub fn check(query: &Query, branch: &Branch, typing: &Typing, report: &mut Report) {
@@ -116,7 +116,7 @@ fn tie(query: &Query, side: &Typed, other: &Typed, repeated: Option<&Typed>) -> 
             "add `IS NOT NULL` to a column, or make it NOT NULL",
         ),
         _ if is_element(side)
-            && side.of.class.is_none()
+            && matches!(side.of.sql, Sql::Untyped(_))
             && side.of.is_known()
             && other.of.may_be(NUMBER)
             && !joins_tables =>

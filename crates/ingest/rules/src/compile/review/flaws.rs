@@ -1,0 +1,77 @@
+//! Reports what the [table of types](crate::typing) finds in a query. A flaw that can give out a row or a value is an error,
+//! and one that can only miss rows gets a warning.
+
+use super::super::branch::Branch;
+use super::super::query::{Form, Query, Test};
+use super::super::report::{Problem, Report, Span};
+use super::types::{Sql, Typed, Typing};
+use crate::expr::{Function, Stake};
+use crate::typing::{Flaw, Harm, Origin, Place, Purpose, Tie};
+
+pub struct Judge<'a, 'r> {
+    pub query: &'a Query,
+    pub report: &'a mut Report<'r>,
+}
+
+impl Judge<'_, '_> {
+    pub fn check(&mut self, value: &Typed, purpose: Purpose, stake: Stake, span: &Span) {
+        value.flaws(purpose, stake, &mut |_, flaw, stake| self.record(flaw, stake, span));
+        if stake != Stake::Neither && purpose != Purpose::Id {
+            self.check_appended_booleans(value, span);
+        }
+    }
+
+    /// A test of a branch whose rows take buckets away.
+    pub fn check_denying(&mut self, test: &Typed, branch: &Branch, span: &Span) {
+        test.flaws(Purpose::Condition, Stake::False, &mut |call, flaw, stake| {
+            if !(std::ptr::eq(call, test) && flaw.unless.is_some_and(|tie| is_tied(test, tie, branch))) {
+                self.record(flaw, stake, span);
+            }
+        });
+        self.check_appended_booleans(test, span);
+    }
+
+    pub fn check_betweens(&mut self, typing: &Typing) {
+        for (_, Test { value, span }) in self.query.notes.iter().filter(|(form, _)| *form == Form::Between) {
+            if let Some(flaw) = typing.of(value).flaw_of_between() {
+                self.record(&flaw, Stake::Either, span);
+            }
+        }
+    }
+
+    /// The constants true and false have become 1 and 0, so only the query's notes show their type.
+    fn check_appended_booleans(&mut self, value: &Typed, span: &Span) {
+        let mut noted = self.query.notes.iter().filter(|(form, _)| *form == Form::AppendedBoolean);
+        if noted.any(|(_, noted)| value.expr.any_part(&|it| *it == noted.value)) {
+            let message = "`||` appends a boolean as a digit, which the source does not";
+            self.report.error(Problem::new(span.clone(), message, "put it in quotes"));
+        }
+    }
+
+    fn record(&mut self, flaw: &Flaw, stake: Stake, span: &Span) {
+        let problem = Problem::new(span.clone(), &flaw.message, &flaw.fix);
+        if flaw.gives_more(stake) {
+            self.report.error(problem);
+        } else if !matches!(flaw.harm, Harm::IsStricter | Harm::OtherValue | Harm::OtherSpelling) {
+            self.report.warn(problem);
+        }
+    }
+}
+
+/// Whether `test` is an equality by which the denial's own rows are looked up, and those are filed in the way that `tie` needs.
+fn is_tied(test: &Typed, tie: Tie, branch: &Branch) -> bool {
+    let is_own =
+        |side: &&Typed| side.expr.any_leaf(|it| it.source().is_some_and(|id| branch.sources.contains(&id)));
+    let own = Vec::from_iter(test.arguments.iter().filter(is_own));
+    let is_of_a_row = |side: &Typed| matches!(side.of.place, Place::Row(_));
+    test.function() == Some(Function::Equal)
+        && match tie {
+            // Either side may be looked up last.
+            Tie::Collation => {
+                !own.is_empty() && own.iter().all(|it| is_of_a_row(it) && it.of.text.collation.is_some())
+            }
+            Tie::Member => own.iter().any(|it| {
+                is_of_a_row(it) && matches!(it.of.sql, Sql::Untyped(Origin::Member | Origin::Element))
+            }),
+        }
+}

@@ -1,0 +1,94 @@
+//! The operators that a node applies to claims. An issuer may send `"1"` for 1 or `"true"` for true, and no such claim may get
+//! more rows than the other would.
+
+use bucketsync_model::Value;
+
+use super::lower::{loosely, member_text};
+use super::table::Comparison;
+use crate::expr::{Expr, Function as F, Stake};
+
+/// Gives a test or a value on a route its meaning for claims. `is_claim` tells the leaves that come from the token.
+///
+/// - In an order, text counts as the number that it spells. Other text beside a number grants nothing.
+/// - So it is in an equality, unless the equality grants. That one stays exact.
+/// - A flag that must be unset is set unless it plainly is not.
+/// - Where an equality or a pattern must not hold, functions of text read JSON's true as 'true'.
+///
+/// `stake` is `None` for a key. The keys of a denial (`is_negated`) are also looked up in their other spellings.
+pub fn heeding_claims<Leaf: Clone + PartialEq>(
+    value: &Expr<Leaf>,
+    stake: Option<Stake>,
+    is_negated: bool,
+    is_claim: &impl Fn(&Leaf) -> bool,
+) -> Expr<Leaf> {
+    let claims = Claims { is_claim };
+    match stake {
+        Some(stake) => claims.condition(value, stake),
+        None => claims.value(value, Stake::Either, is_negated),
+    }
+}
+
+struct Claims<'a, Leaf> {
+    is_claim: &'a dyn Fn(&Leaf) -> bool,
+}
+
+impl<Leaf: Clone + PartialEq> Claims<'_, Leaf> {
+    /// Whether it is a claim as the issuer sent it, or may choose one.
+    fn is_untyped(&self, value: &Expr<Leaf>) -> bool {
+        match value {
+            Expr::Leaf(leaf) => (self.is_claim)(leaf),
+            Expr::Call(function @ (F::Case | F::Coalesce), choices) => {
+                let mut each = choices.iter().enumerate();
+                each.any(|(nth, it)| !function.tests_argument(nth, choices.len()) && self.is_untyped(it))
+            }
+            Expr::Call(function, arguments) => {
+                (function.extraction().is_some() || function.prepares_an_array() || *function == F::Nullif)
+                    && self.is_untyped(&arguments[0])
+            }
+            Expr::Literal(_) => false,
+        }
+    }
+
+    fn condition(&self, test: &Expr<Leaf>, stake: Stake) -> Expr<Leaf> {
+        let value = self.value(test, stake, false);
+        if stake != Stake::True && self.is_untyped(test) { Expr::Call(F::IsSet, vec![value]) } else { value }
+    }
+
+    /// `must_match` within an operand of an equality or a pattern that would give more by failing.
+    fn value(&self, value: &Expr<Leaf>, stake: Stake, must_match: bool) -> Expr<Leaf> {
+        let (&Expr::Call(function, ref operands), true) = (value, value.any_leaf(self.is_claim)) else {
+            return value.clone();
+        };
+        let is_order = function.compares() && Comparison::of(function).is_order();
+        let grants = stake == if function == F::NotEqual { Stake::False } else { Stake::True }
+            && function != F::Nullif;
+        let must_match = if function.compares() { !is_order && !grants } else { must_match };
+        let reads_text = function.makes_text() || matches!(function, F::Like | F::Length | F::Instr);
+        let arguments = operands.iter().enumerate().map(|(nth, operand)| {
+            let stake = stake.of_argument(function, operands, nth);
+            if function.tests_argument(nth, operands.len()) {
+                return self.condition(operand, stake);
+            }
+            let argument = self.value(operand, stake, must_match);
+            let is_text = reads_text && (function != F::Substring || nth == 0);
+            if must_match && is_text && self.is_untyped(operand) { member_text(argument) } else { argument }
+        });
+        let call = Expr::Call(function, arguments.collect());
+        let safe = stake.safe_outcome().map(|it| Expr::integer(it.into()));
+        let is_number = |it: &Expr<Leaf>| matches!(it.as_literal(), Some(Value::Integer(_) | Value::Real(_)));
+        if is_order {
+            return Expr::Call(F::Numerically, [call].into_iter().chain(safe).collect());
+        }
+        if !function.compares() || function == F::Like || grants || operands[1..] == [Expr::NULL] {
+            return call;
+        }
+        let is_untyped = [self.is_untyped(&operands[0]), operands[1..].iter().any(|it| self.is_untyped(it))];
+        let meets_numbers = matches!(function, F::Equal | F::NotEqual | F::Is | F::InList)
+            && operands.iter().filter(|it| !is_number(it)).count() == 1;
+        if is_untyped == [false; 2] {
+            call
+        } else {
+            loosely(call, is_untyped, safe.filter(|_| meets_numbers))
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! Finds the calls in an expression that depart from the source, and what is at stake in each.
+
+use super::table::{self, Flaw, Harm};
+use super::tree::Typed;
+use super::types::{Place, Sql};
+use crate::expr::{Expr, Function as F, Stake};
+
+/// What a value is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    /// It matters only whether the value is true.
+    Condition,
+    /// It tells a row from the others.
+    Id,
+    Value,
+}
+
+impl Flaw {
+    /// Whether it can give out a row or a value, where this outcome of its call does.
+    pub fn gives_more(&self, stake: Stake) -> bool {
+        match (self.harm, stake) {
+            (Harm::Fails, _) => true,
+            (_, Stake::Neither) => false,
+            (Harm::Misses | Harm::IsStricter, Stake::True) => false,
+            _ => true,
+        }
+    }
+}
+
+impl<'e, 't, Leaf> Typed<'e, 't, Leaf> {
+    /// Visits each flaw with its call, and with the outcome of that call which would give something out.
+    pub fn flaws(&self, purpose: Purpose, stake: Stake, visit: &mut impl FnMut(&Self, &Flaw, Stake)) {
+        if let Some(flaw) = table::condition(&self.of).filter(|_| purpose == Purpose::Condition) {
+            visit(self, &flaw, stake);
+        }
+        let &Expr::Call(function, ref operands) = self.expr else { return };
+        if let Some(flaw) =
+            self.entry.flaw.as_ref().filter(|it| (it.harm, purpose) != (Harm::OtherSpelling, Purpose::Id))
+        {
+            visit(self, flaw, stake);
+        }
+        // A flaw is stated for `=`, `<` or `>`, and the other operators are their opposites.
+        let of_pairs = match function {
+            F::NotEqual | F::GreaterOrEqual | F::LessOrEqual => stake.opposite(),
+            F::Nullif => stake.of_argument(function, operands, 0),
+            _ => stake,
+        };
+        self.entry.pairs.iter().flat_map(|it| &it.flaw).for_each(|flaw| visit(self, flaw, of_pairs));
+        for (nth, argument) in self.arguments.iter().enumerate() {
+            let stake = stake.of_argument(function, operands, nth);
+            let purpose = match purpose {
+                _ if function.tests_argument(nth, operands.len()) => Purpose::Condition,
+                Purpose::Id if !function.compares() => Purpose::Id,
+                _ => Purpose::Value,
+            };
+            if purpose == Purpose::Condition && stake != Stake::True && self.is_bare_flag_on_a_node(argument)
+            {
+                let fix = "compare it with true or false";
+                let message = "a JSON member or a field is read as a flag only beside values of its own row";
+                visit(
+                    self,
+                    &Flaw { harm: Harm::Misses, message: message.into(), fix: fix.into(), unless: None },
+                    stake,
+                );
+            }
+            argument.flaws(purpose, stake, visit);
+        }
+    }
+
+    fn is_bare_flag_on_a_node(&self, argument: &Self) -> bool {
+        self.of.place == Place::Node
+            && matches!(argument.of.sql, Sql::Untyped(_))
+            && !argument.of.is_requested
+    }
+
+    /// What is wrong with a `BETWEEN` as a whole. It has become two comparisons, joined by `AND`.
+    pub fn flaw_of_between(&self) -> Option<Flaw> {
+        let [above, below] = &self.arguments[..] else { return None };
+        let ([value, low], [_, high]) = (&above.arguments[..], &below.arguments[..]) else { return None };
+        table::between([&value.of, &low.of, &high.of])
+    }
+}

@@ -1,0 +1,136 @@
+//! The table's rows for `CASE` and `coalesce`. The source gives their choices one type, and converts each to it.
+//!
+//! Choices with no row here are [`Sql::Mixed`], which hardly any operator takes.
+
+use bucketsync_model::Value;
+
+use super::super::types::{Origin, Sql, TextRules, Type};
+use super::numbers::{AS_REAL, WIDENED};
+use super::spelling::{as_written, is_written_as_time, is_written_with_scale, respelt_uuid};
+use super::{Entry, Operand, Read, is_on_a_node};
+use crate::expr::{Function as F, Kind};
+use crate::source_types::ValueOptions;
+
+pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>], options: ValueOptions) -> Entry<'t> {
+    let is_choice = |nth: &usize| !function.tests_argument(*nth, operands.len());
+    let choices = Vec::from_iter((0..operands.len()).filter(is_choice).map(|nth| &operands[nth]));
+    let (constants, varying): (Vec<&Operand>, Vec<&Operand>) =
+        choices.iter().filter(|it| it.of.sql != Sql::Null).partition(|it| it.constant.is_some());
+    let types = || varying.iter().chain(&constants).map(|it| it.of);
+    let Some(first) = types().next() else { return Entry::giving(Sql::Null) };
+    let mut common = Type { sql: if first.sql == Sql::Quoted { Sql::Text } else { first.sql }, ..first };
+    for choice in varying.iter().chain(&constants).skip(1) {
+        common.sql = match choice.constant {
+            _ if choice.of.sql == Sql::Unknown || common.sql == Sql::Unknown => Sql::Unknown,
+            Some(constant) => beside_a_constant(&common, constant, choice.of.sql, options),
+            None => beside(&common, &choice.of).or_else(|| beside(&choice.of, &common)).unwrap_or(Sql::Mixed),
+        };
+        if choice.of.text.case > common.text.case
+            || common.text == TextRules::default() && choice.of.text != common.text
+        {
+            common.column = choice.of.column;
+        }
+        common.text = common.text.with(choice.of.text);
+        common.is_bits |= choice.of.is_bits;
+    }
+    // A constant may be spelt in any way, and a part of some JSON has lost its spaces.
+    let is_whole = matches!(common.sql, Sql::Other | Sql::Json(_) | Sql::Array(_) | Sql::Decimal);
+    if common.sql == Sql::Mixed || is_whole && types().any(|it| it.column.is_none()) {
+        common.column = None;
+    }
+    let read = |nth| if is_choice(&nth) { conversion(&common, &operands[nth], options) } else { Read::AsIs };
+    let entry = Entry::of_type(common).reading((0..operands.len()).map(read));
+    match entry.needs_types(function) && is_on_a_node(operands) {
+        true => Entry::giving(Sql::Mixed),
+        false => entry,
+    }
+}
+
+/// The type that two values have in common, in one of their two orders.
+fn beside<'t>(a: &Type<'t>, b: &Type<'t>) -> Option<Sql<'t>> {
+    use Sql::*;
+    let type_name = |it: &Type<'t>| it.column.map(|it| &it.type_name);
+    Some(match (a.sql, b.sql) {
+        (Other, Other) if type_name(a) != type_name(b) => return None,
+        _ if a.sql == b.sql => a.sql,
+        (Integer, Boolean) => Integer,
+        (Numeric(_), Numeric(_)) => Numeric(None),
+        (Decimal, Integer | Numeric(_)) | (Numeric(_), Integer) => Decimal,
+        (Single, Integer | Decimal) => Single,
+        (Real, Integer | Decimal | Numeric(_) | Single | Number) => Real,
+        (Number, Boolean | Integer | Decimal) => Number,
+        (Text, Uuid | Enum(_)) | (Enum(_), Enum(_)) => Text,
+        (Padded(_), Padded(_)) => Padded(None),
+        (TimestampText, Timestamp { .. }) => TimestampText,
+        (Json(Origin::Unknown), Json(_)) => a.sql,
+        (Untyped(Origin::Field), Untyped(_) | Text) => a.sql,
+        (Untyped(Origin::Claim), Untyped(Origin::Parameter)) => a.sql,
+        (Untyped(Origin::Member), Untyped(Origin::Element)) => a.sql,
+        (Untyped(Origin::Claim | Origin::Parameter), Text | Uuid | Enum(_)) => {
+            if b.text.is_exact() {
+                a.sql
+            } else {
+                Text
+            }
+        }
+        (Untyped(_), Text) if b.text.is_exact() => a.sql,
+        (Untyped(_), Boolean | Integer | Real | Number) => a.sql,
+        (Untyped(Origin::Claim | Origin::Parameter), Date) => Date,
+        _ => return None,
+    })
+}
+
+/// The same, where one of them is a constant of the type `own`.
+fn beside_a_constant<'t>(
+    common: &Type<'t>,
+    constant: &Value,
+    own: Sql<'t>,
+    options: ValueOptions,
+) -> Sql<'t> {
+    use Sql::*;
+    let text = match (common.sql, constant) {
+        (Untyped(_), Value::Text(_) | Value::Integer(_) | Value::Real(_)) => return common.sql,
+        (Boolean, Value::Integer(0 | 1)) => return Boolean,
+        (Numeric(_), Value::Integer(_) | Value::Real(_)) => return Numeric(None),
+        (_, Value::Text(text)) => text,
+        _ => {
+            let own = Type::new(own, 0);
+            return beside(common, &own).or_else(|| beside(&own, common)).unwrap_or(Mixed);
+        }
+    };
+    let time = crate::expr::Time::parse(text).ok();
+    match common.sql {
+        Text | Other | Array(_) => common.sql,
+        Json(_) if !(common.is_of_mysql() && common.column.is_some()) => common.sql,
+        Enum(labels) if labels.iter().any(|it| it == text) => common.sql,
+        Enum(_) => Text,
+        Uuid if respelt_uuid(text).is_none() => Uuid,
+        Padded(length) if length == Some(text.chars().count()) => common.sql,
+        Padded(_) if !text.ends_with(' ') => Padded(None),
+        Numeric(Some(scale)) if is_written_with_scale(text, scale) => common.sql,
+        Numeric(_) => Numeric(None),
+        Date if time.is_some_and(|it| it.kind == Kind::Date) && is_written_as_time(text) => Date,
+        Timestamp { .. } | TimestampText if time.is_some() && common.is_of_mysql() => TimestampText,
+        Timestamp { .. } if time.is_some() => common.sql,
+        Time if as_written(text, common, options).is_some() => Time,
+        _ => Mixed,
+    }
+}
+
+fn conversion(common: &Type, choice: &Operand, options: ValueOptions) -> Read {
+    use Sql::*;
+    match (common.sql, choice.of.sql) {
+        (Decimal, Numeric(_)) => Read::Exact,
+        (Real, Single) => WIDENED,
+        // A constant is a real wherever it is needed as one.
+        (Real | Single, Integer | Decimal | Numeric(_)) if choice.constant.is_none() => AS_REAL,
+        // A constant of the first or the last year also stands for an infinity.
+        (_, Quoted) if choice.text().is_some_and(|it| it.starts_with("9999") || it.starts_with("0000")) => {
+            Read::AsIs
+        }
+        (Time | Timestamp { .. } | TimestampText, Quoted) => {
+            choice.text().and_then(|it| as_written(it, common, options)).map_or(Read::AsIs, Read::Respelt)
+        }
+        _ => Read::AsIs,
+    }
+}

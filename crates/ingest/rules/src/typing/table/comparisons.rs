@@ -1,0 +1,455 @@
+//! The table's rows for comparisons, by the types of their two sides.
+
+use super::super::types::{Case, Database, Origin, Sql, TextRules, Type};
+use super::advice::Advice;
+use super::numbers::{AS_REAL, WIDENED, has_lost_digits};
+use super::spelling;
+use super::text::as_text;
+use super::{Entry, Flaw, Harm, Operand, Read, Tie, advice, is_on_a_node};
+use crate::expr::{Function as F, as_real};
+use crate::source_types::{Collation, SourceColumn, ValueOptions};
+
+/// How the first operand is compared with the second.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Comparison {
+    Equality,
+    /// `<` or `>=`, which both put equal values with the greater ones.
+    Below,
+    /// `>` or `<=`.
+    Above,
+    Pattern,
+}
+
+impl Comparison {
+    pub fn of(function: F) -> Self {
+        match function {
+            F::Less | F::GreaterOrEqual => Self::Below,
+            F::Greater | F::LessOrEqual => Self::Above,
+            F::Like => Self::Pattern,
+            _ => Self::Equality,
+        }
+    }
+
+    pub(super) fn mirrored(self) -> Self {
+        match self {
+            Self::Below => Self::Above,
+            Self::Above => Self::Below,
+            other => other,
+        }
+    }
+
+    pub fn is_order(self) -> bool {
+        matches!(self, Self::Below | Self::Above)
+    }
+}
+
+/// What compares two values, once they are read.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Method {
+    /// SQLite's operator.
+    #[default]
+    Plain,
+    /// An equality or a pattern under a collation. It stays exact where it grants, so that no user gets the rows of one with a like name.
+    Collated(Collation),
+    /// An untyped value. Against a number, text counts as the number that it spells, except in an equality that grants.
+    /// With `needs_a_number`, other text grants nothing.
+    Spelt { needs_a_number: bool },
+    /// A document's field. Values of two types have no order, and a constant beside a date is an instant.
+    Fields(Collation),
+}
+
+/// The table's entry for two values that are compared.
+#[derive(Clone, Default)]
+pub struct Pair {
+    pub reads: [Read; 2],
+    pub method: Method,
+    pub flaw: Option<Flaw>,
+}
+
+const UNPADDED: Read = Read::Through(&[F::Rtrim]);
+const EXACT: Option<Pair> = Some(Pair { reads: [Read::AsIs, Read::AsIs], method: Method::Plain, flaw: None });
+
+fn by(method: Method) -> Option<Pair> {
+    Some(Pair { method, ..Pair::default() })
+}
+
+fn reading(a: Read, b: Read) -> Option<Pair> {
+    Some(Pair { reads: [a, b], ..Pair::default() })
+}
+
+pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>], options: ValueOptions) -> Entry<'t> {
+    let (how, first) = (Comparison::of(function), &operands[0]);
+    let pair = |a: &Operand<'_, 't>, b: &Operand<'_, 't>, fixed| {
+        Sides { how, a, b, is_on_a_node: is_on_a_node(operands), options }.pair(fixed)
+    };
+    let pairs = match function {
+        F::InJson => vec![pair(first, &operands[1].element(), [false, true])],
+        F::Overlaps => vec![pair(&first.element(), &operands[1].element(), [true, true])],
+        F::InList => {
+            // Postgres gives a list of several constants the type of what is looked for.
+            let is_single =
+                first.of.sql == Sql::Single && operands.iter().filter(|it| it.constant.is_some()).count() > 1;
+            let of_item = |item: &Operand<'_, 't>| match pair(first, item, [false; 2]) {
+                pair if is_single && item.constant.is_some() => Pair { reads: [WIDENED, WIDENED], ..pair },
+                pair => pair,
+            };
+            operands[1..].iter().map(of_item).collect()
+        }
+        _ => vec![pair(first, &operands[1], [false; 2])],
+    };
+    let gives = match (function, first.of.sql) {
+        (F::Nullif, Sql::Timestamp { .. }) if first.of.is_of_mysql() => {
+            Type { sql: Sql::TimestampText, ..first.of }
+        }
+        // The result has the collation of the comparison.
+        (F::Nullif, Sql::Text | Sql::Quoted) => {
+            Type { sql: Sql::Text, text: first.of.text.with(operands[1].of.text), ..first.of }
+        }
+        (F::Nullif, _) => first.of,
+        _ => Type::new(Sql::Boolean, 0),
+    };
+    Entry { pairs, ..Entry::of_type(gives) }
+}
+
+/// What is wrong with a value as a condition. An untyped one is a flag, which is set unless it plainly is not.
+pub fn condition(of: &Type) -> Option<Flaw> {
+    let what = match of.sql {
+        Sql::Unknown | Sql::Null | Sql::Untyped(_) | Sql::Json(Origin::Parameter) => return None,
+        sql if sql.is_number() => return None,
+        Sql::Mixed => "which is no flag",
+        _ => "and text is true only if it starts with a number other than 0",
+    };
+    Some(Flaw::of(of, Harm::Strays, what, "compare it with a value"))
+}
+
+/// What is wrong with `BETWEEN` beyond its two comparisons. With a real for one bound, MySQL rounds what it compares with the other too.
+pub fn between([value, low, high]: [&Type; 3]) -> Option<Flaw> {
+    let is_wide = |it: &Type| {
+        it.sql != Sql::Real && it.has_many_digits && it.column.is_none_or(SourceColumn::is_wide_in_mysql)
+    };
+    let is_rounded =
+        is_wide(value) && (low.sql == Sql::Real && is_wide(high) || is_wide(low) && high.sql == Sql::Real);
+    (is_rounded && [value, low, high].iter().any(|it| it.is_of_mysql())).then(|| {
+        let message = "one bound is no exact number, so MySQL rounds all three values";
+        Flaw::new(Harm::Strays, message, "write `>=` and `<=`, joined by AND")
+    })
+}
+
+/// Two values that are compared.
+#[derive(Clone, Copy)]
+pub(super) struct Sides<'a, 'e, 't> {
+    pub how: Comparison,
+    pub a: &'a Operand<'e, 't>,
+    pub b: &'a Operand<'e, 't>,
+    pub is_on_a_node: bool,
+    pub options: ValueOptions,
+}
+
+impl Sides<'_, '_, '_> {
+    pub fn mirrored(self) -> Self {
+        Self { how: self.how.mirrored(), a: self.b, b: self.a, ..self }
+    }
+
+    /// A side that is `fixed` is an array's element, which cannot be converted.
+    fn pair(self, fixed: [bool; 2]) -> Pair {
+        let swapped = |Pair { reads: [b, a], method, flaw }| Pair { reads: [a, b], method, flaw };
+        let listed = match self.how {
+            _ if [self.a, self.b].iter().any(|it| matches!(it.of.sql, Sql::Unknown | Sql::Null)) => EXACT,
+            Comparison::Pattern => self.pattern(),
+            _ => self.row().or_else(|| self.mirrored().row().map(swapped)),
+        };
+        let can_read = |pair: &Pair| {
+            (0..2).all(|nth| pair.reads[nth] == Read::AsIs || !fixed[nth] && !self.is_on_a_node)
+        };
+        let flaw = match listed {
+            Some(pair) if can_read(&pair) => return pair,
+            Some(pair) => advice::on_a_node(&[self.a.clone(), self.b.clone()], &pair.reads),
+            None => advice::for_comparison(self),
+        };
+        Pair { flaw: Some(Flaw { harm: Harm::Strays, ..flaw }), ..Pair::default() }
+    }
+
+    /// An equality between rows, or with a request, that holds only for values of one type and spelling. That is safe where it grants.
+    fn is_stricter(self, harm: Harm, (what, fix): Advice, unless: Option<Tie>) -> Option<Pair> {
+        let flaw = Flaw { unless, ..Flaw::of(&self.a.of, harm, what, fix) };
+        Some(Pair { flaw: Some(flaw), ..Pair::default() }).filter(|_| !self.how.is_order())
+    }
+
+    /// The same, where the source would surely match more, so that it is worth a warning.
+    fn misses(self, advice: Advice) -> Option<Pair> {
+        self.is_stricter(Harm::Misses, advice, None)
+    }
+
+    /// The row for these sides in this order. Each pair of types is listed in one of its two orders.
+    fn row(self) -> Option<Pair> {
+        use Origin::{Claim, Element, Field, Member, Parameter};
+        use Sql::*;
+        let (a, b, is_equality) = (self.a.of, self.b.of, self.how == Comparison::Equality);
+        let (constant, is_in_a_row) = (self.b.text().unwrap_or_default(), !self.is_on_a_node);
+        match (a.sql, b.sql) {
+            (Json(_), Quoted) if is_equality => self.json(constant),
+            (Untyped(Field), _) => self.field(),
+            (Untyped(Member | Element), _) => self.member(),
+            (Untyped(Claim | Parameter), Untyped(Claim | Parameter) | Quoted) => EXACT,
+
+            _ if a.sql.is_number() && b.sql.is_number() => self.numbers(),
+            (_, Untyped(Claim)) if a.sql.is_number() && b.is_subject => self.misses(advice::SUBJECT),
+            (_, Untyped(Claim | Parameter)) if a.sql.is_number() => EXACT,
+            (Numeric(Some(ours)), Numeric(Some(theirs))) if is_equality && ours == theirs => EXACT,
+            (Numeric(Some(scale)), Quoted)
+                if is_equality && spelling::is_written_with_scale(constant, scale) =>
+            {
+                EXACT
+            }
+            (Numeric(_), Numeric(_)) if is_equality => reading(Read::Exact, Read::Exact),
+            (Numeric(_), Quoted) if is_equality && spelling::is_a_decimal(constant) => {
+                reading(Read::Exact, Read::Exact)
+            }
+            (Numeric(_), Untyped(Claim | Parameter)) => self.misses(advice::SAME_DIGITS),
+
+            (Enum(labels), Quoted) if !labels.iter().any(|it| it == constant) => {
+                self.misses(advice::NO_LABEL)
+            }
+            (Enum(_), Enum(_) | Quoted | Text | Untyped(Claim | Parameter)) if is_equality => self.texts(),
+            (Text | Quoted, Text | Quoted | Untyped(Claim | Parameter)) => self.texts(),
+            (Uuid, Quoted) if let Some(canonical) = spelling::respelt_uuid(constant) => {
+                reading(Read::AsIs, Read::Respelt(canonical))
+            }
+            // A constant that is no UUID may be one of this side's own choices, or the start of a range.
+            (Uuid, Quoted)
+                if !is_equality || spelling::is_canonical_uuid(constant) || self.a.has_choice(constant) =>
+            {
+                EXACT
+            }
+            (Uuid, Uuid) => EXACT,
+            (Uuid, Text | Untyped(Claim | Parameter)) if is_equality => self.texts(),
+            (Padded(Some(ours)), Padded(Some(theirs))) if is_equality && ours == theirs => EXACT,
+            (Padded(Some(length)), Quoted) if is_equality && constant.chars().count() == length => EXACT,
+            (Padded(_), Padded(_) | Quoted) if is_equality && is_in_a_row => reading(UNPADDED, UNPADDED),
+            (Padded(_), Padded(_) | Text | Untyped(Claim | Parameter)) if !is_in_a_row => {
+                self.misses(advice::PADDED)
+            }
+
+            (Blob, Blob) | (Interval, Interval) => EXACT,
+            (Date | Time | Timestamp { .. } | TimestampText | Moment, _) => self.times(),
+            (Array(element), Quoted) if is_equality && spelling::is_written_as_array(constant, element) => {
+                EXACT
+            }
+            (Array(ours), Array(theirs))
+                if is_equality && ours == theirs && spelling::has_one_spelling(ours) =>
+            {
+                EXACT
+            }
+            (Other, Other | Text | Untyped(Claim | Parameter))
+                if is_equality && spelling::are_written_in_one_way(&a, &b) =>
+            {
+                EXACT
+            }
+            (Other, Untyped(Claim | Parameter)) => self.misses(advice::SEVERAL_SPELLINGS),
+            _ => None,
+        }
+    }
+
+    fn numbers(self) -> Option<Pair> {
+        // What is computed from a field may be NaN, which has no order in MongoDB.
+        if self.a.of.database.max(self.b.of.database) == Database::MongoDb && !self.is_on_a_node {
+            return by(Method::Fields(Collation::default()));
+        }
+        let is_real = |it: &Operand| matches!(it.of.sql, Sql::Single | Sql::Real);
+        let is_misread = |it: &Operand, other: &Operand| {
+            // MySQL reads a constant below 100 as a year from 1970 to 2069.
+            let is_year =
+                other.function.is_none() && other.of.column.is_some_and(|it| it.type_name == "year");
+            is_year && it.constant.map(as_real).is_some_and(|it| 0.0 < it && it < 100.0)
+                || has_lost_digits(it) && !is_real(other) && other.of.has_many_digits
+        };
+        if is_misread(self.a, self.b) || is_misread(self.b, self.a) {
+            return None;
+        }
+        let read = |it: &Operand, other: &Operand| match it.of.sql {
+            // A node has the digits that tell it from other such reals, which is enough to compare two.
+            Sql::Single if self.is_on_a_node && (other.of.sql == Sql::Single || other.of.is_requested) => {
+                Read::AsIs
+            }
+            Sql::Single => WIDENED,
+            // The source makes a real of an exact number that it compares with one.
+            Sql::Integer | Sql::Decimal
+                if it.of.has_many_digits && is_real(other) && !other.of.is_requested =>
+            {
+                AS_REAL
+            }
+            _ => Read::AsIs,
+        };
+        reading(read(self.a, self.b), read(self.b, self.a))
+    }
+
+    /// Two values that are text, or whose text is read.
+    fn texts(self) -> Option<Pair> {
+        let rules = self.a.of.text.with(self.b.of.text);
+        let is_looser =
+            |a: TextRules, b: TextRules| (a.case, a.inexact_collation()) > (b.case, b.inexact_collation());
+        let blamed = if is_looser(self.b.of.text, self.a.of.text) { self.mirrored() } else { self };
+        let constant = self.a.text().or(self.b.text());
+        if self.how.is_order() {
+            // Digits sort alike in every language.
+            let sorts_by_bytes = !rules.sorts_by_language
+                || constant.is_some_and(|it| it.starts_with(|it: char| it.is_ascii_digit()) || it.is_empty());
+            return match rules.collation {
+                _ if !sorts_by_bytes || rules.case != Case::Exact || rules.has_two_collations => None,
+                Some(collation) if collation.ignores_padding => reading(UNPADDED, UNPADDED),
+                _ => EXACT,
+            };
+        }
+        let is_letter = |it: char| !it.is_ascii() || it.is_ascii_alphabetic();
+        match (rules.case, rules.inexact_collation()) {
+            (Case::Loose, _) if self.is_on_a_node => blamed.misses(advice::LOOSE),
+            (Case::Loose, _) => None,
+            // Only letters have a case.
+            (Case::Ignored, _) if constant.is_some_and(|it| !it.chars().any(is_letter)) => EXACT,
+            (Case::Ignored, _) if self.is_on_a_node => blamed.misses(advice::CASELESS),
+            // Postgres compares `citext` with plain text by its case.
+            (Case::Ignored, _) => {
+                let is_caseless = |it: &Operand| it.of.sql == Sql::Quoted || it.of.text.case == Case::Ignored;
+                let is_bare = |it: &Operand| it.choices.is_empty();
+                let lower = Read::Through(&[F::Lower]);
+                reading(lower.clone(), lower)
+                    .filter(|_| [self.a, self.b].into_iter().all(|it| is_caseless(it) && is_bare(it)))
+            }
+            _ if rules.has_two_collations => {
+                blamed.is_stricter(Harm::IsStricter, advice::TWO_COLLATIONS, None)
+            }
+            (_, None) => EXACT,
+            (_, Some(collation)) if !self.is_on_a_node => by(Method::Collated(collation)),
+            (_, Some(collation)) if collation.folding.can_be_looked_up() => {
+                blamed.is_stricter(Harm::IsStricter, advice::COLLATED, Some(Tie::Collation))
+            }
+            (_, Some(_)) => blamed.is_stricter(Harm::IsStricter, advice::TAILORED, None),
+        }
+    }
+
+    fn pattern(self) -> Option<Pair> {
+        let (a, pattern) = (self.a.of, self.b.text());
+        match a.sql {
+            // The padding counts, as it does in Postgres.
+            Sql::Padded(Some(_)) if pattern.is_some() && self.a.choices.is_empty() => EXACT,
+            Sql::Padded(_) => None,
+            // Only the date is written alike everywhere.
+            Sql::Timestamp { .. } | Sql::TimestampText => {
+                EXACT.filter(|_| pattern.is_some_and(spelling::matches_only_a_date))
+            }
+            Sql::Json(_) if a.column.is_some() && !a.is_of_mysql() => EXACT.filter(|_| pattern.is_some()),
+            _ => {
+                let (pair, reads) = (self.texts()?, [as_text(&a)?, as_text(&self.b.of)?]);
+                Some(if pair.reads[0] == Read::AsIs { Pair { reads, ..pair } } else { pair })
+            }
+        }
+    }
+
+    /// A whole column of JSON, or what `->` gives, and a constant. MySQL takes that for a string, and not for JSON.
+    fn json(self, constant: &str) -> Option<Pair> {
+        let is_whole = self.a.of.column.is_some();
+        let tests_presence = constant.is_empty() && self.a.has_choice("");
+        let has_one_spelling = spelling::is_json_with_one_spelling(constant) && self.a.of.text.is_exact();
+        EXACT.filter(|_| tests_presence || has_one_spelling && !(is_whole && self.a.of.is_of_mysql()))
+    }
+
+    /// What `->>` gives of a column, or an element of a column's JSON.
+    fn member(self) -> Option<Pair> {
+        use Origin::{Claim, Element, Member, Parameter};
+        use Sql::*;
+        let (a, b, is_equality) = (self.a.of, self.b.of, self.how == Comparison::Equality);
+        let is_text = matches!(b.sql, Quoted | Text) || is_equality && matches!(b.sql, Uuid | Enum(_));
+        let spelt = |needs_a_number| Method::Spelt { needs_a_number };
+        let keeps_its_type = |harm| self.is_stricter(harm, advice::KEEPS_ITS_TYPE, Some(Tie::Member));
+        match (a.sql, b.sql, self.is_on_a_node) {
+            // A node reads a claim as whatever it meets.
+            (_, Untyped(Claim | Parameter), _) => EXACT,
+            (_, _, true) if b.sql.is_number() && b.is_requested && !is_equality => EXACT,
+            (_, _, true) if is_text && !b.text.is_exact() => {
+                self.is_stricter(Harm::IsStricter, advice::KEEPS_ITS_TYPE, None)
+            }
+            // An array's elements have their own types in the source too.
+            (Untyped(Element), Untyped(Element | Member), true) => keeps_its_type(Harm::IsStricter),
+            (Untyped(Element), _, true) if is_text || b.sql.is_number() => keeps_its_type(Harm::IsStricter),
+            (_, _, true) if is_text && b.is_requested => keeps_its_type(Harm::IsStricter),
+            (_, _, true) if is_text || b.sql.is_number() => keeps_its_type(Harm::Misses),
+            (_, _, true) => None,
+
+            // MySQL takes text that spells no number for 0.
+            _ if b.sql.is_number() => Some(Pair {
+                reads: [Read::AsIs, if b.sql == Single { WIDENED } else { Read::AsIs }],
+                method: spelt(a.is_of_mysql() && b.sql != Boolean),
+                flaw: None,
+            }),
+            (Untyped(Element), Untyped(Element), _) if is_equality => EXACT,
+            (Untyped(Element), Untyped(Member), _) if is_equality => by(spelt(false)),
+            (Untyped(Element), ..) if is_text && is_equality && b.text.is_exact() => by(spelt(false)),
+            (Untyped(Element), ..) if is_text && is_equality => self.texts(),
+            // MySQL compares two by their text after `->>`, and by their value after `json_extract`. Queries take the two for one.
+            (Untyped(Member), Untyped(Member), _) if is_equality && !a.is_of_mysql() => {
+                reading(Read::MemberText, Read::MemberText)
+            }
+            (Untyped(Member), ..) if is_text => {
+                let pair = self.texts().filter(|it| it.reads[0] == Read::AsIs)?;
+                Some(Pair { reads: [Read::MemberText, Read::AsIs], ..pair })
+            }
+            _ => None,
+        }
+    }
+
+    /// A document's field. [`crate::documents`] judges the collation of one that a node compares.
+    fn field(self) -> Option<Pair> {
+        let (a, b) = (self.a.of, self.b.of);
+        let is_scalar = b.sql.is_number() || matches!(b.sql, Sql::Quoted | Sql::Text | Sql::Untyped(_));
+        match self.is_on_a_node {
+            _ if !is_scalar => None,
+            false => by(Method::Fields(a.text.with(b.text).collation.unwrap_or_default())),
+            true => EXACT.filter(|_| !self.how.is_order() || a.is_requested || b.is_requested),
+        }
+    }
+
+    /// Times are compared as text, so both sides must be written alike.
+    fn times(self) -> Option<Pair> {
+        use Sql::{Date, Moment, Quoted, Time, Timestamp, TimestampText, Untyped};
+        let (a, b, how, options) = (self.a.of, self.b.of, self.how, self.options);
+        let constant = self.b.text().unwrap_or_default();
+        let is_cut = |it: &Type| it.column.is_some_and(|it| it.is_cut_to_milliseconds(options));
+        // In the older form, `…:00Z` sorts after `…:00.5Z`.
+        let has_loose_zone =
+            a.sql == Timestamp { is_zoned: true } && !spelling::options_of(&a, options).timestamps_iso8601;
+        let unzoned = if has_loose_zone && how.is_order() { Read::WithoutZone } else { Read::AsIs };
+        let as_instant = Read::Through(&[F::CastTimestamptz]);
+        match (a.sql, b.sql) {
+            (Date | Timestamp { .. }, Quoted) if matches!(constant, "infinity" | "-infinity") => EXACT,
+            (Date, Quoted)
+                if constant.len() <= spelling::DATE.len() && spelling::starts_with_a_date(constant, how) =>
+            {
+                EXACT
+            }
+            // A value sorts above the first part of its own text.
+            (Timestamp { .. } | TimestampText, Quoted)
+                if how == Comparison::Below && spelling::is_the_start_of_a_date(constant) =>
+            {
+                EXACT
+            }
+            (Timestamp { .. } | Time, Quoted) => {
+                let written = spelling::as_written(constant, &a, options)?;
+                let written = if unzoned == Read::AsIs { &written } else { written.trim_end_matches('Z') };
+                reading(unzoned, if written == constant { Read::AsIs } else { Read::Respelt(written.into()) })
+            }
+            (Date, Date) | (Time, Time) | (Moment, Moment) => EXACT,
+            (_, Timestamp { .. }) if is_cut(&a) || is_cut(&b) => None,
+            (TimestampText, Timestamp { .. }) if a.is_of_mysql() && self.b.function.is_none() => {
+                EXACT.filter(|_| self.a.function != Some(F::Nullif))
+            }
+            (Timestamp { .. }, _) if a.sql == b.sql => reading(unzoned.clone(), unzoned),
+            (Timestamp { .. }, Date) if how == Comparison::Below => EXACT,
+            (Timestamp { .. }, Date | Timestamp { .. }) => reading(as_instant.clone(), as_instant),
+            (Date | Time | Timestamp { .. }, Untyped(Origin::Parameter)) => EXACT,
+            (Date | Time | Timestamp { .. }, Untyped(Origin::Claim)) => {
+                self.is_stricter(Harm::IsStricter, (advice::TIME_AS_TEXT, advice::for_time(a.sql)), None)
+            }
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,47 @@
+//! The table's rows for what looks into JSON.
+
+use bucketsync_model::Value;
+
+use super::super::types::{Origin, Sql, Type};
+use super::{Entry, Flaw, Harm, Operand};
+use crate::expr::Function as F;
+use crate::expr::json::Extract;
+
+pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>]) -> Option<Entry<'t>> {
+    let json = &operands[0];
+    let origin = json.of.origin()?;
+    let within = |sql| Entry::of_type(Type { text: json.of.text_within(), ..Type::new(sql, 0) });
+    let Some(extraction) = function.extraction() else {
+        return Some(match function {
+            F::JsonValid => Entry::giving(Sql::Boolean),
+            F::JsonArrayLength => Entry::giving(Sql::Integer),
+            F::JsonKeys | F::JsonEntries => within(Sql::Json(origin)),
+            _ => Entry::of_type(json.of),
+        });
+    };
+    let selector = &operands[1];
+    let selects =
+        matches!(selector.of.sql, Sql::Unknown | Sql::Null | Sql::Quoted | Sql::Text | Sql::Integer)
+            || matches!(selector.of.sql, Sql::Uuid | Sql::Enum(_) | Sql::Number | Sql::Untyped(_));
+    let origin = match (origin, selector.constant) {
+        // A row of `json_each` is held as an array of its key and its value.
+        (Origin::Element, Some(Value::Integer(_))) => Origin::Element,
+        (Origin::Element, _) => Origin::Member,
+        _ => origin,
+    };
+    let sql = match origin {
+        _ if extraction.as_json => Sql::Json(origin),
+        Origin::Unknown => Sql::Unknown,
+        _ => Sql::Untyped(origin),
+    };
+    let path = selector.text().and_then(|it| it.strip_prefix('$')).filter(|_| json.of.is_of_mysql());
+    let has_wildcard = path.is_some_and(|it| it.split('"').step_by(2).any(|unquoted| unquoted.contains('*')));
+    let flaw = has_wildcard.then(|| {
+        Flaw::new(
+            Harm::OtherValue,
+            "MySQL takes this `*` for a wildcard, and queries for a key",
+            "test each member by its name; for a key with a `*`, put it in double quotes",
+        )
+    });
+    selects.then(|| Entry { flaw, appends: path.map(|_| Extract::OF_MYSQL), ..within(sql) })
+}

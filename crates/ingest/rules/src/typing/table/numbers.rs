@@ -1,0 +1,168 @@
+//! The table's rows for arithmetic, operators on bits, and casts to numbers.
+
+use bucketsync_model::Value;
+
+use super::super::types::{Database, Origin, Sql, Type};
+use super::{Entry, Operand, Read, is_on_a_node};
+use crate::expr::{Function as F, Kind, Time};
+
+pub const WIDENED: Read = Read::Through(&[F::Single]);
+pub const AS_REAL: Read = Read::Through(&[F::NonFinite, F::CastReal]);
+/// It fails the row unless the value is a number, or text that spells one.
+const AS_NUMBER: Read = Read::Through(&[F::Number]);
+/// A `numeric` is text, which would be read as 0 if it is no finite number.
+const NON_FINITE: Read = Read::Through(&[F::NonFinite]);
+
+pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>]) -> Option<Entry<'t>> {
+    let database = operands.iter().map(|it| it.of.database).max()?;
+    if operands.iter().any(|it| it.of.sql == Sql::Null) {
+        return Some(Entry::giving(Sql::Null));
+    }
+    match (function, operands) {
+        (F::BitAnd | F::BitOr | F::ShiftLeft | F::ShiftRight, [_, _]) => {
+            on_bits(function, operands, database)
+        }
+        (F::Add | F::Subtract, [a, b]) if a.of.sql == Sql::Date || b.of.sql == Sql::Date => {
+            // MySQL computes with a date's digits, as with the number 20240306.
+            of_days(function, a, b).filter(|_| database == Database::Postgres)
+        }
+        (_, [_, _]) => arithmetic(function, operands, database),
+        (_, [value]) => of_one(function, value),
+        _ => None,
+    }
+}
+
+/// The type of number that arithmetic takes an operand for, and how it gets that number.
+fn as_number<'t>(operand: &Operand<'_, 't>) -> Option<(Sql<'t>, Read)> {
+    Some(match operand.of.sql {
+        Sql::Boolean | Sql::Integer => (Sql::Integer, Read::AsIs),
+        sql @ (Sql::Decimal | Sql::Real | Sql::Number) => (sql, Read::AsIs),
+        Sql::Numeric(_) => (Sql::Decimal, NON_FINITE),
+        Sql::Single => (Sql::Single, WIDENED),
+        Sql::Untyped(Origin::Claim | Origin::Parameter) => (Sql::Number, Read::AsIs),
+        // MySQL reads text as a real, and a member is text there.
+        Sql::Untyped(_) if operand.of.is_of_mysql() => (Sql::Real, Read::Through(&[F::Number, F::CastReal])),
+        Sql::Untyped(_) => (Sql::Number, AS_NUMBER),
+        _ => return None,
+    })
+}
+
+/// Whether it is a constant with more digits than it keeps as a real.
+pub fn has_lost_digits(operand: &Operand) -> bool {
+    operand.values().iter().any(
+        |it| matches!(it.constant, Some(Value::Real(it)) if it.is_finite() && it.abs() >= (1u64 << f64::MANTISSA_DIGITS) as f64),
+    )
+}
+
+fn arithmetic<'t>(function: F, operands: &[Operand<'_, 't>], database: Database) -> Option<Entry<'t>> {
+    use Sql::{Decimal, Integer, Number, Real, Single};
+    let divides = matches!(function, F::Divide | F::Remainder);
+    let read = |it: &Operand<'_, 't>| match it.of.sql {
+        Sql::Text if it.of.is_of_mysql() && !divides => Some((Real, Read::Through(&[F::CastReal]))),
+        _ => as_number(it),
+    };
+    let [(a, first), (b, second)] = [read(&operands[0])?, read(&operands[1])?];
+    let (is_mysql, is_on_a_node) = (database == Database::MySql, is_on_a_node(operands));
+    let has = |sql| a == sql || b == sql;
+    let entry = |sql| Entry::giving(sql).reading([first.clone(), second.clone()]);
+    Some(match function {
+        F::Remainder if has(Real) || has(Single) => return None,
+        _ if (a, b) == (Single, Single) => entry(Single),
+        _ if has(Real) || has(Single) => entry(Real),
+        // MySQL rounds a quotient of exact numbers to a number of digits that depends on a setting.
+        F::Divide if is_mysql => return None,
+        _ if operands.iter().any(has_lost_digits) => return None,
+        // MongoDB has no division of integers.
+        F::Divide if has(Number) && database == Database::MongoDb && !is_on_a_node => {
+            entry(Number).reading([Read::Through(&[F::Number, F::CastReal]), second.clone()])
+        }
+        F::Remainder if has(Number) && !is_on_a_node => entry(Number).by(F::ExactRemainder),
+        _ if has(Number) => entry(Number),
+        _ if has(Decimal) => entry(Decimal).by(exact(function)?),
+        // An unsigned `BIGINT` can be too large for an integer.
+        _ if is_mysql && !is_on_a_node && operands.iter().any(|it| it.of.has_many_digits) => {
+            entry(Integer).by(exact(function)?)
+        }
+        _ => entry(Integer),
+    })
+}
+
+fn exact(operator: F) -> Option<F> {
+    Some(match operator {
+        F::Add => F::ExactAdd,
+        F::Subtract => F::ExactSubtract,
+        F::Multiply => F::ExactMultiply,
+        F::Divide => F::ExactDivide,
+        F::Remainder => F::ExactRemainder,
+        _ => return None,
+    })
+}
+
+/// A date less a date, or a date and a number of days.
+fn of_days<'t>(function: F, a: &Operand<'_, 't>, b: &Operand<'_, 't>) -> Option<Entry<'t>> {
+    let is_date = |it: &Operand| {
+        it.of.sql == Sql::Date
+            || it.text().is_some_and(|it| Time::parse(it).is_ok_and(|it| it.kind == Kind::Date))
+    };
+    Some(match (function, a.of.sql, b.of.sql) {
+        (F::Subtract, ..) if is_date(a) && is_date(b) => Entry::giving(Sql::Integer).by(F::DaysBetween),
+        (F::Subtract, Sql::Date, Sql::Integer) => Entry::of_type(a.of).by(F::TimeSubtract),
+        (F::Add, Sql::Date, Sql::Integer) => Entry::of_type(a.of).by(F::TimeAdd),
+        (F::Add, Sql::Integer, Sql::Date) => Entry::of_type(b.of).by(F::TimeAdd),
+        _ => return None,
+    })
+}
+
+fn on_bits<'t>(function: F, operands: &[Operand<'_, 't>], database: Database) -> Option<Entry<'t>> {
+    // MySQL reads a negative number's bits as unsigned. A mask that clears the sign makes that moot.
+    let keeps_sign = |it: &Operand| !matches!(it.constant, Some(Value::Integer(0..))) && !it.of.is_requested;
+    let is_unsigned =
+        database == Database::MySql && (function != F::BitAnd || operands.iter().all(keeps_sign));
+    let read = |it: &Operand| match (it.of.sql, is_unsigned) {
+        (Sql::Boolean | Sql::Integer, true) => Some(Read::Through(&[F::Unsigned])),
+        (
+            Sql::Boolean | Sql::Integer | Sql::Number | Sql::Untyped(Origin::Claim | Origin::Parameter),
+            false,
+        ) => Some(Read::AsIs),
+        (Sql::Untyped(_), false) => Some(AS_NUMBER),
+        _ => None,
+    };
+    let gives = Type { has_many_digits: is_unsigned, ..Type::new(Sql::Integer, 0) };
+    Some(Entry::of_type(gives).reading(operands.iter().map(read).collect::<Option<Vec<_>>>()?))
+}
+
+/// `abs`, or a cast.
+fn of_one<'t>(function: F, value: &Operand<'_, 't>) -> Option<Entry<'t>> {
+    use Sql::{Decimal, Integer, Number, Real, Single};
+    let is_on_a_node = is_on_a_node(std::slice::from_ref(value));
+    let (sql, read) = match value.of.sql {
+        Sql::Text | Sql::Padded(_) if function != F::Abs => (Sql::Text, Read::AsIs),
+        Sql::Untyped(Origin::Member | Origin::Element | Origin::Field) if function != F::Abs => {
+            (Number, AS_NUMBER)
+        }
+        _ => as_number(value)?,
+    };
+    let entry = |sql| Entry::giving(sql).reading([read.clone()]);
+    // Nodes keep a value that is already a number as it is.
+    let unless_on_a_node = |read| if is_on_a_node { Read::AsIs } else { read };
+    Some(match (function, sql) {
+        (F::Abs, Single) => Entry::of_type(value.of),
+        (F::Abs, Decimal) => Entry::giving(Decimal).reading([Read::Exact]),
+        (F::Abs, _) => entry(sql),
+        (F::CastReal | F::CastNumeric, Sql::Text) => {
+            Entry::giving(if function == F::CastReal { Real } else { Decimal })
+                .reading([unless_on_a_node(NON_FINITE)])
+        }
+        (F::CastReal, _) => entry(Real),
+        (F::CastNumeric, Single | Real) => Entry::giving(Decimal),
+        (F::CastNumeric, _) if is_on_a_node => entry(if sql == Number { Number } else { Decimal }),
+        (F::CastNumeric, _) => entry(Decimal).by(F::ExactAdd).appending(0),
+        (F::CastInteger, Single | Real) => entry(Integer).by(F::RoundToEven),
+        (F::CastInteger, Decimal) => entry(Integer).by(F::Round),
+        // MySQL cuts the fraction off a member's text, and MongoDB off any number.
+        (F::CastInteger, Number) if value.of.database != Database::Postgres => entry(Integer),
+        (F::CastInteger, Integer | Number) if !is_on_a_node => entry(Integer).by(F::Round),
+        (F::CastInteger, _) => entry(Integer),
+        _ => return None,
+    })
+}

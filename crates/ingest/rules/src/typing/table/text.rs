@@ -1,0 +1,122 @@
+//! The table's rows for functions of text, blobs and geometries.
+
+use bucketsync_model::Value;
+
+use super::super::types::{Case, Database, Origin, Sql, TextRules, Type};
+use super::{Entry, Flaw, Harm, Operand, Read};
+use crate::expr::Function as F;
+use crate::source_types::Nuance;
+
+pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>]) -> Option<Entry<'t>> {
+    let first = &operands[0];
+    let is_text = matches!(first.of.sql, Sql::Null | Sql::Text | Sql::Untyped(_));
+    match (function, first.of.sql) {
+        // No source has these with this meaning. They read a value as tablets get it.
+        (F::Hex | F::Base64 | F::Typeof, _) => Some(Entry::giving(Sql::Text)),
+        (F::StX | F::StY, _) => Some(Entry::giving(Sql::Real)),
+        (F::StAsText | F::StAsGeoJson, _) => Some(Entry::giving(Sql::Text)),
+        (F::CastBlob | F::UuidBlob, Sql::Blob | Sql::Uuid | Sql::Integer) => Some(Entry::giving(Sql::Blob)),
+        (F::CastBlob | F::UuidBlob, _) => is_text.then(|| Entry::giving(Sql::Blob)),
+        (F::Length, Sql::Blob) => Some(Entry::giving(Sql::Integer)),
+        (F::Substring, Sql::Blob) => operands[1..].iter().all(is_a_count).then(|| Entry::of_type(first.of)),
+        (F::CastText, Sql::Blob) => Some(Entry::giving(Sql::Text).reading([Read::Through(&[F::Utf8])])),
+        // Queries keep the padding, so the text compares as the column does.
+        (F::CastText, Sql::Padded(_)) => Some(Entry::of_type(first.of)),
+        (F::CastText, Sql::Timestamp { .. }) => {
+            Some(Entry::of_type(Type { sql: Sql::TimestampText, ..first.of }))
+        }
+        // Only a whole column of JSON has the source's spaces.
+        (F::CastText, Sql::Json(_)) if first.of.column.is_some() && !first.of.is_of_mysql() => {
+            Some(Entry::giving(Sql::Text))
+        }
+        (F::CastText, Sql::Other | Sql::Interval) => Some(Entry::giving(Sql::Text)),
+        (F::Substring, Sql::Timestamp { .. } | Sql::TimestampText | Sql::Moment)
+            if is_within_a_date_or_time(&operands[1..]) =>
+        {
+            Some(Entry::giving(Sql::Text))
+        }
+        (F::Substring, _) if operands[1..].iter().all(is_a_count) => of_texts(function, &operands[..1]),
+        (F::Substring, _) => None,
+        _ if function.makes_text() || matches!(function, F::Length | F::Instr) => {
+            of_texts(function, operands)
+        }
+        _ => None,
+    }
+}
+
+/// Whether this start and length keep to the date of a timestamp, or to its hours, minutes and seconds. Those are written alike everywhere.
+fn is_within_a_date_or_time(range: &[Operand]) -> bool {
+    let [Some(&Value::Integer(start @ 1..=19)), Some(&Value::Integer(length @ 0..=19))] =
+        Vec::from_iter(range.iter().map(|it| it.constant))[..]
+    else {
+        return false;
+    };
+    start + length <= 11 || start >= 12 && start + length <= 20
+}
+
+fn is_a_count(operand: &Operand) -> bool {
+    matches!(operand.of.sql, Sql::Null | Sql::Integer | Sql::Number | Sql::Untyped(_))
+}
+
+/// How a function of text gets an operand's text, if that is the text that the source has or that tablets get.
+pub fn as_text(of: &Type) -> Option<Read> {
+    Some(match of.sql {
+        Sql::Integer if of.is_bits => return None,
+        Sql::Null | Sql::Quoted | Sql::Text | Sql::Uuid | Sql::Enum(_) | Sql::Integer | Sql::Numeric(_) => {
+            Read::AsIs
+        }
+        Sql::Date => Read::AsIs,
+        Sql::Padded(_) => Read::Through(&[F::Rtrim]),
+        Sql::Untyped(Origin::Member) => Read::MemberText,
+        Sql::Untyped(_) => Read::AsIs,
+        // MySQL's decimals lose the zeros at their ends.
+        Sql::Decimal if of.column.is_some_and(|it| it.nuance == Nuance::Scale(0)) => Read::AsIs,
+        _ => return None,
+    })
+}
+
+fn of_texts<'t>(function: F, texts: &[Operand<'_, 't>]) -> Option<Entry<'t>> {
+    let mut rules = texts.iter().fold(TextRules::default(), |rules, it| rules.with(it.of.text));
+    let mut reads = Vec::from_iter(texts.iter().map(|it| as_text(&it.of).unwrap_or_default()));
+    let unlisted = texts.iter().find(|it| as_text(&it.of).is_none());
+    let folds = rules.collation.is_some_and(|it| it.folding.ignores_case());
+    match function {
+        F::Instr | F::Replace if rules.case != Case::Exact => return None,
+        F::Instr if folds && texts.iter().any(|it| it.of.database == Database::MongoDb) => {
+            reads.fill(Read::Through(&[F::Lower]))
+        }
+        F::Instr if folds || rules.has_two_collations => return None,
+        _ => {}
+    }
+    let flaw = match unlisted.map(|it| it.of) {
+        None => None,
+        Some(of) if of.sql.is_number() || of.sql.is_time() || matches!(of.sql, Sql::Mixed | Sql::Time) => {
+            Some(Flaw::of(
+                &of,
+                Harm::OtherSpelling,
+                "of which the source makes other text than queries do",
+                match of.sql {
+                    Sql::Mixed => "cast each of the choices to text",
+                    sql if sql.is_time() => {
+                        "compare the time itself, or a part such as `substring(COLUMN, 1, 10)`"
+                    }
+                    _ => "compare the value itself, or cast it to integer first",
+                },
+            ))
+        }
+        Some(_) => return None,
+    };
+    // Functions of `citext` give plain text.
+    if rules.case == Case::Ignored {
+        rules.case = Case::Exact;
+    }
+    let gives = match function {
+        F::Length | F::Instr => Type::new(Sql::Integer, 0),
+        _ => {
+            let has_rules = |it: &&Operand| it.of.text != TextRules::default();
+            let blamed = texts.iter().rev().filter(has_rules).max_by_key(|it| it.of.text.case);
+            Type { text: rules, column: blamed.and_then(|it| it.of.column), ..Type::new(Sql::Text, 0) }
+        }
+    };
+    Some(Entry { flaw, ..Entry::of_type(gives).reading(reads) })
+}

@@ -1,0 +1,117 @@
+//! The table's rows for functions of time. They parse their operands, so a time may be written in any way.
+
+use super::super::types::{Sql, Type};
+use super::{Entry, Flaw, Harm, Operand};
+use crate::expr::{Function as F, Kind, Time};
+
+pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>]) -> Entry<'t> {
+    let sql = |nth: usize| operands.get(nth).map(|it| it.of.sql);
+    let gives = match function {
+        F::AsFiled => return Entry::of_type(operands[0].of),
+        F::CastDate => Sql::Date,
+        F::TimeAdd | F::TimeSubtract if (sql(0), sql(1)) == (Some(Sql::Date), Some(Sql::Integer)) => {
+            Sql::Date
+        }
+        // A date, or a value that turns out to be one, and a number that may be of days.
+        F::TimeAdd | F::TimeSubtract
+            if sql(0) == Some(Sql::Unknown) || sql(0) == Some(Sql::Date) && sql(1) != Some(Sql::Interval) =>
+        {
+            Sql::Unknown
+        }
+        _ if function.gives_time() => Sql::Moment,
+        _ if function.gives_interval() => Sql::Interval,
+        F::Epoch => Sql::Real,
+        F::CompareTimes | F::TrueIfUnknown | F::AboutNow | F::JustNow | F::NowOrLater => Sql::Boolean,
+        // The planner adds the rest, for the slots of timed grants.
+        _ => Sql::Unknown,
+    };
+    let misfit = (0..operands.len()).find_map(|nth| misfit(function, operands, nth));
+    Entry { flaw: misfit.or_else(|| ambiguity(function, operands)), ..Entry::giving(gives) }
+}
+
+/// `datetime` and `unixepoch`, which have SQLite's meaning on every source.
+pub fn of_sqlite<'t>(function: F, operands: &[Operand<'_, 't>]) -> Option<Entry<'t>> {
+    let takes = |it: &Operand| {
+        it.of.sql.is_time()
+            || it.of.sql.is_number()
+            || is_parsed(&it.of)
+            || matches!(it.of.sql, Sql::Time | Sql::Numeric(_))
+    };
+    let is_whole = operands[1..].iter().all(|it| it.text() == Some("unixepoch"));
+    operands[0].values().iter().all(takes).then(|| match function {
+        F::Datetime => Entry::giving(Sql::Text),
+        _ => Entry::giving(if is_whole { Sql::Integer } else { Sql::Real }),
+    })
+}
+
+/// Whether it is text, or may be, and so is read as whatever is needed.
+fn is_parsed(of: &Type) -> bool {
+    matches!(of.sql, Sql::Unknown | Sql::Null | Sql::Quoted | Sql::Text | Sql::Untyped(_))
+}
+
+/// Why the function cannot take this operand.
+fn misfit(function: F, operands: &[Operand], nth: usize) -> Option<Flaw> {
+    let takes_days = || operands[0].of.sql == Sql::Date || !operands[0].of.sql.is_time();
+    operands[nth].values().iter().find_map(|operand| {
+        let sql = operand.of.sql;
+        let is_interval = matches!(sql, Sql::Other | Sql::Time | Sql::Interval);
+        let (fits, wanted, fix) = match (function, nth) {
+            (F::ToTimestamp, _) | (F::IntervalTimes, 1) => (
+                sql.is_number() || matches!(sql, Sql::Numeric(_)),
+                "a number",
+                "compare a time with `now()` itself; for a length of time, write `at > now() - length`",
+            ),
+            (F::DateTrunc | F::AtTimeZone, 1) => (matches!(sql, Sql::Enum(_)), "a name", "use text"),
+            (F::TimeAdd | F::TimeSubtract, 1) if sql.is_number() && takes_days() => return None,
+            _ if function.gives_interval() || function.gives_time() && nth == 1 => (
+                is_interval,
+                "an interval",
+                match sql.is_time() {
+                    true => "compare the two times, as in `at > now() - length`",
+                    false => "write `n * interval '1 day'`",
+                },
+            ),
+            _ if function.gives_time() || matches!(function, F::CompareTimes | F::Epoch) => (
+                sql.is_time(),
+                "a date or a timestamp",
+                match sql.is_number() {
+                    true => "for seconds since 1970, write `to_timestamp(…)`; for days, `day > current_date - days`",
+                    _ if is_interval => "compare two times; to add two intervals, write `length::interval`",
+                    false => "compare two times, as in `at > now() - interval '30 days'`",
+                },
+            ),
+            _ => return None,
+        };
+        let what = format!("where {wanted} is needed");
+        (!fits && !is_parsed(&operand.of)).then(|| Flaw::of(&operand.of, Harm::Fails, &what, fix))
+    })
+}
+
+/// The source gives a constant the type of the time beside it, while these functions read each operand by itself.
+fn ambiguity(function: F, operands: &[Operand]) -> Option<Flaw> {
+    let kind = |it: &Operand| Time::parse(it.text()?).ok().filter(|it| !it.is_infinite()).map(|it| it.kind);
+    let is_local = |it: &Operand| match it.of.sql {
+        Sql::Quoted => kind(it).map(|it| it == Kind::Local),
+        Sql::Timestamp { is_zoned } => Some(!is_zoned),
+        Sql::Moment if it.function == Some(F::CastTimestamp) => Some(true),
+        sql => sql.is_time().then_some(false),
+    };
+    let has = |local| operands[0].values().iter().any(|it| is_local(it) == Some(local));
+    if function == F::AtTimeZone && has(true) && has(false) {
+        let fix = "give them one type, as in `coalesce(a, b)::timestamp AT TIME ZONE …`";
+        return Some(Flaw::new(Harm::Fails, "`AT TIME ZONE` is given times with and without a zone", fix));
+    }
+    let values = || operands.iter().flat_map(Operand::values);
+    let has_date = operands.iter().any(|it| it.of.sql == Sql::Date)
+        || operands.iter().any(|it| it.choices.iter().any(|it| it.of.sql == Sql::Date));
+    (function == F::CompareTimes
+        && has_date
+        && values().any(|it| kind(it).is_some_and(|it| it != Kind::Date)))
+    .then(|| {
+        Flaw::new(
+            Harm::OtherValue,
+            "Postgres reads this constant as a date, and drops its time of day",
+            "write a date, or `timestamp '…'`",
+        )
+    })
+}

@@ -1,0 +1,119 @@
+//! An expression with the type of each of its parts, and the table's entry for each call.
+
+use bucketsync_model::Value;
+
+use super::storage::{self, NULL, NUMBER, TEXT};
+use super::table::{self, Entry, Operand};
+use super::types::{Origin, Sql, Type};
+use crate::expr::{Expr, Function as F};
+use crate::source_types::ValueOptions;
+
+/// What an expression's leaves stand for.
+pub trait Leaves<'t, Leaf> {
+    fn type_of(&self, leaf: &Leaf) -> Type<'t>;
+
+    fn options(&self) -> ValueOptions;
+
+    /// If this is false, every operator keeps the meaning that it has in SQLite.
+    fn has_types(&self) -> bool {
+        true
+    }
+}
+
+pub struct Typed<'e, 't, Leaf> {
+    pub expr: &'e Expr<Leaf>,
+    pub of: Type<'t>,
+    pub arguments: Vec<Self>,
+    pub(super) entry: Entry<'t>,
+}
+
+impl<'e, 't, Leaf> Typed<'e, 't, Leaf> {
+    pub fn new(expr: &'e Expr<Leaf>, leaves: &impl Leaves<'t, Leaf>) -> Self {
+        let leaf = |of| Self { expr, of, arguments: Vec::new(), entry: Entry::default() };
+        let mut typed = match expr {
+            Expr::Literal(literal) => leaf(Type::of_constant(&literal.0)),
+            Expr::Leaf(term) => leaf(leaves.type_of(term)),
+            Expr::Call(F::Finite, constant) => return Self::new(&constant[0], leaves),
+            Expr::Call(function, arguments) => {
+                let arguments = Vec::from_iter(arguments.iter().map(|it| Self::new(it, leaves)));
+                let operands = Vec::from_iter(arguments.iter().map(Self::operand));
+                let entry = table::look_up(*function, &operands, leaves.options());
+                Self { expr, of: of_call(*function, &operands, entry.gives), arguments, entry }
+            }
+        };
+        if !leaves.has_types() {
+            typed.of.sql = Sql::Unknown;
+        }
+        typed
+    }
+
+    pub(super) fn operand(&self) -> Operand<'e, 't> {
+        let has_choices = matches!(self.function(), Some(F::Case | F::Coalesce | F::Nullif));
+        let choices = if has_choices { self.choices() } else { Vec::new() };
+        Operand {
+            of: self.of,
+            constant: self.expr.as_literal(),
+            function: self.function(),
+            choices: choices.into_iter().map(Self::operand).collect(),
+        }
+    }
+
+    pub fn function(&self) -> Option<F> {
+        if let Expr::Call(function, _) = self.expr { Some(*function) } else { None }
+    }
+
+    pub fn constant_text(&self) -> Option<&'e str> {
+        if let Some(Value::Text(text)) = self.expr.as_literal() { Some(text) } else { None }
+    }
+
+    pub fn constant_integer(&self) -> Option<i64> {
+        if let Some(Value::Integer(integer)) = self.expr.as_literal() { Some(*integer) } else { None }
+    }
+
+    /// The values that it can give, through `CASE`, `coalesce` and `nullif`.
+    pub fn choices(&self) -> Vec<&Self> {
+        match self.function() {
+            Some(F::Coalesce) => self.arguments.iter().flat_map(Self::choices).collect(),
+            Some(F::Case) => {
+                self.arguments.chunks(2).filter_map(<[_]>::last).flat_map(Self::choices).collect()
+            }
+            Some(F::Nullif) => self.arguments[0].choices(),
+            _ => vec![self],
+        }
+    }
+}
+
+/// Adds to the type that the table `gives` whatever any call has from its operands.
+fn of_call<'t>(function: F, operands: &[Operand<'_, 't>], gives: Type<'t>) -> Type<'t> {
+    let types = Vec::from_iter(operands.iter().map(|it| it.of));
+    let values = types.iter().enumerate().filter(|(nth, _)| !function.tests_argument(*nth, types.len()));
+    let any = |test: fn(&Type) -> bool| values.clone().any(|(_, it)| test(it));
+    let passes_on =
+        matches!(function, F::Case | F::Coalesce | F::Nullif | F::CastNumeric) || function.computes();
+    let reads_json = function.extraction().is_some() || function.prepares_an_array();
+    let mut of = Type {
+        kinds: storage::of_call(function, &types, gives.sql),
+        database: types.iter().map(|it| it.database).max().unwrap_or_default(),
+        place: types.iter().fold(Default::default(), |place, it| it.place.with(place)),
+        is_requested: types.iter().any(|it| it.is_requested),
+        is_double: (passes_on || reads_json) && any(|it| it.is_double),
+        is_wide: (passes_on || matches!(function, F::CastInteger | F::CastText | F::Concat))
+            && any(|it| it.is_wide),
+        has_many_digits: gives.has_many_digits
+            || (passes_on || function == F::CastInteger) && any(|it| it.has_many_digits),
+        is_subject: false,
+        is_zero_null: false,
+        ..gives
+    };
+    // The standard for tokens gives these claims their types.
+    if let (F::JsonValue | F::LegacyJsonValue, [claims, key]) = (function, operands)
+        && (claims.of.sql, claims.function) == (Sql::Json(Origin::Claim), None)
+    {
+        match key.text().map(|it| it.strip_prefix("$.").unwrap_or(it)) {
+            Some("sub") => (of.is_subject, of.kinds, of.is_double) = (true, TEXT, false),
+            Some("iat" | "exp" | "nbf") => (of.sql, of.kinds) = (Sql::Number, NUMBER | NULL),
+            _ => {}
+        }
+    }
+    of
+}
