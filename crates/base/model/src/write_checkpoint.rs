@@ -9,6 +9,9 @@
 //! - No number is reached early. A client that chooses its own would take the floor for the answer to its next request.
 //!   So a stream carries the floor only once the client's record says [`WriteCheckpoint::Assigned`], and from then on
 //!   a number that the client chooses is first lifted above the floor.
+//!
+//! After a loss, the floor must pass every number that any client has had. So no client may [choose](WriteCheckpoint::may_choose)
+//! one that is far above the clock.
 
 use std::fmt;
 use std::str::FromStr;
@@ -31,6 +34,10 @@ const LEAST_ASSIGNED: u64 = 1 << 40;
 const LIFT_STEP: u64 = 1 << 10;
 /// By how many later requests of such a client one may be overtaken. One that seems further behind follows a run of failed ones.
 const MOST_OVERTAKEN: u64 = 16;
+
+/// How far above the clock a client may choose a number, in microseconds. The next cold start may put everyone's numbers that far
+/// ahead, where only the source's record remembers them. So it is less than a restore of that record takes.
+const MOST_AHEAD: u64 = 60_000_000;
 
 /// What a client posts as it connects, until it has asked for a number. Its first real request is higher.
 pub const FIRST_CHOSEN: u64 = 1;
@@ -106,6 +113,17 @@ impl WriteCheckpoint {
                 Self::Assigned(floor.number())
             }
         }
+    }
+
+    /// Whether a client with this record may choose `number`. One that follows a number which the cluster has issued always may,
+    /// even if the clock has gone back since.
+    pub fn may_choose(record: Option<Self>, number: u64, floor: WriteFloor, now_micros: u64) -> bool {
+        let follows = record.is_some_and(|record| number <= record.carried(floor) + LIFT_STEP);
+        follows || !Self::is_far_ahead(number, floor, now_micros)
+    }
+
+    pub fn is_far_ahead(number: u64, floor: WriteFloor, now_micros: u64) -> bool {
+        number > floor.next(now_micros).number() + MOST_AHEAD
     }
 
     /// The lowest answer to a client that has chosen `number`. Only a repeated request may get one that was already carried.
@@ -232,6 +250,16 @@ mod tests {
                 record = after;
             }
         }
+    }
+
+    #[test]
+    fn a_number_far_above_the_clock_may_be_chosen_only_if_it_follows_one_that_was_issued() {
+        let (now, issued) = (1 << 50, 1 << 52);
+        let may = |record, number, floor| WriteCheckpoint::may_choose(record, number, WriteFloor(floor), now);
+        assert!(may(None, now + MOST_AHEAD, None) && !may(None, now + MOST_AHEAD + 1, None));
+        assert!(may(None, issued + 1_000_000, Some(issued)) && !may(None, 2 * issued, Some(issued)));
+        let record = Some(WriteCheckpoint::Chosen(issued));
+        assert!(may(record, issued + 1, None) && !may(record, issued + MOST_AHEAD, None));
     }
 
     #[test]

@@ -121,6 +121,7 @@ impl bucketsync_server::Backend for Backend {
         async move {
             match self.ingest.request(Request::WriteCheckpoint { user_id, client_id, request }).await {
                 Ok(Reply::WriteCheckpoint(number)) => Ok(number),
+                Err(Refusal::Invalid(why)) => Err(WriteRefusal::Invalid(why)),
                 Err(Refusal::OverQuota(why)) => Err(WriteRefusal::OverQuota(why)),
                 _ => Err(WriteRefusal::Unavailable(Unavailable(
                     "a write checkpoint cannot be recorded just now".into(),

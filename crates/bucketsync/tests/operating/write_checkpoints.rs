@@ -15,12 +15,15 @@ pub async fn choose(cluster: &Cluster, number: u64) -> u64 {
     try_choose(cluster, "ada", number).await.unwrap()
 }
 
-pub async fn try_choose(cluster: &Cluster, user: &str, number: u64) -> Option<u64> {
+async fn post_choice(cluster: &Cluster, user: &str, client_id: &str, number: u64) -> reqwest::Response {
     _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
     let request = reqwest::Client::new().post(format!("{}/sync/checkpoint-request", cluster.node(0).url()));
-    let body = json!({"client_id": "tablet-1", "checkpoint_request_id": number}).to_string();
-    let reply =
-        request.bearer_auth(cluster.token(user)).body(body).send().await.unwrap().text().await.unwrap();
+    let body = json!({"client_id": client_id, "checkpoint_request_id": number}).to_string();
+    request.bearer_auth(cluster.token(user)).body(body).send().await.unwrap()
+}
+
+pub async fn try_choose(cluster: &Cluster, user: &str, number: u64) -> Option<u64> {
+    let reply = post_choice(cluster, user, "tablet-1", number).await.text().await.unwrap();
     serde_json::from_str::<Value>(&reply).unwrap()["data"]["checkpoint_request_id"].as_str()?.parse().ok()
 }
 
@@ -177,11 +180,24 @@ async fn a_first_choice_is_above_an_assigned_number_that_was_lost() {
     assert!(choose(&cluster, 1).await > had);
 }
 
+/// A number that is nearly as far above the clock as a client may choose.
+fn above_the_clock() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64 + 59_000_000
+}
+
+async fn restore(node: &Node, backup: &std::path::Path) {
+    let replace = || {
+        fs::remove_dir_all(node.data_dir()).unwrap();
+        copy(backup, &node.data_dir());
+    };
+    restart(node, replace).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
-async fn a_number_above_the_clock_outlasts_every_disk_and_lifts_no_other_user() {
+async fn a_number_above_the_clock_outlasts_every_disk() {
     let (cluster, postgres) = start(1).await;
     let (node, mut device) = (cluster.node(0), Device::new(&cluster));
-    let mut had = choose(&cluster, 1 << 62).await;
+    let mut had = choose(&cluster, above_the_clock()).await;
     for _ in 0..2 {
         device.sync(node, &postgres).await;
         restart(node, || fs::remove_dir_all(node.data_dir()).unwrap()).await;
@@ -190,40 +206,60 @@ async fn a_number_above_the_clock_outlasts_every_disk_and_lifts_no_other_user() 
         had = choose(&cluster, had + 1).await;
         assert!(had > carried, "the next number was reached early");
     }
-    assert!(try_choose(&cluster, "bo", 1).await.unwrap() < 1 << 62);
 }
 
-/// What a client's stream carries after a restore to before it chose 2⁶².
-async fn carried_after_a_lost_choice(was_assigned: bool) -> u64 {
+#[tokio::test(flavor = "multi_thread")]
+async fn a_number_above_the_clock_outlasts_a_restore_to_any_earlier_record() {
+    for was_assigned in [false, true] {
+        let (cluster, postgres) = start(1).await;
+        let (node, mut device, backup) =
+            (cluster.node(0), Device::new(&cluster), tempfile::tempdir().unwrap());
+        choose(&cluster, 1).await;
+        if was_assigned {
+            try_assign(&cluster).await.unwrap();
+        }
+        restart(node, || copy(&node.data_dir(), backup.path())).await;
+        let had = choose(&cluster, above_the_clock()).await;
+        device.sync(node, &postgres).await;
+        restore(node, backup.path()).await;
+        let carried = first_carried(&cluster, &device.tablet.connect()).await;
+        assert!(
+            carried >= Some(had),
+            "assigned: {was_assigned}; the number went back from {had} to {carried:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_number_far_above_the_clock_is_never_answered() {
+    let (cluster, mut postgres) = start(1).await;
+    choose(&cluster, 5).await;
+    let status = async || post_choice(&cluster, "ada", "tablet-1", 1 << 62).await.status().as_u16();
+    assert_eq!(status().await, 400);
+    // A node answers a number by itself once that has been refused for 2 s.
+    postgres.stop().unwrap();
+    let stopped = std::time::Instant::now();
+    while stopped.elapsed() < Duration::from_secs(3) {
+        assert_ne!(status().await, 200);
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    assert_ne!(status().await, 200);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_that_never_chose_keeps_its_number_through_a_loss_and_then_a_restore() {
     let (cluster, postgres) = start(1).await;
     let (node, mut device, backup) = (cluster.node(0), Device::new(&cluster), tempfile::tempdir().unwrap());
-    choose(&cluster, 1).await;
-    if was_assigned {
-        let ask =
-            reqwest::Client::new().get(format!("{}/write-checkpoint2.json?client_id=tablet-1", node.url()));
-        ask.bearer_auth(cluster.token("ada")).send().await.unwrap().error_for_status().unwrap();
-    }
+    try_assign(&cluster).await.unwrap();
     restart(node, || copy(&node.data_dir(), backup.path())).await;
-    choose(&cluster, 1 << 62).await;
+    post_choice(&cluster, "ada", "her-other-tablet", above_the_clock()).await.error_for_status().unwrap();
     device.sync(node, &postgres).await;
-    let restore = || {
-        fs::remove_dir_all(node.data_dir()).unwrap();
-        copy(backup.path(), &node.data_dir());
-    };
-    restart(node, restore).await;
-    first_carried(&cluster, &device.tablet.connect()).await.unwrap()
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_number_above_the_clock_outlasts_a_restore() {
-    assert!(carried_after_a_lost_choice(false).await >= 1 << 62);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a number of which a loss leaves no sign goes back")]
-async fn known_issue_a_number_of_which_a_loss_leaves_no_sign_goes_back() {
-    let carried = carried_after_a_lost_choice(true).await;
-    assert!(carried >= 1 << 62, "known issue: a number of which a loss leaves no sign goes back");
+    restart(node, || fs::remove_dir_all(node.data_dir()).unwrap()).await;
+    device.sync(node, &postgres).await;
+    let had = try_assign(&cluster).await.unwrap();
+    restore(node, backup.path()).await;
+    let carried = first_carried(&cluster, &device.tablet.connect()).await;
+    assert!(carried >= Some(had), "the number went back from {had} to {carried:?}");
 }
 
 async fn try_assign(cluster: &Cluster) -> Option<u64> {

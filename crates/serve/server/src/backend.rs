@@ -19,6 +19,8 @@ pub enum WriteRefusal {
     Unavailable(Unavailable),
     /// The user has asked for too many.
     OverQuota(String),
+    /// Asking again will not help.
+    Invalid(String),
 }
 
 /// The server may drop one of these futures at any point.

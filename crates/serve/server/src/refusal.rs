@@ -91,6 +91,7 @@ impl From<WriteRefusal> for Refusal {
     fn from(refusal: WriteRefusal) -> Self {
         match refusal {
             WriteRefusal::Unavailable(why) => why.into(),
+            WriteRefusal::Invalid(why) => Reason::BadRequest.because(why),
             WriteRefusal::OverQuota(why) => Reason::OverQuota.because(why),
         }
     }

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Backend;
+use crate::auth::unix_now;
 use crate::enrollment;
 use crate::refusal::{Reason, Refusal};
 use crate::server::Shared;
@@ -141,6 +142,9 @@ async fn standing(shared: &Shared, (user_id, client_id): (&str, &str), number: u
     let store = shared.hub.store();
     let record = enrollment::record(store, user_id, client_id).await.map(|(_, record)| record);
     let floor = store.snapshot().write_floor();
+    if !WriteCheckpoint::may_choose(record, number, floor, unix_now().as_micros() as u64) {
+        return None;
+    }
     let after = WriteCheckpoint::after(record, WriteRequest::Choose(number), floor);
     Some(if Some(after) == record {
         Standing::Repeated(after.carried(floor))

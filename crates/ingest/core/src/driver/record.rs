@@ -21,6 +21,7 @@ const SCHEMA_FIELD: &str = "schema";
 const MASKS_FIELD: &str = "masks";
 const REVOCATIONS_FIELD: &str = "revocations";
 const WRITE_CEILING_FIELD: &str = "write_ceiling";
+/// Only release 0.4 writes it.
 const USER_CEILINGS_FIELD: &str = "user_write_ceilings";
 const SLOT_FIELD: &str = "slot";
 
@@ -83,12 +84,17 @@ pub async fn write_last_slot(control: &dyn ControlStore, claim: &Claim, slot: La
     update(control, claim, SLOT_FIELD, |_| Ok(slot)).await.map(drop)
 }
 
+/// Release 0.4 kept further ceilings for single users, and lifted their numbers by 71 minutes at each loss. Those count for
+/// everyone, unless they are so high that only a client's own choice can have put them there.
 pub fn write_ceiling(record: &ControlRecord) -> Result<u64> {
-    Ok(record.get(WRITE_CEILING_FIELD)?.unwrap_or(0))
+    const WEEK_MICROS: u64 = 7 * 86_400_000_000;
+    let ceiling: u64 = record.get(WRITE_CEILING_FIELD)?.unwrap_or(0);
+    let users: std::collections::BTreeMap<u64, u64> = record.get(USER_CEILINGS_FIELD)?.unwrap_or_default();
+    Ok(users.into_values().filter(|&it| it < ceiling + WEEK_MICROS).map(|it| it + 1).fold(ceiling, u64::max))
 }
 
 pub fn user_ceilings(record: &ControlRecord) -> Result<UserCeilings> {
-    Ok(record.get(USER_CEILINGS_FIELD)?.unwrap_or_default())
+    write_ceiling(record).map(UserCeilings)
 }
 
 /// A record travels with a dump, so its masks are of the database that its reservations name.
@@ -172,7 +178,7 @@ pub async fn raise_user_ceilings(
     claim: &Claim,
     wanted: &UserCeilings,
 ) -> Result<UserCeilings> {
-    update(control, claim, USER_CEILINGS_FIELD, |record| Ok(user_ceilings(record)?.merged(wanted))).await
+    raise_write_ceiling(control, claim, wanted.0).await.map(UserCeilings)
 }
 
 /// Leaves the record with no owner, unless another history than this one has taken the source over.
@@ -181,7 +187,7 @@ pub async fn release(control: &dyn ControlStore, history: Option<u64>) -> Result
         let record = read(control).await?;
         let Some(found) = reservations(&record)? else { return Ok(control.drop_record().await?) };
         // Whoever starts next must be able to read the rest.
-        schema(&record).and(write_ceiling(&record)).and(user_ceilings(&record)).and(revocations(&record))?;
+        schema(&record).and(write_ceiling(&record)).and(revocations(&record))?;
         let (field, value) = match found.with_ids_renewed() {
             _ if history.is_some_and(|history| history != found.history) => return Ok(()),
             Some(renewed) => (RESERVATIONS_FIELD, serde_json::json!(renewed.to_record())),

@@ -94,6 +94,6 @@ impl WriteCeiling {
     }
 }
 
-fn micros(now: Now) -> u64 {
+pub fn micros(now: Now) -> u64 {
     now.unix.as_micros() as u64
 }

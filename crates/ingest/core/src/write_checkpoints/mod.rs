@@ -15,7 +15,7 @@ use bucketsync_model::{
 };
 use bucketsync_row_index::{Key, TableId};
 
-use self::ceiling::WriteCeiling;
+use self::ceiling::{WriteCeiling, micros};
 use self::quota::{Cost, Quotas, WaitingPermit};
 pub use self::user_ceilings::UserCeilings;
 use self::user_ceilings::UserReservations;
@@ -40,8 +40,6 @@ pub struct Pending {
     request: WriteRequest,
     responder: Responder,
     place: WaitingPermit,
-    /// Its user's ceiling when it came, if the client's record may have been lost. Otherwise 0.
-    lost_ceiling: u64,
 }
 
 impl Pending {
@@ -138,7 +136,7 @@ impl WriteCheckpoints {
         self.raise_floor(writer, next).map(|()| Some(next))
     }
 
-    /// Refuses a request at once, keeps it until its number is reserved, or returns it to wait for a marker.
+    /// Refuses a request at once, or returns it to wait for a marker.
     pub fn admit(
         &mut self,
         writer: &Writer,
@@ -153,6 +151,12 @@ impl WriteCheckpoints {
             Err(Refusal::Invalid(format!("a user or client id is over {MAX_ID_BYTES} bytes")))
         } else if let WriteRequest::Choose(0 | CHOSEN_BIT..) = request {
             Err(Refusal::Invalid(format!("a checkpoint request must be from 1 to {LAST_WRITE_CHECKPOINT}")))
+        } else if let WriteRequest::Choose(number) = request
+            && !WriteCheckpoint::may_choose(record, number, write_floor(writer)?, micros(writer.now))
+        {
+            Err(Refusal::Invalid(
+                "a checkpoint request must not be far above the clock's microseconds since 1970; count up from 1, or from the last answer".into(),
+            ))
         } else {
             let cost = match (record, request) {
                 (Some(_), _) => Cost::Request,
@@ -168,27 +172,18 @@ impl WriteCheckpoints {
                 return Ok(None);
             }
         };
-        let ceiling = self.users.ceiling(&user_id);
-        let is_in_doubt = ceiling > 0 && (record.is_none() || matches!(request, WriteRequest::Renew(_)));
-        let lost_ceiling = if is_in_doubt && has_lost_records(writer)? { ceiling } else { 0 };
-        let chosen = if let WriteRequest::Choose(number) = request { number } else { 0 };
-        let highest = record.map_or(0, |it| it.carried(WriteFloor(None))).max(chosen).max(lost_ceiling);
-        let pending =
-            Pending { user_id, client_id: client_id.into(), bucket, request, responder, place, lost_ceiling };
-        Ok(if self.ceiling.covers(highest) { Some(pending) } else { self.users.reserve(pending, highest) })
+        Ok(Some(Pending { user_id, client_id: client_id.into(), bucket, request, responder, place }))
     }
 
-    /// Carries out a request whose marker has come, and answers it once that is published.
-    pub fn record(
-        &self,
-        writer: &mut Writer,
-        Pending { user_id, client_id, bucket, request, responder, place, lost_ceiling }: Pending,
-        floor: WriteFloor,
-    ) -> Result {
-        let (before, key) = (client_record(writer, &bucket)?, key_of(writer, Entry::Client(&bucket)));
+    /// Carries out a request whose marker has come, and answers it once that is published. If the source's record has yet to
+    /// reserve the answer, nothing is written, and the request waits for that and for another marker.
+    pub fn record(&mut self, writer: &mut Writer, pending: Pending, floor: WriteFloor) -> Result {
+        let Pending { user_id, client_id, bucket, request, .. } = &pending;
+        let request = *request;
+        let (before, key) = (client_record(writer, bucket)?, key_of(writer, Entry::Client(bucket)));
         let stored = writer.get(key)?;
         let stored = RowRecord::decode(&stored)?;
-        let (last_asker, own_key) = (Entry::LastAsker { client_id: &client_id }, key.bits().to_le_bytes());
+        let (last_asker, own_key) = (Entry::LastAsker { client_id }, key.bits().to_le_bytes());
         let asked_last = entry(writer, last_asker)?.map(|last| last == own_key);
         let is_asking = matches!(request, WriteRequest::Assign | WriteRequest::Choose(_));
         let request = match request {
@@ -201,38 +196,50 @@ impl WriteCheckpoints {
         };
         let presumed = match (before, request) {
             (None, WriteRequest::Choose(_)) if has_lost_records(writer)? => {
-                Some(WriteCheckpoint::Assigned(floor.number().max(lost_ceiling)))
+                Some(WriteCheckpoint::Assigned(floor.number()))
             }
             _ => before,
         };
-        let mut after = WriteCheckpoint::after(presumed, request, floor);
-        if after.carried(floor) < lost_ceiling
-            && (before.is_none() || matches!(request, WriteRequest::Renew(_)))
-        {
-            after = WriteCheckpoint::Assigned(lost_ceiling);
+        let after = WriteCheckpoint::after(presumed, request, floor);
+        if !self.is_reserved(after.carried(floor)) && !self.is_past_reserving(writer, before, floor) {
+            self.users.reserve(pending, after.carried(floor));
+            return Ok(());
         }
         let has_chosen = matches!(request, WriteRequest::Choose(number) if number > FIRST_CHOSEN);
         let is_news = asked_last != Some(true) || has_chosen && before != Some(after);
         if is_asking && is_news && !client_id.is_empty() {
-            let bucket = has_chosen.then(|| last_chosen_bucket(&client_id));
+            let bucket = has_chosen.then(|| last_chosen_bucket(client_id));
             self.set_entry(writer, last_asker, &own_key, bucket.as_deref().map(|it| (it, after)))?;
         }
         let is_repeated =
             before == Some(after) && matches!(request, WriteRequest::Choose(_) | WriteRequest::Renew(_));
         if before.is_none() {
-            self.take_slot(writer, &user_id, &client_id, &bucket)?;
+            self.take_slot(writer, user_id, client_id, bucket)?;
         } else if is_repeated {
             writer.remove(&self.rules, "", key, &stored)?;
         }
         if before != Some(after) || is_repeated {
-            self.set_client_record(writer, &bucket, after)?;
+            self.set_client_record(writer, bucket, after)?;
         }
         writer.counters.write_checkpoints += u64::from(is_asking);
+        let Pending { responder, place, .. } = pending;
         writer.when_published(move |_| {
             drop(place);
             _ = responder.send(Ok(Reply::WriteCheckpoint(after.carried(floor))));
         });
         Ok(())
+    }
+
+    fn is_reserved(&self, number: u64) -> bool {
+        self.ceiling.covers(number) || self.users.covers(number)
+    }
+
+    /// Whether the record has a huge number, which an earlier release let its client choose. The ceiling must not follow that,
+    /// or the number would become everyone's at the next cold start.
+    fn is_past_reserving(&self, writer: &Writer, record: Option<WriteCheckpoint>, floor: WriteFloor) -> bool {
+        record.map(|it| it.carried(floor)).is_some_and(|number| {
+            !self.is_reserved(number) && WriteCheckpoint::is_far_ahead(number, floor, micros(writer.now))
+        })
     }
 
     fn raise_floor(&self, writer: &mut Writer, floor: WriteFloor) -> Result {

@@ -7,6 +7,7 @@ use bucketsync_ingest::{Refusal, Reply, Request};
 use bucketsync_model::{WriteRequest, bucket_prefix};
 use futures::future::join_all;
 
+use crate::identity;
 use crate::positions::with_items;
 use crate::support::insert_items;
 
@@ -30,6 +31,11 @@ async fn a_write_checkpoint_never_appears_before_the_write_even_with_asynchronou
     }
 }
 
+/// A number that is nearly as far above the clock as a client may choose.
+fn far_as_allowed() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64 + 59_000_000
+}
+
 #[tokio::test]
 async fn write_checkpoints_only_rise_and_outlive_the_leader() {
     let mut rig = with_items(0).await;
@@ -39,12 +45,11 @@ async fn write_checkpoints_only_rise_and_outlive_the_leader() {
     rig.change_leader().await;
     assert!(Some(rig.write_checkpoint("a", Some(5)).await) > numbers.into_iter().max());
     assert_eq!(rig.write_checkpoint("b", Some(5)).await, 5);
-    assert_eq!(rig.write_checkpoint("b", Some(1 << 62)).await, 1 << 62);
-    assert_eq!(rig.write_checkpoint("b", None).await, (1 << 62) + 1);
-    assert_eq!(rig.write_checkpoint("b", Some(i64::MAX as u64)).await, i64::MAX as u64);
-    assert_eq!(rig.write_checkpoint("b", None).await, i64::MAX as u64);
-    assert!(rig.write_checkpoint("c", None).await < 1 << 53, "one client's choice is not everyone's");
-    for request in [0, 1 << 63].map(WriteRequest::Choose) {
+    let ahead = far_as_allowed();
+    assert_eq!(rig.write_checkpoint("b", Some(ahead)).await, ahead);
+    assert_eq!(rig.write_checkpoint("b", None).await, ahead + 1);
+    assert!(rig.write_checkpoint("c", None).await < ahead, "one client's choice is not everyone's");
+    for request in [0, ahead + 3_600_000_000, 1 << 62, i64::MAX as u64, 1 << 63].map(WriteRequest::Choose) {
         let request = Request::WriteCheckpoint { user_id: "user".into(), client_id: "b".into(), request };
         assert!(matches!(rig.ask(request).await, Err(Refusal::Invalid(_))));
     }
@@ -92,8 +97,24 @@ async fn a_client_that_has_chosen_again_is_not_renewed() {
     assert!(renew(second).await > 1 << 40);
 
     // A number above the floor stays, in a new op, so that it is renewed only once.
-    rig.write_checkpoint("a", Some(1 << 62)).await;
+    let ahead = rig.write_checkpoint("a", Some(far_as_allowed())).await;
     let third = rig.disks.model.lock().last_put();
-    assert_eq!(renew(third).await, 1 << 62);
+    assert_eq!(renew(third).await, ahead);
     assert!(rig.disks.model.lock().last_put() > third);
+}
+
+#[tokio::test]
+async fn numbers_pass_those_that_release_0_4_lifted_for_one_user_but_no_huge_choice() {
+    let mut rig = identity::start().await;
+    let backup = identity::back_up(&rig);
+    rig.stop().await;
+    let lifted = far_as_allowed() + (3 << 32);
+    let source = bucketsync_postgres::Source::connect(&rig.source.connection).await.unwrap();
+    let users = serde_json::json!({"7": lifted, "8": 1u64 << 62});
+    assert!(
+        source.update_record(&source.record("").await.unwrap(), "user_write_ceilings", &users).await.unwrap()
+    );
+    identity::start_on(&mut rig, &backup);
+    assert!((lifted + 1..1 << 53).contains(&rig.write_checkpoint("other", None).await));
+    assert!((lifted + 1..1 << 53).contains(&rig.write_checkpoint("sdk", Some(lifted + 1)).await));
 }
