@@ -11,6 +11,8 @@ It stalls a stock SDK. On 0.4.1, after a loss, a write and a restore, `@powersyn
 **Cause.** A chosen number that passed the cluster's ceiling gave its user a ceiling of her own, 2³² µs or 71 minutes higher. After a loss, each of her clients was lifted to that, and its next request
 raised it by another 71 minutes. A restore then brought back a record that says *assigned*. Such a record is never renewed, because a cold start's floor is taken to pass every assigned number, and it passed only the cluster's ceiling.
 
+By the code, no choice was needed either. A request's own record was compared with the ceiling as the request arrived, and a new leader's ceiling is 0 until it has connected.
+
 The older known issue, a chosen 2⁶² that a restore takes back, has the same cause: some numbers lay above the ceiling that a cold start goes by.
 
 ## Options
