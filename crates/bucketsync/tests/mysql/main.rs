@@ -2,6 +2,7 @@
 
 mod archive;
 mod commands;
+mod decimals;
 mod generated;
 mod hidden;
 mod loaded_record;

@@ -162,12 +162,21 @@ impl SourceTable {
 impl SourceColumn {
     /// Whether it is an exact number of MySQL's, whose whole part can have more digits than a real holds.
     pub(crate) fn is_wide_in_mysql(&self) -> bool {
-        let precision = || self.type_name.split(['(', ',', ')']).nth(1)?.parse::<i16>().ok();
         match (&self.class, self.nuance) {
             (ColumnType::BigInteger, Nuance::DividesExactly) => true,
-            (ColumnType::Float, Nuance::Scale(scale)) => precision() > Some(scale + f64::DIGITS as i16),
+            (ColumnType::Float, Nuance::Scale(scale)) => self.precision() > Some(scale + f64::DIGITS as i16),
             _ => false,
         }
+    }
+
+    /// Whether it is a decimal of MySQL's that is synced as text whenever a real would lose a digit.
+    pub(crate) fn is_long_decimal(&self) -> bool {
+        matches!((&self.class, self.nuance), (ColumnType::Float, Nuance::Scale(_)))
+            && self.precision() > Some(f64::DIGITS as i16)
+    }
+
+    fn precision(&self) -> Option<i16> {
+        self.type_name.split(['(', ',', ')']).nth(1)?.parse().ok()
     }
 
     /// Whether it has more digits after the second than the three that it keeps by default.

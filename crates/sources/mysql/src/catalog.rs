@@ -110,7 +110,10 @@ impl Definition {
     /// Covers all that a copy relies on, since ingest keeps a description until this changes.
     pub fn revision(&self) -> String {
         let selected = self.columns.iter().map(|it| (it.selection(), it.is_visible)).collect_vec();
-        format!("{:016x}", hash((&self.columns, selected, &self.key, &self.key_index, self.is_key_sorted)))
+        let hash = hash((&self.columns, selected, &self.key, &self.key_index, self.is_key_sorted));
+        // Releases before 0.5 rounded long decimals. The mark has the tables that they filed compared once.
+        let mark = if self.columns.iter().any(|it| it.ty.is_long_decimal()) { " exact" } else { "" };
+        format!("{hash:016x}{mark}")
     }
 
     /// Covers all that the stream relies on.

@@ -106,6 +106,7 @@ impl<'a> Tester<'a> {
             // Text has room for all of a number's digits.
             _ if function.makes_text() && is_wide_column(argument) => self.lowered(argument),
             _ if takes_numbers && argument.of.is_bits => self.lowered(argument),
+            _ if takes_numbers => self.with_real_decimals(self.selected(argument)),
             _ => self.selected(argument),
         });
         let mut arguments = Vec::from_iter(arguments);
@@ -114,6 +115,22 @@ impl<'a> Tester<'a> {
             return Expr::Call(F::Case, vec![is_hidden, Expr::NULL, arguments.remove(0)]);
         }
         Expr::Call(function, arguments)
+    }
+
+    /// For an operand of a selected value. MySQL's decimals are synced as text if a real would lose a digit.
+    fn with_real_decimals(&self, value: Expr<Cell>) -> Expr<Cell> {
+        match value {
+            Expr::Leaf(cell @ Cell::Column(index))
+                if matches!(self.types.get(index), Some((ColumnType::Float, Nuance::Scale(_)))) =>
+            {
+                Expr::Call(F::CastReal, vec![Expr::Leaf(cell)])
+            }
+            // These pass an argument on. Their conditions read other cells.
+            Expr::Call(function @ (F::Case | F::Coalesce | F::Nullif), arguments) => {
+                Expr::Call(function, arguments.into_iter().map(|it| self.with_real_decimals(it)).collect())
+            }
+            other => other,
+        }
     }
 
     /// Has a [selected](Self::synced) id keep what tells it from the others.

@@ -1,7 +1,7 @@
 //! One path for a value, however it arrives.
 //!
 //! A copy gets the bytes that MySQL prints, and the stream [prints](print) the same from the binlog. Those become a tuple's
-//! [text](Type::text), which becomes the [value](Type::value) that PowerSync gives.
+//! [text](Type::text), which becomes the [value](Type::value) that tablets get.
 
 mod charset;
 mod geometry;
@@ -47,6 +47,11 @@ impl Type {
         }
     }
 
+    /// Whether it is a decimal that can have more digits than a real holds.
+    pub fn is_long_decimal(&self) -> bool {
+        matches!(self, Self::Decimal { precision, .. } if u32::from(*precision) > f64::DIGITS)
+    }
+
     /// Whether the stream may have this value wrong. The catalog shows `?` for each character of a label that takes four bytes.
     pub fn is_in_doubt(&self, printed: &[u8]) -> bool {
         matches!(self, Self::Enum { .. } | Self::Set { .. }) && printed.contains(&b'?')
@@ -88,6 +93,8 @@ impl Type {
         let decoded = match self {
             // To SQLite, an integer beyond 64 bits is a real.
             Self::Integer { .. } => text.parse().ok().map(Value::Integer).or_else(real),
+            // It stays text if a real would lose a digit.
+            Self::Decimal { .. } if WideNumber::stand_in(text).is_some() => None,
             Self::Decimal { .. } | Self::Float | Self::Double | Self::Year => real(),
             Self::Date | Self::DateTime { .. } | Self::Timestamp { .. } if !starts_with_date(text) => {
                 Some(Value::Null)

@@ -206,6 +206,9 @@ async fn values_are_those_that_powersync_gives_on_mysql() -> Result<()> {
             text(r#"{"a": "2024-02-29", "bb": 1.50}"#),
         ),
         ("geometry", "ST_GeomFromText('MULTIPOINT(3 4.5)')", text(r#"[{"x":3.0,"y":4.5}]"#)),
+        ("decimal(20,2)", "1.50", Value::Real(1.5)),
+        ("decimal(20,2)", "-123456789012345678.90", Value::Text("-123456789012345678.90".into())),
+        ("decimal(20,0)", "9007199254740993", Value::Text("9007199254740993".into())),
     ];
     let mysql = MySql::start()?;
     let definitions = cases.iter().enumerate().map(|(n, case)| format!("c{n} {}", case.0)).join(", ");
@@ -270,5 +273,18 @@ async fn every_kind_of_key_is_read_whole_and_fetched_by_its_text_on_mysql() -> R
         assert!(some.iter().all(|row| fetched.contains(row)), "{ty}");
         assert!(fetched.len() == some.len() || ty.contains("sjis"), "{ty}");
     }
+    Ok(())
+}
+
+/// Ingest compares a table whose revision has changed. Release 0.4.1 stored these, without the word.
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn only_tables_whose_decimals_may_have_been_rounded_are_compared_at_an_upgrade_on_mysql() -> Result<()>
+{
+    let mysql = MySql::start()?;
+    mysql.sql("CREATE TABLE a (id int PRIMARY KEY, v decimal(15,2)); CREATE TABLE b (id int PRIMARY KEY, v decimal(16,2))")?;
+    let follower = Follower::start(&mysql, &["a", "b"]).await?;
+    let revisions = [follower.table("a").await?.revision, follower.table("b").await?.revision];
+    assert_eq!(revisions, ["4365b42b6fb303d6", "f1ed9c1f0cdfbc65 exact"]);
     Ok(())
 }

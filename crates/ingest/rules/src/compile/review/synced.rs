@@ -6,7 +6,7 @@ use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 
 use super::super::query::Term;
-use super::types::{BLOB, INTEGER, NULL, REAL, SourceTable, TEXT, Type, Typing};
+use super::types::{BLOB, INTEGER, NULL, REAL, SourceTable, TEXT, Type, Typed, Typing};
 use crate::Plan;
 use crate::expr::Expr;
 use crate::selection::{Field, Member, Shape};
@@ -35,7 +35,12 @@ impl Plan {
             let Shape::Object { rename, members } = &selection.shape else { return None };
             let typing = Typing::of_table(table, &no_parameters);
             let type_of = |expr: &Expr<Field>| {
-                typing.of(&expr.map_leaves(&mut |it| Expr::Leaf(Term::Field(0, it.clone())))).of
+                let expr = expr.map_leaves(&mut |it| Expr::Leaf(Term::Field(0, it.clone())));
+                let typed = typing.of(&expr);
+                let is_long_decimal = |it: &&Typed| {
+                    it.function().is_none() && it.of.column.is_some_and(|it| it.is_long_decimal())
+                };
+                if typed.choices().iter().any(is_long_decimal) { Type::plain_text() } else { typed.of }
             };
             let all = || {
                 table
