@@ -25,6 +25,10 @@ outer loop, and an existing test of a row with 100,000 members hit the limit of 
 Nor was that. SQLite's `hex(NULL)` is the empty text, so `hex(a) = hex(b)`, which our own errors recommend, joined a NULL with a NULL. The comparison
 with the real databases found it. Such a call now has a second argument that makes it keep NULL. A `CASE` around it would have hidden the call from the checks that exempt `hex` from a collation.
 
+Its next round found two dialects that we had passed over. We had left `unstable_sqlite_expression_engine` alone as three-valued already, but it too ignored an array's NULL.
+And edition 1's `->>` gives the text 'null' for a JSON null, so `doc ->> 'state' != 'secret'` passed it. Both now follow `nulls`. A claim that is only looked up by `=` keeps the text,
+which can match nothing but a row that has the text 'null'. To change that too would have made nearly every config of edition 1 name a meaning at its next deploy.
+
 The random comparisons with SQLite run each of their 2,000 seeds under both settings. The comparison with PowerSync's package runs its 20,000 configs with
 `nulls: powersync`, and again with no setting, where each difference must have a warning.
 

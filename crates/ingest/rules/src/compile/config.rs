@@ -68,8 +68,11 @@ pub fn read(root: &Node, revision: Revision, nulls_as_in: Revision, report: &mut
     let (edition, mut config) = reader.options(options);
     config.revision = revision;
     let default = if nulls_as_in.has_source_nulls() { Logic::Source } else { Logic::TwoValued };
-    config.logic =
-        if config.dialect == Dialect::Sqlite { Logic::Sqlite } else { config.nulls.unwrap_or(default) };
+    config.logic = match config.nulls.unwrap_or(default) {
+        Logic::TwoValued if config.dialect == Dialect::Sqlite => Logic::Sqlite,
+        logic => logic,
+    };
+    reader.report.warns_of_nulls = config.logic == Logic::Source && config.nulls.is_none();
     config.with = reader.named_queries(with);
 
     if let Some((key, node)) = buckets {

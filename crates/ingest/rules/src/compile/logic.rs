@@ -7,8 +7,9 @@
 
 use bucketsync_model::Value;
 
-use super::query::Scalar;
+use super::query::{Scalar, is_null};
 use super::report::{Checked, Report, Span};
+use super::review::nulls::FIX;
 use crate::expr::{Expr, Function as F};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -18,7 +19,7 @@ pub enum Logic {
     Source,
     /// `nulls: powersync`, and every config that release 0.4 stored.
     TwoValued,
-    /// With `unstable_sqlite_expression_engine`, under either value of `nulls`. It is three-valued, and is not settled.
+    /// What takes its place with `unstable_sqlite_expression_engine`. It is three-valued, and is not settled.
     Sqlite,
 }
 
@@ -59,9 +60,16 @@ impl Logic {
         let count = arguments.len();
         // An OR of one operand marks a test of times.
         let is_connective = matches!(function, F::SqlAnd | F::SqlOr) && count > 1;
+        // There a request's 'null' matches nothing but that text, which is not worth a deploy that must name `nulls`.
+        let only_looks_up = is_condition && matches!(function, F::Equal | F::InList | F::InJson)
+            || matches!(function, F::JsonArray | F::LegacyJsonNulls | F::JsonEntries)
+            || function.extraction().is_some();
         for (nth, argument) in arguments.iter_mut().enumerate() {
             let is_condition = is_condition && is_connective || is_tested(*function, nth, count);
             self.settle(argument, is_condition, span, report)?;
+            if !only_looks_up {
+                keep_json_null(argument, span, report)?;
+            }
         }
         let is_known = || !arguments.iter().any(|it| may_be_null(it, &|_| false));
         match *function {
@@ -74,10 +82,43 @@ impl Logic {
                 let found = std::mem::replace(value, Expr::NULL).wrapped(F::And);
                 *value = Expr::Call(F::SqlOr, vec![found, otherwise]);
             }
+            F::LegacyJsonValue if arguments[0].any_leaf(|it| it.source().is_some()) => {
+                keep_json_null(value, span, report)?;
+            }
             _ => {}
         }
         Ok(())
     }
+}
+
+/// Without `fixed_json_extract`, `->>` gives the text 'null' for a JSON null, and `->` gives NULL. This swaps them back, as in Postgres.
+fn keep_json_null(value: &mut Scalar, span: &Span, report: &mut Report) -> Checked<()> {
+    let is_subject = value.is_subject();
+    let (fixed, sides) = match &*value {
+        Expr::Call(F::LegacyJsonValue, sides) if !is_subject => (F::JsonValue, sides),
+        Expr::Call(F::LegacyJsonField, sides) => (F::JsonField, sides),
+        _ => return Ok(()),
+    };
+    let path = match sides[1].as_literal() {
+        Some(Value::Text(key)) if key.contains('.') && !key.starts_with('$') => {
+            (!key.contains(['[', '"'])).then(|| Expr::text(&format!("$.{key}")))
+        }
+        constant => constant.map(|_| sides[1].clone()),
+    };
+    *value = match path {
+        Some(path) => Expr::Call(fixed, vec![sides[0].clone(), path]),
+        None if fixed == F::JsonField => return Ok(()),
+        None => {
+            report.spend(value.weight(), span)?;
+            let is_json_null = is_null(Expr::Call(F::LegacyJsonField, sides.clone()));
+            Expr::Call(F::Case, vec![is_json_null, Expr::NULL, value.clone()])
+        }
+    };
+    if report.warns_of_nulls {
+        let there = "without `fixed_json_extract`, its `->>` gives the text 'null' for a JSON null and its `->` gives NULL, and here it is the reverse";
+        report.differs(span, there, FIX);
+    }
+    Ok(())
 }
 
 /// Whether a function takes this one of its arguments for false if it is NULL.

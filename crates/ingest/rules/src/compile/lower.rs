@@ -31,8 +31,6 @@ pub struct Context<'a> {
     pub revision: Revision,
     pub dialect: Dialect,
     pub logic: Logic,
-    /// Whether the config has the key `nulls`.
-    pub names_nulls: bool,
     pub options: ValueOptions,
     pub fixed_json_extract: bool,
     /// The stream's `with` entries, which win, and then the config's.
@@ -43,9 +41,8 @@ pub struct Context<'a> {
 
 impl<'a> Context<'a> {
     pub fn new(config: &Config, language: Language, with: &'a [&'a NamedQueries]) -> Self {
-        let Config { revision, dialect, logic, nulls, options, fixed_json_extract, .. } = *config;
-        let (names_nulls, is_named) = (nulls.is_some(), false);
-        Self { language, revision, dialect, logic, names_nulls, options, fixed_json_extract, with, is_named }
+        let Config { revision, dialect, logic, options, fixed_json_extract, .. } = *config;
+        Self { language, revision, dialect, logic, options, fixed_json_extract, with, is_named: false }
     }
 }
 

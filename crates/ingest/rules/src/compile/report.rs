@@ -47,6 +47,8 @@ pub struct Report<'a> {
     /// Whether the config has been deployed already.
     pub is_stored: bool,
     pub reads_clock: bool,
+    /// Whether NULL has the source's meaning only by default.
+    pub warns_of_nulls: bool,
     pub optional_fields: Accepted<'a>,
     line_starts: Vec<usize>,
     /// Sets, because a `with` entry is checked at each use.
@@ -65,6 +67,7 @@ impl<'a> Report<'a> {
             text,
             is_stored: false,
             reads_clock: false,
+            warns_of_nulls: false,
             optional_fields: Accepted::under("optional-fields:", text),
             line_starts,
             errors: IndexSet::new(),

@@ -121,7 +121,7 @@ impl Lowerer<'_, '_, '_> {
 
     /// The review cannot tell that a constant which has been worked out depends on `nulls`.
     fn warn_of_a_constant_null(&mut self) {
-        if self.context.logic == Logic::Source && !self.context.names_nulls {
+        if self.report.warns_of_nulls {
             self.report.differs(&self.sql.whole(), nulls::THERE, nulls::FIX);
         }
     }

@@ -150,7 +150,7 @@ bucket_definitions:
   guarded: {data: [\"SELECT id FROM t AS guarded WHERE NOT json_valid(doc) OR doc ->> 'a'\"]}";
     let world = World::of(config, json!({"t": [{"id": 1, "doc": "{secret"}]}));
     assert_eq!(world.rows(&user("ada")).iter().map(|row| &*row.table).collect::<Vec<_>>(), ["guarded"]);
-    let expected = r#"cannot evaluate `("doc" legacy->> 'a')`: the text is not valid JSON"#;
+    let expected = r#"cannot evaluate `("doc" ->> 'a')`: the text is not valid JSON"#;
     assert_eq!(world.errors.iter().map(|error| error.to_string()).collect::<Vec<_>>(), [expected]);
 }
 

@@ -6,7 +6,7 @@ use serde_json::json;
 
 use crate::against_sqlite::seeds;
 use crate::typed::{Case, schema};
-use crate::world::{World, compile, config, stream, user, with_nulls};
+use crate::world::{World, compile, config, definition, stream, user, with_nulls};
 
 fn ids(config: &str) -> String {
     let tables = json!({
@@ -61,6 +61,23 @@ fn null_is_unknown_unless_the_config_asks_for_powersyncs_meaning() {
     }
     assert_eq!([1, 2].map(|edition| ids(&config(edition, "SELECT * FROM t WHERE NOT flag"))), ["2", "2"]);
     assert_eq!(ids(&stream("SELECT * FROM t WHERE auth.parameter('role') != 'guest'")), "");
+}
+
+#[test]
+fn the_other_dialects_follow_the_setting_too() {
+    let sqlite = stream("SELECT * FROM t WHERE s NOT IN tags")
+        .replace("\"edition\":3", "\"edition\":3,\"unstable_sqlite_expression_engine\":true");
+    assert_eq!([ids(&sqlite), ids(&with_nulls("powersync", &sqlite))], ["3 4", "2 3"]);
+    for member in ["tags ->> 1", "tags ->> '$[1]'", "tags ->> (id - 1)"] {
+        let legacy = config(1, &format!("SELECT * FROM t WHERE id = 2 AND {member} != 'secret'"));
+        assert_eq!([ids(&legacy), ids(&with_nulls("powersync", &legacy))], ["", "2"], "{member}");
+    }
+    let is_null = config(1, "SELECT * FROM t WHERE id = 2 AND tags -> 1 IS NULL");
+    assert_eq!([ids(&is_null), ids(&with_nulls("powersync", &is_null))], ["", "2"]);
+    let by_claim = definition("SELECT WHERE request.jwt() ->> 'a.role' != 'guest'", "SELECT * FROM t");
+    let world = World::of(&by_claim, json!({"t": [{"id": 1}]}));
+    let ids = [json!(null), json!("staff")].map(|role| world.ids(&json!({"claims": {"a": {"role": role}}})));
+    assert_eq!(ids, ["", "1"]);
 }
 
 #[test]

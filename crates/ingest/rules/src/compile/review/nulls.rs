@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::super::branch::Branch;
+use super::super::dialect::Dialect;
 use super::super::logic::{Logic, keeps_null, may_be_null};
 use super::super::query::{ItemKind, Query, Scalar, Source, Term};
 use super::super::report::{Report, Span};
@@ -95,7 +96,11 @@ impl Walk<'_> {
         });
         let present = Vec::from_iter(present.iter().copied().chain(guards));
         let is_present = |it: &Scalar| present.contains(&it) || self.is_present(it);
-        keeps_null(*function, arguments) && may_be_null(value, &is_present)
+        // With SQLite's engine, PowerSync's own `AND`, `OR` and `NOT` are three-valued.
+        let is_alike = self.query.dialect == Dialect::Sqlite
+            && !function.may_keep_null()
+            && !matches!(arguments.last(), Some(Expr::Call(F::IfNotFound, _)));
+        !is_alike && keeps_null(*function, arguments) && may_be_null(value, &is_present)
             || arguments.iter().any(|it| self.keeps_a_null(it, &present))
     }
 
