@@ -75,7 +75,8 @@ pub fn note_renames(evolution: &mut Evolution, then: &Table, now: &Table) {
     let renames = known.chain(present).filter_map(|Rename { from, to, is_followed, is_doubted }| {
         let next = successor(&to).filter(|next| *next != from)?;
         let is_followed = is_followed && !has(&from);
-        let is_doubted = is_followed && (is_doubted || next != to && has(&to));
+        let is_doubted =
+            is_followed && (is_doubted || next != to && (has(&to) || evolution.lineage.is_some()));
         Some(Rename { from, to: next, is_followed, is_doubted })
     });
     evolution.renames = renames.collect();

@@ -31,8 +31,8 @@ pub struct KnownNames {
     /// The definitions that have read those relations.
     readers: BTreeSet<(TableName, DefinitionId)>,
     seen: Option<SeenRenames>,
-    /// What relations were last called, and the renames that were seen by then, where only the source's record can tell.
-    recorded: (BTreeMap<ObjectId, TableName>, Option<SeenRenames>),
+    /// What relations were last called, where only the source's record can tell.
+    recorded: BTreeMap<ObjectId, TableName>,
     columns: BTreeMap<ObjectId, KnownColumns>,
     parked: BTreeSet<ObjectId>,
 }
@@ -49,14 +49,13 @@ impl KnownNames {
         settled.extend(state.schema.containers.iter().map(|(_, name, _)| name));
         known.parked = state.tables.parked().filter_map(described).map(|it| it.oid).collect();
         known.seen = state.schema.seen_renames.clone();
-        known.recorded.1 = state.schema.served_before.seen_renames.clone();
         let recorded = &state.schema.served_before.identities;
         let database = state.identity.recorded.reservations.as_ref().map(|it| it.origin.database);
         for (oid, name, present) in recorded.tables.iter().filter(|(_, name, _)| !settled.contains(name)) {
             match database.is_some_and(|it| recorded.hold_in(it)) {
                 true => {
                     known.by_oid.insert(*oid, name.clone());
-                    known.recorded.0.insert(*oid, present.as_ref().unwrap_or(name).clone());
+                    known.recorded.insert(*oid, present.as_ref().unwrap_or(name).clone());
                 }
                 false => known.by_name.extend(present.clone().map(|it| (it, name.clone()))),
             }
@@ -95,7 +94,7 @@ impl KnownNames {
                 known.by_name.remove(table.present(name));
             }
         }
-        known.last_names = known.last.values().chain(known.recorded.0.values()).cloned().collect();
+        known.last_names = known.last.values().chain(known.recorded.values()).cloned().collect();
         known
     }
 
@@ -111,11 +110,18 @@ impl KnownNames {
 
     /// What it takes to judge the renames that a new description shows.
     pub async fn pasts(&self, connection: &dyn Connection, now: &Publication) -> Result<Pasts> {
+        let has_renames = self.seen.iter().any(|seen| successors::later(seen, now).next().is_some());
         let tables = relations(now).unique_by(|it| it.0).filter_map(|(table, name)| {
             let first = self.by_oid.get(&table)?;
             let last = self.last_name(table).unwrap_or(first);
-            let names = || [last, first, name].into_iter().map(|it| it.name.clone()).unique().collect();
-            (last != name).then(|| NameHolder { table, column: None, names: names() })
+            // A table that has kept its name has no new one, and no row has the empty name.
+            let new = if last == name { "" } else { &name.name };
+            let names = || [&last.name, &first.name, new].into_iter().unique().map(str::to_owned).collect();
+            (last != name || first != name && has_renames).then(|| NameHolder {
+                table,
+                column: None,
+                names: names(),
+            })
         });
         // Partitions have the same columns, and share their renames.
         let known = now.tables.iter().filter_map(|it| Some((it, self.columns.get(&it.oid)?)));
@@ -129,7 +135,7 @@ impl KnownNames {
     }
 
     fn last_name(&self, oid: ObjectId) -> Option<&TableName> {
-        self.last.get(&oid).or(self.recorded.0.get(&oid))
+        self.last.get(&oid).or(self.recorded.get(&oid))
     }
 
     /// Gives their former names to the relations of a new description that are followed.
@@ -140,8 +146,7 @@ impl KnownNames {
         earlier: Option<&Publication>,
         pasts: &Pasts,
     ) {
-        let doubted =
-            [&self.seen, &self.recorded.1].map(|seen| self.doubted(seen, publication, earlier, pasts));
+        let doubted = self.doubted(publication, earlier, pasts);
         let former_names = self.followed(rules, publication, doubted);
         if former_names.is_empty() {
             return;
@@ -171,15 +176,14 @@ impl KnownNames {
         }
     }
 
-    /// The relations that were renamed unseen, and one of whose names a stranger [may have had](successors) meanwhile.
+    /// The relations that are followed or were renamed unseen, and one of whose names a stranger [may have had](successors) meanwhile.
     fn doubted(
         &self,
-        seen: &Option<SeenRenames>,
         publication: &Publication,
         earlier: Option<&Publication>,
         pasts: &Pasts,
     ) -> BTreeSet<ObjectId> {
-        let Some(seen) = seen else { return BTreeSet::new() };
+        let Some(seen) = &self.seen else { return BTreeSet::new() };
         let renamed = Vec::from_iter(
             successors::later(seen, publication).map(|oid| (oid, publication.renamed_by[&oid])),
         );
@@ -200,7 +204,9 @@ impl KnownNames {
                 Past::Uneven => has_new_name,
             }
         });
-        doubted.map(|(oid, _)| *oid).collect()
+        let is_succeeded = |oid: &&ObjectId| !strangers.is_empty() && pasts.of_table(**oid) == Past::Uneven;
+        let unchanged = self.last.keys().filter(|&oid| renamed.iter().all(|it| it.0 != *oid));
+        doubted.map(|(oid, _)| oid).chain(unchanged.filter(is_succeeded)).copied().collect()
     }
 
     /// Whether a new query has a name that the active config had given up. It then means a table that is yet to come.
@@ -218,7 +224,7 @@ impl KnownNames {
         &self,
         rules: &Rules,
         publication: &Publication,
-        [doubted, by_record]: [BTreeSet<ObjectId>; 2],
+        doubted: BTreeSet<ObjectId>,
     ) -> BTreeMap<TableName, TableName> {
         let roots = || publication.partitioned.iter().map(|(oid, name)| (*oid, name));
         let is_read = |name: &TableName| rules.readers([name].into_iter()).any(|it| it.is_active);
@@ -232,7 +238,8 @@ impl KnownNames {
             let last = self.last_name(*oid);
             doubted.contains(oid)
                 || last.is_some_and(|last| last != now && is_taken(last))
-                || by_record.contains(oid) && self.recorded.0.get(oid).is_some_and(|it| it != now)
+                // No slot has kept a sign of what else had its name.
+                || self.recorded.get(oid).is_some_and(|it| it != now)
         };
         let renamed =
             relations(publication).filter(|(oid, now)| !is_doubted(oid, now)).filter_map(|(oid, now)| {

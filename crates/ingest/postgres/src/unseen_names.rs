@@ -88,18 +88,24 @@ impl KnownColumns {
         Self { by_number: columns.collect(), last: table.last_column }
     }
 
-    /// The columns that have changed, come or gone, if one has been renamed and it is not alone.
+    /// The columns that have changed, come or gone, and those that are followed, if one has been renamed and it is not alone.
     pub fn changed(&self, now: &Table) -> Vec<NameHolder> {
         let then = |number| self.by_number.get(&number);
-        if !now.numbered_columns().any(|(name, number)| then(number).is_some_and(|it| it.0[0] != name)) {
+        let is_followed = |number| then(number).is_some_and(|it| it.0.len() > 1);
+        let is_renamed =
+            |(name, number)| is_followed(number) || then(number).is_some_and(|it| it.0[0] != name);
+        if !now.numbered_columns().any(is_renamed) {
             return Vec::new();
         }
         let mut changed =
             BTreeSet::from_iter(self.by_number.keys().copied().chain(self.last + 1..=now.last_column));
         for ((name, number), version) in now.numbered_columns().zip(versions(now)) {
-            if then(number).is_some_and(|it| it.0[0] == name && it.1 == version) {
+            if then(number).is_some_and(|it| it.0[0] == name && it.1 == version) && !is_followed(number) {
                 changed.remove(&number);
             }
+        }
+        if changed.iter().all(|&it| is_followed(it) && now.name_of(it) == then(it).map(|it| &*it.0[0])) {
+            return Vec::new();
         }
         let holder = |&number: &i16| {
             let known = then(number).into_iter().flat_map(|it| &it.0).map(String::as_str);

@@ -1,6 +1,6 @@
 //! Which tables and columns the queries' names stand for, as the source's record keeps them.
 //!
-//! Nodes that have lost their disks follow renames by them, even those that no node saw.
+//! Nodes that have lost their disks go on following renames by them. A rename that no node saw is doubted.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -120,8 +120,8 @@ impl Identities {
                 if is_numbered { table.number_of(now) == Some(*number) } else { *now == name }
             };
             let to = table.columns.iter().map(|it| &it.name).find(is_same).filter(|it| *it != from)?;
-            let is_doubted =
-                named.doubted.contains(from) || to != name && named.may_have_successor(name, table);
+            // Whatever had its name before an unseen rename may be gone, and only a slot would have kept a sign of it.
+            let is_doubted = named.doubted.contains(from) || to != name;
             Some(Rename {
                 from: from.clone(),
                 to: to.clone(),
@@ -149,12 +149,5 @@ impl NamedColumns {
         let doubted = evolution.renames.iter().filter(|it| it.is_followed && it.is_doubted);
         let doubted = doubted.map(|it| it.from.clone()).collect();
         Self { id: table.id, table: table.name.clone(), columns: columns.collect(), doubted }
-    }
-
-    /// Whether another column has this name, or one of which we know nothing may have had it.
-    fn may_have_successor(&self, name: &str, table: &Table) -> bool {
-        let is_known = |column| self.columns.values().any(|it| table.number_of(column) == Some(it.0));
-        table.number_of(name).is_some()
-            || table.columns.iter().any(|it| it.may_be_renamed && !is_known(&it.name))
     }
 }

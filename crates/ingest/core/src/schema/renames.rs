@@ -2,7 +2,7 @@
 //!
 //! A query follows a column under its former name, as a view does, until another column takes that name. That
 //! lasts until a deploy changes the query, and is a problem in `status` meanwhile. If another column may have replaced it,
-//! the definitions whose rows it decides are held.
+//! its readers are held.
 
 use std::collections::BTreeSet;
 
@@ -106,7 +106,7 @@ pub(super) fn without_id(tables: &Tables, rules: &Rules) -> Vec<(DefinitionId, S
     found
 }
 
-/// The active definitions whose rows a doubted column decides, each with the reason to hold it.
+/// The active definitions that read a doubted column, each with the reason to hold it.
 pub(super) fn in_doubt(table: &SyncedTable, rules: &Rules) -> Vec<(DefinitionId, String)> {
     let mut found = Vec::new();
     for rename @ Rename { from, to, .. } in
@@ -120,8 +120,10 @@ pub(super) fn in_doubt(table: &SyncedTable, rules: &Rules) -> Vec<(DefinitionId,
         let mut without = table.evolution.clone();
         without.renames.iter_mut().filter(|it| *it == rename).for_each(|it| it.is_followed = false);
         let readers = table.description.iter().flat_map(|it| rules.bind_each(it, &without));
-        let unsound = readers.filter(|(it, bound)| it.is_active && !bound.is_sound());
-        found.extend(unsound.map(|(target, _)| (target.id, why.clone())));
+        let needing = readers.filter(|(it, bound)| {
+            it.is_active && (!bound.is_sound() || bound.missing_columns().iter().any(|it| it.name == *from))
+        });
+        found.extend(needing.map(|(target, _)| (target.id, why.clone())));
     }
     found
 }

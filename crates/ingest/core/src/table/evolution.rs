@@ -71,7 +71,7 @@ pub struct Rename {
     pub to: String,
     /// Whether no other column has had the former name since.
     pub is_followed: bool,
-    /// Whether another column may have replaced it, under a later name or unseen. It then decides no tablet's rows.
+    /// Whether another column may have replaced it, under a later name or unseen. Its readers are then held.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_doubted: bool,
 }

@@ -78,7 +78,7 @@ async fn a_renamed_column_is_followed_with_no_copy_and_no_op() {
 #[tokio::test]
 async fn a_renamed_column_is_followed_only_until_its_name_is_taken_or_a_deploy_says_otherwise() {
     let rename = "ALTER TABLE people RENAME nick TO alias";
-    let steps: [&[(&str, &str)]; 5] = [
+    let steps: [&[(&str, &str)]; 4] = [
         &[
             (rename, "alias AS nick"),
             ("ALTER TABLE people ADD nick text", "nick"),
@@ -90,13 +90,6 @@ async fn a_renamed_column_is_followed_only_until_its_name_is_taken_or_a_deploy_s
         &[
             (rename, "alias AS nick"),
             ("ALTER TABLE people DROP alias; ALTER TABLE people RENAME ssn TO alias", ""),
-        ],
-        &[
-            (rename, "alias AS nick"),
-            (
-                "ALTER TABLE people RENAME alias TO other; ALTER TABLE people RENAME ssn TO alias",
-                "other AS nick",
-            ),
         ],
     ];
     for steps in steps {

@@ -439,10 +439,32 @@ async fn a_renamed_table_is_followed_beside_changes_to_other_tables() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the retired table is read")]
-async fn known_issue_a_successor_that_leaves_no_sign_is_missed() {
-    let rig = migrate_unseen(&[SWAP, "DROP TABLE docs"]).await;
-    assert!(!follows(&rig).await, "known issue: the retired table is read");
+async fn a_query_gives_what_a_view_does_if_a_successor_never_had_a_row_and_is_gone() {
+    let rig = migrate_unseen(&["CREATE VIEW seen AS TABLE docs", SWAP, "DROP TABLE docs"]).await;
+    rig.sql("UPDATE retired SET body = 'edited' WHERE id = 1");
+    assert_serves(&rig, ["seen", "level", "hidden"]).await;
+    rig.has_problem("public.docs is now public.retired").await;
+}
+
+#[tokio::test]
+async fn a_successor_that_is_dropped_is_not_missed_after_the_loss_of_the_disks_or_the_slot() {
+    let of_table = format!("{SWAP}; INSERT INTO docs VALUES (7); DROP TABLE docs");
+    let of_column = format!("{RETIRE}; {ADD}; ALTER TABLE docs DROP level");
+    for (migration, loses_disks) in itertools::iproduct!([&of_table, &of_column], [true, false]) {
+        let mut rig = start().await;
+        until_recorded(&rig, r#""hidden":[4"#).await;
+        rig.stop().await;
+        lose_slot(&rig).await;
+        rig.sql(migration);
+        if loses_disks {
+            start_on(&mut rig, &Vec::new());
+            rig.offer(CONFIG, None).await;
+        } else {
+            rig.lead();
+        }
+        assert!(!follows(&rig).await, "{migration}");
+        rig.has_problem(HELD).await;
+    }
 }
 
 #[tokio::test]
@@ -517,12 +539,11 @@ async fn a_followed_column_that_is_replaced_under_its_new_name_holds_its_readers
         rig.has_problem("column level of public.docs does not exist").await;
         rig.has_problem(HELD).await;
 
-        // A column that is only passed through keeps its former name, until another takes that.
-        rig.sql("UPDATE docs SET retired = 7");
-        rig.until("the other stream to go on", async || {
+        // So are those that only pass the column through.
+        rig.has_problem("tablets that read `levels` wait").await;
+        rig.until("both holds", async || {
             let published = &rig.disks.model.lock().published;
-            let edited = published.served("levels").filter(|(_, row)| row["level"] == 7).count();
-            (edited == 3 && !published.is_held("levels")).then(|| assert!(published.is_held("docs")))
+            (published.is_held("levels") && published.is_held("docs")).then_some(())
         })
         .await;
 
@@ -563,15 +584,23 @@ async fn a_table_that_is_renamed_again_is_not_followed_if_a_successor_had_its_fi
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the retired column is read")]
-async fn known_issue_a_later_successor_that_is_never_written_is_missed() {
-    let mut rig = migrate_unseen(&[RETIRE]).await;
-    rig.catch_up().await;
-    rig.stop().await;
-    rig.sql(&[ADD, RENAME].join(";"));
-    rig.lead();
-    rig.write_checkpoint("tablet", None).await;
-    assert!(!follows(&rig).await, "known issue: the retired column is read");
+async fn a_later_successor_that_is_never_written_holds_the_readers_and_other_changes_do_not() {
+    let table = "ALTER TABLE docs RENAME TO retired";
+    for (seen, unseen, is_followed) in [
+        (RETIRE, &*[ADD, RENAME].join(";"), false),
+        (RETIRE, &format!("{ADD}; ALTER TABLE docs DROP level"), false),
+        (RETIRE, "ALTER TABLE docs ADD size int DEFAULT 9; ALTER TABLE docs DROP other", true),
+        (table, "CREATE TABLE docs (LIKE retired INCLUDING ALL); ALTER TABLE docs RENAME TO papers", false),
+        (table, "CREATE TABLE audit (); ALTER TABLE audit RENAME TO log", true),
+    ] {
+        let mut rig = migrate_unseen(&[seen]).await;
+        rig.catch_up().await;
+        rig.stop().await;
+        rig.sql(unseen);
+        rig.lead();
+        rig.write_checkpoint("tablet", None).await;
+        assert_eq!(follows(&rig).await, is_followed, "{unseen}");
+    }
 }
 
 #[tokio::test]
