@@ -1,40 +1,19 @@
 # A mask forgot a copy of its table
 
-A model found it, in a test of renames.
+`ssn` is renamed to `old`, the table is copied to `persons`, and the query moves there. `SELECT *, name AS ssn FROM persons` then sent `old`.
 
-## How it showed
+A table with a mask of the same name counted as a copy if it had half of the pinned columns, and only if the mask was a constant or made from the column itself. So the values
+also got out if the mask had a new name, or if most columns did. Each of those limits had been added to spare an innocent table.
 
-Under `SELECT *, '***' AS ssn FROM people`, a migration left the masked values in `old`, beside a new `ssn`. With no leader running, the table was renamed and rebuilt.
-A deploy of its new name then sent `old`. So did plain `CREATE TABLE persons (LIKE people)` with a copy of the rows, which needs no fault.
-
-## Cause
-
-A new mask kept within an earlier [pin](pinning-the-star.md) only if their tables shared an OID or a name. A copy has neither, and no catalog says where its rows came from.
-
-## Options
-
-| Rule for a mask of the same name | Verdict, by reasoning |
+| Option | Verdict |
 | --- | --- |
-| Always keep within the earlier pin | `customers` would get only the columns of `staff`, if both mask `email`. |
-| Only if the earlier table has been dropped | It misses a rebuild that keeps the old table, and one drop would cut down every later table. |
-| Only if the new table's OID is later | A copy can be made long before its swap, and MySQL has no such order. |
-| Leave out only what the pin has been seen to leave out | It misses a column that was renamed in the same outage. |
-| **Take a table with half of the pinned columns for a copy** | Chosen. Its other columns are left out, unless the first table is still read and has never had them. |
+| Drop those three limits one by one | The rule would still guess from looks, and `CREATE TABLE … AS SELECT` can give any looks. |
+| Trust a new table while every masked one is intact | The copy can be renamed instead. |
+| Leave out every column of any later table, with a problem in `status` | Safe, but tablets get rows of nothing but `id` for an ordinary deploy. |
+| **Refuse the deploy, and print the columns to list** | Taken. It costs one edit, and the operator is there. Leaving out is the fallback for a table that comes after its deploy. |
 
-A constant that never covered a column, such as `'todo' AS kind`, passes nothing on. The rule runs only when a mask is first pinned, and spares what the stream already sends.
+Three things are exempt, since they hide nothing that was hidden. A pin of a value that never had a column, such as `'todo' AS kind`, makes no table suspect. Nor does a value that has neither a
+column's name nor an earlier mask's. And columns that the stream is sending already stay, so that adding a mask to `SELECT *` is never refused.
 
-## A regression
-
-The first version covered values that are made from other columns too. A model's test of the fix showed `*, uid AS id FROM orders` losing columns to the pin of `users`, with no deploy, and at the upgrade.
-Such a value has no pin until a column has its name, so the rule ran at every review. It now covers only the masks that are pinned before their table is first served.
-The test is `a_computed_value_takes_no_column…`. So `*, name AS ssn` still forgets a copy, which is a known issue. Covering it only at a deploy, and never for `id`, is untried.
-
-## Cost and limit
-
-A table that only resembles one that is no longer synced loses its other columns from `*`, until the query names them. `status` lists them. A pin also stores the names that it has left out.
-
-A table with most of its columns renamed, or a mask of another name on a copy, starts afresh. Nothing then links the two but the values.
-
-## Tests
-
-`a_mask_outlasts_a_table_that_is_renamed_and_rebuilt_unseen` and `a_mask_moves_to_a_copy_of_its_table` failed before. `a_mask_takes_nothing_from_another_table_that_has_the_same_masked_name` guards the other side.
+A value that is made from other columns can become a mask late, when a migration adds a column of its name. Tablets have the other columns by then, so they stay. Our first version
+exempted every active definition for that reason, and so missed one that was active before its table existed. It now asks whether the definition has met a table before.

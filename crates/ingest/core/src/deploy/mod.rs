@@ -405,7 +405,7 @@ impl Deploys {
         if_missing: IfMissing,
     ) -> Result<DeployReply, Refusal> {
         let plan = self.seal(writer, self.fit(plan));
-        let mut warnings = admit(&writer.state().configs, self.schema.as_deref(), &plan, if_missing)?;
+        let mut warnings = admit((writer.state(), &self.rules), self.schema.as_deref(), &plan, if_missing)?;
         if let Some(newest) = writer.state().configs.newest()
             && is_same_text(&newest.config, config)
             && newest.language_revision == plan.revision() as u32

@@ -101,7 +101,8 @@ impl Inspector {
         // Its names go to nobody, so any key will do.
         let new = state.configs.seal(new, &mut <rand::rngs::StdRng as rand::SeedableRng>::seed_from_u64(0));
         let if_missing = if request.before_migration { IfMissing::Wait } else { IfMissing::Refuse };
-        let warnings = admission::admit(&state.configs, Some(&schema), &new, if_missing)?;
+        let rules = Rules::compile(&state.configs).map_err(Refusal::Unavailable)?;
+        let warnings = admission::admit((&state, &rules), Some(&schema), &new, if_missing)?;
 
         let (old_unjoined, new_unjoined) = (old.as_ref().and_then(Plan::unjoined), new.unjoined());
         let mut joined = old_unjoined.as_ref().or(new_unjoined.as_ref()).map(|_| sides(old.as_ref(), &new));
@@ -174,6 +175,7 @@ fn star_limits(state: &State, comparison: &Comparison) -> Result<Vec<StarLimit>,
     let limits = state.schema.masks.clone().limits(
         definitions,
         served,
+        &crate::schema::masks::described_names(&state.tables),
         &comparison.schema,
         reservations.origin.database,
     );

@@ -88,6 +88,7 @@ pub struct Outcome {
 
 impl Review<'_> {
     pub fn apply(&self, state: &mut SchemaState, tables: &mut Tables) -> Result<Outcome> {
+        let known = masks::described_names(tables);
         let rules = self.rules;
         self.judge.begin(state, tables);
         let names = rules.active_plan().map(|plan| unresolved(plan, self.schema)).unwrap_or_default();
@@ -140,7 +141,7 @@ impl Review<'_> {
                 .unwrap_or_else(|| state.served_before.identities.renames_in(description, self.database));
             outcome.changed.push(id);
         }
-        self.limit_stars(state, tables, &mut outcome);
+        self.limit_stars(state, tables, &known, &mut outcome);
         self.follow_columns(state, tables, &names, &were_held, &mut outcome);
         self.hold_faulty_definitions(state, tables, &mut outcome);
         self.judge.finish(state, tables);
@@ -190,8 +191,14 @@ impl Review<'_> {
         }
     }
 
-    fn limit_stars(&self, state: &mut SchemaState, tables: &mut Tables, outcome: &mut Outcome) {
-        let affected = state.masks.review(tables, self.rules, self.schema, self.database);
+    fn limit_stars(
+        &self,
+        state: &mut SchemaState,
+        tables: &mut Tables,
+        known: &BTreeSet<TableName>,
+        outcome: &mut Outcome,
+    ) {
+        let affected = state.masks.review(tables, self.rules, known, self.schema, self.database);
         outcome.changed.extend(&affected);
         outcome.outdated.extend(affected);
         outcome.missing_tables.extend(masks::problems(tables, self.rules));

@@ -11,8 +11,10 @@ use crate::Refusal;
 use crate::api::finding::Finding;
 use crate::config::deployed::{Configs, has_source_nulls};
 use crate::config::files::is_same_text;
+use crate::rows::rules::Rules;
 use crate::schema::SourceSchema;
 use crate::schema::names::{Subject, absent, unresolved};
+use crate::state::State;
 use crate::validate::check_plan;
 
 /// The state holds up to four configs, and has to fit in an entry along with much else.
@@ -116,18 +118,21 @@ pub fn replan(configs: &Configs, schema: &SourceSchema, plan: &Plan) -> Option<P
 
 /// Refuses a plan that may not be deployed, and otherwise gives its warnings.
 pub fn admit(
-    configs: &Configs,
+    (state, rules): (&State, &Rules),
     schema: Option<&SourceSchema>,
     plan: &Plan,
     if_missing: IfMissing,
 ) -> Result<Vec<String>, Refusal> {
-    let Assessment { mut errors, missing, mut warnings } = assess(configs, schema, plan);
+    let Assessment { mut errors, missing, mut warnings } = assess(&state.configs, schema, plan);
     match if_missing {
         IfMissing::Refuse => errors.extend(missing),
         IfMissing::Wait => warnings.extend(missing),
     }
     if !errors.is_empty() {
         return Err(Refusal::Invalid(errors.iter().join("\n")));
+    }
+    if let Some((schema, recorded)) = schema.zip(state.identity.recorded.reservations.as_ref()) {
+        state.schema.masks.admit(plan, (&state.tables, rules), schema, recorded.origin.database.id())?;
     }
     Ok(plan
         .warnings()

@@ -1,6 +1,6 @@
 //! A masked column stays hidden, and a renamed one is not taken for another, wherever its table goes.
 
-use bucketsync_ingest::Request;
+use bucketsync_ingest::{Reply, Request};
 use bucketsync_postgres::Source;
 use bucketsync_testkit::Postgres;
 use serde_json::{Value, json};
@@ -205,9 +205,14 @@ async fn assert_mask_moves(seen: &str, unseen: &[&str], loses_disks: bool) {
         (rig.disks, rig.incarnation) = (Disks::holding(&[]), 2);
     }
     rig.lead();
-    rig.deploy(&config(MASKED, "persons")).await;
+    if loses_disks {
+        rig.offer(&config(MASKED, "people"), None).await;
+    }
+    rig.write_checkpoint("migration", None).await;
+    let refusal = rig.ask(Request::Deploy { config: config(MASKED, "persons") }).await.unwrap_err();
+    assert!(refusal.to_string().contains("out of: id, name, old, nick"), "{refusal}");
+    rig.deploy(&config(SERVED, "persons")).await;
     assert_serves(&rig, SERVED, "persons").await;
-    rig.has_problem("leaves out old of public.persons").await;
 }
 
 #[tokio::test]
@@ -222,22 +227,44 @@ async fn a_mask_outlasts_a_table_that_is_renamed_and_rebuilt_unseen() {
 }
 
 #[tokio::test]
-async fn a_mask_moves_to_a_copy_of_its_table() {
+async fn a_mask_on_a_copy_of_its_table_must_list_the_columns() {
     assert_mask_moves("", &[RETIRE, COPY], false).await;
     assert_mask_moves(RETIRE, &[COPY, "ALTER TABLE people DROP old"], false).await;
 }
 
 #[tokio::test]
-async fn a_mask_takes_nothing_from_another_table_that_has_the_same_masked_name() {
-    let alike = "id int PRIMARY KEY, name text, ssn text, nick text, desk int DEFAULT 7";
-    let unlike = "id int PRIMARY KEY, ssn text, desk int DEFAULT 7";
-    for (columns, fate) in [(alike, ""), (unlike, "DROP TABLE people")] {
-        let rig = start(PEOPLE, &config(MASKED, "people")).await;
-        migrate(&rig, &[&format!("CREATE TABLE staff ({columns}); INSERT INTO staff VALUES (1); {fate}")])
-            .await;
-        rig.deploy(&config(MASKED, "staff")).await;
-        assert_serves(&rig, "id, desk, '***' AS ssn", "staff").await;
+async fn a_mask_takes_nothing_from_another_table_that_tablets_have_already() {
+    let staff =
+        "CREATE TABLE staff (id int PRIMARY KEY, ssn text, desk int DEFAULT 7); INSERT INTO staff VALUES (1)";
+    let rig = start(&format!("{PEOPLE} {staff}"), &config(MASKED, "people")).await;
+    for columns in ["*", MASKED] {
+        rig.deploy(&config(columns, "staff")).await;
     }
+    assert_serves(&rig, "id, desk, '***' AS ssn", "staff").await;
+}
+
+#[tokio::test]
+async fn a_value_that_masks_no_column_is_no_reason_to_refuse_another_table() {
+    let staff =
+        "CREATE TABLE staff (id int PRIMARY KEY, ssn text, desk int DEFAULT 7); INSERT INTO staff VALUES (1)";
+    let rig = start(
+        &format!("{staff}; CREATE TABLE tasks (id int PRIMARY KEY)"),
+        &config("*, 'todo' AS kind", "tasks"),
+    )
+    .await;
+    rig.deploy(&config(MASKED, "staff")).await;
+    rig.deploy(&config("*, 'task' AS sort, id + 1 AS next", "tasks")).await;
+}
+
+#[tokio::test]
+async fn a_mask_that_is_deployed_ahead_of_a_copy_gives_none_of_its_columns() {
+    let rig = start(PEOPLE, &config(MASKED, "people")).await;
+    let request = Request::DeployBeforeMigration { config: config(MASKED, "persons") };
+    let Reply::Deploy(reply) = rig.insist(request).await else { panic!() };
+    migrate(&rig, &[&format!("{RETIRE}; {COPY}")]).await;
+    rig.active(reply.version).await;
+    assert_serves(&rig, "id, '***' AS ssn", "persons").await;
+    rig.has_problem("leaves out name, nick, old of public.persons").await;
 }
 
 #[tokio::test]
@@ -253,14 +280,33 @@ async fn a_computed_value_takes_no_column_from_a_table_that_looks_like_a_masked_
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the masked values are sent")]
-async fn known_issue_a_mask_made_from_other_columns_forgets_a_copy_of_its_table() {
-    let rig = Rig::start(PEOPLE, &config("*, name AS ssn", "people")).await;
-    migrate(&rig, &[RETIRE, COPY]).await;
-    rig.deploy(&config("*, name AS ssn", "persons")).await;
-    rig.catch_up().await;
-    let leaks = rig.disks.model.lock().published.rows.values().any(|data| data.contains("secret"));
-    assert!(!leaks, "known issue: the masked values are sent");
+async fn no_kind_of_mask_forgets_a_copy_of_its_table() {
+    let renamed =
+        "CREATE TABLE persons (id int PRIMARY KEY, a text, b text, c text); INSERT INTO persons TABLE people";
+    let cases: [(&[&str], &str); 4] = [
+        (&[RETIRE, COPY], "*, name AS ssn"),
+        (&[RENAME, COPY], "*, name AS ssn"),
+        (&[RETIRE, COPY, "ALTER TABLE persons RENAME ssn TO tax_id"], "*, '***' AS tax_id"),
+        (&[renamed, "ALTER TABLE persons ADD ssn text"], MASKED),
+    ];
+    for (steps, columns) in cases {
+        let rig = start(PEOPLE, &config("*, name AS ssn", "people")).await;
+        migrate(&rig, steps).await;
+        let refusal = rig.ask(Request::Deploy { config: config(columns, "persons") }).await.unwrap_err();
+        assert!(refusal.to_string().contains("list the columns"), "{refusal}");
+    }
+}
+
+#[tokio::test]
+async fn a_computed_mask_that_is_active_before_a_copy_gives_none_of_its_other_columns() {
+    let both =
+        format!("{}  others:\n    query: SELECT *, name AS ssn FROM persons\n", config(MASKED, "people"));
+    for retire in [RETIRE, RENAME] {
+        let rig = Rig::start(PEOPLE, &both).await;
+        migrate(&rig, &[retire, COPY]).await;
+        let row = "jsonb_build_object('id', id, 'name', name, 'ssn', name)";
+        rig.assert_serves("others", &format!("SELECT '[]'::jsonb, {row} FROM persons")).await;
+    }
 }
 
 #[tokio::test]
@@ -271,16 +317,13 @@ async fn a_column_that_a_restore_has_lost_is_not_taken_for_the_next_that_gets_it
     restored.promote().unwrap();
     migrate(&rig, &["ALTER TABLE people ADD size text"]).await;
     rig.deploy(&config("id, nick, size", "people")).await;
-    // `nick` is as old as the table, so it is still followed.
-    restored
-        .sql("ALTER TABLE people ADD ssn text DEFAULT 'secret'; ALTER TABLE people RENAME nick TO alias")
-        .unwrap();
+    restored.sql("ALTER TABLE people ADD ssn text DEFAULT 'secret'").unwrap();
 
     rig.stop().await;
     rig.source.connection.port = restored.port();
     let _old = std::mem::replace(&mut rig.postgres, restored.into());
     rig.lead();
-    assert_serves(&rig, "id, alias AS nick", "people").await;
+    assert_serves(&rig, "id, nick", "people").await;
 }
 
 #[tokio::test]

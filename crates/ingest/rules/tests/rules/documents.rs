@@ -96,7 +96,7 @@ fn an_absent_field_opens_no_filter_unless_it_is_listed_as_optional() {
         (3, r#"'{"owner":"ada","boss":"bo"}' ->> iif(private, 'boss', 'owner') = auth.user_id()"#),
     ] {
         let strict = config(edition, &format!("SELECT id, * FROM t WHERE {condition}"));
-        let strict = with_nulls(if condition == "NOT private" { "powersync" } else { "source" }, &strict);
+        let strict = with_nulls(if edition == 1 { "powersync" } else { "source" }, &strict);
         let lenient = format!("# optional-fields: other, private\n{strict}");
         let [closed, open] = [&strict, &lenient].map(|config| world(config, documents.clone()));
         assert_eq!(

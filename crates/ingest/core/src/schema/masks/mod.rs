@@ -7,8 +7,10 @@
 //! | --- | --- |
 //! | `pin` | Which columns of a table are the listed ones, after any DDL |
 //! | `orphan` | Which columns a new mask may be meant for, if none has its name |
+//! | `copies` | What `*` gives beside a mask on a table that may be a copy of a masked one |
 //! | `earlier` | What releases that followed masked columns have stored |
 
+mod copies;
 mod earlier;
 mod orphan;
 mod pin;
@@ -91,11 +93,12 @@ impl Masks {
         &mut self,
         tables: &mut Tables,
         rules: &Rules,
+        known: &BTreeSet<TableName>,
         schema: &SourceSchema,
         database: Database,
     ) -> Vec<TableId> {
         let definitions = rules.definitions().map(|it| it.0);
-        let limits = self.limits(definitions, (tables, rules), schema, database);
+        let limits = self.limits(definitions, (tables, rules), known, schema, database);
         for (former, now) in schema.tables.iter().flat_map(|it| it.renamed()) {
             self.pins.iter_mut().for_each(|pin| pin.note_rename(former, now));
         }
@@ -124,20 +127,31 @@ impl Masks {
         affected
     }
 
-    /// Pins the new masks of `definitions`, and gives the limits of all their masks. `served` is what tablets get today.
+    /// Pins the new masks of `definitions`, and gives the limits of all their masks. `served` is what tablets get today, and
+    /// `known` has the [names](described_names) from before this description.
     pub fn limits<'d, 'p>(
         &mut self,
         definitions: impl Iterator<Item = &'d Definition>,
         served: (&Tables, &Rules),
+        known: &BTreeSet<TableName>,
         schema: &'p SourceSchema,
         database: Database,
     ) -> Vec<(&'p Table, StarLimit)> {
         let (mut limits, database) = (Vec::new(), database.id());
+        // Masks that are first deployed together are no reason to suspect each other's tables.
+        let earlier_pins = self.pins.len();
         for (definition, mask) in masks_of(definitions) {
             let (id, read) = (mask.id(), schema.tables().filter(|it| reads(mask, it)).collect_vec());
             if self.pins.iter().all(|it| it.mask != id) {
-                self.pins
-                    .extend(self.first_pin(mask, schema, database, |it| sent_by(definition, it, served)));
+                let pin = self.first_pin(
+                    (definition, mask),
+                    &self.pins[..earlier_pins],
+                    served,
+                    known,
+                    schema,
+                    database,
+                );
+                self.pins.extend(pin);
             }
             if let Some(nth) = self.pins.iter().position(|it| it.mask == id) {
                 let new = read.iter().filter(|it| !self.pins[nth].has_seen(it.id, database));
@@ -160,26 +174,28 @@ impl Masks {
         })
     }
 
-    /// `None` while the value masks nothing.
+    /// `None` while the value masks nothing. Its tables may be copies of those of the `originals`.
     fn first_pin(
         &self,
-        mask: Mask,
+        (definition, mask): (&Definition, Mask),
+        originals: &[Pin],
+        served: (&Tables, &Rules),
+        known: &BTreeSet<TableName>,
         schema: &SourceSchema,
         database: DatabaseId,
-        sent_today: impl Fn(&Table) -> BTreeSet<String>,
     ) -> Option<Pin> {
+        let rules = served.1;
+        let is_active = rules
+            .definitions()
+            .any(|(it, target)| target.is_active && it.fingerprint == definition.fingerprint);
+        let has_met_a_table = known.iter().any(|it| mask.tables.matches(&it.schema, &it.name));
         let (mut is_needed, mut suspects, mut copied) = (false, BTreeSet::new(), BTreeSet::new());
         let tables = schema.tables().filter(|it| reads(mask, it)).collect_vec();
         let bystanders = orphan::bystanders(mask, &tables);
-        let namesakes = self.pins.iter().filter(|it| it.mask.name == mask.name).map(|pin| {
-            (pin, schema.tables().filter(|it| pin.concerns(it, database, mask.name)).collect_vec())
-        });
-        let namesakes = namesakes.collect_vec();
-        // Any other value may become a mask while tablets already have the columns beside it.
-        let is_pinned_at_once = matches!(mask.kind, MaskKind::Certain | MaskKind::Possible);
+        let namesakes = self.pins.iter().filter(|it| it.mask.name == mask.name).collect_vec();
         for &table in &tables {
             let mut is_known = false;
-            for (pin, _) in namesakes.iter().filter(|(it, _)| it.concerns(table, database, mask.name)) {
+            for pin in namesakes.iter().filter(|it| it.concerns(table, database, mask.name)) {
                 suspects.extend(pin.suspects().iter().cloned());
                 is_known = true;
             }
@@ -188,10 +204,15 @@ impl Masks {
                 is_known = true;
             }
             if !is_known {
-                let sent = LazyCell::new(|| sent_today(table));
+                let sent = LazyCell::new(|| sent_by(definition, table, served));
                 suspects.extend(orphan::suspects(mask, table, &bystanders).filter(|it| !sent.contains(it)));
-                let found = namesakes.iter().flat_map(|(pin, own)| pin.suspects_in_copy(table, own));
-                copied.extend(found.filter(|it| is_pinned_at_once && !sent.contains(it)));
+                // A value that is made from other columns may become a mask while tablets have the columns beside it.
+                let is_late = mask.kind == MaskKind::Computed && is_active && has_met_a_table;
+                if !is_late && copies::may_be_a_copy(originals, mask, table, database) {
+                    is_needed |=
+                        mask.kind == MaskKind::Computed && !has_met_a_table && rules.active_plan().is_some();
+                    copied.extend(names(table).filter(|it| it != mask.name && !sent.contains(it)));
+                }
             }
             is_needed |= is_known || may_hide(mask, table);
         }
@@ -223,6 +244,11 @@ fn may_hide(mask: Mask, table: &Table) -> bool {
 
 fn names(table: &Table) -> impl Iterator<Item = String> {
     table.columns.iter().map(|it| it.name.clone())
+}
+
+/// The names of the tables that have been described.
+pub fn described_names(tables: &Tables) -> BTreeSet<TableName> {
+    tables.with_parked().flat_map(|(_, it)| &it.description).flat_map(|it| it.names()).cloned().collect()
 }
 
 fn described(table: &SyncedTable) -> Option<(&Table, &Evolution)> {

@@ -170,23 +170,10 @@ impl Pin {
             })
     }
 
-    /// The columns that may have the masked values in a table which shares only its looks with the pin's `own` tables.
-    ///
-    /// No catalog shows where a table's rows came from. So one that has half of the pinned columns is taken for a copy. Its
-    /// other columns are above suspicion only while an original is there to show that it never had them.
-    pub(super) fn suspects_in_copy(&self, table: &Table, own: &[&Table]) -> BTreeSet<String> {
+    /// Whether its tables have had the masked column, or one that may be it. A value such as `'todo' AS kind` hides nothing.
+    pub(super) fn hides_values(&self) -> bool {
         let masked = &self.mask.name;
-        let pinned = self.names.iter().filter(|it| *it != "id" && *it != masked);
-        let is_alike =
-            2 * pinned.clone().filter(|it| table.number_of(it).is_some()).count() >= pinned.count();
-        let has_masked = self.withheld.contains(masked) || self.names.contains(masked);
-        let may_have_had = |name: &String| {
-            own.is_empty()
-                || self.withheld.contains(name)
-                || own.iter().any(|it| it.number_of(name).is_some())
-        };
-        let unpinned = super::names(table).filter(|it| it != masked && !self.names.contains(it));
-        unpinned.filter(|it| is_alike && has_masked && may_have_had(it)).collect()
+        self.withheld.contains(masked) || self.names.contains(masked) || !self.suspects.is_empty()
     }
 
     /// Keeps only the columns that both have.
