@@ -18,4 +18,4 @@ published with none of about 200 tests of MySQL, MongoDB, other versions of Post
 | Commit the program | 100 MB in the history for each release |
 | Build the commit in a target folder of its own | It compiles every dependency again, which is most of a cold build |
 | Build it in the same target folder | Cargo names a workspace crate's files by its version and its path within the workspace. Both are equal until the version is raised, so one build would overwrite the other, or be taken for it. |
-| **The same, with `RUSTC_WORKSPACE_WRAPPER=env`** | Built, as `scripts/build-last-release`. Cargo adds the wrapper to the names of the workspace's crates alone, so only those are compiled again. FIGURE |
+| **The same, with `RUSTC_WORKSPACE_WRAPPER=env`** | Built, as `scripts/build-last-release`. Cargo adds the wrapper to the names of the workspace's crates alone, so only those are compiled again. It compiled those and no dependency, in 20 minutes of processor time: 4 minutes with 8 jobs on a busy machine. |

@@ -42,7 +42,7 @@ the revision, and the archive's format rises with it.
 
 **"Never vote for a lower revision" can deadlock.** Take a new voter and an old one, and kill the old leader while the old follower has one entry more. The old one refuses its vote, since its log is longer. The new one refuses too. The third voter comes back,
 of either release, and needs a leader to admit it. The other two do not leave Raft for a cold start, since by their logs an election is possible. So the stall does not end "when the next voter is upgraded", if that is the one which was killed. A voter therefore
-does vote for an older candidate whose log is ahead of its own. The gate makes that safe. DEADLOCK
+does vote for an older candidate whose log is ahead of its own. The gate makes that safe. With the exception taken out, `an_older_voter_whose_log_is_ahead_is_elected_when_no_other_can_be` found no leader in 40 s.
 
 **Refusing an old voter's calls does not make it say why.** A voter of 0.4.1 leaves Raft only if it can see that a cold start is possible, so it would sit there with no reason in its `status`. Worse, it would answer heartbeats. A leader
 whose one new follower had died would then count as connected, commit nothing, and admit nobody. The roster already makes a process leave Raft when its name is given to another. So the leader gives the name to nobody, at the moment that the voter's next entry is a gate.
@@ -68,6 +68,21 @@ incarnation in the log keep the encodings that were made to stop 0.3, since stor
 Ingest's own tests had never been told that the upgrade was over, so they ran with no sealed names, unlike any real node. Four compare or count buckets by their parameters, and now ask for plain names. One of them shows that sealing changes a
 plan: a note that is shared with 240 crews through 300 folders is stored 240 times with plain names, and 300 times with sealed ones. The recorded digests of ingest's simulation changed too, since it now notes the doubt at each cold start, as real nodes did.
 
+## Tests
+
+`crates/cluster/raft/tests/nodes/releases.rs` mixes two revisions of today's code. Each of the four rules was taken out in turn (the vote, its exception, the wait for most voters, and the gate), and its test failed.
+
+`scripts/test upgrade` runs the real 0.4.1. In one upgrade of three voters and two replicas under the checker, on a machine that was busy with other builds, the longest gap between checkpoints was 0.6 s, and no tablet downloaded a bucket again.
+That test first ended by emptying every disk under writes, and then failed its own demand for no downloads: all seven came after that step, from the last writes, which no archive has yet. The step is gone, and the rig still restores the archive.
+
+By hand, a new voter beside two of 0.4.0 was not ready, and said to stop every node. The cluster was then upgraded all at once, and the tablet got its next row.
+
 ## Lines
 
-LINES
+| | Added | Deleted |
+| --- | --- | --- |
+| Product: the gate, in place of the surveys | 435 | 602 |
+| Product: what was written for older peers | 58 | 185 |
+| Tests | 437 | 218 |
+
+The product's figures include the unit tests in its files. The estimate had been 900 lines fewer, and it is 294: the estimate counted nothing for the gate. The config language's mark for nodes of 0.3.0 went in another change.

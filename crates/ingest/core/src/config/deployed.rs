@@ -40,7 +40,7 @@ pub struct Configs {
     /// Newest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     standbys: Vec<Standby>,
-    /// The standbys of which only some definitions are kept up. Newest first.
+    /// The standbys that are [partial](Standby::is_partial), newest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     partial_standbys: Vec<Standby>,
     /// Active definitions that are being built again, each with the one that will replace it in every config.
