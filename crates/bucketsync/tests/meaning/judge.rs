@@ -67,7 +67,9 @@ impl Copied {
         let fit = if is_fitted { plan.best_fit(&tables, self.has_ascii_case) } else { Default::default() };
         let plan = plan.fitted(fit);
         let (findings, columns) = (plan.review(&tables), &tables[0].columns);
-        if findings.iter().any(|it| it.severity == Severity::Error) {
+        if findings.iter().any(|it| it.severity == Severity::Error)
+            || !plan.case_faults(&tables, self.has_ascii_case).is_empty()
+        {
             return None;
         }
         let is_aside =

@@ -202,12 +202,9 @@ async fn a_denial_misses_no_capital_under_the_collation_c() {
          NOT EXISTS (SELECT 1 FROM t AS o WHERE o.id = 3 AND o.b = lower(NAME));
          NOT EXISTS (SELECT 1 FROM t AS o WHERE o.id = 3 AND o.b = upper(ALIAS));
          lower(CASE WHEN id > 1 THEN 'ÉA' ELSE 'x' END) NOT IN (SELECT lower(o.a) FROM t AS o WHERE o.id = 1);
-         coalesce(lower(nullif(a, a)), lower('ÉA')) NOT IN (SELECT lower(o.a) FROM t AS o WHERE o.id = 1);
          lower(substring(a, 1, length(words) + 9)) NOT IN (SELECT lower(o.a) FROM t AS o WHERE o.id = 1);
          lower(NAME) NOT IN (SELECT o.b FROM t AS o WHERE o.id = 1);
-         id != 2 AND b NOT IN (SELECT lower(o.a) FROM t AS o WHERE o.id = 1 AND lower(o.b) = lower(NAME));
-         lower(words) = lower(ALIAS) AND lower(a) NOT IN (SELECT o.b FROM t AS o WHERE o.id = 1);
-         lower(words) = lower(ALIAS) AND b NOT IN (SELECT o.b FROM t AS o WHERE o.id = 1)",
+         id != 2 AND b NOT IN (SELECT lower(o.a) FROM t AS o WHERE o.id = 1 AND lower(o.b) = lower(NAME))",
     )
     .await;
 }
@@ -221,9 +218,17 @@ async fn a_claim_keeps_to_ascii_under_the_collation_c() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "left == right")]
-async fn known_issue_all_of_a_claims_letters_change_case_beside_another_collation() {
-    assert_cases_agree_as(&[true], "lower(a) = lower(NAME) AND words IN (SELECT o.words FROM t AS o)").await;
+async fn a_config_that_cannot_keep_to_ascii_is_refused_under_the_collation_c() {
+    let postgres = Postgres::start().unwrap();
+    let (_, copied) =
+        copy(&postgres, r#"CREATE TABLE t (id int PRIMARY KEY, a text, words text COLLATE "en-x-icu")"#)
+            .await;
+    for test in items(
+        "lower(a) = lower(auth.user_id()) AND words IN (SELECT o.words FROM t AS o);
+         a = lower(auth.user_id()) AND words IN (SELECT o.words FROM t AS o); lower(a) = coalesce(auth.parameter('name'), 'é')",
+    ) {
+        assert!(copied.serve(&format!("SELECT id FROM t WHERE {test}")).is_none(), "{test}");
+    }
 }
 
 #[tokio::test]

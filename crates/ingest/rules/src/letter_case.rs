@@ -1,7 +1,7 @@
 //! Finds the keys that must go along with a node's `lower` and `upper`.
 //!
 //! Unless its plan is [fitted](Plan::fitted) to ASCII, a node changes the case of all of a claim's letters. A key that kept to ASCII, as the source may, would
-//! then miss its own user's claim.
+//! then miss its own user's claim. So a config that cannot be fitted, and has such a key, is [refused](Plan::case_faults).
 
 use std::collections::BTreeSet;
 
@@ -10,7 +10,7 @@ use bucketsync_model::Value;
 use crate::expr::{Expr, Function};
 use crate::plan::{Denial, Route, Slot, Step, Stream};
 use crate::selection::Field;
-use crate::{Definition, Nuance, Plan, SourceTable};
+use crate::{Definition, Diagnostic, Fault, Nuance, Plan, Severity, SourceTable};
 
 pub const CASES: [Function; 2] = [Function::Lower, Function::Upper];
 
@@ -93,10 +93,65 @@ impl Plan {
                 .matched()
                 .any(|value| has_other_letters(value) || value.any_leaf(|it| others.contains(it)))
         };
-        (inputs.iter().any(|it| changes_case(it)) || on_routes.iter().any(|it| changes_case(it)))
+        self.nodes_change_case()
             && !inputs.into_iter().any(has_other_letters)
             && !on_routes.into_iter().any(has_other_letters)
             && !self.definitions.iter().any(knows_others)
+    }
+
+    /// The keys that would change the case of all letters, though the source keeps to ASCII in them, so that `É` would get the rows of `é`.
+    /// `has_ascii_case` is as for [`Plan::best_fit`]. A denial's own keys hold in either reading.
+    pub fn case_faults(&self, tables: &[SourceTable], has_ascii_case: bool) -> Vec<Fault> {
+        if self.best_fit(tables, has_ascii_case).has_ascii_case {
+            return Vec::new();
+        }
+        let misses_its_fit = has_ascii_case && !self.fit.has_ascii_case && self.nodes_change_case();
+        let mut faults = Vec::new();
+        for (case, partners) in CASES.map(|case| (case, self.partners(case))) {
+            let inexact = self
+                .definitions
+                .iter()
+                .enumerate()
+                .filter(|(nth, it)| partners[*nth] != Partner::Exact && !it.denies());
+            for (definition, selection) in
+                inexact.flat_map(|(nth, it)| it.selections.iter().map(move |it| (nth, it)))
+            {
+                let read = tables.iter().filter(|it| selection.table.matches(&it.schema, &it.name));
+                let mut of_ascii =
+                    read.flat_map(|it| &it.columns).filter(|it| it.nuance == Nuance::AsciiCase);
+                let matched =
+                    || selection.keys.iter().chain(selection.results()).chain(&selection.expansions);
+                let Some(column) = of_ascii.find(|column| {
+                    let reads = |value: &Expr<Field>| {
+                        value.any_leaf(|it| matches!(it, Field::Column(name) if *name == column.name))
+                    };
+                    matched().any(|it| {
+                        reads(it) && (it.calls(case) || misses_its_fit && column.class.is_collatable())
+                    })
+                }) else {
+                    continue;
+                };
+                let error = Diagnostic {
+                    severity: Severity::Error,
+                    message: format!(
+                        "`{}` has the collation C, under which only ASCII has a case, and here `É` would match `é`",
+                        column.name
+                    ),
+                    fix: "match the values as they are; or give every text column that the config matches by one collation, \
+                          and keep its constants to ASCII"
+                        .into(),
+                    place: selection.place_of(&column.name),
+                };
+                faults.push(Fault { definition, tables: vec![selection.table.clone()], error });
+            }
+        }
+        faults
+    }
+
+    fn nodes_change_case(&self) -> bool {
+        let mut inputs = self.streams.values().flat_map(|it| &it.subscription_inputs).chain(&self.inputs);
+        let mut on_routes = self.streams.values().flat_map(|it| &it.grants).flat_map(|it| it.route.values());
+        inputs.any(|it| changes_case(&it.value)) || on_routes.any(changes_case)
     }
 
     pub(crate) fn keep_nodes_to_ascii(&mut self) {

@@ -281,11 +281,11 @@ impl Configs {
         self.active.is_none() && self.predecessor.is_none() && (self.is_abandoned() || self.is_from_file())
     }
 
-    /// Whether the pending config is the active one, with other seals.
+    /// Whether the pending config is the active one, with other seals or another fit.
     pub fn is_sealing(&self) -> bool {
         self.active.as_ref().zip(self.pending.as_ref()).is_some_and(|(active, pending)| {
             (&active.config, active.language_revision) == (&pending.config, pending.language_revision)
-                && active.seals != pending.seals
+                && (active.seals != pending.seals || active.fit != pending.fit)
         })
     }
 

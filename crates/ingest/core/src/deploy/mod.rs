@@ -270,7 +270,7 @@ impl Deploys {
         if self.seals_names { writer.state().configs.seal(plan, &mut self.rng) } else { plan }
     }
 
-    /// Deploys the active config again if an earlier release left hidden values in its names. Returns whether it did.
+    /// Deploys the active config again if an earlier release left hidden values in its names, or did not fit it to the source. Returns whether it did.
     fn seal_active_config(&mut self, writer: &mut Writer) -> bool {
         let Configs { active: Some(active), pending: None, .. } = &writer.state().configs else {
             return false;
@@ -280,8 +280,11 @@ impl Deploys {
         {
             return false;
         }
-        let plan = Plan::compile_unsealed(active).map(|plan| self.seal(writer, plan));
-        let Some(plan) = plan.ok().filter(|it| *it.seals() != active.seals) else { return false };
+        let Ok(plan) = Plan::compile_unsealed(active) else { return false };
+        let plan = self.seal(writer, if active.fit.is_none() { self.fit(plan) } else { plan });
+        if (plan.seals(), plan.fit()) == (&active.seals, active.fit) {
+            return false;
+        }
         if self.obstacle_to_sealing(writer.state(), &plan).is_some() {
             self.is_sealing_put_off = true;
             return false;

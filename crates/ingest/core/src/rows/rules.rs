@@ -259,9 +259,10 @@ impl Rules {
     }
 
     /// What a deploy would refuse in each config. A definition is judged only by the config that it belongs to.
-    pub fn faults(&self, tables: &[SourceTable]) -> Vec<(&Target, Fault)> {
+    pub fn faults(&self, tables: &[SourceTable], has_ascii_case: bool) -> Vec<(&Target, Fault)> {
         let all = self.layers().flat_map(|(layer, _)| {
-            let faults = layer.plan.faults(tables).into_iter();
+            let faults =
+                layer.plan.faults(tables).into_iter().chain(layer.plan.case_faults(tables, has_ascii_case));
             faults.filter_map(|fault| Some((layer.targets[fault.definition].as_ref()?, fault)))
         });
         all.collect()

@@ -25,7 +25,8 @@ pub(super) struct Verdict {
 }
 
 pub(super) fn review(tables: &mut Tables, rules: &Rules, schema: &SourceSchema) -> Verdict {
-    let (faults, mut verdict) = (rules.faults(&with_former_names(tables, schema)), Verdict::default());
+    let (faults, mut verdict) =
+        (rules.faults(&with_former_names(tables, schema), schema.has_ascii_case), Verdict::default());
     for (id, table) in tables.iter_mut() {
         let faulty = faults.iter().filter(|(_, fault)| {
             table.names().any(|name| fault.tables.iter().any(|it| it.matches(&name.schema, &name.name)))

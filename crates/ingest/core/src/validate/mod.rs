@@ -45,7 +45,9 @@ pub async fn validate(
 
 pub fn check_plan(plan: &Plan, schema: &SourceSchema) -> Vec<Finding> {
     let names = unresolved(plan, schema).into_iter().map(|it| it.finding).unique_by(ToString::to_string);
-    let review = plan.review(&source_tables(schema.tables())).into_iter().map(Finding::from);
+    let tables = source_tables(schema.tables());
+    let of_case = plan.case_faults(&tables, schema.has_ascii_case).into_iter().map(|it| it.error).dedup();
+    let review = plan.review(&tables).into_iter().chain(of_case).map(Finding::from);
     let warnings = [bypassed_row_security(plan, schema), masks::warnings(plan, schema)];
     let accepted = plan.accepted_warnings();
     let is_accepted = |it: &Finding| {

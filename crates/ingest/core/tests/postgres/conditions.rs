@@ -45,7 +45,7 @@ async fn a_domain_or_a_collation_hides_no_difference_from_postgres() {
     )
     .await;
     for (condition, words) in [
-        ("mail != 'banned'", "ignores case"),
+        ("mail != name", "ignores case"),
         ("nick != 'banned'", "ignores case"),
         ("name < 'm'", "its collation"),
     ] {
@@ -75,21 +75,20 @@ async fn stored_rows_follow_a_change_of_collation() {
 }
 
 #[tokio::test]
-async fn kept_buckets_follow_a_deploy_that_changes_the_case_of_a_claim() {
+async fn keys_keep_to_ascii_beside_a_claim_or_the_deploy_is_refused() {
     let rig = Rig::new(
         "CREATE TABLE t (id int PRIMARY KEY, who text); INSERT INTO t VALUES (1, 'ÉMILE'), (2, 'Ann')",
     );
-    let of_all_letters = "lower(ifnull(auth.user_id(), ''É''))";
-    for (claim, collation) in [
-        ("lower(auth.user_id())", "C"),
-        (of_all_letters, "en-x-icu"),
-        ("auth.user_id()", "C"),
-        (of_all_letters, "en-x-icu"),
-        ("lower(auth.user_id())", "C"),
-    ] {
-        let query = format!("SELECT id FROM t WHERE lower(who) = {claim}");
-        rig.deploy(&format!("config: {{edition: 3}}\nstreams: {{own: {{query: '{query}'}}}}")).await;
-        let key = format!(r#"jsonb_build_array(lower(who COLLATE "{collation}"))"#);
-        rig.assert_serves("own", &format!("SELECT {key}, jsonb_build_object('id', id) FROM t")).await;
+    let config = |claim: &str| {
+        format!(
+            "config: {{edition: 3}}\nstreams: {{own: {{query: 'SELECT id FROM t WHERE lower(who) = {claim}'}}}}"
+        )
+    };
+    let expected = "SELECT jsonb_build_array(lower(who)), jsonb_build_object('id', id) FROM t";
+    for claim in ["lower(auth.user_id())", "auth.user_id()", "lower(auth.user_id())"] {
+        rig.deploy(&config(claim)).await;
+        rig.assert_serves("own", expected).await;
     }
+    let reply = rig.ask(Request::Deploy { config: config("lower(ifnull(auth.user_id(), ''É''))") }).await;
+    assert!(matches!(&reply, Err(Refusal::Invalid(why)) if why.contains("the collation C")), "{reply:?}");
 }

@@ -186,8 +186,32 @@ async fn a_denial_is_held_while_the_keys_of_an_earlier_release_are_filed_anew() 
     let config = "config: {edition: 3}\nstreams:
   denied: {query: SELECT * FROM jobs WHERE NOT EXISTS (SELECT 1 FROM bans WHERE CAST(bans.level AS integer) = jobs.level)}
   plain: {query: SELECT id FROM jobs}";
-    let mut rig =
-        with_stored_text_swapped(Rig::start(schema, config).await, ["heeds_types", "is_not_kept"]).await;
+    assert_denial_is_held(schema, config, ["heeds_types", "is_not_kept"]).await;
+}
+
+#[tokio::test]
+async fn a_denial_by_a_json_member_is_held_while_the_keys_of_release_0_4_1_are_filed_anew() {
+    let schema = r#"CREATE TABLE bans (id int PRIMARY KEY, doc jsonb); INSERT INTO bans VALUES (1, '{"level": 7}');
+        CREATE TABLE jobs (id int PRIMARY KEY, level text)"#;
+    let config = "config: {edition: 3}\nstreams:
+  denied: {query: SELECT * FROM jobs WHERE NOT EXISTS (SELECT 1 FROM bans WHERE bans.doc ->> 'level' = jobs.level)}
+  plain: {query: SELECT id FROM jobs}";
+    assert_denial_is_held(schema, config, ["follows_type_table", "is_not_kept_at_all"]).await;
+}
+
+#[tokio::test]
+async fn a_config_of_release_0_4_0_is_fitted_to_the_collation_c_at_the_upgrade() {
+    let config = "config: {edition: 3}\nstreams: {own: {query: SELECT id FROM t WHERE lower(who) = lower(auth.user_id())}}";
+    let first = Rig::start("CREATE TABLE t (id int PRIMARY KEY, who text)", config).await;
+    let mut rig = with_stored_text_swapped(first, ["has_ascii_case", "is_not_kept_at"]).await;
+    rig.sql("INSERT INTO t VALUES (1, 'ÉMILE')");
+    rig.lead();
+    rig.comes_to_serve("own", "SELECT jsonb_build_array('Émile'), jsonb_build_object('id', 1)").await;
+}
+
+/// `swapped` has the stored flag that the earlier release lacks, and a word of its length.
+async fn assert_denial_is_held(schema: &str, config: &str, swapped: [&str; 2]) {
+    let mut rig = with_stored_text_swapped(Rig::start(schema, config).await, swapped).await;
     let locker = rig.postgres.client().await.unwrap();
     locker.batch_execute("BEGIN; LOCK TABLE bans").await.unwrap();
     rig.lead();

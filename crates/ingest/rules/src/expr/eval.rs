@@ -98,8 +98,12 @@ fn call<'a, Leaf>(
                         Err(untyped::UNLIKE)
                     }
                 }
-                (Value::Text(a), b) if decimal::is_number(&b) => scalar::parse_number(&a).map(|a| (a, b)),
-                (a, Value::Text(b)) if decimal::is_number(&a) => scalar::parse_number(&b).map(|b| (a, b)),
+                (a, b) if a == Value::Null || b == Value::Null => Ok((a, b)),
+                (Value::Text(a), b) if decimal::is_number(&b) => untyped::parse_exactly(&a).map(|a| (a, b)),
+                (a, Value::Text(b)) if decimal::is_number(&a) => untyped::parse_exactly(&b).map(|b| (a, b)),
+                (a, b) if [&a, &b].iter().any(|it| **it != Value::NAN && !untyped::has_an_order(it)) => {
+                    Err(untyped::UNLIKE)
+                }
                 (a, b) if let Some([a, b]) = untyped::as_instants(&a, &b) => {
                     Ok((Value::Integer(a), Value::Integer(b)))
                 }
@@ -153,6 +157,21 @@ fn call<'a, Leaf>(
                 }
             }
             Ok(result)
+        }
+        Function::Add | Function::Subtract | Function::Multiply => {
+            let (a, b) = (arguments[0].eval_at(clock, read)?, arguments[1].eval_at(clock, read)?);
+            // A real would lose the digits of a document's `Decimal128`.
+            let is_whole = |it: &Value| matches!(it, Value::Integer(_)) || WideNumber::of(it).is_some();
+            match function.exact() {
+                Some(exact)
+                    if WideNumber::of(&a).or(WideNumber::of(&b)).is_some()
+                        && is_whole(&a)
+                        && is_whole(&b) =>
+                {
+                    decimal::apply(exact, &a, &b)
+                }
+                _ => apply(function, far::as_text(a), Some(far::as_text(b)), None),
+            }
         }
         _ if function.is_of_time() => {
             super::clock::call(function, arguments, clock, &|expr, clock| expr.eval_at(clock, read))

@@ -275,6 +275,18 @@ impl Function {
         )
     }
 
+    /// The operator for exact numbers.
+    pub fn exact(self) -> Option<Self> {
+        Some(match self {
+            Self::Add => Self::ExactAdd,
+            Self::Subtract => Self::ExactSubtract,
+            Self::Multiply => Self::ExactMultiply,
+            Self::Divide => Self::ExactDivide,
+            Self::Remainder => Self::ExactRemainder,
+            _ => return None,
+        })
+    }
+
     pub fn gives_number(self) -> bool {
         use Function::*;
         self.computes()

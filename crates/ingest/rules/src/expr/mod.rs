@@ -32,7 +32,7 @@ pub use function::{Function, Notation};
 pub use interval::Interval;
 pub use scalar::{as_integer, as_real, as_text, compare, exact_integer, is_true, read};
 pub use stake::Stake;
-pub use untyped::other_spellings;
+pub use untyped::{other_spellings, spelt_number};
 
 /// Why an expression has no value. It never quotes the data.
 pub type Failure = &'static str;

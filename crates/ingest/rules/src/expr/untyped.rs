@@ -6,7 +6,7 @@ use bucketsync_model::{FarTime, Value, WideNumber};
 
 use super::decimal::is_number;
 use super::scalar::{as_text, boolean, compare, exact_integer, is_true, parse_number};
-use super::{Failure, Function, Outcome, Time, json};
+use super::{Failure, Function, Kind, Outcome, Time, json};
 use crate::encode::push_key;
 
 pub const UNLIKE: Failure = "values of two types are compared";
@@ -17,12 +17,15 @@ pub fn number(value: Value<'_>) -> Outcome<'_> {
     match &value {
         // Without `fixed_json_extract`, this is JSON's null.
         Value::Text(text) if text == "null" => Ok(Value::Null),
-        Value::Text(text) => {
-            WideNumber::stand_in(text).map_or_else(|| parse_number(text).or(Err(NO_NUMBER)), Ok)
-        }
+        Value::Text(text) => parse_exactly(text).or(Err(NO_NUMBER)),
         _ if is_number(&value) || value == Value::NAN => Ok(value),
         _ => Err(NO_NUMBER),
     }
+}
+
+/// The number that all of the text spells, with every digit if it is whole.
+pub fn parse_exactly(text: &str) -> Outcome<'static> {
+    WideNumber::stand_in(text).map_or_else(|| parse_number(text), Ok)
 }
 
 /// A flag is set unless it plainly is not.
@@ -35,14 +38,19 @@ pub fn is_set(value: &Value) -> Value<'static> {
     })
 }
 
-/// Whether MongoDB would put the two in an order.
+/// Whether MongoDB would put the two in an order, and that is the order which they have here.
 pub fn are_comparable(a: &Value, b: &Value) -> bool {
-    let kind =
-        |it: &Value| (is_number(it), date(it).is_some(), date(it).is_none() && matches!(it, Value::Text(_)));
-    let is_nested =
-        |it: &Value| matches!(it, Value::Text(text) if text.starts_with(['{', '[']) && json::is_valid(text));
-    // The text of a subdocument or an array does not sort as its values do.
-    [a, b].contains(&&Value::Null) || kind(a) == kind(b) && !is_nested(a) && !is_nested(b)
+    let kind = |it: &Value| (is_number(it), date(it).is_some());
+    [a, b].contains(&&Value::Null) || kind(a) == kind(b) && has_an_order(a) && has_an_order(b)
+}
+
+/// The text of an object or an array does not sort as its values do, and MongoDB sorts binaries by their length.
+pub fn has_an_order(value: &Value) -> bool {
+    match value {
+        Value::Text(text) => !(text.starts_with(['{', '[']) && json::is_valid(text)),
+        Value::Blob(_) => is_number(value) || FarTime::of(value).is_some(),
+        _ => true,
+    }
 }
 
 /// The time of a document's date. That is held as text, in a form that always has the zone `Z`.
@@ -66,25 +74,36 @@ pub fn as_instants(a: &Value, b: &Value) -> Option<[i64; 2]> {
 }
 
 /// The number that text spells. JSON's true and false are 1 and 0.
-fn spelt_number(text: &str) -> Option<Value<'static>> {
+pub fn spelt_number(text: &str) -> Option<Value<'static>> {
     let flag = || ["false", "true"].iter().position(|it| it.eq_ignore_ascii_case(text));
-    WideNumber::stand_in(text)
-        .or_else(|| parse_number(text).ok())
-        .or_else(|| Some(Value::Integer(flag()? as i64)))
+    parse_exactly(text).ok().or_else(|| Some(Value::Integer(flag()? as i64)))
 }
 
 fn canonical_uuid(text: &str) -> Option<String> {
     Some(uuid::Uuid::try_parse(text).ok()?.hyphenated().to_string())
 }
 
-/// What else an issuer may mean by a claim: 7 by "7", "7" by 7, true by "true", and a UUID by its capitals.
+/// The ways in which a config may have a document's date written, if the text spells one.
+fn as_dates(text: &str) -> Vec<String> {
+    let time = Time::parse(text)
+        .ok()
+        .filter(|it| it.micros % 1000 == 0 && text.starts_with(|it: char| it.is_ascii_digit()));
+    let Some(Value::Text(iso)) = time.map(|it| Time { kind: Kind::Local, ..it }.value()) else {
+        return Vec::new();
+    };
+    let [second, millisecond] =
+        ["2024-03-06T12:00:00", "2024-03-06T12:00:00.000"].map(|it| format!("{}Z", &iso[..it.len()]));
+    vec![millisecond.replace('T', " "), millisecond, second]
+}
+
+/// What else an issuer may mean by a claim: 7 by "7", "7" by 7, true by "true", and a UUID or a date by any of its spellings.
 pub fn other_spellings(value: &Value) -> Vec<Value<'static>> {
     let text = |text: String| Value::Text(text.into());
     match value {
-        Value::Text(own) => spelt_number(own)
-            .into_iter()
-            .chain(canonical_uuid(own).filter(|it| it != own).map(text))
-            .collect(),
+        Value::Text(own) => {
+            let texts = canonical_uuid(own).into_iter().chain(as_dates(own)).filter(|it| it != own);
+            spelt_number(own).into_iter().chain(texts.map(text)).collect()
+        }
         _ if is_number(value) => {
             let whole =
                 if let Value::Real(real) = value { exact_integer(*real).map(Value::Integer) } else { None };

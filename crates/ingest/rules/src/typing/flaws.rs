@@ -42,7 +42,8 @@ impl<'e, 't, Leaf> Typed<'e, 't, Leaf> {
         // A flaw is stated for `=`, `<` or `>`, and the other operators are their opposites.
         let of_pairs = match function {
             F::NotEqual | F::GreaterOrEqual | F::LessOrEqual => stake.opposite(),
-            F::Nullif => stake.of_argument(function, operands, 0),
+            // Even in a selected value, it may be a mask.
+            F::Nullif => Stake::Either,
             _ => stake,
         };
         self.entry.pairs.iter().flat_map(|it| &it.flaw).for_each(|flaw| visit(self, flaw, of_pairs));

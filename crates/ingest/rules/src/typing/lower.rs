@@ -6,7 +6,7 @@ use super::table::{Comparison, Method, Pair, Read};
 use super::tree::Typed;
 use super::types::{Origin, Sql};
 use crate::expr::json::Extract;
-use crate::expr::{Expr, Function as F, Stake, Time, as_integer, other_spellings};
+use crate::expr::{Expr, Function as F, Stake, Time, as_integer, spelt_number};
 use crate::source_types::{Collation, Folding};
 
 impl<Leaf: Clone + PartialEq> Typed<'_, '_, Leaf> {
@@ -82,8 +82,7 @@ impl<Leaf: Clone + PartialEq> Typed<'_, '_, Leaf> {
 
     /// Whether it is a comparison that surely has other results for the values that tablets get.
     pub fn is_read_otherwise_than_as_synced(&self) -> bool {
-        let spells_a_number =
-            |it: &Self| it.expr.as_literal().is_some_and(|it| !other_spellings(it).is_empty());
+        let spells_a_number = |it: &Self| it.constant_text().and_then(spelt_number).is_some();
         self.entry.pairs.iter().zip(self.arguments.iter().skip(1)).any(|(pair, other)| {
             pair.reads.iter().any(|read| match read {
                 Read::MemberText => spells_a_number(other) || spells_a_number(&self.arguments[0]),

@@ -55,6 +55,8 @@ impl<'e, 't, Leaf> Typed<'e, 't, Leaf> {
             constant: self.expr.as_literal(),
             function: self.function(),
             choices: choices.into_iter().map(Self::operand).collect(),
+            cast_from: (self.function() == Some(F::CastTimestamptz))
+                .then(|| self.arguments[0].operand().into()),
         }
     }
 

@@ -332,7 +332,7 @@ fn operators_that_sql_would_group_otherwise_need_parentheses() {
     }
     for filter in [
         "(n >> 2) & 1 = 1 OR (n = 3) IS NOT TRUE",
-        "n & 4 >> 2 = 1 AND n + 1 << 2 > 3",
+        "n & 4 >> 2 = 1 AND big + 1 << 2 > 3",
         "n IS DISTINCT FROM 1 AND flag OR n + 1 IS NULL",
         "n IS NULL = flag AND n IN (1, 2) = flag",
         "s || doc ->> 'k' IN tags AND n BETWEEN 1 AND rank + 2",

@@ -13,7 +13,7 @@ use super::super::query::{Form, ItemKind, Query, Scalar, Term};
 use super::super::report::{Report, Span};
 use super::Role;
 use super::types::{BLOB, INTEGER, NULL, NUMBER, REAL, SourceTable, Sql, TEXT, Type, Typed, Typing};
-use crate::expr::{Expr, Function, Stake, other_spellings};
+use crate::expr::{Expr, Function, Stake, spelt_number};
 use crate::plan::Document;
 use crate::typing::heeding_claims;
 
@@ -453,7 +453,8 @@ fn may_order_a_claim_as_text(typed: &Typed) -> bool {
 
 /// `stake` is that of `test`.
 pub fn check_claims(test: &Scalar, stake: Stake, span: &Span, report: &mut Report) {
-    let is_word = |it: &Scalar| matches!(it.as_literal(), Some(word @ Value::Text(_)) if other_spellings(word).is_empty());
+    let is_word =
+        |it: &Scalar| matches!(it.as_literal(), Some(Value::Text(word)) if spelt_number(word).is_none());
     let converts = |it: &Scalar| match it {
         Expr::Call(Function::Loosely, arguments) if let Expr::Call(_, sides) = &arguments[0] => {
             !is_word(&sides[0]) && !sides[1..].iter().all(is_word)

@@ -49,10 +49,18 @@ pub const KEEPS_ITS_TYPE: Advice = (
     "which keeps its JSON type beside another row, so the number 7 does not equal '7'",
     "cast the member to the other side's type, as in `CAST(doc ->> 'key' AS text)`",
 );
+pub const CUT: Advice = (
+    "which queries see only to the millisecond",
+    "set `timestamp_max_precision: microseconds`, or compare it with a constant by `>=` or `<`",
+);
+pub const IS_NO_TEXT: Advice = (
+    "whose true, false and numbers never equal text",
+    "write the constant without quotes; if the member is a string, put it in `CAST(… AS text)`",
+);
 const ARROW: &str = "`->` gives JSON, which queries compare as text";
 pub const TIME_AS_TEXT: &str =
     "which queries compare as text, so the zone, the separator and the digits must be as in synced rows";
-const AS_REAL: &str = "write `CAST(COLUMN AS real)`";
+const AS_NUMERIC: &str = "write `CAST(COLUMN AS numeric)`";
 const MIXED: Advice =
     ("which the source would convert to one type, and queries do not", "cast each choice to one type");
 const TOO_LARGE: Advice =
@@ -113,6 +121,10 @@ pub fn for_function(function: F, operands: &[Operand]) -> Flaw {
                     "write `CAST(a AS real) / b`; to drop the fraction, write `CAST(a - a % b AS real) / b`",
                 ),
                 _ if operands.iter().any(has_lost_digits) => plain(TOO_LARGE.0, TOO_LARGE.1),
+                F::ShiftLeft if operands.iter().all(|it| it.of.sql == Sql::Integer) => plain(
+                    "Postgres drops the bits that `<<` moves out of an integer",
+                    "multiply by a power of 2",
+                ),
                 F::Remainder => plain("`%` drops the fraction of a real", "cast it to numeric"),
                 _ => plain("an operator on bits takes only integers", "cast it to integer"),
             };
@@ -186,6 +198,7 @@ pub fn for_comparison(sides: Sides) -> Flaw {
             "whose binaries have a subtype, which a blob of the query's own making lacks",
             "put both sides in `hex(…)`",
         ),
+        (Sql::Untyped(Origin::Field), Sql::Quoted) => IS_NO_TEXT,
         (Sql::Untyped(Origin::Member), Sql::Untyped(Origin::Member)) if !how.is_order() => (
             "which the source compares with another as text, so 1 does not equal 1.0",
             "put both in `CAST(… AS text)`",
@@ -195,10 +208,10 @@ pub fn for_comparison(sides: Sides) -> Flaw {
             "cast both sides to one type, such as numeric or timestamptz; to sort text by bytes, put both sides in `hex(…)`",
         ),
         (Sql::Numeric(_), _) if how.is_order() => {
-            ("which queries see as text, so it does not sort as a number", AS_REAL)
+            ("which queries see as text, so it does not sort as a number", AS_NUMERIC)
         }
         (Sql::Numeric(_), _) if !b.of.sql.is_number() => SAME_DIGITS,
-        (Sql::Numeric(_), _) => ("which queries see as text, so it equals no number", AS_REAL),
+        (Sql::Numeric(_), _) => ("which queries see as text, so it equals no number", AS_NUMERIC),
         _ if has_lost_digits(a) || has_lost_digits(b) => return plain(TOO_LARGE),
         _ if a.of.sql.is_number() && b.of.sql.is_number() => {
             return plain(("MySQL reads this constant as a year from 1970 to 2069", "write all four digits"));
@@ -207,6 +220,7 @@ pub fn for_comparison(sides: Sides) -> Flaw {
             "which queries see as a number, and never convert to compare it with text",
             match a.of.sql {
                 Sql::Boolean => "write true or false without quotes",
+                _ if b.constant.is_some() => "write a number without quotes",
                 _ => "write a number without quotes, or `CAST(COLUMN AS text)`",
             },
         ),
@@ -222,9 +236,10 @@ pub fn for_comparison(sides: Sides) -> Flaw {
                 }
             },
         ),
-        (Sql::Moment, _) | (_, Sql::Moment) => {
-            ("which is computed, and here compared as text", "compare it with `=`")
-        }
+        (Sql::Moment, _) | (_, Sql::Moment) => (
+            "which is computed, and here compared as text",
+            "compare it with `=`, and a date only with a date",
+        ),
         (Sql::Date | Sql::Timestamp { .. }, Sql::Quoted)
             if b.text().is_some_and(|it| !starts_with_a_date(it, how)) =>
         {
@@ -237,9 +252,7 @@ pub fn for_comparison(sides: Sides) -> Flaw {
             "which queries see as text, so it sorts above any claim that is a number",
             "write `unixepoch(COLUMN)`, and put the claim in `unixepoch(…)` too if it is text",
         ),
-        _ if [a, b].iter().any(|it| it.of.column.is_some_and(|it| it.is_cut_to_milliseconds(options))) => {
-            ("which queries see only to the millisecond", "set `timestamp_max_precision: microseconds`")
-        }
+        _ if [a, b].iter().any(|it| it.of.column.is_some_and(|it| it.is_cut_to_milliseconds(options))) => CUT,
         (sql, _) if sql.is_time() || sql == Sql::Time => (TIME_AS_TEXT, for_time(sql)),
         (Sql::Uuid, Sql::Quoted) => {
             ("so it never equals this text, or sorts beside it", "write the UUID in lower case, with hyphens")

@@ -6,7 +6,9 @@ use bucketsync_model::Value;
 
 use super::super::types::{Origin, Sql, TextRules, Type};
 use super::numbers::{AS_REAL, WIDENED};
-use super::spelling::{as_written, is_written_as_time, is_written_with_scale, respelt_uuid};
+use super::spelling::{
+    as_written, is_written_as_array, is_written_as_time, is_written_with_scale, respelt_uuid,
+};
 use super::{Entry, Operand, Read, is_on_a_node};
 use crate::expr::{Function as F, Kind};
 use crate::source_types::ValueOptions;
@@ -100,7 +102,8 @@ fn beside_a_constant<'t>(
     };
     let time = crate::expr::Time::parse(text).ok();
     match common.sql {
-        Text | Other | Array(_) => common.sql,
+        Text | Other => common.sql,
+        Array(element) if is_written_as_array(text, element) => common.sql,
         Json(_) if !(common.is_of_mysql() && common.column.is_some()) => common.sql,
         Enum(labels) if labels.iter().any(|it| it == text) => common.sql,
         Enum(_) => Text,

@@ -5,8 +5,9 @@ use super::advice::Advice;
 use super::numbers::{AS_REAL, WIDENED, has_lost_digits};
 use super::spelling;
 use super::text::as_text;
+use super::times;
 use super::{Entry, Flaw, Harm, Operand, Read, Tie, advice, is_on_a_node};
-use crate::expr::{Function as F, as_real};
+use crate::expr::{Function as F, as_real, spelt_number};
 use crate::source_types::{Collation, SourceColumn, ValueOptions};
 
 /// How the first operand is compared with the second.
@@ -95,6 +96,15 @@ pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>], options: ValueOption
             };
             operands[1..].iter().map(of_item).collect()
         }
+        // It guards a division, or hides a value.
+        F::Nullif
+            if matches!(
+                (first.of.sql, operands[1].of.sql),
+                (Sql::Numeric(_), Sql::Integer | Sql::Decimal)
+            ) && !is_on_a_node(operands) =>
+        {
+            vec![Pair { reads: [Read::Exact, Read::AsIs], ..Pair::default() }]
+        }
         _ => vec![pair(first, &operands[1], [false; 2])],
     };
     let gives = match (function, first.of.sql) {
@@ -114,6 +124,10 @@ pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>], options: ValueOption
 /// What is wrong with a value as a condition. An untyped one is a flag, which is set unless it plainly is not.
 pub fn condition(of: &Type) -> Option<Flaw> {
     let what = match of.sql {
+        Sql::Untyped(Origin::Member | Origin::Element) if of.is_of_mysql() && !of.is_requested => {
+            let what = "whose text MySQL reads as a number, so 'true' counts as false";
+            return Some(Flaw::of(of, Harm::Strays, what, "write `… = 'true'`"));
+        }
         Sql::Unknown | Sql::Null | Sql::Untyped(_) | Sql::Json(Origin::Parameter) => return None,
         sql if sql.is_number() => return None,
         Sql::Mixed => "which is no flag",
@@ -245,6 +259,7 @@ impl Sides<'_, '_, '_> {
             {
                 EXACT
             }
+            (Other, Quoted) if is_equality && spelling::is_as_printed(constant, &a) => EXACT,
             (Other, Untyped(Claim | Parameter)) => self.misses(advice::SEVERAL_SPELLINGS),
             _ => None,
         }
@@ -345,12 +360,12 @@ impl Sides<'_, '_, '_> {
         }
     }
 
-    /// A whole column of JSON, or what `->` gives, and a constant. MySQL takes that for a string, and not for JSON.
+    /// A whole column of JSON, or what `->` gives, and a constant. Only Postgres reads that as JSON.
     fn json(self, constant: &str) -> Option<Pair> {
-        let is_whole = self.a.of.column.is_some();
         let tests_presence = constant.is_empty() && self.a.has_choice("");
-        let has_one_spelling = spelling::is_json_with_one_spelling(constant) && self.a.of.text.is_exact();
-        EXACT.filter(|_| tests_presence || has_one_spelling && !(is_whole && self.a.of.is_of_mysql()))
+        let is_json =
+            self.a.of.database == Database::Postgres && spelling::is_json_with_one_spelling(constant);
+        EXACT.filter(|_| tests_presence || is_json)
     }
 
     /// What `->>` gives of a column, or an element of a column's JSON.
@@ -403,6 +418,12 @@ impl Sides<'_, '_, '_> {
         let is_scalar = b.sql.is_number() || matches!(b.sql, Sql::Quoted | Sql::Text | Sql::Untyped(_));
         match self.is_on_a_node {
             _ if !is_scalar => None,
+            // The same words would match true and 7 on the other sources, where `->>` gives text.
+            _ if self.a.function.is_some_and(|it| it.extraction().is_some())
+                && self.b.text().and_then(spelt_number).is_some() =>
+            {
+                self.misses(advice::IS_NO_TEXT)
+            }
             false => by(Method::Fields(a.text.with(b.text).collation.unwrap_or_default())),
             true => EXACT.filter(|_| !self.how.is_order() || a.is_requested || b.is_requested),
         }
@@ -435,9 +456,20 @@ impl Sides<'_, '_, '_> {
             (Timestamp { .. } | Time, Quoted) => {
                 let written = spelling::as_written(constant, &a, options)?;
                 let written = if unzoned == Read::AsIs { &written } else { written.trim_end_matches('Z') };
-                reading(unzoned, if written == constant { Read::AsIs } else { Read::Respelt(written.into()) })
+                let pair = reading(
+                    unzoned,
+                    if written == constant { Read::AsIs } else { Read::Respelt(written.into()) },
+                )?;
+                // The digits that are cut off can put a value above the constant.
+                let harm = if how == Comparison::Above { Harm::Misses } else { Harm::Strays };
+                let flaw = (is_cut(&a) && how != Comparison::Below)
+                    .then(|| Flaw::of(&a, harm, advice::CUT.0, advice::CUT.1));
+                Some(Pair { flaw, ..pair })
             }
-            (Date, Date) | (Time, Time) | (Moment, Moment) => EXACT,
+            (Date, Date) | (Time, Time) => EXACT,
+            (Moment, Moment) if how == Comparison::Equality => {
+                EXACT.filter(|_| times::are_instants([self.a, self.b]))
+            }
             (_, Timestamp { .. }) if is_cut(&a) || is_cut(&b) => None,
             (TimestampText, Timestamp { .. }) if a.is_of_mysql() && self.b.function.is_none() => {
                 EXACT.filter(|_| self.a.function != Some(F::Nullif))

@@ -30,6 +30,8 @@ pub struct Operand<'e, 't> {
     pub function: Option<F>,
     /// The values that it chooses among, if it is a `CASE`, a `coalesce` or a `nullif`.
     pub choices: Vec<Self>,
+    /// What it is cast from, if it is a cast to `timestamptz`.
+    pub cast_from: Option<Box<Self>>,
 }
 
 impl<'e> Operand<'e, '_> {
@@ -47,7 +49,7 @@ impl<'e> Operand<'e, '_> {
     }
 
     fn element(&self) -> Self {
-        Self { of: self.of.element(), constant: None, function: None, choices: Vec::new() }
+        Self { of: self.of.element(), constant: None, function: None, choices: Vec::new(), cast_from: None }
     }
 }
 

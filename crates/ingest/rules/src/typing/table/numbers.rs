@@ -78,23 +78,12 @@ fn arithmetic<'t>(function: F, operands: &[Operand<'_, 't>], database: Database)
         }
         F::Remainder if has(Number) && !is_on_a_node => entry(Number).by(F::ExactRemainder),
         _ if has(Number) => entry(Number),
-        _ if has(Decimal) => entry(Decimal).by(exact(function)?),
+        _ if has(Decimal) => entry(Decimal).by(function.exact()?),
         // An unsigned `BIGINT` can be too large for an integer.
         _ if is_mysql && !is_on_a_node && operands.iter().any(|it| it.of.has_many_digits) => {
-            entry(Integer).by(exact(function)?)
+            entry(Integer).by(function.exact()?)
         }
         _ => entry(Integer),
-    })
-}
-
-fn exact(operator: F) -> Option<F> {
-    Some(match operator {
-        F::Add => F::ExactAdd,
-        F::Subtract => F::ExactSubtract,
-        F::Multiply => F::ExactMultiply,
-        F::Divide => F::ExactDivide,
-        F::Remainder => F::ExactRemainder,
-        _ => return None,
     })
 }
 
@@ -114,6 +103,16 @@ fn of_days<'t>(function: F, a: &Operand<'_, 't>, b: &Operand<'_, 't>) -> Option<
 }
 
 fn on_bits<'t>(function: F, operands: &[Operand<'_, 't>], database: Database) -> Option<Entry<'t>> {
+    // Postgres drops the bits that leave an `integer`'s 32.
+    let shifted = &operands[0];
+    if function == F::ShiftLeft
+        && database == Database::Postgres
+        && shifted.constant.is_none()
+        && !shifted.of.is_wide
+        && !shifted.of.is_requested
+    {
+        return None;
+    }
     // MySQL reads a negative number's bits as unsigned. A mask that clears the sign makes that moot.
     let keeps_sign = |it: &Operand| !matches!(it.constant, Some(Value::Integer(0..))) && !it.of.is_requested;
     let is_unsigned =

@@ -75,6 +75,15 @@ pub fn are_written_in_one_way(a: &Type, b: &Type) -> bool {
     base == "ltree" || PLAIN.contains(&base) && own == others
 }
 
+/// Whether a column of [another type](Sql::Other) has just this text for the constant's value.
+pub fn is_as_printed(constant: &str, of: &Type) -> bool {
+    match of.column.map(|it| &*it.type_name) {
+        Some("inet") => constant.parse::<std::net::Ipv4Addr>().is_ok(),
+        Some("time") => constant.len() == "09:30:00".len() && starts_like(constant, "00:00:00"),
+        _ => false,
+    }
+}
+
 /// Whether it is a date as synced rows have it, or an infinity.
 pub fn is_written_as_time(text: &str) -> bool {
     matches!(text, "infinity" | "-infinity") || text.len() == DATE.len() && starts_like(text, DATE)
@@ -94,8 +103,10 @@ pub fn as_written(constant: &str, of: &Type, options: ValueOptions) -> Option<St
         false if is_of_day && constant.contains(':') => Time::parse_local(&format!("2000-01-01T{constant}")),
         false => Time::parse_local(constant),
     };
-    let written = match (Time { kind: Kind::Local, ..time.ok()? }).value() {
+    let is_zero = constant.starts_with(DATE) && constant.bytes().all(|it| b"0-T :.Z".contains(&it));
+    let written = match time.map(|it| Time { kind: Kind::Local, ..it }.value()).unwrap_or_default() {
         Value::Text(written) => written.into_owned(),
+        _ if is_zero && of.is_of_mysql() => format!("{DATE}T00:00:00.000000"),
         // The start of the year 0 is what tablets get for `-infinity`.
         _ if constant.starts_with("0000-01-01") => "0000-01-01T00:00:00.000000".into(),
         _ => return None,

@@ -89,7 +89,6 @@ fn misfit(function: F, operands: &[Operand], nth: usize) -> Option<Flaw> {
 
 /// The source gives a constant the type of the time beside it, while these functions read each operand by itself.
 fn ambiguity(function: F, operands: &[Operand]) -> Option<Flaw> {
-    let kind = |it: &Operand| Time::parse(it.text()?).ok().filter(|it| !it.is_infinite()).map(|it| it.kind);
     let is_local = |it: &Operand| match it.of.sql {
         Sql::Quoted => kind(it).map(|it| it == Kind::Local),
         Sql::Timestamp { is_zoned } => Some(!is_zoned),
@@ -101,17 +100,27 @@ fn ambiguity(function: F, operands: &[Operand]) -> Option<Flaw> {
         let fix = "give them one type, as in `coalesce(a, b)::timestamp AT TIME ZONE …`";
         return Some(Flaw::new(Harm::Fails, "`AT TIME ZONE` is given times with and without a zone", fix));
     }
-    let values = || operands.iter().flat_map(Operand::values);
-    let has_date = operands.iter().any(|it| it.of.sql == Sql::Date)
-        || operands.iter().any(|it| it.choices.iter().any(|it| it.of.sql == Sql::Date));
-    (function == F::CompareTimes
-        && has_date
-        && values().any(|it| kind(it).is_some_and(|it| it != Kind::Date)))
-    .then(|| {
+    (function == F::CompareTimes && drops_a_time_of_day(operands)).then(|| {
         Flaw::new(
             Harm::OtherValue,
             "Postgres reads this constant as a date, and drops its time of day",
             "write a date, or `timestamp '…'`",
         )
     })
+}
+
+fn kind(constant: &Operand) -> Option<Kind> {
+    Time::parse(constant.text()?).ok().filter(|it| !it.is_infinite()).map(|it| it.kind)
+}
+
+fn drops_a_time_of_day(operands: &[Operand]) -> bool {
+    let values = || operands.iter().flat_map(Operand::values);
+    values().any(|it| it.of.sql == Sql::Date)
+        && values().any(|it| kind(it).is_some_and(|it| it != Kind::Date))
+}
+
+/// Whether two computed times have the same text if the source takes them for equal. `=` has had both cast to `timestamptz`.
+pub fn are_instants(sides: [&Operand; 2]) -> bool {
+    let cast = Vec::from_iter(sides.iter().flat_map(|it| it.cast_from.as_deref()).cloned());
+    sides.iter().all(|it| it.cast_from.is_some() || it.function.is_none()) && !drops_a_time_of_day(&cast)
 }
