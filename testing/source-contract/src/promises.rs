@@ -256,11 +256,25 @@ pub async fn a_restored_source_is_followed_back<S: Subject>(start: impl AsyncFn(
     run.write(150).await;
     let ops = run.leader.ops();
     run.lead();
-    if S::NEEDS_ADOPTING {
-        run.leader.has_problem("bucketsync adopt").await;
-        assert_eq!(run.leader.ops(), ops);
-        run.leader.insist(Request::Adopt).await;
-    }
+    run.leader.has_problem("bucketsync adopt").await;
+    assert_eq!(run.leader.ops(), ops);
+    run.leader.insist(Request::Adopt).await;
+    run.finish().await;
+}
+
+/// It is not part of [`contract!`](crate::contract), since a source may object to the loss of anything that was read.
+pub async fn a_restore_that_loses_only_our_own_writes_needs_nobody<S: Subject>(start: impl AsyncFn() -> S) {
+    let mut run = Run::synced(start().await).await;
+    run.write(10).await;
+    run.settle().await;
+    run.leader.stop().await;
+    run.subject.back_up().await;
+    run.lead();
+    run.settle().await;
+    run.leader.stop().await;
+    run.subject.restore().await;
+    run.write(10).await;
+    run.lead();
     run.finish().await;
 }
 

@@ -40,8 +40,6 @@ pub enum Migration {
 pub trait Subject: Send + Sync + 'static {
     /// The key's column.
     const KEY: &'static str = "id";
-    /// Whether it is read after a restore only once an operator has adopted it.
-    const NEEDS_ADOPTING: bool = false;
 
     /// A new one, as each term of leadership has.
     fn source(&self) -> Arc<dyn Source>;

@@ -1,4 +1,4 @@
-//! `adopt`: an operator's word that the database in service.yaml is now the source.
+//! `adopt`: an operator's word that the database in service.yaml is now the source, even if it lacks commits that tablets have.
 
 use std::time::{Duration, Instant};
 

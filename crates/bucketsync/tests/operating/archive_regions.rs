@@ -51,6 +51,10 @@ async fn lose_the_region(loses_commits: bool) {
         await_problem(node, "voters recover").await;
     }
     new.node(1).admin(&["voters", "recover"]).await.unwrap();
+    if loses_commits {
+        await_problem(new.node(1), "lacks commits that have been read and published").await;
+        new.node(1).admin(&["adopt", "--yes"]).await.unwrap();
+    }
     new.wait_ready().await.unwrap();
     let (changed, everything) = if loses_commits { (2, before) } else { (0, 0) };
     assert_eq!(rows_sent(&mut offline, new.node(0), &standby).await - before, changed);
@@ -71,7 +75,7 @@ async fn a_standby_region_that_lost_nothing_costs_no_download() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_standby_region_that_lost_commits_takes_them_off_the_tablets() {
+async fn a_standby_region_that_lost_commits_takes_them_off_the_tablets_once_it_is_adopted() {
     lose_the_region(true).await;
 }
 

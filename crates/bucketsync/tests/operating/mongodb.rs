@@ -392,6 +392,7 @@ async fn a_cold_start_beside_a_restored_server_waits_for_a_deploy_on_mongodb() {
     node.kill();
     server.restore(&backup).await.unwrap();
     node.start().unwrap();
+    wait_for("a request to adopt", async || node.admin(&["adopt", "--yes"]).await.ok()).await.unwrap();
     let has_decided = async || {
         let asks = node.status().await.ok()?.to_string().contains("seems to have been restored");
         (asks || node.is_ready().await).then_some(asks)

@@ -143,6 +143,32 @@ async fn every_connection_leaves_an_old_primary_that_runs_on() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_tablet_keeps_a_row_that_a_failover_has_lost_until_an_operator_adopts_the_standby() {
+    let (cluster, mut old) = start(3).await;
+    let (mut device, node) = (Device::new(&cluster), cluster.node(0));
+    let mut new = old.standby().unwrap();
+    new.promote().unwrap();
+    old.sql("UPDATE jobs SET title = 'published' WHERE id = 2").unwrap();
+    device.sync(node, &old).await;
+    let published = device.titles("jobs");
+    old.crash().unwrap();
+    new.take_address_of(old).unwrap();
+
+    let problem = await_problem(node, "lacks commits that have been read and published").await;
+    assert_has(&problem, "run `bucketsync adopt --yes`");
+    for node in cluster.nodes() {
+        for device in [&mut device, &mut Device::new(&cluster)] {
+            let mut connection = device.connect(&node.url()).await.unwrap();
+            device.complete(&mut connection).await.unwrap();
+            assert_eq!(device.titles("jobs"), published);
+        }
+    }
+    node.admin(&["adopt", "--yes"]).await.unwrap();
+    device.sync(node, &new).await;
+    assert_ne!(device.titles("jobs"), published);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_promoted_standby_at_another_address_is_followed_unasked() {
     let (cluster, mut old) = start(3).await;
     let (mut device, node) = (Device::new(&cluster), cluster.node(0));
@@ -266,6 +292,9 @@ async fn a_restore_to_before_the_nodes_last_started_empty_costs_tablets_only_the
 
     source.stop().unwrap();
     backup.take_address_of(source).unwrap();
+    // The nodes copied the tables after the backup, and cannot know that no row changed in between.
+    await_problem(node, "lacks commits that have been read and published").await;
+    node.admin(&["adopt", "--yes"]).await.unwrap();
     assert_goes_on(&mut device, node, &backup).await;
 }
 

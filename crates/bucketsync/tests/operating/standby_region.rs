@@ -54,6 +54,9 @@ async fn lose_the_region(loses_commits: bool) {
     standby.promote().unwrap();
     standby.take_address_of(primary).unwrap();
     wait_for("the recovery", async || learner.admin(&["voters", "recover"]).await.ok()).await.unwrap();
+    if loses_commits {
+        wait_for("a request to adopt", async || learner.admin(&["adopt", "--yes"]).await.ok()).await.unwrap();
+    }
     for replica in &far[1..] {
         replica.wait_ready().await.unwrap();
         learner.admin(&["voters", "add", &name(replica)]).await.unwrap();
@@ -83,7 +86,7 @@ async fn a_far_learner_and_a_standby_that_lost_nothing_cost_no_download() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_far_learner_and_a_standby_that_lost_commits_take_them_off_the_tablets() {
+async fn a_far_learner_and_a_standby_that_lost_commits_take_them_off_the_tablets_once_it_is_adopted() {
     lose_the_region(true).await;
 }
 

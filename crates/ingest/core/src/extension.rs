@@ -3,7 +3,8 @@
 
 pub use crate::driver::{Driver, Following, Monitor, Session, Source, record};
 pub use crate::identity::{
-    ABANDONED, Database, Evidence, Origin, Reservations, Settings, SlotOrigin, Timeline,
+    ABANDONED, Database, Evidence, LastChange, Origin, Reservations, Settings, SlotOrigin, SourcePoint,
+    Timeline,
 };
 pub use crate::index::record::{DefinitionId, RowRecord};
 pub use crate::pipeline::{Declared, Probe, Reading, SchemaTracker, review, stored_table, track_vanished};

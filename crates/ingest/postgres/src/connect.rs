@@ -13,9 +13,11 @@ use bucketsync_postgres_api::{
     Changes, Connection, Continuity, ObjectId, Publication, Record, Resumed, Server, SlotStatus, Source,
     TableName, WalId,
 };
+use bucketsync_source_api::Presence;
 
 use crate::control::Control;
 use crate::identity::{self, Found};
+use crate::presence::Search;
 
 const BLOCKER_PATIENCE: Duration = Duration::from_secs(1);
 const BLOCKERS_SHOWN: usize = 3;
@@ -28,6 +30,13 @@ struct Traces {
     slot: Option<SlotStatus>,
     era_mark: Option<u32>,
     later_prefix: Option<String>,
+}
+
+/// What the server shows of its past.
+struct Past {
+    seems_restored: bool,
+    /// Of the last change that was published.
+    presence: Presence,
 }
 
 pub async fn connect(source: &dyn Source, driver: &mut Driver) -> Result<(Arc<dyn Connection>, Changes)> {
@@ -96,7 +105,18 @@ pub async fn connect(source: &dyn Source, driver: &mut Driver) -> Result<(Arc<dy
         }
         _ => false,
     };
-    take_up(source, driver, &connection, server, &publication, traces, seems_restored).await?;
+    let (identity, last_change) = (&driver.pipeline.state().identity, driver.pipeline.last_change().clone());
+    let search = Search {
+        connection: &*connection,
+        rank,
+        server,
+        slot: traces.slot.as_ref(),
+        accepted_start_us: identity.recorded.reservations.as_ref().map(|it| it.server_started_us),
+        expects_slot: identity.slot.is_some() && !has_new_prefix && last_slot != Some(LastSlot::TornDown),
+    };
+    let (presence, mut subscription) = driver.serve_during(search.find(&last_change, subscription)).await??;
+    take_up(source, driver, &connection, server, &publication, traces, Past { seems_restored, presence })
+        .await?;
 
     if driver.pipeline.state().identity.slot.is_none() {
         let clear = async {
@@ -138,7 +158,7 @@ async fn take_up(
     server: Server,
     publication: &Publication,
     Traces { record, slot, era_mark, later_prefix }: Traces,
-    seems_restored: bool,
+    Past { seems_restored, presence }: Past,
 ) -> Result {
     let mut found = Found { server, publication: publication.oid, has_upgraded_tables: false };
     if let Some(earlier) = tables_before_upgrade(driver.pipeline.state(), server) {
@@ -168,13 +188,20 @@ async fn take_up(
         era_mark: era_mark.map(Era),
     };
     driver.acknowledgements.begin_session(facts.acknowledged.unwrap_or_default());
-    let origin = driver.pipeline.judge_source(&facts, |evidence| match later_prefix {
+    let origin = driver.pipeline.judge_source(&facts, &presence, |evidence| match later_prefix {
         Some(prefix) => Err(format!(
             "the cluster has gone on under the `slot_name_prefix` '{prefix}', so what is kept under this one is out of date"
         )),
         None => identity::judge(&found, evidence),
     });
-    let origin = origin.inspect_err(|_| connection.pass_over())?;
+    // Every other host is an old primary beside a standby that has been promoted, so that one stays the one to adopt.
+    let read_from = driver.pipeline.state().identity.slot.map(|it| it.timeline);
+    let is_promoted = read_from
+        .is_some_and(|it| it.system_id == server.wal_id.system_id && it.timeline < server.wal_id.timeline);
+    if origin.is_err() && !is_promoted {
+        connection.pass_over();
+    }
+    let origin = origin?;
     driver.take_up(&Control(connection.clone()), &record, &facts, origin).await?;
 
     if era_mark.is_some() {

@@ -11,6 +11,7 @@ mod drift;
 mod evolution;
 mod identity;
 mod partition_names;
+mod presence;
 mod probes;
 mod relations;
 mod replay;

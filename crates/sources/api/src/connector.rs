@@ -47,7 +47,7 @@ pub trait Database: ControlStore {
     async fn snapshotter(&self) -> Result<Box<dyn Snapshotter>>;
 }
 
-/// A leader's session calls `identify` and `standing`, then `start` if it has no position, and then `resume`.
+/// A leader's session calls `standing`, `identify` and `find`, then `start` if it has no position, and then `resume`.
 #[async_trait]
 pub trait Connection: Database {
     /// `known` is the [`Identity::database`] that the log came from, if it came from any.
@@ -58,6 +58,10 @@ pub trait Connection: Database {
     async fn standing(&self, _cursor: Option<&str>, _servers: &[String]) -> Result<Option<Standing>> {
         Ok(None)
     }
+
+    /// Whether the source still has the transaction at this cursor, which is the last that changed what tablets have. A
+    /// source that has lost it is not read until an operator adopts it.
+    async fn find(&self, cursor: &str) -> Result<Presence>;
 
     /// Equal for two connections that have reached one database, in one run of one server. Any node may ask, so it must not write.
     async fn instance(&self) -> Result<String> {
@@ -101,6 +105,16 @@ pub struct Standing {
     pub seems_restored: bool,
 }
 
+/// What a source can show of a transaction that was read from it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Presence {
+    Present,
+    /// With the sign of that, as a clause.
+    Lost(String),
+    /// Its log no longer reaches back that far. Ingest then goes by whether the record has gone back.
+    Unknown,
+}
+
 pub struct Resume {
     /// From the last [`Commit`](crate::Event::Commit) or [`Idle`](crate::Event::Idle) in the log, or else from `start`.
     pub position: Position,
@@ -122,6 +136,6 @@ pub enum Resumed {
     Stream(Box<dyn ChangeStream>),
     /// The source no longer has the changes after the cursor.
     Gap(String),
-    /// The source lacks a transaction that was read from it, as after a restore.
+    /// The source lacks a transaction that was read from it, though [none that tablets have](Connection::find).
     RolledBack(String),
 }

@@ -29,7 +29,9 @@ mod tuple;
 mod wanted;
 
 pub use bucketsync_rules::{Collation, ColumnType, Folding, IcuRules, Nuance, Plan, Tailoring, ValueOptions};
-pub use connector::{Connection, Connector, Database, Identity, Resume, Resumed, Standing, is_loopback};
+pub use connector::{
+    Connection, Connector, Database, Identity, Presence, Resume, Resumed, Standing, is_loopback,
+};
 pub use control::{Confirmation, ControlRecord, ControlStore, ReaderLock};
 pub use decoder::RowDecoder;
 pub use error::{Error, Result};

@@ -1,12 +1,13 @@
 //! The connector, and which database it has reached.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
 use bucketsync_source_api::{
     self as api, Catalog, Confirmation, ControlRecord, Cursor, Error, Finding, Identity, Plan, Position,
-    ReaderLock, Result, Resume, Resumed, Standing, Wanted,
+    Presence, ReaderLock, Result, Resume, Resumed, Standing, Wanted,
 };
 use mongodb::bson::doc;
 use parking_lot::Mutex;
@@ -51,6 +52,7 @@ impl api::Connector for MongoDb {
             hello,
             lease: Mutex::default(),
             presumed_id: Mutex::default(),
+            has_all_read: false.into(),
             _watch,
         }))
     }
@@ -87,6 +89,8 @@ struct Connection {
     /// The known id, if the database has none. It may have lost it in a drop, or be another database: only an oplog
     /// that continues ours tells.
     presumed_id: Mutex<Option<String>>,
+    /// Whether the oplog has shown the last change that was read, and so stands for every earlier one.
+    has_all_read: AtomicBool,
     _watch: AbortOnDropHandle<()>,
 }
 
@@ -127,8 +131,18 @@ impl api::Connection for Connection {
     async fn standing(&self, cursor: Option<&str>, _: &[String]) -> Result<Option<Standing>> {
         // Looking takes a write, which a database that was never ours is spared.
         let (Some(cursor), Some(_)) = (cursor, self.control.identity().await?) else { return Ok(None) };
-        let seems_restored = stream::has_lost(&self.control, cursor).await?;
+        let presence = stream::find(&self.control, cursor).await?;
+        self.has_all_read.store(presence == Presence::Present, SeqCst);
+        let seems_restored = matches!(presence, Presence::Lost(_));
         Ok(Some(Standing { server: String::new(), objection: None, seems_restored }))
+    }
+
+    /// A database that has no id is not written to yet. It is disowned unless its oplog continues all that was read.
+    async fn find(&self, cursor: &str) -> Result<Presence> {
+        if self.has_all_read.load(SeqCst) || self.presumed_id.lock().is_some() {
+            return Ok(Presence::Present);
+        }
+        stream::find(&self.control, cursor).await
     }
 
     async fn instance(&self) -> Result<String> {

@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use async_trait::async_trait;
 use bucketsync_source_api::{
     Catalog, Confirmation, Connection, Connector, ControlRecord, ControlStore, Cursor, Database, Finding,
-    Identity, Plan, Position, ReaderLock, Restart, Resume, Resumed, Standing, TableName, Wanted,
+    Identity, Plan, Position, Presence, ReaderLock, Restart, Resume, Resumed, Standing, TableName, Wanted,
 };
 use bytes::Bytes;
 use serde_json::Value;
@@ -329,6 +329,11 @@ impl Connection for Session {
     fn restart_since(&self, cursor: &str) -> Option<Restart> {
         let place = Place::parse(cursor).filter(|it| it.server.0 == self.run.0 && it.server != self.run)?;
         Some(if place.was_lossy || self.is_lossy { Restart::Lossy } else { Restart::Durable })
+    }
+
+    /// The server's GTIDs show all that it has, so `standing` has objected already if it lacks any transaction that was read.
+    async fn find(&self, _cursor: &str) -> Result<Presence> {
+        Ok(Presence::Present)
     }
 
     async fn start(&self) -> Result<(Position, Cursor)> {

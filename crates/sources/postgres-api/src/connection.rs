@@ -114,6 +114,12 @@ pub trait Connection: Send + Sync + 'static {
 
     async fn slot(&self) -> Result<Option<SlotStatus>>;
 
+    /// Where the server's WAL ended when it started, if it started by a recovery. A base backup does, and so does a snapshot
+    /// of a running server.
+    async fn recovered_to(&self) -> Result<Option<Position>> {
+        Ok(None)
+    }
+
     /// Whether this history, which need not be ours, has a slot.
     async fn has_slot(&self, history: u64) -> Result<bool>;
 

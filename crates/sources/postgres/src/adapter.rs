@@ -289,6 +289,12 @@ impl source::Connection for Connection {
         Ok(self.sql.slot(&self.slot).await?)
     }
 
+    async fn recovered_to(&self) -> Result<Option<Lsn>> {
+        let rows =
+            self.sql.query("SELECT lsn FROM pg_last_wal_replay_lsn() lsn WHERE lsn IS NOT NULL").await?;
+        Ok(rows.first().map(|row| row.get(0)).transpose()?)
+    }
+
     async fn has_slot(&self, history: u64) -> Result<bool> {
         Ok(self.sql.slot(&SlotName::new(&self.database.slot_prefix, history)?).await?.is_some())
     }

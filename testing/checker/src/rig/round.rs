@@ -53,7 +53,7 @@ impl<S: Server> Rig<S> {
         let goes_back = faults.iter().any(|it| matches!(it, Fault::FailOverSource | Fault::RestoreSource));
         tokio::select! {
             healed = self.heal() => healed.with_context(|| format!("after {name}")),
-            never = self.adopt_when_asked(), if goes_back && S::NEEDS_ADOPTING => match never {},
+            never = self.adopt_when_asked(), if goes_back => match never {},
         }
     }
 

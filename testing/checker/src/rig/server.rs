@@ -11,9 +11,6 @@ pub trait Server: Source + Sized {
     /// An earlier state of its data.
     type Past;
 
-    /// Whether the service waits for `adopt` if this has lost commits that were read.
-    const NEEDS_ADOPTING: bool = false;
-
     async fn launch() -> Result<Self>;
 
     /// Keeps what this fault will go back to, if it goes back.
@@ -146,8 +143,6 @@ impl Server for MongoDb {
 
 impl Server for MySql {
     type Past = Self;
-
-    const NEEDS_ADOPTING: bool = true;
 
     async fn launch() -> Result<Self> {
         let server = Self::start()?;

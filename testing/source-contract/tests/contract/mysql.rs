@@ -31,8 +31,6 @@ impl Server {
 
 #[async_trait]
 impl Subject for Server {
-    const NEEDS_ADOPTING: bool = true;
-
     fn source(&self) -> Arc<dyn Source> {
         let (options, _) = ConnectOptions::from_uri(&self.mysql.sync_url()).unwrap();
         let options = ConnectOptions { is_record_optional: true, ..options };

@@ -243,12 +243,17 @@ impl Postgres {
         self.take_address_of(new)
     }
 
-    /// A stopped server with a copy of this one's disk, slots included, as a snapshot of a running machine has.
+    /// A stopped server with a copy of this one's disk, slots included, as a snapshot of its machine has.
     pub fn snapshot(&mut self) -> Result<Self> {
         let copy =
             Self::unfilled(self.installation.clone(), self.password.clone(), self.certificates.clone())?;
+        let mut cp = Command::new("cp");
+        cp.arg("-a").args([self.data_dir(), copy.data_dir()]);
+        if self.process.is_none() {
+            return run(&mut cp).map(|_| copy);
+        }
         self.freeze()?;
-        let copied = run(Command::new("cp").arg("-a").args([self.data_dir(), copy.data_dir()]));
+        let copied = run(&mut cp);
         self.thaw()?;
         copied?;
         fs::remove_file(copy.data_dir().join("postmaster.pid"))?;

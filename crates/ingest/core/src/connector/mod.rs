@@ -8,8 +8,8 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bucketsync_rules::Plan;
 use bucketsync_source_api::{
-    Connection, Connector, ControlStore, Finding, Identity, Result, Resume, Resumed, Severity, Snapshotter,
-    Table, TableName, Wanted,
+    Connection, Connector, ControlStore, Finding, Identity, Presence, Result, Resume, Resumed, Severity,
+    Snapshotter, Table, TableName, Wanted,
 };
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -131,6 +131,11 @@ async fn take_up(driver: &mut Driver, connected: &Connected) -> stop::Result {
         )
     };
     let (Identity { database: name, run }, instance, record) = driver.serve_during(read).await??;
+    let published = driver.pipeline.last_change().published.as_ref().and_then(|it| it.cursor.clone());
+    let presence = match published.filter(|_| known.as_ref() == Some(&name)) {
+        Some(cursor) => driver.serve_during(connection.find(&cursor.to_string())).await??,
+        None => Presence::Present,
+    };
     let keeps_record = connection.keeps_record();
     let facts = SourceFacts {
         database: Database::Named { name_hash: xxh3_64(name.as_bytes()) },
@@ -150,7 +155,7 @@ async fn take_up(driver: &mut Driver, connected: &Connected) -> stop::Result {
         },
         era_mark: None,
     };
-    let origin = driver.pipeline.judge_source(&facts, |evidence| {
+    let origin = driver.pipeline.judge_source(&facts, &presence, |evidence| {
         let epoch = judge(facts.database, evidence)?;
         objection.flatten().map_or(Ok(epoch), Err)
     })?;

@@ -91,7 +91,7 @@ impl Driver {
         }
     }
 
-    /// The source lacks something that the log has read from it.
+    /// The source lacks something that the log has read from it, though no change that tablets have.
     pub async fn note_rollback(&mut self, control: &dyn ControlStore, why: &str) -> Result<Stop> {
         if let Some((logged, marks)) = self.pipeline.plan_doubt() {
             let (marks, _) = self.reserve(control, None, Some(&logged), marks).await?;

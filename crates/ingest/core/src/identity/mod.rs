@@ -6,6 +6,7 @@
 //! | Question | Decided in | If in doubt |
 //! | --- | --- | --- |
 //! | Is this the database that the log came from? | `source` | Wait for an operator to adopt it |
+//! | Does it have every commit that tablets have? | `published` | The same |
 //! | Which op ids has no tablet seen? | `reservations` | Believe only tablets that have a bookmark |
 //! | Were published checkpoints lost? | `loss` | Start cut downloads that have no bookmark over |
 //! | Which buckets did those change? | `replay` | All of them |
@@ -16,6 +17,7 @@
 
 mod limits;
 mod loss;
+mod published;
 mod replay;
 mod reservations;
 mod source;
@@ -25,6 +27,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::limits::{SPARE_IDS, afford};
 pub use self::loss::Loss;
+pub use self::published::{LastChange, SourcePoint};
 pub use self::replay::{LostStretches, Trail, TrailMark, Waypoints};
 pub use self::reservations::{ConfigMark, RecoveryPlan, Reservations, Successor};
 pub use self::source::{ABANDONED, Database, DatabaseId, Evidence, Origin, Timeline};

@@ -5,7 +5,7 @@ use bucketsync_row_index::Key;
 use bucketsync_source_api::{CommitId, Cursor, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::identity::Trail;
+use crate::identity::{LastChange, Trail};
 use crate::index::json::{encode, load};
 use crate::{IndexError, RowIndex};
 
@@ -42,25 +42,33 @@ pub struct Transaction {
     pub tables_done: Option<u64>,
 }
 
-/// A progress as it is stored, beside the cursor of its position.
+/// A progress as it is stored, beside the cursor of its position and the place of the last change.
 #[derive(Serialize)]
 struct Stored<'a> {
     #[serde(flatten)]
     progress: &'a Progress,
-    cursor: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    cursor: Option<&'a Cursor>,
+    last_change: &'a LastChange,
 }
 
-pub fn load_cursor(index: &RowIndex) -> Result<Option<Cursor>, IndexError> {
-    #[derive(Deserialize)]
-    struct Stored {
-        cursor: Option<String>,
+/// What is stored beside the progress.
+#[derive(Default, Deserialize)]
+pub struct Places {
+    pub cursor: Option<Cursor>,
+    /// Releases before 0.5 stored none.
+    pub last_change: Option<LastChange>,
+}
+
+impl Places {
+    pub fn load(index: &RowIndex) -> Result<Self, IndexError> {
+        Ok(load(index, Key::PROGRESS)?.unwrap_or_default())
     }
-    Ok(load::<Stored>(index, Key::PROGRESS)?.and_then(|it| it.cursor).map(Cursor::new))
 }
 
 impl Progress {
-    pub fn encode(&self, cursor: Option<&Cursor>) -> Vec<u8> {
-        cursor.map_or_else(|| encode(self), |it| encode(&Stored { progress: self, cursor: it.to_string() }))
+    pub fn encode(&self, cursor: Option<&Cursor>, last_change: &LastChange) -> Vec<u8> {
+        encode(&Stored { progress: self, cursor, last_change })
     }
 
     pub fn load(index: &RowIndex) -> Result<Self, IndexError> {

@@ -1,10 +1,10 @@
 //! What the pipeline decides between sessions, in the order in which the driver asks while it connects.
 
-use bucketsync_source_api::{Cursor, ObjectId, Position};
+use bucketsync_source_api::{Cursor, ObjectId, Position, Presence};
 
 use super::Pipeline;
 use crate::clock::Now;
-use crate::identity::{Evidence, Origin, RecoveryPlan, Reservations, SlotOrigin, Timeline};
+use crate::identity::{Evidence, LastChange, Origin, RecoveryPlan, Reservations, SlotOrigin, Timeline};
 use crate::index::overlay::EntryNumber;
 use crate::index::progress::Progress;
 use crate::recorder::{SchemaRecord, SourceFacts, ensure_config_is_current, promise};
@@ -43,14 +43,30 @@ impl Pipeline {
         self.writer.seal()
     }
 
-    /// Where the server stands in our history. Fails if it is not known to be our source.
+    /// Where the server stands in our history. Fails if it is not known to be our source, or lacks the
+    /// [last published change](Self::last_change), of which it has shown `presence`.
     pub fn judge_source(
         &mut self,
         facts: &SourceFacts,
+        presence: &Presence,
         judge: impl FnOnce(&Evidence) -> Result<u64, String>,
     ) -> Result<Origin> {
-        let origin = self.recorder.judge_source(&mut self.writer, facts, judge);
+        let (last_change, mut is_missed) = (self.writer.last_change.clone(), false);
+        let origin = self.recorder.judge_source(&mut self.writer, facts, |evidence| {
+            let epoch = judge(evidence)?;
+            let objection = last_change.objection(presence, evidence);
+            is_missed = objection.is_some();
+            objection.map_or(Ok(epoch), Err)
+        });
+        // The problem that is reported, or withdrawn, makes the entry that stores this.
         let is_adopted = self.recorder.has_adopted(facts.database);
+        match (&origin, presence) {
+            (Err(_), _) => self.writer.last_change.was_missed |= is_missed,
+            (Ok(_), Presence::Present | Presence::Unknown) if !is_adopted => {
+                self.writer.last_change.was_missed = false
+            }
+            (Ok(_), _) => self.writer.last_change = LastChange::default(),
+        }
         let accepted = crate::Accepted { instance: facts.instance.clone(), is_adopted };
         self.status.update(|status| status.accepted = origin.is_ok().then_some(accepted));
         origin
@@ -124,6 +140,7 @@ impl Pipeline {
     pub fn note_teardown(&mut self) {
         self.writer.state_mut().identity.torn_down = Some(self.recorder.incarnation());
         self.abandon_slot("replication was torn down");
+        self.writer.last_change = LastChange::default();
     }
 
     /// The name of our slot is taken by another database's, so the history that names it goes on under a new number.
@@ -144,6 +161,10 @@ impl Pipeline {
 
     pub fn state(&self) -> &State {
         self.writer.state()
+    }
+
+    pub fn last_change(&self) -> &LastChange {
+        &self.writer.last_change
     }
 
     /// Where the stream has to resume.

@@ -232,6 +232,7 @@ impl Pipeline {
         }
         (self.writer.progress.transaction, self.writer.progress.last_commit, self.writer.cursor) =
             (None, None, None);
+        self.writer.last_change.note_gap();
     }
 
     /// Has every table compared. That is in the log no later than the first cursor of the server's new run.

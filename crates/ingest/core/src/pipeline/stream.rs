@@ -51,6 +51,8 @@ pub struct StreamReader {
     changes_seen: Option<u64>,
     /// A hash of their tables.
     tables_seen: u64,
+    /// How many of them were of tables that no query reads.
+    changes_ignored: u64,
     /// By the `TRUNCATE` that is being applied.
     rows_truncated: usize,
     /// Why the source cannot finish the current transaction, once it has said so.
@@ -79,6 +81,7 @@ impl StreamReader {
             newly_unprepared: None,
             changes_seen: None,
             tables_seen: 0,
+            changes_ignored: 0,
             rows_truncated: 0,
             undeliverable: None,
             readings,
@@ -236,6 +239,7 @@ impl StreamReader {
             return Err(transaction_lost());
         }
         (progress.last_commit, self.changes_seen, self.tables_seen) = (Some(begun), Some(0), 0);
+        self.changes_ignored = 0;
         self.readings.begin_transaction();
         copies.begin_transaction(begun);
         super::time::reach(writer, self.rows.rules(), begun.time);
@@ -259,6 +263,9 @@ impl StreamReader {
                     logged.filter(is_whole).ok_or_else(transaction_lost)?;
                 (progress.transaction, progress.position) = (None, *end);
                 writer.cursor.clone_from(cursor);
+                if changes_done > self.changes_ignored {
+                    writer.note_change(*end);
+                }
                 writer.counters.transactions += u64::from(changes_done > 0);
                 if writer.state().schema.restart_stream_at().is_some_and(|at| at <= position) {
                     return Ok(Outcome::Restart);
@@ -337,7 +344,10 @@ impl StreamReader {
             } else if let Some(row) = RowMessage::of(message) {
                 let tracker = &mut *self.tracker;
                 let passed_over = match self.readings.get(tracker, writer, row.table)? {
-                    Reading::Ignore => None,
+                    Reading::Ignore => {
+                        self.changes_ignored += 1;
+                        None
+                    }
                     Reading::Parked(id) => Some(id),
                     Reading::Mismatch(id) => {
                         tracker.note_mismatch(writer, copies, id, row.table);

@@ -155,10 +155,15 @@ impl Copies {
     fn begin_reading(&mut self, writer: &mut Writer, id: ReconciliationId) -> Result {
         let reconciliation = self.reconciliation(id);
         (reconciliation.began_at, reconciliation.advanced_at) = (writer.now.instant, writer.now.instant);
-        let Stage::Approaching { arrival, .. } = std::mem::replace(&mut reconciliation.stage, Stage::Reading)
+        let Stage::Approaching { arrival, end, .. } =
+            std::mem::replace(&mut reconciliation.stage, Stage::Reading)
         else {
             unreachable!("only a reconciliation that is approaching arrives")
         };
+        let is_verification = matches!(reconciliation.purpose, Purpose::Verify(_));
+        if !is_verification && !reconciliation.tables.keys().all(|id| is_only_filed_again(writer, *id)) {
+            writer.note_change(if let End::At(end) = end { end } else { writer.progress.position });
+        }
         let is_refetch = reconciliation.is_refetch();
         let jobs = reconciliation.tables.iter().map(|(&table, it)| Job {
             table,
@@ -479,4 +484,14 @@ pub(super) fn paced<T>(
     }
     writer.place_served_rows()?;
     Ok(items.collect())
+}
+
+/// Whether a deploy copies a table that is being served already. The stream has then brought every commit that the copy reads.
+fn is_only_filed_again(writer: &Writer, id: TableId) -> bool {
+    let (state, active) = (writer.state(), writer.state().configs.active_definitions());
+    state.tables.get(&id).is_some_and(|table| {
+        table.urgency() == Some(CopyReason::Extend)
+            && table.needs_whole_copy()
+            && table.readers.iter().any(|reader| active.contains_key(reader))
+    })
 }

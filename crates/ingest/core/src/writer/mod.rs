@@ -29,10 +29,10 @@ use self::marks::Move;
 use self::window::{InFlight, Waiter, Window};
 use crate::api::log::Sealed;
 use crate::clock::Now;
-use crate::identity::{SPARE_IDS, Trail, TrailMark, Waypoints};
+use crate::identity::{LastChange, SPARE_IDS, SourcePoint, Trail, TrailMark, Waypoints};
 use crate::index::json;
 use crate::index::overlay::{EntryNumber, Overlay, Probe};
-use crate::index::progress::{Progress, load_cursor};
+use crate::index::progress::{Places, Progress};
 use crate::rows::definition_diff::Watch;
 use crate::rows::rules::Rules;
 use crate::shared_status::SharedStatus;
@@ -53,6 +53,8 @@ pub struct Writer {
     pub progress: Progress,
     /// Of that position, for a source that is resumed by one. It is stored with each entry.
     pub cursor: Option<Cursor>,
+    /// It too is stored with each entry.
+    pub last_change: LastChange,
     pub counters: Counters,
     /// Whether the tables have been reviewed against the catalog, in this session and under the present rules.
     pub is_reviewed: bool,
@@ -120,9 +122,11 @@ impl Writer {
         status.problems(state.iter().flat_map(State::problems).collect());
         let begin = || Trail { sum: rng.random(), committed: OpId::ZERO };
         let trail = options.archive_wal_bytes.map(|_| progress.trail.unwrap_or_else(begin));
-        Ok(Self {
+        let Places { cursor, last_change } = Places::load(index)?;
+        let mut writer = Self {
             progress: Progress { trail, ..progress },
-            cursor: load_cursor(index)?,
+            cursor,
+            last_change: LastChange::default(),
             counters: Counters::default(),
             is_reviewed: false,
             takeover_watch: Watch::default(),
@@ -155,6 +159,27 @@ impl Writer {
             draining_through: 0,
             status,
             scratch: Default::default(),
+        };
+        writer.last_change =
+            last_change.unwrap_or_else(|| LastChange::presumed(writer.source_point(progress.position)));
+        Ok(writer)
+    }
+
+    /// The rows that have been written, or that a copy is about to write, rest on the source's commits below this position.
+    pub fn note_change(&mut self, position: Position) {
+        if let Some(point) = self.source_point(position) {
+            self.last_change.note(point);
+        }
+    }
+
+    /// `None` while the log has no place in the source.
+    fn source_point(&self, position: Position) -> Option<SourcePoint> {
+        let (timeline, cursor) = (self.state.identity.slot.map(|it| it.timeline), self.cursor.clone());
+        (timeline.is_some() || cursor.is_some()).then_some(SourcePoint {
+            position,
+            last_commit: self.progress.last_commit,
+            timeline,
+            cursor,
         })
     }
 
@@ -452,13 +477,14 @@ impl Writer {
         self.progress.last_id = last_id;
         if publishes {
             (self.progress.checkpoint, self.progress.unpublished) = (last_id, false);
+            self.last_change.note_checkpoint();
         }
 
         if publishes || self.overlay.open_bytes() > 0 {
             self.last_significant = self.overlay.last_sealed() + 1;
         }
         let mut changes = self.overlay.seal(self.applied());
-        changes.put(Key::PROGRESS, &self.progress.encode(self.cursor.as_ref()));
+        changes.put(Key::PROGRESS, &self.progress.encode(self.cursor.as_ref(), &self.last_change));
         self.backlog.store(&mut changes);
         let mut extra = ExtraEntries::default();
         let problems = std::mem::take(&mut self.state_changed).then(|| {

@@ -10,6 +10,7 @@ use bucketsync_postgres::Source;
 use bucketsync_testkit::Postgres;
 use bytes::Bytes;
 
+use crate::lost_commits::adopt_lost_commits;
 use crate::support::{BY_LIST, Disks, ITEMS, ITEMS_BY_LIST, Rig, insert_items};
 
 pub const NOT_OURS: &str = "is not the database that tablets are synced from";
@@ -276,6 +277,7 @@ async fn a_rolled_back_server_that_has_written_past_our_position_is_compared() {
         rig.sql(&format!("UPDATE items SET body = 'restored....' WHERE id = 2; {}", insert_items(11, 2000)));
         rig.incarnation += u64::from(is_cold_start);
         rig.lead();
+        adopt_lost_commits(&rig).await;
         rig.assert_serves("by_list", ITEMS_BY_LIST).await;
         // These disks may have been restored too, and the ceiling with the server.
         assert_eq!(needs_bookmarks(&rig), is_cold_start);
@@ -437,6 +439,7 @@ async fn leaders_do_not_flip_between_a_server_and_its_copies() {
     let first = repoint(&mut rig, clone).await;
     rig.stopped_because(NOT_OURS).await;
     let _clone = repoint(&mut rig, promoted).await;
+    adopt_lost_commits(&rig).await;
     rig.assert_serves("by_list", ITEMS_BY_LIST).await;
     let _promoted = repoint(&mut rig, first).await;
     rig.stopped_because(NOT_OURS).await;

@@ -16,6 +16,7 @@ mod ids;
 mod joins;
 mod leaving;
 mod left_out;
+mod lost_commits;
 mod masks;
 mod migrations;
 mod named_objects;

@@ -5,6 +5,7 @@ use bucketsync_ingest::{Phase, Refusal, Reply, Request};
 use bucketsync_model::{Era, WriteRequest};
 use bucketsync_testkit::Proxy;
 
+use crate::lost_commits::adopt_lost_commits;
 use crate::support::{BY_LIST, Disks, ITEMS, ITEMS_BY_LIST, Rig, insert_items};
 
 const SLOT: &str = "FROM pg_replication_slots WHERE slot_type = 'logical' AND NOT temporary";
@@ -212,7 +213,7 @@ async fn a_cold_start_is_confirmed_only_once_it_has_caught_up() {
 }
 
 #[tokio::test]
-async fn a_failover_that_loses_commits_takes_their_rows_back() {
+async fn a_failover_that_loses_commits_takes_their_rows_back_once_it_is_adopted() {
     let mut rig = with_items(100).await;
     let mut standby = rig.postgres.standby().unwrap();
     standby.promote().unwrap();
@@ -222,6 +223,7 @@ async fn a_failover_that_loses_commits_takes_their_rows_back() {
     rig.postgres_mut().crash().unwrap();
     std::mem::swap(rig.postgres_mut(), &mut standby);
     rig.postgres_mut().take_address_of(standby).unwrap();
+    adopt_lost_commits(&rig).await;
     rig.assert_serves("by_list", ITEMS_BY_LIST).await;
     assert_eq!(rig.ops(), 100 + 10 + 11);
 }

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use bucketsync_postgres::Severity;
 use bucketsync_testkit::{Postgres, PostgresBuilder};
 
+use crate::lost_commits::await_request_to_adopt;
 use crate::support::{BY_LIST, Disks, ITEMS, ITEMS_BY_LIST, Rig, insert_items};
 
 const CANCEL_WAITS: &str = "SELECT count(pg_cancel_backend(pid)) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND application_name";
@@ -249,13 +250,17 @@ async fn checkpoints_go_on_once_commits_are_told_not_to_wait() {
     }
 }
 
-async fn fail_over(rig: &mut Rig, mut standby: Postgres) {
+async fn fail_over(rig: &mut Rig, standby: Postgres) {
+    replace_primary(rig, standby);
+    rig.comes_to_serve("by_list", ITEMS_BY_LIST).await;
+}
+
+fn replace_primary(rig: &mut Rig, mut standby: Postgres) {
     rig.postgres_mut().crash().unwrap();
     standby.restart().unwrap();
     standby.promote().unwrap();
     let primary = std::mem::replace(rig.postgres_mut(), standby);
     rig.postgres_mut().take_address_of(primary).unwrap();
-    rig.comes_to_serve("by_list", ITEMS_BY_LIST).await;
 }
 
 /// Goes on with no more rights than `setup` adds to the least that will do.
@@ -365,14 +370,14 @@ async fn the_synchronous_standby_is_waited_for_whatever_is_set_for_our_role() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a failover took back a published commit")]
-async fn known_issue_a_failover_to_a_standby_that_was_away_takes_commits_back() {
+async fn a_failover_to_a_standby_that_was_away_takes_no_commit_back_unasked() {
     let (mut rig, mut standby) = start(Postgres::builder()).await;
     standby.stop().unwrap();
     rig.sql(&insert_items(2, 2));
     rig.comes_to_serve("by_list", ITEMS_BY_LIST).await;
-    fail_over(&mut rig, standby).await;
-    assert_eq!(served(&rig), 2, "known issue: a failover took back a published commit");
+    replace_primary(&mut rig, standby);
+    await_request_to_adopt(&rig).await;
+    assert_eq!(served(&rig), 2);
 }
 
 #[tokio::test]

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bucketsync_source_api::{
-    ChangeStream, Cursor, Error, Event, Position, Result, Resume, Resumed, TableName, Wanted,
+    ChangeStream, Cursor, Error, Event, Position, Presence, Result, Resume, Resumed, TableName, Wanted,
 };
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
@@ -39,11 +39,13 @@ pub async fn start(control: &Control) -> Result<(Position, Cursor)> {
     Ok((anchor.time.next().into(), Cursor::new(anchor)))
 }
 
-/// Whether the oplog reaches back to the cursor's change, and lacks it.
-pub async fn has_lost(control: &Control, cursor: &str) -> Result<bool> {
+/// Looks for the cursor's change in the oplog.
+pub async fn find(control: &Control, cursor: &str) -> Result<Presence> {
     match seek(control, cursor, Arc::default()).await {
-        Err(Error::Gap(_) | Error::Undecodable(_)) => Ok(false),
-        found => Ok(found?.is_none()),
+        Ok(Some(_)) => Ok(Presence::Present),
+        Ok(None) => Ok(Presence::Lost("the last of them is not in its oplog".into())),
+        Err(Error::Gap(_) | Error::Undecodable(_)) => Ok(Presence::Unknown),
+        Err(error) => Err(error),
     }
 }
 

@@ -44,7 +44,7 @@ impl Source {
                 None,
                 format!(
                     "role {role} cannot see how far standby {name} has got, so each commit is held back for a second, \
-                     and a failover takes back any that took longer to reach it"
+                     and a failover can lose any that took longer to reach it"
                 ),
                 format!("GRANT pg_read_all_stats TO {role};"),
             );

@@ -9,8 +9,8 @@ use bucketsync_model::Value;
 use bucketsync_source_api::{
     Below, Catalog, ChangeStream, Column, ColumnType, CommitId, Confirmation, Connection, Connector,
     Contents, ControlRecord, ControlStore, Cursor, Database, Error, Event, Finding, Identity, Plan, Position,
-    Result, Resume, Resumed, RowDecoder, RowScope, Selection, Snapshot, Snapshotter, Table, Tuple, Unusable,
-    ValueOptions, Wanted, WhenAwaited,
+    Presence, Result, Resume, Resumed, RowDecoder, RowScope, Selection, Snapshot, Snapshotter, Table, Tuple,
+    Unusable, ValueOptions, Wanted, WhenAwaited,
 };
 use bytes::Bytes;
 use futures::StreamExt;
@@ -184,6 +184,15 @@ impl Connection for MemoryConnector {
     async fn identify(&self, _: Option<&str>) -> Result<Identity> {
         let server = self.server.lock();
         Ok(Identity { database: server.id.to_string(), run: server.is_generous.then_some(server.run) })
+    }
+
+    async fn find(&self, cursor: &str) -> Result<Presence> {
+        let is_logged = cursor == "0" || self.server.lock().log.iter().any(|it| it.id.to_string() == cursor);
+        Ok(if is_logged {
+            Presence::Present
+        } else {
+            Presence::Lost("its log has no such transaction".into())
+        })
     }
 
     async fn start(&self) -> Result<(Position, Cursor)> {

@@ -1,0 +1,178 @@
+//! A server that lacks a published commit waits for `adopt`, and one that lacks only other things needs nobody.
+
+use bucketsync_ingest::Request;
+use bucketsync_testkit::Postgres;
+
+use crate::identity::{replace_source, repoint, start};
+use crate::leaving::list;
+use crate::support::{BY_LIST, ITEMS, ITEMS_BY_LIST, Rig, insert_items};
+
+const LOST_EDIT: &str = "UPDATE items SET body = 'lost' WHERE id = 1";
+
+fn has_lost_edit(rig: &Rig) -> bool {
+    rig.disks.model.lock().published.served("by_list").any(|(_, row)| row["body"] == "lost")
+}
+
+pub async fn await_request_to_adopt(rig: &Rig) {
+    rig.stopped_because("lacks commits that have been read and published").await;
+    rig.has_problem("bucketsync adopt --yes").await;
+}
+
+/// As an operator does who has read `status`.
+pub async fn adopt_lost_commits(rig: &Rig) {
+    await_request_to_adopt(rig).await;
+    rig.insist(Request::Adopt).await;
+}
+
+async fn assert_keeps_edit_until_adopted(rig: &Rig) {
+    await_request_to_adopt(rig).await;
+    assert!(has_lost_edit(rig));
+    rig.insist(Request::Adopt).await;
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+    assert!(!has_lost_edit(rig) && rig.handle().status().problems.is_empty());
+}
+
+/// The ways to back a server up. None is started yet.
+const BACKUPS: [fn(&mut Postgres) -> Postgres; 3] = [
+    |it| it.snapshot().unwrap(),
+    |it| it.base_backup().unwrap(),
+    |it| {
+        it.stop().unwrap();
+        let cold = it.snapshot().unwrap();
+        it.restart().unwrap();
+        cold
+    },
+];
+
+/// Restores a backup from before a published edit, and writes far past the position of that edit. No leader runs.
+async fn restored_without_edit(back_up: fn(&mut Postgres) -> Postgres) -> Rig {
+    let mut rig = start().await;
+    let backup = back_up(rig.postgres_mut());
+    rig.catch_up().await;
+    rig.sql(LOST_EDIT);
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+    rig.stop().await;
+    replace_source(&mut rig, backup);
+    rig.sql(&format!(
+        "{} SELECT pg_switch_wal(); {} SELECT pg_switch_wal();",
+        insert_items(11, 500),
+        insert_items(501, 900)
+    ));
+    rig
+}
+
+#[tokio::test]
+async fn a_backup_that_has_written_past_a_published_commit_waits_for_adopt() {
+    for back_up in BACKUPS {
+        let mut rig = restored_without_edit(back_up).await;
+        rig.lead();
+        assert_keeps_edit_until_adopted(&rig).await;
+    }
+}
+
+#[tokio::test]
+async fn a_backup_that_was_started_twice_waits_for_adopt() {
+    for back_up in BACKUPS {
+        let mut rig = restored_without_edit(back_up).await;
+        rig.postgres_mut().restart().unwrap();
+        rig.lead();
+        assert_keeps_edit_until_adopted(&rig).await;
+    }
+}
+
+#[tokio::test]
+async fn neither_a_crash_nor_a_new_leader_ends_the_wait_for_adopt() {
+    for back_up in BACKUPS {
+        let mut rig = restored_without_edit(back_up).await;
+        rig.lead();
+        await_request_to_adopt(&rig).await;
+        rig.stop().await;
+        rig.postgres_mut().crash().unwrap();
+        rig.postgres_mut().restart().unwrap();
+        rig.lead();
+        assert_keeps_edit_until_adopted(&rig).await;
+    }
+}
+
+#[tokio::test]
+async fn a_standby_that_lacks_a_commit_which_only_a_copy_has_read_waits_for_adopt() {
+    let mut rig = Rig::new(&format!("{ITEMS} {}", insert_items(1, 10)));
+    let standby = rig.postgres.standby().unwrap();
+    standby.promote().unwrap();
+    rig.sql(LOST_EDIT);
+    rig.deploy(BY_LIST).await;
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+    replace_source(&mut rig, standby);
+    assert_keeps_edit_until_adopted(&rig).await;
+}
+
+#[tokio::test]
+async fn a_server_that_lacks_only_what_no_tablet_has_needs_nobody() {
+    let promoted = |it: &mut Postgres| {
+        let standby = it.standby().unwrap();
+        standby.promote().unwrap();
+        standby
+    };
+    for back_up in BACKUPS.into_iter().chain([promoted as fn(&mut Postgres) -> Postgres]) {
+        let mut rig = start().await;
+        rig.sql("CREATE TABLE unread (id int PRIMARY KEY); UPDATE items SET body = 'kept' WHERE id = 1");
+        rig.catch_up().await;
+        let backup = back_up(rig.postgres_mut());
+        rig.sql("INSERT INTO unread VALUES (1)");
+        // This copy reads no commit that the backup lacks.
+        rig.deploy(&format!("{BY_LIST}  extra: {{data: [SELECT id FROM items]}}")).await;
+        rig.catch_up().await;
+        replace_source(&mut rig, backup);
+        rig.sql(&insert_items(11, 20));
+        rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+    }
+}
+
+#[tokio::test]
+async fn a_restart_that_puts_the_slot_back_needs_nobody_and_no_second_wal_sender() {
+    let mut rig = Rig::on(Postgres::builder().setting("max_wal_senders", "1").start().unwrap(), ITEMS);
+    rig.deploy(BY_LIST).await;
+    for id in 1..4 {
+        rig.sql(&insert_items(id, id));
+        rig.catch_up().await;
+        rig.stop().await;
+        rig.postgres_mut().crash().unwrap();
+        rig.postgres_mut().restart().unwrap();
+        rig.lead();
+        rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+        assert_eq!(rig.handle().status().counters.rows_copied, 0);
+    }
+}
+
+/// The standby is promoted, and the old primary then publishes an edit. Returns the standby.
+async fn promoted_too_early(rig: &Rig) -> Postgres {
+    let standby = rig.postgres.standby().unwrap();
+    standby.promote().unwrap();
+    rig.sql(LOST_EDIT);
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+    standby
+}
+
+#[tokio::test]
+async fn an_operator_can_go_back_to_the_primary_that_has_the_commits() {
+    let mut rig = start().await;
+    let standby = promoted_too_early(&rig).await;
+    let primary = repoint(&mut rig, standby).await;
+    await_request_to_adopt(&rig).await;
+    let _standby = repoint(&mut rig, primary).await;
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+    assert!(has_lost_edit(&rig));
+    assert_eq!((rig.handle().status().counters.rows_copied, rig.handle().status().problems), (0, vec![]));
+}
+
+#[tokio::test]
+async fn a_listed_standby_that_was_promoted_too_early_can_be_adopted_beside_the_old_primary() {
+    let mut rig = start().await;
+    let mut other = promoted_too_early(&rig).await;
+    rig.stop().await;
+    std::mem::swap(rig.postgres_mut(), &mut other);
+    let standby = rig.postgres.address();
+    list(&mut rig, other.address(), standby);
+    rig.lead();
+    assert_keeps_edit_until_adopted(&rig).await;
+}

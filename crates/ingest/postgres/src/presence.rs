@@ -1,0 +1,122 @@
+//! Finds out whether a server has the last change that tablets have.
+//!
+//! A timeline's history says where each earlier timeline ended. But a backup that is restored without a promotion keeps its
+//! timeline, and soon writes other WAL past the same position. So a server that has restarted must show more:
+//!
+//! | Sign, in this order | Verdict |
+//! | --- | --- |
+//! | Its WAL, or the timeline of the change, ends before the change | Lost |
+//! | It is on a later timeline, or has run ever since it was last accepted | Present |
+//! | Its recovery ended before the change | Lost |
+//! | Our slot has been acknowledged past the change | Present |
+//! | Our slot can send the change's transaction again | As that shows |
+//! | Its recovery ended after the change | Present |
+//! | The slot is invalid, or we have given it up | Unknown |
+//! | The slot is missing, as in a base backup that was started twice | Lost |
+
+use std::time::Duration;
+
+use bucketsync_ingest::extension::{LastChange, SourcePoint, Timeline};
+use bucketsync_postgres_api::{
+    Connection, Continuity, Error, Result, Resumed, Server, SlotStatus, Subscription, WalId,
+};
+use bucketsync_source_api::Presence;
+
+const SLOTLESS: &str = "it has restarted without bucketsync's slot, so it cannot show that it has them";
+/// A server may have only one WAL sender to spare, and takes a moment to end the last.
+const SENDER_RELEASE: Duration = Duration::from_millis(50);
+const SENDER_ATTEMPTS: u32 = 20;
+
+pub struct Search<'a> {
+    pub connection: &'a dyn Connection,
+    /// As for [`Connection::subscribe`].
+    pub rank: u64,
+    pub server: Server,
+    pub slot: Option<&'a SlotStatus>,
+    /// When the server that was last accepted had started.
+    pub accepted_start_us: Option<u64>,
+    /// False during a gap, after a teardown, and under a new slot prefix.
+    pub expects_slot: bool,
+}
+
+impl Search<'_> {
+    /// Also returns a subscription to go on with, since the search may use this one up.
+    pub async fn find(
+        &self,
+        last: &LastChange,
+        subscription: Box<dyn Subscription>,
+    ) -> Result<(Presence, Box<dyn Subscription>)> {
+        let mut unused = Some(subscription);
+        let presence = self.weigh_signs(last, &mut unused).await?;
+        match unused {
+            Some(subscription) => Ok((presence, subscription)),
+            None => Ok((presence, self.subscribe_again().await?)),
+        }
+    }
+
+    async fn weigh_signs(
+        &self,
+        last: &LastChange,
+        unused: &mut Option<Box<dyn Subscription>>,
+    ) -> Result<Presence> {
+        let (now, started_us) = (self.server.wal_id, self.server.started_us);
+        // Another system is judged as a whole: it is an upgrade, or needs an operator anyway.
+        let Some(&SourcePoint {
+            position,
+            last_commit,
+            timeline: Some(Timeline { system_id, timeline }),
+            ..
+        }) = last.published.as_ref().filter(|it| it.timeline.is_some_and(|it| it.system_id == now.system_id))
+        else {
+            return Ok(Presence::Present);
+        };
+        let subscription = unused.as_mut().expect("it is used up only below");
+        if let Continuity::Broken(why) =
+            subscription.continuity(WalId { system_id, timeline }, position).await?
+        {
+            return Ok(Presence::Lost(why));
+        }
+        if now.timeline > timeline || self.accepted_start_us == Some(started_us) {
+            return Ok(Presence::Present);
+        }
+        let recovered_to = self.connection.recovered_to().await?;
+        if let Some(end) = recovered_to.filter(|&end| end < position) {
+            return Ok(Presence::Lost(format!(
+                "its recovery ended at {end}, and tablets have commits up to {position}"
+            )));
+        }
+        if self.slot.is_some_and(|it| it.confirmed_flush >= Some(position)) {
+            return Ok(Presence::Present);
+        }
+        if self.slot.is_some_and(|it| !it.lost)
+            && let Some(subscription) = unused.take()
+        {
+            // This acknowledges nothing, and ends no other reader of the slot.
+            match subscription.resume(position, last_commit).await {
+                Ok(Resumed::Stream(_)) => return Ok(Presence::Present),
+                Ok(Resumed::Diverged(why)) => return Ok(Presence::Lost(why)),
+                Err(Error::Gap(_) | Error::Undecodable(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(match recovered_to {
+            // It may be a second recovery, of a backup that has been written to since the first.
+            Some(_) if !last.was_missed => Presence::Present,
+            _ if self.slot.is_some() || !self.expects_slot => Presence::Unknown,
+            _ => Presence::Lost(SLOTLESS.into()),
+        })
+    }
+
+    async fn subscribe_again(&self) -> Result<Box<dyn Subscription>> {
+        let mut attempts = 1..SENDER_ATTEMPTS;
+        let mut subscription = loop {
+            match self.connection.subscribe(self.rank).await {
+                Err(Error::Transient(_)) if attempts.next().is_some() => {
+                    tokio::time::sleep(SENDER_RELEASE).await
+                }
+                outcome => break outcome?,
+            }
+        };
+        subscription.server().await.map(|_| subscription)
+    }
+}
