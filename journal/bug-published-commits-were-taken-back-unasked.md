@@ -21,7 +21,7 @@ That place moves at a commit that changed a followed table, and at the end of ea
 At first every copy counted, and a restore from before any deploy then asked for `adopt`, though no row had changed. So a deploy's copy of a table that is served already does not count.
 The place is stored with each entry's progress. A log of 0.4.1 has none, so all that it has read counts as published.
 
-The verdict goes through the same judge as "another database", so `adopt`, `status` and the epochs needed no change. Until `adopt`, nothing is written to the server, and pointing the address back at the
+The verdict goes through the same judge as "another database", so `adopt`, `status` and the epochs needed no change. Until `adopt`, no epoch begins and no slot is touched, and pointing the address back at the
 old primary resumes its slot with no copy.
 
 MySQL keeps its stricter test, against all that was read. Its heartbeats are not in its log, so it has no false alarms to remove, and the strictness is what keeps out most copies of the database.
@@ -58,6 +58,7 @@ The primary has no sender for a cascaded standby, so nothing waits for one. The 
 ## What is left
 
 - A backup from before a table's first copy, or its last comparison, needs `adopt` even if no row has changed since. A copy cannot say which commits it rests on, only where its snapshot ended.
+- A deploy that edits a query in place ends with an ordinary repair, which counts. So a backup from before it needs `adopt` too. A flag on the pending copy, which any other need clears, would tell the two apart. It is not built.
 - DDL is not in Postgres's stream. If it fills a column that only a later deploy reads, and no row changes afterwards, its loss is not noticed.
 - Empty disks know of no published commit, and old disks only of their own.
 - A MongoDB snapshot whose oplog has rolled past the place before any leader sees it, and whose record has not changed since the snapshot, passes for a long outage.
