@@ -24,4 +24,4 @@ pub use crate::table::{
     Changeover, CopyReason, Description, Evolution, Lineage, NewLabels, OwnForm, PresumedKey, Rename,
     SyncedTable,
 };
-pub use crate::writer::Writer;
+pub use crate::writer::SourceWriter;

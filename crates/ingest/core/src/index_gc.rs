@@ -15,7 +15,7 @@ use crate::index::record::{Kept, RowRecord};
 use crate::rows::layout::Layout;
 use crate::rows::rules::Rules;
 use crate::stop::Result;
-use crate::writer::Writer;
+use crate::writer::SourceWriter;
 
 /// A search of one table for the records that need tidying.
 pub struct Scan {
@@ -27,8 +27,8 @@ pub struct Scan {
 }
 
 impl Scan {
-    fn of(table: TableId, writer: &Writer, rules: &Arc<Rules>) -> Self {
-        let tracked = writer.state().tables.get(&table);
+    fn of(table: TableId, writer: &SourceWriter, rules: &Arc<Rules>) -> Self {
+        let tracked = writer.source().tables.get(&table);
         let layout = tracked.and_then(|it| {
             Some(Layout::new(table, it, it.description.as_ref()?, rules, writer.state().seed))
         });
@@ -68,9 +68,9 @@ pub struct IndexGc {
 
 impl IndexGc {
     /// Returns the next scan to start, once the last has ended and the row index has all that was written.
-    pub fn tend(&mut self, writer: &mut Writer, rules: &Arc<Rules>) -> Option<Scan> {
+    pub fn tend(&mut self, writer: &mut SourceWriter, rules: &Arc<Rules>) -> Option<Scan> {
         let next =
-            writer.state().tables.first_untidy().filter(|_| self.scanning.is_none() && writer.is_reviewed);
+            writer.source().tables.first_untidy().filter(|_| self.scanning.is_none() && writer.is_reviewed());
         let table = next.filter(|_| writer.drain())?;
         self.scanning = Some(table);
         Some(Scan::of(table, writer, rules))
@@ -86,16 +86,16 @@ impl IndexGc {
     }
 
     /// Takes the keys that the scan has found, and then `None`.
-    pub fn accept(&mut self, writer: &mut Writer, keys: Option<Vec<Key>>) {
+    pub fn accept(&mut self, writer: &mut SourceWriter, keys: Option<Vec<Key>>) {
         assert!(self.wants_keys(), "keys came before they were wanted");
         match keys {
             Some(keys) => self.found = keys.into_iter(),
-            None => writer.state_mut().tables.note_tidied(self.scanning.take().expect("only a scan ends")),
+            None => writer.source_mut().tables.note_tidied(self.scanning.take().expect("only a scan ends")),
         }
     }
 
     /// Tidies as many of those rows as there is room for.
-    pub fn write(&mut self, writer: &mut Writer, rules: &Arc<Rules>) -> Result {
+    pub fn write(&mut self, writer: &mut SourceWriter, rules: &Arc<Rules>) -> Result {
         if self.wants_keys() || !writer.has_room() {
             return Ok(());
         }

@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use bucketsync_model::SourceTime;
+use bucketsync_source_api::Position;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::api::sources::Sources;
 use crate::delay::Delay;
 use crate::index::progress::Progress;
 use crate::{Counters, Problem, Status};
@@ -66,10 +68,10 @@ impl SharedStatus {
         change(&mut self.0.lock().status);
     }
 
-    pub fn committed(&self, progress: &Progress, counters: Counters) {
+    pub fn committed(&self, progress: &Progress, positions: &Sources<Position>, counters: Counters) {
         let status = &mut self.0.lock().status;
         (status.checkpoint, status.committed_lsn, status.counters) =
-            (progress.checkpoint, progress.position.0, counters);
+            (progress.checkpoint, positions.only().0, counters);
     }
 
     /// `None` while something else says why nothing is published.

@@ -48,8 +48,14 @@ pub async fn connect(source: &dyn Source, driver: &mut Driver) -> Result<(Arc<dy
     let has_new_prefix = identity.recorded.settings.as_ref().is_some_and(|then| then.slot != prefixed);
     // Old disks, which may be from before a change of prefix, only come in by a cold start.
     let may_have_lost_prefix = driver.pipeline.is_cold_start() && !has_new_prefix;
-    let read_to =
-        identity.slot.filter(|_| may_have_lost_prefix).map(|_| driver.pipeline.resume_point().0.position);
+    let read_to = driver
+        .pipeline
+        .state()
+        .sources
+        .first()
+        .slot
+        .filter(|_| may_have_lost_prefix)
+        .map(|_| driver.pipeline.resume_point().0.position);
     let reach = async {
         source.prepare();
         let connection = source.connect(history).await?;
@@ -83,7 +89,7 @@ pub async fn connect(source: &dyn Source, driver: &mut Driver) -> Result<(Arc<dy
     let logged = identity.recorded.reservations.as_ref();
     let later = record::reservations(&traces.record)?
         .filter(|it| it.history == history && logged.is_some_and(|logged| it.serial > logged.serial));
-    let missing = match (identity.slot, last_slot) {
+    let missing = match (driver.pipeline.state().sources.first().slot, last_slot) {
         (Some(_), Some(LastSlot::Made { history: maker })) if maker == history && later.is_some() => {
             later.filter(|_| traces.slot.is_none()).and_then(|it| it.origin.database.timeline())
         }
@@ -112,13 +118,15 @@ pub async fn connect(source: &dyn Source, driver: &mut Driver) -> Result<(Arc<dy
         server,
         slot: traces.slot.as_ref(),
         accepted_start_us: identity.recorded.reservations.as_ref().map(|it| it.server_started_us),
-        expects_slot: identity.slot.is_some() && !has_new_prefix && last_slot != Some(LastSlot::TornDown),
+        expects_slot: driver.pipeline.state().sources.first().slot.is_some()
+            && !has_new_prefix
+            && last_slot != Some(LastSlot::TornDown),
     };
     let (presence, mut subscription) = driver.serve_during(search.find(&last_change, subscription)).await??;
     take_up(source, driver, &connection, server, &publication, traces, Past { seems_restored, presence })
         .await?;
 
-    if driver.pipeline.state().identity.slot.is_none() {
+    if driver.pipeline.state().sources.first().slot.is_none() {
         let clear = async {
             connection.drop_slot(history).await?;
             connection.slot().await
@@ -195,7 +203,7 @@ async fn take_up(
         None => identity::judge(&found, evidence),
     });
     // Every other host is an old primary beside a standby that has been promoted, so that one stays the one to adopt.
-    let read_from = driver.pipeline.state().identity.slot.map(|it| it.timeline);
+    let read_from = driver.pipeline.state().sources.first().slot.map(|it| it.timeline);
     let is_promoted = read_from
         .is_some_and(|it| it.system_id == server.wal_id.system_id && it.timeline < server.wal_id.timeline);
     if origin.is_err() && !is_promoted {
@@ -219,15 +227,20 @@ async fn take_up(
 /// If this server is of a later version than the last, the OID that each followed table had there.
 fn tables_before_upgrade(state: &State, server: Server) -> Option<BTreeMap<TableName, ObjectId>> {
     let last = state.identity.recorded.reservations.as_ref()?.origin.database;
-    let tables =
-        state.tables.values().filter_map(crate::described).map(|it| (it.present(&it.name).clone(), it.oid));
+    let tables = state
+        .sources
+        .first()
+        .tables
+        .values()
+        .filter_map(crate::described)
+        .map(|it| (it.present(&it.name).clone(), it.oid));
     matches!(last, Database::Numbered { major_version, .. } if server.major_version > major_version)
         .then(|| tables.collect())
 }
 
 /// Fails unless our slot was made for this publication. One that is older than it fails, or skips changes.
 pub fn check_origin(state: &State, publication: &Publication) -> Result<SlotOrigin> {
-    let origin = state.identity.slot.filter(|origin| origin.publication == publication.oid);
+    let origin = state.sources.first().slot.filter(|origin| origin.publication == publication.oid);
     origin.ok_or_else(|| Stop::Gap(format!("publication {} was dropped and created again", publication.name)))
 }
 

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketsync_ingest::extension::{Copies, PresumedKey, Result, Rules, SourceSchema, Writer, review};
+use bucketsync_ingest::extension::{Copies, PresumedKey, Result, Rules, SourceSchema, SourceWriter, review};
 use bucketsync_postgres_api::{
     CatalogScope, CatalogVersion, ObjectId, Position, Publication, ReplicaIdentity,
 };
@@ -125,10 +125,10 @@ impl Probes {
     }
 
     /// Whether the stream may go on into this transaction. If not, a read is on its way.
-    pub fn admits(&mut self, writer: &Writer, xid: u32, position: Position, is_barrier: bool) -> bool {
+    pub fn admits(&mut self, writer: &SourceWriter, xid: u32, position: Position, is_barrier: bool) -> bool {
         let is_ready = self.has_seen(xid, position) || is_barrier && self.may_pass_barrier();
-        let is_resumed = writer.progress.transaction.is_some();
-        if is_resumed || is_ready && writer.state().schema.unseen().is_empty() {
+        let is_resumed = writer.progress().transaction.is_some();
+        if is_resumed || is_ready && writer.source().schema.unseen().is_empty() {
             self.waiting = None;
             return true;
         }
@@ -168,17 +168,22 @@ impl Probes {
 
     /// The stream has no more transactions below `position`. The progress moves there at once or, if acknowledging it could
     /// let the source discard the only trace of some DDL, after the next read.
-    pub fn reach_idle(&mut self, writer: &mut Writer, position: Position) {
+    pub fn reach_idle(&mut self, writer: &mut SourceWriter, position: Position) {
         if self.needs_dead_rows() {
             self.idle = Some(position);
             self.latest = self.latest.min(self.earliest.max(writer.now.instant + POLL_INTERVAL));
         } else {
-            writer.progress.position = position;
+            writer.progress_mut().position = position;
         }
     }
 
-    pub fn begin(&mut self, writer: &Writer, must_describe: bool, copy_waits: bool) -> Option<Question> {
-        let has_unseen = !writer.state().schema.unseen().is_empty();
+    pub fn begin(
+        &mut self,
+        writer: &SourceWriter,
+        must_describe: bool,
+        copy_waits: bool,
+    ) -> Option<Question> {
+        let has_unseen = !writer.source().schema.unseen().is_empty();
         if copy_waits || has_unseen {
             self.latest = self.earliest;
         }
@@ -186,7 +191,7 @@ impl Probes {
             self.reading = Some(Reading { began: writer.now.instant, idle: self.idle.take() });
             let awaited = self.waiting.as_ref().filter(|it| !it.is_barrier).map(|it| it.position);
             if must_describe {
-                self.followed = KnownNames::of(writer.state()).into();
+                self.followed = KnownNames::of(writer).into();
             }
             Question {
                 followed: self.followed.clone(),
@@ -200,7 +205,7 @@ impl Probes {
     /// `is_announced` tells whether the stream has declared a relation.
     pub fn accept(
         &mut self,
-        writer: &mut Writer,
+        writer: &mut SourceWriter,
         copies: &mut Copies,
         rules: Option<&Arc<Rules>>,
         is_announced: &dyn Fn(ObjectId) -> bool,
@@ -210,7 +215,7 @@ impl Probes {
         let silence = writer.now.instant - std::mem::replace(&mut self.answered_at, writer.now.instant);
         let passing_tables = std::mem::replace(&mut self.passing_tables, version.passing_tables);
         if silence > self.interval + MAX_LATENESS || passing_tables != version.passing_tables {
-            (self.is_continuous, writer.is_reviewed) = (false, false);
+            (self.is_continuous, writer.intake_mut().is_reviewed) = (false, false);
         }
         let Some(rules) = rules else { return Ok(None) };
         // One read that was slow by chance must not delay the next.
@@ -220,8 +225,8 @@ impl Probes {
         if let Some((mut publication, pasts)) = described {
             self.reviewed = Some(version.fingerprint);
             // The stream may have shown that during this read.
-            if writer.state().tables.values().any(|it| it.evolution.was_succeeded) {
-                self.followed = KnownNames::of(writer.state()).into();
+            if writer.source().tables.values().any(|it| it.evolution.was_succeeded) {
+                self.followed = KnownNames::of(writer).into();
             }
             self.followed.restore(rules, &mut publication, self.publication.as_deref(), &pasts);
             choose_presumed_keys(writer, &mut publication);
@@ -247,8 +252,8 @@ impl Probes {
             false => POLL_INTERVAL,
         };
         self.latest = self.earliest.max(writer.now.instant + interval);
-        if let Some(idle) = idle.filter(|_| writer.is_reviewed && writer.progress.transaction.is_none()) {
-            writer.progress.position = writer.progress.position.max(idle);
+        if let Some(idle) = idle.filter(|_| writer.is_reviewed() && writer.progress().transaction.is_none()) {
+            writer.progress_mut().position = writer.progress().position.max(idle);
         }
 
         self.note_visibility(writer, version);
@@ -256,18 +261,18 @@ impl Probes {
         Ok(schema)
     }
 
-    fn note_visibility(&mut self, writer: &mut Writer, version: CatalogVersion) {
+    fn note_visibility(&mut self, writer: &mut SourceWriter, version: CatalogVersion) {
         if logged_through(writer) < version.replicated
-            && writer.state().schema.unseen().iter().any(|&xid| version.visibility.sees(xid))
+            && writer.source().schema.unseen().iter().any(|&xid| version.visibility.sees(xid))
         {
-            writer.state_mut().schema.note_seen(|xid| version.visibility.sees(xid));
+            writer.source_mut().schema.note_seen(|xid| version.visibility.sees(xid));
         }
         self.last = Some(version);
     }
 
     fn review(
         &mut self,
-        writer: &mut Writer,
+        writer: &mut SourceWriter,
         copies: &mut Copies,
         is_announced: &dyn Fn(ObjectId) -> bool,
         rules: &Rules,
@@ -283,13 +288,13 @@ impl Probes {
             earlier: self.publication.as_deref(),
             is_continuous: self.is_continuous,
             older_writers: &self.older_writers,
-            position: writer.progress.position,
+            position: writer.progress().position,
             is_announced,
         };
         let schema = schema_of(&publication);
         review(writer, copies, rules, &schema, &judge)?;
-        self.followed = KnownNames::of(writer.state()).into();
-        let changeovers = writer.state().tables.values().flat_map(|table| &table.changeover);
+        self.followed = KnownNames::of(writer).into();
+        let changeovers = writer.source().tables.values().flat_map(|table| &table.changeover);
         self.awaited = changeovers.map(|it| it.writers.clone()).filter(|it| !it.is_empty()).collect();
         (self.publication, self.is_continuous) = (Some(publication.into()), true);
         Ok(schema)
@@ -297,13 +302,13 @@ impl Probes {
 }
 
 /// No commit that the log has any part of starts after this.
-fn logged_through(writer: &Writer) -> Position {
-    writer.progress.last_commit.map_or(writer.progress.position, |commit| commit.position)
+fn logged_through(writer: &SourceWriter) -> Position {
+    writer.progress().last_commit.map_or(writer.progress().position, |commit| commit.position)
 }
 
 /// Has the description cover them for the tables that may name one. Returns whether there is such a table.
-fn include_transient_objects(writer: &Writer, publication: &mut Publication) -> bool {
-    let naming = writer.state().tables.values().filter(|it| it.evolution.names_transient_objects);
+fn include_transient_objects(writer: &SourceWriter, publication: &mut Publication) -> bool {
+    let naming = writer.source().tables.values().filter(|it| it.evolution.names_transient_objects);
     let naming: BTreeSet<_> = naming.map(|it| (it.description.as_ref().map(|it| it.id), &it.name)).collect();
     let tables = publication.tables.iter_mut();
     // A table's record follows its OID through a rename, and passes to another table that takes its name.
@@ -314,9 +319,9 @@ fn include_transient_objects(writer: &Writer, publication: &mut Publication) -> 
 }
 
 /// Takes the presumed keys that are not to be used out of a new description.
-fn choose_presumed_keys(writer: &mut Writer, publication: &mut Publication) {
+fn choose_presumed_keys(writer: &mut SourceWriter, publication: &mut Publication) {
     for table in publication.tables.iter_mut().filter(|table| table.is_partitioned()) {
-        let Some((&id, tracked)) = writer.state().tables.iter().find(|(_, it)| it.name == table.name) else {
+        let Some((&id, tracked)) = writer.source().tables.iter().find(|(_, it)| it.name == table.name) else {
             continue;
         };
         let then = described(tracked).filter(|then| then.oid == table.oid);
@@ -327,7 +332,7 @@ fn choose_presumed_keys(writer: &mut Writer, publication: &mut Publication) {
             (_, choice) => choice,
         };
         if choice != tracked.presumed_key {
-            writer.state_mut().tables.edit(id).presumed_key = choice;
+            writer.source_mut().tables.edit(id).presumed_key = choice;
         }
         if let Some(PresumedKey::Unneeded | PresumedKey::Repeated) = choice {
             (table.identity, table.is_key_presumed) = (ReplicaIdentity::None, false);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bucketsync_ingest::extension::{
-    Copies, Declared, Layout, Reading, Result, RowMessage, Rules, Writer, track_vanished,
+    Copies, Declared, Layout, Reading, Result, RowMessage, Rules, SourceWriter, track_vanished,
 };
 use bucketsync_postgres_api::{Error, ObjectId, Position, Publication, Relation, Table};
 use bucketsync_row_index::TableId;
@@ -41,7 +41,7 @@ impl Relations {
 
     pub fn declare(
         &mut self,
-        writer: &mut Writer,
+        writer: &mut SourceWriter,
         copies: &mut Copies,
         relation: &Arc<Relation>,
         directly_after: bool,
@@ -52,7 +52,7 @@ impl Relations {
             self.note_partition(writer, copies, last, relation);
         }
         // Any other is repeated from a transaction that has been applied, and may show an earlier owner of a name.
-        if writer.progress.transaction.is_some() {
+        if writer.progress().transaction.is_some() {
             stop_following(writer, copies, relation);
             note_successor(writer, relation);
         }
@@ -64,7 +64,7 @@ impl Relations {
 
     pub fn check_change(
         &self,
-        writer: &mut Writer,
+        writer: &mut SourceWriter,
         copies: &mut Copies,
         layout: &Layout,
         row: RowMessage,
@@ -77,7 +77,7 @@ impl Relations {
 
     /// A change has come in a shape that cannot be read as the table's. Usually the stream is older than the description.
     /// If it is newer, the sender has missed DDL since it declared the relation, as it does for a partitioned table.
-    pub fn note_mismatch(&self, writer: &mut Writer, copies: &mut Copies, id: TableId, oid: ObjectId) {
+    pub fn note_mismatch(&self, writer: &mut SourceWriter, copies: &mut Copies, id: TableId, oid: ObjectId) {
         copies.lose_track(writer, id, "the stream shows it with other columns or another identity");
         let (commit, declared_at) = (commit_of(writer), self.declared[&oid].1);
         if self.publication.as_ref().is_some_and(|it| declared_at < it.as_of && it.as_of <= commit) {
@@ -85,7 +85,7 @@ impl Relations {
         }
     }
 
-    pub fn supersede(&self, writer: &mut Writer, id: TableId, row: RowMessage) -> Result {
+    pub fn supersede(&self, writer: &mut SourceWriter, id: TableId, row: RowMessage) -> Result {
         replay::supersede(writer, &self.rules, id, &self.declared[&row.table].0, row)
     }
 
@@ -93,22 +93,22 @@ impl Relations {
     /// partition's, the first time. Nothing else shows a partition that came and went between two descriptions.
     fn note_partition(
         &mut self,
-        writer: &mut Writer,
+        writer: &mut SourceWriter,
         copies: &mut Copies,
         root: ObjectId,
         partition: &Relation,
     ) {
         let commit = commit_of(writer);
-        let mut tables = writer.state().tables.iter().filter_map(|(id, it)| Some((id, it, described(it)?)));
+        let mut tables = writer.source().tables.iter().filter_map(|(id, it)| Some((id, it, described(it)?)));
         let Some((&id, tracked, table)) =
             tables.find(|(.., table)| table.oid == root && table.is_partitioned())
         else {
             return self.note_diversion(writer, copies, root, partition);
         };
-        let xid = writer.progress.last_commit.map_or(0, |it| it.id);
+        let xid = writer.progress().last_commit.map_or(0, |it| it.id);
         let objection = objection_to_write(&tracked.evolution, table, partition, xid, commit);
         if tracked.evolution.empty_partitions.contains(&partition.oid) {
-            writer.state_mut().tables.edit(id).evolution.empty_partitions.remove(&partition.oid);
+            writer.source_mut().tables.edit(id).evolution.empty_partitions.remove(&partition.oid);
         }
         if let Some(reason) = objection {
             copies.lose_track(writer, id, reason);
@@ -120,25 +120,31 @@ impl Relations {
 
     /// A table above a followed one can be published for a while between two descriptions. The followed table's changes
     /// then arrive as that one's.
-    fn note_diversion(&self, writer: &mut Writer, copies: &mut Copies, root: ObjectId, partition: &Relation) {
+    fn note_diversion(
+        &self,
+        writer: &mut SourceWriter,
+        copies: &mut Copies,
+        root: ObjectId,
+        partition: &Relation,
+    ) {
         let root = &self.declared[&root].0.name;
         let is_diverted = |table: &Table| {
             table.names().skip(1).any(|it| it == root)
                 && table.is_in_partition_tree()
                 && table.heaps.iter().any(|heap| heap.oid == partition.oid)
         };
-        let tables = &writer.state().tables;
+        let tables = &writer.source().tables;
         if let Some((&id, _)) = tables.iter().find(|(_, it)| described(it).is_some_and(is_diverted)) {
             copies.lose_track(writer, id, "its changes were streamed as those of a table above it");
         }
     }
 
-    pub fn resolve(&mut self, writer: &mut Writer, oid: ObjectId) -> Result<Reading> {
+    pub fn resolve(&mut self, writer: &mut SourceWriter, oid: ObjectId) -> Result<Reading> {
         let relation = self.declared.get(&oid).map(|(relation, _)| relation.clone());
         // Postgres does this when `publish_via_partition_root` is set between two writes to a partition.
         let relation = relation
             .ok_or_else(|| Error::Undecodable("a change names a table that was never described".into()))?;
-        let (state, rules) = (writer.state(), &self.rules);
+        let (state, rules) = (writer.source(), &self.rules);
         // By number first: a table may have been written under another name, and been given its own back since.
         let by_oid = state.tables.iter().find(|(_, table)| table.description.iter().any(|it| it.id == oid));
         let has_left_name = |table: &Table| {
@@ -155,7 +161,7 @@ impl Relations {
         Ok(match tracked {
             Some((_, table)) if table.description.is_none() && is_unread() => Reading::Ignore,
             Some((&id, table)) => {
-                let position = writer.progress.position;
+                let position = writer.progress().position;
                 let fit = |described: &Table| {
                     // The sender does not declare a partitioned table again when it is renamed.
                     let is_alias = described.is_partitioned()
@@ -169,7 +175,13 @@ impl Relations {
                 self.labels.remove(&oid);
                 described(table).and_then(fit).map_or(Reading::Mismatch(id), |streamed| {
                     self.labels.extend(Labels::of(table, &streamed).map(|labels| (oid, labels)));
-                    Reading::Follow(Arc::new(Layout::new(id, table, &streamed.into(), rules, state.seed)))
+                    Reading::Follow(Arc::new(Layout::new(
+                        id,
+                        table,
+                        &streamed.into(),
+                        rules,
+                        writer.state().seed,
+                    )))
                 })
             }
             None if let Some((id, _)) =
@@ -183,7 +195,7 @@ impl Relations {
 
     /// Tracks a table that the catalog does not show, if queries may have read it: by its own name or, if it no longer
     /// exists, as a partition or child of a table whose columns it had.
-    fn track_vanished(&mut self, writer: &mut Writer, relation: &Relation) -> Result<Option<TableId>> {
+    fn track_vanished(&mut self, writer: &mut SourceWriter, relation: &Relation) -> Result<Option<TableId>> {
         let (rules, publication) = (self.rules.clone(), self.publication.as_ref());
         let is_dropped = publication.is_some_and(|it| !it.existing.contains(&relation.oid));
         let had_columns_of = |table: &&Table| {
@@ -198,42 +210,42 @@ impl Relations {
 
 /// Where the transaction that is being read commits. A new stream declares the relations of the last one before any has
 /// begun.
-fn commit_of(writer: &Writer) -> Position {
-    writer.progress.transaction.map_or(writer.progress.position, |it| it.position)
+fn commit_of(writer: &SourceWriter) -> Position {
+    writer.progress().transaction.map_or(writer.progress().position, |it| it.position)
 }
 
 /// Starts the stream again after the first commit at or above `at`, and before this table is copied.
-fn restart_stream(writer: &mut Writer, copies: &mut Copies, id: TableId, at: Position) {
-    writer.state_mut().schema.require_restart(at);
+fn restart_stream(writer: &mut SourceWriter, copies: &mut Copies, id: TableId, at: Position) {
+    writer.source_mut().schema.require_restart(at);
     copies.abandon_reconciliation_with(writer, id);
 }
 
 /// A query follows a renamed column only until another has had its name.
-fn stop_following(writer: &mut Writer, copies: &mut Copies, relation: &Relation) {
-    let renamed = || writer.state().tables.iter().filter(|(_, it)| !it.evolution.renames.is_empty());
+fn stop_following(writer: &mut SourceWriter, copies: &mut Copies, relation: &Relation) {
+    let renamed = || writer.source().tables.iter().filter(|(_, it)| !it.evolution.renames.is_empty());
     let found = renamed().find_map(|(_, tracked)| {
         let table = described(tracked).filter(|it| it.oid == relation.oid)?;
         Some((tracked.root(), taken_names(&tracked.evolution, table, relation)))
     });
     let Some((root, taken)) = found.filter(|(_, taken)| !taken.is_empty()) else { return };
     for id in Vec::from_iter(renamed().filter(|(_, it)| it.root() == root).map(|(&id, _)| id)) {
-        let renames = writer.state_mut().tables.edit(id).evolution.renames.iter_mut();
+        let renames = writer.source_mut().tables.edit(id).evolution.renames.iter_mut();
         renames.for_each(|it| it.is_followed &= !taken.contains(&it.from));
         copies.lose_track(writer, id, "another column has had the name by which a query knows one");
     }
-    writer.state_mut().tables.outdate_layouts();
-    writer.is_reviewed = false;
+    writer.source_mut().tables.outdate_layouts();
+    writer.intake_mut().is_reviewed = false;
 }
 
 /// The same of a renamed table.
-fn note_successor(writer: &mut Writer, relation: &Relation) {
+fn note_successor(writer: &mut SourceWriter, relation: &Relation) {
     let had_name = |table: &Table| {
         table.renamed.iter().any(|(former, _)| *former == relation.name)
             && table.relations().any(|(oid, name)| *name == relation.name && oid != relation.oid)
     };
-    let retired = writer.state().tables.iter().filter(|(_, it)| described(it).is_some_and(had_name));
+    let retired = writer.source().tables.iter().filter(|(_, it)| described(it).is_some_and(had_name));
     for id in Vec::from_iter(retired.map(|(&id, _)| id)) {
-        writer.state_mut().tables.edit(id).evolution.was_succeeded = true;
-        writer.is_reviewed = false;
+        writer.source_mut().tables.edit(id).evolution.was_succeeded = true;
+        writer.intake_mut().is_reviewed = false;
     }
 }

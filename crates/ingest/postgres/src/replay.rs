@@ -5,14 +5,14 @@
 //! while their readers are held, and the repair puts it in again.
 
 use bucketsync_ingest::extension::{
-    Result, RowMessage, RowRecord, Rules, SyncedTable, Writer, assume_loss, stored_table,
+    Result, RowMessage, RowRecord, Rules, SourceWriter, SyncedTable, assume_loss, stored_table,
 };
 use bucketsync_postgres_api::{Error, Field, Relation};
 use bucketsync_row_index::{Key, TableId};
 
 /// Removes the row that `row` updates or deletes. The table must be due for a repair, or parked.
 pub fn supersede(
-    writer: &mut Writer,
+    writer: &mut SourceWriter,
     rules: &Rules,
     id: TableId,
     relation: &Relation,

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bucketsync_ingest::extension::{DefinitionId, Lineage, Rules, SeenRenames, State};
+use bucketsync_ingest::extension::{DefinitionId, Lineage, Rules, SeenRenames, SourceWriter};
 use bucketsync_postgres_api::{
     Connection, Exclusion, NameHolder, ObjectId, Publication, Result, Table, TableName,
 };
@@ -38,7 +38,8 @@ pub struct KnownNames {
 }
 
 impl KnownNames {
-    pub fn of(state: &State) -> Self {
+    pub fn of(writer: &SourceWriter) -> Self {
+        let state = writer.source();
         let (mut known, mut settled) = (Self::default(), BTreeSet::new());
         for (_, tracked) in state.tables.with_parked().filter(|(_, it)| it.evolution.lineage.is_none()) {
             settled.extend(tracked.description.iter().flat_map(|it| it.names()));
@@ -50,7 +51,7 @@ impl KnownNames {
         known.parked = state.tables.parked().filter_map(described).map(|it| it.oid).collect();
         known.seen = state.schema.seen_renames.clone();
         let recorded = &state.schema.served_before.identities;
-        let database = state.identity.recorded.reservations.as_ref().map(|it| it.origin.database);
+        let database = writer.state().identity.recorded.reservations.as_ref().map(|it| it.origin.database);
         for (oid, name, present) in recorded.tables.iter().filter(|(_, name, _)| !settled.contains(name)) {
             match database.is_some_and(|it| recorded.hold_in(it)) {
                 true => {

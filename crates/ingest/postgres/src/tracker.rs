@@ -14,7 +14,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bucketsync_ingest::extension::{
-    Copies, Declared, Layout, Probe, Reading, Result, RowMessage, Rules, SchemaTracker, SourceSchema, Writer,
+    Copies, Declared, Layout, Probe, Reading, Result, RowMessage, Rules, SchemaTracker, SourceSchema,
+    SourceWriter,
 };
 use bucketsync_postgres_api::{Changes, Message};
 use bucketsync_row_index::TableId;
@@ -40,13 +41,13 @@ impl SchemaTracker for CatalogTracker {
         self.probes.alarm()
     }
 
-    fn probe(&mut self, writer: &Writer, must_describe: bool, copy_waits: bool) -> Option<Probe> {
+    fn probe(&mut self, writer: &SourceWriter, must_describe: bool, copy_waits: bool) -> Option<Probe> {
         Some(Box::new(self.probes.begin(writer, must_describe, copy_waits)?))
     }
 
     fn accept(
         &mut self,
-        writer: &mut Writer,
+        writer: &mut SourceWriter,
         copies: &mut Copies,
         rules: Option<&Arc<Rules>>,
         answer: Probe,
@@ -60,7 +61,12 @@ impl SchemaTracker for CatalogTracker {
         Ok(schema)
     }
 
-    fn admits(&mut self, writer: &Writer, begun: CommitId, follow: &mut dyn Iterator<Item = &Event>) -> bool {
+    fn admits(
+        &mut self,
+        writer: &SourceWriter,
+        begun: CommitId,
+        follow: &mut dyn Iterator<Item = &Event>,
+    ) -> bool {
         self.probes.admits(writer, begun.id, begun.position, Changes::complete_a_barrier(follow))
     }
 
@@ -72,7 +78,7 @@ impl SchemaTracker for CatalogTracker {
         self.probes.stalled_at()
     }
 
-    fn reach_idle(&mut self, writer: &mut Writer, position: Position, _: Option<Cursor>) {
+    fn reach_idle(&mut self, writer: &mut SourceWriter, position: Position, _: Option<Cursor>) {
         self.probes.reach_idle(writer, position);
     }
 
@@ -82,7 +88,7 @@ impl SchemaTracker for CatalogTracker {
 
     fn declare(
         &mut self,
-        writer: &mut Writer,
+        writer: &mut SourceWriter,
         copies: &mut Copies,
         event: &Event,
         directly_after: bool,
@@ -97,13 +103,13 @@ impl SchemaTracker for CatalogTracker {
         }
     }
 
-    fn resolve(&mut self, writer: &mut Writer, table: ObjectId) -> Result<Reading> {
+    fn resolve(&mut self, writer: &mut SourceWriter, table: ObjectId) -> Result<Reading> {
         self.relations.resolve(writer, table)
     }
 
     fn check_change(
         &self,
-        writer: &mut Writer,
+        writer: &mut SourceWriter,
         copies: &mut Copies,
         layout: &Layout,
         row: RowMessage,
@@ -111,11 +117,11 @@ impl SchemaTracker for CatalogTracker {
         self.relations.check_change(writer, copies, layout, row)
     }
 
-    fn note_mismatch(&self, writer: &mut Writer, copies: &mut Copies, id: TableId, table: ObjectId) {
+    fn note_mismatch(&self, writer: &mut SourceWriter, copies: &mut Copies, id: TableId, table: ObjectId) {
         self.relations.note_mismatch(writer, copies, id, table);
     }
 
-    fn supersede(&self, writer: &mut Writer, id: TableId, row: RowMessage) -> Result {
+    fn supersede(&self, writer: &mut SourceWriter, id: TableId, row: RowMessage) -> Result {
         self.relations.supersede(writer, id, row)
     }
 

@@ -1,7 +1,7 @@
 //! Streamed values that Postgres may have printed otherwise than a copy would today.
 
 use bucketsync_ingest::extension::{
-    Copies, Layout, NewLabels, Result, RowMessage, SyncedTable, Writer, watch_transient_objects,
+    Copies, Layout, NewLabels, Result, RowMessage, SourceWriter, SyncedTable, watch_transient_objects,
 };
 use bucketsync_postgres_api::{Column, Field, ObjectId, OldTuple, Table, Tuple};
 
@@ -37,12 +37,12 @@ impl Labels {
     /// come and go between two descriptions, so its name is always checked.
     pub fn check(
         &self,
-        writer: &mut Writer,
+        writer: &mut SourceWriter,
         copies: &mut Copies,
         layout: &Layout,
         row: RowMessage,
     ) -> Result {
-        let commit = writer.progress.last_commit.expect("a change is within a transaction");
+        let commit = writer.progress().last_commit.expect("a change is within a transaction");
         let is_older =
             |labels: &&NewLabels| commit.position < labels.before || self.older_writers.contains(&commit.id);
         let labels = self.new_labels.as_ref().filter(is_older);
@@ -71,7 +71,7 @@ impl Labels {
 
 /// Returns false, and has the table copied, if the old row may lack a value that identifies it.
 pub fn check_defaults(
-    writer: &mut Writer,
+    writer: &mut SourceWriter,
     copies: &mut Copies,
     layout: &Layout,
     row: RowMessage,
@@ -88,8 +88,8 @@ pub fn check_defaults(
     Ok(true)
 }
 
-fn may_lack_default(writer: &Writer, layout: &Layout, old: &Tuple) -> Result<bool> {
-    let table = writer.state().tables.get(&layout.table).and_then(described);
+fn may_lack_default(writer: &SourceWriter, layout: &Layout, old: &Tuple) -> Result<bool> {
+    let table = writer.source().tables.get(&layout.table).and_then(described);
     let Some(table) = table.filter(|it| it.loses_old_defaults) else { return Ok(false) };
     let identifies = |index| table.identity.key().is_none_or(|key| key.contains(&index));
     let mut fields = table.columns.iter().zip(layout.fields(old)?.all).enumerate();

@@ -6,4 +6,5 @@ pub mod options;
 pub mod problem;
 pub mod refusal;
 pub mod request;
+pub mod sources;
 pub mod status;

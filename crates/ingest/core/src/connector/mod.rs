@@ -88,7 +88,8 @@ impl Source for AnySource {
         }
         connected.want(driver.pipeline.rules().wanted());
         let (progress, cursor) = driver.pipeline.resume_point();
-        let tables = driver.pipeline.state().tables.with_parked().flat_map(|(_, it)| &it.description);
+        let tables =
+            driver.pipeline.state().sources.first().tables.with_parked().flat_map(|(_, it)| &it.description);
         let from = Resume {
             position: progress.position,
             cursor: cursor.expect("the stream has been started").to_string(),
@@ -119,7 +120,7 @@ async fn take_up(driver: &mut Driver, connected: &Connected) -> stop::Result {
     let (connection, known) =
         (&*connected.connection, driver.pipeline.state().identity.recorded.database_name.clone());
     let cursor = driver.pipeline.resume_point().1.map(ToString::to_string);
-    let servers = driver.pipeline.state().identity.servers.clone();
+    let servers = driver.pipeline.state().sources.first().servers.clone();
     let standing = driver.serve_during(connection.standing(cursor.as_deref(), &servers)).await??;
     let seems_restored = standing.as_ref().is_some_and(|it| it.seems_restored);
     let (server, objection) = standing.map(|it| (it.server, it.objection)).unzip();

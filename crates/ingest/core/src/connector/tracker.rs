@@ -21,7 +21,7 @@ use crate::rows::rules::Rules;
 use crate::schema::{Judge, SchemaState, SourceSchema};
 use crate::stop::Result;
 use crate::table::{Description, SyncedTable};
-use crate::writer::Writer;
+use crate::writer::SourceWriter;
 
 pub struct StreamTracker {
     default_schema: DefaultSchema,
@@ -49,14 +49,14 @@ impl SchemaTracker for StreamTracker {
         self.due
     }
 
-    fn probe(&mut self, writer: &Writer, must_describe: bool, copy_waits: bool) -> Option<Probe> {
+    fn probe(&mut self, writer: &SourceWriter, must_describe: bool, copy_waits: bool) -> Option<Probe> {
         self.must_review = must_describe;
         (must_describe || copy_waits || writer.now.instant >= self.due).then(|| Box::new(()) as Probe)
     }
 
     fn accept(
         &mut self,
-        writer: &mut Writer,
+        writer: &mut SourceWriter,
         copies: &mut Copies,
         rules: Option<&Arc<Rules>>,
         answer: Probe,
@@ -72,14 +72,15 @@ impl SchemaTracker for StreamTracker {
         }
         review(writer, copies, rules, &schema, &ByRevision(rules))?;
         // A table that was ignored may have become unusable or have gone, with no followed one changed.
-        writer.state_mut().tables.outdate_layouts();
+        writer.source_mut().tables.outdate_layouts();
         (self.schema, self.rules) = (schema.clone(), rules.clone());
         Ok(Some(schema))
     }
 
-    fn reach_idle(&mut self, writer: &mut Writer, position: Position, cursor: Option<Cursor>) {
-        if writer.progress.transaction.is_none() {
-            (writer.progress.position, writer.cursor) = (position, cursor);
+    fn reach_idle(&mut self, writer: &mut SourceWriter, position: Position, cursor: Option<Cursor>) {
+        if writer.progress().transaction.is_none() {
+            let intake = writer.intake_mut();
+            (intake.progress.position, intake.cursor) = (position, cursor);
         }
     }
 
@@ -87,10 +88,10 @@ impl SchemaTracker for StreamTracker {
         false
     }
 
-    fn declare(&mut self, writer: &mut Writer, _: &mut Copies, event: &Event, _: bool) -> Declared {
+    fn declare(&mut self, writer: &mut SourceWriter, _: &mut Copies, event: &Event, _: bool) -> Declared {
         if let Event::ColumnsRenamed { table, names } = event {
             for table in std::iter::once(table).chain(&self.default_schema.alias_of(table)) {
-                writer.state_mut().schema.masks.note_renames(table, names);
+                writer.source_mut().schema.masks.note_renames(table, names);
             }
         }
         let Event::Declare { table, name, revision } = event else { return Declared::Nothing };
@@ -101,14 +102,14 @@ impl SchemaTracker for StreamTracker {
         Declared::Changed(*table)
     }
 
-    fn resolve(&mut self, writer: &mut Writer, table: ObjectId) -> Result<Reading> {
+    fn resolve(&mut self, writer: &mut SourceWriter, table: ObjectId) -> Result<Reading> {
         let undeclared = || Error::protocol("a change names a table that was never declared");
         let (name, revision) = self.declared.get(&table).ok_or_else(undeclared)?;
         let Some(id) = self.find(writer, name)? else {
-            let mut parked = writer.state().tables.with_parked().filter(|(_, it)| it.name == *name);
+            let mut parked = writer.source().tables.with_parked().filter(|(_, it)| it.name == *name);
             return Ok(parked.next().map_or(Reading::Ignore, |(id, _)| Reading::Parked(id)));
         };
-        let (state, tracked) = (writer.state(), &writer.state().tables[&id]);
+        let (state, tracked) = (writer.state(), &writer.source().tables[&id]);
         Ok(match tracked.description.as_ref().filter(|it| it.revision == *revision) {
             Some(description) => {
                 Reading::Follow(Layout::new(id, tracked, description, &self.rules, state.seed).into())
@@ -117,8 +118,8 @@ impl SchemaTracker for StreamTracker {
         })
     }
 
-    fn find(&self, writer: &mut Writer, name: &TableName) -> Result<Option<TableId>> {
-        let (tables, alias) = (&writer.state().tables, self.default_schema.alias_of(name));
+    fn find(&self, writer: &mut SourceWriter, name: &TableName) -> Result<Option<TableId>> {
+        let (tables, alias) = (&writer.source().tables, self.default_schema.alias_of(name));
         let names = std::iter::once(name).chain(&alias);
         // One that no query reads can stay busy, and must not start the removal of its rows again each time.
         if self.rules.readers(names.clone()).next().is_none()
@@ -133,12 +134,12 @@ impl SchemaTracker for StreamTracker {
         }
     }
 
-    fn note_mismatch(&self, writer: &mut Writer, copies: &mut Copies, id: TableId, _: ObjectId) {
+    fn note_mismatch(&self, writer: &mut SourceWriter, copies: &mut Copies, id: TableId, _: ObjectId) {
         copies.lose_track(writer, id, "the stream shows it with other columns or another key");
     }
 
     /// The row's key cannot be read, so nothing can supersede what the lost log did.
-    fn supersede(&self, writer: &mut Writer, _: TableId, _: RowMessage) -> Result {
+    fn supersede(&self, writer: &mut SourceWriter, _: TableId, _: RowMessage) -> Result {
         assume_loss(writer);
         Ok(())
     }

@@ -36,11 +36,11 @@ use crate::rows::definition_diff::{Count, DefinitionDiff};
 use crate::rows::rules::{ReaderIndex, Rules};
 use crate::schema::SourceSchema;
 use crate::shared_status::SharedStatus;
-use crate::state::State;
+use crate::state::{SourceState, State};
 use crate::stop::{self, Stop};
 use crate::table::{CopyReason, SyncedTable};
 use crate::validate::admission::{self, IfMissing, admit};
-use crate::writer::Writer;
+use crate::writer::{Intake, Writer};
 use crate::{DeployReply, DeployStatus, Options, Refusal, Reply, Request, config_hash};
 
 /// Gives every node time to move its tablets to the new config before the old buckets go.
@@ -221,7 +221,7 @@ impl Deploys {
             self.recompile(writer);
             return Ok(());
         }
-        if !writer.are_unserved_rows_placed() {
+        if !writer.intakes.iter().all(Intake::are_unserved_rows_placed) {
             return Ok(());
         }
         if let Some(catalog) = rebuild::finish(writer, rules, rng) {
@@ -303,7 +303,9 @@ impl Deploys {
         let active = self.rules.active_plan()?.definitions().iter().enumerate();
         active
             .filter(|(_, it)| !is_kept(it.fingerprint))
-            .find_map(|(nth, _)| state.schema.hold_for_lost_table(self.rules.active_target(nth)?.id))
+            .find_map(|(nth, _)| {
+                state.sources.only().schema.hold_for_lost_table(self.rules.active_target(nth)?.id)
+            })
             .map(Into::into)
     }
 
@@ -312,7 +314,7 @@ impl Deploys {
         let (now_ms, deadline) = (writer.now.unix_ms(), standby::deadline(writer, self.standby_time));
         let (takeovers, mut repaired) = std::mem::take(&mut self.takeovers).carry_out(writer);
         repaired.extend(upgrade::repair_kept_buckets(writer, &self.rules));
-        repaired.extend(repair_crowded_tables(writer.state_mut()));
+        repaired.extend(writer.state_mut().sources.iter_mut().flat_map(repair_crowded_tables));
         let catalog = writer.state_mut().configs.activate(&takeovers, now_ms, deadline);
         let catalog = catalog.expect("a config is pending");
         self.switch = Some((catalog.version, repaired));
@@ -330,8 +332,9 @@ impl Deploys {
 
     /// A deploy shows as finished once its rows can reach tablets.
     fn finish_switch(&mut self, writer: &mut Writer) {
-        let is_due =
-            |id| writer.state().tables.get(id).is_some_and(|it| it.urgency() == Some(CopyReason::Repair));
+        let is_due = |&id: &TableId| {
+            writer.state().table(id).is_some_and(|it| it.urgency() == Some(CopyReason::Repair))
+        };
         let Some((version, tables)) = &self.switch else { return };
         if !tables.iter().any(is_due) {
             self.announce(writer, *version);
@@ -458,7 +461,7 @@ impl Deploys {
         let (readers, state) = (ReaderIndex::new(plan), writer.state_mut());
         let is_read =
             |table: &SyncedTable| readers.of(table.names()).iter().any(|it| new.binary_search(it).is_ok());
-        state.tables.require(
+        state.require_copies(
             CopyReason::Extend,
             &format!("sync config {version} is being deployed"),
             is_read,
@@ -507,12 +510,11 @@ impl Deploys {
 
     /// Follows a change of configs. No row is read until the tables have been reviewed under the new rules.
     fn recompile(&mut self, writer: &mut Writer) {
-        writer.is_reviewed = false;
         let state = writer.state_mut();
         let rules = Rules::compile(&state.configs).expect("the configs have compiled in this process");
         let earlier = std::mem::replace(&mut self.rules, Arc::new(rules));
         state.suspended.retain(|&id, _| self.rules.target(id).is_some());
-        state.tables.follow_rules(&earlier, &self.rules);
+        state.sources.iter_mut().for_each(|it| it.tables.follow_rules(&earlier, &self.rules));
         writer.use_rules(self.rules.clone());
     }
 }
@@ -522,7 +524,7 @@ fn answer(writer: &mut Writer, outcome: Result<DeployReply, Refusal>, responder:
 }
 
 /// Call it as definitions become active. Returns the tables of which they may lack a large row.
-fn repair_crowded_tables(state: &mut State) -> Vec<TableId> {
+fn repair_crowded_tables(state: &mut SourceState) -> Vec<TableId> {
     let mut crowded = state.left_out.take_crowded();
     crowded.retain(|id| state.tables.contains_key(id));
     for &id in &crowded {

@@ -57,7 +57,7 @@ pub fn in_pending_config(
 fn require_tables(writer: &mut Writer, rules: &Rules, definitions: &BTreeSet<DefinitionId>, reason: &str) {
     let is_read =
         |table: &SyncedTable| rules.readers(table.names()).any(|reader| definitions.contains(&reader.id));
-    writer.state_mut().tables.require(CopyReason::Extend, reason, is_read);
+    writer.state_mut().require_copies(CopyReason::Extend, reason, is_read);
 }
 
 /// Switches to the buckets that are complete. Returns the catalog to activate, if any are.
@@ -65,7 +65,8 @@ pub fn finish(writer: &mut Writer, rules: &Rules, rng: &mut StdRng) -> Option<Ca
     let state = writer.state();
     // A hold keeps the rows of a table that is out of reach, and the new buckets lack those.
     let is_complete = |&(&old, &new): &(&DefinitionId, &DefinitionId)| {
-        !state.awaits_operator(old) && !writer.tables_in_need().any(|(_, table)| delays(rules, table, new))
+        !state.awaits_operator(old)
+            && !writer.all_tables_in_need().any(|(_, table)| delays(rules, table, new))
     };
     let (configs, is_link) = (&state.configs, |id: &DefinitionId| rules.joins().role(*id).is_some());
     let complete = configs.rebuilds.iter().filter(is_complete).map(|(&old, _)| old).collect_vec();
@@ -81,7 +82,7 @@ pub fn finish(writer: &mut Writer, rules: &Rules, rng: &mut StdRng) -> Option<Ca
         in_pending_config(writer, rules, rng, &readers, DAMAGED);
         writer.state_mut().configs.keep_standbys(0);
     }
-    super::repair_crowded_tables(writer.state_mut());
+    writer.state_mut().sources.iter_mut().for_each(|it| drop(super::repair_crowded_tables(it)));
     let now_ms = writer.now.unix_ms();
     let catalog = writer.state_mut().configs.finish_rebuilds(&complete, now_ms);
     Some(catalog.expect("only active definitions are rebuilt"))
@@ -99,7 +100,7 @@ pub fn find_failure<'c>(
     failures: &[(TableId, &'c str)],
 ) -> Option<(String, &'c str)> {
     state.configs.rebuilds.iter().find_map(|(old, &new)| {
-        let is_cause = |id| state.tables.get(&id).is_some_and(|table| delays(rules, table, new));
+        let is_cause = |id| state.table(id).is_some_and(|table| delays(rules, table, new));
         let (_, failure) = failures.iter().copied().find(|&(id, _)| is_cause(id))?;
         let name = definition_name(&state.configs.definitions[old]);
         Some((format!("the buckets of `{name}` have yet to be built again"), failure))

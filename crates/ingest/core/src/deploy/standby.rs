@@ -48,7 +48,7 @@ pub fn make_way_for(writer: &mut Writer, rules: &Rules, plan: &Plan) -> Vec<usiz
 
 /// Whether the source, as last described, lacks a table or column that a standby reads and the active config does not.
 pub fn has_lost_a_name(state: &State, rules: &Rules, schema: &SourceSchema) -> bool {
-    let lapsed = rules.standby_plans().next().map(|_| state.tables.lapsed_definitions(rules));
+    let lapsed = rules.standby_plans().next().map(|_| state.sources.only().tables.lapsed_definitions(rules));
     let has_lapsed = |id| lapsed.as_ref().is_some_and(|lapsed| lapsed.contains(id));
     rules.standby_definitions().any(|(.., target)| has_lapsed(&target.id))
         || rules.standby_plans().any(|plan| {
@@ -69,15 +69,15 @@ pub fn tend(
 ) -> bool {
     let state = writer.state();
     let is_troubled = rules.standby_definitions().any(|(plan, index, target)| {
-        let mut failing = failures.iter().filter_map(|(id, _)| state.tables.get(id));
+        let mut failing = failures.iter().filter_map(|(id, _)| state.table(*id));
         has_lost_a_name
-            || state.left_out.concerns(target.id)
+            || state.sources.iter().any(|it| it.left_out.concerns(target.id))
             || state.suspended.contains_key(&target.id)
             || failing.any(|table| reads(&plan.definitions()[index], table.names()))
     });
     let unexpired = state.configs.standbys().take_while(|it| it.until_unix_ms > writer.now.unix_ms()).count();
     // A change of rules would make every copy start again.
-    let is_due = unexpired < state.configs.standbys().count() && writer.tables_in_need().next().is_none();
+    let is_due = unexpired < state.configs.standbys().count() && writer.all_tables_in_need().next().is_none();
     if !is_troubled && !is_due {
         return false;
     }

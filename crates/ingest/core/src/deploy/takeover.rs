@@ -65,7 +65,7 @@ impl Candidate {
 
     fn is_possible(&self, state: &State, schema: &SourceSchema) -> bool {
         let predecessor = self.takeover.predecessor;
-        let differing = self.differing.iter().flat_map(|id| state.tables.get(id)).filter(|it| self.edits(it));
+        let differing = self.differing.iter().flat_map(|id| state.table(*id)).filter(|it| self.edits(it));
         let edited = differing.flat_map(|it| &it.description);
         let rows = edited.flat_map(|table| schema.estimated_rows.get(&table.id));
         rows.sum::<u64>() <= self.max_edited_rows() && !state.suspended.contains_key(&predecessor)
@@ -74,7 +74,8 @@ impl Candidate {
     fn question(&self, state: &State) -> Question {
         let Takeover { heir, predecessor } = self.takeover;
         let is_read = |it: &SyncedTable| it.readers.iter().any(|id| [heir, predecessor].contains(id));
-        let tables = state.tables.with_parked().filter(|(_, table)| is_read(table));
+        let tables =
+            state.sources.iter().flat_map(|it| it.tables.with_parked()).filter(|(_, table)| is_read(table));
         let (edited, unedited) =
             tables.map(|(id, table)| (id, self.edits(table))).partition::<Vec<_>, _>(|it| it.1);
         let ids = |tables: Vec<(TableId, bool)>| tables.into_iter().map(|(id, _)| id).collect();
@@ -111,7 +112,7 @@ impl Takeovers {
             candidate.differing.extend(writer.takeover_watch.differing(candidate.takeover));
             candidate.is_possible(writer.state(), schema)
         });
-        let needy = writer.tables_in_need();
+        let needy = writer.all_tables_in_need();
         let postponed = needy.clone().filter(|(_, table)| self.may_postpone(table)).map(|(id, _)| id);
         self.postponed = postponed.collect();
         if needy.filter(|(id, _)| !self.postponed.contains(id)).any(|(_, it)| self.rules.delays_deploy(it)) {
@@ -168,7 +169,7 @@ impl Takeovers {
     /// in the same entry.
     pub fn carry_out(self, writer: &mut Writer) -> (Vec<Takeover>, Vec<TableId>) {
         let (state, mut repaired) = (writer.state_mut(), Vec::new());
-        for (id, table) in state.tables.with_parked_mut() {
+        for (id, table) in state.sources.iter_mut().flat_map(|it| it.tables.with_parked_mut()) {
             if self.postponed.contains(&id) {
                 table.need = None;
             }
@@ -184,7 +185,7 @@ impl Takeovers {
             }
         }
         let takeovers = self.candidates.iter().map(|candidate| candidate.takeover).collect_vec();
-        state.schema.note_takeovers(&takeovers);
+        state.sources.iter_mut().for_each(|it| it.schema.note_takeovers(&takeovers));
         (takeovers, repaired)
     }
 }

@@ -16,7 +16,7 @@ use crate::writer::Writer;
 const FIX: &str = "Fix: check the sync config with `bucketsync validate`, and deploy it again";
 
 pub fn tracked_tables(state: &State) -> Vec<SourceTable> {
-    source_tables(state.tables.values().filter_map(|table| table.description.as_deref()))
+    source_tables(state.tables().filter_map(|(_, table)| table.description.as_deref()))
 }
 
 /// Holds the active definitions whose meaning has changed, and releases any that a deploy has replaced. Returns whether
@@ -84,8 +84,7 @@ pub fn repair_kept_buckets(writer: &mut Writer, rules: &Rules) -> Vec<TableId> {
     let (tables, mut repaired) = (tracked_tables(writer.state()), Vec::new());
     let configs = &writer.state().configs;
     if configs.active.as_ref().map(|it| &it.config) != configs.pending.as_ref().map(|it| &it.config) {
-        for (id, table) in writer.state_mut().tables.iter_mut().filter(|(_, it)| it.evolution.has_synced_keys)
-        {
+        for (id, table) in writer.state_mut().tables_mut().filter(|(_, it)| it.evolution.has_synced_keys) {
             table.evolution.has_synced_keys = false;
             table.require(CopyReason::Check, "the end of 9999 no longer stands for `infinity`");
             repaired.push(id);
@@ -93,9 +92,7 @@ pub fn repair_kept_buckets(writer: &mut Writer, rules: &Rules) -> Vec<TableId> {
     }
     let [active, pending] = rules.plans().collect::<Vec<_>>()[..] else { return repaired };
     for definition in rules.kept_definitions().filter(|it| pending.may_write_otherwise(active, it, &tables)) {
-        for (id, table) in
-            writer.state_mut().tables.iter_mut().filter(|(_, it)| reads(definition, it.names()))
-        {
+        for (id, table) in writer.state_mut().tables_mut().filter(|(_, it)| reads(definition, it.names())) {
             table.require(CopyReason::Repair, "the new sync config may write its rows otherwise");
             repaired.push(id);
         }

@@ -20,7 +20,7 @@ use super::{feed, read_ahead, record};
 use crate::Deposed;
 use crate::index::record::RowRecord;
 use crate::index_gc::Scan;
-use crate::pipeline::{Action, Event};
+use crate::pipeline::{SourceAction, SourceEvent};
 use crate::reconcile::{ReconciliationId, Start, Step};
 use crate::rows::keys::KeyColumns;
 use crate::rows::prepare::{Layouts, Preparer};
@@ -61,7 +61,7 @@ pub struct SourceLink {
     /// How much the stream may still bring ahead of a copy's next step, in messages.
     stream_credit: usize,
     /// Each ends with an event, if it has one to give, or with an error that ends the session.
-    calls: JoinSet<Result<Option<Event>>>,
+    calls: JoinSet<Result<Option<SourceEvent>>>,
     reconciliations: JoinSet<Option<Box<dyn Snapshotter>>>,
     step_sender: mpsc::Sender<(ReconciliationId, Step)>,
     steps: mpsc::Receiver<(ReconciliationId, Step)>,
@@ -127,7 +127,7 @@ impl SourceLink {
     }
 
     /// Cancel-safe.
-    pub async fn next(&mut self, wants_changes: bool, wants_rows: bool) -> Result<Event> {
+    pub async fn next(&mut self, wants_changes: bool, wants_rows: bool) -> Result<SourceEvent> {
         self.spare.take_if(|(_, since)| since.elapsed() >= SPARE_LIFETIME);
         if let Some(event) = self.next_for_stream(wants_changes)? {
             return Ok(event);
@@ -135,15 +135,15 @@ impl SourceLink {
         loop {
             let scanned = OptionFuture::from(self.scan.as_mut().map(StreamExt::next));
             tokio::select! {
-                Some((changes, _)) = self.changes.recv(), if wants_changes => return changes.map(Event::Changes),
+                Some((changes, _)) = self.changes.recv(), if wants_changes => return changes.map(SourceEvent::Changes),
                 Some((reconciliation, step)) = self.steps.recv(), if wants_rows => {
                     self.stream_credit = feed::CHUNK_MESSAGES;
-                    return Ok(Event::Reconciliation(reconciliation, step));
+                    return Ok(SourceEvent::Reconciliation(reconciliation, step));
                 }
                 Some(keys) = scanned, if wants_rows => {
                     self.stream_credit = feed::CHUNK_MESSAGES;
                     self.scan.take_if(|_| keys.is_none());
-                    return keys.transpose().map(Event::Scanned);
+                    return keys.transpose().map(SourceEvent::Scanned);
                 }
                 Some(ended) = self.calls.join_next() => {
                     if let Some(event) = outcome_of_call(ended)? {
@@ -157,84 +157,82 @@ impl SourceLink {
 
     /// What the stream has ready, or is waiting for. A step of a copy takes as long as a hundred small transactions, so
     /// taking turns with it one by one would leave the stream ever further behind.
-    fn next_for_stream(&mut self, wants_changes: bool) -> Result<Option<Event>> {
+    fn next_for_stream(&mut self, wants_changes: bool) -> Result<Option<SourceEvent>> {
         if self.stream_credit == 0 {
             return Ok(None);
         }
         if wants_changes && let Ok((changes, room)) = self.changes.try_recv() {
             self.stream_credit = self.stream_credit.saturating_sub(room.num_permits());
-            return Ok(Some(Event::Changes(changes?)));
+            return Ok(Some(SourceEvent::Changes(changes?)));
         }
         self.calls.try_join_next().map_or(Ok(None), outcome_of_call)
     }
 
-    pub fn perform(&mut self, action: Action) {
+    pub fn perform(&mut self, action: SourceAction) {
         let (connection, session, claim) =
             (self.connection.clone(), self.session.clone(), self.context.claim.clone());
         match action {
-            Action::Append { .. } => unreachable!("the driver appends"),
-            Action::Acknowledge(position) => {
+            SourceAction::Acknowledge(position) => {
                 _ = self.acknowledger.get().inspect(|it| it.acknowledge(position))
             }
-            Action::RestartStream { position, last } => {
+            SourceAction::RestartStream { position, last } => {
                 self.follow(async move { Ok(session.restart(position, last).await?) });
             }
-            Action::UseLayouts(layouts) => _ = self.layouts.send_replace(layouts),
-            Action::UseKeyColumns(columns) => _ = self.key_columns.send_replace(columns),
-            Action::UseRules(rules) => {
+            SourceAction::UseLayouts(layouts) => _ = self.layouts.send_replace(layouts),
+            SourceAction::UseKeyColumns(columns) => _ = self.key_columns.send_replace(columns),
+            SourceAction::UseRules(rules) => {
                 session.want(rules.wanted());
                 self.rules.send_replace(rules);
             }
-            Action::ReadCatalog { probe, wanted } => {
-                self.call(async move { Ok(Event::Catalog(session.read_catalog(probe, &wanted).await?)) })
-            }
-            Action::SendMarker(content) => {
+            SourceAction::ReadCatalog { probe, wanted } => self
+                .call(async move { Ok(SourceEvent::Catalog(session.read_catalog(probe, &wanted).await?)) }),
+            SourceAction::SendMarker(content) => {
                 let (source, history, own) =
                     (self.context.source.clone(), self.context.history, self.marker_connection.clone());
                 self.call(async move {
                     let own = own.get_or_init(|| connect_beside(connection, &*source, history)).await;
                     own.control().emit_marker(&content).await?;
-                    Ok(Event::MarkerSent)
+                    Ok(SourceEvent::MarkerSent)
                 });
             }
-            Action::CheckPrimary => self.call(async move {
+            SourceAction::CheckPrimary => self.call(async move {
                 let confirmation = connection.control().confirm_primary().await?;
-                Ok(Event::PrimaryChecked {
+                Ok(SourceEvent::PrimaryChecked {
                     confirmation,
                     spacing: connection.control().confirmation_spacing(),
                 })
             }),
-            Action::KeepMarker(content) => connection.control().keep_marker(content),
-            Action::CompleteRows(tables) => session.complete_rows(tables),
-            Action::WriteReservations(write) => self.call(async move {
+            SourceAction::KeepMarker(content) => connection.control().keep_marker(content),
+            SourceAction::CompleteRows(tables) => session.complete_rows(tables),
+            SourceAction::WriteReservations(write) => self.call(async move {
                 record::write_reservations(connection.control(), &claim, Some(&write.expected), write.marks)
                     .await
-                    .map(Event::ReservationsWritten)
+                    .map(SourceEvent::ReservationsWritten)
             }),
-            Action::RaiseWriteCeiling(ceiling) => self.call(async move {
+            SourceAction::RaiseWriteCeiling(ceiling) => self.call(async move {
                 record::raise_write_ceiling(connection.control(), &claim, ceiling)
                     .await
-                    .map(Event::WriteCeilingRaised)
+                    .map(SourceEvent::WriteCeilingRaised)
             }),
-            Action::RaiseUserCeilings(wanted) => self.call(async move {
+            SourceAction::RaiseUserCeilings(wanted) => self.call(async move {
                 record::raise_user_ceilings(connection.control(), &claim, &wanted)
                     .await
-                    .map(Event::UserCeilingsRaised)
+                    .map(SourceEvent::UserCeilingsRaised)
             }),
-            Action::WriteRevocations(orders) => self.call(async move {
+            SourceAction::WriteRevocations(orders) => self.call(async move {
                 let keeps_record = connection.control().keeps_record();
                 record::merge_revocations(connection.control(), &claim, &orders).await?;
-                Ok(Event::RevocationsWritten { keeps_record })
+                Ok(SourceEvent::RevocationsWritten { keeps_record })
             }),
-            Action::WriteSchema(schema) => self.call(async move {
+            SourceAction::WriteSchema(schema) => self.call(async move {
                 record::write_schema(connection.control(), &claim, &schema)
                     .await
-                    .map(|()| Event::SchemaWritten)
+                    .map(|()| SourceEvent::SchemaWritten)
             }),
-            Action::FindChangedTables { transaction, delivered } => self.call(async move {
-                Ok(Event::ChangedTables(session.tables_changed(transaction, delivered).await?))
+            SourceAction::FindChangedTables { transaction, delivered } => self.call(async move {
+                Ok(SourceEvent::ChangedTables(session.tables_changed(transaction, delivered).await?))
             }),
-            Action::StartReconciliation(Start { id: reconciliation, connections, when_awaited }) => {
+            SourceAction::StartReconciliation(Start { id: reconciliation, connections, when_awaited }) => {
                 let (host, preparer, steps) =
                     (self.context.host.clone(), self.context.preparer.clone(), self.step_sender.clone());
                 let task = Task {
@@ -249,15 +247,17 @@ impl SourceLink {
                 };
                 self.reconciliations.spawn(task.run(connection, self.spare.take().map(|(spare, _)| spare)));
             }
-            Action::DiffDefinitions(diff) => {
+            SourceAction::DiffDefinitions(diff) => {
                 let index = self.context.preparer.index.clone();
-                self.call(blocking(&*self.context.host, move || diff.take(&index)).map_ok(Event::Counted));
+                self.call(
+                    blocking(&*self.context.host, move || diff.take(&index)).map_ok(SourceEvent::Counted),
+                );
             }
-            Action::Scan(scan) => self.scan = scan.map(|scan| self.scan_index(scan)),
+            SourceAction::Scan(scan) => self.scan = scan.map(|scan| self.scan_index(scan)),
         }
     }
 
-    fn call(&mut self, call: impl Future<Output = Result<Event>> + Send + 'static) {
+    fn call(&mut self, call: impl Future<Output = Result<SourceEvent>> + Send + 'static) {
         self.calls.spawn(call.map_ok(Some));
     }
 
@@ -286,7 +286,7 @@ async fn connect_beside(
 }
 
 /// Only a feed that has been replaced is cancelled.
-fn outcome_of_call(ended: Result<Result<Option<Event>>, JoinError>) -> Result<Option<Event>> {
+fn outcome_of_call(ended: Result<Result<Option<SourceEvent>>, JoinError>) -> Result<Option<SourceEvent>> {
     if ended.as_ref().is_err_and(JoinError::is_cancelled) { Ok(None) } else { joined(ended)? }
 }
 

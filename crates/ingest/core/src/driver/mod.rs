@@ -49,15 +49,18 @@ pub use self::session::{Following, Session};
 pub use self::teardown::release_record;
 use crate::api::log::Sealed;
 use crate::api::request::Responder;
+use crate::api::sources::SourceId;
 use crate::clock::Now;
 use crate::index::overlay::EntryNumber;
-use crate::pipeline::{Action, Event, Pipeline};
+use crate::pipeline::{Action, Event, Pipeline, SourceAction, SourceEvent};
 use crate::rows::prepare::Preparer;
 use crate::shared_status::SharedStatus;
 use crate::source::SourceClient;
 use crate::stop::{Result, Stop};
 use crate::{Deposed, Log, Options, Request, RowIndex};
 
+/// The one source that a driver follows.
+const SOURCE: SourceId = SourceId::FIRST;
 const FIRST_RETRY: Duration = Duration::from_millis(20);
 const LAST_RETRY: Duration = Duration::from_secs(1);
 /// Making such an entry again is costly, and only an operator can make it smaller.
@@ -204,12 +207,13 @@ impl Driver {
         let Following { connection, session, stream, tracker } = self.source.clone().follow(self).await?;
         self.pipeline.note_continuity();
         let mut link = SourceLink::start(self.link_context(), connection, session, stream);
-        let mut event = Event::Connected(tracker);
+        let mut event = Event::Source(SOURCE, SourceEvent::Connected(tracker));
         loop {
             self.step(event, Some(&mut link))?;
-            let (wants_changes, wants_rows) = (self.pipeline.wants_changes(), self.pipeline.wants_rows());
+            let (wants_changes, wants_rows) =
+                (self.pipeline.wants_changes(SOURCE), self.pipeline.wants_rows(SOURCE));
             event = tokio::select! {
-                event = link.next(wants_changes, wants_rows) => event?,
+                event = link.next(wants_changes, wants_rows) => Event::Source(SOURCE, event?),
                 event = self.next_event() => event?,
             };
         }
@@ -219,7 +223,7 @@ impl Driver {
         if let Stop::Deposed(_) | Stop::Index(_) = stop {
             return Err(stop);
         }
-        match self.pipeline.end_session(&stop) {
+        match self.pipeline.end_session(SOURCE, &stop) {
             Some(responder) => self.tear_down(responder).await,
             None => Ok(()),
         }
@@ -230,13 +234,13 @@ impl Driver {
         for action in self.pipeline.take_actions() {
             match (action, &mut link) {
                 (Action::Append(entry), _) => self.entries.send(entry).map_err(|_| Deposed)?,
-                (Action::Acknowledge(position), Some(link)) => {
+                (Action::Source(_, SourceAction::Acknowledge(position)), Some(link)) => {
                     let (unarchived, safe_bytes) = (self.log.unarchived(), self.status.safe_wal_bytes());
-                    link.perform(Action::Acknowledge(
+                    link.perform(SourceAction::Acknowledge(
                         self.acknowledgements.allow(position, unarchived, safe_bytes),
                     ))
                 }
-                (action, Some(link)) => link.perform(action),
+                (Action::Source(_, action), Some(link)) => link.perform(action),
                 (_, None) => {}
             }
         }

@@ -37,9 +37,6 @@ pub use self::source::{ABANDONED, Database, DatabaseId, Evidence, Origin, Timeli
 pub struct Identity {
     /// Names our replication slot.
     pub history: u64,
-    /// What our slot was made for. It is `None` until the slot exists, while an unusable one is being replaced,
-    /// and for a source that is resumed by a cursor.
-    pub slot: Option<SlotOrigin>,
     /// The last incarnation that has caught up with the source. Nodes serve only in that one.
     #[serde(rename = "vouched")] // Its stored name.
     pub confirmed_incarnation: Option<u64>,
@@ -50,9 +47,6 @@ pub struct Identity {
     pub era_opened_ms: u64,
     /// When the eras opened on request will have been paid for by time passing.
     pub eras_paid_ms: u64,
-    /// The source's servers that have been read, the latest last, if it tells them apart.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub servers: Vec<String>,
 }
 
 /// What our slot was made for.

@@ -9,13 +9,20 @@ use crate::identity::{LastChange, Trail};
 use crate::index::json::{encode, load};
 use crate::{IndexError, RowIndex};
 
-/// How far the log has got. Every entry carries it.
+/// How far the log has got in the op ids. Every entry carries it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
     pub last_id: OpId,
     pub checkpoint: OpId,
     /// Whether ops or events await a checkpoint.
     pub unpublished: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub trail: Option<Trail>,
+}
+
+/// How far the log has got in one source. Every entry carries it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceProgress {
     /// Every transaction that commits below this is in the log, whole.
     pub position: Position,
     /// The transaction after those, while it is partly in the log.
@@ -26,8 +33,6 @@ pub struct Progress {
     /// The source's time by which rows are placed, in microseconds since 1970. Raising it has those placed again that are then due.
     #[serde(default)]
     pub clock: i64,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub trail: Option<Trail>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +52,8 @@ pub struct Transaction {
 struct Stored<'a> {
     #[serde(flatten)]
     progress: &'a Progress,
+    #[serde(flatten)]
+    source: &'a SourceProgress,
     #[serde(skip_serializing_if = "Option::is_none")]
     cursor: Option<&'a Cursor>,
     last_change: &'a LastChange,
@@ -66,9 +73,20 @@ impl Places {
     }
 }
 
+impl SourceProgress {
+    pub fn load(index: &RowIndex) -> Result<Self, IndexError> {
+        Ok(load(index, Key::PROGRESS)?.unwrap_or_default())
+    }
+}
+
 impl Progress {
-    pub fn encode(&self, cursor: Option<&Cursor>, last_change: &LastChange) -> Vec<u8> {
-        encode(&Stored { progress: self, cursor, last_change })
+    pub fn encode(
+        &self,
+        source: &SourceProgress,
+        cursor: Option<&Cursor>,
+        last_change: &LastChange,
+    ) -> Vec<u8> {
+        encode(&Stored { progress: self, source, cursor, last_change })
     }
 
     pub fn load(index: &RowIndex) -> Result<Self, IndexError> {
@@ -76,10 +94,6 @@ impl Progress {
             last_id: Era::FIRST.start(),
             checkpoint: OpId::ZERO,
             unpublished: false,
-            position: Position(0),
-            transaction: None,
-            last_commit: None,
-            clock: 0,
             trail: None,
         }))
     }

@@ -73,7 +73,8 @@ impl Inspector {
     /// Of the active config, and of the source's tables as ingest last saw them.
     pub async fn client_schema(&self) -> Result<ClientSchema, Refusal> {
         let state = self.state().await?;
-        let tables = state.tables.values().filter_map(|tracked| tracked.description.as_deref());
+        let tables =
+            state.sources.only().tables.values().filter_map(|tracked| tracked.description.as_deref());
         let (plan, _) = active_plan(&state)?;
         if !tables.clone().any(|it| it.has_documents) {
             return Ok(ClientSchema::of(&plan, tables));

@@ -32,7 +32,7 @@ pub use self::preview::{PreviewRequest, SAMPLED_TABLETS};
 pub use self::row::{RowInBucket, RowReport, SourceRow};
 pub use self::row_security::{Exposure, SecurityReport, compare_with_row_security};
 pub use self::tally::{DefinitionChange, DefinitionPreview, FleetPreview, Preview};
-use crate::index::progress::Progress;
+use crate::index::progress::SourceProgress;
 use crate::rows::decode::decode_row;
 use crate::rows::rules::{ReaderIndex, views, wanted_by};
 use crate::schema::SourceSchema;
@@ -91,7 +91,7 @@ impl Inspector {
 
     /// What `now()` is in the log.
     async fn now(&self) -> Result<i64, Refusal> {
-        Ok(self.read(Progress::load).await?.clock)
+        Ok(self.read(SourceProgress::load).await?.clock)
     }
 
     /// Gives the stored `tables` in a form that can be read from it.

@@ -112,7 +112,7 @@ impl Inspector {
         let plans = sides(old, new);
 
         let snapshot = connection.snapshotter().await?.snapshot(WhenAwaited::GiveUp).await?;
-        let renamed = state.tables.values().filter(|it| !it.evolution.renames.is_empty());
+        let renamed = state.sources.only().tables.values().filter(|it| !it.evolution.renames.is_empty());
         let evolutions =
             renamed.filter_map(|it| Some((it.description.as_ref()?.id, &it.evolution))).collect();
         let mut comparison = Comparison { plans, schema, snapshot, now: self.now().await?, evolutions };
@@ -145,7 +145,8 @@ impl Inspector {
         let new_columns = schema(new).columns_added_to(&old.map(schema).unwrap_or_default());
         let mut preview = tally.finish(&request, refused, new_columns, warnings);
         // The rows that the active config has of a renamed table were not read.
-        let mut renamed = state.tables.values().flat_map(|it| &it.description).flat_map(|it| it.renamed());
+        let mut renamed =
+            state.sources.only().tables.values().flat_map(|it| &it.description).flat_map(|it| it.renamed());
         let active = || comparison.plans.iter().filter(|(side, ..)| *side == Side::Old);
         preview.takes_rows_away |= renamed
             .any(|(former, _)| active().any(|(.., readers)| !readers.of([former].into_iter()).is_empty()));
@@ -170,12 +171,13 @@ fn out_of_memory(bytes: usize) -> Refusal {
 /// Those of both configs, as the deploy would set them.
 fn star_limits(state: &State, comparison: &Comparison) -> Result<Vec<StarLimit>, Refusal> {
     let Some(reservations) = &state.identity.recorded.reservations else { return Ok(Vec::new()) };
-    let served = (&state.tables, &Rules::compile(&state.configs).map_err(Refusal::Unavailable)?);
+    let served =
+        (&state.sources.only().tables, &Rules::compile(&state.configs).map_err(Refusal::Unavailable)?);
     let definitions = comparison.plans.iter().flat_map(|(_, plan, _)| plan.definitions());
-    let limits = state.schema.masks.clone().limits(
+    let limits = state.sources.only().schema.masks.clone().limits(
         definitions,
         served,
-        &crate::schema::masks::described_names(&state.tables),
+        &crate::schema::masks::described_names(&state.sources.only().tables),
         &comparison.schema,
         reservations.origin.database,
     );

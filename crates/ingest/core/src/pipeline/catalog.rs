@@ -6,14 +6,14 @@ use bucketsync_rules::Plan;
 use bucketsync_source_api::Wanted;
 use tokio::time::Instant;
 
-use super::event::Action;
+use super::event::SourceAction;
 use super::tracker::{Probe, SchemaTracker};
 use crate::deploy::Proposal;
 use crate::reconcile::Copies;
 use crate::rows::rules::{Rules, wanted_by};
 use crate::schema::{Judge, Review, SourceSchema};
 use crate::stop::Result;
-use crate::writer::Writer;
+use crate::writer::SourceWriter;
 use crate::{ProblemKind, Refusal};
 
 /// Every node of a large cluster may offer its file at once, and those that are refused ask again.
@@ -67,13 +67,13 @@ impl CatalogWatch {
     pub fn tend(
         &mut self,
         tracker: &mut dyn SchemaTracker,
-        writer: &Writer,
+        writer: &SourceWriter,
         copies: &mut Copies,
-    ) -> Option<Action> {
+    ) -> Option<SourceAction> {
         if self.reading.is_some() {
             return None;
         }
-        let must_describe = !writer.is_reviewed || !self.proposals.is_empty();
+        let must_describe = !writer.is_reviewed() || !self.proposals.is_empty();
         let probe = tracker.probe(writer, must_describe, copies.awaits_catalog())?;
         self.reading = Some(Read { proposals: self.proposals.len(), is_outdated: false });
         copies.note_catalog_read_begun();
@@ -83,14 +83,14 @@ impl CatalogWatch {
             names.extend(proposed.names.iter().cloned());
             wildcards.extend(proposed.wildcards.iter().cloned());
         }
-        Some(Action::ReadCatalog { probe, wanted })
+        Some(SourceAction::ReadCatalog { probe, wanted })
     }
 
     /// Returns the tables if they have been reviewed, and the proposals whose tables are now described.
     pub fn accept(
         &mut self,
         tracker: &mut dyn SchemaTracker,
-        writer: &mut Writer,
+        writer: &mut SourceWriter,
         copies: &mut Copies,
         answer: Probe,
     ) -> Result<(Option<Arc<SourceSchema>>, Vec<Proposal>)> {
@@ -106,7 +106,7 @@ impl CatalogWatch {
 
 /// Brings the state and the copies in line with a description of the source.
 pub fn review(
-    writer: &mut Writer,
+    writer: &mut SourceWriter,
     copies: &mut Copies,
     rules: &Rules,
     schema: &SourceSchema,
@@ -115,10 +115,11 @@ pub fn review(
     let state = writer.state_mut();
     let database = state.identity.recorded.logged_reservations().origin.database;
     state.upgrade_masks(rules, database);
-    let outcome = Review { rules, schema, database, judge }.apply(&mut state.schema, &mut state.tables)?;
+    let source = writer.source_mut();
+    let outcome = Review { rules, schema, database, judge }.apply(&mut source.schema, &mut source.tables)?;
     writer.report(ProblemKind::MissingTable, outcome.missing_tables);
     outcome.outdated.into_iter().for_each(|id| copies.abandon_reconciliation_with(writer, id));
     outcome.grown.into_iter().for_each(|id| copies.note_new_partition(writer, id));
-    writer.is_reviewed = true;
+    writer.intake_mut().is_reviewed = true;
     Ok(())
 }

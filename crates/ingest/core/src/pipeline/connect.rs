@@ -1,12 +1,15 @@
-//! What the pipeline decides between sessions, in the order in which the driver asks while it connects.
+//! What the pipeline decides between sessions, in the order in which the driver asks while it connects to the first source, which
+//! keeps the cluster's record.
 
-use bucketsync_source_api::{Cursor, ObjectId, Position, Presence};
+use bucketsync_source_api::{Cursor, ObjectId, Position, Presence, Restart};
 
 use super::Pipeline;
+use super::source::abandon_slot;
+use crate::api::sources::SourceId;
 use crate::clock::Now;
 use crate::identity::{Evidence, LastChange, Origin, RecoveryPlan, Reservations, SlotOrigin, Timeline};
 use crate::index::overlay::EntryNumber;
-use crate::index::progress::Progress;
+use crate::index::progress::SourceProgress;
 use crate::recorder::{SchemaRecord, SourceFacts, ensure_config_is_current, promise};
 use crate::rows::rules::Rules;
 use crate::schema::masks::MaskedColumn;
@@ -51,21 +54,21 @@ impl Pipeline {
         presence: &Presence,
         judge: impl FnOnce(&Evidence) -> Result<u64, String>,
     ) -> Result<Origin> {
-        let (last_change, mut is_missed) = (self.writer.last_change.clone(), false);
-        let origin = self.recorder.judge_source(&mut self.writer, facts, |evidence| {
+        let (last_change, mut is_missed) = (self.writer.intakes.first().last_change.clone(), false);
+        let origin = self.cluster.recorder.judge_source(&mut self.writer, facts, |evidence| {
             let epoch = judge(evidence)?;
             let objection = last_change.objection(presence, evidence);
             is_missed = objection.is_some();
             objection.map_or(Ok(epoch), Err)
         });
         // The problem that is reported, or withdrawn, makes the entry that stores this.
-        let is_adopted = self.recorder.has_adopted(facts.database);
+        let is_adopted = self.cluster.recorder.has_adopted(facts.database);
         match (&origin, presence) {
-            (Err(_), _) => self.writer.last_change.was_missed |= is_missed,
+            (Err(_), _) => self.writer.intakes.first_mut().last_change.was_missed |= is_missed,
             (Ok(_), Presence::Present | Presence::Unknown) if !is_adopted => {
-                self.writer.last_change.was_missed = false
+                self.writer.intakes.first_mut().last_change.was_missed = false
             }
-            (Ok(_), _) => self.writer.last_change = LastChange::default(),
+            (Ok(_), _) => self.writer.intakes.first_mut().last_change = LastChange::default(),
         }
         let accepted = crate::Accepted { instance: facts.instance.clone(), is_adopted };
         self.status.update(|status| status.accepted = origin.is_ok().then_some(accepted));
@@ -75,19 +78,19 @@ impl Pipeline {
     /// We have the right to read the source. After a cold start, nodes serve once the stream has caught up.
     pub fn note_claim_held(&mut self) {
         self.status.update(|status| status.accepted.iter_mut().for_each(|it| it.is_adopted = false));
-        if !self.recorder.is_serving(&self.writer) {
-            self.markers.await_catch_up();
+        if !self.cluster.recorder.is_serving(&self.writer) {
+            self.sources.first_mut().markers.await_catch_up();
         }
     }
 
     /// Another cluster reads the source, so our nodes must stop serving.
     pub fn note_claim_taken(&mut self) {
-        self.recorder.stop_serving(&mut self.writer);
+        self.cluster.recorder.stop_serving(&mut self.writer);
     }
 
     /// The log must commit what this writes, and then the source the plan's reservations, before [`Self::succeed`].
     pub fn plan_recovery(&mut self, facts: &SourceFacts, origin: Origin) -> Result<RecoveryPlan> {
-        self.recorder.plan_recovery(&mut self.writer, facts, origin)
+        self.cluster.recorder.plan_recovery(&mut self.writer, facts, origin)
     }
 
     /// Moves past all that the log may have lost.
@@ -96,39 +99,45 @@ impl Pipeline {
         if let Some(then) =
             state.identity.recorded.reservations.as_ref().filter(|it| it.origin.epoch != now.epoch)
         {
-            state.schema.note_break(&mut state.tables, then.origin.database, now.database);
+            let source = state.sources.first_mut();
+            source.schema.note_break(&mut source.tables, then.origin.database, now.database);
         }
-        if let Some(reason) = self.recorder.succeed(&mut self.writer, recovery) {
-            self.abandon_slot(reason);
+        if let Some(reason) = self.cluster.recorder.succeed(&mut self.writer, recovery) {
+            abandon_slot(&mut self.writer.of(SourceId::FIRST), self.cluster.deploys.rules(), reason);
         }
     }
 
     /// Takes the record's ceiling of write checkpoints. Returns a higher one if the record must have that first.
     pub fn take_up_write_ceiling(&mut self, found: u64) -> Result<Option<u64>> {
-        self.write_checkpoints.take_up(&self.writer, found, self.recorder.is_serving(&self.writer))
+        self.cluster.write_checkpoints.take_up(
+            &self.writer,
+            found,
+            self.cluster.recorder.is_serving(&self.writer),
+        )
     }
 
     pub fn note_user_ceilings(&mut self, recorded: UserCeilings) {
-        self.write_checkpoints
+        self.cluster
+            .write_checkpoints
             .users
             .note_recorded(recorded)
-            .for_each(|pending| self.markers.await_write(pending));
+            .for_each(|pending| self.sources.first_mut().markers.await_write(pending));
     }
 
     pub fn note_write_ceiling(&mut self, ceiling: u64) {
-        self.write_checkpoints.note_raised(ceiling);
+        self.cluster.write_checkpoints.note_raised(ceiling);
     }
 
     pub fn take_up_schema(&mut self, recorded: (SchemaRecord, Vec<MaskedColumn>)) {
-        self.schema.take_up(&mut self.writer, recorded);
+        self.sources.first_mut().schema.take_up(&mut self.writer.of(SourceId::FIRST), recorded);
     }
 
     pub fn take_up_revocations(&mut self, recorded: bucketsync_model::Revocations) -> Result {
-        self.revoker.take_up(&mut self.writer, recorded)
+        self.cluster.revoker.take_up(&mut self.writer, recorded)
     }
 
     pub fn note_kept_marker(&mut self, content: &[u8]) {
-        super::markers::note_kept(&mut self.writer, content);
+        super::markers::note_kept(&mut self.writer.of(SourceId::FIRST), content);
     }
 
     /// Fails while the source's record names a deploy that the log has lost.
@@ -138,9 +147,13 @@ impl Pipeline {
 
     /// The slot is gone, and no other is to be made.
     pub fn note_teardown(&mut self) {
-        self.writer.state_mut().identity.torn_down = Some(self.recorder.incarnation());
-        self.abandon_slot("replication was torn down");
-        self.writer.last_change = LastChange::default();
+        self.writer.state_mut().identity.torn_down = Some(self.cluster.recorder.incarnation());
+        abandon_slot(
+            &mut self.writer.of(SourceId::FIRST),
+            self.cluster.deploys.rules(),
+            "replication was torn down",
+        );
+        self.writer.intakes.first_mut().last_change = LastChange::default();
     }
 
     /// The name of our slot is taken by another database's, so the history that names it goes on under a new number.
@@ -152,11 +165,11 @@ impl Pipeline {
     /// Whether no leader has taken up the source since the voters last started together.
     pub fn is_cold_start(&self) -> bool {
         let logged = self.state().identity.recorded.reservations.as_ref();
-        logged.is_none_or(|logged| logged.incarnation != self.recorder.incarnation())
+        logged.is_none_or(|logged| logged.incarnation != self.cluster.recorder.incarnation())
     }
 
     pub fn rules(&self) -> &Rules {
-        self.deploys.rules()
+        self.cluster.deploys.rules()
     }
 
     pub fn state(&self) -> &State {
@@ -164,43 +177,64 @@ impl Pipeline {
     }
 
     pub fn last_change(&self) -> &LastChange {
-        &self.writer.last_change
+        &self.writer.intakes.first().last_change
     }
 
     /// Where the stream has to resume.
-    pub fn resume_point(&self) -> (Progress, Option<&Cursor>) {
-        (self.writer.progress, self.writer.cursor.as_ref())
+    pub fn resume_point(&self) -> (SourceProgress, Option<&Cursor>) {
+        let intake = self.writer.intakes.first();
+        (intake.progress, intake.cursor.as_ref())
     }
 
     /// The stream starts afresh here: from a new slot, or from a cursor.
     pub fn note_start(&mut self, position: Position, slot: Option<SlotOrigin>, cursor: Option<Cursor>) {
-        self.recorder.note_new_slot(&mut self.writer);
-        self.writer.state_mut().identity.slot = slot;
-        (self.writer.progress.position, self.writer.cursor) = (position, cursor);
+        self.cluster.recorder.note_new_slot(&mut self.writer);
+        self.writer.state_mut().sources.first_mut().slot = slot;
+        let intake = self.writer.intakes.first_mut();
+        (intake.progress.position, intake.cursor) = (position, cursor);
     }
 
     /// This server of the source is read from now on.
     pub fn note_server(&mut self, server: String) {
-        if self.state().identity.servers.last() != Some(&server) {
+        if self.state().sources.first().servers.last() != Some(&server) {
             // A replica may have skipped a transaction, which leaves no other sign.
-            if !self.state().identity.servers.is_empty() {
-                for (_, table) in
-                    self.writer.state_mut().tables.iter_mut().filter(|(_, it)| it.need.is_none())
+            if !self.state().sources.first().servers.is_empty() {
+                for (_, table) in self
+                    .writer
+                    .state_mut()
+                    .sources
+                    .first_mut()
+                    .tables
+                    .iter_mut()
+                    .filter(|(_, it)| it.need.is_none())
                 {
                     table.require(CopyReason::Check, "another server of the source is being read");
                 }
             }
-            let servers = &mut self.writer.state_mut().identity.servers;
+            let servers = &mut self.writer.state_mut().sources.first_mut().servers;
             servers.retain(|it| *it != server);
             servers.push(server);
             servers.drain(..servers.len().saturating_sub(REMEMBERED_SERVERS));
         }
     }
 
+    /// Has every table compared. That is in the log no later than the first cursor of the server's new run.
+    pub fn note_restart(&mut self, restart: Restart) {
+        for (_, table) in self.writer.state_mut().sources.first_mut().tables.iter_mut() {
+            match restart {
+                Restart::Durable => table.require(CopyReason::Check, "the source has restarted"),
+                Restart::Lossy => table.require(
+                    self.cluster.deploys.rules().urgency_of_fault(table),
+                    "the source has restarted, and its settings let a crash lose commits",
+                ),
+            }
+        }
+    }
+
     /// This timeline is proven to continue the one that the log was read from.
     pub fn note_timeline(&mut self, timeline: Timeline) {
-        if let Some(origin) = self.state().identity.slot.filter(|origin| origin.timeline != timeline) {
-            self.writer.state_mut().identity.slot = Some(SlotOrigin { timeline, ..origin });
+        if let Some(origin) = self.state().sources.first().slot.filter(|origin| origin.timeline != timeline) {
+            self.writer.state_mut().sources.first_mut().slot = Some(SlotOrigin { timeline, ..origin });
         }
     }
 
@@ -211,16 +245,16 @@ impl Pipeline {
 
     /// The stream is known to continue the log, or starts from a new slot.
     pub fn note_continuity(&mut self) {
-        self.recorder.note_continuity(&mut self.writer);
+        self.cluster.recorder.note_continuity(&mut self.writer);
     }
 
     /// The source has been rolled back. If its ceiling may have been too, returns the reservations that the source has, and
     /// those that it must have before [`Self::note_doubt`].
     pub fn plan_doubt(&self) -> Option<(Reservations, Reservations)> {
-        self.recorder.plan_doubt(&self.writer)
+        self.cluster.recorder.plan_doubt(&self.writer)
     }
 
     pub fn note_doubt(&mut self, marks: Reservations) {
-        self.recorder.note_doubt(&mut self.writer, marks);
+        self.cluster.recorder.note_doubt(&mut self.writer, marks);
     }
 }

@@ -10,6 +10,7 @@ use super::tracker::{Probe, SchemaTracker};
 use crate::Request;
 use crate::api::log::Sealed;
 use crate::api::request::Responder;
+use crate::api::sources::SourceId;
 use crate::identity::Reservations;
 use crate::index::overlay::EntryNumber;
 use crate::index_gc::Scan;
@@ -28,6 +29,11 @@ pub enum Event {
     Request(Request, Responder),
     /// The log has committed the entries up to this one, and the row index has them.
     Applied(EntryNumber),
+    Source(SourceId, SourceEvent),
+}
+
+/// What one source's session brings.
+pub enum SourceEvent {
     /// The stream has been proven to continue the log. The events below come only from here until the session ends.
     Connected(Box<dyn SchemaTracker>),
     /// The next part of the stream, if the pipeline [wants it](super::Pipeline::wants_changes).
@@ -37,12 +43,12 @@ pub enum Event {
     Reconciliation(ReconciliationId, Step),
     /// Keys that a [`Scan`] has found, or `None` at its end. They too come only if the pipeline wants rows.
     Scanned(Option<Vec<Key>>),
-    /// Answers [`Action::DiffDefinitions`].
+    /// Answers [`SourceAction::DiffDefinitions`].
     Counted(Count),
-    /// Answers [`Action::ReadCatalog`].
+    /// Answers [`SourceAction::ReadCatalog`].
     Catalog(Probe),
     MarkerSent,
-    /// Answers [`Action::CheckPrimary`]. The source asks for this `spacing` from one check to the next.
+    /// Answers [`SourceAction::CheckPrimary`]. The source asks for this `spacing` from one check to the next.
     PrimaryChecked {
         confirmation: Confirmation,
         spacing: Duration,
@@ -54,14 +60,18 @@ pub enum Event {
     RevocationsWritten {
         keeps_record: bool,
     },
-    /// Answers [`Action::FindChangedTables`].
+    /// Answers [`SourceAction::FindChangedTables`].
     ChangedTables(Option<Vec<ObjectId>>),
 }
 
-/// An action that fails ends the session. Without a session, only entries are still appended.
 pub enum Action {
     /// Append an entry to the log. Entries must be appended in the order of their actions.
     Append(Sealed),
+    Source(SourceId, SourceAction),
+}
+
+/// Work for one source's session. An action that fails ends the session, and one that finds no session is dropped.
+pub enum SourceAction {
     Acknowledge(Position),
     /// Drop the stream, with all that it has read ahead, and read a new one from here.
     RestartStream {

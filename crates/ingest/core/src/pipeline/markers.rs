@@ -12,7 +12,7 @@ use bucketsync_model::OpId;
 use bucketsync_source_api::{Confirmation, Position};
 use tokio::time::Instant;
 
-use super::event::Action;
+use super::event::SourceAction;
 use super::primary::PrimaryCheck;
 use crate::identity::TrailMark;
 use crate::reconcile::Copies;
@@ -21,7 +21,7 @@ use crate::rows::rules::Rules;
 use crate::shared_status::SharedStatus;
 use crate::stop::Result;
 use crate::write_checkpoints::{Pending, WriteCheckpoints};
-use crate::writer::Writer;
+use crate::writer::SourceWriter;
 
 /// Each marker is a commit on the source, so it gets 200 a second at most.
 const SPACING: Duration = Duration::from_millis(5);
@@ -72,7 +72,7 @@ impl Content {
 }
 
 /// Takes a marker that the source has kept, and that the stream will not bring.
-pub fn note_kept(writer: &mut Writer, content: &[u8]) {
+pub fn note_kept(writer: &mut SourceWriter, content: &[u8]) {
     if let Some((incarnation, mark)) = Content::decode(content).and_then(|it| it.trail)
         && writer.state().identity.recorded.lost_stretches.is_of(incarnation)
     {
@@ -144,8 +144,8 @@ impl Markers {
         self.waiting.push_back((marker, Waiter::WriteCheckpoint(pending)));
     }
 
-    pub fn check_primary(&mut self, now: Instant) -> Option<Action> {
-        self.primary.begin(now).then_some(Action::CheckPrimary)
+    pub fn check_primary(&mut self, now: Instant) -> Option<SourceAction> {
+        self.primary.begin(now).then_some(SourceAction::CheckPrimary)
     }
 
     pub fn note_checked(&mut self, confirmation: Confirmation, spacing: Duration) {
@@ -175,10 +175,10 @@ impl Markers {
     /// Returns what to do for a marker, if one is due. One is due soon if none has named `id_to_mark` yet.
     pub fn tend(
         &mut self,
-        writer: &Writer,
+        writer: &SourceWriter,
         incarnation: u64,
         id_to_mark: OpId,
-    ) -> Option<impl Iterator<Item = Action> + use<>> {
+    ) -> Option<impl Iterator<Item = SourceAction> + use<>> {
         let (now, committed) = (writer.now.instant, writer.committed_id());
         self.is_wanted |= self.named < id_to_mark && id_to_mark <= committed;
         self.has_unmarked = self.marked != writer.trail_mark();
@@ -190,8 +190,8 @@ impl Markers {
         let content =
             Content { nonce: self.nonce, number: self.last, sent: now - self.started, committed, trail };
         let content = content.encode().into_bytes();
-        let keep = std::mem::take(&mut self.has_unmarked).then(|| Action::KeepMarker(content.clone()));
-        Some(keep.into_iter().chain([Action::SendMarker(content)]))
+        let keep = std::mem::take(&mut self.has_unmarked).then(|| SourceAction::KeepMarker(content.clone()));
+        Some(keep.into_iter().chain([SourceAction::SendMarker(content)]))
     }
 
     /// The source has committed the last marker. Returns the op id that it names.
@@ -217,7 +217,7 @@ impl Markers {
     /// once a number has been reserved.
     pub fn pass(
         &mut self,
-        writer: &mut Writer,
+        writer: &mut SourceWriter,
         rules: &Rules,
         recorder: &Recorder,
         write_checkpoints: &mut WriteCheckpoints,
@@ -267,7 +267,7 @@ impl Markers {
     }
 
     /// Whether further write checkpoints have to be refused.
-    pub fn is_crowded(&self, writer: &Writer) -> bool {
+    pub fn is_crowded(&self, writer: &SourceWriter) -> bool {
         self.waiting.len() + self.primary.waiting() + writer.waiters() >= MAX_WAITING
     }
 }

@@ -12,7 +12,7 @@ use crate::rows::prepare::Layouts;
 use crate::rows::rules::Rules;
 use crate::stop::Result;
 use crate::table::{CopyReason, SyncedTable};
-use crate::writer::Writer;
+use crate::writer::SourceWriter;
 
 #[derive(Default)]
 pub struct Readings {
@@ -35,7 +35,7 @@ impl Readings {
     pub fn declare(
         &mut self,
         tracker: &mut dyn SchemaTracker,
-        writer: &mut Writer,
+        writer: &mut SourceWriter,
         copies: &mut Copies,
         event: &Event,
     ) -> Option<String> {
@@ -50,11 +50,11 @@ impl Readings {
     pub fn get(
         &mut self,
         tracker: &mut dyn SchemaTracker,
-        writer: &mut Writer,
+        writer: &mut SourceWriter,
         table: ObjectId,
     ) -> Result<Reading> {
         self.has_just_declared = false;
-        let version = writer.state().tables.layout_version();
+        let version = writer.source().tables.layout_version();
         if std::mem::replace(&mut self.layout_version, version) != version {
             self.readings.clear();
         }
@@ -80,14 +80,14 @@ impl Readings {
 }
 
 /// The table that a reading of the stream has named.
-pub fn stored_table(writer: &Writer, id: TableId) -> &SyncedTable {
-    let mut tables = writer.state().tables.with_parked();
+pub fn stored_table<'w>(writer: &'w SourceWriter, id: TableId) -> &'w SyncedTable {
+    let mut tables = writer.source().tables.with_parked();
     tables.find(|(each, _)| *each == id).expect("readings are made again when a table goes").1
 }
 
 /// Tracks a table that the stream shows and the catalog does not, if queries may have read it under any of these `names`.
 pub fn track_vanished<'a>(
-    writer: &mut Writer,
+    writer: &mut SourceWriter,
     rules: &Rules,
     name: &TableName,
     names: impl Iterator<Item = &'a TableName> + Clone,
@@ -96,7 +96,7 @@ pub fn track_vanished<'a>(
     if readers.is_empty() {
         return Ok(None);
     }
-    let tables = &mut writer.state_mut().tables;
+    let tables = &mut writer.source_mut().tables;
     let id = tables.track(name.clone(), None, rules)?;
     let table = tables.edit(id);
     table.readers = readers.iter().map(|reader| reader.id).collect();

@@ -9,8 +9,9 @@ use crate::{Refusal, Reply, Request};
 impl Pipeline {
     /// Carries a request out, or queues it.
     pub(super) fn serve(&mut self, request: Request, responder: Responder) -> Result {
-        let writer = &mut self.writer;
-        match (request, &self.outage) {
+        let (id, cluster) = (self.sources.only_id(), &mut self.cluster);
+        let (writer, source) = (&mut self.writer.of(id), &mut self.sources[id]);
+        match (request, &source.outage) {
             (
                 Request::Status
                 | Request::ExplainRow { .. }
@@ -29,18 +30,18 @@ impl Pipeline {
                 _,
             ) => {
                 let proposal = Proposal { request, responder };
-                match &mut self.session {
+                match &mut source.session {
                     // It is judged by the catalog as it is now, since a migration may have run just before.
                     Some(session) => session.catalog.describe_for(proposal),
-                    None => self.deploys.propose(writer, proposal),
+                    None => cluster.deploys.propose(writer, proposal),
                 }
             }
-            (Request::Adopt, _) => self.recorder.adopt_source(responder),
+            (Request::Adopt, _) => cluster.recorder.adopt_source(responder),
             (Request::ConfirmSettings, _) => {
-                self.recorder.confirm_settings();
+                cluster.recorder.confirm_settings();
                 _ = responder.send(Ok(Reply::Noted));
             }
-            (Request::Revoke(request), _) => self.revoker.order(writer, request, responder)?,
+            (Request::Revoke(request), _) => cluster.revoker.order(writer, request, responder)?,
             (Request::Teardown, _) => {
                 self.teardown = Some(responder);
                 return Err(Stop::TornDown);
@@ -51,22 +52,22 @@ impl Pipeline {
                     "no sync config has been deployed; run `bucketsync deploy` first".into(),
                 )))
             }
-            (Request::WriteCheckpoint { .. }, _) if self.markers.is_crowded(writer) => {
+            (Request::WriteCheckpoint { .. }, _) if source.markers.is_crowded(writer) => {
                 _ = responder.send(Err(Refusal::busy()))
             }
             (Request::WriteCheckpoint { user_id, client_id, request }, _) => {
                 let admitted =
-                    self.write_checkpoints.admit(writer, user_id, &client_id, request, responder)?;
-                admitted.into_iter().for_each(|pending| self.markers.await_write(pending));
+                    cluster.write_checkpoints.admit(writer, user_id, &client_id, request, responder)?;
+                admitted.into_iter().for_each(|pending| source.markers.await_write(pending));
             }
-            (Request::Rebuild { prefixes }, _) => self.deploys.rebuild(writer, &prefixes, responder),
-            (Request::RecordRevocations, _) => self.revoker.await_record(responder),
+            (Request::Rebuild { prefixes }, _) => cluster.deploys.rebuild(writer, &prefixes, responder),
+            (Request::RecordRevocations, _) => cluster.revoker.await_record(responder),
             (Request::OpenEra, _) => {
-                self.copies.note_era_requested();
-                self.recorder.request_era(responder)
+                source.copies.note_era_requested();
+                cluster.recorder.request_era(responder)
             }
             (Request::Verify { repair }, _) => {
-                self.copies.request_verification(repair, responder, writer.now.instant)
+                source.copies.request_verification(repair, responder, writer.now.instant)
             }
         }
         Ok(())

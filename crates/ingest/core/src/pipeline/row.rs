@@ -13,7 +13,7 @@ use crate::rows::prepare::{PreparedChange, PreparedRow, RowMessage};
 use crate::rows::rules::Rules;
 use crate::stop::Result;
 use crate::table::CopyReason;
-use crate::writer::Writer;
+use crate::writer::SourceWriter;
 
 const UNIDENTIFIED: &str = "an update or delete did not say which row it meant; give the table a primary key with no \
                             generated column, or give it and each of its partitions REPLICA IDENTITY FULL";
@@ -36,14 +36,14 @@ impl RowWriter {
     }
 
     /// Removes a row whatever its count, as `TRUNCATE` does.
-    pub fn remove(&self, writer: &mut Writer, table: &str, key: Key, stored: &RowRecord) -> Result {
+    pub fn remove(&self, writer: &mut SourceWriter, table: &str, key: Key, stored: &RowRecord) -> Result {
         writer.remove(&self.rules, table, key, stored).map(drop)
     }
 
     /// `prepared` is what a worker made of the change, with the outputs that it points into.
     pub fn apply(
         &mut self,
-        writer: &mut Writer,
+        writer: &mut SourceWriter,
         copies: &mut Copies,
         layout: &Layout,
         row: RowMessage,
@@ -75,7 +75,7 @@ impl RowWriter {
     /// Does a worker's job, and can also fill in the large values that the source left out of an update.
     fn prepare_and_write(
         &mut self,
-        writer: &mut Writer,
+        writer: &mut SourceWriter,
         copies: &mut Copies,
         layout: &Layout,
         row: RowMessage,
@@ -120,7 +120,7 @@ impl RowWriter {
     /// Both halves of a change of key go into one entry.
     fn write_change(
         &self,
-        writer: &mut Writer,
+        writer: &mut SourceWriter,
         copies: &mut Copies,
         layout: &Layout,
         row: RowMessage,
@@ -158,13 +158,13 @@ impl RowWriter {
 
 /// Whether an update is only to columns that no rule reads. It is told without reading the row's large values.
 fn changes_nothing(
-    writer: &Writer,
+    writer: &SourceWriter,
     copies: &Copies,
     layout: &Layout,
     key: Key,
     fields: &Fields,
 ) -> Result<bool> {
-    let table = writer.state().tables.get(&layout.table);
+    let table = writer.source().tables.get(&layout.table);
     let is_trusted = table.is_some_and(|table| table.need_urgency() <= Some(CopyReason::Extend));
     Ok(is_trusted
         && !copies.is_copying(layout.table)

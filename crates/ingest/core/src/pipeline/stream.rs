@@ -9,14 +9,14 @@ use foldhash::HashSet;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::catalog::CatalogWatch;
-use super::event::Action;
+use super::event::SourceAction;
 use super::readings::{Readings, stored_table};
 use super::row::RowWriter;
 use super::tracker::{Reading, SchemaTracker};
 use crate::RowIndex;
 use crate::delay::Delay;
 use crate::index::overlay::Probe;
-use crate::index::progress::{Progress, Transaction};
+use crate::index::progress::{SourceProgress, Transaction};
 use crate::index::record::RowRecord;
 use crate::reconcile::Copies;
 use crate::recorder::assume_loss;
@@ -27,7 +27,7 @@ use crate::rows::rules::Rules;
 use crate::state::PublishGate;
 use crate::stop::{Result, Stop};
 use crate::table::SyncedTable;
-use crate::writer::Writer;
+use crate::writer::SourceWriter;
 
 /// Some tens of milliseconds of work. The rest of a larger `TRUNCATE` is left to a repair, so that only the table's
 /// readers wait for it.
@@ -103,9 +103,9 @@ impl StreamReader {
     }
 
     /// What the next checkpoint waits for, unless that is something other than the stream.
-    pub fn delay(&self, writer: &Writer, copies: &Copies) -> Option<Delay> {
+    pub fn delay(&self, writer: &SourceWriter, copies: &Copies) -> Option<Delay> {
         let is_publishing = matches!(writer.publish_gate(), PublishGate::Publish | PublishGate::AwaitCommit);
-        is_publishing.then(|| match writer.progress.transaction {
+        is_publishing.then(|| match writer.progress().transaction {
             _ if writer.log_wait() >= SLOW_LOG => Delay::Log,
             Some(it) if it.changes_done >= LARGE_TRANSACTION => Delay::LargeTransaction(it.changes_done),
             _ if copies.holds_stream() => Delay::Snapshot,
@@ -119,11 +119,11 @@ impl StreamReader {
     /// offered again later.
     pub fn read(
         &mut self,
-        writer: &mut Writer,
+        writer: &mut SourceWriter,
         copies: &mut Copies,
         catalog: &mut CatalogWatch,
-        mut pass_marker: impl FnMut(&mut Writer, &mut Copies, &[u8]) -> Result<bool>,
-        actions: &mut Vec<Action>,
+        mut pass_marker: impl FnMut(&mut SourceWriter, &mut Copies, &[u8]) -> Result<bool>,
+        actions: &mut Vec<SourceAction>,
     ) -> Result {
         if copies.has_unfinished_step() || !writer.has_room() || self.undeliverable.is_some() {
             return Ok(());
@@ -152,10 +152,11 @@ impl StreamReader {
                         }
                     }
                     Event::Marker { content, time } => {
-                        if self.changes_seen.is_none() && writer.progress.transaction.is_none() {
-                            let marker = CommitId { position: writer.progress.position, id: 0, time: *time };
+                        if self.changes_seen.is_none() && writer.progress().transaction.is_none() {
+                            let marker =
+                                CommitId { position: writer.progress().position, id: 0, time: *time };
                             writer.note_waypoint(marker.position);
-                            writer.progress.last_commit = Some(marker);
+                            writer.progress_mut().last_commit = Some(marker);
                             super::time::reach(writer, self.rows.rules(), *time);
                         }
                         if pass_marker(writer, copies, content)? { Outcome::Applied } else { Outcome::Later }
@@ -173,7 +174,7 @@ impl StreamReader {
                         outcome
                     }
                     Event::SchemaChanged => {
-                        writer.is_reviewed = false;
+                        writer.intake_mut().is_reviewed = false;
                         catalog.outdate();
                         self.unread = Some((changes, next + 1));
                         break;
@@ -198,10 +199,10 @@ impl StreamReader {
                     }
                 }
             }
-            actions.extend(self.readings.take_new_layouts().map(Action::UseLayouts));
+            actions.extend(self.readings.take_new_layouts().map(SourceAction::UseLayouts));
         }
         if writer.place_before_reading()? && self.unread.is_none() {
-            copies.arrive_at(writer, writer.progress.position.min(self.tracker.replicated()))?;
+            copies.arrive_at(writer, writer.progress().position.min(self.tracker.replicated()))?;
         }
         Ok(())
     }
@@ -217,17 +218,17 @@ impl StreamReader {
     }
 
     /// The session goes on, and so do its copies.
-    fn restart(&mut self, writer: &mut Writer) -> Action {
+    fn restart(&mut self, writer: &mut SourceWriter) -> SourceAction {
         tracing::info!("the stream starts again, so that the source works out afresh how to send each table");
-        writer.state_mut().schema.note_restarted();
-        let Progress { position, last_commit, .. } = writer.progress;
+        writer.source_mut().schema.note_restarted();
+        let SourceProgress { position, last_commit, .. } = *writer.progress();
         self.tracker.restart();
         self.readings = Readings::default();
-        Action::RestartStream { position, last: last_commit }
+        SourceAction::RestartStream { position, last: last_commit }
     }
 
-    fn begin(&mut self, writer: &mut Writer, copies: &mut Copies, begun: CommitId) -> Result<Outcome> {
-        let progress = &mut writer.progress;
+    fn begin(&mut self, writer: &mut SourceWriter, copies: &mut Copies, begun: CommitId) -> Result<Outcome> {
+        let progress = writer.progress_mut();
         let fresh = Transaction { position: begun.position, changes_done: 0, tables_done: Some(0) };
         if !self.tracker.repeats_exactly()
             && progress.transaction.replace(fresh).is_some()
@@ -249,12 +250,12 @@ impl StreamReader {
     /// For an event that writes no row.
     fn apply(
         &mut self,
-        writer: &mut Writer,
+        writer: &mut SourceWriter,
         copies: &mut Copies,
         event: &Event,
-        actions: &mut Vec<Action>,
+        actions: &mut Vec<SourceAction>,
     ) -> Result<Outcome> {
-        let (tracker, progress) = (&mut *self.tracker, &mut writer.progress);
+        let (tracker, progress) = (&mut *self.tracker, writer.progress_mut());
         match event {
             Event::Commit { end, cursor } => {
                 let (logged, seen) = (progress.transaction, self.changes_seen.take());
@@ -262,12 +263,12 @@ impl StreamReader {
                 let Transaction { position, changes_done, .. } =
                     logged.filter(is_whole).ok_or_else(transaction_lost)?;
                 (progress.transaction, progress.position) = (None, *end);
-                writer.cursor.clone_from(cursor);
+                writer.intake_mut().cursor.clone_from(cursor);
                 if changes_done > self.changes_ignored {
                     writer.note_change(*end);
                 }
                 writer.counters.transactions += u64::from(changes_done > 0);
-                if writer.state().schema.restart_stream_at().is_some_and(|at| at <= position) {
+                if writer.source().schema.restart_stream_at().is_some_and(|at| at <= position) {
                     return Ok(Outcome::Restart);
                 }
             }
@@ -291,9 +292,12 @@ impl StreamReader {
             }
             _ => {
                 if let Some(reason) = self.readings.declare(tracker, writer, copies, event) {
-                    let begun = writer.progress.transaction.zip(writer.progress.last_commit);
+                    let begun = writer.progress().transaction.zip(writer.progress().last_commit);
                     let (logged, transaction) = begun.ok_or_else(|| Error::protocol(&reason))?;
-                    actions.push(Action::FindChangedTables { transaction, delivered: logged.changes_done });
+                    actions.push(SourceAction::FindChangedTables {
+                        transaction,
+                        delivered: logged.changes_done,
+                    });
                     self.undeliverable = Some(reason);
                     return Ok(Outcome::Later);
                 }
@@ -302,25 +306,25 @@ impl StreamReader {
         Ok(Outcome::Applied)
     }
 
-    fn named_tables(&self, writer: &mut Writer, names: Option<&[TableName]>) -> Result<Vec<TableId>> {
+    fn named_tables(&self, writer: &mut SourceWriter, names: Option<&[TableName]>) -> Result<Vec<TableId>> {
         match names {
             Some(names) => {
                 names.iter().filter_map(|name| self.tracker.find(writer, name).transpose()).collect()
             }
-            None => Ok(writer.state().tables.keys().copied().collect()),
+            None => Ok(writer.source().tables.keys().copied().collect()),
         }
     }
 
     fn apply_change(
         &mut self,
-        writer: &mut Writer,
+        writer: &mut SourceWriter,
         copies: &mut Copies,
         message: &Event,
         prepared: &mut Option<PreparedChange>,
         outputs: &Outputs,
         layouts: &Layouts,
     ) -> Result<Outcome> {
-        let (Some(seen), Some(transaction)) = (self.changes_seen, writer.progress.transaction) else {
+        let (Some(seen), Some(transaction)) = (self.changes_seen, writer.progress().transaction) else {
             return Err(outside_transaction());
         };
         let tables_seen = hash_tables(self.tables_seen, message);
@@ -369,7 +373,7 @@ impl StreamReader {
                     tracker.supersede(writer, id, row)?;
                 }
             }
-            writer.progress.transaction =
+            writer.progress_mut().transaction =
                 Some(Transaction { changes_done: seen + 1, tables_done: Some(tables_seen), ..transaction });
             writer.counters.changes += 1;
         }
@@ -383,7 +387,12 @@ impl StreamReader {
     }
 
     /// If it is interrupted, it is done again, and finds only the rows that are left.
-    fn truncate(&mut self, writer: &mut Writer, copies: &mut Copies, tables: &[ObjectId]) -> Result<Outcome> {
+    fn truncate(
+        &mut self,
+        writer: &mut SourceWriter,
+        copies: &mut Copies,
+        tables: &[ObjectId],
+    ) -> Result<Outcome> {
         let mut emptied = Vec::new();
         for &oid in tables {
             match self.readings.get(&mut *self.tracker, writer, oid)? {
@@ -426,11 +435,11 @@ impl StreamReader {
     /// of it changed repaired. Returns the reason to start the stream again.
     pub fn skip_transaction(
         &mut self,
-        writer: &mut Writer,
+        writer: &mut SourceWriter,
         copies: &mut Copies,
         changed: Option<Vec<ObjectId>>,
     ) -> Stop {
-        let (Some(reason), Some(transaction)) = (&self.undeliverable, writer.progress.transaction) else {
+        let (Some(reason), Some(transaction)) = (&self.undeliverable, writer.progress().transaction) else {
             unreachable!("only a transaction that cannot be printed is skipped")
         };
         let is_changed = |table: &SyncedTable| {
@@ -440,7 +449,7 @@ impl StreamReader {
                 .is_none_or(|(changed, it)| changed.contains(&it.id))
         };
         let tables: Vec<_> =
-            writer.state().tables.iter().filter(|(_, it)| is_changed(it)).map(|(&id, _)| id).collect();
+            writer.source().tables.iter().filter(|(_, it)| is_changed(it)).map(|(&id, _)| id).collect();
         // The source may have been able to print it for a leader whose entries are lost.
         if writer.may_be_replay() && !tables.is_empty() {
             assume_loss(writer);
@@ -452,7 +461,7 @@ impl StreamReader {
                 "a transaction that changed it has a value that Postgres cannot print",
             );
         }
-        let progress = &mut writer.progress;
+        let progress = writer.progress_mut();
         (progress.transaction, progress.last_commit, progress.position) =
             (None, None, Position(transaction.position.0 + 1));
         Error::Transient(format!("the stream failed at a value that cannot be printed: {reason}")).into()

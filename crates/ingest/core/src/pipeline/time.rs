@@ -10,7 +10,7 @@ use bucketsync_rules::{Definition, DefinitionKind};
 
 use crate::index::record::DefinitionId;
 use crate::rows::rules::Rules;
-use crate::writer::Writer;
+use crate::writer::SourceWriter;
 
 const SECOND: i64 = 1_000_000;
 /// The source's clock counts while it is at most this far ahead of ours. Past that, what a commit ends at its `now()` would not
@@ -22,31 +22,32 @@ const MAX_LAG: i64 = 60 * SECOND;
 const MAX_SETBACK: i64 = 5 * SECOND;
 
 /// Call it before a commit's changes, so that a grant which it ends at `now()` has ended by its checkpoint.
-pub fn reach(writer: &mut Writer, rules: &Rules, committed_at: SystemTime) {
+pub fn reach(writer: &mut SourceWriter, rules: &Rules, committed_at: SystemTime) {
     let (source, ours) = (unix_micros(committed_at), writer.now.unix.as_micros() as i64);
-    writer.source_clock = Some(source);
+    writer.intake_mut().source_clock = Some(source);
     advance(writer, source, ours);
     // The next marker would come too late for this commit.
     if source > ours + MAX_LEAD
-        && writer.state().held_for_clocks.is_empty()
+        && writer.source().held_for_clocks.is_empty()
         && rules.plans().any(|plan| plan.reads_clock())
     {
         hold(writer, served_by_the_clock(rules), source - ours);
     }
 }
 
-fn advance(writer: &mut Writer, source: i64, ours: i64) {
-    writer.progress.clock = writer.progress.clock.max(if source <= ours + MAX_LEAD { source } else { ours });
+fn advance(writer: &mut SourceWriter, source: i64, ours: i64) {
+    writer.progress_mut().clock =
+        writer.progress().clock.max(if source <= ours + MAX_LEAD { source } else { ours });
 }
 
 /// Whether a copy has to wait for the stream's first commit. Until then, `now()` may be far behind a snapshot.
-pub fn is_awaited(writer: &Writer, rules: &Rules) -> bool {
-    writer.progress.last_commit.is_none() && rules.plans().any(|plan| plan.reads_clock())
+pub fn is_awaited(writer: &SourceWriter, rules: &Rules) -> bool {
+    writer.progress().last_commit.is_none() && rules.plans().any(|plan| plan.reads_clock())
 }
 
 /// Compares the clocks, at a marker that we sent this long ago.
-pub fn check_clocks(writer: &mut Writer, rules: &Rules, age: Duration) {
-    let Some(source) = writer.source_clock else { return };
+pub fn check_clocks(writer: &mut SourceWriter, rules: &Rules, age: Duration) {
+    let Some(source) = writer.intake().source_clock else { return };
     let ours = writer.now.unix.as_micros() as i64;
     let agree = (ours - age.as_micros() as i64 - MAX_LAG..=ours + MAX_LEAD).contains(&source);
     // Ours may have been set since the marker began.
@@ -54,29 +55,29 @@ pub fn check_clocks(writer: &mut Writer, rules: &Rules, age: Duration) {
     // A source may round its times down to a second.
     let latest = source + SECOND + age.as_micros() as i64;
     // No node may follow the source's clock alone back to a grant that has ended.
-    let floor = if agree { writer.progress.clock } else { ours };
+    let floor = if agree { writer.progress().clock } else { ours };
     writer.report_source_time(SourceTime { earliest: source.min(ours), latest: latest.max(floor) });
     hold(writer, if agree { BTreeSet::new() } else { served_by_the_clock(rules) }, source - ours);
-    if agree && source.max(ours) + MAX_SETBACK < writer.progress.clock {
+    if agree && source.max(ours) + MAX_SETBACK < writer.progress().clock {
         set_back(writer, rules, source.min(ours));
     }
 }
 
-fn hold(writer: &mut Writer, held: BTreeSet<DefinitionId>, lead: i64) {
-    if held != writer.state().held_for_clocks {
+fn hold(writer: &mut SourceWriter, held: BTreeSet<DefinitionId>, lead: i64) {
+    if held != writer.source().held_for_clocks {
         tracing::info!(source_lead_seconds = lead / SECOND, agree = held.is_empty(), "compared the clocks");
-        writer.state_mut().held_for_clocks = held;
+        writer.source_mut().held_for_clocks = held;
     }
 }
 
 /// The row index forgets rows whose time is over, so only a copy can bring them back.
-fn set_back(writer: &mut Writer, rules: &Rules, now: i64) {
-    writer.progress.clock = now;
+fn set_back(writer: &mut SourceWriter, rules: &Rules, now: i64) {
+    writer.progress_mut().clock = now;
     let timed = ids(rules, Definition::reads_clock);
     if timed.is_empty() {
         return;
     }
-    for (_, table) in writer.state_mut().tables.iter_mut() {
+    for (_, table) in writer.source_mut().tables.iter_mut() {
         if rules.readers(table.names()).any(|reader| timed.contains(&reader.id)) {
             table.require(
                 rules.urgency_of_fault(table),

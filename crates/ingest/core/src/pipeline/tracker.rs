@@ -13,7 +13,7 @@ use crate::rows::prepare::RowMessage;
 use crate::rows::rules::Rules;
 use crate::schema::SourceSchema;
 use crate::stop::Result;
-use crate::writer::Writer;
+use crate::writer::SourceWriter;
 
 /// A tracker's question for its own [session](crate::source::Session), or the answer.
 pub type Probe = Box<dyn Any + Send>;
@@ -24,13 +24,13 @@ pub trait SchemaTracker: Send {
     fn alarm(&self) -> Instant;
 
     /// Begins a read if one is due, if it `must_describe` the tables, or soon if a copy waits for one. None is under way.
-    fn probe(&mut self, writer: &Writer, must_describe: bool, copy_waits: bool) -> Option<Probe>;
+    fn probe(&mut self, writer: &SourceWriter, must_describe: bool, copy_waits: bool) -> Option<Probe>;
 
     /// Takes the answer, and returns the tables if it has [reviewed](super::review) them. `rules` are absent if the answer is
     /// out of date.
     fn accept(
         &mut self,
-        writer: &mut Writer,
+        writer: &mut SourceWriter,
         copies: &mut Copies,
         rules: Option<&Arc<Rules>>,
         answer: Probe,
@@ -39,7 +39,7 @@ pub trait SchemaTracker: Send {
     /// Whether the stream may go on into this transaction, whose first events `follow`. If not, a read will be due.
     fn admits(
         &mut self,
-        _writer: &Writer,
+        _writer: &SourceWriter,
         _begun: CommitId,
         _follow: &mut dyn Iterator<Item = &Event>,
     ) -> bool {
@@ -57,7 +57,7 @@ pub trait SchemaTracker: Send {
     }
 
     /// The stream has no more transactions below `position`. The progress moves there, at once or after a read.
-    fn reach_idle(&mut self, writer: &mut Writer, position: Position, cursor: Option<Cursor>);
+    fn reach_idle(&mut self, writer: &mut SourceWriter, position: Position, cursor: Option<Cursor>);
 
     /// Whether a transaction that comes again has the same changes. If so, those that the log has are skipped by their count.
     fn repeats_exactly(&self) -> bool;
@@ -65,24 +65,24 @@ pub trait SchemaTracker: Send {
     /// Takes a [`Declare`](Event::Declare) or a [`Native`](Event::Native) event, which may come `directly_after` another.
     fn declare(
         &mut self,
-        writer: &mut Writer,
+        writer: &mut SourceWriter,
         copies: &mut Copies,
         event: &Event,
         directly_after: bool,
     ) -> Declared;
 
     /// Works out how to read the changes under one of the stream's table numbers.
-    fn resolve(&mut self, writer: &mut Writer, table: ObjectId) -> Result<Reading>;
+    fn resolve(&mut self, writer: &mut SourceWriter, table: ObjectId) -> Result<Reading>;
 
     /// The table that a [`Recopy`](Event::Recopy) names, if its readers have to wait for a copy.
-    fn find(&self, _writer: &mut Writer, _name: &TableName) -> Result<Option<TableId>> {
+    fn find(&self, _writer: &mut SourceWriter, _name: &TableName) -> Result<Option<TableId>> {
         Ok(None)
     }
 
     /// Sees a change before it is applied. Returns false if it must not be, having asked for a copy.
     fn check_change(
         &self,
-        _writer: &mut Writer,
+        _writer: &mut SourceWriter,
         _copies: &mut Copies,
         _layout: &Layout,
         _row: RowMessage,
@@ -91,10 +91,10 @@ pub trait SchemaTracker: Send {
     }
 
     /// A change has come in a shape that cannot be read as the table's.
-    fn note_mismatch(&self, writer: &mut Writer, copies: &mut Copies, id: TableId, table: ObjectId);
+    fn note_mismatch(&self, writer: &mut SourceWriter, copies: &mut Copies, id: TableId, table: ObjectId);
 
     /// A change is left to a repair, though a log that a cold start has lost may have applied it.
-    fn supersede(&self, writer: &mut Writer, id: TableId, row: RowMessage) -> Result;
+    fn supersede(&self, writer: &mut SourceWriter, id: TableId, row: RowMessage) -> Result;
 
     /// A new stream takes the last one's place, and declares every table again.
     fn restart(&mut self) {}

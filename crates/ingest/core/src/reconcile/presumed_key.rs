@@ -15,21 +15,26 @@ use crate::rows::layout::Layout;
 use crate::rows::prepare::RowMessage;
 use crate::stop::Result;
 use crate::table::PresumedKey;
-use crate::writer::Writer;
+use crate::writer::SourceWriter;
 
 const REPEATED: &str = "two of its rows may have the same key, which only its partitions have";
 
 /// A change has not said which row it meant. If the table has a key to presume, it is described again with that.
-pub fn ask_for_presumed_key(writer: &mut Writer, id: TableId) {
-    if writer.state().tables.get(&id).is_some_and(|it| it.presumed_key == Some(PresumedKey::Unneeded)) {
-        writer.state_mut().tables.edit(id).presumed_key = Some(PresumedKey::Needed);
-        writer.is_reviewed = false;
+pub fn ask_for_presumed_key(writer: &mut SourceWriter, id: TableId) {
+    if writer.source().tables.get(&id).is_some_and(|it| it.presumed_key == Some(PresumedKey::Unneeded)) {
+        writer.source_mut().tables.edit(id).presumed_key = Some(PresumedKey::Needed);
+        writer.intake_mut().is_reviewed = false;
     }
 }
 
 impl Copies {
     /// Call it before a change is applied to a table whose key is presumed.
-    pub fn check_presumed_key(&mut self, writer: &mut Writer, layout: &Layout, row: RowMessage) -> Result {
+    pub fn check_presumed_key(
+        &mut self,
+        writer: &mut SourceWriter,
+        layout: &Layout,
+        row: RowMessage,
+    ) -> Result {
         let (id, change) = (layout.table, layout.change(row.old, row.new)?);
         let created = change.written.filter(|_| row.is_insert || change.removed.is_some());
         if let Some(key) = created
@@ -62,18 +67,18 @@ impl Copies {
     /// Takes how many rows the snapshot has of some keys. If any has over `most`, it fails the copy and returns false.
     pub(super) fn check_key_counts(
         &mut self,
-        writer: &mut Writer,
+        writer: &mut SourceWriter,
         (id, table): (ReconciliationId, TableId),
         counts: &[(Key, u32)],
         most: u32,
     ) -> bool {
         let highest = counts.iter().map(|&(_, count)| count).max().unwrap_or_default();
         if highest > 1 {
-            writer.state_mut().tables.edit(table).presumed_key = Some(PresumedKey::Repeated);
-            writer.is_reviewed = false;
+            writer.source_mut().tables.edit(table).presumed_key = Some(PresumedKey::Repeated);
+            writer.intake_mut().is_reviewed = false;
         }
         if highest > most {
-            let urgency = self.rules.urgency_of_fault(&writer.state().tables[&table]);
+            let urgency = self.rules.urgency_of_fault(&writer.source().tables[&table]);
             require(writer, table, urgency, REPEATED);
             self.fail_tables(writer, id, &[table], &Error::Transient(REPEATED.into()).into());
         }

@@ -20,7 +20,7 @@ use crate::rows::layout::{Fields, Layout};
 use crate::rows::outputs::Outputs;
 use crate::stop::Result;
 use crate::table::{CopyReason, PendingCopy};
-use crate::writer::Writer;
+use crate::writer::SourceWriter;
 
 /// How many incomplete rows one table may have, at about 200 bytes each. Past it, the whole table is copied.
 const MAX_INCOMPLETE_ROWS: usize = 100_000;
@@ -39,7 +39,7 @@ impl Copies {
     /// should be written now. If so, any value that is still unknown is one that only a pending config reads.
     pub fn fill_holes<'a>(
         &mut self,
-        writer: &mut Writer,
+        writer: &mut SourceWriter,
         layout: &Layout,
         (earlier, key): (Key, Key),
         fields: &mut Fields<'a>,
@@ -76,7 +76,7 @@ impl Copies {
             };
         }
 
-        let Some(table) = writer.state().tables.get(&id) else { return Ok(true) };
+        let Some(table) = writer.source().tables.get(&id) else { return Ok(true) };
         let copy = self.copy_of(id).filter(|(reconciliation, _)| !reconciliation.holds(self.transaction));
         // The copy will leave this row to the stream, whose kept values it had not checked.
         if let Some((reconciliation, copied)) = copy
@@ -111,7 +111,7 @@ impl Copies {
     }
 
     /// The stream's transaction may have changed or deleted the row that has the key of this tuple.
-    pub fn refetch(&mut self, writer: &mut Writer, layout: &Layout, tuple: &Tuple) -> Result {
+    pub fn refetch(&mut self, writer: &mut SourceWriter, layout: &Layout, tuple: &Tuple) -> Result {
         let (id, fields) = (layout.table, layout.fields(tuple)?);
         let identity: Option<_> =
             layout.identity(&fields).into_iter().map(|it| it.map(str::to_owned)).collect();
@@ -119,7 +119,7 @@ impl Copies {
             self.lose_track(writer, id, UNSTREAMED);
             return Ok(());
         };
-        let Some(table) = writer.state().tables.get(&id) else { return Ok(()) };
+        let Some(table) = writer.source().tables.get(&id) else { return Ok(()) };
         let (key, urgency) = (layout.key(&fields), self.rules.urgency_of_fault(table));
         let is_left_to_copy =
             self.copy_of(id).is_none() && table.needs_whole_copy() && table.need_urgency() >= Some(urgency);
@@ -139,9 +139,9 @@ impl Copies {
         Ok(())
     }
 
-    fn add_incomplete(&mut self, writer: &mut Writer, key: Key, row: IncompleteRow) {
+    fn add_incomplete(&mut self, writer: &mut SourceWriter, key: Key, row: IncompleteRow) {
         let id = key.table();
-        let recorded = writer.state().tables[&id].incomplete.as_ref().map(|need| need.urgency);
+        let recorded = writer.source().tables[&id].incomplete.as_ref().map(|need| need.urgency);
         self.record_incomplete(writer, id, recorded.max(Some(row.urgency)));
         if self.incomplete.insert(key, row) > MAX_INCOMPLETE_ROWS {
             self.give_up_on_rows(writer, id);
@@ -150,27 +150,27 @@ impl Copies {
 
     pub(super) fn record_incomplete(
         &mut self,
-        writer: &mut Writer,
+        writer: &mut SourceWriter,
         id: TableId,
         urgency: Option<CopyReason>,
     ) {
         if urgency.is_none() {
             self.outrun_since.remove(&id);
         }
-        let Some(table) = writer.state().tables.get(&id) else { return };
+        let Some(table) = writer.source().tables.get(&id) else { return };
         let has_whole_rows =
             table.description.as_ref().is_some_and(|it| matches!(it.identity, RowIdentity::Full { .. }));
         let reason = if has_whole_rows { UNSTREAMED } else { LEFT_OUT };
         let need = urgency.map(|urgency| PendingCopy { urgency, reason: reason.into(), heaps: None });
         if table.incomplete != need {
-            writer.state_mut().tables.edit(id).incomplete = need;
+            writer.source_mut().tables.edit(id).incomplete = need;
         }
     }
 
     /// Has the whole table copied in place of its incomplete rows, if it has any.
-    pub fn give_up_on_rows(&mut self, writer: &mut Writer, id: TableId) {
+    pub fn give_up_on_rows(&mut self, writer: &mut SourceWriter, id: TableId) {
         self.incomplete.forget(id);
-        let table = writer.state().tables.get(&id);
+        let table = writer.source().tables.get(&id);
         if let Some(PendingCopy { urgency, reason, .. }) = table.and_then(|table| table.incomplete.clone()) {
             require(writer, id, urgency, &reason);
             self.record_incomplete(writer, id, None);
@@ -179,20 +179,20 @@ impl Copies {
     }
 
     /// Which rows these are was known only to an earlier session.
-    pub(super) fn give_up_on_unknown_rows(&mut self, writer: &mut Writer) {
+    pub(super) fn give_up_on_unknown_rows(&mut self, writer: &mut SourceWriter) {
         let unknown = writer.incomplete_tables().iter().copied().filter(|&id| !self.incomplete.knows(id));
         for id in unknown.collect_vec() {
             self.give_up_on_rows(writer, id);
         }
     }
 
-    pub(super) fn start_refetch(&mut self, writer: &mut Writer) {
+    pub(super) fn start_refetch(&mut self, writer: &mut SourceWriter) {
         if self.reconciliations.values().any(|reconciliation| reconciliation.is_refetch()) {
             return;
         }
         let mut tables = Vec::new();
         for id in self.incomplete.tables().collect_vec() {
-            match writer.state().tables.get(&id) {
+            match writer.source().tables.get(&id) {
                 Some(table) if table.description.is_none() => self.give_up_on_rows(writer, id),
                 Some(table) if self.incomplete.urgency(id).is_some() => {
                     tables.extend(self.may_try(writer, id, table).then_some(id));
@@ -209,7 +209,7 @@ impl Copies {
     }
 
     /// The stream has passed every commit that the snapshot holds, so each row's key in it is known.
-    pub(super) fn begin_refetch(&mut self, writer: &mut Writer, jobs: &mut [Job]) {
+    pub(super) fn begin_refetch(&mut self, writer: &mut SourceWriter, jobs: &mut [Job]) {
         for job in jobs {
             let keys = self.incomplete.origins(job.table).map(|origin| origin.identity.to_vec());
             match &mut job.readable {
@@ -224,7 +224,7 @@ impl Copies {
 
     pub(super) fn accept_fetched(
         &mut self,
-        writer: &mut Writer,
+        writer: &mut SourceWriter,
         id: ReconciliationId,
         table: TableId,
         tuples: Vec<Tuple>,
@@ -240,7 +240,7 @@ impl Copies {
 
     pub(super) fn finish_refetch(
         &mut self,
-        writer: &mut Writer,
+        writer: &mut SourceWriter,
         id: ReconciliationId,
         table: TableId,
     ) -> Result {
@@ -266,7 +266,7 @@ impl Copies {
         }
         self.withdraw(id, table);
         self.record_incomplete(writer, table, urgency);
-        if self.copy_of(table).is_some() || writer.state().tables[&table].need.is_none() {
+        if self.copy_of(table).is_some() || writer.source().tables[&table].need.is_none() {
             self.backoffs.remove(&table);
         }
         // The readers get their checkpoint before the stream can bring another such row.
@@ -275,19 +275,19 @@ impl Copies {
     }
 
     /// Between two fetches, the tables whose rows the source should complete. One tablet may read them all.
-    pub fn take_outrun_tables(&mut self, writer: &Writer) -> Option<Vec<TableName>> {
+    pub fn take_outrun_tables(&mut self, writer: &SourceWriter) -> Option<Vec<TableName>> {
         if !self.is_newly_outrun || self.reconciliations.values().any(|it| it.is_refetch()) {
             return None;
         }
         self.is_newly_outrun = false;
         self.outrun_since.retain(|&id, _| self.incomplete.knows(id));
         let is_due = self.outrun_since.values().any(|&since| since + OUTRUN_PATIENCE <= writer.now.instant);
-        let tables = self.incomplete.tables().filter_map(|id| writer.state().tables.get(&id));
+        let tables = self.incomplete.tables().filter_map(|id| writer.source().tables.get(&id));
         is_due.then(|| tables.map(|it| it.name.clone()).collect())
     }
 
     /// The stream has given rows whole that were to be fetched. Their readers get a checkpoint before it brings more.
-    pub fn release_completed(&mut self, writer: &mut Writer) {
+    pub fn release_completed(&mut self, writer: &mut SourceWriter) {
         let complete = self.incomplete.tables().filter(|&id| self.incomplete.urgency(id).is_none());
         for table in complete.collect_vec() {
             let fetch = self.reconciliations.iter().find(|(_, it)| it.is_refetch()).map(|(&id, _)| id);
@@ -299,7 +299,7 @@ impl Copies {
     }
 
     /// Writes as many of the fetched rows as the log has room for.
-    fn write_fetched(&mut self, writer: &mut Writer, id: ReconciliationId, table: TableId) -> Result {
+    fn write_fetched(&mut self, writer: &mut SourceWriter, id: ReconciliationId, table: TableId) -> Result {
         let fetched = std::mem::take(&mut self.reconciliation_table(id, table).fetched);
         let Some(Readable { layout, .. }) = self.reconciliation_table(id, table).readable.clone() else {
             return Ok(());
@@ -319,16 +319,16 @@ impl Copies {
         })?;
         self.reconciliation_table(id, table).fetched = unwritten;
         if has_guessed_wrong {
-            writer.state_mut().tables.keep_every_value(table);
+            writer.source_mut().tables.keep_every_value(table);
         }
         Ok(())
     }
 
     /// Of the rows that did not come. Returns false if the log has no room for all of them yet.
-    fn remove_gone_rows(&mut self, writer: &mut Writer, table: TableId) -> Result<bool> {
+    fn remove_gone_rows(&mut self, writer: &mut SourceWriter, table: TableId) -> Result<bool> {
         let gone =
             self.incomplete.origins(table).filter(|it| it.may_be_gone).map(|it| it.key_now).collect_vec();
-        let name = writer.state().tables[&table].name.name.clone();
+        let name = writer.source().tables[&table].name.name.clone();
         let rest = paced(writer, gone, |writer, key| {
             self.incomplete.take(key);
             self.touch_fetched(key);
@@ -351,7 +351,13 @@ impl Copies {
         }
     }
 
-    fn write_whole(&mut self, writer: &mut Writer, layout: &Layout, key: Key, fields: &Fields) -> Result {
+    fn write_whole(
+        &mut self,
+        writer: &mut SourceWriter,
+        layout: &Layout,
+        key: Key,
+        fields: &Fields,
+    ) -> Result {
         self.touch_fetched(key);
         let mut outputs = Outputs::default();
         let evaluated = layout.evaluate(key, fields, &mut self.scratch, &mut outputs);

@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 use super::Copies;
 use super::reconciliation::{Purpose, ReconciliationTable};
 use super::step::ReconciliationId;
-use crate::writer::Writer;
+use crate::writer::SourceWriter;
 
 impl Copies {
     pub(super) fn when_awaited(&self, purpose: &Purpose, tables: &[TableId]) -> WhenAwaited {
@@ -27,7 +27,7 @@ impl Copies {
 
     pub(super) fn renew(
         &mut self,
-        writer: &mut Writer,
+        writer: &mut SourceWriter,
         id: ReconciliationId,
         end: Position,
         arrival: oneshot::Sender<()>,
@@ -51,7 +51,7 @@ impl Copies {
     /// Fails the unread tables that cannot do without the first snapshot.
     fn outlive(
         &mut self,
-        writer: &mut Writer,
+        writer: &mut SourceWriter,
         id: ReconciliationId,
         needs_it: impl Fn(&ReconciliationTable) -> bool,
     ) {

@@ -20,7 +20,7 @@ use super::touched::{Notes, Touched};
 use crate::rows::layout::Layout;
 use crate::stop::{Result, Stop};
 use crate::table::{Changeover, CopyReason, PendingCopy, SyncedTable};
-use crate::writer::Writer;
+use crate::writer::SourceWriter;
 
 /// How many copies run at once, besides the one that fetches incomplete rows. Each takes at least two connections.
 const MAX_RECONCILIATIONS: usize = 3;
@@ -28,10 +28,10 @@ const MAX_RECONCILIATIONS: usize = 3;
 const LONG_WAIT: Duration = Duration::from_secs(2);
 
 impl Copies {
-    pub fn tend(&mut self, writer: &mut Writer) -> Result {
+    pub fn tend(&mut self, writer: &mut SourceWriter) -> Result {
         let exists = |definition| self.rules.target(definition).is_some();
-        if let Some(id) = writer.state().left_out.outdated(exists) {
-            writer.state_mut().left_out.forget_definitions(id);
+        if let Some(id) = writer.source().left_out.outdated(exists) {
+            writer.source_mut().left_out.forget_definitions(id);
             require(
                 writer,
                 id,
@@ -40,7 +40,7 @@ impl Copies {
             );
             self.abandon_reconciliation_with(writer, id);
         }
-        let (tables, now) = (&writer.state().tables, writer.now.instant);
+        let (tables, now) = (&writer.source().tables, writer.now.instant);
         self.paused_until.take_if(|until| *until <= now);
         self.backoffs.retain(|id, _| tables.get(id).is_some_and(|table| table.urgency().is_some()));
 
@@ -60,7 +60,7 @@ impl Copies {
     /// The tables must have been reviewed under the present rules. The `postponed` ones may turn out to need no copy.
     pub fn start_reconciliations(
         &mut self,
-        writer: &mut Writer,
+        writer: &mut SourceWriter,
         postponed: &BTreeSet<TableId>,
     ) -> Vec<Start> {
         self.start_refetch(writer);
@@ -68,7 +68,7 @@ impl Copies {
         std::mem::take(&mut self.unstarted)
     }
 
-    fn note_waits(&mut self, writer: &Writer) {
+    fn note_waits(&mut self, writer: &SourceWriter) {
         let waiting = writer.tables_in_need().filter_map(|(id, it)| Some((id, it, it.changeover.as_ref()?)));
         let wait = |(id, table, changeover): (TableId, &SyncedTable, &Changeover)| {
             let since = self.waits.get(&id).map_or(writer.now.instant, |wait| wait.since);
@@ -92,9 +92,9 @@ impl Copies {
         self.waits = waiting.map(wait).collect();
     }
 
-    fn review_reconciliation(&mut self, writer: &mut Writer, id: ReconciliationId) {
+    fn review_reconciliation(&mut self, writer: &mut SourceWriter, id: ReconciliationId) {
         let has_room = self.copy_reconciliations() < MAX_RECONCILIATIONS;
-        let (tables, now) = (&writer.state().tables, writer.now.instant);
+        let (tables, now) = (&writer.source().tables, writer.now.instant);
         let Some(reconciliation) = self.reconciliations.get_mut(&id) else { return };
         if matches!(reconciliation.stage, Stage::Snapshotting { until, .. } if until <= now) {
             self.slow_snapshots += 1;
@@ -124,7 +124,7 @@ impl Copies {
         self.reconciliations.values().filter(|reconciliation| !reconciliation.is_refetch()).count()
     }
 
-    pub(super) fn may_try(&self, writer: &Writer, id: TableId, table: &SyncedTable) -> bool {
+    pub(super) fn may_try(&self, writer: &SourceWriter, id: TableId, table: &SyncedTable) -> bool {
         let backoff = self.backoffs.get(&id);
         backoff.is_none_or(|backoff| {
             backoff.not_before <= writer.now.instant || table.urgency() > backoff.urgency
@@ -132,7 +132,7 @@ impl Copies {
     }
 
     /// The most urgent of the tables whose copy could start now.
-    fn tables_to_copy(&self, writer: &Writer, postponed: &BTreeSet<TableId>) -> Vec<TableId> {
+    fn tables_to_copy(&self, writer: &SourceWriter, postponed: &BTreeSet<TableId>) -> Vec<TableId> {
         let least = match self.copy_reconciliations() {
             0 => CopyReason::Extend,
             MAX_RECONCILIATIONS.. => return Vec::new(),
@@ -148,17 +148,17 @@ impl Copies {
         tables.max_set_by_key(|(_, table)| table.need_urgency()).into_iter().map(|(id, _)| id).collect()
     }
 
-    fn may_verify(&self, writer: &Writer) -> bool {
+    fn may_verify(&self, writer: &SourceWriter) -> bool {
         !self.verifications.is_empty()
             && self.copy_reconciliations() == 0
             && self.verifications[0].is_due(writer.now.instant)
             && writer.tables_in_need().next().is_none()
     }
 
-    fn start_copy(&mut self, writer: &mut Writer, postponed: &BTreeSet<TableId>) {
+    fn start_copy(&mut self, writer: &mut SourceWriter, postponed: &BTreeSet<TableId>) {
         self.verifications.retain(|verification| !verification.is_abandoned());
         // Until the stream starts again it may miss changes, which the copy has to cover. A marker brings that about.
-        let restart_at = writer.state().schema.restart_stream_at();
+        let restart_at = writer.source().schema.restart_stream_at();
         self.wants_marker |= restart_at > std::mem::replace(&mut self.awaited_restart, restart_at);
         if restart_at.is_some() {
             return;
@@ -169,12 +169,17 @@ impl Copies {
         } else if self.may_verify(writer)
             && let Some(verification) = self.verifications.pop_front()
         {
-            let tables = writer.state().tables.keys().copied().collect();
+            let tables = writer.source().tables.keys().copied().collect();
             self.start_reconciliation(writer, Purpose::Verify(verification.into()), tables);
         }
     }
 
-    pub(super) fn start_reconciliation(&mut self, writer: &mut Writer, purpose: Purpose, ids: Vec<TableId>) {
+    pub(super) fn start_reconciliation(
+        &mut self,
+        writer: &mut SourceWriter,
+        purpose: Purpose,
+        ids: Vec<TableId>,
+    ) {
         let when_awaited = self.when_awaited(&purpose, &ids);
         let (state, is_copy) = (writer.state(), matches!(purpose, Purpose::Copy));
         let is_refetch = matches!(purpose, Purpose::Refetch);
@@ -183,7 +188,7 @@ impl Copies {
         };
         assert!(!ids.iter().any(is_taken), "one of {ids:?} would be read twice at once");
         let reconciliation_table = |id: TableId| {
-            let table = &state.tables[&id];
+            let table = &writer.source().tables[&id];
             let readable = table.description.clone().map(|description| Readable {
                 layout: Arc::new(Layout::new(id, table, &description, &self.rules, state.seed)),
                 // The rows of a new partition may repeat the keys of any other.
@@ -209,7 +214,7 @@ impl Copies {
             }
         };
         let tables: BTreeMap<_, _> = ids.into_iter().map(|id| (id, reconciliation_table(id))).collect();
-        let need = tables.keys().find_map(|id| state.tables[id].need.as_ref());
+        let need = tables.keys().find_map(|id| writer.source().tables[id].need.as_ref());
         let reconciliation = Reconciliation {
             reason: need.map_or("the buckets are being verified", |need| &need.reason).to_owned(),
             purpose,
@@ -259,7 +264,12 @@ impl Copies {
         }
     }
 
-    pub(super) fn fail_reconciliation(&mut self, writer: &mut Writer, id: ReconciliationId, stop: &Stop) {
+    pub(super) fn fail_reconciliation(
+        &mut self,
+        writer: &mut SourceWriter,
+        id: ReconciliationId,
+        stop: &Stop,
+    ) {
         let tables = self
             .reconciliations
             .get(&id)
@@ -271,7 +281,7 @@ impl Copies {
 
     pub(super) fn fail_tables(
         &mut self,
-        writer: &mut Writer,
+        writer: &mut SourceWriter,
         id: ReconciliationId,
         tables: &[TableId],
         stop: &Stop,
@@ -283,7 +293,7 @@ impl Copies {
             self.end_reconciliation(id);
         } else {
             for &table in tables {
-                let urgency = writer.state().tables.get(&table).and_then(SyncedTable::urgency);
+                let urgency = writer.source().tables.get(&table).and_then(SyncedTable::urgency);
                 is_lasting |= self.back_off(writer.now.instant, table, urgency, stop);
                 self.withdraw(id, table);
             }
@@ -300,13 +310,13 @@ impl Copies {
     }
 
     /// Any reconciliation's description of this table is out of date. Record its need first.
-    pub fn abandon_reconciliation_with(&mut self, writer: &mut Writer, table: TableId) {
+    pub fn abandon_reconciliation_with(&mut self, writer: &mut SourceWriter, table: TableId) {
         self.withdraw_where(writer, table, |_| true);
     }
 
     /// A copy that is reading goes on, since its snapshot is older than any streamed row of that partition. It is followed
     /// by a copy of the partition.
-    pub fn note_new_partition(&mut self, writer: &mut Writer, table: TableId) {
+    pub fn note_new_partition(&mut self, writer: &mut SourceWriter, table: TableId) {
         self.withdraw_where(writer, table, |it| {
             !matches!((&it.purpose, &it.stage), (Purpose::Copy, Stage::Reading))
         });
@@ -314,7 +324,7 @@ impl Copies {
 
     /// The transaction that is being applied has changed this table in a way that touching rows cannot express. That
     /// is harmless to a snapshot that holds it. Record the table's need first.
-    pub fn outdate_snapshot_of(&mut self, writer: &mut Writer, table: TableId) {
+    pub fn outdate_snapshot_of(&mut self, writer: &mut SourceWriter, table: TableId) {
         let transaction = self.transaction;
         self.withdraw_where(writer, table, |reconciliation| {
             reconciliation.is_refetch() || !reconciliation.holds(transaction)
@@ -322,13 +332,13 @@ impl Copies {
     }
 
     /// The stream has brought a change to this table that we cannot follow.
-    pub fn lose_track(&mut self, writer: &mut Writer, id: TableId, reason: &str) {
-        if let Some(table) = writer.state().tables.get(&id) {
+    pub fn lose_track(&mut self, writer: &mut SourceWriter, id: TableId, reason: &str) {
+        if let Some(table) = writer.source().tables.get(&id) {
             require(writer, id, self.rules.urgency_of_fault(table), reason);
         }
         // If every write does this, copies that follow each other would only load the source.
         if self.copy_of(id).is_some_and(|(reconciliation, _)| !reconciliation.holds(self.transaction)) {
-            let urgency = writer.state().tables.get(&id).and_then(SyncedTable::urgency);
+            let urgency = writer.source().tables.get(&id).and_then(SyncedTable::urgency);
             self.back_off(writer.now.instant, id, urgency, &Error::Transient(reason.into()).into());
         }
         self.outdate_snapshot_of(writer, id);
@@ -336,7 +346,7 @@ impl Copies {
 
     fn withdraw_where(
         &mut self,
-        writer: &mut Writer,
+        writer: &mut SourceWriter,
         table: TableId,
         is_outdated: impl Fn(&Reconciliation) -> bool,
     ) {
@@ -346,24 +356,24 @@ impl Copies {
             self.withdraw(id, table);
         }
         // Its incomplete rows may have other keys by now, and the copy that is due covers them.
-        if writer.state().tables.get(&table).is_none_or(SyncedTable::needs_whole_copy) {
+        if writer.source().tables.get(&table).is_none_or(SyncedTable::needs_whole_copy) {
             self.give_up_on_rows(writer, table);
         }
     }
 }
 
 /// A row may name a transient object. The next description then covers those, and the table is copied for that difference.
-pub fn watch_transient_objects(writer: &mut Writer, id: TableId) {
-    if writer.state().tables.get(&id).is_some_and(|it| !it.evolution.names_transient_objects) {
-        writer.state_mut().tables.edit(id).evolution.names_transient_objects = true;
-        writer.is_reviewed = false;
+pub fn watch_transient_objects(writer: &mut SourceWriter, id: TableId) {
+    if writer.source().tables.get(&id).is_some_and(|it| !it.evolution.names_transient_objects) {
+        writer.source_mut().tables.edit(id).evolution.names_transient_objects = true;
+        writer.intake_mut().is_reviewed = false;
     }
 }
 
 /// Records that a table has to be copied whole. A call that changes nothing puts nothing in the log.
-pub(super) fn require(writer: &mut Writer, id: TableId, urgency: CopyReason, reason: &str) {
+pub(super) fn require(writer: &mut SourceWriter, id: TableId, urgency: CopyReason, reason: &str) {
     let is_news = |table: &SyncedTable| table.need_urgency() < Some(urgency) || !table.needs_whole_copy();
-    if writer.state().tables.get(&id).is_some_and(is_news) {
-        writer.state_mut().tables.edit(id).require(urgency, reason);
+    if writer.source().tables.get(&id).is_some_and(is_news) {
+        writer.source_mut().tables.edit(id).require(urgency, reason);
     }
 }

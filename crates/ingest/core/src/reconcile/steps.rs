@@ -18,20 +18,20 @@ use crate::rows::prepare::{PreparedRow, Rows};
 use crate::state::PublishGate;
 use crate::stop::{Result, Stop};
 use crate::table::{CopyReason, SyncedTable};
-use crate::writer::Writer;
+use crate::writer::SourceWriter;
 
 /// How long the stream waits for a snapshot. It doubles after each that took longer.
 const SNAPSHOT_PATIENCE: Duration = Duration::from_millis(250);
 
 impl Copies {
-    pub fn take_step(&mut self, writer: &mut Writer, id: ReconciliationId, step: Step) -> Result {
+    pub fn take_step(&mut self, writer: &mut SourceWriter, id: ReconciliationId, step: Step) -> Result {
         let Some(reconciliation) = self.reconciliations.get_mut(&id) else { return Ok(()) };
         reconciliation.heard_at = writer.now.instant;
         match step {
             Step::Connected(go) => {
                 let until = writer.now.instant + SNAPSHOT_PATIENCE * 2u32.pow(self.slow_snapshots.min(8));
                 reconciliation.stage =
-                    Stage::Snapshotting { until, unseen: writer.state().schema.unseen().to_vec() };
+                    Stage::Snapshotting { until, unseen: writer.source().schema.unseen().to_vec() };
                 _ = go.send(());
             }
             Step::Snapshot { contents, end, arrival } => {
@@ -73,7 +73,7 @@ impl Copies {
 
     fn take_table_step(
         &mut self,
-        writer: &mut Writer,
+        writer: &mut SourceWriter,
         id: ReconciliationId,
         table: TableId,
         step: TableStep,
@@ -115,7 +115,7 @@ impl Copies {
         Ok(())
     }
 
-    fn count_copied(&mut self, writer: &mut Writer, id: ReconciliationId, rows: u64) {
+    fn count_copied(&mut self, writer: &mut SourceWriter, id: ReconciliationId, rows: u64) {
         self.reconciliation(id).rows_copied += rows;
         writer.counters.rows_copied += rows;
     }
@@ -137,10 +137,10 @@ impl Copies {
 
     /// Says that every transaction below `position` has been applied, and that the next one may be above it. Returns
     /// whether the stream may go on, which it may not until the row index holds all that a reconciliation's snapshot does.
-    pub fn arrive_at(&mut self, writer: &mut Writer, position: Position) -> Result<bool> {
+    pub fn arrive_at(&mut self, writer: &mut SourceWriter, position: Position) -> Result<bool> {
         self.pass_renewals(position);
         let is_there = |reconciliation: &Reconciliation| matches!(reconciliation.stage, Stage::Approaching { end: End::At(end), .. } if end <= position);
-        while writer.progress.transaction.is_none()
+        while writer.progress().transaction.is_none()
             && let Some((&id, reconciliation)) =
                 self.reconciliations.iter().find(|(_, reconciliation)| is_there(reconciliation))
         {
@@ -152,7 +152,7 @@ impl Copies {
         Ok(true)
     }
 
-    fn begin_reading(&mut self, writer: &mut Writer, id: ReconciliationId) -> Result {
+    fn begin_reading(&mut self, writer: &mut SourceWriter, id: ReconciliationId) -> Result {
         let reconciliation = self.reconciliation(id);
         (reconciliation.began_at, reconciliation.advanced_at) = (writer.now.instant, writer.now.instant);
         let Stage::Approaching { arrival, end, .. } =
@@ -162,7 +162,7 @@ impl Copies {
         };
         let is_verification = matches!(reconciliation.purpose, Purpose::Verify(_));
         if !is_verification && !reconciliation.tables.keys().all(|id| is_only_filed_again(writer, *id)) {
-            writer.note_change(if let End::At(end) = end { end } else { writer.progress.position });
+            writer.note_change(if let End::At(end) = end { end } else { writer.progress().position });
         }
         let is_refetch = reconciliation.is_refetch();
         let jobs = reconciliation.tables.iter().map(|(&table, it)| Job {
@@ -182,7 +182,7 @@ impl Copies {
 
     /// The totals are of the checkpoint that has just been published, so the few rows that are newer there than in the
     /// snapshot are counted from their records.
-    fn begin_verification(&mut self, writer: &mut Writer, id: ReconciliationId) -> Result {
+    fn begin_verification(&mut self, writer: &mut SourceWriter, id: ReconciliationId) -> Result {
         let rules = &self.rules;
         let Some(Reconciliation { purpose: Purpose::Verify(verification), tables, touched, .. }) =
             self.reconciliations.get_mut(&id)
@@ -201,7 +201,7 @@ impl Copies {
             verification.start(
                 writer.progress.checkpoint,
                 rules,
-                &writer.state().tables.lapsed_definitions(rules),
+                &writer.source().tables.lapsed_definitions(rules),
                 writer.scratch_space(),
             );
             verification.keep_earlier_records(writer);
@@ -218,7 +218,7 @@ impl Copies {
 
     fn compare_rows(
         &mut self,
-        writer: &mut Writer,
+        writer: &mut SourceWriter,
         id: ReconciliationId,
         table: TableId,
         Rows { rows, outputs, may_name_unwatched }: Rows,
@@ -262,7 +262,7 @@ impl Copies {
 
     fn compare_row(
         &mut self,
-        writer: &mut Writer,
+        writer: &mut SourceWriter,
         id: ReconciliationId,
         PreparedRow { probe, evaluated }: PreparedRow,
         outputs: &Outputs,
@@ -308,7 +308,7 @@ impl Copies {
         Ok(())
     }
 
-    fn recount(&mut self, writer: &mut Writer, id: ReconciliationId, key: Key, copies: u32) -> Result {
+    fn recount(&mut self, writer: &mut SourceWriter, id: ReconciliationId, key: Key, copies: u32) -> Result {
         let Some(Reconciliation { purpose, tables, touched, .. }) = self.reconciliations.get_mut(&id) else {
             return Ok(());
         };
@@ -324,7 +324,7 @@ impl Copies {
     /// Puts right a count that the stream has changed since the snapshot.
     fn settle_count(
         &mut self,
-        writer: &mut Writer,
+        writer: &mut SourceWriter,
         id: ReconciliationId,
         key: Key,
         in_snapshot: u32,
@@ -353,7 +353,13 @@ impl Copies {
         Ok(())
     }
 
-    fn set_count(&mut self, writer: &mut Writer, id: ReconciliationId, key: Key, copies: u32) -> Result {
+    fn set_count(
+        &mut self,
+        writer: &mut SourceWriter,
+        id: ReconciliationId,
+        key: Key,
+        copies: u32,
+    ) -> Result {
         let table = &self.reconciliations[&id].tables[&key.table()];
         let bytes = writer.get(key)?;
         let stored = RowRecord::decode(&bytes)?;
@@ -369,16 +375,16 @@ impl Copies {
     }
 
     /// A table's differences must appear together, so the first holds its readers until the last.
-    fn hold_readers_of(&mut self, writer: &mut Writer, id: TableId) {
-        if writer.state().tables.get(&id).is_some_and(|it| it.need_urgency() < Some(CopyReason::Repair)) {
-            writer.state_mut().tables.edit(id).escalate();
+    fn hold_readers_of(&mut self, writer: &mut SourceWriter, id: TableId) {
+        if writer.source().tables.get(&id).is_some_and(|it| it.need_urgency() < Some(CopyReason::Repair)) {
+            writer.source_mut().tables.edit(id).escalate();
         }
     }
 
     /// Ends the tables that have been read, now that any DDL which could have spoilt their rows is known.
-    pub(super) fn finish_tables(&mut self, writer: &mut Writer) -> Result {
+    pub(super) fn finish_tables(&mut self, writer: &mut SourceWriter) -> Result {
         let checked = self.catalog_checked;
-        let is_between_transactions = writer.progress.transaction.is_none();
+        let is_between_transactions = writer.progress().transaction.is_none();
         let reconciliations = self
             .reconciliations
             .iter()
@@ -409,14 +415,19 @@ impl Copies {
     }
 
     /// A repair's ops stay hidden until the source can show that they were written. Call it after the last.
-    pub(super) fn awaits_trace(&mut self, writer: &mut Writer, id: ReconciliationId, table: TableId) -> bool {
+    pub(super) fn awaits_trace(
+        &mut self,
+        writer: &mut SourceWriter,
+        id: ReconciliationId,
+        table: TableId,
+    ) -> bool {
         let is_repair =
-            writer.state().tables.get(&table).is_some_and(|it| it.urgency() == Some(CopyReason::Repair));
+            writer.source().tables.get(&table).is_some_and(|it| it.urgency() == Some(CopyReason::Repair));
         let done = self.reconciliations.get_mut(&id).and_then(|it| it.tables.get_mut(&table));
         is_repair && !self.trace.covers(writer, &mut done.expect("the table has been read").written_through)
     }
 
-    fn finish_copy(&mut self, writer: &mut Writer, id: ReconciliationId, table: TableId) {
+    fn finish_copy(&mut self, writer: &mut SourceWriter, id: ReconciliationId, table: TableId) {
         if self.awaits_trace(writer, id, table) {
             return;
         }
@@ -427,14 +438,14 @@ impl Copies {
         self.backoffs.remove(&table);
         let Some(Readable { description, extent, .. }) = readable else {
             self.incomplete.forget(table);
-            return writer.state_mut().tables.forget(table);
+            return writer.source_mut().tables.forget(table);
         };
         // Its need may have grown beyond the partitions that were read.
         let is_of_use = |it: &SyncedTable| extent == RowScope::Whole || !it.needs_whole_copy();
-        if !writer.state().tables.get(&table).is_some_and(is_of_use) {
+        if !writer.source().tables.get(&table).is_some_and(is_of_use) {
             return;
         }
-        let tracked = writer.state_mut().tables.edit(table);
+        let tracked = writer.source_mut().tables.edit(table);
         let urgency = tracked.need_urgency();
         tracked.copied(&match extent {
             RowScope::Parts(heaps) => heaps.into_iter().collect(),
@@ -448,7 +459,7 @@ impl Copies {
     }
 
     /// Answers the verification, if it has no table left.
-    fn finish_verification(&mut self, writer: &mut Writer, id: ReconciliationId) {
+    fn finish_verification(&mut self, writer: &mut SourceWriter, id: ReconciliationId) {
         if !self.reconciliation(id).tables.is_empty() {
             return;
         }
@@ -468,9 +479,9 @@ impl Copies {
 
 /// Handles items until the log has no room for more, and returns the rest.
 pub(super) fn paced<T>(
-    writer: &mut Writer,
+    writer: &mut SourceWriter,
     items: Vec<T>,
-    mut each: impl FnMut(&mut Writer, T) -> Result,
+    mut each: impl FnMut(&mut SourceWriter, T) -> Result,
 ) -> Result<Vec<T>> {
     // A row that has yet to follow its parent would look wrong. Those whose parents are among the items follow them all at once.
     if !writer.place_served_rows()? {
@@ -487,8 +498,8 @@ pub(super) fn paced<T>(
 }
 
 /// Whether a deploy copies a table that is being served already. The stream has then brought every commit that the copy reads.
-fn is_only_filed_again(writer: &Writer, id: TableId) -> bool {
-    let (state, active) = (writer.state(), writer.state().configs.active_definitions());
+fn is_only_filed_again(writer: &SourceWriter, id: TableId) -> bool {
+    let (state, active) = (writer.source(), writer.state().configs.active_definitions());
     state.tables.get(&id).is_some_and(|table| {
         table.urgency() == Some(CopyReason::Extend)
             && table.needs_whole_copy()

@@ -5,7 +5,7 @@
 
 use bucketsync_model::OpId;
 
-use crate::writer::Writer;
+use crate::writer::SourceWriter;
 
 /// How far the source's markers show the log to have got, in one term.
 #[derive(Default)]
@@ -26,7 +26,7 @@ impl Trace {
     }
 
     /// Whether a marker names all that was written through `written`. If that is `None`, it becomes all so far.
-    pub fn covers(&mut self, writer: &mut Writer, written: &mut Option<OpId>) -> bool {
+    pub fn covers(&mut self, writer: &mut SourceWriter, written: &mut Option<OpId>) -> bool {
         let id = *written.get_or_insert_with(|| {
             writer.seal();
             writer.progress.last_id

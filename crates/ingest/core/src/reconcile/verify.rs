@@ -21,7 +21,7 @@ use crate::rows::outputs::{Comparison, Output, compare};
 use crate::rows::overlaps::Overlaps;
 use crate::rows::rules::Rules;
 use crate::stop::{Result, Stop};
-use crate::writer::{EarlierRecords, Writer};
+use crate::writer::{EarlierRecords, SourceWriter};
 use crate::{DefinitionTotal, Difference, DifferenceKind, Problem, Refusal, Reply, VerifyReport};
 
 const DIFFERENCES_NAMED: usize = 100;
@@ -194,7 +194,7 @@ impl Verification {
         self.report(id, table, differences.into_iter(), None);
     }
 
-    pub(super) fn keep_earlier_records(&mut self, writer: &mut Writer) {
+    pub(super) fn keep_earlier_records(&mut self, writer: &mut SourceWriter) {
         self.pass.earlier_records = Some(writer.keep_earlier_records());
     }
 
@@ -202,7 +202,7 @@ impl Verification {
     /// compared as it should be now, and counted as its record was then.
     pub(super) fn check_placed<'a>(
         &mut self,
-        writer: &mut Writer,
+        writer: &mut SourceWriter,
         rules: &Rules,
         SnapshotRow { probe, table, has_key, is_touched }: SnapshotRow,
         new: NewRow<'a, impl Iterator<Item = Output<'a>> + Clone>,

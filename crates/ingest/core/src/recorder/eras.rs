@@ -66,8 +66,11 @@ impl Eras {
     pub fn tend(&mut self, writer: &mut Writer) -> Result<Option<Reservations>> {
         let (now, state, last_id) = (writer.now.unix_ms(), writer.state(), writer.progress.last_id);
         if !self.requests.is_empty()
-            && let Some(table) =
-                state.tables.under_repair().filter(|_| writer.publish_gate() == PublishGate::AwaitRepair)
+            && let Some(table) = state
+                .sources
+                .iter()
+                .find_map(|it| it.tables.under_repair())
+                .filter(|_| writer.publish_gate() == PublishGate::AwaitRepair)
         {
             for responder in self.requests.drain(..) {
                 let why = format!("nothing can be published until {} has been copied", table.name);

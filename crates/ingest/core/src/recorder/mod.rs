@@ -181,7 +181,7 @@ impl Recorder {
         let (logged, address) = (state.identity.recorded.reservations.as_ref(), self.address.clone());
         let ours = found.filter(|found| found.history == state.identity.history);
         // Release 0.1 stored only this much.
-        let inferred = state.identity.slot.map(|SlotOrigin { timeline, publication }| {
+        let inferred = state.sources.first().slot.map(|SlotOrigin { timeline, publication }| {
             let (oid, major_version) = match database {
                 Database::Numbered { oid, major_version, .. } => (oid, major_version),
                 Database::Named { .. } => (0, 0),
@@ -209,7 +209,7 @@ impl Recorder {
             let addresses = &state.identity.recorded.addresses;
             judge(&Evidence {
                 known: origin,
-                position: state.identity.slot.map(|_| writer.progress.position),
+                position: state.sources.first().slot.map(|_| writer.intakes.first().progress.position),
                 is_known_address: addresses.is_empty() || addresses.contains(&address),
                 is_known_list: addresses.is_empty() || addresses.contains(&self.hosts),
                 has_our_slot: has_our_slot && is_same_prefix,
@@ -264,8 +264,8 @@ impl Recorder {
             eras_paid_ms: state.identity.eras_paid_ms,
             is_founder: logged.is_none() && state.identity.era_opened_ms == 0,
             may_lack_tags: state.identity.recorded.loss.may_lack_tags(writer.progress.last_id),
-            is_slot_ahead: state.identity.slot.is_some_and(|slot| {
-                facts.acknowledged > Some(writer.progress.position)
+            is_slot_ahead: state.sources.first().slot.is_some_and(|slot| {
+                facts.acknowledged > Some(writer.intakes.first().progress.position)
                     || !facts.has_our_slot && Some(slot.timeline) == facts.database.timeline()
             }),
             is_unproven: state.identity.recorded.is_unproven,
@@ -348,7 +348,8 @@ impl Recorder {
             self.remember_address(writer);
         }
         let system_id = origin.database.id().0;
-        let is_upgraded = writer.state().identity.slot.is_some_and(|it| it.timeline.system_id != system_id);
+        let is_upgraded =
+            writer.state().sources.first().slot.is_some_and(|it| it.timeline.system_id != system_id);
         match self.adopted.take() == Some(origin.database) {
             true => Some("an operator adopted another database"),
             false if has_new_prefix => Some("the slot prefix was changed"),

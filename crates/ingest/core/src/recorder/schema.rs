@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use crate::rows::rules::Rules;
 use crate::schema::ServedTables;
 use crate::schema::masks::{MaskedColumn, Pin};
-use crate::state::State;
-use crate::writer::Writer;
+use crate::state::SourceState;
+use crate::writer::SourceWriter;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SchemaRecord {
@@ -31,8 +31,12 @@ pub struct SchemaRecorder {
 
 impl SchemaRecorder {
     /// At each connect, before any table is reviewed: adds to the state what only the record has.
-    pub fn take_up(&mut self, writer: &mut Writer, (recorded, earlier): (SchemaRecord, Vec<MaskedColumn>)) {
-        let schema = &mut writer.state_mut().schema;
+    pub fn take_up(
+        &mut self,
+        writer: &mut SourceWriter,
+        (recorded, earlier): (SchemaRecord, Vec<MaskedColumn>),
+    ) {
+        let schema = &mut writer.source_mut().schema;
         schema.masks.merge(&recorded.pins, earlier);
         schema.served_before = recorded.tables.clone();
         *self = Self { recorded, writing: None, is_due: true };
@@ -44,13 +48,13 @@ impl SchemaRecorder {
 
     /// Holds and releases definitions, and must come between a review and the next entry. Returns what to write to the
     /// record, if it differs and no write is under way.
-    pub fn tend(&mut self, writer: &mut Writer, rules: &Rules) -> Option<SchemaRecord> {
+    pub fn tend(&mut self, writer: &mut SourceWriter, rules: &Rules) -> Option<SchemaRecord> {
         if !std::mem::take(&mut self.is_due) {
             return None;
         }
         // Until then, no review has had the definitions that the recorded tables may hold.
         let has_config = rules.active_plan().is_some() && !writer.state().identity.recorded.awaits_config();
-        let State { schema, tables, identity, .. } = writer.state();
+        let (SourceState { schema, tables, .. }, identity) = (writer.source(), &writer.state().identity);
         let wanted = SchemaRecord {
             pins: schema.masks.pins().to_vec(),
             tables: if has_config {
@@ -71,10 +75,10 @@ impl SchemaRecorder {
             waiting.extend(masking.map(|(_, target)| target.id));
         }
         if schema.unrecorded_masks != waiting {
-            writer.state_mut().schema.unrecorded_masks = waiting;
+            writer.source_mut().schema.unrecorded_masks = waiting;
         }
-        if has_config && writer.state().schema.served_before != ServedTables::default() {
-            writer.state_mut().schema.served_before = ServedTables::default();
+        if has_config && writer.source().schema.served_before != ServedTables::default() {
+            writer.source_mut().schema.served_before = ServedTables::default();
         }
         (self.writing.is_none() && wanted != self.recorded).then(|| self.writing.insert(wanted).clone())
     }

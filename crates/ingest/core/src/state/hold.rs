@@ -72,25 +72,27 @@ impl State {
         for (id, why) in &self.suspended {
             hold(Hold::Suspended { why: why.clone() }, &mut [id].into_iter());
         }
-        for (id, why) in self.schema.unresolved().filter(|(id, _)| !self.suspended.contains_key(id)) {
-            hold(Hold::Unresolved { why: why.to_owned() }, &mut [&id].into_iter());
-        }
-        for (&id, table) in self.tables.iter() {
-            let Some(need) = table.most_urgent().filter(|need| need.urgency == CopyReason::Repair) else {
-                continue;
-            };
-            let why = format!("{} is being copied, because {}", table.name, need.reason);
-            hold(Hold::Repair { table: id, why }, &mut table.readers.iter());
-        }
-        if let Some(transient) = self.schema.transient_hold() {
-            let why = if transient.is_unsettled() { Hold::Unsettled } else { Hold::Transient };
-            hold(why, &mut transient.definitions.iter());
-        }
-        if !self.schema.unrecorded_masks.is_empty() {
-            hold(Hold::UnrecordedMask, &mut self.schema.unrecorded_masks.iter());
-        }
-        if !self.held_for_clocks.is_empty() {
-            hold(Hold::Clocks, &mut self.held_for_clocks.iter());
+        for source in self.sources.iter() {
+            for (id, why) in source.schema.unresolved().filter(|(id, _)| !self.suspended.contains_key(id)) {
+                hold(Hold::Unresolved { why: why.to_owned() }, &mut [&id].into_iter());
+            }
+            for (&id, table) in source.tables.iter() {
+                let Some(need) = table.most_urgent().filter(|need| need.urgency == CopyReason::Repair) else {
+                    continue;
+                };
+                let why = format!("{} is being copied, because {}", table.name, need.reason);
+                hold(Hold::Repair { table: id, why }, &mut table.readers.iter());
+            }
+            if let Some(transient) = source.schema.transient_hold() {
+                let why = if transient.is_unsettled() { Hold::Unsettled } else { Hold::Transient };
+                hold(why, &mut transient.definitions.iter());
+            }
+            if !source.schema.unrecorded_masks.is_empty() {
+                hold(Hold::UnrecordedMask, &mut source.schema.unrecorded_masks.iter());
+            }
+            if !source.held_for_clocks.is_empty() {
+                hold(Hold::Clocks, &mut source.held_for_clocks.iter());
+            }
         }
         let spread = |(hold, ids)| (hold, self.configs.with_dependents(self.configs.active.as_ref(), ids));
         held.into_iter().map(spread).collect()
@@ -98,7 +100,7 @@ impl State {
 
     /// Whether a definition is held until an operator acts.
     pub fn awaits_operator(&self, id: DefinitionId) -> bool {
-        self.suspended.contains_key(&id) || self.schema.is_unresolved(id)
+        self.suspended.contains_key(&id) || self.sources.iter().any(|it| it.schema.is_unresolved(id))
     }
 
     /// One problem for each definition that is held until an operator acts.

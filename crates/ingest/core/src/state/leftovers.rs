@@ -2,39 +2,44 @@
 //!
 //! An erasure removes only what ingest has deleted. So it waits until there are no leftovers.
 
-use super::State;
+use super::{SourceState, State};
+use crate::schema::SchemaState;
+use crate::schema::tables::Tables;
 
 impl State {
-    /// Why there may be leftovers, once the stream has caught up. `has_table_in_need` sums up [`State::tables`].
+    /// Why there may be leftovers, once the streams have caught up. `has_table_in_need` sums up [`State::tables`].
     pub fn leftovers(&self, has_table_in_need: bool) -> Option<&'static str> {
         // Every part is named, so that whoever adds one has to decide whether it can keep rows.
         let Self {
             configs,
             suspended,
-            tables,
-            schema,
             holds,
+            sources,
             seed: _,
             upgrades: _,
             identity: _,
             reported: _,
-            left_out: _,
-            held_for_clocks: _,
             is_in_full_repair: _,
         } = self;
+        let any = |applies: fn(&Tables, &SchemaState) -> bool| {
+            sources.iter().any(
+                |SourceState { tables, schema, slot: _, servers: _, left_out: _, held_for_clocks: _ }| {
+                    applies(tables, schema)
+                },
+            )
+        };
         let is_held = !holds.is_empty()
             || !suspended.is_empty()
-            || schema.unresolved().next().is_some()
-            || tables.parked().next().is_some();
+            || any(|tables, schema| schema.unresolved().next().is_some() || tables.parked().next().is_some());
         let causes = [
             // Its snapshot may still show the deleted rows.
             (has_table_in_need, "tables are being copied from the source"),
             (configs.pending.is_some(), "a sync config is being deployed"),
-            (schema.awaits_stream(), "a schema change is being followed"),
+            (any(|_, schema| schema.awaits_stream()), "a schema change is being followed"),
             (is_held, "a definition is held, so deletions do not reach its buckets"),
             (!configs.retired.is_empty(), "the buckets of a replaced sync config have yet to be dropped"),
             (
-                tables.first_untidy().is_some(),
+                any(|tables, _| tables.first_untidy().is_some()),
                 "the rows of a replaced sync config are being cleared from the row index",
             ),
         ];

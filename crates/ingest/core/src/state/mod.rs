@@ -5,6 +5,7 @@
 //!
 //! | File | Says |
 //! | --- | --- |
+//! | `source` | What belongs to one source, and not to the cluster |
 //! | `hold` | Which definitions are held, and why |
 //! | `publish_gate` | Whether a checkpoint may be published |
 //! | `leftovers` | Whether an erasure has to wait |
@@ -14,27 +15,27 @@
 mod hold;
 mod leftovers;
 mod publish_gate;
+mod source;
 mod storage;
 mod table_storage;
 mod upgrade;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bucketsync_model::Holds;
 use serde::{Deserialize, Serialize};
 
 pub use self::hold::{Held, Hold};
 pub use self::publish_gate::{FetchWait, PublishGate};
+pub use self::source::SourceState;
 pub use self::storage::{StateWriter, is_torn_down};
 pub use self::table_storage::ExtraEntries;
 use self::upgrade::Upgrades;
 use crate::Problem;
+use crate::api::sources::Sources;
 use crate::config::deployed::Configs;
 use crate::identity::Identity;
 use crate::index::record::DefinitionId;
-use crate::rows::left_out::LeftOut;
-use crate::schema::SchemaState;
-use crate::schema::tables::Tables;
 
 /// What changes rarely. Only entries that change it carry it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -47,15 +48,8 @@ pub struct State {
     /// Definitions that are held until a deploy retires them, each with the cause and the fix.
     #[serde(default)]
     pub suspended: BTreeMap<DefinitionId, String>,
-    /// Definitions that are held while the source's clock and the leader's are far apart.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub held_for_clocks: BTreeSet<DefinitionId>,
-    #[serde(flatten, skip_deserializing)]
-    pub tables: Tables,
     #[serde(flatten, skip_deserializing)]
     pub upgrades: Upgrades,
-    #[serde(flatten, skip_deserializing)]
-    pub schema: SchemaState,
     /// From when every definition is under repair, as after a lost slot, until the last copy ends or one fails.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_in_full_repair: bool,
@@ -64,8 +58,9 @@ pub struct State {
     pub holds: Holds,
     #[serde(default)]
     pub reported: Vec<Problem>,
-    #[serde(default)]
-    pub left_out: LeftOut,
+    /// The fields of the only source are stored beside the cluster's.
+    #[serde(flatten, skip_deserializing, serialize_with = "storage::serialize_sources")]
+    pub sources: Sources<SourceState>,
 }
 
 impl State {
@@ -77,15 +72,17 @@ impl State {
     /// Gives up on every config and table. Nodes go on serving the last checkpoint.
     pub fn abandon_configs(&mut self) {
         self.configs.abandon();
-        self.schema.keep_renames(&self.tables);
-        self.tables.abandon();
+        for source in self.sources.iter_mut() {
+            source.schema.keep_renames(&source.tables);
+            source.tables.abandon();
+        }
     }
 
     /// The problems that were [reported](crate::writer::Writer::report), and those that follow from the rest of the
     /// state.
     pub fn problems(&self) -> Vec<Problem> {
         let mut problems = self.reported.clone();
-        problems.extend(self.left_out.problems(&self.tables));
+        problems.extend(self.sources.iter().flat_map(|it| it.left_out.problems(&it.tables)));
         problems.extend(self.hold_problems());
         problems.sort_by_key(|problem| problem.kind);
         problems

@@ -66,7 +66,7 @@ impl State {
 
     /// Whether a checkpoint would begin to hold a definition only for rows that are to be fetched by key.
     pub fn awaits_fetch(&self, held: &Held) -> bool {
-        let is_fetch = |hold: &Hold| matches!(hold, Hold::Repair { table, .. } if self.tables[table].need_urgency() != Some(CopyReason::Repair));
+        let is_fetch = |hold: &Hold| matches!(hold, Hold::Repair { table, .. } if self.table(*table).and_then(|it| it.need_urgency()) != Some(CopyReason::Repair));
         self.begins_hold(held, is_fetch) && !self.has_new_suspension(held)
     }
 
@@ -83,7 +83,7 @@ impl State {
 
     /// The prefixes that a checkpoint must hold, or why this state allows none. `held` is [`State::held`].
     pub fn holds_to_publish(&self, held: &Held) -> Result<Holds, PublishGate> {
-        if let Some(&xid) = self.schema.unseen().first() {
+        if let Some(&xid) = self.sources.iter().find_map(|it| it.schema.unseen().first()) {
             return Err(PublishGate::AwaitVisibility(xid));
         }
         if self.repairs_all(held) && !self.has_new_suspension(held) {

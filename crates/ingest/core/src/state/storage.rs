@@ -4,9 +4,11 @@
 //! a key of its own.
 
 use bucketsync_row_index::{Changes, Key};
+use serde::{Serialize, Serializer};
 
-use super::State;
 use super::table_storage::{ExtraEntries, StoredTables};
+use super::{SourceState, State};
+use crate::api::sources::Sources;
 use crate::config::history::{self, HistoryWriter};
 use crate::index::json::{decode, encode};
 use crate::table::OwnForm;
@@ -16,9 +18,10 @@ impl State {
     /// `None` if no entry has been applied.
     pub fn load(index: &RowIndex, form: Option<&'static dyn OwnForm>) -> Result<Option<Self>, IndexError> {
         let Some(mut state) = Self::load_without_tables(index)? else { return Ok(None) };
-        state.tables.with_parked_mut().try_for_each(|(_, table)| table.read(form))?;
+        let tables = &mut state.sources.only_mut().tables;
+        tables.with_parked_mut().try_for_each(|(_, table)| table.read(form))?;
         let [followed, parked] = StoredTables::load(index, form)?.into_tables();
-        state.tables.restore(followed, parked);
+        tables.restore(followed, parked);
         state.upgrade(&history::hashes(index)?);
         Ok(Some(state))
     }
@@ -30,14 +33,21 @@ impl State {
 
     /// Each part reads the object for itself, because `serde(flatten)` cannot read a map whose keys are numbers.
     fn decode(bytes: &[u8]) -> Result<Self, IndexError> {
+        let source = SourceState { tables: decode(bytes)?, schema: decode(bytes)?, ..decode(bytes)? };
         Ok(Self {
             identity: decode(bytes)?,
-            tables: decode(bytes)?,
-            schema: decode(bytes)?,
             upgrades: decode(bytes)?,
+            sources: Sources::new(source),
             ..decode(bytes)?
         })
     }
+}
+
+pub(super) fn serialize_sources<S: Serializer>(
+    sources: &Sources<SourceState>,
+    to: S,
+) -> Result<S::Ok, S::Error> {
+    sources.only().serialize(to)
 }
 
 /// Whether this incarnation was told to leave nothing in the source, by the entries that `index` has applied.
@@ -76,13 +86,13 @@ impl StateWriter {
         let parks_apart = object.len() > self.table_bytes_per_entry / 2;
         if parks_apart {
             let mut rest = state.clone();
-            rest.tables.clear_parked();
+            rest.sources.only_mut().tables.clear_parked();
             object = encode(&rest);
         }
         changes.put(Key::STATE, &object);
         self.history.write(&state.configs, changes);
-        let tables =
-            state.tables.with_parked().map(|(id, table)| (id, table, !state.tables.contains_key(&id)));
+        let tables = &state.sources.only().tables;
+        let tables = tables.with_parked().map(|(id, table)| (id, table, !tables.contains_key(&id)));
         let tables = tables.filter(|(.., is_parked)| parks_apart || !is_parked);
         self.tables.write(tables, changes, self.table_bytes_per_entry)
     }

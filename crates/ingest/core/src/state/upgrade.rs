@@ -44,7 +44,7 @@ impl State {
     pub(super) fn upgrade(&mut self, deployed: &[u64]) {
         upgrade_files(&mut self.configs, deployed);
         if !replace(&mut self.upgrades.tidies_values, true) {
-            self.tables.mark_untidy();
+            self.sources.first_mut().tables.mark_untidy();
         }
         let is_current = self.upgrades.is_filed_anew && self.upgrades.has_exact_times;
         // Configs that do not compile stop ingest, and the rest waits for a leader that can compile them.
@@ -53,35 +53,34 @@ impl State {
         }
     }
 
+    /// The releases concerned had only one source.
     fn upgrade_tables(&mut self, rules: &Rules) {
-        self.tables.with_parked_mut().for_each(|(_, table)| upgrade_table(table, rules));
+        let tables = &mut self.sources.first_mut().tables;
+        tables.with_parked_mut().for_each(|(_, table)| upgrade_table(table, rules));
         // Where release 0.2 led after 0.3, it forgot rebuilds and partial standbys, and left their prefixes behind.
         if self.configs.has_unused_definitions() {
             self.configs.retire_unused();
             self.suspended.retain(|&id, _| rules.target(id).is_some());
-            self.tables.mark_untidy();
-            self.tables.follow_rules(rules, rules);
+            tables.mark_untidy();
+            tables.follow_rules(rules, rules);
         }
         let is_filed_anew = replace(&mut self.upgrades.is_filed_anew, true);
         let has_exact_times = replace(&mut self.upgrades.has_exact_times, true);
-        for (_, table) in self.tables.iter_mut().filter(|_| !has_exact_times) {
+        for (_, table) in tables.iter_mut().filter(|_| !has_exact_times) {
             table.evolution.has_synced_keys = may_confuse_stand_ins(table, rules);
         }
-        self.tables.require(
-            CopyReason::Check,
-            "an earlier release may have filed its rows otherwise",
-            |table| {
-                !is_filed_anew && may_be_misfiled(table, rules)
-                    || !has_exact_times && may_confuse_stand_ins(table, rules)
-            },
-        );
+        tables.require(CopyReason::Check, "an earlier release may have filed its rows otherwise", |table| {
+            !is_filed_anew && may_be_misfiled(table, rules)
+                || !has_exact_times && may_confuse_stand_ins(table, rules)
+        });
     }
 
     /// A pin names the database, which release 0.1 did not store. So this step waits for the source. It must come before the
     /// tables are described again, since they may have been migrated meanwhile.
     pub fn upgrade_masks(&mut self, rules: &Rules, database: Database) {
         if !replace(&mut self.upgrades.has_star_limits, true) {
-            self.schema.masks.pin_served(&mut self.tables, rules, database);
+            let source = self.sources.first_mut();
+            source.schema.masks.pin_served(&mut source.tables, rules, database);
         }
     }
 }
@@ -161,12 +160,16 @@ mod tests {
         state.configs.activate(&[], 0, None);
         let mut table = json!({"name": {"schema": "public", "name": "a"}, "keeps_every_value": false});
         table.as_object_mut().unwrap().extend(fields.as_object().unwrap().clone());
-        state.tables.restore(from_value(json!({"1": table})).unwrap(), Default::default());
+        state
+            .sources
+            .first_mut()
+            .tables
+            .restore(from_value(json!({"1": table})).unwrap(), Default::default());
         state.upgrade(&[]);
         let once = state.clone();
         state.upgrade(&[]);
         assert_eq!(state, once);
-        state.tables.values().next().unwrap().clone()
+        state.sources.first().tables.values().next().unwrap().clone()
     }
 
     #[test]

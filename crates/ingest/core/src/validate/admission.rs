@@ -132,7 +132,8 @@ pub fn admit(
         return Err(Refusal::Invalid(errors.iter().join("\n")));
     }
     if let Some((schema, recorded)) = schema.zip(state.identity.recorded.reservations.as_ref()) {
-        state.schema.masks.admit(plan, (&state.tables, rules), schema, recorded.origin.database.id())?;
+        let source = state.sources.only();
+        source.schema.masks.admit(plan, (&source.tables, rules), schema, recorded.origin.database.id())?;
     }
     Ok(plan
         .warnings()

@@ -25,7 +25,7 @@ use crate::rows::new_row::NewRow;
 use crate::rows::outputs::Outputs;
 use crate::rows::rules::{Rules, WRITE_CHECKPOINTS};
 use crate::stop::Result;
-use crate::writer::Writer;
+use crate::writer::{SourceWriter, Writer};
 use crate::{Refusal, Reply};
 
 const MAX_ID_BYTES: usize = 1024;
@@ -127,7 +127,11 @@ impl WriteCheckpoints {
     }
 
     /// Assigns a new number, or returns `None` if none is reserved yet. The caller has just met a marker.
-    pub fn advance_floor(&mut self, writer: &mut Writer, is_serving: bool) -> Result<Option<WriteFloor>> {
+    pub fn advance_floor(
+        &mut self,
+        writer: &mut SourceWriter,
+        is_serving: bool,
+    ) -> Result<Option<WriteFloor>> {
         let floor = write_floor(writer)?;
         let Some(next) = self.ceiling.number_after(floor, is_serving, writer.now) else { return Ok(None) };
         if floor.0.is_none() && self.ceiling.was_raised_before() {
@@ -177,7 +181,7 @@ impl WriteCheckpoints {
 
     /// Carries out a request whose marker has come, and answers it once that is published. If the source's record has yet to
     /// reserve the answer, nothing is written, and the request waits for that and for another marker.
-    pub fn record(&mut self, writer: &mut Writer, pending: Pending, floor: WriteFloor) -> Result {
+    pub fn record(&mut self, writer: &mut SourceWriter, pending: Pending, floor: WriteFloor) -> Result {
         let Pending { user_id, client_id, bucket, request, .. } = &pending;
         let request = *request;
         let (before, key) = (client_record(writer, bucket)?, key_of(writer, Entry::Client(bucket)));
@@ -242,14 +246,14 @@ impl WriteCheckpoints {
         })
     }
 
-    fn raise_floor(&self, writer: &mut Writer, floor: WriteFloor) -> Result {
+    fn raise_floor(&self, writer: &mut SourceWriter, floor: WriteFloor) -> Result {
         self.set_entry(writer, Entry::Floor, &floor.number().to_le_bytes(), None)?;
         writer.event(Event::RaiseWriteFloor(floor));
         Ok(())
     }
 
     /// The record is both the data of the bucket's one row, and that row's kept value.
-    fn set_client_record(&self, writer: &mut Writer, bucket: &str, record: WriteCheckpoint) -> Result {
+    fn set_client_record(&self, writer: &mut SourceWriter, bucket: &str, record: WriteCheckpoint) -> Result {
         let bits = match record {
             WriteCheckpoint::Assigned(number) => number,
             WriteCheckpoint::Chosen(number) => number + CHOSEN_BIT,
@@ -258,7 +262,7 @@ impl WriteCheckpoints {
     }
 
     /// Gives a new client the user's next slot, and forgets the client that had it.
-    fn take_slot(&self, writer: &mut Writer, user_id: &str, client_id: &str, bucket: &str) -> Result {
+    fn take_slot(&self, writer: &mut SourceWriter, user_id: &str, client_id: &str, bucket: &str) -> Result {
         let count = entry(writer, Entry::ClientCount { user_id })?.map_or(0, u64::from_le_bytes);
         let slot = count % u64::from(self.clients_per_user);
         for (slot, newest) in [
@@ -278,7 +282,7 @@ impl WriteCheckpoints {
     /// `published` is a bucket, and the record that is its one row.
     fn set_entry(
         &self,
-        writer: &mut Writer,
+        writer: &mut SourceWriter,
         entry: Entry,
         kept: &[u8],
         published: Option<(&str, WriteCheckpoint)>,

@@ -9,7 +9,7 @@ use itertools::Itertools;
 use smallvec::SmallVec;
 
 use super::marks::Move;
-use super::{EarlierRecords, Writer};
+use super::{EarlierRecords, SourceWriter};
 use crate::index::marks::{Mark, Marks};
 use crate::index::record::{DefinitionId, RowRecord};
 use crate::placement::{Draft, Placement, Placer};
@@ -41,15 +41,15 @@ impl PlacedRow<'_> {
     }
 }
 
-impl Writer {
+impl SourceWriter<'_> {
     /// Notes records from now on, for as long as the result is held.
     pub fn keep_earlier_records(&mut self) -> Arc<EarlierRecords> {
         let records = Arc::new(EarlierRecords(self.scratch_space().map().into()));
-        self.earlier_records = Arc::downgrade(&records);
+        self.intake_mut().earlier_records = Arc::downgrade(&records);
         records
     }
 
-    /// What [`Writer::write`] would make of a row now.
+    /// What [`Self::write`] would make of a row now.
     pub fn place<'a>(
         &self,
         rules: &Rules,
@@ -93,7 +93,7 @@ impl Writer {
         unplaced: &[(&'static str, DefinitionId)],
     ) -> Result<PlacedRow<'a>> {
         let is_placed = |definition| unplaced.iter().all(|it| it.1 != definition);
-        let (joins, clock, earlier) = (rules.joins(), self.progress.clock, Marks::decode(stored.marks)?);
+        let (joins, clock, earlier) = (rules.joins(), self.progress().clock, Marks::decode(stored.marks)?);
         let mut plain = Vec::from_iter(new.outputs.filter(|it| is_placed(it.place.definition)));
         // The drafts of definitions that were not evaluated go on following their parents.
         let (mut carried, mut untouched): (Vec<DefinitionId>, Vec<_>) =
@@ -209,7 +209,7 @@ impl Writer {
         if stored.marks.is_empty() {
             return Ok(0);
         }
-        let tables = &self.state.tables;
+        let tables = &self.source().tables;
         let parked = || tables.with_parked().find(|(id, _)| *id == key.table()).map(|(_, table)| table);
         // A table that is forgotten is read by no definition.
         let table = tables.get(&key.table()).or_else(parked).map_or(String::new(), |it| it.name.name.clone());
@@ -240,7 +240,7 @@ impl Writer {
             closes: take(closes),
         };
         row.marks.marks = self.move_marks(rules, &row.earlier.marks, wanted, take(links))?;
-        if let Some(records) = self.earlier_records.upgrade() {
+        if let Some(records) = self.intake().earlier_records.upgrade() {
             records.note(key, stored);
         }
         if !row.marks.kept().eq(row.earlier.kept()) {

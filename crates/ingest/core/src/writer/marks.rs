@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use bucketsync_row_index::Key;
 use itertools::{EitherOrBoth, Itertools};
 
-use super::{ENTRY_BYTES, Writer};
+use super::{ENTRY_BYTES, SourceWriter};
 use crate::index::marks::{Mark, Marks};
 use crate::index::record::{DefinitionId, RowRecord};
 use crate::placement::{Link, Links, unfinished_rows};
@@ -27,10 +27,10 @@ pub(super) struct Move {
     pub closes: Vec<(DefinitionId, Key)>,
 }
 
-impl Writer {
+impl SourceWriter<'_> {
     /// Takes the next step of a move that did not fit, which saves following all of the row's links for each. Returns whether there was one.
     pub(super) fn move_more_marks(&mut self) -> Result<bool> {
-        let Some(wanted) = self.unmoved.take() else { return Ok(false) };
+        let Some(wanted) = self.intake_mut().unmoved.take() else { return Ok(false) };
         let (row, bytes) = (wanted.row, self.get(wanted.row)?);
         let stored = RowRecord::decode(&bytes)?;
         let mut marks = Marks::decode(stored.marks)?;
@@ -63,7 +63,7 @@ impl Writer {
             bytes += BYTES_PER_LINK + link.bytes();
             edited.insert(key, link);
         }
-        self.unmoved.take_if(|it| it.row == wanted.row);
+        self.intake_mut().unmoved.take_if(|it| it.row == wanted.row);
         if fits {
             self.write_marks(rules, earlier, &wanted.marks, &wanted, edited);
             return Ok(wanted.marks);
@@ -72,14 +72,14 @@ impl Writer {
         let unfinished = Mark::Copied(unfinished_rows());
         if let Err(place) = wanted.marks.binary_search(&unfinished) {
             wanted.marks.insert(place, unfinished);
-            self.backlog.add(unfinished_rows().members(), true);
+            self.intake_mut().backlog.add(unfinished_rows().members(), true);
         }
         let waits = |mark: &&Mark| mark.link().is_some_and(|key| !edited.contains_key(&key));
         let marks = earlier.iter().filter(waits).merge(wanted.marks.iter().filter(|it| !waits(it)));
         let marks = marks.copied().collect_vec();
         let closes = wanted.closes.iter().copied().filter(|(_, key)| !edited.contains_key(key)).collect();
         self.write_marks(rules, earlier, &marks, &wanted, edited);
-        self.unmoved = Some(Move { closes, ..wanted });
+        self.intake_mut().unmoved = Some(Move { closes, ..wanted });
         Ok(marks)
     }
 
@@ -125,7 +125,7 @@ impl Writer {
                 Mark::Due(time) => {
                     self.overlay.put(row.due(seed, time), entry);
                     if is {
-                        self.backlog.note_due(time, row);
+                        self.intake_mut().backlog.note_due(time, row);
                     }
                 }
             }
@@ -138,13 +138,13 @@ impl Writer {
         }
         for (definition, key) in changed {
             if let Some(target) = rules.target(definition) {
-                self.backlog.add(key, target.is_active);
+                self.intake_mut().backlog.add(key, target.is_active);
             }
         }
         for (key, link) in edited {
             self.overlay.put(key, &link.encode());
             if link.count == 0 {
-                self.backlog.forget(key);
+                self.intake_mut().backlog.forget(key);
             }
         }
     }

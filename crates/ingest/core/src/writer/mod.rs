@@ -3,6 +3,9 @@
 //! An entry holds ops together with the index changes, progress and state that go with them, so the log may end
 //! at any entry and a new leader can carry on. An entry publishes only with [`PublishGate::Publish`], and it then says
 //! which definitions are held. The source is acknowledged only once an entry is committed.
+//!
+//! The [`Writer`] has what is the cluster's: the op ids, the open entry and the publish gate. Rows are written through a
+//! [`SourceWriter`], which adds the state and the progress of one source.
 
 mod backlog;
 mod drafts;
@@ -10,35 +13,37 @@ mod earlier_records;
 mod marks;
 mod placing;
 mod rows;
+mod source;
 mod trail;
 mod window;
 
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bucketsync_model::{AncestryEntry, BatchBuilder, Event, Holds, OpId, Revocations, SourceTime};
 use bucketsync_row_index::{Changes, Key, ScratchSpace, TableId, Value};
-use bucketsync_source_api::{Cursor, Position};
+use bucketsync_source_api::Position;
 use rand::Rng;
 use rand::rngs::StdRng;
 use tokio::time::Instant;
 
-use self::backlog::Backlog;
 pub use self::earlier_records::EarlierRecords;
-use self::marks::Move;
+use self::source::Needs;
+pub use self::source::{Intake, SourceWriter};
 use self::window::{InFlight, Waiter, Window};
 use crate::api::log::Sealed;
+use crate::api::sources::Sources;
 use crate::clock::Now;
-use crate::identity::{LastChange, SPARE_IDS, SourcePoint, Trail, TrailMark, Waypoints};
+use crate::identity::{SPARE_IDS, Trail, TrailMark, Waypoints};
 use crate::index::json;
 use crate::index::overlay::{EntryNumber, Overlay, Probe};
-use crate::index::progress::{Places, Progress};
+use crate::index::progress::Progress;
 use crate::rows::definition_diff::Watch;
 use crate::rows::rules::Rules;
 use crate::shared_status::SharedStatus;
 use crate::state::{ExtraEntries, FetchWait, Held, PublishGate, State, StateWriter};
 use crate::stop::Result;
-use crate::table::{CopyReason, OwnForm, SyncedTable};
+use crate::table::{OwnForm, SyncedTable};
 use crate::{Counters, Options, Problem, ProblemKind, RowIndex};
 
 const ENTRY_BYTES: usize = 1 << 20;
@@ -49,20 +54,13 @@ const BUSY_ENTRY_BYTES: usize = 128 << 10;
 const QUIET_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct Writer {
-    /// Callers keep its source position; the rest is the writer's.
+    /// Only the writer changes it.
     pub progress: Progress,
-    /// Of that position, for a source that is resumed by one. It is stored with each entry.
-    pub cursor: Option<Cursor>,
-    /// It too is stored with each entry.
-    pub last_change: LastChange,
+    pub intakes: Sources<Intake>,
     pub counters: Counters,
-    /// Whether the tables have been reviewed against the catalog, in this session and under the present rules.
-    pub is_reviewed: bool,
     pub takeover_watch: Watch,
     /// Of the event that is being handled.
     pub now: Now,
-    /// The last time that the stream has given, in microseconds since 1970.
-    pub source_clock: Option<i64>,
     state: State,
     state_changed: bool,
     state_writer: StateWriter,
@@ -79,12 +77,8 @@ pub struct Writer {
     sealed_bytes: usize,
     batch: BatchBuilder,
     overlay: Overlay,
-    backlog: Backlog,
-    /// Of the last row whose links did not fit one entry.
-    unmoved: Option<Move>,
     /// By which the backlog is placed.
     rules: Arc<Rules>,
-    earlier_records: Weak<EarlierRecords>,
     awaiting_commit: Vec<Waiter>,
     awaiting_checkpoint: Vec<Waiter>,
     /// Entries that the driver has yet to take.
@@ -103,8 +97,7 @@ struct Summary {
     held: Held,
     holds: Result<Holds, PublishGate>,
     awaits_fetch: bool,
-    tables_in_need: Vec<(TableId, CopyReason)>,
-    incomplete_tables: Vec<TableId>,
+    needs: Sources<Needs>,
 }
 
 impl Writer {
@@ -118,20 +111,18 @@ impl Writer {
     ) -> Result<Self> {
         let (progress, state) = (Progress::load(index)?, State::load(index, form)?);
         let state_writer = StateWriter::open(index, form, options.table_bytes_per_entry)?;
-        status.committed(&progress, Counters::default());
+        let intake = Intake::load(index, state.as_ref().unwrap_or(&State::default()).sources.only())?;
+        let intakes = Sources::new(intake);
+        status.committed(&progress, &intakes.map(|it| it.progress.position), Counters::default());
         status.problems(state.iter().flat_map(State::problems).collect());
         let begin = || Trail { sum: rng.random(), committed: OpId::ZERO };
         let trail = options.archive_wal_bytes.map(|_| progress.trail.unwrap_or_else(begin));
-        let Places { cursor, last_change } = Places::load(index)?;
-        let mut writer = Self {
+        Ok(Self {
             progress: Progress { trail, ..progress },
-            cursor,
-            last_change: LastChange::default(),
+            intakes,
             counters: Counters::default(),
-            is_reviewed: false,
             takeover_watch: Watch::default(),
             now,
-            source_clock: None,
             state_changed: state.is_none() || state_writer.is_unsettled(),
             state_writer,
             state: state.unwrap_or_else(|| State::new(rng)),
@@ -147,10 +138,7 @@ impl Writer {
             sealed_bytes: 0,
             batch: BatchBuilder::new(progress.last_id),
             overlay: Overlay::new(index.clone()),
-            backlog: Backlog::load(index)?,
-            unmoved: None,
             rules: Arc::default(),
-            earlier_records: Weak::new(),
             awaiting_commit: Vec::new(),
             awaiting_checkpoint: Vec::new(),
             sealed: Vec::new(),
@@ -159,27 +147,6 @@ impl Writer {
             draining_through: 0,
             status,
             scratch: Default::default(),
-        };
-        writer.last_change =
-            last_change.unwrap_or_else(|| LastChange::presumed(writer.source_point(progress.position)));
-        Ok(writer)
-    }
-
-    /// The rows that have been written, or that a copy is about to write, rest on the source's commits below this position.
-    pub fn note_change(&mut self, position: Position) {
-        if let Some(point) = self.source_point(position) {
-            self.last_change.note(point);
-        }
-    }
-
-    /// `None` while the log has no place in the source.
-    fn source_point(&self, position: Position) -> Option<SourcePoint> {
-        let (timeline, cursor) = (self.state.identity.slot.map(|it| it.timeline), self.cursor.clone());
-        (timeline.is_some() || cursor.is_some()).then_some(SourcePoint {
-            position,
-            last_commit: self.progress.last_commit,
-            timeline,
-            cursor,
         })
     }
 
@@ -201,10 +168,9 @@ impl Writer {
     pub fn publish_gate(&self) -> PublishGate {
         match self.summary().holds {
             Err(publish_gate) => publish_gate,
-            Ok(_) if !self.is_reviewed => PublishGate::AwaitCatalog,
+            Ok(_) if !self.are_all_reviewed() => PublishGate::AwaitCatalog,
             Ok(_) if self.summary().awaits_fetch && !self.fetch_wait.is_over => PublishGate::AwaitFetch,
-            Ok(_) if self.progress.transaction.is_some() => PublishGate::AwaitCommit,
-            Ok(_) if self.backlog.delays_checkpoint(self.progress.clock) => PublishGate::AwaitCommit,
+            Ok(_) if self.intakes.iter().any(Intake::is_within_commit) => PublishGate::AwaitCommit,
             Ok(_) if !self.state.identity.recorded.has_reserved(self.next_id()) => PublishGate::AwaitIds,
             Ok(_) => PublishGate::Publish,
         }
@@ -226,34 +192,34 @@ impl Writer {
         &self.summary().held
     }
 
-    /// Those that have to be copied, or have incomplete rows.
-    pub fn tables_in_need(&self) -> impl Iterator<Item = (TableId, &SyncedTable)> + Clone {
-        self.tables_as_urgent_as(CopyReason::Extend)
+    /// The tables of all sources that have to be copied, or have incomplete rows.
+    pub fn all_tables_in_need(&self) -> impl Iterator<Item = (TableId, &SyncedTable)> + Clone {
+        let sources = self.summary().needs.iter().zip(self.state.sources.iter());
+        sources.flat_map(|(needs, source)| needs.urgencies.iter().map(|(id, _)| (*id, &source.tables[id])))
     }
 
-    pub fn tables_as_urgent_as(
-        &self,
-        least: CopyReason,
-    ) -> impl Iterator<Item = (TableId, &SyncedTable)> + Clone {
-        let tables = self.summary().tables_in_need.iter().filter(move |(_, urgency)| *urgency >= least);
-        tables.map(|(id, _)| (*id, &self.state.tables[id]))
+    /// Whether every source's tables have been reviewed under the present rules.
+    pub fn are_all_reviewed(&self) -> bool {
+        self.intakes.iter().all(|it| it.is_reviewed)
     }
 
-    pub fn incomplete_tables(&self) -> &[TableId] {
-        &self.summary().incomplete_tables
+    /// They must be the newest, since no op may name a retired definition. No row is read until its source has been reviewed under them.
+    pub fn use_rules(&mut self, rules: Arc<Rules>) {
+        self.rules = rules;
+        for intake in self.intakes.iter_mut() {
+            intake.is_reviewed = false;
+            intake.backlog.serve_all();
+        }
     }
 
     fn summary(&self) -> &Summary {
         self.summary.get_or_init(|| {
-            let (tables, held) = (|| self.state.tables.iter(), self.state.held());
+            let held = self.state.held();
             Summary {
                 holds: self.state.holds_to_publish(&held),
                 awaits_fetch: self.state.awaits_fetch(&held),
                 held,
-                tables_in_need: tables().filter_map(|(&id, table)| Some((id, table.urgency()?))).collect(),
-                incomplete_tables: tables()
-                    .filter_map(|(&id, table)| table.incomplete.is_some().then_some(id))
-                    .collect(),
+                needs: self.state.sources.map(Needs::of),
             }
         })
     }
@@ -347,20 +313,20 @@ impl Writer {
         self.committed_id
     }
 
-    /// Calls back whoever waited for these entries, and returns the position that the source may forget.
-    pub fn note_applied(&mut self, entry: EntryNumber) -> Option<Position> {
-        let mut position = None;
+    /// Calls back whoever waited for these entries, and returns the position that each source may forget.
+    pub fn note_applied(&mut self, entry: EntryNumber) -> Option<Sources<Position>> {
+        let mut latest = None;
         for _ in self.applied()..entry {
-            let InFlight { progress, counters, problems, waiters, .. } = self.window.pop_oldest();
+            let InFlight { progress, positions, counters, problems, waiters, .. } = self.window.pop_oldest();
             if let Some(problems) = problems {
                 self.status.problems(problems);
             }
-            self.status.committed(&progress, counters);
+            self.status.committed(&progress, &positions, counters);
             waiters.into_iter().for_each(|waiter| waiter(progress.checkpoint));
-            (position, self.committed_id) = (Some(progress.position), progress.last_id);
+            (latest, self.committed_id) = (Some(positions), progress.last_id);
         }
         self.overlay.note_applied(self.applied());
-        position
+        latest
     }
 
     /// In order.
@@ -427,7 +393,8 @@ impl Writer {
                 self.sealed_at + if is_busy { self.busy_interval } else { self.checkpoint_interval },
             );
         }
-        (self.progress != self.sealed_progress || self.overlay.open_bytes() > 0)
+        let has_moved = self.intakes.iter().any(|it| it.progress != it.sealed_progress);
+        (has_moved || self.progress != self.sealed_progress || self.overlay.open_bytes() > 0)
             .then(|| self.sealed_at + QUIET_INTERVAL)
     }
 
@@ -446,12 +413,14 @@ impl Writer {
             progress.last_id
         );
         assert!(progress.unpublished || self.batch.op_count() == 0, "ops would never be published");
-        if let Some(transaction) = progress.transaction {
-            assert!(
-                progress.position <= transaction.position,
-                "{progress:?} is past a commit that it lacks a part of"
-            );
-            assert!(!publishes, "a checkpoint would hold a part of a transaction");
+        for progress in self.intakes.iter().map(|it| &it.progress) {
+            if let Some(transaction) = progress.transaction {
+                assert!(
+                    progress.position <= transaction.position,
+                    "{progress:?} is past a commit that it lacks a part of"
+                );
+                assert!(!publishes, "a checkpoint would hold a part of a transaction");
+            }
         }
     }
 
@@ -477,15 +446,20 @@ impl Writer {
         self.progress.last_id = last_id;
         if publishes {
             (self.progress.checkpoint, self.progress.unpublished) = (last_id, false);
-            self.last_change.note_checkpoint();
+            self.intakes.iter_mut().for_each(|it| it.last_change.note_checkpoint());
         }
 
         if publishes || self.overlay.open_bytes() > 0 {
             self.last_significant = self.overlay.last_sealed() + 1;
         }
         let mut changes = self.overlay.seal(self.applied());
-        changes.put(Key::PROGRESS, &self.progress.encode(self.cursor.as_ref(), &self.last_change));
-        self.backlog.store(&mut changes);
+        let intake = self.intakes.only_mut();
+        changes.put(
+            Key::PROGRESS,
+            &self.progress.encode(&intake.progress, intake.cursor.as_ref(), &intake.last_change),
+        );
+        intake.backlog.store(&mut changes);
+        intake.sealed_progress = intake.progress;
         let mut extra = ExtraEntries::default();
         let problems = std::mem::take(&mut self.state_changed).then(|| {
             extra = self.state_writer.write(&self.state, &mut changes);
@@ -508,6 +482,7 @@ impl Writer {
             sealed_at: self.sealed_at,
             bytes,
             progress: self.progress,
+            positions: self.intakes.map(|it| it.progress.position),
             counters: self.counters,
             problems,
             waiters,

@@ -1,13 +1,10 @@
 //! Places the rows of the [backlog](super::backlog), at the log's pace.
 
-use std::sync::Arc;
-
 use bucketsync_model::codec::Reader;
 use bucketsync_row_index::Key;
 
-use super::Writer;
 use super::backlog::{Backlog, Pass, ROWS_AT_ONCE, Urgency};
-use crate::rows::rules::Rules;
+use super::{SourceWriter, Writer};
 use crate::stop::Result;
 
 /// A pass remembers that it has placed a row with this many links, and at most so many such rows, which take 4 MB.
@@ -17,18 +14,7 @@ const MOST_REMEMBERED_ROWS: usize = 200_000;
 /// takes a loss for granted.
 const MOST_EAGER_MARKS: usize = 100_000;
 
-impl Writer {
-    /// They must be the newest, since no op may name a retired definition.
-    pub fn use_rules(&mut self, rules: Arc<Rules>) {
-        self.rules = rules;
-        self.backlog.serve_all();
-    }
-
-    /// Whether the definitions that are served to nobody have all their rows in place.
-    pub fn are_unserved_rows_placed(&self) -> bool {
-        !self.backlog.has_unserved_links()
-    }
-
+impl SourceWriter<'_> {
     /// Places the rows that must not wait for the stream's next message. Returns false if it has run out of room.
     ///
     /// Most wait for the commit, so that a parent which moves and moves back costs nothing.
@@ -38,11 +24,11 @@ impl Writer {
         let recorded = &self.state.identity.recorded;
         let is_eager = recorded.loss.is_undecided()
             && recorded.lost_stretches.is_empty()
-            && self.backlog.placed_marks < MOST_EAGER_MARKS;
-        if self.progress.transaction.is_none() {
-            self.backlog.placed_marks = 0;
+            && self.intake().backlog.placed_marks < MOST_EAGER_MARKS;
+        if self.progress().transaction.is_none() {
+            self.intake_mut().backlog.placed_marks = 0;
         }
-        match self.progress.transaction.is_none() || is_eager {
+        match self.progress().transaction.is_none() || is_eager {
             true => self.place_served_rows(),
             false => self.work_off(Urgency::Immediate),
         }
@@ -50,7 +36,7 @@ impl Writer {
 
     /// Whether rows that are served have yet to follow a link that has changed.
     pub fn has_changed_links(&self) -> bool {
-        self.backlog.has_served_links()
+        self.intake().backlog.has_served_links()
     }
 
     /// Places all that a checkpoint waits for. Returns false if it has run out of room.
@@ -69,15 +55,15 @@ impl Writer {
 
     fn work_off(&mut self, least: Urgency) -> Result<bool> {
         loop {
-            if self.backlog.next_due <= self.progress.clock
-                && self.backlog.urgency() < Some(Urgency::Immediate)
+            if self.intake().backlog.next_due <= self.progress().clock
+                && self.intake().backlog.urgency() < Some(Urgency::Immediate)
                 && least > Urgency::Unserved
             {
                 let pass = self.find_due_rows()?;
-                self.backlog.passes.push(pass);
+                self.intake_mut().backlog.passes.push(pass);
             }
-            self.backlog.take_waiting_links(least);
-            if self.backlog.urgency() < Some(least) {
+            self.intake_mut().backlog.take_waiting_links(least);
+            if self.intake().backlog.urgency() < Some(least) {
                 return Ok(true);
             }
             match self.pass().found.last().copied() {
@@ -90,14 +76,15 @@ impl Writer {
     }
 
     fn pass(&mut self) -> &mut Pass {
-        self.backlog.passes.last_mut().expect("one has begun")
+        self.intake_mut().backlog.passes.last_mut().expect("one has begun")
     }
 
     fn find_due_rows(&mut self) -> Result<Pass> {
-        let (clock, Backlog { upcoming, horizon, next_due, .. }) = (self.progress.clock, &mut self.backlog);
+        let (id, clock, Writer { intakes, overlay, .. }) = (self.id, self.progress().clock, &mut **self);
+        let Backlog { upcoming, horizon, next_due, .. } = &mut intakes[id].backlog;
         let rest = (*horizon <= clock).then(|| Key::due_in(*next_due..=clock));
         if rest.is_some() {
-            let (later, unread) = self.overlay.scan(Key::due_in(clock + 1..=i64::MAX), ROWS_AT_ONCE)?;
+            let (later, unread) = overlay.scan(Key::due_in(clock + 1..=i64::MAX), ROWS_AT_ONCE)?;
             let later = later.iter().map(|(key, row)| Ok((key.due_time(), Key::read(&mut Reader(row))?)));
             *upcoming = later.collect::<Result<_>>()?;
             *horizon = unread.map_or(i64::MAX, |keys| keys.start().due_time());
@@ -115,8 +102,8 @@ impl Writer {
             pass.placed.insert(row);
         }
         pass.found.pop();
-        if self.progress.transaction.is_some() {
-            self.backlog.placed_marks += links;
+        if self.progress().transaction.is_some() {
+            self.intake_mut().backlog.placed_marks += links;
         }
         Ok(())
     }
@@ -127,7 +114,7 @@ impl Writer {
             let Pass { links, rest, .. } = self.pass();
             links.pop();
             *rest = links.last().map(|it| it.readers());
-            self.backlog.passes.pop_if(|it| it.links.is_empty());
+            self.intake_mut().backlog.passes.pop_if(|it| it.links.is_empty());
             return Ok(self.overlay.read_ahead(&[], 0)?);
         };
         let (entries, rest) = self.overlay.scan(keys, ROWS_AT_ONCE)?;
@@ -135,7 +122,8 @@ impl Writer {
         let mut found = found.collect::<std::result::Result<Vec<_>, _>>()?;
         found.retain(|row| !self.pass().placed.contains(row));
         let keys = Vec::from_iter(found.iter().flat_map(|row| [*row, row.drafts()]));
-        self.overlay.read_ahead(&keys, self.applied())?;
+        let applied = self.applied();
+        self.overlay.read_ahead(&keys, applied)?;
         self.overlay.warm(keys.into_iter());
         found.reverse();
         (self.pass().found, self.pass().rest) = (found, rest);

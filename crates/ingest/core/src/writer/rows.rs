@@ -3,7 +3,7 @@
 use bucketsync_model::{Change, Replaced, Row};
 use bucketsync_row_index::Key;
 
-use super::Writer;
+use super::{SourceWriter, Writer};
 use crate::Deposed;
 use crate::index::progress::Progress;
 use crate::index::record::{Live, RowRecord};
@@ -13,7 +13,7 @@ use crate::rows::outputs::{Comparison, Output, compare};
 use crate::rows::rules::Rules;
 use crate::stop::Result;
 
-impl Writer {
+impl SourceWriter<'_> {
     /// Appends the ops that take a row from its `stored` record to `new`, which may be none. Returns whether
     /// any changes a bucket that is being served. Outputs of retired definitions are forgotten without an op.
     pub fn write<'a>(
@@ -87,7 +87,8 @@ impl Writer {
             record.outputs.is_sorted_by(|a, b| a.place < b.place),
             "a row has two outputs in one place"
         );
-        self.progress.unpublished |= self.batch.op_count() != ops_before;
+        let has_ops = self.batch.op_count() != ops_before;
+        self.progress.unpublished |= has_ops;
         if record.kept.is_some() && record.kept != stored.kept {
             self.overlay.put(key.kept(), new.kept);
         }
@@ -114,7 +115,7 @@ impl Writer {
         self.store(key, stored, &record, omission);
     }
 
-    /// [`Writer::write`] for a row that no longer exists.
+    /// [`Self::write`] for a row that no longer exists.
     pub fn remove(&mut self, rules: &Rules, table: &str, key: Key, stored: &RowRecord) -> Result<bool> {
         self.write(rules, table, key, stored, NewRow::none())
     }
@@ -139,7 +140,8 @@ impl Writer {
         self.takeover_watch.note(key.table(), record);
         if omission.is_some() || stored.is_left_out && !record.is_left_out {
             self.counters.poison_rows += u64::from(omission.is_some());
-            self.state_changed |= self.state.left_out.update(key, stored.is_left_out, omission);
+            let id = self.id;
+            self.state_changed |= self.state.sources[id].left_out.update(key, stored.is_left_out, omission);
         }
         if stored.kept.is_some() && record.kept.is_none() {
             self.overlay.put(key.kept(), &[]);
@@ -147,10 +149,10 @@ impl Writer {
         // Outputs nearly always differ, and are the cheapest to tell apart.
         if (record.outputs != stored.outputs || record != stored) && !(record.is_empty() && stored.is_empty())
         {
-            let bytes = &mut self.scratch.0;
+            let Writer { scratch: (bytes, _), overlay, .. } = &mut **self;
             bytes.clear();
             record.encode(bytes);
-            self.overlay.put(key, bytes);
+            overlay.put(key, bytes);
         }
     }
 
@@ -163,7 +165,7 @@ impl Writer {
     }
 
     fn push_remove(&mut self, prefix: &str, table: &str, key: Key, Live { place, put, born }: &Live) {
-        let (bytes, text) = &mut self.scratch;
+        let Writer { scratch: (bytes, text), batch, .. } = &mut **self;
         text.clear();
         text.extend([prefix, place.parameters.as_str()]);
         let bucket_len = text.len();
@@ -175,7 +177,7 @@ impl Writer {
             subkey,
             data: "",
         };
-        self.batch.push(bucket, Change::Remove { replaces: *put, born: *born }, &row, row.digest());
+        batch.push(bucket, Change::Remove { replaces: *put, born: *born }, &row, row.digest());
     }
 }
 
@@ -187,6 +189,7 @@ mod tests {
     use rand::SeedableRng;
 
     use super::*;
+    use crate::api::sources::SourceId;
     use crate::clock::Now;
     use crate::index::record::{Name, OutputKey};
     use crate::shared_status::SharedStatus;
@@ -217,7 +220,7 @@ mod tests {
             period: bucketsync_model::Period::ALWAYS,
         };
         let (stored, new) = (writer.get(key())?, NewRow::none().with_outputs([output].into_iter()));
-        writer.write(&Rules::default(), "t", key(), &RowRecord::decode(&stored)?, new)
+        writer.of(SourceId::FIRST).write(&Rules::default(), "t", key(), &RowRecord::decode(&stored)?, new)
     }
 
     #[test]

@@ -44,12 +44,15 @@ impl Writer {
         let Some(trail) = &mut self.progress.trail else { return };
         trail.sum = trail.sum.wrapping_add(self.batch.bucket_sum());
         // Before its first session, a cold start has yet to note what the last incarnation had committed.
-        if self.is_reviewed {
+        if self.intakes.first().is_reviewed {
             trail.committed = self.committed_id;
         }
         if publishes {
-            self.trail_mark =
-                Some(TrailMark { checkpoint, position: self.progress.position, sum: trail.sum });
+            self.trail_mark = Some(TrailMark {
+                checkpoint,
+                position: self.intakes.only().progress.position,
+                sum: trail.sum,
+            });
         }
     }
 }

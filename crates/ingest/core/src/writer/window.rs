@@ -4,8 +4,10 @@
 use std::collections::VecDeque;
 
 use bucketsync_model::OpId;
+use bucketsync_source_api::Position;
 use tokio::time::Instant;
 
+use crate::api::sources::Sources;
 use crate::index::progress::Progress;
 use crate::{Counters, Problem};
 
@@ -18,6 +20,7 @@ pub struct InFlight {
     pub sealed_at: Instant,
     pub bytes: usize,
     pub progress: Progress,
+    pub positions: Sources<Position>,
     pub counters: Counters,
     pub problems: Option<Vec<Problem>>,
     pub waiters: Vec<Waiter>,

@@ -1,0 +1,238 @@
+//! One source's part of the [`Pipeline`](super::Pipeline): its stream, its copies and its markers.
+
+use std::sync::Arc;
+
+use bucketsync_source_api::{Error, Position};
+use tokio::time::Instant;
+
+use super::catalog::CatalogWatch;
+use super::event::{SourceAction, SourceEvent};
+use super::markers::Markers;
+use super::stream::StreamReader;
+use super::{ClusterParts, time};
+use crate::RowIndex;
+use crate::deploy::Proposal;
+use crate::index::overlay::EntryNumber;
+use crate::index_gc::IndexGc;
+use crate::reconcile::Copies;
+use crate::recorder::SchemaRecorder;
+use crate::rows::keys::KeyColumns;
+use crate::rows::rules::Rules;
+use crate::stop::{Result, Stop};
+use crate::writer::SourceWriter;
+
+/// The slot is replaced once this many streams in a row could not be decoded at one position.
+const DECODING_ATTEMPTS: u32 = 3;
+
+pub struct SourcePipeline {
+    pub markers: Markers,
+    pub copies: Copies,
+    pub schema: SchemaRecorder,
+    pub session: Option<StreamParts>,
+    /// Why the last session ended, until the next has begun.
+    pub outage: Option<String>,
+    /// Those that the driver has yet to take.
+    pub actions: Vec<SourceAction>,
+    index: Arc<RowIndex>,
+    /// Where the stream last could not be decoded, and how often.
+    undecodable: (Position, u32),
+}
+
+pub struct StreamParts {
+    /// The rules that its parts were last told of.
+    rules: Option<Arc<Rules>>,
+    /// The last entry from before it, whose position may be of another slot.
+    began_after: EntryNumber,
+    pub catalog: CatalogWatch,
+    pub stream: StreamReader,
+    pub index_gc: IndexGc,
+}
+
+impl SourcePipeline {
+    pub fn new(index: Arc<RowIndex>, markers: Markers, copies: Copies) -> Self {
+        let (schema, session, outage, actions, undecodable) = Default::default();
+        Self { markers, copies, schema, session, outage, actions, index, undecodable }
+    }
+
+    pub fn alarm(&self, now: Instant) -> Option<Instant> {
+        let session = self.session.as_ref()?;
+        let catalog = session.catalog.alarm(&*session.stream.tracker);
+        [catalog, self.markers.alarm(now), self.copies.alarm(now)].into_iter().flatten().min()
+    }
+
+    /// The log has committed this entry, in which the source was at this position.
+    pub fn acknowledge(&mut self, entry: EntryNumber, position: Position) {
+        if self.session.as_ref().is_some_and(|session| entry > session.began_after) {
+            self.actions.push(SourceAction::Acknowledge(position));
+        }
+    }
+
+    /// Returns the proposals that were waiting for the session's catalog.
+    pub fn end_session(&mut self, writer: &mut SourceWriter, rules: &Rules, stop: &Stop) -> Vec<Proposal> {
+        let reason = stop.to_string();
+        writer.intake_mut().is_reviewed = false;
+        if self.outage.as_ref() != Some(&reason) {
+            tracing::warn!(reason, "no checkpoints can be published");
+        }
+        self.copies.end_session(&reason);
+        self.markers.end_session();
+        if let Stop::Source(Error::Undecodable(_)) = stop {
+            let (position, (earlier, attempts)) = (writer.progress().position, self.undecodable);
+            self.undecodable = (position, if position == earlier { attempts + 1 } else { 1 });
+        }
+        if matches!(stop, Stop::Gap(_)) || self.undecodable.1 >= DECODING_ATTEMPTS {
+            self.undecodable.1 = 0;
+            abandon_slot(writer, rules, &reason);
+        }
+        self.outage = Some(reason);
+        self.session.take().into_iter().flat_map(|session| session.catalog.into_proposals()).collect()
+    }
+
+    pub(super) fn accept(
+        &mut self,
+        writer: &mut SourceWriter,
+        cluster: &mut ClusterParts,
+        event: SourceEvent,
+    ) -> Result {
+        let (markers, copies, deploys) = (&mut self.markers, &mut self.copies, &mut cluster.deploys);
+        match (event, &mut self.session) {
+            (SourceEvent::Connected(tracker), session) => {
+                let catalog = CatalogWatch::default();
+                let (stream, index_gc) = (StreamReader::new(self.index.clone(), tracker), IndexGc::default());
+                *session =
+                    Some(StreamParts { rules: None, began_after: writer.seal(), catalog, stream, index_gc });
+                self.outage = None;
+            }
+            (_, None) => unreachable!("other events come only during a session"),
+            (SourceEvent::Changes(changes), Some(session)) => {
+                writer.note_arrival();
+                writer.warm(changes.keys());
+                session.stream.offer(changes);
+            }
+            (SourceEvent::Reconciliation(reconciliation, step), _) => {
+                copies.take_step(writer, reconciliation, step)?
+            }
+            (SourceEvent::Scanned(keys), Some(session)) => session.index_gc.accept(writer, keys),
+            (SourceEvent::Catalog(answer), Some(session)) => {
+                let (schema, proposals) =
+                    session.catalog.accept(&mut *session.stream.tracker, writer, copies, answer)?;
+                if let Some(schema) = schema {
+                    session.stream.note_review(deploys.rules());
+                    deploys.note_review(writer, schema);
+                    self.schema.note_review();
+                    self.actions.push(SourceAction::UseKeyColumns(key_columns(writer).into()));
+                    // It takes even an idle stream past the description.
+                    if writer.source().schema.transient_hold().is_some() {
+                        markers.request();
+                    }
+                }
+                proposals.into_iter().for_each(|proposal| deploys.propose(writer, proposal));
+            }
+            (SourceEvent::Counted(count), _) => deploys.accept_count(count),
+            (SourceEvent::MarkerSent, _) => copies.note_marked(markers.note_sent()),
+            (SourceEvent::PrimaryChecked { confirmation, spacing }, _) => {
+                markers.note_checked(confirmation, spacing)
+            }
+            (SourceEvent::ReservationsWritten(marks), _) => cluster.recorder.note_written(writer, marks),
+            (SourceEvent::WriteCeilingRaised(ceiling), _) => cluster.write_checkpoints.note_raised(ceiling),
+            (SourceEvent::UserCeilingsRaised(recorded), _) => {
+                let released = cluster.write_checkpoints.users.note_recorded(recorded);
+                released.for_each(|pending| markers.await_write(pending));
+            }
+            (SourceEvent::RevocationsWritten { keeps_record }, _) => {
+                cluster.revoker.note_written(keeps_record)
+            }
+            (SourceEvent::SchemaWritten, _) => self.schema.note_written(),
+            (SourceEvent::ChangedTables(tables), Some(session)) => {
+                return Err(session.stream.skip_transaction(writer, copies, tables));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn record_schema(&mut self, writer: &mut SourceWriter, rules: &Rules) {
+        if writer.is_reviewed() {
+            self.actions.extend(self.schema.tend(writer, rules).map(SourceAction::WriteSchema));
+        }
+    }
+
+    /// Tells the session's parts of new rules.
+    pub fn follow_rules(&mut self, rules: &Arc<Rules>, now: Instant) {
+        let Some(session) = &mut self.session else { return };
+        if session.rules.as_ref().is_none_or(|earlier| !Arc::ptr_eq(earlier, rules)) {
+            session.rules = Some(rules.clone());
+            self.actions.push(SourceAction::UseRules(rules.clone()));
+            self.copies.use_rules(rules.clone(), now);
+            session.catalog.use_rules(rules.clone());
+            self.actions.extend(session.index_gc.abandon().then_some(SourceAction::Scan(None)));
+        }
+    }
+
+    /// Applies as much of the stream as it may. The tables must have been reviewed under the present rules.
+    pub(super) fn read(&mut self, writer: &mut SourceWriter, cluster: &mut ClusterParts) -> Result {
+        let Self { session: Some(session), markers, copies, actions, .. } = self else { return Ok(()) };
+        let ClusterParts { recorder, write_checkpoints, deploys, .. } = cluster;
+        actions.extend(
+            session.index_gc.tend(writer, deploys.rules()).map(|scan| SourceAction::Scan(Some(scan))),
+        );
+        let pass_marker = |writer: &mut SourceWriter, copies: &mut _, content: &_| {
+            markers.pass(writer, deploys.rules(), recorder, write_checkpoints, copies, content)
+        };
+        session.stream.read(writer, copies, &mut session.catalog, pass_marker, actions)?;
+        writer.place_unserved_rows()?;
+        if writer.source().schema.transient_hold().is_some_and(|it| it.until <= writer.progress().position) {
+            writer.source_mut().schema.end_transient_hold();
+        }
+        Ok(())
+    }
+
+    /// The tables must have been reviewed under the present rules.
+    pub(super) fn start_copies(&mut self, writer: &mut SourceWriter, cluster: &ClusterParts) {
+        if !time::is_awaited(writer, cluster.deploys.rules()) {
+            self.actions.extend(self.copies.take_outrun_tables(writer).map(SourceAction::CompleteRows));
+            let started = self.copies.start_reconciliations(writer, cluster.deploys.postponed_tables());
+            self.actions.extend(started.into_iter().map(SourceAction::StartReconciliation));
+        }
+    }
+
+    /// The steps that need no review of the tables, among them asking for one.
+    pub fn tend(&mut self, writer: &mut SourceWriter, rules: &Arc<Rules>) -> Result {
+        let Self { session: Some(session), markers, copies, actions, .. } = self else { return Ok(()) };
+        session.index_gc.write(writer, rules)?;
+        if copies.take_marker_request() {
+            copies.note_marker_requested(markers.request());
+        }
+        actions.extend(session.catalog.tend(&mut *session.stream.tracker, writer, copies));
+        Ok(())
+    }
+
+    pub fn send_marker(&mut self, writer: &SourceWriter, incarnation: u64) {
+        if self.session.is_some() {
+            let marker = self.markers.tend(writer, incarnation, self.copies.id_to_mark());
+            self.actions.extend(marker.into_iter().flatten());
+            self.actions.extend(self.markers.check_primary(writer.now.instant));
+        }
+    }
+}
+
+/// Gives up on our position. A transaction that is partly in the log stays unpublished until the tables have been
+/// repaired, whether or not the source still has it.
+pub fn abandon_slot(writer: &mut SourceWriter, rules: &Rules, reason: &str) {
+    let source = writer.source_mut();
+    source.slot = None;
+    source.schema.forget_unseen();
+    for (_, table) in source.tables.iter_mut() {
+        table.require(rules.urgency_of_fault(table), reason);
+    }
+    let intake = writer.intake_mut();
+    (intake.progress.transaction, intake.progress.last_commit, intake.cursor) = (None, None, None);
+    intake.last_change.note_gap();
+}
+
+fn key_columns(writer: &SourceWriter) -> KeyColumns {
+    let tables = writer.source().tables.iter();
+    KeyColumns::new(
+        writer.state().seed,
+        tables.filter_map(|(&id, it)| Some((id, it.description.as_deref()?))),
+    )
+}

@@ -1,0 +1,176 @@
+//! The writer as one source sees it. Code that is lent a [`SourceWriter`] reads and changes that source's state, and no other's.
+
+use std::ops::{Deref, DerefMut};
+use std::sync::Weak;
+
+use bucketsync_row_index::TableId;
+use bucketsync_source_api::{Cursor, Position};
+
+use super::backlog::Backlog;
+use super::marks::Move;
+use super::{EarlierRecords, Writer};
+use crate::RowIndex;
+use crate::api::sources::SourceId;
+use crate::identity::{LastChange, SourcePoint};
+use crate::index::progress::{Places, SourceProgress};
+use crate::state::SourceState;
+use crate::stop::Result;
+use crate::table::{CopyReason, SyncedTable};
+
+/// What the writer has taken in from one source. Each entry stores the progress, the cursor, the last change and the backlog.
+pub struct Intake {
+    pub progress: SourceProgress,
+    /// Of the position, for a source that is resumed by one.
+    pub cursor: Option<Cursor>,
+    pub last_change: LastChange,
+    /// Whether the tables have been reviewed against the catalog, in this session and under the present rules.
+    pub is_reviewed: bool,
+    /// The last time that the stream has given, in microseconds since 1970.
+    pub source_clock: Option<i64>,
+    pub(super) sealed_progress: SourceProgress,
+    pub(super) backlog: Backlog,
+    /// Of the last row whose links did not fit one entry.
+    pub(super) unmoved: Option<Move>,
+    pub(super) earlier_records: Weak<EarlierRecords>,
+}
+
+impl Intake {
+    pub(super) fn load(index: &RowIndex, state: &SourceState) -> Result<Self> {
+        let (progress, Places { cursor, last_change }) = (SourceProgress::load(index)?, Places::load(index)?);
+        let mut intake = Self {
+            progress,
+            cursor,
+            last_change: LastChange::default(),
+            is_reviewed: false,
+            source_clock: None,
+            sealed_progress: progress,
+            backlog: Backlog::load(index)?,
+            unmoved: None,
+            earlier_records: Weak::new(),
+        };
+        intake.last_change =
+            last_change.unwrap_or_else(|| LastChange::presumed(intake.point(state, progress.position)));
+        Ok(intake)
+    }
+
+    /// `None` while the log has no place in the source.
+    fn point(&self, state: &SourceState, position: Position) -> Option<SourcePoint> {
+        let (timeline, cursor) = (state.slot.map(|it| it.timeline), self.cursor.clone());
+        let last_commit = self.progress.last_commit;
+        (timeline.is_some() || cursor.is_some()).then_some(SourcePoint {
+            position,
+            last_commit,
+            timeline,
+            cursor,
+        })
+    }
+
+    /// Whether the log has part of one of the source's transactions, or of the rows that one moves.
+    pub(super) fn is_within_commit(&self) -> bool {
+        self.progress.transaction.is_some() || self.backlog.delays_checkpoint(self.progress.clock)
+    }
+
+    /// Whether the definitions that are served to nobody have all their rows in place.
+    pub fn are_unserved_rows_placed(&self) -> bool {
+        !self.backlog.has_unserved_links()
+    }
+}
+
+/// One source's tables that have to be copied, and those that have incomplete rows.
+pub(super) struct Needs {
+    pub urgencies: Vec<(TableId, CopyReason)>,
+    incomplete: Vec<TableId>,
+}
+
+impl Needs {
+    pub fn of(state: &SourceState) -> Self {
+        let tables = || state.tables.iter();
+        Self {
+            urgencies: tables().filter_map(|(&id, table)| Some((id, table.urgency()?))).collect(),
+            incomplete: tables()
+                .filter_map(|(&id, table)| table.incomplete.is_some().then_some(id))
+                .collect(),
+        }
+    }
+}
+
+/// It derefs to the [`Writer`], for all that belongs to the cluster.
+pub struct SourceWriter<'w> {
+    writer: &'w mut Writer,
+    pub(super) id: SourceId,
+}
+
+impl Writer {
+    pub fn of(&mut self, id: SourceId) -> SourceWriter<'_> {
+        SourceWriter { writer: self, id }
+    }
+}
+
+impl Deref for SourceWriter<'_> {
+    type Target = Writer;
+
+    fn deref(&self) -> &Writer {
+        self.writer
+    }
+}
+
+impl DerefMut for SourceWriter<'_> {
+    fn deref_mut(&mut self) -> &mut Writer {
+        self.writer
+    }
+}
+
+impl SourceWriter<'_> {
+    pub fn source(&self) -> &SourceState {
+        &self.state.sources[self.id]
+    }
+
+    /// The state goes into the next entry.
+    pub fn source_mut(&mut self) -> &mut SourceState {
+        &mut self.writer.state_mut().sources[self.id]
+    }
+
+    pub fn intake(&self) -> &Intake {
+        &self.intakes[self.id]
+    }
+
+    pub fn intake_mut(&mut self) -> &mut Intake {
+        &mut self.writer.intakes[self.id]
+    }
+
+    pub fn progress(&self) -> &SourceProgress {
+        &self.intake().progress
+    }
+
+    pub fn progress_mut(&mut self) -> &mut SourceProgress {
+        &mut self.intake_mut().progress
+    }
+
+    pub fn is_reviewed(&self) -> bool {
+        self.intake().is_reviewed
+    }
+
+    /// The rows that have been written, or that a copy is about to write, rest on the source's commits below this position.
+    pub fn note_change(&mut self, position: Position) {
+        if let Some(point) = self.intake().point(self.source(), position) {
+            self.intake_mut().last_change.note(point);
+        }
+    }
+
+    /// Those that have to be copied, or have incomplete rows.
+    pub fn tables_in_need(&self) -> impl Iterator<Item = (TableId, &SyncedTable)> + Clone {
+        self.tables_as_urgent_as(CopyReason::Extend)
+    }
+
+    pub fn tables_as_urgent_as(
+        &self,
+        least: CopyReason,
+    ) -> impl Iterator<Item = (TableId, &SyncedTable)> + Clone {
+        let (needs, tables) = (&self.summary().needs[self.id], &self.source().tables);
+        needs.urgencies.iter().filter(move |(_, urgency)| *urgency >= least).map(|(id, _)| (*id, &tables[id]))
+    }
+
+    pub fn incomplete_tables(&self) -> &[TableId] {
+        &self.summary().needs[self.id].incomplete
+    }
+}
