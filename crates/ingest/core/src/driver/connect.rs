@@ -39,7 +39,7 @@ impl Driver {
             let raised = record::raise_write_ceiling(control, &self.claim, wanted).await?;
             self.pipeline.note_write_ceiling(raised);
         }
-        self.pipeline.note_user_ceilings(record::user_ceilings(&latest)?);
+        self.pipeline.note_chosen_ceiling(record::chosen_ceiling(&latest)?);
         self.pipeline.take_up_schema(record::schema(record)?);
         self.pipeline.take_up_revocations(record::revocations(record)?)
     }

@@ -214,10 +214,10 @@ impl SourceLink {
                     .await
                     .map(SourceEvent::WriteCeilingRaised)
             }),
-            SourceAction::RaiseUserCeilings(wanted) => self.call(async move {
-                record::raise_user_ceilings(connection.control(), &claim, &wanted)
+            SourceAction::RaiseChosenCeiling(wanted) => self.call(async move {
+                record::raise_chosen_ceiling(connection.control(), &claim, &wanted)
                     .await
-                    .map(SourceEvent::UserCeilingsRaised)
+                    .map(SourceEvent::ChosenCeilingRaised)
             }),
             SourceAction::WriteRevocations(orders) => self.call(async move {
                 let keeps_record = connection.control().keeps_record();

@@ -13,7 +13,7 @@ use crate::identity::Reservations;
 use crate::recorder::{OWNER_FIELD, SchemaRecord};
 use crate::schema::masks::MaskedColumn;
 use crate::stop::{Result, Stop};
-use crate::write_checkpoints::UserCeilings;
+use crate::write_checkpoints::ChosenCeiling;
 
 const RESERVATIONS_FIELD: &str = "watermarks";
 const SCHEMA_FIELD: &str = "schema";
@@ -93,8 +93,8 @@ pub fn write_ceiling(record: &ControlRecord) -> Result<u64> {
     Ok(users.into_values().filter(|&it| it < ceiling + WEEK_MICROS).map(|it| it + 1).fold(ceiling, u64::max))
 }
 
-pub fn user_ceilings(record: &ControlRecord) -> Result<UserCeilings> {
-    write_ceiling(record).map(UserCeilings)
+pub fn chosen_ceiling(record: &ControlRecord) -> Result<ChosenCeiling> {
+    write_ceiling(record).map(ChosenCeiling)
 }
 
 /// A record travels with a dump, so its masks are of the database that its reservations name.
@@ -173,12 +173,12 @@ fn extra_reservation(record: &ControlRecord) -> u64 {
     bytes.saturating_sub(USUAL_BYTES) as u64 * MICROS_PER_BYTE
 }
 
-pub async fn raise_user_ceilings(
+pub async fn raise_chosen_ceiling(
     control: &dyn ControlStore,
     claim: &Claim,
-    wanted: &UserCeilings,
-) -> Result<UserCeilings> {
-    raise_write_ceiling(control, claim, wanted.0).await.map(UserCeilings)
+    wanted: &ChosenCeiling,
+) -> Result<ChosenCeiling> {
+    raise_write_ceiling(control, claim, wanted.0).await.map(ChosenCeiling)
 }
 
 /// Leaves the record with no owner, unless another history than this one has taken the source over.

@@ -16,7 +16,7 @@ use crate::schema::masks::MaskedColumn;
 use crate::state::State;
 use crate::stop::Result;
 use crate::table::CopyReason;
-use crate::write_checkpoints::UserCeilings;
+use crate::write_checkpoints::ChosenCeiling;
 
 const REMEMBERED_SERVERS: usize = 100;
 
@@ -116,10 +116,10 @@ impl Pipeline {
         )
     }
 
-    pub fn note_user_ceilings(&mut self, recorded: UserCeilings) {
+    pub fn note_chosen_ceiling(&mut self, recorded: ChosenCeiling) {
         self.cluster
             .write_checkpoints
-            .users
+            .chosen
             .note_recorded(recorded)
             .for_each(|pending| self.sources.first_mut().markers.await_write(pending));
     }

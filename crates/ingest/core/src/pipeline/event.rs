@@ -21,7 +21,7 @@ use crate::rows::definition_diff::{Count, DefinitionDiff};
 use crate::rows::keys::KeyColumns;
 use crate::rows::prepare::{Changes, Layouts};
 use crate::rows::rules::Rules;
-use crate::write_checkpoints::UserCeilings;
+use crate::write_checkpoints::ChosenCeiling;
 
 pub enum Event {
     /// The time of [`Pipeline::alarm`](super::Pipeline::alarm) has come.
@@ -55,7 +55,7 @@ pub enum SourceEvent {
     },
     ReservationsWritten(Reservations),
     WriteCeilingRaised(u64),
-    UserCeilingsRaised(UserCeilings),
+    ChosenCeilingRaised(ChosenCeiling),
     SchemaWritten,
     RevocationsWritten {
         keeps_record: bool,
@@ -99,7 +99,7 @@ pub enum SourceAction {
     WriteReservations(Box<ReservationWrite>),
     /// Raise the record's ceiling of write checkpoints to at least this.
     RaiseWriteCeiling(u64),
-    RaiseUserCeilings(UserCeilings),
+    RaiseChosenCeiling(ChosenCeiling),
     /// Replace the schema's past in the source's record.
     WriteSchema(SchemaRecord),
     /// Merge these into the revocations in the source's record.

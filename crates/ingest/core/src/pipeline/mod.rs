@@ -225,7 +225,7 @@ impl Pipeline {
         let now = writer.now.instant;
         sources.ids().for_each(|id| sources[id].record_schema(&mut writer.of(id), cluster.deploys.rules()));
         let record = &mut sources.first_mut().actions;
-        record.extend(cluster.write_checkpoints.users.take_raise().map(SourceAction::RaiseUserCeilings));
+        record.extend(cluster.write_checkpoints.chosen.take_raise().map(SourceAction::RaiseChosenCeiling));
         record.extend(cluster.revoker.take_write(writer)?.map(SourceAction::WriteRevocations));
         sources.iter_mut().for_each(|it| it.follow_rules(cluster.deploys.rules(), now));
         tend_eras(&mut cluster.recorder, writer, sources)?;

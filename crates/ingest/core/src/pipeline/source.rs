@@ -135,8 +135,8 @@ impl SourcePipeline {
             }
             (SourceEvent::ReservationsWritten(marks), _) => cluster.recorder.note_written(writer, marks),
             (SourceEvent::WriteCeilingRaised(ceiling), _) => cluster.write_checkpoints.note_raised(ceiling),
-            (SourceEvent::UserCeilingsRaised(recorded), _) => {
-                let released = cluster.write_checkpoints.users.note_recorded(recorded);
+            (SourceEvent::ChosenCeilingRaised(recorded), _) => {
+                let released = cluster.write_checkpoints.chosen.note_recorded(recorded);
                 released.for_each(|pending| markers.await_write(pending));
             }
             (SourceEvent::RevocationsWritten { keeps_record }, _) => {

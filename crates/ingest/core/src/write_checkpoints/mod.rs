@@ -6,7 +6,7 @@
 
 mod ceiling;
 mod quota;
-mod user_ceilings;
+mod reservations;
 
 use bucketsync_model::codec::Malformed;
 use bucketsync_model::{
@@ -17,8 +17,8 @@ use bucketsync_row_index::{Key, TableId};
 
 use self::ceiling::{WriteCeiling, micros};
 use self::quota::{Cost, Quotas, WaitingPermit};
-pub use self::user_ceilings::UserCeilings;
-use self::user_ceilings::UserReservations;
+pub use self::reservations::ChosenCeiling;
+use self::reservations::ChosenNumbers;
 use crate::api::request::Responder;
 use crate::index::record::RowRecord;
 use crate::rows::new_row::NewRow;
@@ -89,7 +89,7 @@ pub struct WriteCheckpoints {
     clients_per_user: u32,
     quotas: Quotas,
     ceiling: WriteCeiling,
-    pub users: UserReservations,
+    pub chosen: ChosenNumbers,
     /// The rules of no config. They have the one definition that every record belongs to.
     rules: Rules,
 }
@@ -101,7 +101,7 @@ impl WriteCheckpoints {
             clients_per_user,
             quotas: Quotas::default(),
             ceiling: WriteCeiling::default(),
-            users: UserReservations::default(),
+            chosen: ChosenNumbers::default(),
             rules,
         }
     }
@@ -206,7 +206,7 @@ impl WriteCheckpoints {
         };
         let after = WriteCheckpoint::after(presumed, request, floor);
         if !self.is_reserved(after.carried(floor)) && !self.is_past_reserving(writer, before, floor) {
-            self.users.reserve(pending, after.carried(floor));
+            self.chosen.reserve(pending, after.carried(floor));
             return Ok(());
         }
         let has_chosen = matches!(request, WriteRequest::Choose(number) if number > FIRST_CHOSEN);
@@ -235,7 +235,7 @@ impl WriteCheckpoints {
     }
 
     fn is_reserved(&self, number: u64) -> bool {
-        self.ceiling.covers(number) || self.users.covers(number)
+        self.ceiling.covers(number) || self.chosen.covers(number)
     }
 
     /// Whether the record has a huge number, which an earlier release let its client choose. The ceiling must not follow that,

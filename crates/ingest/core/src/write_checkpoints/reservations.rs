@@ -9,18 +9,18 @@ const RESERVATION: u64 = 1_000_000;
 
 /// The ceiling in the source's record.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct UserCeilings(pub u64);
+pub struct ChosenCeiling(pub u64);
 
 /// The requests whose answers are not reserved yet.
 #[derive(Default)]
-pub struct UserReservations {
+pub struct ChosenNumbers {
     recorded: u64,
     wanted: u64,
     waiting: Vec<Pending>,
     is_raising: bool,
 }
 
-impl UserReservations {
+impl ChosenNumbers {
     pub fn covers(&self, number: u64) -> bool {
         number < self.recorded
     }
@@ -32,13 +32,13 @@ impl UserReservations {
     }
 
     /// The ceiling that the record must be given.
-    pub fn take_raise(&mut self) -> Option<UserCeilings> {
+    pub fn take_raise(&mut self) -> Option<ChosenCeiling> {
         (!self.waiting.is_empty() && !std::mem::replace(&mut self.is_raising, true))
-            .then_some(UserCeilings(self.wanted))
+            .then_some(ChosenCeiling(self.wanted))
     }
 
     /// Takes what a new connection has found, or a raise has left. Returns the requests to try again.
-    pub fn note_recorded(&mut self, UserCeilings(recorded): UserCeilings) -> impl Iterator<Item = Pending> {
+    pub fn note_recorded(&mut self, ChosenCeiling(recorded): ChosenCeiling) -> impl Iterator<Item = Pending> {
         (self.recorded, self.is_raising) = (recorded, false);
         self.waiting.drain(..)
     }
