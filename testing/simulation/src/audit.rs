@@ -36,12 +36,19 @@ pub struct Audit {
     heads: Vec<Restored>,
     /// As of the last tick.
     record: Option<Owner>,
+    /// [`Judge::last_at_work`] as of the last tick, since a sole voter may write the record and lead within one.
+    at_work: Option<(u64, u64)>,
 }
 
 impl Audit {
     pub fn new() -> Self {
         let runtime = Builder::new_current_thread().enable_time().start_paused(true).build();
-        Self { runtime: runtime.expect("a runtime can be built"), heads: Vec::new(), record: None }
+        Self {
+            runtime: runtime.expect("a runtime can be built"),
+            heads: Vec::new(),
+            record: None,
+            at_work: None,
+        }
     }
 
     pub fn head(&self) -> Option<&Header> {
@@ -59,6 +66,7 @@ impl Audit {
         if let Some(record) = self.record.as_ref().filter(|it| before.as_ref().is_none_or(|was| was != *it)) {
             self.review_record(before.as_ref(), record, judge);
         }
+        self.at_work = judge.last_at_work();
         if judge.now.is_multiple_of(INTERVAL)
             && let Err(error) = self.restore(archive, judge)
         {
@@ -72,17 +80,18 @@ impl Audit {
     }
 
     fn review_record(&self, before: Option<&Owner>, record: &Owner, judge: &mut Judge) {
-        let is_founded = record.history == record.incarnation && !judge.has_led(record.incarnation);
+        let is_new = judge.first_led_at(record.incarnation).is_none_or(|at| at == judge.now);
+        let is_founded = record.history == record.incarnation && is_new;
         if is_founded && self.has_cluster_of(before) && !self.has_cluster_of(Some(record)) {
             judge.condemn("a new cluster was founded in the place of the archive's");
         }
         // No cold start can have looked at the archive before a majority was last seen at work.
-        let Some((incarnation, since)) = judge.last_at_work() else { return };
+        let Some((incarnation, since)) = self.at_work else { return };
         let archived = self.heads.iter().rfind(|it| it.at < since);
         if let Some(Restored { at, head, last }) = archived
             && head.lineage.incarnation() == Some(incarnation)
             && head.lineage.history() == Some(record.history)
-            && !judge.has_led(record.incarnation)
+            && is_new
         {
             judge.demand(record.incarnation, *last, *at);
         }

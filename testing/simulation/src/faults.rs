@@ -2,20 +2,24 @@
 //! that the full mix would always interrupt.
 
 mod disasters;
+mod source;
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use bucketsync_cluster::{Error, Owner};
+use bucketsync_cluster::Error;
+use bucketsync_postgres_api::Record;
 use futures::FutureExt;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use tokio::task::JoinHandle;
 
+use crate::Mix;
 use crate::excuses::Request;
 use crate::network::{Weather, address, node_named};
 use crate::node::Disks;
+use crate::postgres::Links;
 use crate::world::World;
 
 type Strike = fn(&mut Faults, &mut World, usize);
@@ -89,15 +93,13 @@ const SIDE_KINDS: [(&str, Strike); 13] = [
         faults.cut_off_from_witness(world, [node])
     }),
     ("fault: slow witness", |faults, world, _| {
-        *world.around.witness.delay.lock() = faults.rng.random_range(20..1500);
+        world.around.postgres.lock().witness_links.delay = faults.rng.random_range(10..600);
         faults.cut_off_from_witness(world, []);
     }),
-    ("fault: record lost", |faults, world, _| faults.replace_record(world, None)),
+    ("fault: record lost", |faults, world, _| faults.replace_record(world, Record::default())),
     ("fault: record rolled back", |faults, world, _| {
-        if let Some((mut backup, instance)) = faults.record_backup.clone() {
-            // A real record names the run of the source in which it was written.
-            backup.may_be_copy |= instance != *world.around.witness.instance.lock();
-            faults.replace_record(world, Some(backup));
+        if let Some(backup) = faults.record_backup.clone() {
+            faults.replace_record(world, backup);
         }
     }),
     ("fault: emptied founder", Faults::start_emptied_founder),
@@ -116,12 +118,22 @@ const SIDE_KINDS: [(&str, Strike); 13] = [
         world.nodes[node].loses_power_at_failure = true;
     }),
     ("fault: power cut everywhere beside a laggard", Faults::cut_power_beside_laggard),
-    ("fault: witness restarted", |_, world, _| {
-        world.around.witness.restart(world.around.witness.record.record());
-    }),
+    ("fault: source restarted", |_, world, _| world.around.postgres.lock().restart()),
     ("fault: a laggard is the first back from a power cut", Faults::restart_laggard_first),
     ("fault: ever longer pauses", Faults::pause_ever_longer),
 ];
+
+/// All that strikes the nodes in a run of [`Mix::Ingest`].
+const MILD_KINDS: [&str; 5] = [
+    "fault: kill",
+    "fault: power cut everywhere",
+    "fault: node cut off",
+    "fault: slow disk",
+    "operator: hand over",
+];
+
+/// These may give the cluster other voters.
+const VOTER_KINDS: [&str; 3] = ["operator: change voters", "operator: recover", "fault: emptied founder"];
 
 /// An operator's command that is still running.
 struct Command {
@@ -150,30 +162,45 @@ pub struct Faults {
     side_kinds: Vec<(&'static str, Strike)>,
     side_next_at: u64,
     witness_heal_at: u64,
-    record_backup: Option<(Owner, u64)>,
+    record_backup: Option<Record>,
+    source: source::SourceFaults,
     disasters: disasters::Disasters,
 }
 
 impl Faults {
-    pub fn new(seed: u64, rng: &mut SmallRng) -> Self {
-        let mut own_rng = SmallRng::seed_from_u64(!seed);
+    pub fn new(seed: u64, world: &mut World) -> Self {
+        let (mut own_rng, rng, mix) = (SmallRng::seed_from_u64(!seed), &mut world.rng, world.mix);
         let share = *[0.2, 0.5].choose(rng).expect("there are choices");
-        let kinds = KINDS.into_iter().filter(|_| rng.random_bool(share)).collect();
-        let gap = *[600, 2000, 4000].choose(rng).expect("there are choices");
+        // Only such runs let the source forget.
+        let keeps_voters = mix == Mix::Disasters && rng.random_bool(0.6);
+        let is_allowed = |name: &str| !(keeps_voters && VOTER_KINDS.contains(&name));
+        let kinds = KINDS.into_iter().filter(|(name, _)| match mix {
+            Mix::Ingest => MILD_KINDS.contains(name),
+            _ => rng.random_bool(share) && is_allowed(name),
+        });
+        let kinds = kinds.collect();
+        let side_kinds = SIDE_KINDS
+            .into_iter()
+            .filter(|(name, _)| mix != Mix::Ingest && own_rng.random_bool(0.3) && is_allowed(name));
+        let side_kinds = side_kinds.collect();
+        let gap = *[600, 2000, 4000].choose(rng).expect("there are choices")
+            * if mix == Mix::Ingest { 3 } else { 1 };
+        let (is_patient, next_at) = (rng.random(), rng.random_range(0..3000));
         Self {
             kinds,
             gap,
-            is_patient: rng.random(),
+            is_patient,
             is_in_burst: false,
-            next_at: rng.random_range(0..3000),
+            next_at,
             heal_at: 0,
             command: None,
             sequels: Vec::new(),
             triggers: Vec::new(),
-            side_kinds: SIDE_KINDS.into_iter().filter(|_| own_rng.random_bool(0.3)).collect(),
+            side_kinds,
             side_next_at: own_rng.random_range(0..6000),
             witness_heal_at: 0,
             record_backup: None,
+            source: source::SourceFaults::new(seed, world, &mut own_rng),
             disasters: Default::default(),
             rng: own_rng,
         }
@@ -183,7 +210,8 @@ impl Faults {
         let _span = tracing::info_span!("", ms = world.now).entered();
         self.follow_command(world);
         self.step_side(world);
-        if world.has_disasters {
+        self.step_source(world);
+        if world.mix == Mix::Disasters {
             self.step_disasters(world);
         }
         if let Some(due) = self.sequels.iter().position(|(at, _)| *at <= world.now) {
@@ -234,42 +262,46 @@ impl Faults {
 
     fn step_side(&mut self, world: &mut World) {
         if world.now >= self.witness_heal_at {
-            world.around.witness.heal();
+            world.around.postgres.lock().witness_links = Links::default();
         }
         if world.now < self.side_next_at {
             return;
         }
         self.side_next_at = world.now + self.rng.random_range(0..6000);
         let node = self.rng.random_range(0..world.nodes.len());
-        let record = world.around.witness.record.record();
+        let record = world.around.postgres.lock().record().clone();
         if let Some(&(name, strike)) = self.side_kinds.choose(&mut self.rng) {
             tracing::warn!(node, "{name}");
             world.count(name);
             strike(self, world, node);
         }
         if self.rng.random() {
-            self.record_backup = record.map(|record| (record, *world.around.witness.instance.lock()));
+            self.record_backup = Some(record);
         }
     }
 
     fn cut_off_from_witness(&mut self, world: &mut World, nodes: impl IntoIterator<Item = usize>) {
-        world.around.witness.cut_off.lock().extend(nodes);
+        world.around.postgres.lock().witness_links.cut_off.extend(nodes);
         self.witness_heal_at = world.now + self.rng.random_range(200..5000);
     }
 
     /// If the record and the disks both forget a change of voters, nothing remembers it. So only runs that keep their
-    /// voters lose the record.
-    fn replace_record(&mut self, world: &mut World, record: Option<Owner>) {
-        let may_change = ["operator: change voters", "operator: recover", "fault: emptied founder"];
-        if !self.kinds.iter().chain(&self.side_kinds).any(|(name, _)| may_change.contains(name)) {
-            world.replace_record(record);
+    /// voters let the source forget.
+    fn keeps_voters(&self) -> bool {
+        !self.kinds.iter().chain(&self.side_kinds).any(|(name, _)| VOTER_KINDS.contains(name))
+    }
+
+    fn replace_record(&mut self, world: &mut World, record: Record) {
+        if self.keeps_voters() {
+            world.around.postgres.lock().roll_back_record(record);
+            world.note_record_replaced();
             world.count("records lost or rolled back");
         }
     }
 
     /// Empties a node and cuts it off, and starts it with a `--peers` that lists only itself.
     fn start_emptied_founder(&mut self, world: &mut World, node: usize) {
-        let is_founded = world.around.witness.record.record().is_some();
+        let is_founded = world.record().is_some();
         if is_founded && world.excuses.voters.len() > 1 && self.command.is_none() {
             world.replace_disks(node, Disks::empty());
             world.nodes[node].lists_only_itself = true;
@@ -286,7 +318,7 @@ impl Faults {
     pub fn end(&mut self, world: &mut World) {
         tracing::warn!(ms = world.now, "the faults end");
         self.heal(world);
-        world.around.witness.heal();
+        self.end_source_faults(world);
         *world.around.archive.trouble.lock() = Default::default();
         self.triggers.clear();
         if let Some(command) = self.command.take() {

@@ -1,25 +1,29 @@
-//! A whole cluster on one thread: the real cluster, store, row index and stream code, with a simulated
-//! network, disks, witness and clock. Everything follows from one seed, so a failure repeats.
+//! A whole deployment on one thread: the real cluster, witness, ingest, rules, store, row index and stream code, with a fake
+//! Postgres and a simulated network, disks, archive and clock. Everything follows from one seed, so a failure repeats.
 //!
 //! A run is a stretch of random faults and then a calm, in which the cluster must recover, from that and from one last power cut.
-//! Throughout, the `judge` checks what writers and readers see, and tablets compare their rows with the source.
 //!
-//! Its leaders write made-up batches. The real [`ingest`] has a scenario of its own.
+//! | Who acts | Who checks |
+//! | --- | --- |
+//! | `postgres`: the source and its application | `judge`: the log's order, and each checkpoint against the source's commits |
+//! | `node`, `workload`, `machine`: a process and its state | `tablets`: their rows, and that neither commits nor configs go back |
+//! | `network`, `archive`, `rival`: what else a node meets | `audit`: that the archive can be restored |
+//! | `faults` and the `operator` | `excuses`: which losses the faults allow |
 
 mod archive;
 mod audit;
 mod excuses;
 mod faults;
-pub mod ingest;
 mod judge;
 mod machine;
 mod network;
 mod node;
+mod operator;
+mod postgres;
 mod rival;
 #[cfg(test)]
 mod scenarios;
 mod tablets;
-mod witness;
 mod workload;
 mod world;
 
@@ -27,6 +31,17 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use rayon::prelude::*;
+
+/// Which faults a run has most of. Every mix runs the same code under the same judges.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mix {
+    /// Every fault of the nodes and the network, beside those of the source that lose no commit.
+    Nodes,
+    /// The same, and the whole cluster or the source is lost or restored. Most seeds have an archive, and half serve without a majority.
+    Disasters,
+    /// Many migrations, deploys, large rows and faults of the source, on one or three voters that keep their disks.
+    Ingest,
+}
 
 /// How one run went.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -38,29 +53,23 @@ pub struct Outcome {
     pub counts: BTreeMap<&'static str, u64>,
     /// A hash of all of those events, with their times.
     pub digest: u64,
+    /// A hash of every entry that ingest made, with its changes to the row index.
+    pub entries_digest: u64,
 }
 
-pub fn run(seed: u64) -> Outcome {
-    run_in(world::World::new, seed)
-}
-
-/// The same, and the whole cluster is lost or restored too. Most seeds have an archive, and half serve without a majority.
-pub fn run_disasters(seed: u64) -> Outcome {
-    run_in(world::World::with_disasters, seed)
-}
-
-fn run_in(world: fn(u64) -> world::World, seed: u64) -> Outcome {
-    std::panic::catch_unwind(|| world(seed).run()).unwrap_or_else(|_| Outcome {
+pub fn run(mix: Mix, seed: u64) -> Outcome {
+    std::panic::catch_unwind(|| world::World::new(mix, seed).run()).unwrap_or_else(|_| Outcome {
         seed,
         breach: Some("the run panicked".into()),
         counts: BTreeMap::new(),
         digest: 0,
+        entries_digest: 0,
     })
 }
 
 /// Runs the seeds on all cores, and returns the outcomes in order.
-pub fn run_all(seeds: Range<u64>, finished: impl Fn(&Outcome) + Send + Sync) -> Vec<Outcome> {
-    seeds.into_par_iter().map(run).inspect(finished).collect()
+pub fn run_all(mix: Mix, seeds: Range<u64>, finished: impl Fn(&Outcome) + Send + Sync) -> Vec<Outcome> {
+    seeds.into_par_iter().map(|seed| run(mix, seed)).inspect(finished).collect()
 }
 
 /// Adds up the counts of several runs.

@@ -2,45 +2,48 @@
 //!
 //! Every entry has a unique id and names the one before it, so a chain refuses an entry that was skipped, repeated,
 //! reordered or taken from another history. One chain is a file. The other is kept in the row index, with a digest of
-//! the rows beside it. The three parts are flushed at different times, as a real node's are.
+//! all of ingest's keys and values there. The three parts are flushed at different times, as a real node's are.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use bucketsync_cluster::{Entry, Export, Machine};
 use bucketsync_disk::{Dir, FileSet};
 use bucketsync_drill::Replica;
-use bucketsync_row_index::{Changes, Key, RowIndex, TableId};
+use bucketsync_row_index::{Changes, Entries, Key, RowIndex};
 use bucketsync_sim_disk::SimDisk;
 use bucketsync_store::Store;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 const STORE: &str = "store";
 const INDEX: &str = "index";
 const CHAIN: &str = "chain";
 const STAGED_CHAIN: &str = "staged";
-/// How many rows of the index the entries overwrite in turn.
-const ROWS: u64 = 50;
+/// Of the chain in the row index. Ingest has no use for it.
+const CHAIN_KEY: u128 = 1000;
 
-/// An entry's place in the chain, and the leader's own state as of that entry.
+/// An entry's place in the chain.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Link {
     pub id: u64,
     pub parent: u64,
-    /// How many of the source's batches have been appended.
-    pub position: u64,
-    /// The last incarnation in which a leader caught up with the source.
-    pub confirmed_incarnation: Option<u64>,
 }
 
 impl Link {
-    pub fn entry(self, batch: &Bytes) -> Entry {
-        Entry { shared: encode(&(self, batch)).into(), voters_only: encode(&self).into() }
+    /// Wraps the two parts that ingest has made.
+    pub fn entry(self, batch: &Bytes, changes: &Bytes) -> Entry {
+        Entry { shared: self.wrap(batch), voters_only: self.wrap(changes) }
+    }
+
+    fn wrap(self, part: &Bytes) -> Bytes {
+        encode(&(self, part)).into()
     }
 }
 
@@ -91,23 +94,26 @@ pub struct SimMachine {
     pub has_begun_import: AtomicBool,
 }
 
-fn row_key(row: u64) -> Key {
-    TableId(row as u32 + 1).key()
-}
-
-fn row_hash(value: &[u8]) -> u64 {
-    if value.is_empty() { 0 } else { xxh3_64(value) }
+fn row_hash(key: Key, value: &[u8]) -> u64 {
+    if value.is_empty() { 0 } else { xxh3_64_with_seed(value, xxh3_64(&key.to_bytes())) }
 }
 
 impl SimMachine {
     pub fn open(dir: Dir) -> io::Result<Self> {
-        let store = Store::open_in(
-            dir.create_dir(STORE)?,
-            bucketsync_store::Options { seed: Some(1), tail_bytes: 32, ..Replica::tiny_pages() },
-        )
-        .map_err(io::Error::other)?;
-        let options =
-            bucketsync_row_index::Options { buffer_bytes: 4 << 10, has_threads: false, ..Default::default() };
+        let options = bucketsync_store::Options {
+            seed: Some(1),
+            tail_bytes: 32,
+            fold_after: Duration::from_secs(1),
+            ..Replica::tiny_pages()
+        };
+        let store = Store::open_in(dir.create_dir(STORE)?, options).map_err(io::Error::other)?;
+        let options = bucketsync_row_index::Options {
+            buffer_bytes: 32 << 10,
+            // A copy's notes reach the disk after a few rows.
+            scratch_bytes: 160,
+            has_threads: false,
+            ..Default::default()
+        };
         let index = RowIndex::open_in(dir.create_dir(INDEX)?, options).map_err(io::Error::other)?;
         let chain: Chain = dir.read(CHAIN)?.map(|bytes| decode(&bytes)).transpose()?.unwrap_or_default();
         let machine = Self {
@@ -136,9 +142,11 @@ impl SimMachine {
 
     /// Fails unless the index's rows are exactly those that the chain's entries left.
     pub fn voters_chain(&self) -> io::Result<Chain> {
-        let chain = self.stored_chain()?;
-        let digest = (0..ROWS)
-            .try_fold(0, |digest, row| Ok::<_, io::Error>(digest ^ row_hash(&self.get(row_key(row))?)))?;
+        let (chain, mut digest) = (self.stored_chain()?, 0);
+        for row in self.index.range(Key::ALL) {
+            let (key, value) = row.map_err(io::Error::other)?;
+            digest ^= if key.bits() == CHAIN_KEY { 0 } else { row_hash(key, &value) };
+        }
         if digest != chain.digest || chain.index != self.index.applied() {
             return Err(io::Error::other(format!("the row index does not hold the rows of {chain:?}")));
         }
@@ -150,7 +158,7 @@ impl SimMachine {
     }
 
     fn stored_chain(&self) -> io::Result<Chain> {
-        let (bytes, index) = (self.get(Key::PROGRESS)?, self.index.applied());
+        let (bytes, index) = (self.get(Key::from_bits(CHAIN_KEY))?, self.index.applied());
         if bytes.is_empty() {
             Ok(Chain { index, has_gap: index > 0, ..Chain::default() })
         } else {
@@ -165,19 +173,29 @@ impl SimMachine {
         Ok(())
     }
 
-    /// Each entry overwrites or deletes one row.
-    fn apply_to_index(&self, index: u64, link: Option<Link>) -> io::Result<()> {
+    pub fn has_scratch_files(&self) -> bool {
+        let names = self.dir.create_dir(INDEX).and_then(|dir| dir.list());
+        names.is_ok_and(|names| names.iter().any(|name| name.starts_with("scratch")))
+    }
+
+    /// Applies ingest's changes, and with them the chain's.
+    fn apply_to_index(&self, index: u64, part: Option<(Link, Bytes)>) -> io::Result<()> {
         if index <= self.index.applied() {
             return Ok(());
         }
         let (mut chain, mut changes) = (self.stored_chain()?, Changes::default());
+        let (link, block) = part.unzip();
         chain.extend(index, link)?;
-        if let Some(link) = link {
-            let value = if link.id.is_multiple_of(7) { Vec::new() } else { encode(&link) };
-            chain.digest ^= row_hash(&self.get(row_key(link.id % ROWS))?) ^ row_hash(&value);
-            changes.put(row_key(link.id % ROWS), &value);
+        let (mut entries, mut hashes) =
+            (Entries::new(block.unwrap_or_default()).map_err(io::Error::other)?, BTreeMap::new());
+        while let Some(key) = entries.advance().map_err(io::Error::other)? {
+            hashes.insert(key, row_hash(key, entries.value()));
+            changes.put(key, entries.value());
         }
-        changes.put(Key::PROGRESS, &encode(&chain));
+        for (key, hash) in hashes {
+            chain.digest ^= row_hash(key, &self.get(key)?) ^ hash;
+        }
+        changes.put(Key::from_bits(CHAIN_KEY), &encode(&chain));
         self.index.apply(index, &changes.finish()).map_err(io::Error::other)
     }
 }
@@ -185,15 +203,15 @@ impl SimMachine {
 impl Machine for SimMachine {
     fn apply(&self, index: u64, entry: &Entry) -> io::Result<()> {
         let (link, batch): (Link, Bytes) = decode(&entry.shared)?;
-        let voters_link = (!entry.voters_only.is_empty()).then(|| decode(&entry.voters_only)).transpose()?;
+        let voters_part = (!entry.voters_only.is_empty()).then(|| decode(&entry.voters_only)).transpose()?;
         self.shared.lock().0.extend(index, Some(link))?;
-        self.apply_to_index(index, voters_link)?;
+        self.apply_to_index(index, voters_part)?;
         self.store.apply(index, &batch).or_else(|error| self.unless_unfilled(error))
     }
 
     fn pack(&self, shared: &Bytes) -> Option<Bytes> {
         let (link, batch): (Link, Bytes) = decode(shared).ok()?;
-        Some(link.entry(&self.store.pack_entry(&batch)?).shared)
+        Some(link.wrap(&self.store.pack_entry(&batch)?))
     }
 
     fn applied(&self) -> u64 {

@@ -3,15 +3,14 @@
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use bucketsync_simulation::Outcome;
+use bucketsync_simulation::{Mix, Outcome, run_all};
 use clap::Parser;
-use rayon::prelude::*;
 use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// Runs the cluster under simulated faults. The exit status is non-zero if a promise is broken.
+/// Runs the cluster and its source under simulated faults. The exit status is non-zero if a promise is broken.
 #[derive(Parser)]
 struct Arguments {
     /// The first seed. The tests run those below the default.
@@ -23,10 +22,10 @@ struct Arguments {
     /// Run only this seed, and print what happens. RUST_LOG chooses the detail.
     #[arg(long, conflicts_with_all = ["first", "count"])]
     seed: Option<u64>,
-    /// Run ingest against a fake source, in place of the cluster.
+    /// Draw many migrations, deploys and faults of the source, and few of the nodes.
     #[arg(long)]
     ingest: bool,
-    /// Also lose and restore the whole cluster, beside an archive that fails, and serve without a majority.
+    /// Also lose and restore the whole cluster and the source, beside an archive that fails, and serve without a majority.
     #[arg(long, conflicts_with = "ingest")]
     disasters: bool,
 }
@@ -49,13 +48,12 @@ fn main() -> ExitCode {
             eprintln!("{done} of {count} seeds run");
         }
     };
-    let scenario = match arguments {
-        Arguments { ingest: true, .. } => bucketsync_simulation::ingest::run,
-        Arguments { disasters: true, .. } => bucketsync_simulation::run_disasters,
-        _ => bucketsync_simulation::run,
+    let mix = match arguments {
+        Arguments { ingest: true, .. } => Mix::Ingest,
+        Arguments { disasters: true, .. } => Mix::Disasters,
+        _ => Mix::Nodes,
     };
-    let outcomes: Vec<_> =
-        (first..first.saturating_add(count)).into_par_iter().map(scenario).inspect(finished).collect();
+    let outcomes = run_all(mix, first..first.saturating_add(count), finished);
     for (what, total) in bucketsync_simulation::totals(&outcomes) {
         println!("{total:>12}  {what}");
     }

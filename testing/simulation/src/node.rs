@@ -8,24 +8,26 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, UNIX_EPOCH};
 
-use bucketsync_cluster::host::{Host, Workers};
+use bucketsync_cluster::host::{Host, WallClock, Workers};
 use bucketsync_cluster::{Archiving, Cluster, Error, Failure, NodeStatus, Options, Peering, Tuning};
 use bucketsync_sim_disk::SimDisk;
 use bucketsync_stream::{Hub, Limits};
+use bucketsync_witness::{LocalIngest, Witness};
 use futures::FutureExt;
 use parking_lot::Mutex;
-use rand::rngs::SmallRng;
+use rand::rngs::{SmallRng, StdRng};
 use rand::{Rng, SeedableRng};
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
 use crate::archive::SimArchive;
-use crate::judge::Judge;
+use crate::judge::{Judge, Ledger};
 use crate::machine::SimMachine;
 use crate::network::{SimNetwork, address};
-use crate::witness::SimWitness;
-use crate::workload::{Database, Workload};
+use crate::postgres::{Client, Postgres, Purpose};
+use crate::workload::Workload;
+use crate::world::date;
 
 /// All that a machine keeps when it is off.
 pub struct Disks {
@@ -74,6 +76,26 @@ impl Workers for SimWorkers {
     }
 }
 
+/// What ingest takes from its machine.
+pub struct IngestHost {
+    workers: SimWorkers,
+    clock: WallClock,
+}
+
+impl bucketsync_ingest::Host for IngestHost {
+    fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
+        self.workers.spawn(work);
+    }
+
+    fn unix_time(&self) -> Duration {
+        (self.clock)().duration_since(UNIX_EPOCH).unwrap_or_default()
+    }
+
+    fn rng(&self) -> StdRng {
+        StdRng::from_rng(&mut *self.workers.rng.lock())
+    }
+}
+
 /// What every node is started with.
 #[derive(Clone)]
 pub struct Surroundings {
@@ -81,14 +103,20 @@ pub struct Surroundings {
     pub peers: Option<Vec<String>>,
     pub tuning: Tuning,
     pub network: SimNetwork,
-    pub witness: Arc<SimWitness>,
-    pub source_address: &'static str,
+    pub postgres: Postgres,
+    /// The sync config in every node's file.
+    pub config_file: Arc<str>,
+    pub era_length: Duration,
+    /// The most milliseconds by which a node's wall clock is ahead when it starts.
+    pub clock_error: u64,
     pub archive: Arc<SimArchive>,
     /// Whether the nodes are told of it.
     pub has_archive: bool,
     pub serve_stale: Duration,
-    pub database: Arc<Mutex<Database>>,
     pub judge: Arc<Mutex<Judge>>,
+    pub ledger: Arc<Mutex<Ledger>>,
+    /// False for a second cluster, whose log the judges know nothing of.
+    pub is_judged: bool,
     /// The nodes whose wall clocks are an hour ahead when they start.
     pub fast_clocks: BTreeSet<usize>,
 }
@@ -103,25 +131,13 @@ pub struct Process {
     pub disk_delay: Arc<AtomicU64>,
     /// How many copies it had finished when it was last asked.
     copies: u64,
-    failure: JoinHandle<Failure>,
+    /// One for the cluster, and one for ingest.
+    failures: [JoinHandle<Failure>; 2],
     runtime: Runtime,
 }
 
 impl Process {
     pub fn start(
-        node: usize,
-        disks: &Disks,
-        peers: Option<Vec<String>>,
-        around: &Surroundings,
-        rng: &mut SmallRng,
-    ) -> Result<Self, Error> {
-        let process = Self::start_idle(node, disks, peers, around, rng)?;
-        process.inside(|_| process.workload.spawn(rng));
-        Ok(process)
-    }
-
-    /// It neither writes nor reads.
-    pub fn start_idle(
         node: usize,
         disks: &Disks,
         peers: Option<Vec<String>>,
@@ -140,23 +156,26 @@ impl Process {
         let disk_delay = Arc::new(AtomicU64::new(2));
         // It is set at each start, and then drifts and jumps with the process's own clock.
         let error = if around.fast_clocks.contains(&node) { 3_600_000 } else { 0 };
-        let (date, began) =
-            (UNIX_EPOCH + Duration::from_millis(around.judge.lock().now + error), Instant::now());
+        let error = error + rng.random_range(0..around.clock_error + 1);
+        let (then, began) = (UNIX_EPOCH + date(around.postgres.lock().now + error), Instant::now());
+        let clock: WallClock = Arc::new(move || then + began.elapsed());
         let host = Host {
             dir: disks.log.root(),
             network: peers.is_some().then(|| around.network.listen(node)),
             workers: Arc::new(SimWorkers { rng: SmallRng::from_rng(rng).into(), delay: disk_delay.clone() }),
             seed: rng.random(),
             direct_reads: Some(around.network.direct_reads(node, around.archive.direct())),
-            wall_clock: Arc::new(move || date + began.elapsed()),
+            wall_clock: clock.clone(),
         };
         let peering = |peers| Peering { tls: false, ..Peering::new(address(node), peers, "simulated") };
+        let (ingest, postgres) = (LocalIngest::default(), &around.postgres);
+        let source = postgres.source(Client { node, purpose: Purpose::Witness });
         let options = Options {
             peering: peers.map(peering),
-            witness: around.witness.connect(node),
+            witness: Arc::new(Witness::new(source, String::new(), machine.index.clone(), ingest.clone())),
             archiving: around.has_archive.then(|| Archiving {
                 archive: around.archive.connect(node),
-                source_address: around.source_address.into(),
+                source_address: postgres.address.into(),
                 on_demand_from_bytes: if around.tuning.cache_bytes == 0 { 0 } else { u64::MAX },
             }),
             ..Options::new("log")
@@ -166,23 +185,31 @@ impl Process {
             node,
             cluster,
             machine,
-            database: around.database.clone(),
-            judge: around.judge.clone(),
+            ingest,
+            around: around.clone(),
             disk: disks.data.clone(),
             disk_was_mended: Arc::default(),
-            serve_stale: around.serve_stale,
         };
+        let workers = SimWorkers { rng: SmallRng::from_rng(rng).into(), delay: Arc::new(3.into()) };
         let cluster = workload.cluster.clone();
-        let failure = tokio::spawn(async move { cluster.failed().await });
+        let failures = [
+            tokio::spawn(async move { cluster.failed().await }),
+            tokio::spawn(workload.clone().ingest_each_term(Arc::new(IngestHost { workers, clock }))),
+        ];
+        if around.is_judged {
+            workload.spawn_chores(rng);
+        }
         let hub = Hub::new(store, Limits { cache_bytes: 64 << 10, ..Limits::default() });
-        Ok(Self { id: rng.random(), hub, workload, disk_delay, copies: 0, failure, runtime })
+        Ok(Self { id: rng.random(), hub, workload, disk_delay, copies: 0, failures, runtime })
     }
 
     /// Runs until the process's own clock has moved on by `time`. Returns why it stopped, if it has.
     pub fn step(&mut self, time: Duration) -> Option<Failure> {
         self.runtime.block_on(async { tokio::time::sleep(time).await });
-        let of_cluster =
-            self.failure.is_finished().then(|| (&mut self.failure).now_or_never()?.ok()).flatten();
+        let ended =
+            self.failures.iter_mut().find(|task| task.is_finished()).and_then(FutureExt::now_or_never);
+        let of_tasks = ended
+            .map(|outcome| outcome.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic())));
         let SimMachine { store, index, .. } = &*self.workload.machine;
         let of_store = || {
             store
@@ -190,7 +217,7 @@ impl Process {
                 .filter(|_| !self.workload.machine.is_unfilled())
                 .map(|failure| Failure(failure.to_string()))
         };
-        of_cluster.or_else(of_store).or_else(|| index.check().err().map(|error| Failure(error.to_string())))
+        of_tasks.or_else(of_store).or_else(|| index.check().err().map(|error| Failure(error.to_string())))
     }
 
     /// Since the last call.

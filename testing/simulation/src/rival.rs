@@ -4,14 +4,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketsync_cluster::Owner;
+use bucketsync_ingest::Request;
 use rand::Rng;
 use rand::rngs::SmallRng;
 
 use crate::judge::Judge;
 use crate::network::address;
 use crate::node::{Disks, Process, Surroundings};
-use crate::witness::SimWitness;
+use crate::postgres::Postgres;
 
 pub const RIVAL: usize = 99;
 
@@ -21,17 +21,24 @@ pub struct Rival {
 }
 
 impl Rival {
-    /// With a `record`, its source is a clone of the other's, and its operator keeps telling it to take that over.
-    pub fn start(around: &Surroundings, record: Option<Owner>, until: u64, rng: &mut SmallRng) -> Self {
-        let witness = SimWitness::new(rng.random());
-        witness.restart(record);
-        let around =
-            Surroundings { witness, source_address: "staging", judge: Arc::default(), ..around.clone() };
+    /// Its source is a clone of the other's, or else a new one. Its operator keeps telling it to take that over.
+    pub fn start(around: &Surroundings, is_clone: bool, until: u64, rng: &mut SmallRng) -> Self {
+        let postgres = match is_clone {
+            true => around.postgres.cloned("staging", rng.random()),
+            false => Postgres::new("staging", rng.random()),
+        };
+        let now = around.postgres.lock().now;
+        postgres.lock().advance_to(now);
+        let around = Surroundings { postgres, judge: Arc::default(), is_judged: false, ..around.clone() };
+        let peers = Some(vec![address(RIVAL).to_string()]);
         let process =
-            Process::start_idle(RIVAL, &Disks::empty(), Some(vec![address(RIVAL).to_string()]), &around, rng)
-                .expect("an empty node starts");
+            Process::start(RIVAL, &Disks::empty(), peers, &around, rng).expect("an empty node starts");
         process.spawn(|workload| async move {
-            while workload.cluster.recover().await.is_err() {
+            while workload.cluster.recover().await.is_err() && workload.handle().is_none() {
+                tokio::time::sleep(Duration::from_millis(300)).await;
+            }
+            loop {
+                _ = workload.request(Request::Adopt).await;
                 tokio::time::sleep(Duration::from_millis(300)).await;
             }
         });
@@ -40,6 +47,7 @@ impl Rival {
 
     /// It may stop, as when the image that it is fetching is replaced.
     pub fn step(&mut self, time: Duration, around: &Surroundings, judge: &mut Judge) {
+        self.process.workload.around.postgres.lock().advance_to(judge.now);
         if self.process.step(time).is_some() {
             self.until = 0;
         }

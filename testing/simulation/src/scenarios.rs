@@ -3,13 +3,16 @@
 mod archive;
 mod forgetting;
 mod rivals;
+mod source;
 
 use bucketsync_cluster::{Error, Machine, Owner, Role};
 use tokio::task::JoinHandle;
 
+use crate::Mix;
 use crate::excuses::Request;
 use crate::network::{address, node_named};
 use crate::node::Disks;
+use crate::postgres::Links;
 use crate::world::{TICK, World};
 
 const SEEDS: usize = 8;
@@ -19,7 +22,7 @@ const FOR_EVER: u64 = u64::MAX;
 fn clusters(voters: usize, replicas: usize) -> impl Iterator<Item = World> {
     let has_size =
         move |world: &World| world.excuses.voters.len() == voters && world.nodes.len() == voters + replicas;
-    (0..).map(World::new).filter(has_size).take(SEEDS).map(|mut world| {
+    (0..).map(|seed| World::new(Mix::Nodes, seed)).filter(has_size).take(SEEDS).map(|mut world| {
         let all: Vec<_> = (0..world.nodes.len()).collect();
         time_until(&mut world, |world| are_ready(world, &all));
         time_until(&mut world, |world| world.now > 5000);
@@ -50,7 +53,7 @@ fn time_to_serve_again(mut world: World, failing: &[usize], lost: usize) -> u64 
     failing[..lost].iter().for_each(|&at| world.nodes[at].idle_until = FOR_EVER);
     let running: Vec<_> = (0..world.nodes.len()).filter(|at| !failing[..lost].contains(at)).collect();
     let is_current = |world: &World, at: usize| {
-        let record = world.around.witness.record.record().map(|record| record.incarnation);
+        let record = world.record().map(|record| record.incarnation);
         world.nodes[at].process.as_ref().is_some_and(|it| it.workload.cluster.incarnation() == record)
     };
     time_until(&mut world, |world| {
@@ -173,8 +176,7 @@ fn emptied_voters_that_each_list_only_themselves_wait_for_their_peers_to_be_corr
             world.replace_disks(at, Disks::empty());
             world.nodes[at].lists_only_itself = true;
         }
-        let witness = &world.around.witness.record;
-        witness.replace(witness.record().map(|record| Owner { may_be_copy: true, ..record }));
+        world.around.postgres.lock().restart();
         run_for(&mut world, 5000);
         assert_eq!(world.counted("incarnations"), 1);
         world.await_recovery();
@@ -415,11 +417,11 @@ fn forget_a_start(fast_clock: fn(usize) -> Option<usize>) {
     // The forgotten start is made by nodes 0 and 2, and the later one by 1 and 2.
     for (nth, mut world) in clusters(3, 0).enumerate() {
         world.around.fast_clocks.extend(fast_clock(nth));
-        let (disks, record) = (world.nodes[2].disks.copy(), world.around.witness.record.record());
+        let (disks, record) = (world.nodes[2].disks.copy(), world.record());
         restart_without(&mut world, 1);
         restart_without(&mut world, 1);
         world.replace_disks(2, disks);
-        world.around.witness.record.replace(record);
+        world.replace_record(record);
         restart_without(&mut world, 0);
         restart_without(&mut world, 1);
     }
@@ -472,11 +474,11 @@ fn disks_from_the_middle_of_a_change_of_voters_do_not_make_it_again_once_it_is_u
     for (nth, mut world) in clusters(3, 1).enumerate() {
         let changed = if nth % 2 == 0 { 3 } else { (world.leader().unwrap() + 1) % 3 };
         // The record is written between the two entries of a change.
-        *world.around.witness.delay.lock() = 200;
+        world.around.postgres.lock().witness_links.delay = 100;
         let command = toggle_voter(&mut world, changed);
         time_until(&mut world, |world| world.excuses.voters.len() != 3);
         let backups = Vec::from_iter(world.nodes.iter().map(|node| node.disks.copy()));
-        world.around.witness.heal();
+        world.around.postgres.lock().witness_links = Links::default();
         time_until(&mut world, |world| command.is_finished() && world.leader().is_some());
         run_for(&mut world, 3000);
         let command = toggle_voter(&mut world, changed);
@@ -511,7 +513,7 @@ fn a_voter_that_is_filled_during_a_cold_start_can_lead_the_next() {
         world.replace_disks(2, Disks::empty());
         world.nodes[0].idle_until = 0;
         time_until(&mut world, |world| are_ready(world, &[0, 1, 2]));
-        let inherited = world.around.witness.record.record().unwrap().as_of.unwrap();
+        let inherited = world.record().unwrap().as_of.unwrap();
         assert!(inherited.index >= saved, "{inherited:?} lacks entry {saved}");
     }
 }

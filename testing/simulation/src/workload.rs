@@ -1,72 +1,28 @@
-//! What runs on each node beside the cluster: a writer while it leads, a reader, and the store's upkeep.
+//! What runs on each node beside the cluster: ingest while it leads, a reader, and the store's upkeep.
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use bucketsync_cluster::{Cluster, Leader};
-use bucketsync_drill::{Key, Source};
+use bucketsync_cluster::{Cluster, Failure, Leader};
+use bucketsync_ingest::{Deposed, Handle, Log, Options, Refusal, Reply, Request, config_hash, run_here};
+use bucketsync_model::fenced_incarnation;
 use bucketsync_sim_disk::SimDisk;
+use bucketsync_witness::LocalIngest;
 use bytes::Bytes;
-use futures::StreamExt;
-use futures::stream::FuturesOrdered;
-use parking_lot::Mutex;
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
-use crate::judge::Judge;
 use crate::machine::{Link, SimMachine};
+use crate::node::{IngestHost, Surroundings};
+use crate::postgres::{Client, Purpose};
 
-pub const USERS: u32 = 3;
-const LISTS: u32 = 4;
-const ITEMS: u32 = 40;
-const MAX_IN_FLIGHT: usize = 8;
-
-/// The source database. Like a replication slot that never forgets, it can be read again from any point.
-pub struct Database {
-    pub source: Source,
-    rng: SmallRng,
-}
-
-impl Database {
-    pub fn new(seed: u64) -> Self {
-        let mut source = Source::new(40);
-        (0..USERS).for_each(|user| source.enrol(user, [user % LISTS, (user + 1) % LISTS]));
-        source.publish();
-        Self { source, rng: SmallRng::seed_from_u64(seed) }
-    }
-
-    /// The batch after `position`, and whether it had to be made because there were no more.
-    fn batch_after(&mut self, position: u64) -> (Bytes, bool) {
-        let is_new = self.source.entries_after(position).next().is_none();
-        if is_new {
-            self.transact();
-        }
-        let (_, batch) = self.source.entries_after(position).next().expect("a transaction makes a batch");
-        (batch.clone(), is_new)
-    }
-
-    fn transact(&mut self) {
-        let Self { source, rng } = self;
-        for _ in 0..rng.random_range(1..5) {
-            let (item, list) = (Key::Item(rng.random_range(0..ITEMS)), rng.random_range(0..LISTS));
-            match rng.random_range(0..20) {
-                0 => source
-                    .put(Key::Member { user: rng.random_range(0..USERS), id: rng.random_range(0..2) }, list),
-                1 => source.put(Key::Alert(rng.random_range(0..3)), list),
-                2..6 => source.delete(item),
-                _ => source.put(item, list),
-            }
-        }
-        match rng.random_range(0..50) {
-            0 => source.next_era(),
-            1..10 => source.hold(),
-            _ => _ = source.publish(),
-        }
-    }
-}
+/// The file that says which config the node last offered, and what version that was.
+const OFFERED: &str = "offered";
 
 /// What a node's tasks work with.
 #[derive(Clone)]
@@ -74,13 +30,57 @@ pub struct Workload {
     pub node: usize,
     pub cluster: Cluster,
     pub machine: Arc<SimMachine>,
-    pub database: Arc<Mutex<Database>>,
-    pub judge: Arc<Mutex<Judge>>,
+    pub ingest: LocalIngest,
+    pub around: Surroundings,
     /// The one that holds the machine.
     pub disk: SimDisk,
     /// That disk failed under this process, and has been mended.
     pub disk_was_mended: Arc<AtomicBool>,
-    pub serve_stale: Duration,
+}
+
+/// The cluster's log for one term. It links each of ingest's entries into the chain, and shows them to the judges.
+struct ChainedLog {
+    workload: Workload,
+    leader: Leader,
+    last: AtomicU64,
+}
+
+impl Log for ChainedLog {
+    fn append(&self, batch: Bytes, changes: Bytes) -> BoxFuture<'static, Result<(), Deposed>> {
+        let (Workload { node, around, .. }, incarnation) = (self.workload.clone(), self.incarnation());
+        let parent = self.last.load(Ordering::Relaxed);
+        let link = Link {
+            id: if around.is_judged { around.judge.lock().offer(parent) } else { parent + 1 },
+            parent,
+        };
+        self.last.store(link.id, Ordering::Relaxed);
+        if around.is_judged {
+            around.ledger.lock().offer(link, incarnation, &batch, &changes);
+        }
+        let (start, landed) = (around.judge.lock().start(), self.leader.append(link.entry(&batch, &changes)));
+        let acknowledged = async move {
+            landed.await.map_err(|_| Deposed)?;
+            if around.is_judged {
+                let mut judge = around.judge.lock();
+                judge.count("appends acknowledged");
+                judge.sight(node, start, incarnation, link);
+            }
+            Ok(())
+        };
+        acknowledged.boxed()
+    }
+
+    fn term(&self) -> u64 {
+        self.leader.term()
+    }
+
+    fn incarnation(&self) -> u64 {
+        self.leader.incarnation()
+    }
+
+    fn unarchived(&self) -> Option<std::ops::Range<u64>> {
+        self.workload.cluster.unarchived()
+    }
 }
 
 fn up_to(millis: u64, rng: &mut SmallRng) -> Duration {
@@ -88,8 +88,7 @@ fn up_to(millis: u64, rng: &mut SmallRng) -> Duration {
 }
 
 impl Workload {
-    pub fn spawn(&self, rng: &mut SmallRng) {
-        tokio::spawn(self.clone().write_when_leading(SmallRng::from_rng(rng)));
+    pub fn spawn_chores(&self, rng: &mut SmallRng) {
         tokio::spawn(self.clone().read(SmallRng::from_rng(rng)));
         tokio::spawn(self.clone().maintain(SmallRng::from_rng(rng)));
     }
@@ -105,61 +104,106 @@ impl Workload {
 
     /// Whether it would without a majority. It reads the clock.
     pub fn serves_stale(&self) -> bool {
-        self.cluster.stale_time_left(self.serve_stale).is_some() && self.is_confirmed()
+        self.cluster.stale_time_left(self.around.serve_stale).is_some() && self.is_confirmed()
     }
 
     fn is_confirmed(&self) -> bool {
-        let confirmed_incarnation = self.machine.shared_chain().last.confirmed_incarnation;
-        !self.machine.is_unfilled()
-            && confirmed_incarnation.is_some()
-            && confirmed_incarnation == self.cluster.incarnation()
-    }
-
-    async fn write_when_leading(self, mut rng: SmallRng) {
-        let mut leadership = self.cluster.leadership();
-        loop {
-            let leader = leadership.borrow_and_update().clone();
-            if let Some(leader) = leader {
-                self.write(&leader, &mut rng).await;
-            }
-            if leadership.changed().await.is_err() {
-                return;
-            }
-        }
-    }
-
-    /// Carries on from the position in the voters' chain, as ingest does from the row index.
-    async fn write(&self, leader: &Leader, rng: &mut SmallRng) {
-        self.judge.lock().lead(self.node, leader.incarnation(), leader.term());
-        let (shared, voters) = match self.machine.voters_chain() {
-            Ok(voters) => (self.machine.shared_chain(), voters),
-            Err(error) => return self.judge.lock().condemn(format!("node {}: {error}", self.node)),
+        let store = &self.machine.store;
+        let is_ours = |ours| {
+            store.confirmed_incarnation().is_some_and(|it| it == ours || it == fenced_incarnation(ours))
         };
-        if voters.has_gap || voters.last != shared.last {
-            return self.judge.lock().condemn(format!("node {} leads without the voters' data", self.node));
-        }
-        let (mut last, mut in_flight) = (voters.last, FuturesOrdered::new());
-        let mut pause = Duration::ZERO;
+        !self.machine.is_unfilled()
+            && store.catalog().is_some()
+            && self.cluster.incarnation().is_some_and(is_ours)
+    }
+
+    /// Present while this node leads.
+    pub fn handle(&self) -> Option<Handle> {
+        self.ingest.read().clone()
+    }
+
+    /// Asks this node's ingest, with a time limit.
+    pub async fn request(&self, request: Request) -> Result<Reply, Refusal> {
+        let handle = self.handle().ok_or(Refusal::NotLeader)?;
+        timeout(Duration::from_secs(3), handle.request(request)).await.unwrap_or(Err(Refusal::NotLeader))
+    }
+
+    /// Returns only if the row index fails.
+    pub async fn ingest_each_term(self, host: Arc<IngestHost>) -> Failure {
+        let (mut leadership, mut has_offered) = (self.cluster.leadership(), false);
         loop {
-            tokio::select! {
+            let next = leadership.wait_for(|it| it.as_ref().is_some_and(|it| !it.is_ended()));
+            let Some(leader) = next.await.ok().and_then(|it| it.clone()) else {
+                return std::future::pending().await;
+            };
+            let last = match self.last_entry_as(&leader) {
+                Ok(last) => last,
+                Err(error) => return Failure(error.to_string()),
+            };
+            let options = Options {
+                workers: 2,
+                copy_connections: 1,
+                era_length: self.around.era_length,
+                standby_time: Duration::from_secs(10),
+                // About 10 s of commits.
+                archive_wal_bytes: self.around.has_archive.then_some(5000),
+                ..Options::default()
+            };
+            let (handle, term) = run_here(bucketsync_ingest::Surroundings {
+                options,
+                source: self.around.postgres.source(Client { node: self.node, purpose: Purpose::Ingest }),
+                log: Arc::new(ChainedLog {
+                    workload: self.clone(),
+                    leader: leader.clone(),
+                    last: last.into(),
+                }),
+                index: self.machine.index.clone(),
+                host: host.clone(),
+            });
+            *self.ingest.write() = Some(handle);
+            let introduce = async {
+                while !has_offered {
+                    has_offered = self.offer_config().await;
+                }
+                leader.ended().await;
+            };
+            let outcome = tokio::select! {
                 biased;
-                Some((landed, start, link)) = in_flight.next() => {
-                    let Ok(_) = landed else { return };
-                    let mut judge = self.judge.lock();
-                    judge.count("appends acknowledged");
-                    judge.sight(self.node, start, leader.incarnation(), link);
-                }
-                () = sleep(pause), if in_flight.len() < MAX_IN_FLIGHT => {
-                    let (batch, is_new) = self.database.lock().batch_after(last.position);
-                    let mut judge = self.judge.lock();
-                    let confirmed_incarnation = if is_new { Some(leader.incarnation()) } else { last.confirmed_incarnation };
-                    let link = Link { id: judge.offer(last.id), parent: last.id, position: last.position + 1, confirmed_incarnation };
-                    let (start, landed) = (judge.start(), leader.append(link.entry(&batch)));
-                    in_flight.push_back(async move { (landed.await, start, link) });
-                    pause = if is_new && rng.random_bool(0.7) { up_to(80, rng) } else { Duration::ZERO };
-                    last = link;
-                }
+                () = leader.ended() => Ok(()),
+                outcome = term => outcome,
+                () = introduce => Ok(()),
+            };
+            *self.ingest.write() = None;
+            if let Err(error) = outcome {
+                return Failure(error.to_string());
             }
+            sleep(Duration::from_millis(100)).await;
+        }
+    }
+
+    /// Checks that a new leader has all of the voters' data.
+    fn last_entry_as(&self, leader: &Leader) -> io::Result<u64> {
+        self.around.judge.lock().lead(self.node, leader.incarnation(), leader.term());
+        let (shared, voters) = (self.machine.shared_chain(), self.machine.voters_chain()?);
+        if voters.has_gap || voters.last != shared.last {
+            self.around.judge.lock().condemn(format!("node {} leads without the voters' data", self.node));
+        }
+        Ok(voters.last.id)
+    }
+
+    /// As each start of a real node does. Returns whether it was answered.
+    async fn offer_config(&self) -> bool {
+        let (dir, config) = (self.disk.root(), self.around.config_file.to_string());
+        let saved =
+            dir.read(OFFERED).ok().flatten().and_then(|it| postcard::from_bytes::<(u64, u64)>(&it).ok());
+        let ((previous, previous_version), hash) = (saved.unzip(), config_hash(&config));
+        match self.request(Request::OfferConfig { config, previous, previous_version }).await {
+            Ok(Reply::Deploy(reply)) => {
+                _ = postcard::to_stdvec(&(hash, reply.version)).map(|it| dir.replace(OFFERED, &it));
+                true
+            }
+            Err(Refusal::Invalid(_)) => true,
+            _ => sleep(Duration::from_millis(100)).map(|()| false).await,
         }
     }
 
@@ -172,11 +216,11 @@ impl Workload {
 
     /// Has the judge check what the node shows after a barrier. Returns whether it passed.
     pub async fn barrier(&self) -> bool {
-        let start = self.judge.lock().start();
+        let start = self.around.judge.lock().start();
         if self.cluster.barrier().await.is_err() {
             return false;
         }
-        let mut judge = self.judge.lock();
+        let mut judge = self.around.judge.lock();
         judge.count("barriers passed");
         match self.cluster.incarnation() {
             Some(incarnation) => judge.sight(self.node, start, incarnation, self.machine.shared_chain().last),
@@ -197,14 +241,14 @@ impl Workload {
                 6..8 => store.compact_step().map(drop).map_err(io::Error::other),
                 choice => {
                     let compacted = store.compact(choice == 9).map_err(io::Error::other);
-                    compacted.map(|_| self.judge.lock().count("compactions"))
+                    compacted.map(|_| self.around.judge.lock().count("compactions"))
                 }
             };
             if let Err(error) = result
                 && !self.has_met_disk_failure()
                 && !self.machine.is_unfilled()
             {
-                self.judge.lock().condemn(format!("node {}'s upkeep failed: {error}", self.node));
+                self.around.judge.lock().condemn(format!("node {}'s upkeep failed: {error}", self.node));
             }
         }
     }

@@ -1,4 +1,4 @@
-//! Steps the network, the nodes and the tablets, a tick at a time.
+//! Steps the source, the network, the nodes and the tablets, a tick at a time.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -6,23 +6,21 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bucketsync_cluster::{Failure, Owner, Tuning};
-use bucketsync_model::Branch;
-use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::Outcome;
 use crate::archive::SimArchive;
 use crate::audit::Audit;
 use crate::excuses::{Condition, Excuses};
 use crate::faults::Faults;
 use crate::network::{SimNetwork, address, node_named};
 use crate::node::{Disks, Process, Surroundings};
+use crate::operator::{LOOK_INTERVAL, Operator};
+use crate::postgres::{App, Links, Postgres};
 use crate::rival::Rival;
-use crate::tablets::Tablet;
-use crate::witness::SimWitness;
-use crate::workload::{Database, USERS};
+use crate::tablets::{Scene, Tablet, USERS};
+use crate::{Mix, Outcome};
 
 /// All times are in milliseconds.
 pub const TICK: u64 = 4;
@@ -34,6 +32,11 @@ const CALM: u64 = 20_000;
 const REPAIR_INTERVAL: u64 = 2000;
 /// A cold start acts on reports that may be this old.
 const SURVEY_AGE: u64 = 2000;
+
+/// The true date at this time of a run, since 1970.
+pub fn date(now: u64) -> Duration {
+    Duration::from_secs(1_800_000_000) + Duration::from_millis(now)
+}
 
 pub struct Node {
     pub disks: Disks,
@@ -47,12 +50,14 @@ pub struct Node {
     pub clock_rate: u64,
     /// Whether it may have lost something that it acknowledged, and has not caught up since.
     pub has_forgotten: bool,
+    /// Whether that has been so at any time, or the operator has declared it lost.
+    pub has_ever_forgotten: bool,
     /// The operator has said that it is gone for good, and is recovering without it.
     pub is_declared_lost: bool,
     /// Its next start has a `--peers` that lists only itself.
     pub lists_only_itself: bool,
     /// Its last start had one.
-    has_listed_only_itself: bool,
+    pub has_listed_only_itself: bool,
     /// Blocking work runs in one go, so a power cut inside it is a disk that fails and then loses power.
     pub loses_power_at_failure: bool,
     /// When it was last down, paused, slow or cut off from anything, so that a cold start might leave it out.
@@ -73,7 +78,9 @@ pub struct World {
     pub around: Surroundings,
     pub nodes: Vec<Node>,
     pub excuses: Excuses,
-    pub has_disasters: bool,
+    pub mix: Mix,
+    pub app: App,
+    pub operator: Operator,
     pub audit: Audit,
     pub rival: Option<Rival>,
     tablets: Vec<Tablet>,
@@ -82,13 +89,16 @@ pub struct World {
 }
 
 impl World {
-    pub fn new(seed: u64) -> Self {
+    /// Its source is well behaved until a run gives it faults.
+    pub fn new(mix: Mix, seed: u64) -> Self {
         let mut rng = SmallRng::seed_from_u64(seed);
         let voters = *[1, 3, 3, 3, 3, 5, 5].choose(&mut rng).expect("there are choices");
         let count = voters + rng.random_range(0..3);
+        let (voters, count) =
+            if mix == Mix::Ingest { (voters.min(3), voters.min(3)) } else { (voters, count) };
         let kilobytes =
             |choices: &[u64], rng: &mut SmallRng| choices.choose(rng).expect("there are choices") << 10;
-        let tuning = Tuning {
+        let mut tuning = Tuning {
             segment_bytes: kilobytes(&[2, 16], &mut rng),
             retain_bytes: kilobytes(&[8, 64, 4096], &mut rng),
             retain_time: Duration::from_secs(if seed.is_multiple_of(4) { 2 } else { 3600 }),
@@ -101,17 +111,26 @@ impl World {
             name_wait: Duration::from_secs(2),
             revision: Tuning::default().revision,
         };
+        if mix == Mix::Ingest {
+            // Its rows are large.
+            (tuning.segment_bytes, tuning.retain_bytes, tuning.replay_bytes) = (1 << 20, 16 << 20, 1 << 20);
+            (tuning.cache_bytes, tuning.batch_bytes, tuning.chunk_bytes) = (1 << 20, 1 << 20, 4 << 10);
+        }
+        let operator = Operator::new(seed);
         let around = Surroundings {
             peers: (count > 1).then(|| (0..voters).map(|node| address(node).to_string()).collect()),
             tuning,
             network: SimNetwork::new(rng.random()),
-            witness: SimWitness::new(seed),
-            source_address: "production",
+            postgres: Postgres::new("production", seed),
+            config_file: operator.deploys[0].config.as_str().into(),
+            era_length: Duration::from_secs(if seed.is_multiple_of(3) { 7 } else { 2 }),
+            clock_error: 0,
             archive: SimArchive::new(seed),
             has_archive: false,
             serve_stale: Duration::ZERO,
-            database: Arc::new(Mutex::new(Database::new(rng.random()))),
             judge: Arc::default(),
+            ledger: Arc::default(),
+            is_judged: true,
             fast_clocks: BTreeSet::new(),
         };
         let node = |_| Node {
@@ -122,6 +141,7 @@ impl World {
             time_owed: 0,
             clock_rate: 1000,
             has_forgotten: false,
+            has_ever_forgotten: false,
             is_declared_lost: false,
             lists_only_itself: false,
             has_listed_only_itself: false,
@@ -134,43 +154,48 @@ impl World {
         };
         let nodes = (0..count).map(node).collect();
         tracing::info!(voters, count, ?tuning, "starting");
-        Self {
+        let mut world = Self {
             seed,
             now: 0,
             rng,
             around,
             nodes,
             excuses: Excuses::new((0..voters).collect()),
-            has_disasters: false,
+            mix,
+            app: App::new(!seed),
+            operator,
             audit: Audit::new(),
             rival: None,
             entries: BTreeMap::new(),
             tablets: (0..USERS).map(Tablet::new).collect(),
+        };
+        if mix == Mix::Disasters {
+            world.around.has_archive = world.rng.random_bool(0.8);
+            world.excuses.has_archive = world.around.has_archive;
+            world.around.serve_stale =
+                Duration::from_secs(*[0, 0, 6, 300].choose(&mut world.rng).expect("there are choices"));
         }
+        world
     }
 
-    pub fn with_disasters(seed: u64) -> Self {
-        let mut world = Self { has_disasters: true, ..Self::new(seed) };
-        world.around.has_archive = world.rng.random_bool(0.8);
-        world.excuses.has_archive = world.around.has_archive;
-        world.around.serve_stale =
-            Duration::from_secs(*[0, 0, 6, 300].choose(&mut world.rng).expect("there are choices"));
-        // Tablets then get a bookmark.
-        world.around.database.lock().source.fork(Branch(1));
-        world
+    /// The cluster's part of the record in the source.
+    pub fn record(&self) -> Option<Owner> {
+        self.around.postgres.lock().owner().cloned()
     }
 
     /// As a fault of the source would.
     pub fn replace_record(&mut self, record: Option<Owner>) {
-        match record.as_ref().is_some_and(|it| it.may_be_copy) {
-            true => self.around.witness.restart(record.clone()),
-            false => _ = self.around.witness.record.replace(record.clone()),
-        }
-        self.audit.note_record(record);
+        self.around.postgres.lock().replace_owner(record);
+        self.note_record_replaced();
+    }
+
+    /// A fault, and no node, has put the record in place.
+    pub fn note_record_replaced(&mut self) {
+        self.audit.note_record(self.record());
     }
 
     pub fn run(mut self) -> Outcome {
-        let mut faults = Faults::new(self.seed, &mut self.rng);
+        let mut faults = Faults::new(self.seed, &mut self);
         while (self.now < STORM || faults.is_recovering()) && !self.is_condemned() {
             faults.step(&mut self);
             self.tick();
@@ -181,6 +206,7 @@ impl World {
             faults.strike_last(&mut self);
             self.await_recovery();
         }
+        self.settle();
         (0..self.nodes.len()).for_each(|node| self.stop(node));
         let judge = self.around.judge.lock();
         Outcome {
@@ -188,6 +214,7 @@ impl World {
             breach: judge.breach.clone(),
             counts: judge.counts.clone(),
             digest: judge.digest,
+            entries_digest: self.around.ledger.lock().digest,
         }
     }
 
@@ -200,7 +227,7 @@ impl World {
             }
             if self.now > calm_since + CALM {
                 let statuses: Vec<_> = self.processes().map(|(_, process)| process.status()).collect();
-                tracing::error!("{statuses:#?}");
+                tracing::error!("{statuses:#?} {:#?}", self.ingest_status());
                 self.condemn("the cluster has not recovered");
             }
         }
@@ -214,11 +241,11 @@ impl World {
         self.around.judge.lock().counts.get(what).copied().unwrap_or(0)
     }
 
-    fn condemn(&self, breach: impl std::fmt::Display) {
+    pub fn condemn(&self, breach: impl std::fmt::Display) {
         self.around.judge.lock().condemn(breach);
     }
 
-    fn is_condemned(&self) -> bool {
+    pub fn is_condemned(&self) -> bool {
         self.around.judge.lock().breach.is_some()
     }
 
@@ -251,7 +278,7 @@ impl World {
     pub fn tick(&mut self) {
         self.now += TICK;
         self.around.judge.lock().now = self.now;
-        *self.around.witness.date.lock() = Duration::from_millis(self.now);
+        self.step_source();
         self.around.network.advance_to(self.now);
         for node in 0..self.nodes.len() {
             let _span = tracing::info_span!("", ms = self.now, node).entered();
@@ -261,22 +288,39 @@ impl World {
         if self.around.has_archive {
             self.review_archive();
         }
+        if self.now.is_multiple_of(LOOK_INTERVAL) {
+            self.answer_leader();
+        }
         if self.now.is_multiple_of(TABLET_TICK) {
             let awake =
                 self.nodes.iter().map(|node| node.process.as_ref().filter(|_| node.idle_until <= self.now));
             let awake: Vec<_> = awake.collect();
+            let scene = Scene {
+                now: self.now,
+                processes: &awake,
+                deploys: &self.operator.deploys,
+                is_stormy: self.now < STORM,
+            };
             for (user, tablet) in self.tablets.iter_mut().enumerate() {
-                if let Err(breach) = tablet.step(self.now, &awake, self.now < STORM, &mut self.rng) {
+                if let Err(breach) = tablet.step(&scene, &mut self.rng) {
                     self.around.judge.lock().condemn(format!("tablet {user}: {breach}"));
                 }
             }
         }
     }
 
+    fn step_source(&mut self) {
+        let (server, judge) = (&mut *self.around.postgres.lock(), &mut *self.around.judge.lock());
+        server.advance_to(self.now);
+        self.app.step(server);
+        server.events.drain(..).for_each(|what| judge.count(what));
+        server.breach.inspect(|breach| judge.condemn(breach));
+    }
+
     fn review_archive(&mut self) {
+        let record = self.record();
         let (around, judge) = (&self.around, &mut *self.around.judge.lock());
-        *around.witness.has_been_read.lock() = judge.counts.contains_key("leaderships");
-        self.audit.review(&around.archive, around.witness.record.record(), judge);
+        self.audit.review(&around.archive, record, judge);
         if let Some(rival) = &mut self.rival {
             let _span = tracing::info_span!("rival", ms = self.now).entered();
             rival.step(Duration::from_millis(TICK), around, judge);
@@ -285,18 +329,20 @@ impl World {
     }
 
     fn note_excuses(&mut self) {
-        let (now, witness) = (self.now, &self.around.witness);
+        let (now, witness) = (self.now, self.around.postgres.lock().witness_links.clone());
         let (blocked, is_rough) = self.around.network.weather(|weather| {
             let blocked: BTreeSet<usize> =
                 weather.blocked.union(&weather.firewalled).flat_map(|&(from, to)| [from, to]).collect();
             (blocked, weather.delay > 0 || weather.noise > 0.0)
         });
-        let is_rough = is_rough || *witness.delay.lock() > SimWitness::USUAL_DELAY;
+        let is_rough = is_rough || witness.delay > Links::default().delay;
         for (at, node) in self.nodes.iter_mut().enumerate() {
             let is_running = node.idle_until <= now && node.process.as_ref().is_some_and(|it| !it.is_slow());
-            if !is_running || is_rough || blocked.contains(&at) || witness.cut_off.lock().contains(&at) {
+            if !is_running || is_rough || blocked.contains(&at) || witness.cut_off.contains(&at) {
                 node.absent_at = now;
             }
+            node.has_ever_forgotten |=
+                node.has_forgotten || node.is_declared_lost || node.disks.has_hidden_damage();
         }
         let condition = |node: &Node| Condition {
             is_at_fault: node.has_forgotten || node.is_declared_lost || node.disks.has_hidden_damage(),
@@ -305,7 +351,7 @@ impl World {
             // That is no fault, and so excuses no loss by itself. But the node has nothing to bring.
             applied: if node.is_half_imported { 0 } else { node.applied },
         };
-        let record = witness.record.record().map(|record| {
+        let record = self.record().map(|record| {
             let voters = record.voters.iter().map(|name| node_named(name)).collect();
             (record, voters)
         });
@@ -320,7 +366,7 @@ impl World {
 
     /// The last entry that the record shows on a majority of the disks, if it is of the record's own incarnation.
     fn marked_entry(&self) -> Option<u64> {
-        let Owner { incarnation, generation, voters, marks, .. } = self.around.witness.record.record()?;
+        let Owner { incarnation, generation, voters, marks, .. } = self.record()?;
         let held = marks?.held;
         let mut ranks = Vec::from_iter(voters.iter().map(|voter| held.get(voter)));
         ranks.sort();
@@ -351,6 +397,14 @@ impl World {
         // A node that has restarted shows less until it has replayed its log.
         let shown = process.workload.machine.shared_chain().last.id;
         node.applied = if is_in_sync { shown } else { node.applied.max(shown) };
+        let Surroundings { postgres, judge, ledger, .. } = &self.around;
+        ledger.lock().commit(shown, &postgres.lock(), &mut judge.lock());
+        if process.workload.handle().is_some()
+            && self.now.is_multiple_of(TABLET_TICK)
+            && process.workload.machine.has_scratch_files()
+        {
+            judge.lock().count("ticks with a copy's notes on disk");
+        }
         let cluster = &process.workload.cluster;
         if let Some(incarnation) = cluster.incarnation().filter(|_| cluster.leadership().borrow().is_some()) {
             self.entries.insert((incarnation, process.workload.machine.shared_chain().index), shown);
@@ -399,53 +453,6 @@ impl World {
             self.replace_disks(at, Disks::empty());
         } else if self.rng.random() {
             self.cut_power(at);
-        }
-    }
-
-    /// Does as the manual says for a node that asks for an operator, which only great damage may cause.
-    fn follow_advice(&mut self) {
-        self.correct_peers();
-        let reasons = self.processes().filter_map(|(at, process)| Some((at, process.status().waiting_for?)));
-        let is_archived = self.audit.has_cluster_of(self.around.witness.record.record().as_ref());
-        // The archive then has what is missing, and the node must fetch that by itself.
-        let is_needless = |reason: &str| is_archived && reason.contains("no voter has a usable log");
-        let wants_teardown = |reason: &str| {
-            ["it is empty", "it has no log", "but the learner"].iter().any(|it| reason.contains(it))
-        };
-        let is_disputed = |reason: &str| reason.contains("empty the voters' data directories");
-        let asks = |reason: &str| {
-            reason.starts_with("an operator") && !is_needless(reason)
-                || wants_teardown(reason) && !is_archived
-                || is_disputed(reason)
-        };
-        let asking: Vec<_> = reasons.filter(|(_, reason)| asks(reason)).collect();
-        for (at, reason) in asking {
-            if !self.around.judge.lock().has_seen_disaster() {
-                return self.condemn(format!("node {at} is waiting for {reason}"));
-            }
-            if wants_teardown(&reason) {
-                self.count("teardowns beside an empty archive");
-                return self.replace_record(None);
-            }
-            self.count("nodes emptied on their own advice");
-            let is_named = |node: &usize| reason.contains(&format!("{} holds data", address(*node)));
-            let holder = (0..self.nodes.len()).find(is_named);
-            std::iter::once(at).chain(holder).for_each(|node| self.replace_disks(node, Disks::empty()));
-        }
-    }
-
-    /// If every voter is empty and lists only itself, and the record may be a copy, then each is just like a staging node on
-    /// a dump of production. It must call nobody, so its `--peers` has to be corrected as it asks.
-    fn correct_peers(&mut self) {
-        let asks = |&at: &usize| {
-            let reason = self.nodes[at].process.as_ref().and_then(|it| it.status().waiting_for);
-            self.nodes[at].has_listed_only_itself
-                && reason.is_some_and(|it| it.contains("list those in --peers"))
-        };
-        let may_be_copy = self.around.witness.record.record().is_some_and(|it| it.may_be_copy);
-        if may_be_copy && self.excuses.voters.iter().all(asks) {
-            self.count("lists of peers corrected");
-            self.excuses.voters.clone().into_iter().for_each(|at| self.stop(at));
         }
     }
 

@@ -1,19 +1,23 @@
-//! A fixed set of seeds. `cargo run --release -p bucketsync-simulation` runs 10,000 more.
+//! A fixed set of seeds of each mix. `cargo run --release -p bucketsync-simulation` runs 10,000 more.
 
-use bucketsync_simulation::{run, run_all, run_disasters, totals};
-use rayon::prelude::*;
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bucketsync_simulation::{Mix, run, run_all, totals};
+
+/// Fails unless every promise holds, and each of the `paths` is reached. Returns the counts.
+fn assert_sound(mix: Mix, seeds: Range<u64>, paths: &[&str]) -> BTreeMap<&'static str, u64> {
+    let outcomes = run_all(mix, seeds, |_| ());
+    let broken: Vec<_> = outcomes.iter().filter_map(|it| Some((it.seed, it.breach.as_ref()?))).collect();
+    assert!(broken.is_empty(), "docs/simulation.md says how to repeat a seed of {mix:?}: {broken:#?}");
+    let totals = totals(&outcomes);
+    paths.iter().for_each(|what| assert!(totals.contains_key(what), "no run had any {what}"));
+    totals
+}
 
 #[test]
 fn every_promise_holds_and_the_hard_paths_are_reached() {
-    let outcomes = run_all(0..48, |_| ());
-    let broken: Vec<_> = outcomes.iter().filter_map(|it| Some((it.seed, it.breach.as_ref()?))).collect();
-    assert!(
-        broken.is_empty(),
-        "repeat one with `cargo run -p bucketsync-simulation -- --seed N`: {broken:#?}"
-    );
-
-    let totals = totals(&outcomes);
-    for what in [
+    let paths = [
         "appends acknowledged",
         "barriers passed",
         "changes of voters",
@@ -25,44 +29,73 @@ fn every_promise_holds_and_the_hard_paths_are_reached() {
         "power cuts inside a write",
         "records lost or rolled back",
         "recoveries",
-    ] {
-        assert!(totals.contains_key(what), "no run had any {what}");
-    }
-    assert!(totals["incarnations"] > outcomes.len() as u64, "no run had a cold start");
+        "source: failover that loses nothing",
+    ];
+    let totals = assert_sound(Mix::Nodes, 0..48, &paths);
+    assert!(totals["incarnations"] > 48, "no run had a cold start");
     assert!(totals["leaderships"] > totals["incarnations"], "no run had an election");
 }
 
 #[test]
 fn every_promise_holds_through_disasters() {
-    let outcomes: Vec<_> = (0..32).into_par_iter().map(run_disasters).collect();
-    let broken: Vec<_> = outcomes.iter().filter_map(|it| Some((it.seed, it.breach.as_ref()?))).collect();
-    assert!(broken.is_empty(), "repeat one with `--disasters --seed N`: {broken:#?}");
-    assert_eq!(outcomes[0], run_disasters(0));
-
-    let totals = totals(&outcomes);
-    for what in [
+    let paths = [
+        "`adopt` when asked",
+        "`deploy` when asked",
         "archives restored by the judge",
         "checkpoints from a node without a majority",
         "cold starts held to the archive",
+        "commits taken back after `adopt`",
+        "commits that both sides had lost",
         "second clusters refused",
-    ] {
-        assert!(totals.contains_key(what), "no run had any {what}");
-    }
+        "tablets that had a lost checkpoint",
+    ];
+    assert_sound(Mix::Disasters, 0..48, &paths);
 }
 
-/// A seed's story changes with the code, so each of their faults also has a model scenario or a scripted run.
 #[test]
-fn seeds_that_once_failed_pass() {
-    for seed in [700_097, 806_478, 1_012_732, 1_013_594] {
-        assert_eq!(run(seed).breach, None, "seed {seed}");
-    }
+fn every_checkpoint_has_the_rows_of_one_commit_through_migrations_and_deploys() {
+    let paths = [
+        "changes of holds",
+        "deploys",
+        "edited definitions that kept their buckets",
+        "fault: power cut everywhere",
+        "filters that came and went",
+        "rollbacks to a standby",
+        "snapshots kept while awaited",
+        "snapshots renewed",
+        "source: commits kept invisible",
+        "source: slot lost",
+        "streams started again in their session",
+        "ticks with a copy's notes on disk",
+        "verifications",
+        "write checkpoints",
+        "writes that were open while their table was published",
+    ];
+    assert_sound(Mix::Ingest, 0..96, &paths);
 }
 
 #[test]
 fn a_run_repeats_from_its_seed() {
-    let outcomes = run_all(48..52, |_| ());
-    for outcome in &outcomes {
-        assert_eq!(*outcome, run(outcome.seed));
+    for mix in [Mix::Nodes, Mix::Disasters, Mix::Ingest] {
+        let outcomes = run_all(mix, 96..99, |_| ());
+        for outcome in &outcomes {
+            assert_eq!(*outcome, run(mix, outcome.seed));
+        }
+        assert_ne!(outcomes[0].digest, outcomes[1].digest);
     }
-    assert_ne!(outcomes[0].digest, outcomes[1].digest);
+}
+
+/// The digests cover every op, key, record and stored state, and the order of the entries. So a change that is meant to keep
+/// ingest's behaviour must keep them. After any other, or one to the cluster's timing or to the simulation, run this test with
+/// `RECORD_GOLDEN=1`.
+#[test]
+fn fixed_seeds_make_the_entries_that_were_recorded() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/ingest_digests.txt");
+    let outcomes = run_all(Mix::Ingest, 200..224, |_| ());
+    let digests: String =
+        outcomes.iter().map(|it| format!("{} {:016x}\n", it.seed, it.entries_digest)).collect();
+    if std::env::var_os("RECORD_GOLDEN").is_some() {
+        std::fs::write(path, &digests).unwrap();
+    }
+    assert_eq!(digests, std::fs::read_to_string(path).unwrap());
 }

@@ -8,6 +8,7 @@ use bucketsync_testkit::{Cluster, ClusterBuilder, Node, Postgres, S3, await_arch
 use serde_json::json;
 use tempfile::TempDir;
 
+use crate::both_restored::await_refusal;
 use crate::cold_starts::{back_up, hide_restart, restore, rows_sent, start_again};
 use crate::support::*;
 use crate::upgrade::copy;
@@ -637,4 +638,36 @@ fn validate_checks_each_providers_variables_with_no_connection() {
     assert!(validate("az://sync/a", &azure).status.success());
     assert_has(&failure(validate("az://sync/a", &azure[..2])), "error: archive");
     assert!(validate("gs://sync/a", &[("GOOGLE_SERVICE_ACCOUNT_KEY", &key.to_string())]).status.success());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_base_backup_beside_a_sound_archive_gets_its_deploy_back_and_waits_to_have_that_confirmed() {
+    for is_archive_late in [false, true] {
+        let (bucket, mount_point) = (Bucket::folder(), tempfile::tempdir().unwrap());
+        let (cluster, lost) = bucket.start(1).await;
+        let (node, mut device) = (cluster.node(0), Device::new(&cluster));
+        let (mut restored, disk) = (lost.base_backup().unwrap(), back_up(node).await);
+        start_again(node).await;
+        node.deploy(RULES).await.unwrap();
+        device.sync(node, &lost).await;
+        await_archive(&cluster).await;
+
+        restore(node, &disk).await;
+        restored.take_address_of(lost).unwrap();
+        if is_archive_late {
+            bucket.mount(mount_point.path());
+        }
+        node.start().unwrap();
+        if is_archive_late {
+            await_refusal(node, "Check its URL and its mount").await;
+            bucket.set_away(false);
+        }
+        await_refusal(node, "what came after sync config 2 is lost").await;
+        assert_eq!(node.admin(&["config", "2"]).await.unwrap().trim(), RULES.trim());
+        node.deploy(RULES).await.unwrap();
+        node.wait_ready().await.unwrap();
+        device.sync(node, &restored).await;
+        assert!(device.titles("notices").is_empty(), "the earlier config is served again");
+        assert_no_fault(&device);
+    }
 }

@@ -1,6 +1,5 @@
 //! Faults of the whole cluster and of its archive. They strike one or two at a time, beside all the others.
 
-use bucketsync_cluster::Owner;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
@@ -8,16 +7,23 @@ use super::{Faults, Strike, power_cut, replace_disks};
 use crate::archive::Trouble;
 use crate::network::address;
 use crate::node::Disks;
+use crate::postgres::Image;
 use crate::rival::Rival;
 use crate::world::World;
 
-const KINDS: [(&str, Strike); 12] = [
+const KINDS: [(&str, Strike); 13] = [
     ("disaster: every disk lost", |faults, world, _| {
         let spares_replicas: bool = faults.rng.random();
         for node in 0..world.nodes.len() {
             if !spares_replicas || world.excuses.voters.contains(&node) {
                 replace_disks(world, node, Disks::empty());
             }
+        }
+    }),
+    ("disaster: every disk lost, and the source restored", |faults, world, _| {
+        if let Some(image) = faults.disasters.source_backup().filter(|_| faults.keeps_voters()) {
+            (0..world.nodes.len()).for_each(|node| replace_disks(world, node, Disks::empty()));
+            faults.restore_source(world, image);
         }
     }),
     ("disaster: every disk restored", |faults, world, _| faults.restore_backup(world, false)),
@@ -53,9 +59,9 @@ const KINDS: [(&str, Strike); 12] = [
     }),
     ("disaster: second cluster on the prefix", |faults, world, _| {
         if world.audit.head().is_some() && world.rival.is_none() {
-            let record = world.around.witness.record.record().filter(|_| faults.rng.random_bool(0.7));
+            let is_clone = faults.rng.random_bool(0.7);
             let until = world.now + faults.rng.random_range(2000..15_000);
-            world.rival = Some(Rival::start(&world.around, record, until, &mut faults.rng));
+            world.rival = Some(Rival::start(&world.around, is_clone, until, &mut faults.rng));
         }
     }),
 ];
@@ -64,8 +70,14 @@ const KINDS: [(&str, Strike); 12] = [
 pub struct Disasters {
     next_at: u64,
     archive_heal_at: u64,
-    /// Every disk and the record, at one moment.
-    backup: Option<(Vec<Disks>, Option<Owner>)>,
+    /// Every disk and the source, at one moment.
+    backup: Option<(Vec<Disks>, Image)>,
+}
+
+impl Disasters {
+    pub fn source_backup(&self) -> Option<Image> {
+        self.backup.as_ref().map(|(_, image)| image.clone())
+    }
 }
 
 impl Faults {
@@ -85,7 +97,7 @@ impl Faults {
             (self.command.is_none() && (self.disasters.backup.is_none() || self.rng.random())).then(|| {
                 (
                     world.nodes.iter().map(|node| node.disks.copy()).collect(),
-                    world.around.witness.record.record(),
+                    world.around.postgres.lock().image(),
                 )
             });
         let count = self.rng.random_range(1..=2);
@@ -103,11 +115,11 @@ impl Faults {
         self.disasters.archive_heal_at = world.now + self.rng.random_range(500..9000);
     }
 
-    fn restore_backup(&mut self, world: &mut World, with_record: bool) {
-        let Some((disks, record)) = &self.disasters.backup else { return };
+    fn restore_backup(&mut self, world: &mut World, with_source: bool) {
+        let Some((disks, image)) = &self.disasters.backup else { return };
         disks.iter().enumerate().for_each(|(node, disks)| replace_disks(world, node, disks.copy()));
-        if with_record {
-            self.replace_record(world, record.clone().map(|record| Owner { may_be_copy: true, ..record }));
+        if with_source && self.keeps_voters() {
+            self.restore_source(world, image.clone());
         }
     }
 }

@@ -19,7 +19,7 @@ fn archived_with(voters: usize, replicas: usize, tune: fn(&mut Tuning)) -> impl 
             && world.excuses.voters.len() == voters
             && world.nodes.len() == voters + replicas
     };
-    (0..).map(World::with_disasters).filter(has_size).take(SEEDS).map(move |mut world| {
+    (0..).map(|seed| World::new(Mix::Disasters, seed)).filter(has_size).take(SEEDS).map(move |mut world| {
         tune(&mut world.around.tuning);
         time_until(&mut world, |world| world.now > 5000 && world.audit.head().is_some());
         world
@@ -65,7 +65,7 @@ fn voters_under_new_names_restore_although_their_power_fails_at_any_moment() {
             [1, 2].into_iter().for_each(|at| world.cut_power(at));
             world.tick();
             time_until(&mut world, |world| are_ready(world, &[1, 2]));
-            assert!(world.audit.has_cluster_of(world.around.witness.record.record().as_ref()));
+            assert!(world.audit.has_cluster_of(world.record().as_ref()));
         }
     }
 }
@@ -98,8 +98,10 @@ fn one_voter_makes_the_images_whoever_leads_until_it_is_gone() {
 /// The record then names a cluster that never had a disk, or a leader.
 #[test]
 fn a_founding_that_was_cut_short_is_not_held_up_by_the_empty_archive() {
-    for mut world in (0..).map(World::with_disasters).filter(|it| it.around.has_archive).take(SEEDS) {
-        time_until(&mut world, |world| world.around.witness.record.record().is_some());
+    for mut world in
+        (0..).map(|seed| World::new(Mix::Disasters, seed)).filter(|it| it.around.has_archive).take(SEEDS)
+    {
+        time_until(&mut world, |world| world.record().is_some());
         if world.counted("leaderships") == 0 {
             (0..world.nodes.len()).for_each(|at| world.replace_disks(at, Disks::empty()));
         }
@@ -127,10 +129,10 @@ fn restore_a_dead_branch(with_record: bool) {
         let trunk = back_up(&world);
         world.around.archive.trouble.lock().is_full = true;
         restart(&mut world, &trunk);
-        let (branch, record) = (back_up(&world), world.around.witness.record.record());
+        let (branch, record) = (back_up(&world), world.record());
         restart(&mut world, &trunk);
         world.around.archive.trouble.lock().is_full = false;
-        let incarnation = world.around.witness.record.record().map(|it| it.incarnation);
+        let incarnation = world.record().map(|it| it.incarnation);
         time_until(&mut world, |world| world.audit.head().unwrap().lineage.incarnation() == incarnation);
         let (later, held) = (world.now + 2000, world.counted("cold starts held to the archive"));
         time_until(&mut world, |world| world.now > later);
@@ -152,7 +154,7 @@ fn restore_beside_another_record(away: u64) {
         time_until(&mut world, |world| world.now > later);
 
         backup.into_iter().enumerate().for_each(|(at, disks)| world.replace_disks(at, disks));
-        let record = world.around.witness.record.record().unwrap();
+        let record = world.record().unwrap();
         world.replace_record(Some(Owner { history: 1, incarnation: 1, may_be_copy: true, ..record }));
         world.around.archive.trouble.lock().cut_off.extend(0..3);
         let (back, held) = (world.now + away, world.counted("cold starts held to the archive"));
@@ -184,7 +186,7 @@ fn the_best_log_is_awaited_for_as_long_as_its_voter_waits_for_a_hung_archive() {
 
         world.cut_power(0);
         backup.into_iter().for_each(|(at, disks)| world.replace_disks(at, disks));
-        world.around.witness.restart(world.around.witness.record.record());
+        world.around.postgres.lock().restart();
         let back = world.now + 8000;
         time_until(&mut world, |world| world.now > back);
         world.around.archive.trouble.lock().hangs = false;
@@ -197,7 +199,7 @@ fn the_best_log_is_awaited_for_as_long_as_its_voter_waits_for_a_hung_archive() {
 fn restore_beside_trouble(with_record: bool, trouble: Trouble) {
     for mut world in archived(3, 0).take(4).chain(archived(1, 0).take(2)) {
         let backup = Vec::from_iter(world.nodes.iter().map(|it| it.disks.copy()));
-        let record = world.around.witness.record.record();
+        let record = world.record();
         run_for(&mut world, 4000);
         backup.into_iter().enumerate().for_each(|(at, disks)| world.replace_disks(at, disks));
         if with_record {
@@ -224,12 +226,12 @@ fn an_archive_that_is_not_mounted_does_not_pass_for_an_empty_one() {
 /// Leaves the archive ahead of the record, and away. Returns the leader, and a backup of each disk that the record cannot tell from a current one.
 fn archive_past_the_marks(world: &mut World) -> (usize, Vec<Disks>) {
     let leader = world.leader().unwrap();
-    world.around.witness.cut_off.lock().extend(0..3);
+    world.around.postgres.lock().witness_links.cut_off.extend(0..3);
     run_for(world, 100);
     let backup = world.nodes.iter().map(|it| it.disks.copy()).collect();
     run_for(world, 4000);
     (0..3).for_each(|at| world.cut_power(at));
-    world.around.witness.heal();
+    world.around.postgres.lock().witness_links = Links::default();
     world.around.archive.trouble.lock().cut_off.extend(0..3);
     (leader, backup)
 }
@@ -266,7 +268,7 @@ fn backups_younger_than_the_marks_wait_for_an_absent_archive() {
 fn disks_and_a_record_that_go_back_with_no_sign_wait_for_an_absent_archive() {
     for mut world in archived(3, 0).chain(archived(1, 0)) {
         let backup = Vec::from_iter(world.nodes.iter().map(|it| it.disks.copy()));
-        let record = world.around.witness.record.record();
+        let record = world.record();
         run_for(&mut world, 4000);
         backup.into_iter().enumerate().for_each(|(at, disks)| world.replace_disks(at, disks));
         world.replace_record(record);
@@ -305,7 +307,7 @@ fn a_voter_that_restarts_at_any_moment_of_a_restore_still_waits_for_the_rest() {
 fn both_sides_that_are_restored_at_a_new_address_do_not_pass_over_the_archive() {
     for mut world in archived(3, 0) {
         let backup = Vec::from_iter(world.nodes.iter().map(|it| it.disks.copy()));
-        let record = world.around.witness.record.record().unwrap();
+        let record = world.record().unwrap();
         (0..3).for_each(|at| world.stop(at));
         time_until(&mut world, |world| {
             world.audit.head().unwrap().lineage.incarnation() != Some(record.incarnation)
@@ -315,7 +317,7 @@ fn both_sides_that_are_restored_at_a_new_address_do_not_pass_over_the_archive() 
         let held = world.counted("cold starts held to the archive");
         backup.into_iter().enumerate().for_each(|(at, disks)| world.replace_disks(at, disks));
         world.replace_record(Some(Owner { may_be_copy: true, ..record }));
-        world.around.source_address = "restored";
+        world.around.postgres.address = "restored";
         time_until(&mut world, |world| {
             (0..3).any(|at| says(world, at, "empty the voters' data directories"))
         });
@@ -329,8 +331,7 @@ fn both_sides_that_are_restored_at_a_new_address_do_not_pass_over_the_archive() 
 #[test]
 fn staging_that_restores_productions_archive_never_calls_production() {
     for mut world in archived(3, 0) {
-        let (record, until) = (world.around.witness.record.record(), world.now + 8000);
-        world.rival = Some(Rival::start(&world.around, record, until, &mut world.rng));
+        world.rival = Some(Rival::start(&world.around, true, world.now + 8000, &mut world.rng));
         time_until(&mut world, |world| world.counted("second clusters refused") == 1);
     }
 }

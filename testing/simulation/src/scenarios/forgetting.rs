@@ -7,12 +7,12 @@ use super::*;
 /// Nodes 0 and 2 make a cold start with fast clocks. Node 2 and the record forget it, and nodes 1 and 2 make another.
 fn with_branches_in_the_wrong_order() -> impl Iterator<Item = World> {
     clusters(3, 0).map(|mut world| {
-        let (disks, record) = (world.nodes[2].disks.copy(), world.around.witness.record.record());
+        let (disks, record) = (world.nodes[2].disks.copy(), world.record());
         world.around.fast_clocks.extend([0, 2]);
         restart_without(&mut world, 1);
         world.around.fast_clocks.clear();
         world.replace_disks(2, disks);
-        world.around.witness.record.replace(record);
+        world.replace_record(record);
         restart_without(&mut world, 0);
         (0..3).for_each(|at| world.stop(at));
         world.nodes[0].idle_until = 0;
@@ -42,8 +42,7 @@ fn the_record_and_a_majority_outweigh_two_wrong_clocks() {
 #[test]
 fn an_operator_chooses_the_branch_if_the_record_may_have_been_rolled_back() {
     for mut world in with_branches_in_the_wrong_order() {
-        let witness = &world.around.witness.record;
-        witness.replace(witness.record().map(|record| Owner { may_be_copy: true, ..record }));
+        world.around.postgres.lock().restart();
         run_for(&mut world, 8000);
         assert!((0..3).all(|at| reason(&world, at).starts_with("an operator")), "{:#?}", statuses(&world));
         world.nodes[1].process.as_ref().unwrap().spawn(|it| async move { it.cluster.recover().await });
@@ -85,7 +84,7 @@ fn a_majority_with_an_emptied_or_restored_disk_waits_for_the_absent_voter_or_an_
         } else {
             world.nodes[absent].idle_until = 0;
             serve_again(&mut world);
-            assert!(world.around.witness.record.record().unwrap().as_of.unwrap().index >= committed);
+            assert!(world.record().unwrap().as_of.unwrap().index >= committed);
         }
     }
 }
@@ -94,26 +93,26 @@ fn a_majority_with_an_emptied_or_restored_disk_waits_for_the_absent_voter_or_an_
 #[should_panic(expected = "known issue: committed entries were lost")]
 fn known_issue_a_backup_younger_than_the_marks_loses_what_only_the_absent_voter_holds() {
     let mut world = clusters(3, 0).next().unwrap();
-    let before = world.around.witness.record.record();
-    time_until(&mut world, |world| world.around.witness.record.record() != before);
+    let before = world.record();
+    time_until(&mut world, |world| world.record() != before);
     let (absent, _, committed) = forget_beside_a_laggard(&mut world, 1000, false);
     restart_without(&mut world, absent);
-    let inherited = world.around.witness.record.record().unwrap().as_of.unwrap().index;
+    let inherited = world.record().unwrap().as_of.unwrap().index;
     assert!(inherited >= committed, "known issue: committed entries were lost, after {inherited}");
 }
 
 #[test]
 fn a_voter_that_has_applied_more_is_awaited_although_the_marks_show_no_loss() {
     for mut world in clusters(3, 0) {
-        let before = world.around.witness.record.record();
-        time_until(&mut world, |world| world.around.witness.record.record() != before);
+        let before = world.record();
+        time_until(&mut world, |world| world.record() != before);
         let (best, _, committed) = forget_beside_a_laggard(&mut world, 1000, false);
         world.nodes[best].idle_until = 0;
-        world.around.witness.cut_off.lock().insert(best);
+        world.around.postgres.lock().witness_links.cut_off.insert(best);
         run_for(&mut world, 15_000);
-        world.around.witness.heal();
+        world.around.postgres.lock().witness_links = Links::default();
         serve_again(&mut world);
-        assert!(world.around.witness.record.record().unwrap().as_of.unwrap().index >= committed);
+        assert!(world.record().unwrap().as_of.unwrap().index >= committed);
     }
 }
 
@@ -124,7 +123,7 @@ fn a_voter_that_only_lagged_counts_after_a_power_cut() {
         keep_down(&mut world, (leader + 1) % 3);
         run_for(&mut world, 5000);
         (0..3).for_each(|at| world.cut_power(at));
-        world.around.witness.restart(world.around.witness.record.record());
+        world.around.postgres.lock().restart();
         restart_without(&mut world, leader);
     }
 }
@@ -164,7 +163,7 @@ fn restored_voters_go_on_from_a_learner_that_holds_more() {
             world.nodes[3].idle_until = 0;
         }
         time_until(&mut world, |world| world.counted("incarnations") == 2);
-        assert!(world.around.witness.record.record().unwrap().as_of.unwrap().index >= held);
+        assert!(world.record().unwrap().as_of.unwrap().index >= held);
         time_until(&mut world, |world| {
             are_ready(world, &[0, 1, 2, 3])
                 && statuses(world)[3].role == Role::Learner
@@ -178,7 +177,7 @@ fn restored_voters_go_on_from_a_learner_that_holds_more() {
 #[should_panic(expected = "known issue: two clusters serve")]
 fn known_issue_a_former_voter_starts_a_second_cluster_if_its_disk_and_the_record_are_restored() {
     let mut world = clusters(1, 1).next().unwrap();
-    let (disks, record) = (world.nodes[0].disks.copy(), world.around.witness.record.record());
+    let (disks, record) = (world.nodes[0].disks.copy(), world.record());
     for at in [1, 0] {
         let command = toggle_voter(&mut world, at);
         time_until(&mut world, |world| command.is_finished() && world.leader().is_some());
@@ -186,9 +185,9 @@ fn known_issue_a_former_voter_starts_a_second_cluster_if_its_disk_and_the_record
     }
     assert_eq!((&world.excuses.voters, world.leader()), (&BTreeSet::from([1]), Some(1)));
     world.around.network.weather(|weather| weather.blocked = [(0, 1), (1, 0)].into());
-    world.around.witness.cut_off.lock().insert(1);
+    world.around.postgres.lock().witness_links.cut_off.insert(1);
     world.replace_disks(0, disks);
-    world.around.witness.record.replace(record);
+    world.replace_record(record);
     let end = world.now + 10_000;
     while world.now < end {
         world.tick();

@@ -2,7 +2,6 @@
 
 use super::*;
 use crate::node::{Process, Surroundings};
-use crate::witness::SimWitness;
 
 const FAR: usize = 3;
 
@@ -20,10 +19,14 @@ impl Region {
             .network
             .weather(|it| it.blocked = (0..3).flat_map(|at| [(at, FAR), (FAR, at)]).collect());
         keep_down(world, FAR);
-        let witness = SimWitness::new(1);
-        witness.restart(world.around.witness.record.record());
+        let postgres = world.around.postgres.cloned("standby", 1);
         let mut region = Self {
-            around: Surroundings { witness, judge: Default::default(), ..world.around.clone() },
+            around: Surroundings {
+                postgres,
+                judge: Default::default(),
+                is_judged: false,
+                ..world.around.clone()
+            },
             process: None,
         };
         region.restart(world);
@@ -40,14 +43,14 @@ impl Region {
 
     fn restart(&mut self, world: &mut World) {
         self.process = None;
-        self.around.judge.lock().now = world.now;
         let (disks, peers) = (&world.nodes[FAR].disks, self.around.peers.clone());
-        self.process = Some(Process::start_idle(FAR, disks, peers, &self.around, &mut world.rng).unwrap());
+        self.process = Some(Process::start(FAR, disks, peers, &self.around, &mut world.rng).unwrap());
     }
 
     fn run_for(&mut self, world: &mut World, time: u64) {
         for _ in 0..time / TICK {
             world.tick();
+            self.around.postgres.lock().advance_to(world.now);
             assert!(self.process.as_mut().unwrap().step(std::time::Duration::from_millis(TICK)).is_none());
         }
     }
@@ -65,13 +68,13 @@ fn a_recovered_learner_never_goes_back_to_the_region_that_was_given_up() {
         world.around.network.weather(|it| it.blocked.clear());
         region.run_for(&mut world, 2000);
         if nth & 2 == 2 {
-            region.around.witness.restart(region.around.witness.record.record());
+            region.around.postgres.lock().restart();
         }
         // Without its source, it has only its own log to go by.
-        region.around.witness.cut_off.lock().extend((nth & 4 == 4).then_some(FAR));
+        region.around.postgres.lock().witness_links.cut_off.extend((nth & 4 == 4).then_some(FAR));
         region.restart(&mut world);
         region.run_for(&mut world, 3000);
-        region.around.witness.heal();
+        region.around.postgres.lock().witness_links = Links::default();
         region.run_for(&mut world, 4000);
         let status = region.process().status();
         assert_eq!((status.role, status.voters), (Role::Leader, vec![address(FAR).to_string()]), "{nth}");

@@ -4,9 +4,10 @@
 
 use bucketsync_postgres_api::Position;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct DeadEntries(Vec<DeadEntry>);
 
+#[derive(Clone)]
 struct DeadEntry {
     table: usize,
     commit: usize,

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use bucketsync_postgres_api::{
     Column, Field, Heap, Message, ObjectId, OldTuple, Position, Relation, RelationColumn, ReplicaIdentity,
@@ -63,13 +64,23 @@ pub struct State {
     pub catalog_version: u32,
 }
 
+/// A message, after the shape that its table then had, if it has a table.
+pub type Change = (Option<Arc<Relation>>, Message);
+
 pub struct Commit {
     pub xid: u32,
-    /// Each after the shape that its table then had, if it has a table.
-    pub changes: Vec<(Option<Arc<Relation>>, Message)>,
+    /// The server sets it.
+    pub time: SystemTime,
+    pub changes: Vec<Change>,
     pub state: Arc<State>,
     /// A table that it wrote before that was published. An old sender that decodes this takes it for unpublished again.
     pub unpublishes: Option<ObjectId>,
+}
+
+impl Commit {
+    pub fn new(xid: u32, changes: Vec<Change>, state: Arc<State>) -> Self {
+        Self { xid, time: SystemTime::UNIX_EPOCH, changes, state, unpublishes: None }
+    }
 }
 
 /// A transaction that has inserted or deleted one row, and has yet to commit. Its locks keep others from that row, and
@@ -108,7 +119,7 @@ impl OpenWrite {
         };
         let changes = Vec::from_iter(self.was_published.then(|| (Some(table.relation().into()), message)));
         let unpublishes = (!self.was_published && table.entry.is_some()).then_some(table.oid);
-        Commit { xid: self.xid, changes, state: state.into(), unpublishes }
+        Commit { unpublishes, ..Commit::new(self.xid, changes, state.into()) }
     }
 }
 
@@ -273,7 +284,7 @@ impl State {
 
 pub struct Transaction<'r> {
     state: State,
-    changes: Vec<(Option<Arc<Relation>>, Message)>,
+    changes: Vec<Change>,
     open: &'r [OpenWrite],
     rng: &'r mut SmallRng,
 }
@@ -288,7 +299,7 @@ impl<'r> Transaction<'r> {
         {
             table.last_named = table.oid;
         }
-        Commit { xid, changes: self.changes, state: self.state.into(), unpublishes: None }
+        Commit::new(xid, self.changes, self.state.into())
     }
 
     fn has_writer(&self, table: usize) -> bool {
@@ -296,7 +307,7 @@ impl<'r> Transaction<'r> {
     }
 
     /// Inserts, updates or deletes a row.
-    pub fn write(&mut self) {
+    pub fn write(&mut self, may_be_large: bool) {
         let (nth, rng) = (self.rng.random_range(ITEMS..=TAGS), &mut *self.rng);
         let table = &mut self.state.tables[nth];
         let id: Arc<str> = rng.random_range(0..if table.has_key { 30 } else { 3 }).to_string().into();
@@ -312,7 +323,7 @@ impl<'r> Transaction<'r> {
             row.insert(ID, id);
         }
         if old.is_none() || rng.random_bool(0.3) {
-            row.insert(BODY, body(table.has_key, rng));
+            row.insert(BODY, body(table.has_key, may_be_large, rng));
         }
         // A secret is always in the list that no query may serve notes from.
         let list = if &*row[&BODY] == "secret" { 0 } else { rng.random_range(0..3) };
@@ -427,14 +438,14 @@ impl<'r> Transaction<'r> {
     }
 }
 
-fn body(has_key: bool, rng: &mut SmallRng) -> Arc<str> {
+fn body(has_key: bool, may_be_large: bool, rng: &mut SmallRng) -> Arc<str> {
     match rng.random_range(0..200) {
         _ if !has_key => (*["x", "y"].choose(rng).expect("there are choices")).into(),
         0..20 => "secret".into(),
         20..22 => DECEPTIVE.into(),
         // A few of these fill an entry.
-        22 => rng.random::<u32>().to_string().repeat(30_000).into(),
-        23..60 => format!("{:010}", rng.random::<u32>()).repeat(LARGE_BYTES / 10).into(),
+        22 if may_be_large => rng.random::<u32>().to_string().repeat(30_000).into(),
+        23..60 if may_be_large => format!("{:010}", rng.random::<u32>()).repeat(LARGE_BYTES / 10).into(),
         _ => rng.random::<u32>().to_string().into(),
     }
 }

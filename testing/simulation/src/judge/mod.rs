@@ -1,13 +1,19 @@
-//! Checks what writers and readers see, knowing nothing of how the cluster works.
+//! Checks what writers and readers see, knowing nothing of how the cluster works. The [`Ledger`] checks what is in the entries.
 //!
 //! An acknowledged append and a read after a barrier are both *sightings* of the log. Each must include
 //! all that any sighting showed before it began. The one exception is a new incarnation after a cold
 //! start that has an [excuse](crate::excuses).
 
+mod checkpoints;
+mod configs;
+mod reach;
+
 use std::collections::BTreeMap;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+pub use self::checkpoints::{Checkpoint, Ledger};
+pub use self::configs::random_config;
 use crate::machine::Link;
 
 #[derive(Clone, Copy, Debug)]
@@ -35,6 +41,7 @@ pub struct Judge {
     /// The parent of every entry that was ever offered, by id less one.
     parents: Vec<u64>,
     incarnations: Vec<u64>,
+    first_led_at: BTreeMap<u64, u64>,
     /// The node that led each term of each incarnation.
     leaders: BTreeMap<(u64, u64), usize>,
     newest: Option<Sighting>,
@@ -70,9 +77,9 @@ impl Judge {
         self.demands.insert(incarnation, (id, archived_at));
     }
 
-    /// The latest incarnation, and a time after which a majority of it was seen at work.
+    /// The latest incarnation that was seen at work, and a time after which a majority of it was.
     pub fn last_at_work(&self) -> Option<(u64, u64)> {
-        let newest = self.newest.filter(|it| it.epoch + 1 == self.incarnations.len())?;
+        let newest = self.newest?;
         Some((self.incarnations[newest.epoch], newest.began))
     }
 
@@ -89,6 +96,10 @@ impl Judge {
         self.incarnations.contains(&incarnation)
     }
 
+    pub fn first_led_at(&self, incarnation: u64) -> Option<u64> {
+        self.first_led_at.get(&incarnation).copied()
+    }
+
     /// Gives an id to an entry that a leader is about to append.
     pub fn offer(&mut self, parent: u64) -> u64 {
         self.parents.push(parent);
@@ -99,6 +110,7 @@ impl Judge {
         self.count("leaderships");
         if !self.incarnations.contains(&incarnation) {
             self.incarnations.push(incarnation);
+            self.first_led_at.insert(incarnation, self.now);
             self.count("incarnations");
         }
         let other = *self.leaders.entry((incarnation, term)).or_insert(node);

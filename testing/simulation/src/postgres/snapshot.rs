@@ -13,8 +13,9 @@ use parking_lot::Mutex;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
+use super::connection::Wire;
 use super::database::{BODY, FakeTable, ID, State};
-use super::source::{FakeServer, Wire};
+use super::server::FakeServer;
 
 const CHUNK_ROWS: usize = 4;
 

@@ -1,0 +1,259 @@
+//! The operator does what `status` asks for, and a run fails if that is asked without cause. In a storm the operator also deploys and
+//! verifies, and an app asks for write checkpoints.
+
+use std::sync::Arc;
+
+use bucketsync_ingest::{Phase, Reply, Request, Status};
+use bucketsync_model::WriteRequest;
+use futures::FutureExt;
+use parking_lot::Mutex;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::judge::random_config;
+use crate::network::address;
+use crate::node::{Disks, Process};
+use crate::world::World;
+
+/// Between two looks at the leader's `status`, in milliseconds.
+pub const LOOK_INTERVAL: u64 = 500;
+/// How long ingest has to catch up at the end of a run.
+const SETTLING: u64 = 30_000;
+
+pub struct Deploy {
+    pub config: String,
+    /// When it was asked for.
+    pub at: u64,
+}
+
+/// What `status` may ask for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Advice {
+    Adopt,
+    /// The nodes may have lost a config.
+    DeployAgain,
+    /// The config in the nodes' file was refused, as after a migration.
+    DeployFirst,
+}
+
+pub struct Operator {
+    rng: SmallRng,
+    /// The first is the config in the nodes' file.
+    pub deploys: Vec<Deploy>,
+    /// Whether its configs have a definition that reads several tables.
+    is_mixing: bool,
+    /// What the last look found. It acts on what it sees twice.
+    advice: Option<Advice>,
+    /// The highest write checkpoint that has been answered, and when it was asked for.
+    last_write: Arc<Mutex<(u64, u64)>>,
+}
+
+impl Operator {
+    pub fn new(seed: u64) -> Self {
+        let (mut rng, is_mixing) = (SmallRng::seed_from_u64(seed.rotate_left(17)), seed.is_multiple_of(2));
+        let deploys = vec![Deploy { config: random_config(is_mixing, &mut rng), at: 0 }];
+        Self { rng, deploys, is_mixing, advice: None, last_write: Arc::default() }
+    }
+}
+
+fn advice_in(status: &Status) -> Option<Advice> {
+    let problems = status.problems.iter().map(|it| &it.message);
+    let says = |words| problems.clone().chain(&status.stopped_because).any(|it| it.contains(words));
+    if says("run `bucketsync adopt") {
+        Some(Advice::Adopt)
+    } else if says("until you run `bucketsync deploy`") {
+        Some(Advice::DeployAgain)
+    } else {
+        (status.phase == Phase::AwaitingConfig).then_some(Advice::DeployFirst)
+    }
+}
+
+impl World {
+    fn leading_process(&self) -> Option<&Process> {
+        self.nodes[self.leader()?].process.as_ref()
+    }
+
+    pub fn ingest_status(&self) -> Option<Status> {
+        let process = self.leading_process()?;
+        process.inside(|_| Some(process.workload.handle()?.status()))
+    }
+
+    fn send(&self, request: Request) {
+        self.leading_process().map(|process| process.spawn(|it| async move { it.request(request).await }));
+    }
+
+    /// Runs `adopt` or `deploy` if the leader's `status` asks for that.
+    pub fn answer_leader(&mut self) {
+        let status = self.ingest_status();
+        let advice = status.as_ref().and_then(advice_in);
+        let is_lasting = std::mem::replace(&mut self.operator.advice, advice) == advice;
+        let (Some(advice), Some(status), true) = (advice, status, is_lasting) else { return };
+        let (branch, has_forgotten, has_seemed_restored) = {
+            let server = self.around.postgres.lock();
+            (server.branch(), server.past.forgot_at.is_some(), server.past.has_seemed_restored)
+        };
+        let has_lost_disks = self.nodes.iter().any(|node| node.has_ever_forgotten);
+        let (what, has_cause) = match advice {
+            Advice::Adopt => ("`adopt` when asked", has_forgotten || has_seemed_restored),
+            Advice::DeployAgain => ("`deploy` when asked", has_lost_disks || has_seemed_restored),
+            Advice::DeployFirst => ("`deploy` to a cluster that had no config", true),
+        };
+        if !has_cause {
+            return self.condemn(format!("an operator is needed without cause: {status:?}"));
+        }
+        tracing::warn!(ms = self.now, status.stopped_because, "operator: {what}");
+        self.count(what);
+        self.operator.advice = None;
+        if advice == Advice::Adopt {
+            self.around.ledger.lock().adopted = Some(branch);
+            self.send(Request::Adopt);
+        } else {
+            let current = self.operator.deploys.last().expect("the file is the first").config.clone();
+            self.deploy(current);
+        }
+    }
+
+    /// In a storm. `deploys` is the chance of one in this tick.
+    pub fn keep_leader_busy(&mut self, deploys: f64) {
+        let Operator { rng, deploys: earlier, is_mixing, .. } = &mut self.operator;
+        if rng.random_bool(deploys) {
+            // Half of them go back to a recent config, which may be on standby.
+            let recent = earlier.iter().rev().nth(rng.random_range(1..3)).filter(|_| rng.random());
+            let config = recent.map_or_else(|| random_config(*is_mixing, rng), |it| it.config.clone());
+            self.deploy(config);
+        }
+        match self.operator.rng.random_range(0..750) {
+            choice @ 0..2 => _ = self.verify(choice == 0),
+            2..12 => self.write_checkpoint(),
+            _ => {}
+        }
+    }
+
+    fn deploy(&mut self, config: String) {
+        if self.leader().is_some() {
+            self.operator.deploys.push(Deploy { config: config.clone(), at: self.now });
+            self.send(Request::DeployBeforeMigration { config });
+        }
+    }
+
+    /// The task says whether it found all to be well.
+    fn verify(&self, repair: bool) -> Option<tokio::task::JoinHandle<bool>> {
+        Some(self.leading_process()?.spawn(|workload| async move {
+            let Ok(reply) = workload.request(Request::Verify { repair }).await else { return false };
+            let judge = &mut workload.around.judge.lock();
+            match &reply {
+                Reply::Verify(report) if report.rows_differing == 0 => judge.count("verifications"),
+                other => judge.condemn(format!("verify found {other:?}")),
+            }
+            matches!(reply, Reply::Verify(report) if report.problems.is_empty())
+        }))
+    }
+
+    /// Its answer must follow all that has committed, and every number that has been given out.
+    fn write_checkpoint(&self) {
+        let (Some(process), last) = (self.leading_process(), self.operator.last_write.clone()) else {
+            return;
+        };
+        let (branch, commit) = {
+            let server = self.around.postgres.lock();
+            (server.branch(), server.visible - 1)
+        };
+        let (now, (before, before_at), request) = (self.now, *last.lock(), WriteRequest::Assign);
+        let request =
+            Request::WriteCheckpoint { user_id: "user".into(), client_id: "client".into(), request };
+        process.spawn(|workload| async move {
+            let Ok(reply) = workload.request(request).await else { return };
+            let around = &workload.around;
+            let (server, judge) = (&around.postgres.lock(), &mut around.judge.lock());
+            // If the source has forgotten its ceiling, the disks may have too.
+            let is_forgotten = server.past.forgot_at >= Some(before_at) && judge.has_seen_disaster();
+            match reply {
+                Reply::WriteCheckpoint(number) if number > before || is_forgotten => {
+                    judge.count("write checkpoints");
+                    if server.branch() == branch {
+                        let entry = workload.machine.shared_chain().last.id;
+                        around.ledger.lock().demand_commit(entry, branch, commit, server, judge);
+                    }
+                    let mut last = last.lock();
+                    *last = if is_forgotten { (number, now) } else { (number, now).max(*last) };
+                }
+                other => judge.condemn(format!("{other:?} came after write checkpoint {before}")),
+            }
+        });
+    }
+
+    /// The app stops writing. The last checkpoint must come to have exactly its rows, with nothing held or pending.
+    pub fn settle(&mut self) {
+        self.app.writes = 0.0;
+        let (deadline, mut verification) = (self.now + SETTLING, None);
+        while !self.is_condemned() {
+            self.tick();
+            if self.now > deadline {
+                return self.condemn(format!("ingest has not recovered: {:?}", self.ingest_status()));
+            }
+            match verification.as_mut().map(FutureExt::now_or_never) {
+                None if self.now.is_multiple_of(100) => verification = self.verify(false),
+                None | Some(None) => {}
+                Some(Some(Ok(true))) if self.is_current() => return,
+                Some(Some(_)) => verification = None,
+            }
+        }
+    }
+
+    fn is_current(&self) -> bool {
+        let Some(process) = self.leading_process() else { return false };
+        let ledger = self.around.ledger.lock();
+        let checkpoint = ledger.checkpoint_at(process.workload.machine.shared_chain().last.id);
+        self.ingest_status().is_some_and(|it| it.deploy.is_none())
+            && checkpoint.is_some_and(|it| it.is_current(&self.around.postgres.lock()))
+    }
+
+    /// Does as the manual says for a node that asks for an operator, which only great damage may cause.
+    pub fn follow_advice(&mut self) {
+        self.correct_peers();
+        let reasons = self.processes().filter_map(|(at, process)| Some((at, process.status().waiting_for?)));
+        let is_archived = self.audit.has_cluster_of(self.record().as_ref());
+        // The archive then has what is missing, and the node must fetch that by itself.
+        let is_needless = |reason: &str| is_archived && reason.contains("no voter has a usable log");
+        let wants_teardown = |reason: &str| {
+            ["it is empty", "it has no log", "but the learner"].iter().any(|it| reason.contains(it))
+        };
+        // A deposed leader reads on until it finds out.
+        let is_passing = |reason: &str| reason.contains("another cluster is reading");
+        let is_disputed = |reason: &str| reason.contains("empty the voters' data directories");
+        let asks = |reason: &str| {
+            reason.starts_with("an operator") && !is_needless(reason) && !is_passing(reason)
+                || wants_teardown(reason) && !is_archived
+                || is_disputed(reason)
+        };
+        let asking: Vec<_> = reasons.filter(|(_, reason)| asks(reason)).collect();
+        for (at, reason) in asking {
+            if !self.around.judge.lock().has_seen_disaster() {
+                return self.condemn(format!("node {at} is waiting for {reason}"));
+            }
+            if wants_teardown(&reason) {
+                self.count("teardowns beside an empty archive");
+                return self.replace_record(None);
+            }
+            self.count("nodes emptied on their own advice");
+            let is_named = |node: &usize| reason.contains(&format!("{} holds data", address(*node)));
+            let holder = (0..self.nodes.len()).find(is_named);
+            std::iter::once(at).chain(holder).for_each(|node| self.replace_disks(node, Disks::empty()));
+        }
+    }
+
+    /// If every voter is empty and lists only itself, and the record may be a copy, then each is just like a staging node on
+    /// a dump of production. It must call nobody, so its `--peers` has to be corrected as it asks.
+    fn correct_peers(&mut self) {
+        let asks = |&at: &usize| {
+            let reason = self.nodes[at].process.as_ref().and_then(|it| it.status().waiting_for);
+            self.nodes[at].has_listed_only_itself
+                && reason.is_some_and(|it| it.contains("list those in --peers"))
+        };
+        let may_be_copy = self.record().is_some_and(|it| it.may_be_copy);
+        if may_be_copy && self.excuses.voters.iter().all(asks) {
+            self.count("lists of peers corrected");
+            self.excuses.voters.clone().into_iter().for_each(|at| self.stop(at));
+        }
+    }
+}

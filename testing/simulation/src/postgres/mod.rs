@@ -1,0 +1,60 @@
+//! A fake Postgres behind the real traits. It has the tables, the slots and the record, and remembers every commit that it ever made.
+//!
+//! | File | Job |
+//! | --- | --- |
+//! | `server` | What the server holds, and what its catalog shows |
+//! | `restarts` | Restarts, failovers and restores, and the branches of history that those leave |
+//! | `database`, `dead_entries` | The tables, and what transactions do to them |
+//! | `app` | The application, which writes and migrates |
+//! | `connection`, `stream`, `snapshot` | The traits that ingest and the witness call |
+//!
+//! Nothing here knows of the cluster or of another server, so a run may have several.
+
+mod app;
+mod connection;
+pub mod database;
+mod dead_entries;
+mod restarts;
+mod server;
+mod snapshot;
+mod stream;
+
+use std::sync::Arc;
+
+use parking_lot::{Mutex, MutexGuard};
+
+pub use self::app::App;
+pub use self::restarts::{Image, Recovery};
+pub use self::server::{Client, FakeServer, Links, Purpose};
+
+/// One source database. Cheap to clone.
+#[derive(Clone)]
+pub struct Postgres {
+    /// As the nodes' settings give it.
+    pub address: &'static str,
+    server: Arc<Mutex<FakeServer>>,
+}
+
+impl Postgres {
+    pub fn new(address: &'static str, seed: u64) -> Self {
+        Self { address, server: Arc::new(FakeServer::new(seed).into()) }
+    }
+
+    /// Another server, which has been started from an image of this one's disk.
+    pub fn cloned(&self, address: &'static str, seed: u64) -> Self {
+        let clone = Self::new(address, seed);
+        let (original, server) = (self.lock(), &mut *clone.server.lock());
+        server.now = original.now + 1;
+        server.restore(original.image(), Recovery::Crash);
+        clone.clone()
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, FakeServer> {
+        self.server.lock()
+    }
+
+    /// What a node would open from its settings.
+    pub fn source(&self, client: Client) -> Arc<dyn bucketsync_ingest::Source> {
+        bucketsync_ingest_postgres::postgres(connection::FakeSource { postgres: self.clone(), client })
+    }
+}

@@ -1,0 +1,197 @@
+//! Restarts, failovers and restores. Each that loses commits begins a new *branch* of the server's history, and the old one is kept for the judge.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bucketsync_postgres_api::{Continuity, Position, Record, WalId};
+use rand::Rng;
+
+use super::database::Commit;
+use super::dead_entries::DeadEntries;
+use super::server::FakeServer;
+
+/// All that the server's disk holds at one moment.
+#[derive(Clone)]
+pub struct Image {
+    commits: Vec<Arc<Commit>>,
+    dead_entries: Option<DeadEntries>,
+    slots: BTreeMap<u64, Position>,
+    record: Record,
+    timelines: Timelines,
+    last_xid: u32,
+}
+
+/// How a server starts from an image.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Recovery {
+    /// As after a power cut or a shutdown. An old image then looks just like a reboot.
+    Crash,
+    /// It has no slot.
+    BaseBackup,
+    /// It has no slot, and a new timeline.
+    PointInTime,
+    /// A standby gets a new timeline.
+    Promotion { has_slots: bool },
+}
+
+#[derive(Clone)]
+pub(super) struct Timelines {
+    pub current: u32,
+    /// Where each that it descends from ended, and whether by a promotion.
+    ends: BTreeMap<u32, (Position, bool)>,
+}
+
+impl Default for Timelines {
+    fn default() -> Self {
+        Self { current: 1, ends: BTreeMap::new() }
+    }
+}
+
+/// What has happened to the server, which no restore undoes. Only the judge looks at it.
+#[derive(Default)]
+pub struct Past {
+    /// The commits of each branch but the present one.
+    branches: Vec<Vec<Arc<Commit>>>,
+    commit_count: u64,
+    promotions: u32,
+    /// When it last lost a commit or a write of the record.
+    pub forgot_at: Option<u64>,
+    /// When it last did so with no sign that tells it from a reboot or a failover.
+    pub forgot_unseen_at: Option<u64>,
+    /// The last branch that a restore began with no new timeline, so that the server writes the same positions again.
+    rewritten: Option<usize>,
+    /// A second start hides such a restore from a leader that was away meanwhile. This is the last branch that it did.
+    pub hidden: Option<usize>,
+    /// It has been restarted with no slot, as a restored one is.
+    pub has_seemed_restored: bool,
+}
+
+impl Past {
+    pub(super) fn count_commit(&mut self) -> u64 {
+        self.commit_count += 1;
+        self.commit_count
+    }
+}
+
+impl FakeServer {
+    pub fn image(&self) -> Image {
+        Image {
+            commits: self.commits.clone(),
+            dead_entries: self.dead_entries.clone(),
+            slots: self.slots.clone(),
+            record: self.record.clone(),
+            timelines: self.timelines.clone(),
+            last_xid: self.last_xid,
+        }
+    }
+
+    /// Ends every connection and open transaction. A slot may go back to where it was last saved.
+    pub fn restart(&mut self) {
+        self.started_us = (self.started_us + 1).max(self.now * 1000);
+        self.recovered_to = self.rng.random_bool(0.5).then(|| self.end());
+        self.connections.clear();
+        self.open.clear();
+        (self.visible, self.hidden_until) = (self.commits.len(), 0);
+        // Postgres saves a slot before it lets a vacuum go by that.
+        if self.dead_entries.is_none() && self.rng.random() {
+            for (history, position) in &mut self.slots {
+                *position = self.saved_slots.get(history).copied().unwrap_or(*position);
+            }
+        }
+        self.past.has_seemed_restored |= self.slots.is_empty();
+        self.past.hidden = self.past.hidden.max(self.past.rewritten);
+        let record = std::mem::take(&mut self.record);
+        self.set_record(record);
+    }
+
+    /// A server that is started from the image takes this one's address.
+    pub fn restore(&mut self, image: Image, recovery: Recovery) {
+        let Image { commits, dead_entries, slots, record, timelines, last_xid } = image;
+        let is_promotion = matches!(recovery, Recovery::Promotion { .. });
+        let loses_commits = shared(&commits, &self.commits) < self.commits.len();
+        // A promotion also explains away the missing slot of an earlier restore.
+        let hides_restore = is_promotion && self.slots.is_empty() && self.past.forgot_at.is_some();
+        if loses_commits && (is_promotion || recovery == Recovery::Crash) || hides_restore {
+            self.past.forgot_unseen_at = Some(self.now);
+        }
+        let earlier = std::mem::replace(&mut self.commits, commits);
+        if loses_commits {
+            self.past.branches.push(earlier);
+            self.past.forgot_at = Some(self.now);
+        }
+        (self.dead_entries, self.record, self.timelines, self.last_xid) =
+            (dead_entries, record, timelines, last_xid);
+        if is_promotion || recovery == Recovery::PointInTime {
+            self.timelines.ends.insert(self.timelines.current, (self.end(), is_promotion));
+            self.past.promotions += 1;
+            self.timelines.current = self.past.promotions + 1;
+        }
+        let has_slots = matches!(recovery, Recovery::Crash | Recovery::Promotion { has_slots: true });
+        self.slots = if has_slots { slots } else { BTreeMap::new() };
+        if loses_commits {
+            self.saved_slots.clear();
+        }
+        let seemed_restored = self.past.has_seemed_restored;
+        self.restart();
+        if loses_commits {
+            // The image may be of a branch that had been given up, and have other commits at the positions that were read.
+            self.past.hidden = self.past.rewritten.map(|_| self.branch());
+            if matches!(recovery, Recovery::Crash | Recovery::BaseBackup) {
+                self.past.rewritten = Some(self.branch());
+            }
+        }
+        if recovery != Recovery::Crash {
+            self.recovered_to = Some(self.end());
+        }
+        if is_promotion {
+            self.past.has_seemed_restored = seemed_restored;
+        }
+    }
+
+    pub fn lose_slots(&mut self) {
+        self.slots.clear();
+        // Nodes that have been away cannot tell that the restart came first.
+        self.past.has_seemed_restored |= self.started_us > 1;
+    }
+
+    /// As `vacuumlo` or the load of a dump would.
+    pub fn roll_back_record(&mut self, record: Record) {
+        self.set_record(record);
+        (self.past.forgot_at, self.past.forgot_unseen_at) = (Some(self.now), Some(self.now));
+    }
+
+    /// The number of the present branch. The first is 0.
+    pub fn branch(&self) -> usize {
+        self.past.branches.len()
+    }
+
+    pub fn commits_of(&self, branch: usize) -> &[Arc<Commit>] {
+        self.past.branches.get(branch).unwrap_or(&self.commits)
+    }
+
+    /// How many commits two branches have in common.
+    pub fn shared_by(&self, a: usize, b: usize) -> usize {
+        shared(self.commits_of(a), self.commits_of(b))
+    }
+
+    pub(super) fn continuity(&self, earlier: WalId, position: Position) -> Continuity {
+        let end = match earlier.timeline == self.timelines.current {
+            true => Some(self.end()),
+            false => self.timelines.ends.get(&earlier.timeline).map(|(end, _)| *end),
+        };
+        match end >= Some(position) {
+            true => Continuity::Proven,
+            false => Continuity::Broken(format!("it has timeline {} only up to {end:?}", earlier.timeline)),
+        }
+    }
+
+    pub(super) fn is_promoted_from(&self, earlier: WalId) -> bool {
+        let ends = &self.timelines.ends;
+        ends.contains_key(&earlier.timeline)
+            && ends.range(earlier.timeline..).all(|(_, (_, is_promotion))| *is_promotion)
+    }
+}
+
+fn shared(a: &[Arc<Commit>], b: &[Arc<Commit>]) -> usize {
+    a.iter().zip(b).take_while(|(a, b)| Arc::ptr_eq(a, b)).count()
+}

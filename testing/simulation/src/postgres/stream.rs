@@ -1,0 +1,164 @@
+//! The fake source's replication connections. A stream is cut anywhere in a transaction, and may break there.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bucketsync_postgres_api::{
+    Acknowledger, CommitId, Continuity, Error, Message, ObjectId, Position, Relation, Result, Resumed,
+    Server, Stream, Subscription, WalId,
+};
+use rand::Rng;
+use tokio::time::sleep;
+
+use super::connection::Wire;
+use super::database::{Commit, end_of, start_of};
+use super::server::FakeServer;
+
+pub struct FakeSubscription {
+    pub wire: Wire,
+    /// The connection that must hold the claim.
+    pub parent: u64,
+}
+
+#[async_trait]
+impl Subscription for FakeSubscription {
+    async fn server(&mut self) -> Result<Server> {
+        self.wire.call(|server| server.identity()).await
+    }
+
+    async fn continuity(&mut self, earlier: WalId, position: Position) -> Result<Continuity> {
+        self.wire.call(|server| server.continuity(earlier, position)).await
+    }
+
+    async fn is_promoted_from(&mut self, earlier: WalId) -> Result<bool> {
+        self.wire.call(|server| server.is_promoted_from(earlier)).await
+    }
+
+    async fn create_slot(&mut self) -> Result<Position> {
+        let (wire, history) = (&self.wire, self.wire.history);
+        let oldest = |server: &mut FakeServer| server.open.iter().map(|it| it.xid).min();
+        let last = wire.call(|server| server.last_xid).await?;
+        while wire.call(oldest).await?.is_some_and(|oldest| oldest <= last) {
+            sleep(Duration::from_millis(5)).await;
+        }
+        let create = |server: &mut FakeServer| {
+            if server.slots.contains_key(&history) {
+                return Err(Error::Transient("the slot exists".into()));
+            }
+            server.slots.insert(history, server.end());
+            server.saved_slots.insert(history, server.end());
+            Ok((server.end(), server.commits.len()))
+        };
+        let (position, commits) = wire.call(create).await??;
+        wire.until_visible(commits).await.map(|()| position)
+    }
+
+    async fn resume(self: Box<Self>, position: Position, last: Option<CommitId>) -> Result<Resumed> {
+        let Self { wire, parent } = *self;
+        let start = |server: &mut FakeServer| match server.slots.get(&wire.history) {
+            _ if !server.connections.contains(&parent) => {
+                Err(Error::Transient("the claim has been lost".into()))
+            }
+            Some(&confirmed) if confirmed <= position => {
+                let earlier = server.readers.insert(wire.history, (wire.id, parent));
+                let is_restart = earlier.is_some_and(|(_, earlier)| earlier == parent);
+                server.events.extend(is_restart.then_some("streams started again in their session"));
+                let next = (0..server.commits.len()).take_while(|nth| start_of(*nth) < position).count();
+                Ok((next, last.is_some_and(|last| diverges(server, confirmed, position, last))))
+            }
+            _ => Err(Error::Gap("the slot is missing, or has moved on".into())),
+        };
+        let (next, has_diverged) = wire.call(start).await??;
+        if has_diverged {
+            return Ok(Resumed::Diverged("it has other transactions than were read".into()));
+        }
+        let (acknowledger, decoded, declared, stale) = Default::default();
+        Ok(Resumed::Stream(Box::new(FakeStream { wire, acknowledger, next, decoded, declared, stale })))
+    }
+}
+
+/// The real client reads again what the slot still has of the stretch from `last` to `position`. That must be `last`, and no other.
+fn diverges(server: &FakeServer, confirmed: Position, position: Position, last: CommitId) -> bool {
+    let streamed = server.commits.iter().enumerate().filter(|(_, commit)| !commit.changes.is_empty());
+    let ids =
+        streamed.map(|(nth, commit)| CommitId { position: start_of(nth), id: commit.xid, time: commit.time });
+    let mut replayed = ids.skip_while(|it| it.position < last.position.max(confirmed).min(position));
+    last.position >= confirmed && replayed.next() != Some(last)
+        || replayed.next().is_some_and(|it| it.position < position)
+}
+
+struct FakeStream {
+    wire: Wire,
+    acknowledger: Acknowledger,
+    /// The next commit to decode.
+    next: usize,
+    decoded: VecDeque<Message>,
+    declared: BTreeMap<ObjectId, Arc<Relation>>,
+    /// The tables that it wrongly takes for unpublished.
+    stale: BTreeSet<ObjectId>,
+}
+
+impl FakeStream {
+    fn decode(&mut self, commit: &Commit, is_old: bool) {
+        let (commit_lsn, end_lsn, xid) = (start_of(self.next), end_of(self.next), commit.xid);
+        self.next += 1;
+        self.stale.extend(commit.unpublishes.filter(|_| is_old));
+        if commit.changes.is_empty() {
+            return self.decoded.push_back(Message::Idle { position: end_lsn });
+        }
+        self.decoded.push_back(Message::Begin { commit_lsn, committed_at: commit.time, xid });
+        for (relation, message) in &commit.changes {
+            if relation.as_ref().is_some_and(|it| self.stale.contains(&it.oid)) {
+                continue;
+            }
+            if let Some(relation) = relation
+                && self.declared.insert(relation.oid, relation.clone()).as_ref() != Some(relation)
+            {
+                self.decoded.push_back(Message::Relation(relation.clone()));
+            }
+            self.decoded.push_back(message.clone());
+        }
+        self.decoded.push_back(Message::Commit { commit_lsn, end_lsn });
+    }
+}
+
+#[async_trait]
+impl Stream for FakeStream {
+    async fn next(&mut self) -> Result<Vec<Message>> {
+        loop {
+            sleep(Duration::from_millis(2)).await;
+            self.wire.travel().await?;
+            let (postgres, history) = (self.wire.source.postgres.clone(), self.wire.history);
+            let server = &mut *postgres.lock();
+            let is_reader = server.readers.get(&history).is_some_and(|(reader, _)| *reader == self.wire.id);
+            if !is_reader || !server.slots.contains_key(&history) {
+                return Err(Error::Transient("the slot was taken away".into()));
+            }
+            if server.has_brittle_streams && !self.decoded.is_empty() && server.rng.random_bool(0.03) {
+                return Err(Error::Transient("the stream broke".into()));
+            }
+            if self.acknowledger.acknowledged() > end_of(self.next.max(1) - 1) {
+                server.breach.get_or_insert("a position was acknowledged that this stream had not delivered");
+            }
+            server
+                .slots
+                .entry(history)
+                .and_modify(|slot| *slot = self.acknowledger.acknowledged().max(*slot));
+            server.commits[self.next..]
+                .iter()
+                .take(50)
+                .for_each(|commit| self.decode(commit, server.has_old_sender));
+            let len = if server.rng.random_bool(0.3) { server.rng.random_range(0..8) } else { usize::MAX };
+            let batch: Vec<_> = self.decoded.drain(..len.min(self.decoded.len())).collect();
+            if !batch.is_empty() {
+                return Ok(batch);
+            }
+        }
+    }
+
+    fn acknowledger(&self) -> Acknowledger {
+        self.acknowledger.clone()
+    }
+}

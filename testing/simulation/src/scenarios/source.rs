@@ -1,0 +1,102 @@
+//! Failovers and restores of the source, alone and together with the nodes.
+
+use super::*;
+use crate::postgres::{Image, Recovery};
+
+const ADOPTIONS: &str = "`adopt` when asked";
+const TAKEN_BACK: &str = "commits taken back after `adopt`";
+
+/// Takes an image of the source, and lets tablets get later commits.
+fn back_up_source(world: &mut World) -> Image {
+    let image = world.around.postgres.lock().image();
+    run_for(world, 2000);
+    image
+}
+
+fn restore_source(world: &mut World, image: Image, recovery: Recovery) {
+    world.around.postgres.lock().restore(image, recovery);
+    world.note_record_replaced();
+}
+
+fn fail_over(world: &mut World, has_slots: bool) {
+    let image = world.around.postgres.lock().image();
+    restore_source(world, image, Recovery::Promotion { has_slots });
+}
+
+/// Until tablets have the source's latest rows, with no promise broken.
+fn settle(world: &mut World) {
+    world.await_recovery();
+    world.settle();
+    assert_eq!(world.around.judge.lock().breach, None);
+}
+
+#[test]
+fn a_failover_that_loses_nothing_needs_nobody_even_if_the_nodes_restart_too() {
+    for (nth, mut world) in clusters(3, 0).enumerate() {
+        if nth & 1 == 1 {
+            (0..3).for_each(|at| world.cut_power(at));
+        }
+        fail_over(&mut world, nth & 2 == 2);
+        settle(&mut world);
+        assert_eq!((world.counted(ADOPTIONS), world.counted("`deploy` when asked")), (0, 0));
+    }
+}
+
+#[test]
+fn every_kind_of_loss_in_the_source_waits_for_adopt() {
+    let ways = [
+        Recovery::Crash,
+        Recovery::BaseBackup,
+        Recovery::PointInTime,
+        Recovery::Promotion { has_slots: true },
+    ];
+    for (nth, mut world) in clusters(3, 0).enumerate() {
+        let image = back_up_source(&mut world);
+        restore_source(&mut world, image, ways[nth % 4]);
+        if nth >= 4 {
+            // The restored server writes past all that was read.
+            for at in 0..3 {
+                world.stop(at);
+                world.nodes[at].idle_until = world.now + 8000;
+            }
+        }
+        settle(&mut world);
+        assert_eq!((world.counted(ADOPTIONS), world.counted(TAKEN_BACK)), (1, 1), "{nth}");
+    }
+}
+
+/// That branch's record has counted more epochs than the log, and yet no leader has taken this log's commits back.
+#[test]
+#[should_panic(expected = "back unasked")]
+fn known_issue_a_backup_from_a_branch_that_was_given_up_needs_no_adopt() {
+    for mut world in clusters(1, 0).take(2) {
+        let (trunk, disks) = (world.around.postgres.lock().image(), world.nodes[0].disks.copy());
+        for _ in 0..12 {
+            fail_over(&mut world, false);
+            run_for(&mut world, 500);
+        }
+        let given_up = back_up_source(&mut world);
+        world.replace_disks(0, disks);
+        restore_source(&mut world, trunk, Recovery::PointInTime);
+        run_for(&mut world, 4000);
+        assert!(world.is_serving() && world.counted(ADOPTIONS) == 0);
+
+        restore_source(&mut world, given_up, Recovery::PointInTime);
+        settle(&mut world);
+        assert_eq!((world.counted(ADOPTIONS), world.counted(TAKEN_BACK)), (1, 1));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: commits were taken back unasked")]
+fn known_issue_a_failover_hides_a_restore_from_nodes_that_were_away() {
+    let mut world = clusters(1, 0).next().unwrap();
+    let image = back_up_source(&mut world);
+    keep_down(&mut world, 0);
+    restore_source(&mut world, image, Recovery::BaseBackup);
+    run_for(&mut world, 8000);
+    fail_over(&mut world, false);
+    world.nodes[0].idle_until = 0;
+    settle(&mut world);
+    assert_eq!(world.counted(ADOPTIONS), 1, "known issue: commits were taken back unasked");
+}
