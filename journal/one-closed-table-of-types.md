@@ -74,4 +74,6 @@ docs/types.md lists it. The two large kinds were chosen, and the random comparis
 - **Selected values keep PowerSync's operators.** Converting them would change synced values that apps rely on, such as `CAST(2.7 AS integer)`. Conditions of a `CASE`, `nullif` and comparisons of text follow the table, since those can be masks.
 - **An equality that grants is exact.** It can miss rows, and gets a warning. Refusing `citext = claim` or `member = column` would hold configs that are right for all of their data.
 
-The binder does not know whether a denial lies within another. There, an order between two types in a document counts as true, which is safe only under an odd number of denials.
+The binder does not know whether a denial lies within another. An order between two types counts as true for a denial's row, which is safe only under an odd number of denials, so under an even number the review asks for a cast.
+
+On MySQL, `json_extract` gives JSON and `->>` its text, but both compile to one function with one fingerprint. A note in the query tells the review which was written, and `json_extract` is allowed only beside a number, a word, a column or a claim.

@@ -275,10 +275,12 @@ async fn a_json_member_is_its_text_on_mysql() {
         .unwrap();
     assert_served_or_refused(
         &mysql,
-        "doc->>'$.k' != site; doc->>'$.k' = site; doc->>'$.k' IS NULL; doc->>'$.k[0]' != '7'; doc->>'$.k' NOT IN ('true', 'null');
+        "JSON_EXTRACT(doc, '$.k') = 'b'; doc->>'$.k' != site; doc->>'$.k' = site; doc->>'$.k' IS NULL; doc->>'$.k[0]' != '7'; doc->>'$.k' NOT IN ('true', 'null');
          site NOT IN (SELECT o.doc->>'$.k' FROM t AS o); CAST(doc->>'$.k' AS text) NOT IN (SELECT o.site FROM t AS o)",
         "doc->>'$.k' NOT IN (SELECT o.site FROM t AS o); hash NOT IN (SELECT o.doc->>'$.k' FROM t AS o);
-         NOT EXISTS (SELECT 1 FROM t AS o WHERE o.at = t.doc->>'$.k')",
+         NOT EXISTS (SELECT 1 FROM t AS o WHERE o.at = t.doc->>'$.k'); doc->>'$.k'; json_extract(doc, '$.k') LIKE 'b%';
+         json_extract(doc, '$.k') != 'null'; lower(json_extract(doc, '$.k')) = 'b'; substring(site, 0, 2) = ''; CAST(id AS text) <= '_b';
+         CAST(at AS date) != '2024-03-04 12:00:00'; CAST(at AS date) = '2024-03-04 12:00:00'",
     )
     .await;
 }

@@ -6,7 +6,7 @@ use sqlparser::ast;
 use super::dialect::Dialect;
 use super::logic::{Logic, may_be_null};
 use super::lower::{Language, Lowerer};
-use super::query::{Scalar, Term};
+use super::query::{Form, Scalar, Term, Test};
 use super::report::{Checked, Problem, Span, suggest};
 use super::scalar::{UNPLACED, refuse};
 use crate::expr::{Expr, Function};
@@ -142,6 +142,12 @@ impl Lowerer<'_, '_, '_> {
             return refuse(format!("`{name}` has the wrong number of arguments"), format!("give it {count}"));
         }
         check_constants(name, &arguments)?;
+        if name == "json_extract" {
+            let (value, span) = (self.build(function, arguments)?, self.sql.span(call));
+            self.report.spend(value.weight(), &span)?;
+            self.notes.push((Form::JsonExtract, Test { value: value.clone(), span }));
+            return Ok(value);
+        }
         if function.may_keep_null()
             && self.context.logic == Logic::Source
             && may_be_null(&arguments[0], &|_| false)

@@ -92,6 +92,8 @@ pub enum Form {
     EntryInEntry,
     /// `|| true` or `|| false`, with its other operand.
     AppendedBoolean,
+    /// A call of `json_extract`, which has become `->>`.
+    JsonExtract,
     /// Its two comparisons.
     Between,
 }

@@ -96,12 +96,14 @@ fn as_dates(text: &str) -> Vec<String> {
     vec![millisecond.replace('T', " "), millisecond, second]
 }
 
-/// What else an issuer may mean by a claim: 7 by "7", "7" by 7, true by "true", and a UUID or a date by any of its spellings.
+/// What else an issuer may mean by a claim: 7 by "7", "7" by 7, true by "true", and a UUID, an ObjectId or a date by any of its spellings.
 pub fn other_spellings(value: &Value) -> Vec<Value<'static>> {
     let text = |text: String| Value::Text(text.into());
     match value {
         Value::Text(own) => {
-            let texts = canonical_uuid(own).into_iter().chain(as_dates(own)).filter(|it| it != own);
+            let is_object_id = own.len() == 24 && own.bytes().all(|it| it.is_ascii_hexdigit());
+            let id = canonical_uuid(own).or_else(|| is_object_id.then(|| own.to_ascii_lowercase()));
+            let texts = id.into_iter().chain(as_dates(own)).filter(|it| it != own);
             spelt_number(own).into_iter().chain(texts.map(text)).collect()
         }
         _ if is_number(value) => {

@@ -91,8 +91,8 @@ impl Search<'_> {
     pub(crate) fn grow(&mut self, walk: &Walk, tree: &Tree) -> Result<Rc<Results>, LimitError> {
         self.gather((std::ptr::from_ref(tree).addr(), String::new()), |search| {
             tree.seeds.iter().try_for_each(|seed| search.follow(&walk.inner(seed, &[]), 0, None))?;
-            let of_seed = |seed: &Route| walk.inner(seed, &[]).claims_among(&seed.parameters);
-            let (mut followed, claim_arguments) =
+            let of_seed = |seed: &Route| walk.inner(seed, &[]).requested_among(&seed.parameters);
+            let (mut followed, requested_arguments) =
                 (0, tree.seeds.iter().map(of_seed).fold(0, |all, it| all | it));
             while let Some(Row { values, trail }) =
                 search.results.rows.get_index(followed).map(|(_, row)| row.clone())
@@ -107,7 +107,11 @@ impl Search<'_> {
                     outer: None,
                 };
                 tree.rounds.iter().try_for_each(|round| {
-                    search.follow(&Walk { claim_arguments, ..walk.inner(round, &values) }, 0, Some(&start))
+                    search.follow(
+                        &Walk { requested_arguments, ..walk.inner(round, &values) },
+                        0,
+                        Some(&start),
+                    )
                 })?;
                 followed += 1;
             }
@@ -133,18 +137,18 @@ impl Search<'_> {
         }
         let inner = Walk {
             is_negated: !walk.is_negated,
-            claim_arguments: walk.claims_among(&denial.arguments),
+            requested_arguments: walk.requested_among(&denial.arguments),
             ..walk.inner(&denial.route, &arguments)
         };
         let results =
             self.gather((std::ptr::from_ref(denial).addr(), given), |search| search.follow(&inner, 0, None))?;
-        // An issuer may send 7 for "7", or the reverse.
-        let is_claim = |nth: usize| {
+        // An issuer or a client may send 7 for "7", or the reverse.
+        let is_requested = |nth: usize| {
             inner.is_negated
-                && (walk.reads_claims(&denial.probe[nth])
-                    || inner.reads_claims(&denial.route.parameters[nth]))
+                && (walk.reads_request(&denial.probe[nth])
+                    || inner.reads_request(&denial.route.parameters[nth]))
         };
-        let respelt = respellings(&probe, is_claim);
+        let respelt = respellings(&probe, is_requested);
         let found = respelt
             .iter()
             .filter_map(|it| results.find(&identity(it), it))

@@ -195,7 +195,7 @@ impl Querier {
             grant,
             route,
             arguments: None,
-            claim_arguments: 0,
+            requested_arguments: 0,
             instance,
             connection_values,
             fresh_start,

@@ -8,16 +8,19 @@ use crate::Plan;
 use crate::encode::push_keys;
 use crate::expr::{ABSENT, Clock, Expr, Failure, Outcome, other_spellings};
 use crate::notes::LACKS_A_FIELD;
-use crate::plan::{Document, Grant, Route, Slot, Step};
+use crate::plan::{Grant, Route, Slot, Step};
 use crate::querier::{InputValue, Instance};
 
 /// All spellings of four claims.
 const MAX_RESPELLINGS: usize = 81;
 
-/// The lists that differ from `values` only in how their claims are spelt.
-pub(super) fn respellings<'v>(values: &[Value<'v>], is_claim: impl Fn(usize) -> bool) -> Vec<Vec<Value<'v>>> {
+/// The lists that differ from `values` only in how the request's values are spelt.
+pub(super) fn respellings<'v>(
+    values: &[Value<'v>],
+    is_requested: impl Fn(usize) -> bool,
+) -> Vec<Vec<Value<'v>>> {
     let mut all = vec![values.to_vec()];
-    for (nth, value) in values.iter().enumerate().filter(|(nth, _)| is_claim(*nth)) {
+    for (nth, value) in values.iter().enumerate().filter(|(nth, _)| is_requested(*nth)) {
         let count = all.len();
         for other in other_spellings(value).into_iter().filter(|_| count < MAX_RESPELLINGS) {
             let start = all.len();
@@ -67,8 +70,8 @@ pub(crate) struct Walk<'a> {
     /// The grant's own, or one of a tree or a denial in it. Only those have `arguments`.
     pub(super) route: &'a Route,
     pub(super) arguments: Option<&'a [Value<'a>]>,
-    /// A bit for each argument that comes from a claim.
-    pub(super) claim_arguments: u64,
+    /// A bit for each argument that comes from a claim or a parameter.
+    pub(super) requested_arguments: u64,
     /// Whether an odd number of denials lie around the route.
     pub(super) is_negated: bool,
     pub(super) instance: Instance<'a>,
@@ -152,40 +155,39 @@ impl Walk<'_> {
         Ok(push_keys(&mut key, values.iter().map(|value| self.eval(value, frame)))?.then_some(key))
     }
 
-    /// The other keys that a denial's values stand for, since an issuer may send 7 for "7", or the reverse.
+    /// The other keys that a denial's values stand for, since an issuer or a client may send 7 for "7", or the reverse.
     pub(super) fn retyped_keys(&self, values: &[Expr<Slot>], frame: Option<&Frame>) -> Vec<String> {
-        if !self.is_negated || !values.iter().any(|it| self.reads_claims(it)) {
+        if !self.is_negated || !values.iter().any(|it| self.reads_request(it)) {
             return Vec::new();
         }
         let own = Vec::from_iter(values.iter().map(|it| self.eval(it, frame).unwrap_or_default()));
         let keys =
-            respellings(&own, |nth| self.reads_claims(&values[nth])).into_iter().filter_map(|values| {
+            respellings(&own, |nth| self.reads_request(&values[nth])).into_iter().filter_map(|values| {
                 let mut key = String::new();
                 push_keys::<()>(&mut key, values.into_iter().map(Ok)).ok()?.then_some(key)
             });
         keys.collect()
     }
 
-    pub(super) fn reads_claims(&self, value: &Expr<Slot>) -> bool {
+    pub(super) fn reads_request(&self, value: &Expr<Slot>) -> bool {
         value.any_leaf(|slot| match *slot {
-            Slot::Connection(index) => self.plan.inputs[index].value.any_leaf(|it| *it == Document::Claims),
+            Slot::Connection(_) | Slot::Subscription(_) => true,
             Slot::Produced { step, column } => match &self.route.steps[step] {
-                Step::Each(array) => self.reads_claims(array),
+                Step::Each(array) => self.reads_request(array),
                 Step::Tree(tree) => tree
                     .seeds
                     .iter()
-                    .any(|route| Self { route, ..*self }.reads_claims(&route.parameters[column])),
+                    .any(|route| Self { route, ..*self }.reads_request(&route.parameters[column])),
                 _ => false,
             },
-            Slot::Argument(index) => self.claim_arguments >> index.min(63) & 1 == 1,
-            Slot::Subscription(_) => false,
+            Slot::Argument(index) => self.requested_arguments >> index.min(63) & 1 == 1,
         })
     }
 
-    /// For [`Self::claim_arguments`].
-    pub(super) fn claims_among<'v>(&self, values: impl IntoIterator<Item = &'v Expr<Slot>>) -> u64 {
-        let of_claims = values.into_iter().enumerate().filter(|(_, it)| self.reads_claims(it));
-        of_claims.fold(0, |bits, (nth, _)| bits | 1 << nth.min(63))
+    /// For [`Self::requested_arguments`].
+    pub(super) fn requested_among<'v>(&self, values: impl IntoIterator<Item = &'v Expr<Slot>>) -> u64 {
+        let requested = values.into_iter().enumerate().filter(|(_, it)| self.reads_request(it));
+        requested.fold(0, |bits, (nth, _)| bits | 1 << nth.min(63))
     }
 
     pub(super) fn check(&self, count: usize, limit: usize, what: &'static str) -> Result<(), LimitError> {

@@ -147,6 +147,7 @@ fn is_new_in_the_table(expr: &Expr<Cell>) -> bool {
     };
     matches!(function, F::Loosely | F::NumberIfSpelt | F::DateMicros | F::Number | F::ExactRemainder)
         || function.extraction().is_some() && arguments.len() > 2
+        || matches!((function, &arguments[..]), (F::Is, [Expr::Call(F::Nullif | F::Case, _), _]))
         || matches!(function, F::Case | F::Coalesce) && arguments.iter().any(is_converted)
         || function.compares() && arguments.iter().any(is_converted_side)
 }

@@ -94,7 +94,7 @@ impl<'a> Tester<'a> {
         if function.is_of_time() || value.counts_days() {
             return Expr::Call(F::AsSynced, vec![self.lowered(value)]);
         }
-        if value.compares_text_otherwise() && function != F::Nullif {
+        if value.compares_otherwise() && function != F::Nullif {
             return self.lowered(value);
         }
         let count = value.arguments.len();
@@ -110,7 +110,7 @@ impl<'a> Tester<'a> {
             _ => self.selected(argument),
         });
         let mut arguments = Vec::from_iter(arguments);
-        if value.compares_text_otherwise() {
+        if value.compares_otherwise() {
             let is_hidden = Expr::Call(F::Is, vec![self.lowered(value), Expr::NULL]);
             return Expr::Call(F::Case, vec![is_hidden, Expr::NULL, arguments.remove(0)]);
         }

@@ -1,6 +1,6 @@
 //! Finds the calls in an expression that depart from the source, and what is at stake in each.
 
-use super::table::{self, Flaw, Harm};
+use super::table::{self, Comparison, Flaw, Harm, Method, Pair};
 use super::tree::Typed;
 use super::types::{Place, Sql};
 use crate::expr::{Expr, Function as F, Stake};
@@ -66,6 +66,19 @@ impl<'e, 't, Leaf> Typed<'e, 't, Leaf> {
             }
             argument.flaws(purpose, stake, visit);
         }
+    }
+
+    /// Whether some part of one row's test has a set outcome for a value of the wrong type, which is whichever grants less.
+    pub fn has_a_safe_outcome(&self) -> bool {
+        let is_order = self.function().is_some_and(|it| Comparison::of(it).is_order());
+        let guards = |pair: &Pair| match pair.method {
+            Method::Spelt { needs_a_number } => is_order || needs_a_number,
+            Method::Fields(_) => {
+                is_order && self.arguments.iter().any(|it| matches!(it.of.sql, Sql::Untyped(_)))
+            }
+            Method::Plain | Method::Collated(_) => false,
+        };
+        self.entry.pairs.iter().any(guards) || self.arguments.iter().any(Self::has_a_safe_outcome)
     }
 
     fn is_bare_flag_on_a_node(&self, argument: &Self) -> bool {

@@ -73,11 +73,17 @@ impl<Leaf: Clone + PartialEq> Typed<'_, '_, Leaf> {
         })
     }
 
-    /// Whether it is a comparison of text that the source does not take byte for byte, or of a member's text.
-    pub fn compares_text_otherwise(&self) -> bool {
+    /// Whether it is a comparison that the source does not make by the synced values.
+    pub fn compares_otherwise(&self) -> bool {
         let is_other =
             |it: &Pair| matches!(it.method, Method::Collated(_)) || it.reads.contains(&Read::MemberText);
-        self.entry.pairs.iter().any(is_other) || self.is_read_otherwise_than_as_synced()
+        let has_a_date =
+            || self.arguments.iter().filter_map(Self::constant_text).any(|it| Time::parse(it).is_ok());
+        let is_of_fields = |it: &Pair| {
+            matches!(it.method, Method::Fields(_)) && (self.function() == Some(F::Nullif) || has_a_date())
+        };
+        self.entry.pairs.iter().any(|it| is_other(it) || is_of_fields(it))
+            || self.is_read_otherwise_than_as_synced()
     }
 
     /// Whether it is a comparison that surely has other results for the values that tablets get.

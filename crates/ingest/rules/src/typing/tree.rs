@@ -14,6 +14,11 @@ pub trait Leaves<'t, Leaf> {
 
     fn options(&self) -> ValueOptions;
 
+    /// Whether the query wrote `json_extract` for this `->>`. Only refusals depend on that.
+    fn is_json_extract(&self, _member: &Expr<Leaf>) -> bool {
+        false
+    }
+
     /// If this is false, every operator keeps the meaning that it has in SQLite.
     fn has_types(&self) -> bool {
         true
@@ -41,6 +46,12 @@ impl<'e, 't, Leaf> Typed<'e, 't, Leaf> {
                 Self { expr, of: of_call(*function, &operands, entry.gives), arguments, entry }
             }
         };
+        if typed.of.is_of_mysql()
+            && typed.of.sql == Sql::Untyped(Origin::Member)
+            && leaves.is_json_extract(expr)
+        {
+            typed.of.is_quoted = true;
+        }
         if !leaves.has_types() {
             typed.of.sql = Sql::Unknown;
         }
@@ -55,7 +66,7 @@ impl<'e, 't, Leaf> Typed<'e, 't, Leaf> {
             constant: self.expr.as_literal(),
             function: self.function(),
             choices: choices.into_iter().map(Self::operand).collect(),
-            cast_from: (self.function() == Some(F::CastTimestamptz))
+            cast_from: matches!(self.function(), Some(F::CastTimestamptz | F::CastDate))
                 .then(|| self.arguments[0].operand().into()),
         }
     }
@@ -103,6 +114,7 @@ fn of_call<'t>(function: F, operands: &[Operand<'_, 't>], gives: Type<'t>) -> Ty
             && any(|it| it.is_wide),
         has_many_digits: gives.has_many_digits
             || (passes_on || function == F::CastInteger) && any(|it| it.has_many_digits),
+        is_quoted: matches!(function, F::Case | F::Coalesce | F::Nullif) && any(|it| it.is_quoted),
         is_subject: false,
         is_zero_null: false,
         ..gives

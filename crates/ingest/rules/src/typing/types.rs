@@ -218,6 +218,8 @@ pub struct Type<'t> {
     pub is_wide: bool,
     /// Whether it is an exact number that can have more digits than a real holds.
     pub has_many_digits: bool,
+    /// Whether it is what MySQL's `json_extract` gives. That is JSON there, so its text has a string's quotes.
+    pub is_quoted: bool,
     /// Whether it is MySQL's `BIT`, which conditions read as a number and tablets would get as a blob.
     pub is_bits: bool,
     /// Whether it is MySQL's date in a column that cannot be NULL, where the zero date passes `IS NULL`.

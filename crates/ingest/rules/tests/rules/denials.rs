@@ -150,6 +150,13 @@ fn a_token_does_not_escape_a_denial_by_lacking_its_claim() {
 }
 
 #[test]
+fn a_client_does_not_escape_a_denial_by_the_type_of_its_parameter() {
+    let world = blocked_by("org = connection.parameter('org')", json!({"unit": 1, "org": 7}));
+    let ids = [json!(7), json!("7"), json!(8)].map(|org| world.ids(&json!({"parameters": {"org": org}})));
+    assert_eq!(ids, ["b", "b", "a b"]);
+}
+
+#[test]
 fn a_denial_holds_whether_a_claim_has_an_integer_or_its_text() {
     let condition = "who = auth.user_id() AND org IN auth.parameter('orgs')";
     let ids = |world: &World, claims: Json| world.ids(&json!({"claims": claims}));

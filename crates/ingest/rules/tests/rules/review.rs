@@ -262,6 +262,11 @@ fn what_the_table_of_types_lacks_is_refused_with_what_to_write() {
         ("doc ->> 'name' < 'm'", "hex(…)"),
         ("CAST(flag AS text) != s", "compare the value itself"),
         ("coalesce(n, s) != 'a'", "cast each choice"),
+        ("big != coalesce(nullif(doc ->> 'n', ''), 14411518807585587202)", "digits in quotes"),
+        (
+            "NOT EXISTS (SELECT 1 FROM u WHERE u.n = t.n AND NOT EXISTS (SELECT 1 FROM t AS o WHERE o.n = u.n AND o.doc ->> 'n' > 3))",
+            "cast it",
+        ),
         ("s + 1 > 2", "CAST(s AS numeric)"),
         ("during = '[1,5)'", "CAST(during AS text)"),
     ] {

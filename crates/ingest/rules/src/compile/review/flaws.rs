@@ -31,6 +31,21 @@ impl Judge<'_, '_> {
         self.check_appended_booleans(test, span);
     }
 
+    /// Ingest takes every row of a denial's table for one that denies. In a denial within a denial, such a row grants.
+    pub fn check_pardons(&mut self, denial: &Branch, typing: &Typing) {
+        let pardons = denial.inner(&self.query.sources).into_iter().filter(|it| it.is_negated);
+        for test in
+            pardons.flat_map(|it| &it.branch.tests).filter(|it| typing.of(&it.value).has_a_safe_outcome())
+        {
+            let message = "in a denial within a denial, a JSON member or a field of another type would pass this comparison";
+            self.report.error(Problem::new(
+                test.span.clone(),
+                message,
+                "cast it, as in `CAST(… AS numeric)`",
+            ));
+        }
+    }
+
     pub fn check_betweens(&mut self, typing: &Typing) {
         for (_, Test { value, span }) in self.query.notes.iter().filter(|(form, _)| *form == Form::Between) {
             if let Some(flaw) = typing.of(value).flaw_of_between() {

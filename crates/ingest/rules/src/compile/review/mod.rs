@@ -221,6 +221,9 @@ fn review_inner(query: &Query, inner: &Inner, typing: &Typing, report: &mut Repo
             false => judge.check(&typing.of(&test.value), Purpose::Condition, Stake::True, &test.span),
         }
     }
+    if inner.is_negated {
+        judge.check_pardons(inner.branch, typing);
+    }
     for (values, span) in inner.selected.iter() {
         values.iter().for_each(|it| judge.check(&typing.of(it), Purpose::Value, Stake::Either, span));
     }

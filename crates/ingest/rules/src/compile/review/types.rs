@@ -1,11 +1,12 @@
 //! Gives the names in a query their types.
 
 use std::collections::{BTreeMap, HashSet};
+use std::rc::Rc;
 
 use bucketsync_model::Value;
 
 use super::super::branch::Branch;
-use super::super::query::{Query, Scalar, Source, SourceId, Term};
+use super::super::query::{Form, Query, Scalar, Source, SourceId, Term};
 use crate::ValueOptions;
 use crate::expr::{Expr, Function, Literal};
 use crate::plan::Document;
@@ -26,12 +27,17 @@ pub struct Typing<'t, 'p> {
     parameters: &'p BTreeMap<&'p str, Type<'t>>,
     not_null: HashSet<Term>,
     options: ValueOptions,
+    /// The members that the query reads by `json_extract`.
+    extracted: Rc<HashSet<Scalar>>,
 }
 
 impl<'t, 'p> Typing<'t, 'p> {
     pub fn new(query: &Query, all: &[&'t SourceTable], parameters: &'p BTreeMap<&'p str, Type<'t>>) -> Self {
         let (not_null, options) = (HashSet::new(), query.options);
-        let mut typing = Self { tables: Vec::new(), elements: Vec::new(), parameters, not_null, options };
+        let extracted = query.notes.iter().filter(|(form, _)| *form == Form::JsonExtract);
+        let extracted = Rc::new(extracted.map(|(_, it)| it.value.clone()).collect());
+        let mut typing =
+            Self { tables: Vec::new(), elements: Vec::new(), parameters, not_null, options, extracted };
         for source in &query.sources.0 {
             let (tables, element) = match source {
                 Source::Table(table) => {
@@ -61,8 +67,8 @@ impl<'t, 'p> Typing<'t, 'p> {
 
     /// The types of the names in expressions whose only source is this table.
     pub fn of_table(table: &'t SourceTable, parameters: &'p BTreeMap<&'p str, Type<'t>>) -> Self {
-        let (not_null, options) = Default::default();
-        Self { tables: vec![vec![table]], elements: Vec::new(), parameters, not_null, options }
+        let (not_null, options, extracted) = Default::default();
+        Self { tables: vec![vec![table]], elements: Vec::new(), parameters, not_null, options, extracted }
     }
 
     /// The types within `branch`, which may test columns with `IS NOT NULL`.
@@ -112,6 +118,10 @@ impl<'t> Leaves<'t, Term> for Typing<'t, '_> {
         };
         let of = known.unwrap_or(Type::unknown().at(Place::Node));
         if self.not_null.contains(term) { of.never_null() } else { of }
+    }
+
+    fn is_json_extract(&self, member: &Scalar) -> bool {
+        self.extracted.contains(member)
     }
 
     fn options(&self) -> ValueOptions {

@@ -1,5 +1,7 @@
 //! The words for a call that has no row in the table. Nothing here decides what is refused.
 
+use bucketsync_model::Value;
+
 use super::super::types::{Case, Origin, Sql};
 use super::comparisons::Sides;
 use super::numbers::has_lost_digits;
@@ -55,8 +57,10 @@ pub const CUT: Advice = (
 );
 pub const IS_NO_TEXT: Advice = (
     "whose true, false and numbers never equal text",
-    "write the constant without quotes; if the member is a string, put it in `CAST(… AS text)`",
+    "write the constant without quotes; if a string spells a number, put the member in `CAST(… AS text)`",
 );
+pub const QUOTED: Advice =
+    ("which MySQL's `json_extract` gives as JSON, with a string's quotes", "write `->>`");
 const ARROW: &str = "`->` gives JSON, which queries compare as text";
 pub const TIME_AS_TEXT: &str =
     "which queries compare as text, so the zone, the separator and the digits must be as in synced rows";
@@ -101,6 +105,12 @@ pub fn for_function(function: F, operands: &[Operand]) -> Flaw {
     let computes = function.gives_number() && !matches!(function, F::Length | F::Instr | F::JsonArrayLength);
     let (of, (what, fix)) = match function {
         _ if let Some(of) = find(&|it| it.of.sql == Sql::Mixed) => (of, MIXED),
+        F::Substring if matches!(operands[1].constant, Some(Value::Integer(..=0))) => {
+            return plain(
+                "the source counts this start otherwise",
+                "count from 1; for the last two, write `substring(x, length(x) - 1)`",
+            );
+        }
         F::Lower | F::Upper if operands[0].of.sql == Sql::Other => (
             operands[0].of,
             (
@@ -182,6 +192,8 @@ pub fn for_comparison(sides: Sides) -> Flaw {
     let is_text = matches!(b.of.sql, Sql::Quoted | Sql::Text | Sql::Untyped(_));
     let (what, fix) = match (a.of.sql, b.of.sql) {
         (Sql::Mixed, _) => MIXED,
+        _ if a.of.is_quoted || b.of.is_quoted => QUOTED,
+        _ if has_lost_digits(a) || has_lost_digits(b) => return plain(TOO_LARGE),
         (Sql::Json(_), _) if a.of.column.is_none() => return plain((ARROW, "write `->>`")),
         (Sql::Set, _) => (
             "which queries see as a JSON array",
@@ -212,7 +224,6 @@ pub fn for_comparison(sides: Sides) -> Flaw {
         }
         (Sql::Numeric(_), _) if !b.of.sql.is_number() => SAME_DIGITS,
         (Sql::Numeric(_), _) => ("which queries see as text, so it equals no number", AS_NUMERIC),
-        _ if has_lost_digits(a) || has_lost_digits(b) => return plain(TOO_LARGE),
         _ if a.of.sql.is_number() && b.of.sql.is_number() => {
             return plain(("MySQL reads this constant as a year from 1970 to 2069", "write all four digits"));
         }

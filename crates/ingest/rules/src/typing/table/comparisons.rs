@@ -167,8 +167,14 @@ impl Sides<'_, '_, '_> {
     /// A side that is `fixed` is an array's element, which cannot be converted.
     fn pair(self, fixed: [bool; 2]) -> Pair {
         let swapped = |Pair { reads: [b, a], method, flaw }| Pair { reads: [a, b], method, flaw };
+        let loses_digits = |it: &Operand, other: &Operand| {
+            has_lost_digits(it)
+                && other.of.has_many_digits
+                && !matches!(other.of.sql, Sql::Single | Sql::Real)
+        };
         let listed = match self.how {
             _ if [self.a, self.b].iter().any(|it| matches!(it.of.sql, Sql::Unknown | Sql::Null)) => EXACT,
+            _ if loses_digits(self.a, self.b) || loses_digits(self.b, self.a) => None,
             Comparison::Pattern => self.pattern(),
             _ => self.row().or_else(|| self.mirrored().row().map(swapped)),
         };
@@ -225,6 +231,14 @@ impl Sides<'_, '_, '_> {
                 self.misses(advice::NO_LABEL)
             }
             (Enum(_), Enum(_) | Quoted | Text | Untyped(Claim | Parameter)) if is_equality => self.texts(),
+            // The text of a document's true is '1'.
+            (Text, Quoted)
+                if a.database == Database::MongoDb
+                    && self.a.function == Some(F::CastText)
+                    && matches!(constant, "true" | "false") =>
+            {
+                self.misses(advice::IS_NO_TEXT)
+            }
             (Text | Quoted, Text | Quoted | Untyped(Claim | Parameter)) => self.texts(),
             (Uuid, Quoted) if let Some(canonical) = spelling::respelt_uuid(constant) => {
                 reading(Read::AsIs, Read::Respelt(canonical))
@@ -276,7 +290,6 @@ impl Sides<'_, '_, '_> {
             let is_year =
                 other.function.is_none() && other.of.column.is_some_and(|it| it.type_name == "year");
             is_year && it.constant.map(as_real).is_some_and(|it| 0.0 < it && it < 100.0)
-                || has_lost_digits(it) && !is_real(other) && other.of.has_many_digits
         };
         if is_misread(self.a, self.b) || is_misread(self.b, self.a) {
             return None;
@@ -377,6 +390,13 @@ impl Sides<'_, '_, '_> {
         let spelt = |needs_a_number| Method::Spelt { needs_a_number };
         let keeps_its_type = |harm| self.is_stricter(harm, advice::KEEPS_ITS_TYPE, Some(Tie::Member));
         match (a.sql, b.sql, self.is_on_a_node) {
+            // JSON and its text agree on a word, and a number is taken for one.
+            _ if a.is_quoted
+                && !b.sql.is_number()
+                && !(is_equality && self.b.text().is_none_or(spelling::is_a_word)) =>
+            {
+                None
+            }
             // A node reads a claim as whatever it meets.
             (_, Untyped(Claim | Parameter), _) => EXACT,
             (_, _, true) if b.sql.is_number() && b.is_requested && !is_equality => EXACT,
@@ -415,13 +435,19 @@ impl Sides<'_, '_, '_> {
     /// A document's field. [`crate::documents`] judges the collation of one that a node compares.
     fn field(self) -> Option<Pair> {
         let (a, b) = (self.a.of, self.b.of);
+        let is_member = self.a.function.is_some_and(|it| it.extraction().is_some());
         let is_scalar = b.sql.is_number() || matches!(b.sql, Sql::Quoted | Sql::Text | Sql::Untyped(_));
         match self.is_on_a_node {
             _ if !is_scalar => None,
             // The same words would match true and 7 on the other sources, where `->>` gives text.
-            _ if self.a.function.is_some_and(|it| it.extraction().is_some())
-                && self.b.text().and_then(spelt_number).is_some() =>
+            _ if is_member
+                && self.how == Comparison::Equality
+                && matches!(self.b.text(), Some("true" | "false"))
+                && !self.is_on_a_node =>
             {
+                by(Method::Spelt { needs_a_number: false })
+            }
+            _ if is_member && self.b.text().and_then(spelt_number).is_some() => {
                 self.misses(advice::IS_NO_TEXT)
             }
             false => by(Method::Fields(a.text.with(b.text).collation.unwrap_or_default())),
@@ -477,8 +503,8 @@ impl Sides<'_, '_, '_> {
             (Timestamp { .. }, _) if a.sql == b.sql => reading(unzoned.clone(), unzoned),
             (Timestamp { .. }, Date) if how == Comparison::Below => EXACT,
             (Timestamp { .. }, Date | Timestamp { .. }) => reading(as_instant.clone(), as_instant),
-            (Date | Time | Timestamp { .. }, Untyped(Origin::Parameter)) => EXACT,
-            (Date | Time | Timestamp { .. }, Untyped(Origin::Claim)) => {
+            (Date | Time | Timestamp { .. }, Untyped(Origin::Parameter)) if how.is_order() => EXACT,
+            (Date | Time | Timestamp { .. }, Untyped(Origin::Claim | Origin::Parameter)) => {
                 self.is_stricter(Harm::IsStricter, (advice::TIME_AS_TEXT, advice::for_time(a.sql)), None)
             }
             _ => None,

@@ -30,7 +30,7 @@ pub struct Operand<'e, 't> {
     pub function: Option<F>,
     /// The values that it chooses among, if it is a `CASE`, a `coalesce` or a `nullif`.
     pub choices: Vec<Self>,
-    /// What it is cast from, if it is a cast to `timestamptz`.
+    /// What it is cast from, if it is a cast to `timestamptz` or `date`.
     pub cast_from: Option<Box<Self>>,
 }
 

@@ -42,6 +42,11 @@ pub fn is_json_with_one_spelling(text: &str) -> bool {
     is_plain_string || ["true", "false", "null", "[]", "{}"].contains(&text)
 }
 
+/// Whether it is text that no JSON value but a string has for its own.
+pub fn is_a_word(text: &str) -> bool {
+    !json::is_valid(text)
+}
+
 /// Whether it is an array as synced rows have it, of elements with one spelling.
 pub fn is_written_as_array(text: &str, element: &ColumnType) -> bool {
     text == "[]"

@@ -3,7 +3,7 @@
 use bucketsync_model::Value;
 
 use super::super::types::{Case, Database, Origin, Sql, TextRules, Type};
-use super::{Entry, Flaw, Harm, Operand, Read};
+use super::{Entry, Flaw, Harm, Operand, Read, advice};
 use crate::expr::Function as F;
 use crate::source_types::Nuance;
 
@@ -35,6 +35,15 @@ pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>]) -> Option<Entry<'t>>
         {
             Some(Entry::giving(Sql::Text))
         }
+        // SQLite counts a negative start from the end, as only MySQL does, and 0 as the place before the first, as only Postgres does.
+        (F::Substring, _)
+            if matches!(
+                (operands[1].constant, first.of.database),
+                (Some(Value::Integer(..0)), Database::Postgres) | (Some(Value::Integer(0)), Database::MySql)
+            ) && first.of.column.is_some() =>
+        {
+            None
+        }
         (F::Substring, _) if operands[1..].iter().all(is_a_count) => of_texts(function, &operands[..1]),
         (F::Substring, _) => None,
         _ if function.makes_text() || matches!(function, F::Length | F::Instr) => {
@@ -61,7 +70,7 @@ fn is_a_count(operand: &Operand) -> bool {
 /// How a function of text gets an operand's text, if that is the text that the source has or that tablets get.
 pub fn as_text(of: &Type) -> Option<Read> {
     Some(match of.sql {
-        Sql::Integer if of.is_bits => return None,
+        _ if of.is_bits || of.is_quoted => return None,
         Sql::Null | Sql::Quoted | Sql::Text | Sql::Uuid | Sql::Enum(_) | Sql::Integer | Sql::Numeric(_) => {
             Read::AsIs
         }
@@ -90,6 +99,9 @@ fn of_texts<'t>(function: F, texts: &[Operand<'_, 't>]) -> Option<Entry<'t>> {
     }
     let flaw = match unlisted.map(|it| it.of) {
         None => None,
+        Some(of) if of.is_quoted => {
+            Some(Flaw::of(&of, Harm::OtherSpelling, advice::QUOTED.0, advice::QUOTED.1))
+        }
         Some(of) if of.sql.is_number() || of.sql.is_time() || matches!(of.sql, Sql::Mixed | Sql::Time) => {
             Some(Flaw::of(
                 &of,
@@ -106,6 +118,9 @@ fn of_texts<'t>(function: F, texts: &[Operand<'_, 't>]) -> Option<Entry<'t>> {
         }
         Some(_) => return None,
     };
+    // Text that is made of another type has the default collation.
+    let is_made = |it: &Operand| it.constant.is_none() && !matches!(it.of.sql, Sql::Text | Sql::Untyped(_));
+    rules.sorts_by_language |= texts.iter().any(is_made);
     // Functions of `citext` give plain text.
     if rules.case == Case::Ignored {
         rules.case = Case::Exact;

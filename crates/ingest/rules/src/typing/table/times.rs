@@ -9,15 +9,10 @@ pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>]) -> Entry<'t> {
     let gives = match function {
         F::AsFiled => return Entry::of_type(operands[0].of),
         F::CastDate => Sql::Date,
-        F::TimeAdd | F::TimeSubtract if (sql(0), sql(1)) == (Some(Sql::Date), Some(Sql::Integer)) => {
+        F::TimeAdd | F::TimeSubtract if sql(0) == Some(Sql::Date) && sql(1).is_some_and(Sql::is_number) => {
             Sql::Date
         }
-        // A date, or a value that turns out to be one, and a number that may be of days.
-        F::TimeAdd | F::TimeSubtract
-            if sql(0) == Some(Sql::Unknown) || sql(0) == Some(Sql::Date) && sql(1) != Some(Sql::Interval) =>
-        {
-            Sql::Unknown
-        }
+        F::TimeAdd | F::TimeSubtract if [sql(0), sql(1)].contains(&Some(Sql::Unknown)) => Sql::Unknown,
         _ if function.gives_time() => Sql::Moment,
         _ if function.gives_interval() => Sql::Interval,
         F::Epoch => Sql::Real,
@@ -103,7 +98,7 @@ fn ambiguity(function: F, operands: &[Operand]) -> Option<Flaw> {
     (function == F::CompareTimes && drops_a_time_of_day(operands)).then(|| {
         Flaw::new(
             Harm::OtherValue,
-            "Postgres reads this constant as a date, and drops its time of day",
+            "beside a date, the source reads this constant's time of day otherwise",
             "write a date, or `timestamp '…'`",
         )
     })
@@ -115,12 +110,17 @@ fn kind(constant: &Operand) -> Option<Kind> {
 
 fn drops_a_time_of_day(operands: &[Operand]) -> bool {
     let values = || operands.iter().flat_map(Operand::values);
-    values().any(|it| it.of.sql == Sql::Date)
-        && values().any(|it| kind(it).is_some_and(|it| it != Kind::Date))
+    let has_a_clock = |it: &Operand| kind(it).is_some_and(|it| it != Kind::Date);
+    // Beside a cast to `date`, a constant has been cast too. MySQL would keep its time of day.
+    let is_cut =
+        |it: &Operand| it.function == Some(F::CastDate) && it.cast_from.as_deref().is_some_and(has_a_clock);
+    values().any(|it| it.of.sql == Sql::Date) && values().any(has_a_clock)
+        || values().any(|it| it.of.is_of_mysql()) && values().any(is_cut)
 }
 
 /// Whether two computed times have the same text if the source takes them for equal. `=` has had both cast to `timestamptz`.
 pub fn are_instants(sides: [&Operand; 2]) -> bool {
     let cast = Vec::from_iter(sides.iter().flat_map(|it| it.cast_from.as_deref()).cloned());
-    sides.iter().all(|it| it.cast_from.is_some() || it.function.is_none()) && !drops_a_time_of_day(&cast)
+    sides.iter().all(|it| it.function == Some(F::CastTimestamptz) || it.function.is_none())
+        && !drops_a_time_of_day(&cast)
 }
