@@ -67,9 +67,8 @@ fn every_kind_of_loss_in_the_source_waits_for_adopt() {
 
 /// That branch's record has counted more epochs than the log, and yet no leader has taken this log's commits back.
 #[test]
-#[should_panic(expected = "back unasked")]
-fn known_issue_a_backup_from_a_branch_that_was_given_up_needs_no_adopt() {
-    for mut world in clusters(1, 0).take(2) {
+fn a_backup_from_a_branch_that_was_given_up_waits_for_adopt() {
+    for (nth, mut world) in clusters(1, 0).take(4).enumerate() {
         let (trunk, disks) = (world.around.postgres.lock().image(), world.nodes[0].disks.copy());
         for _ in 0..12 {
             fail_over(&mut world, false);
@@ -81,7 +80,14 @@ fn known_issue_a_backup_from_a_branch_that_was_given_up_needs_no_adopt() {
         run_for(&mut world, 4000);
         assert!(world.is_serving() && world.counted(ADOPTIONS) == 0);
 
-        restore_source(&mut world, given_up, Recovery::PointInTime);
+        if nth == 0 {
+            world.stop(0);
+        }
+        restore_source(
+            &mut world,
+            given_up,
+            if nth < 2 { Recovery::PointInTime } else { Recovery::BaseBackup },
+        );
         settle(&mut world);
         assert_eq!((world.counted(ADOPTIONS), world.counted(TAKEN_BACK)), (1, 1));
     }

@@ -66,10 +66,6 @@ impl LastChange {
 
     /// Why the server needs an operator's word, given what it has shown of the published change.
     pub fn objection(&self, presence: &Presence, evidence: &Evidence) -> Option<String> {
-        // These disks are old, and a later leader has accepted the server.
-        if evidence.recorded.is_some_and(|it| it.epoch > evidence.known.epoch) {
-            return None;
-        }
         let sign = match presence {
             Presence::Present => return None,
             Presence::Lost(sign) => sign,
@@ -111,23 +107,22 @@ mod tests {
     #[test]
     fn a_source_that_cannot_tell_is_read_unless_something_has_gone_back() {
         let known = Origin { database: Database::Named { name_hash: 1 }, publication: 0, epoch: 3 };
-        let objects = |presence, was_missed, is_record_current, epoch| {
+        let objects = |presence, was_missed, is_record_current| {
             let evidence = Evidence {
                 known,
                 position: None,
                 is_known_address: true,
                 is_known_list: true,
                 has_our_slot: true,
-                recorded: Some(Origin { epoch, ..known }),
+                recorded: Some(known),
                 is_record_current,
             };
             LastChange { was_missed, ..LastChange::default() }.objection(&presence, &evidence).is_some()
         };
-        assert!(!objects(Presence::Unknown, false, true, 3));
-        assert!(objects(Presence::Unknown, true, true, 3));
-        assert!(objects(Presence::Unknown, false, false, 3));
-        assert!(!objects(Presence::Present, true, false, 3));
-        assert!(objects(Presence::Lost(String::new()), false, true, 3));
-        assert!(!objects(Presence::Lost(String::new()), false, true, 4));
+        assert!(!objects(Presence::Unknown, false, true));
+        assert!(objects(Presence::Unknown, true, true));
+        assert!(objects(Presence::Unknown, false, false));
+        assert!(!objects(Presence::Present, true, false));
+        assert!(objects(Presence::Lost(String::new()), false, true));
     }
 }

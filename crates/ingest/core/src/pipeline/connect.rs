@@ -55,9 +55,14 @@ impl Pipeline {
         judge: impl FnOnce(&Evidence) -> Result<u64, String>,
     ) -> Result<Origin> {
         let (last_change, mut is_missed) = (self.writer.intakes.first().last_change.clone(), false);
+        let is_cold_start = self.is_cold_start();
         let origin = self.cluster.recorder.judge_source(&mut self.writer, facts, |evidence| {
             let epoch = judge(evidence)?;
-            let objection = last_change.objection(presence, evidence);
+            // These disks are old, and a later leader has accepted this very server. A higher epoch alone does not show that: a
+            // backup from a branch that was given up can have one too.
+            let is_later = |it: Origin| it.epoch > evidence.known.epoch && it.database == facts.database;
+            let is_accepted = is_cold_start && evidence.recorded.is_some_and(is_later);
+            let objection = last_change.objection(presence, evidence).filter(|_| !is_accepted);
             is_missed = objection.is_some();
             objection.map_or(Ok(epoch), Err)
         });
