@@ -4,8 +4,8 @@ use bucketsync_testkit::{MongoDb, MySql};
 use itertools::Itertools;
 use mongodb::bson::{Document, doc};
 
-use crate::draw::items;
-use crate::judge::{Copied, Ids};
+use crate::copied::{Copied, Ids};
+use crate::items;
 
 /// Some collation takes two of a line for equal.
 const SPELLINGS: &str = "ann Ann ánn Ánn an\u{ad}n an\u{200b}n ａnn

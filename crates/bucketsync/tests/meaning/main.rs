@@ -1,11 +1,16 @@
-//! A query gives the rows that its source would, or is refused. Conditions are drawn over every type of column, and each real
-//! source is the oracle.
+//! A query gives the rows and values that its source would, or is refused. Each real source is the judge.
 //!
-//! `MEANING_SEED` draws other conditions, and `MEANING_DRAWS` says how many.
+//! `random` draws queries over every type of column. The other tests have the forms that were chosen by hand.
 
 mod collations;
-mod draw;
-mod judge;
+mod copied;
 mod mongodb;
 mod mysql;
 mod postgres;
+mod random;
+mod service;
+
+/// The items of a list that is separated by `;`.
+fn items(list: &str) -> Vec<&str> {
+    list.split(';').map(str::trim).filter(|it| !it.is_empty()).collect()
+}

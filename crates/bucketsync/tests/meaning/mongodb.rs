@@ -1,56 +1,14 @@
-//! A field has no type to review, so nothing is refused here. A document that cannot be judged is left out.
-
 use bucketsync_mongodb::ConnectOptions;
 use bucketsync_testkit::{MongoDb, Source};
 use futures::TryStreamExt;
 use mongodb::Collection;
-use mongodb::bson::spec::BinarySubtype;
-use mongodb::bson::{Binary, Bson, DateTime, Document, bson, doc, oid::ObjectId};
-use rand::Rng;
-use rand::seq::IndexedRandom;
+use mongodb::bson::{Binary, DateTime, Document, doc};
 
-use crate::draw::{Draw, ROWS};
-use crate::judge::{Copied, Ids, Tally};
+use crate::copied::{Copied, Ids};
+use crate::random::ROWS;
 
 const OPERATORS: [(&str, &str); 6] =
     [("=", "$eq"), ("!=", "$ne"), ("<", "$lt"), ("<=", "$lte"), (">", "$gt"), (">=", "$gte")];
-
-/// For each kind of field, what it holds. A document has two fields of each kind, and `mixed` holds any of these.
-fn kinds() -> Vec<(&'static str, Vec<Bson>)> {
-    let decimal = |text: &str| Bson::Decimal128(text.parse().unwrap());
-    let binary = |byte| Bson::Binary(Binary { subtype: BinarySubtype::UuidOld, bytes: vec![byte; 16] });
-    let generic = Bson::Binary(Binary { subtype: BinarySubtype::Generic, bytes: vec![1; 16] });
-    let exact = ["0", "0.00", "2.50", "1E+1", "20000000000000000001", "20000000000000000002"].map(decimal);
-    let dates = [0, 1_709_168_523_040, 1_719_168_523_040, 253_402_300_800_000, -62_198_755_200_000];
-    vec![
-        (
-            "number",
-            [bson!(0), bson!(1), bson!(8i64), bson!(9.0), bson!(2.5), bson!(-3)]
-                .into_iter()
-                .chain(exact)
-                .collect(),
-        ),
-        ("text", ["a", "A", "ab", "á", "b", ""].map(Bson::from).into()),
-        ("date", dates.map(|it| DateTime::from_millis(it).into()).into()),
-        (
-            "key",
-            vec![
-                binary(1),
-                binary(2),
-                generic.clone(),
-                ObjectId::from_bytes([7; 12]).into(),
-                Bson::MinKey,
-                Bson::MaxKey,
-            ],
-        ),
-        (
-            "nested",
-            [binary(1), binary(2), generic, decimal("1.0"), bson!(2), bson!([binary(1)]), bson!([binary(2)])]
-                .map(|it| bson!({"of": "crews", "key": it}))
-                .into(),
-        ),
-    ]
-}
 
 pub async fn ask(collection: &Collection<Document>, filter: Document) -> Option<Ids> {
     let found: Vec<_> = collection.find(filter).await.ok()?.try_collect().await.ok()?;
@@ -62,99 +20,24 @@ pub async fn copy(server: &MongoDb) -> Copied {
         .await
 }
 
-/// A condition, the filter that says the same, and whether it orders values of two types, which gives no document here.
-fn condition(draw: &mut Draw, documents: &[Document]) -> (String, Document, bool) {
-    let (operator, name) = *OPERATORS.choose(&mut draw.random).unwrap();
-    let number = *[0, 1, 3, 10].choose(&mut draw.random).unwrap();
-    match draw.random.random_range(0..6) {
-        0 => {
-            let field = draw.pick("number1; mixed");
-            (
-                format!("{field} {operator} {number}"),
-                doc! {field: {name: number}},
-                field == "mixed" && operator.contains(['<', '>']),
-            )
-        }
-        1 => {
-            let (field, text) = (draw.pick("text1; mixed"), draw.pick("a; A; ab"));
-            let (operator, name) = if field == "mixed" { OPERATORS[1] } else { (operator, name) };
-            (format!("{field} {operator} '{text}'"), doc! {field: {name: text}}, false)
-        }
-        2 => {
-            let kind = draw.pick("number; text; date");
-            (
-                format!("{kind}1 {operator} {kind}2"),
-                doc! {"$expr": {name: [format!("${kind}1"), format!("${kind}2")]}},
-                false,
-            )
-        }
-        3 => {
-            let (sign, function) =
-                draw.pick("+ $add; - $subtract; * $multiply; / $divide").split_once(' ').unwrap();
-            let filter = doc! {"$expr": {name: [{function: ["$number1", 4]}, number]}};
-            (format!("number1 {sign} 4 {operator} {number}"), filter, false)
-        }
-        4 if draw.random.random() => ("mixed IS NULL".into(), doc! {"mixed": null}, false),
-        4 => (
-            format!("date1 - date2 {operator} {number}"),
-            doc! {"$expr": {name: [{"$subtract": ["$date1", "$date2"]}, number]}},
-            false,
-        ),
-        _ => {
-            let (kind, id) =
-                (draw.pick("number; text; date; key; nested"), draw.random.random_range(0..ROWS));
-            let filter = doc! {format!("{kind}1"): {"$eq": documents[id].get(format!("{kind}2"))}};
-            (
-                format!("EXISTS (SELECT 1 FROM t AS o WHERE o._id = {id} AND o.{kind}2 = t.{kind}1)"),
-                filter,
-                false,
-            )
-        }
-    }
-}
-
 #[tokio::test]
 #[ignore = "needs MongoDB"]
-async fn a_query_gives_the_documents_that_the_source_gives_on_mongodb() {
-    let (server, mut draw, mut tally) = (MongoDb::start().await.unwrap(), Draw::new(&[]), Tally::default());
-    let (collection, kinds) = (server.database().await.unwrap().collection::<Document>("t"), kinds());
-    let any = Vec::from_iter(kinds.iter().flat_map(|it| it.1.clone()).chain([
-        bson!("1"),
-        bson!("5"),
-        bson!(f64::NAN),
-    ]));
-    let documents = Vec::from_iter((0..ROWS as i32).map(|id| {
-        let mut document = doc! {"_id": id, "mixed": &any[id as usize % any.len()]};
-        for ((kind, values), nth) in kinds.iter().flat_map(|it| [(it, 1), (it, 2)]) {
-            document.insert(format!("{kind}{nth}"), values.choose(&mut draw.random));
-        }
-        document
-    }));
-    collection.insert_many(&documents).await.unwrap();
+async fn values_of_every_type_are_distinct_ids_on_mongodb() {
+    let server = MongoDb::start().await.unwrap();
+    let collection = server.database().await.unwrap().collection::<Document>("t");
+    collection.insert_many(crate::random::mongodb::documents()).await.unwrap();
     let copied = copy(&server).await;
 
     for field in ["key1", "nested1"] {
-        let served = copied.serve(&format!("SELECT {field} AS id FROM t")).unwrap();
+        let served = copied.serve(&format!("SELECT {field} AS id FROM t WHERE {field} IS NOT NULL")).unwrap();
         assert_eq!(
             served.ids.len(),
-            collection.distinct(field, doc! {}).await.unwrap().len(),
+            collection.distinct(field, doc! {field: {"$ne": null}}).await.unwrap().len(),
             "{:?}",
             served.ids
         );
     }
     assert_eq!(copied.serve("SELECT * FROM t").unwrap().ids.len(), ROWS);
-    for _ in 0..draw.count {
-        let (mut test, mut filter, may_miss) = condition(&mut draw, &documents);
-        if draw.random.random() {
-            (test, filter) = (format!("NOT ({test})"), doc! {"$nor": [filter]});
-        }
-        let query = match test.contains("EXISTS") || draw.random.random_ratio(3, 4) {
-            true => format!("SELECT _id AS id FROM t WHERE {test}"),
-            false => format!("SELECT _id AS id, CASE WHEN {test} THEN 'shown' ELSE 'hidden' END AS v FROM t"),
-        };
-        tally.judge(&query, copied.serve(&query), ask(&collection, filter).await, may_miss);
-    }
-    tally.finish();
 }
 
 #[tokio::test]

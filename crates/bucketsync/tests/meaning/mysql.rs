@@ -2,55 +2,13 @@ use bucketsync_mysql::ConnectOptions;
 use bucketsync_testkit::MySql;
 use itertools::Itertools;
 
-use crate::draw::{ARITHMETIC, Draw, Drawn, Family, OF_TEXT, family, items};
-use crate::judge::{Copied, Ids, Tally};
-
-const FAMILIES: &[Family] = &[
-    family(
-        "tiny tinyint; n int; big bigint; price decimal(10,2); rate decimal(30,20); single float; dual_ double",
-        "0; 1; 2; -3; 8; 9; 100; 0.1; 0.2; 0.3; 2.5; 5; 0.7",
-        ARITHMETIC,
-        "CAST(A AS integer); CAST(A AS real)",
-    ),
-    family(
-        "wide decimal(20,0); serial bigint unsigned",
-        "1700000000000000001; 1700000000000000002; 14411518807585587201; 14411518807585587202; 7",
-        "(A + 1); abs(A)",
-        "(A % 2)",
-    ),
-    family("flag bit(1); bits bit(12); done boolean", "0; 1; true; false", "(NOT A); (A AND B); (A | 2); (A + B)", "CAST(A AS integer)"),
-    family(
-        "text_ai varchar(9); text_as varchar(9) COLLATE utf8mb4_0900_as_ci; text_cs varchar(9) COLLATE utf8mb4_0900_as_cs;
-         text_bin varchar(9) COLLATE utf8mb4_bin; text_old text COLLATE utf8mb4_general_ci; text_char char(4);
-         text_latin varchar(9) CHARACTER SET latin1",
-        "'a'; 'A'; 'ab'; 'AB'; 'ab '; 'b'; 'Bb'; ''; 'á'; 'Á'; 'abab'",
-        OF_TEXT,
-        "length(A); position('b' IN A)",
-    ),
-    family(
-        "day date; due date; at datetime; exact datetime(3)",
-        "'2024-03-02'; '2024-03-04'; '2024-11-30'; '2025-01-01'; '2024-03-04 12:00:00'; '0000-00-00'; '2024-03-00'",
-        "(A + 2)",
-        "(A - B)",
-    ),
-    family("stamp timestamp NULL", "'2024-03-02'; '2024-03-04 12:00:00'", "", ""),
-    family("built year", "2024; 1999", "(A + 1); (A / 2)", "(A - B)"),
-    family("starts time; ends time(2)", "'09:30:00'; '09:30'; '100:00:00'; '-01:00:00'", "", "(A - B)"),
-    family("text_level enum('low', 'high'); text_peak enum('high', 'low')", "'low'; 'high'; 'LOW'", "lower(A)", "(A + 0); length(A)"),
-    family("tags set('a', 'b')", "'a'; 'a,b'; ''", "", "(A + 0); length(A)"),
-    family("hash binary(2); blob_ varbinary(4)", "'a'; 'ab'; '1'", "(A || B)", "(A + 0)"),
-    family(
-        "doc json; meta json",
-        r#"'{"n": 1}'; '{"n": 1.0}'; '{"n": "1"}'; '{"n": "10"}'; '{"n": 2.5}'; '{}'"#,
-        "",
-        "json_extract(A, '$.n'); (json_extract(A, '$.n') + 1)",
-    ),
-];
+use crate::copied::{Copied, Ids, Served};
+use crate::items;
 
 /// They must be served, and just as in MySQL.
 const EVERYDAY: &str =
-    "NOT flag; flag; flag = 0; CAST(flag AS integer) = 0; text_ai != 'ab'; text_old NOT IN ('a', 'ab');
-    text_ai NOT LIKE 'a%'; at IS NULL; day < '2024-03-03'; price + rate <= 0.3; json_extract(doc, '$.n') NOT IN (1, 30);
+    "NOT flag; flag; flag = 0; CAST(flag AS integer) = 0; plain != 'ab'; text_old NOT IN ('a', 'ab');
+    plain NOT LIKE 'a%'; at IS NULL; day < '2024-03-03'; price + rate <= 0.3; json_extract(stats, '$.n') NOT IN (1, 30);
     coalesce(at, '2099-01-01') > exact; coalesce(at, '2024-03-04') = exact; NOT (coalesce(stamp, '2024-03-02') < at);
     coalesce(stamp, '2024-03-02') < stamp; (n | 2) < 9; (n >> 1) < 4; (n << 1) < 4; (n & big) < 1;
     CAST((price + text_cs) AS integer); (serial | 1) = serial; ((serial >> 1) & 1) = 1;
@@ -81,9 +39,9 @@ pub fn ask(mysql: &MySql, query: &str) -> Option<Ids> {
 
 #[tokio::test]
 #[ignore = "needs MySQL"]
-async fn a_query_gives_the_rows_that_the_source_gives_or_is_refused_on_mysql() {
-    let (mysql, mut draw, mut tally) = (MySql::start().unwrap(), Draw::new(FAMILIES), Tally::default());
-    mysql.sql(&format!("SET NAMES utf8mb4, sql_mode = ''; {}", draw.table())).unwrap();
+async fn forms_that_mix_types_are_served_as_in_the_source_or_refused_on_mysql() {
+    let mysql = MySql::start().unwrap();
+    mysql.sql(&format!("SET NAMES utf8mb4, sql_mode = ''; {}", crate::random::mysql::table())).unwrap();
     let copied = copy(&mysql).await;
 
     let ids = ["serial", "CAST(serial AS text)", "wide"]
@@ -96,7 +54,7 @@ async fn a_query_gives_the_rows_that_the_source_gives_or_is_refused_on_mysql() {
          lower(text_bin) != due; coalesce(doc, tags) = meta; coalesce(stamp, '2024-03-02') > '2024-03-02'; rtrim(coalesce(text_old, tiny)) > 'b';
          NOT (nullif(at, exact) > '2024-11-30'); starts IN ('-01:00:00', meta);
          (text_bin || flag) != 'a1'; (coalesce(wide, text_latin) % 2) = 0; coalesce(text_cs, false) < '';
-         starts IN ('100:00:00', stamp); length(coalesce(text_level, price)) > 2;
+         starts IN ('100:00:00', stamp); length(coalesce(level, price)) > 2;
          wide BETWEEN (0 - dual_) AND serial; n / '2' < 1; (n - '1') % 0.7 = 0; coalesce(serial, '1') + 1 > wide;
          CAST(coalesce(price, '1') AS integer) = 1; coalesce(text_cs, 0) != 'a'",
     ) {
@@ -104,29 +62,6 @@ async fn a_query_gives_the_rows_that_the_source_gives_or_is_refused_on_mysql() {
     }
     let with_tags = copied.serve("SELECT id FROM t WHERE json_array_length(tags) > 0").unwrap();
     assert_eq!(Some(with_tags.ids), ask(&mysql, "SELECT id FROM t WHERE tags != ''"));
-    for _ in 0..draw.count {
-        let drawn = draw.query();
-        let query = drawn.query().replace("IS DISTINCT", "IS NOT DISTINCT");
-        let served = copied.serve(&query);
-        // Our `json_extract` stands for two of MySQL's functions, of which only `json_value` takes "1" for 1.
-        let as_written = || ask(&mysql, &query.replace("json_extract", "JSON_EXTRACT"));
-        let source = served.as_ref().and_then(|served| match ask(&mysql, &query)? {
-            source
-                if served.ids != source
-                    && served.ids.is_subset(&source)
-                    && as_written().as_ref() == Some(&served.ids) =>
-            {
-                as_written()
-            }
-            source => Some(source),
-        });
-        let may_miss = served.as_ref().zip(source.as_ref()).is_some_and(|(served, source)| {
-            served.ids != *source
-                && granted_exactly(&mysql, &drawn).is_some_and(|exact| served.ids == &exact & source)
-        });
-        tally.judge(&query, served, source, may_miss);
-    }
-    tally.finish();
 }
 
 #[tokio::test]
@@ -152,7 +87,6 @@ async fn each_collation_hides_what_it_hides_in_the_source_on_mysql() {
         .unwrap();
     let copied = copy(&mysql).await;
 
-    let mut tally = Tally::default();
     for ((nth, collation), (id, word)) in
         collations.iter().enumerate().cartesian_product(words.iter().enumerate())
     {
@@ -180,10 +114,15 @@ async fn each_collation_hides_what_it_hides_in_the_source_on_mysql() {
                 (copied.serve(&query), ask(&mysql, &query.replace("auth.user_id()", "'ann'")));
             assert_eq!((served.is_some(), source.is_some()), (nth < 7, true), "{query}");
             // Only the leader has the weights of these, so a denial holds for any accent.
-            tally.judge(&query, served, source, nth >= 3 && id >= 3);
+            let may_miss = nth >= 3 && id >= 3;
+            if let (Some(Served { ids }), Some(source)) = (served, source) {
+                assert!(
+                    ids == source || may_miss && ids.is_subset(&source),
+                    "{query}: {ids:?}, not {source:?}"
+                );
+            }
         }
     }
-    tally.finish();
 }
 
 #[tokio::test]
@@ -325,16 +264,4 @@ async fn assert_served_or_refused(mysql: &MySql, served: &str, refused: &str) {
     for test in items(refused) {
         assert!(copied.serve(&format!("SELECT id FROM t WHERE {test}")).is_none(), "{test}");
     }
-}
-
-/// The rows by a comparison of bytes, if an equality of text gives them. That is exact by design, whatever the collation.
-fn granted_exactly(mysql: &MySql, drawn: &Drawn) -> Option<Ids> {
-    let (form, is_negated) = drawn.filter.filter(|_| drawn.first.contains("text_"))?;
-    let granting = match is_negated {
-        false => "A = B; A IN (B, C); A IS DISTINCT FROM B; A LIKE 'a%'",
-        true => "A != B; A NOT IN (B, C); A NOT LIKE '%b'",
-    };
-    let exact =
-        drawn.with_first(&format!("(CONVERT({} USING utf8mb4) COLLATE utf8mb4_0900_bin)", drawn.first));
-    items(granting).contains(&form).then(|| ask(mysql, &exact.replace("IS DISTINCT", "IS NOT DISTINCT")))?
 }

@@ -2,78 +2,13 @@ use bucketsync_postgres::{ConnectOptions, Copier, RowScope, Selection, Source, S
 use bucketsync_testkit::Postgres;
 use tokio_postgres::{Client, SimpleQueryMessage};
 
-use crate::draw::{ARITHMETIC, Draw, Family, OF_TEXT, family, items};
-use crate::judge::{Copied, Ids, Tally};
+use crate::copied::{Copied, Ids};
+use crate::items;
 
-const TYPES: &str =
+pub const TYPES: &str =
     "CREATE EXTENSION citext; CREATE DOMAIN amount AS numeric; CREATE TYPE level AS ENUM ('low', 'high');
     CREATE COLLATION loose (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
     CREATE PUBLICATION powersync FOR ALL TABLES; SET TimeZone = 'UTC'";
-
-const FAMILIES: &[Family] = &[
-    family(
-        "small smallint; n int; big bigint; exact numeric; price numeric(10,2); owed amount; single real; double float8",
-        "0; 1; 2; -3; 8; 9; 100; 0.1; 0.2; 0.3; 2.5; 5.0; 5; 0.7",
-        ARITHMETIC,
-        "A::integer; A::numeric; A::float8; (A::numeric / 4)",
-    ),
-    family(
-        "wide numeric(30,0); wider numeric(30,0)",
-        "1700000000000000001; 1700000000000000002; '20000000000000000001'; '20000000000000000002'; 'NaN'",
-        "A::numeric; (A + 1); abs(A); A::bigint",
-        "(A - B::numeric); (A % 2)",
-    ),
-    family(
-        r#"bytes text COLLATE "C"; words text COLLATE "en-x-icu"; short varchar(9); code char(4); mail citext; nick text COLLATE loose"#,
-        // Other letters have a test of their own.
-        "'a'; 'A'; 'ab'; 'AB'; 'ab '; 'b'; 'Bb'; ''; 'abab'",
-        OF_TEXT,
-        "length(A); position('b' IN A); length(A::text)",
-    ),
-    family("flag boolean; other boolean", "true; false", "(NOT A); (A AND B); (A OR B)", "A::integer"),
-    family(
-        "day date; due date; at timestamptz; local timestamp",
-        "'2024-03-02'; '2024-03-04'; '2024-11-30'; '2025-01-01'; '2024-03-04 12:00:00'; 'infinity'; '-infinity'",
-        "(A + 2); (A - 30); (A + interval '1 day'); A::date; date_trunc('month', A)",
-        "(A - B); (A::date - B::date)",
-    ),
-    family("span interval; gap interval", "'1 day'; '24:00:00'; '2 days'; '10 days'", "(A + B); (A * 2)", ""),
-    family("starts time; ends time; zoned timetz", "'09:30:00'; '09:30'; '17:00:00.5'", "(A - B)", ""),
-    family("cost money; fee money", "'20'; '250000'; '3.50'", "(A + B); (A * 2)", "A::numeric; (A / B)"),
-    family(
-        "host inet; net cidr",
-        "'192.0.2.1'; '192.0.2.1/32'; '192.0.2.0/24'; '9.0.0.1'",
-        "(A + 1)",
-        "(A - B)",
-    ),
-    family(
-        "bits bit(3); mask varbit",
-        "'001'; '010'; '110'",
-        "(A & B); (A << 1); (A || B)",
-        "A::integer; length(A)",
-    ),
-    family(
-        "key uuid; ref uuid",
-        "'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'; 'B0EEBC999C0B4EF8BB6D6BB9BD380A11'",
-        "",
-        "",
-    ),
-    family("level level; peak level", "'low'; 'high'", "", "length(A::text)"),
-    family("blob bytea; hash bytea", "'a'; 'ab'; ''; '1'", "(A || B); substring(A, 1, 1)", "length(A)"),
-    family(
-        "during numrange; within numrange",
-        "'[1,5)'; '[1.0,5)'; '[10,20)'; 'empty'",
-        "(A * B)",
-        "lower(A); upper(A)",
-    ),
-    family("list int[]; amounts numeric[]; costs numeric[]", "'{1,2}'; '{10}'; '{2}'; '{}'", "(A || B)", ""),
-    family(
-        "doc jsonb; meta jsonb",
-        r#"'{"n": 1}'; '{"n": 1.0}'; '{"n": "1"}'; '{"n": "10"}'; '{"n": 2.5}'; '{"n": null}'; '{}'"#,
-        "(A -> 'n'); (A || B)",
-        "(A ->> 'n')::numeric; (A ->> 'n')::float8; ((A ->> 'n')::numeric / 4)",
-    ),
-];
 
 /// They must be served, and just as in Postgres.
 const EVERYDAY: &str = "due < 'infinity' AND due > '2000-01-01' AND due - '2024-03-01' <= 7;
@@ -94,10 +29,13 @@ async fn ask(client: &Client, query: &str) -> Option<Ids> {
     Some(rows.collect())
 }
 
-async fn copy(postgres: &Postgres, table: &str) -> (Client, Copied) {
+pub async fn copy(postgres: &Postgres, table: &str) -> (Client, Copied) {
     let client = postgres.client().await.unwrap();
     client.batch_execute(&format!("{TYPES}; {table}")).await.unwrap();
+    (client, copy_table(postgres).await)
+}
 
+pub async fn copy_table(postgres: &Postgres) -> Copied {
     let options =
         ConnectOptions { ssl_mode: SslMode::Disable, ..ConnectOptions::from_uri(&postgres.url()).unwrap() };
     let source = Source::connect(&options).await.unwrap();
@@ -111,7 +49,7 @@ async fn copy(postgres: &Postgres, table: &str) -> (Client, Copied) {
     while let Some(chunk) = copy.next().await.unwrap() {
         rows.extend(chunk);
     }
-    (client, Copied { table: table.into(), rows, has_ascii_case: publication.has_ascii_case })
+    Copied { table: table.into(), rows, has_ascii_case: publication.has_ascii_case }
 }
 
 async fn assert_cases_agree(tests: &str) {
@@ -232,9 +170,9 @@ async fn a_config_that_cannot_keep_to_ascii_is_refused_under_the_collation_c() {
 }
 
 #[tokio::test]
-async fn a_query_gives_the_rows_that_postgres_gives_or_is_refused() {
-    let (postgres, mut draw, mut tally) = (Postgres::start().unwrap(), Draw::new(FAMILIES), Tally::default());
-    let (client, copied) = copy(&postgres, &draw.table()).await;
+async fn forms_that_mix_types_are_served_as_in_postgres_or_refused() {
+    let postgres = Postgres::start().unwrap();
+    let (client, copied) = copy(&postgres, &crate::random::postgres::table()).await;
 
     for query in items(EVERYDAY).into_iter().map(|it| format!("SELECT id FROM t WHERE {it}")) {
         assert_eq!(
@@ -252,9 +190,4 @@ async fn a_query_gives_the_rows_that_postgres_gives_or_is_refused() {
     ) {
         assert!(copied.serve(&format!("SELECT id FROM t WHERE {test}")).is_none(), "{test}");
     }
-    for _ in 0..draw.count {
-        let query = draw.query().query();
-        tally.judge(&query, copied.serve(&query), ask(&client, &query).await, false);
-    }
-    tally.finish();
 }
