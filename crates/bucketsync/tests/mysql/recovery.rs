@@ -231,6 +231,32 @@ async fn a_renamed_table_keeps_its_rows_and_a_dropped_one_does_not_on_mysql() {
 
 #[tokio::test]
 #[ignore = "needs MySQL"]
+async fn a_table_that_is_renamed_and_then_dropped_needs_nobody_on_mysql() {
+    let mysql = mysql();
+    let (cluster, mut device) = following(&mysql, 1).await;
+    mysql.sql("RENAME TABLE jobs TO first").unwrap();
+    await_problem(&cluster, "was renamed to app.first").await;
+    mysql.sql("CREATE TABLE jobs LIKE first; INSERT INTO jobs TABLE first").unwrap();
+    device.sync(&cluster, &mysql).await;
+
+    // The drop of the first table says nothing of the one that has taken its name.
+    mysql.sql("DROP TABLE first; DELETE FROM jobs WHERE id = 1").unwrap();
+    assert_eq!(device.sync(&cluster, &mysql).await, 1);
+    mysql.sql("SET sql_log_bin = 0; RENAME TABLE jobs TO unseen").unwrap();
+    await_problem(&cluster, "no drop of it was seen").await;
+    device.assert_keeps_its_rows(&cluster).await;
+    mysql.sql("RENAME TABLE unseen TO jobs").unwrap();
+    device.sync(&cluster, &mysql).await;
+
+    mysql.sql("RENAME TABLE jobs TO retired").unwrap();
+    await_problem(&cluster, "was renamed to app.retired").await;
+    mysql.sql("DROP TABLE retired").unwrap();
+    device.sync(&cluster, &mysql).await;
+    assert!(device.rows().is_empty());
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
 async fn a_table_that_has_gone_unseen_keeps_its_rows_until_a_drop_is_logged_on_mysql() {
     const UNSEEN: &str = "no drop of it was seen";
     let mysql = mysql();

@@ -30,14 +30,17 @@ impl Departures {
         self.dropped.retain(|name| name != old && name != new);
     }
 
+    /// A table that was renamed away counts as dropped once it is dropped under its new name.
     pub fn drop(&mut self, is_dropped: impl Fn(&TableName) -> bool, wanted: &Wanted) {
-        self.renames.retain(|(named, now)| !is_dropped(named) && !is_dropped(now));
+        let ended = self.renames.extract_if(.., |(named, now)| is_dropped(named) || is_dropped(now));
+        self.dropped.extend(ended.map(|(named, _)| named));
         self.dropped.retain(|name| wanted.names.contains(name));
         self.dropped.extend(wanted.names.iter().filter(|name| is_dropped(name)).cloned());
     }
 
-    /// A table that has been made again needs a drop of its own.
-    pub fn forget_drops(&mut self, exists: impl Fn(&TableName) -> bool) {
+    /// A table that has been made again needs a drop of its own, whatever becomes of the one that had its name.
+    pub fn forget(&mut self, exists: impl Fn(&TableName) -> bool) {
+        self.renames.retain(|(named, _)| !exists(named));
         self.dropped.retain(|name| !exists(name));
     }
 

@@ -227,7 +227,7 @@ impl Reader {
         self.output.written = None;
         let place = self.output.trail.place_mut();
         place.definitions = self.tables.settled_digests();
-        place.departures.forget_drops(|name| self.tables.settled(name).is_some());
+        place.departures.forget(|name| self.tables.settled(name).is_some());
         self.progress.state().departures = place.departures.clone();
         self.output.step();
     }
