@@ -141,6 +141,53 @@ async fn write_checkpoints_go_on_while_the_app_has_every_connection() {
     }
 }
 
+/// The leader reads the primary as the role `sync`, and lists this standby too.
+async fn with_listed_standby() -> (Rig, Postgres) {
+    let schema = format!("{ITEMS} CREATE ROLE sync LOGIN REPLICATION; GRANT SELECT ON items TO sync");
+    let mut rig = Rig::on(Postgres::builder().setting("max_connections", "30").start().unwrap(), &schema);
+    let (primary, standby) = (rig.postgres.address(), rig.postgres.standby().unwrap());
+    list(&mut rig, primary, standby.address());
+    rig.source.connection.user = "sync".into();
+    rig.change_leader().await;
+    rig.deploy(BY_LIST).await;
+    rig.catch_up().await;
+    (rig, standby)
+}
+
+#[tokio::test]
+async fn a_promoted_standby_is_noticed_although_the_app_has_every_connection() {
+    let (rig, standby) = with_listed_standby().await;
+    let mut pool = Vec::new();
+    // A check may hold the last place for a moment.
+    for _ in 0..3 {
+        while let Ok(client) = standby.client().await {
+            pool.push(client);
+        }
+        rig.ask(write_checkpoint()).await.unwrap();
+    }
+    pool[0].batch_execute("SELECT pg_promote()").await.unwrap();
+    assert_refuses_writes(&rig, "is a primary too").await;
+}
+
+#[tokio::test]
+async fn no_write_is_confirmed_while_a_listed_host_refuses_the_login() {
+    let (mut rig, standby) = with_listed_standby().await;
+    let operator = standby.client().await.unwrap();
+    let rules = |first: &str| {
+        let file = "current_setting('hba_file')";
+        let lines = format!("VALUES ('{first}'), ('host all all 127.0.0.1/32 trust')");
+        format!(
+            "DO $$ BEGIN EXECUTE format($c$COPY ({lines}) TO %L$c$, {file}); END $$; SELECT pg_reload_conf()"
+        )
+    };
+    operator.batch_execute(&rules("host all sync 127.0.0.1/32 reject")).await.unwrap();
+    rig.until("a refusal", async || rig.ask(write_checkpoint()).await.err()).await;
+    let _old = switch_to(&mut rig, standby);
+    assert_refuses_writes(&rig, "may have been promoted").await;
+    operator.batch_execute(&rules("# Everyone may log in.")).await.unwrap();
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+}
+
 #[tokio::test]
 async fn requests_that_wait_together_share_one_connection() {
     let rig = Rig::on(Postgres::builder().setting("log_connections", "on").start().unwrap(), ITEMS);

@@ -134,6 +134,11 @@ pub(super) async fn find_primary<F: Future<Output = Result<Connection>>>(
     standby.filter(|_| options.other_hosts.is_empty()).ok_or_else(|| Error::Connection(failures.join("; ")))
 }
 
+/// Whether a failed login shows that no server takes writes at that address: it is down, starting or stopping.
+pub(super) fn is_absent(error: &Error) -> bool {
+    matches!(error, Error::Connection(_)) || error.has_code(CANNOT_CONNECT_NOW)
+}
+
 pub(super) async fn resolve(HostAddress { name, port, address }: &HostAddress) -> Result<Vec<Endpoint>> {
     let tcp = |address| Endpoint::Tcp { host: name.clone(), address };
     Ok(match address {

@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | Another server at the address, by its start time | The server is left |
 //! | A primary on a later timeline, at another listed host or at another address of one | The server is left, unless an operator has gone back from that one |
-//! | A refusal, or that the server has been made read-only | No write is confirmed |
+//! | A refusal by any host, or that the server has been made read-only | No write is confirmed |
 //! | That another host is down or silent | It is passed over, or every failover would stop write checkpoints |
 
 use std::sync::Arc;
@@ -16,11 +16,11 @@ use futures::future::join_all;
 use tokio::sync::{Mutex, OnceCell};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::hosts::resolve;
+use super::hosts::{is_absent, resolve};
 use super::socket::Endpoint;
 use super::{Connection, Purpose, Row, within};
 use crate::slot::application_name;
-use crate::{ConnectOptions, HostAddress, Result, Source, WalId};
+use crate::{ConnectOptions, Error, HostAddress, Result, Source, WalId};
 
 const APPLICATION_NAME: &str = "bucketsync check";
 const TOO_MANY_CONNECTIONS: &str = "53300";
@@ -51,6 +51,8 @@ pub(crate) struct PrimaryWatch {
 #[derive(Default)]
 struct Answer {
     primaries: Vec<(Endpoint, Result<WalId>)>,
+    /// Of a server that runs, and may be a primary or a standby.
+    refusal: Option<Error>,
     is_silent: bool,
 }
 
@@ -81,15 +83,11 @@ impl PrimaryWatch {
 
     async fn check_address(&self) -> source::Result<Confirmation> {
         let ask = async {
-            // An application that has taken every connection leaves the WAL senders free.
-            let mut fresh = match Connection::connect(&self.options, APPLICATION_NAME, Purpose::Check).await {
-                Err(error) if error.has_code(TOO_MANY_CONNECTIONS) => {
-                    Connection::connect(&self.options, &application_name(0), Purpose::CheckAsSender)
-                        .await
-                        .map_err(|_| error)?
-                }
-                fresh => fresh?,
-            };
+            let mut fresh =
+                log_in(
+                    |name, purpose| async move { Connection::connect(&self.options, &name, purpose).await },
+                )
+                .await?;
             let is_read_only =
                 !within(self.options.query_timeout, fresh.query(IS_READ_ONLY)).await?.is_empty();
             let started = fresh.server.started;
@@ -115,8 +113,14 @@ impl PrimaryWatch {
         let answers = join_all(hosts.iter().enumerate().map(|(place, host)| self.ask(place, host))).await;
         let mut confirmation = Confirmation::Given;
         for (host, answer) in hosts.iter().zip(answers) {
+            let name = format!("{}:{}", host.name, host.port);
+            if let Some(error) = answer.refusal {
+                confirmation = Confirmation::Withheld(format!(
+                    "{name} refuses the login, and may have been promoted: {error}. Let the role log in there, or take \
+                     {name} out of `uri`"
+                ));
+            }
             for (endpoint, theirs) in answer.primaries {
-                let name = format!("{}:{}", host.name, host.port);
                 match self.is_successor(host, &endpoint, theirs, is_given_up).await {
                     Ok(true) => {
                         self.options.prefer(host.clone(), endpoint);
@@ -194,22 +198,51 @@ async fn ask_host(
     };
     // A name's addresses of the other IP version lead to the same servers.
     let is_other = |it: &Endpoint| *it != own && (!is_own_host || it.is_ipv6() == own.is_ipv6());
-    let ask = async |endpoint: Endpoint| {
-        let mut connection =
-            Connection::open(endpoint.clone(), &options, APPLICATION_NAME, Purpose::Check).await.ok()?;
-        let found = match connection.server.is_standby {
-            true => None,
-            false => Some((endpoint, connection.query(WAL_ID).await.and_then(|rows| wal_id(&rows)))),
-        };
-        connection.close().await;
-        found
+    let endpoints: Vec<_> = resolved.into_iter().flatten().filter(is_other).collect();
+    let outcomes =
+        join_all(endpoints.iter().map(|it| tokio::time::timeout(PATIENCE, ask_server(it, &options)))).await;
+    let (mut answer, mut refusals, mut admitted) = (Answer::default(), Vec::new(), Vec::new());
+    for (endpoint, outcome) in endpoints.into_iter().zip(outcomes) {
+        match outcome {
+            Ok(Ok(primary)) => {
+                admitted.push(endpoint.is_ipv6());
+                answer.primaries.extend(primary.map(|wal_id| (endpoint, wal_id)));
+            }
+            Ok(Err(error)) if is_absent(&error) => {}
+            Ok(Err(error)) => refusals.push((endpoint.is_ipv6(), error)),
+            Err(_) => answer.is_silent = true,
+        }
+    }
+    // pg_hba.conf often admits only one IP version.
+    answer.refusal =
+        refusals.into_iter().find(|(is_ipv6, _)| !admitted.contains(&!is_ipv6)).map(|(_, error)| error);
+    answer
+}
+
+/// Fails if the login does. A standby gives `None`.
+async fn ask_server(endpoint: &Endpoint, options: &ConnectOptions) -> Result<Option<Result<WalId>>> {
+    let mut connection =
+        log_in(
+            |name, purpose| async move { Connection::open(endpoint.clone(), options, &name, purpose).await },
+        )
+        .await?;
+    let found = match connection.server.is_standby {
+        true => None,
+        false => Some(connection.query(WAL_ID).await.and_then(|rows| wal_id(&rows))),
     };
-    let calls =
-        resolved.into_iter().flatten().filter(is_other).map(|it| tokio::time::timeout(PATIENCE, ask(it)));
-    let answers = join_all(calls.collect::<Vec<_>>()).await;
-    Answer {
-        is_silent: answers.iter().any(|it| it.is_err()),
-        primaries: answers.into_iter().flatten().flatten().collect(),
+    connection.close().await;
+    Ok(found)
+}
+
+/// An application that has taken every connection leaves the WAL senders free. `open` is given an `application_name`.
+async fn log_in<F: Future<Output = Result<Connection>>>(
+    open: impl Fn(String, Purpose) -> F,
+) -> Result<Connection> {
+    match open(APPLICATION_NAME.into(), Purpose::Check).await {
+        Err(error) if error.has_code(TOO_MANY_CONNECTIONS) => {
+            open(application_name(0), Purpose::CheckAsSender).await.map_err(|_| error)
+        }
+        outcome => outcome,
     }
 }
 
