@@ -129,7 +129,7 @@ impl World {
         }
     }
 
-    fn deploy(&mut self, config: String) {
+    pub fn deploy(&mut self, config: String) {
         if self.leader().is_some() {
             self.operator.deploys.push(Deploy { config: config.clone(), at: self.now });
             self.send(Request::DeployBeforeMigration { config });

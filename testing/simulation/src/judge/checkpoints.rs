@@ -116,6 +116,17 @@ impl Ledger {
             {
                 judge.condemn(format!("incarnation {incarnation} serves with no branch of its own"));
             }
+            // Unless the source has forgotten its ceiling, a cold start uses no id again.
+            if batch.events.iter().any(confirms)
+                && server.past.forgot_at.is_none()
+                && let Some((highest, _)) =
+                    self.publishers.last_key_value().filter(|it| *it.0 > replay.last_id)
+            {
+                judge.condemn(format!(
+                    "a cold start serves from {}, though {highest} was published",
+                    replay.last_id
+                ));
+            }
             if batch.publishes {
                 replay.publish(entry, judge);
                 replay.published.place(self.adopted, self.followed, server, judge);

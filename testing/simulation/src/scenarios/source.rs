@@ -65,6 +65,22 @@ fn every_kind_of_loss_in_the_source_waits_for_adopt() {
     }
 }
 
+#[test]
+fn a_restore_of_both_sides_that_shows_undoes_no_deploy() {
+    for (nth, mut world) in clusters(3, 0).take(4).enumerate() {
+        let image = world.around.postgres.lock().image();
+        let disks = Vec::from_iter(
+            world.nodes.iter().map(|it| if nth < 2 { it.disks.copy() } else { Disks::empty() }),
+        );
+        world.deploy("# Later\nbucket_definitions:\n  ids: {data: [SELECT id FROM items]}\n".into());
+        run_for(&mut world, 4000);
+        disks.into_iter().enumerate().for_each(|(at, disks)| world.replace_disks(at, disks));
+        restore_source(&mut world, image, [Recovery::BaseBackup, Recovery::PointInTime][nth % 2]);
+        settle(&mut world);
+        assert_eq!(world.counted("`deploy` when asked"), 1);
+    }
+}
+
 /// That branch's record has counted more epochs than the log, and yet no leader has taken this log's commits back.
 #[test]
 fn a_backup_from_a_branch_that_was_given_up_waits_for_adopt() {
