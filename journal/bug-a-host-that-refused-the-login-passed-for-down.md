@@ -14,7 +14,7 @@ came without their write, and `status` was clean. A pg_hba.conf that rejected th
 | Only try again as a WAL sender | It mends the full server, and leaves the wrong answer for any other refusal. |
 | **Try as a WAL sender, and withhold if a running server still refuses** | Chosen. A host is passed over only if it cannot be reached, or says that it is starting or stopping. |
 
-The price is that a listed standby which never admitted the role now stops write checkpoints, while rows still flow. Such a standby was no use for a failover, and already stopped each cold start.
+The price is that a listed standby which never admitted the role now stops write checkpoints, while rows still flow. Such a standby was no use for a failover, and already stopped each cold start. `validate` names it.
 
 A name often has an address of each IP version, and pg_hba.conf often admits only one. So a refusal does not count if the same host admits the other version.
 

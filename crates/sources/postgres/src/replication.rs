@@ -100,6 +100,12 @@ impl Replication {
                    current_setting('server_version_num')::int / 10000, pg_size_bytes(current_setting('wal_segment_size')),
                    current_setting('lc_monetary')
             FROM pg_database WHERE datname = current_database()";
+        // Until its promotion, a standby may yet get the commits that it lacks, and its timeline will change.
+        if self.connection.server.is_standby {
+            return Err(Error::Config(
+                "the server is a standby. Promote it, or point `uri` at the primary".into(),
+            ));
+        }
         let pin = FACTS.replace(
             "current_setting('lc_monetary')",
             "set_config('lc_monetary', current_setting('lc_monetary'), false)",

@@ -176,3 +176,16 @@ async fn a_listed_standby_that_was_promoted_too_early_can_be_adopted_beside_the_
     rig.lead();
     assert_keeps_edit_until_adopted(&rig).await;
 }
+
+#[tokio::test]
+async fn a_standby_at_the_address_is_not_judged_until_it_is_promoted() {
+    let mut rig = start().await;
+    let standby = rig.postgres.standby().unwrap();
+    let _primary = repoint(&mut rig, standby).await;
+    rig.stopped_because("is a standby").await;
+    let refusal = rig.ask(Request::Adopt).await.unwrap_err();
+    assert!(refusal.to_string().contains("none to adopt"), "{refusal}");
+    rig.postgres.promote().unwrap();
+    rig.sql(&insert_items(11, 20));
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+}

@@ -48,6 +48,11 @@ async fn assert_refuses_writes(rig: &Rig, words: &str) {
     assert!(rig.handle().status().warnings.iter().any(|it| it.contains(words)));
 }
 
+async fn await_warning(rig: &Rig, words: &str) {
+    let has_warning = || rig.handle().status().warnings.iter().any(|it| it.contains(words));
+    rig.until(words, async || has_warning().then_some(())).await;
+}
+
 #[tokio::test]
 async fn a_write_checkpoint_waits_for_the_server_that_the_address_has_moved_to() {
     let mut rig = start().await;
@@ -182,10 +187,22 @@ async fn no_write_is_confirmed_while_a_listed_host_refuses_the_login() {
     };
     operator.batch_execute(&rules("host all sync 127.0.0.1/32 reject")).await.unwrap();
     rig.until("a refusal", async || rig.ask(write_checkpoint()).await.err()).await;
+    // A new leader makes the checks of `validate`.
+    rig.change_leader().await;
+    await_warning(&rig, "so write checkpoints and cold starts wait").await;
     let _old = switch_to(&mut rig, standby);
     assert_refuses_writes(&rig, "may have been promoted").await;
     operator.batch_execute(&rules("# Everyone may log in.")).await.unwrap();
     rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+}
+
+#[tokio::test]
+async fn status_names_a_listed_old_primary_that_runs_on() {
+    let (mut rig, standby) = with_listed_standby().await;
+    let old = switch_to(&mut rig, standby);
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+    await_warning(&rig, &format!("{} and {} are both primaries", old.address(), rig.postgres.address()))
+        .await;
 }
 
 #[tokio::test]

@@ -13,7 +13,7 @@ mod wire;
 use std::time::Duration;
 
 pub use hosts::LastReached;
-pub(crate) use primary::PrimaryWatch;
+pub(crate) use primary::{PrimaryWatch, Rival, find_rivals};
 pub(crate) use socket::Endpoint;
 pub(crate) use wire::{Connection, Frame, Row, server_error};
 

@@ -187,6 +187,32 @@ impl PrimaryWatch {
     }
 }
 
+/// A listed host that an operator should know of.
+pub(crate) enum Rival {
+    /// A primary of the same system as ours, on another timeline.
+    Primary,
+    Refusing(Error),
+}
+
+/// Asks each server that `uri` leads to, apart from this connection's.
+pub(crate) async fn find_rivals(options: &ConnectOptions, sql: &Source) -> Result<Vec<(HostAddress, Rival)>> {
+    let (hosts, options) = (options.hosts(), Arc::new(options.clone()));
+    let ask = |(place, host): (usize, &HostAddress)| {
+        ask_host(options.clone(), host.clone(), sql.endpoint.clone(), place == sql.place)
+    };
+    let mut rivals = Vec::new();
+    for (host, answer) in hosts.iter().zip(join_all(hosts.iter().enumerate().map(ask)).await) {
+        rivals.extend(answer.refusal.map(|error| (host.clone(), Rival::Refusing(error))));
+        for theirs in answer.primaries.into_iter().filter_map(|(_, wal_id)| wal_id.ok()) {
+            let ours = wal_id(&sql.query(WAL_ID).await?)?;
+            if theirs.system_id == ours.system_id && theirs.timeline != ours.timeline {
+                rivals.push((host.clone(), Rival::Primary));
+            }
+        }
+    }
+    Ok(rivals)
+}
+
 async fn ask_host(
     options: Arc<ConnectOptions>,
     host: HostAddress,

@@ -1,7 +1,7 @@
 //! The standbys, and our slots on former primaries.
 
 use super::Report;
-use crate::net::Row;
+use crate::net::{Rival, Row, find_rivals};
 use crate::slot::TERM_LABEL;
 use crate::standbys::barrier::Barrier;
 use crate::standbys::senders::IS_STANDBY;
@@ -17,7 +17,29 @@ impl Source {
     ) -> Result<Vec<Finding>> {
         let mut report = Report::default();
         self.check_connected(options, &mut report).await?;
-        for found in stranded::find(options, slot_prefix).await {
+        let (rivals, stranded) =
+            tokio::join!(find_rivals(options, self), stranded::find(options, slot_prefix));
+        let own = &options.hosts()[self.place];
+        for (host, rival) in rivals? {
+            let host = format!("{}:{}", host.name, host.port);
+            match rival {
+                Rival::Primary => report.warn(
+                    None,
+                    format!(
+                        "{host} and {}:{} are both primaries, and tablets get only the writes to the one that was promoted \
+                         or adopted last",
+                        own.name, own.port
+                    ),
+                    "stop the one that the app should not write to, make it a standby, or take it out of `uri`",
+                ),
+                Rival::Refusing(error) => report.warn(
+                    None,
+                    format!("{host} refuses the login, so write checkpoints and cold starts wait: {error}"),
+                    "let the role log in there, or take that host out of `uri`",
+                ),
+            }
+        }
+        for found in stranded {
             let host = format!("{}:{}", found.host.name, found.host.port);
             for slot in &found.names {
                 report.warn(
