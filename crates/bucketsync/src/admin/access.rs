@@ -16,7 +16,7 @@ const SUPPORT_PATHS: [&str; 3] = ["/admin/explain", "/admin/devices", "/admin/de
 #[derive(Clone, Copy, PartialEq)]
 pub enum Sight {
     Users,
-    /// No id of a user or device, except in the name of a sync config's bucket.
+    /// No id of a user or device, and so no bucket's parameters.
     NoUsers,
 }
 

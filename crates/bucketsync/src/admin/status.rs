@@ -7,7 +7,7 @@ use axum::extract::{Query, State};
 use axum::{Extension, Json};
 use bucketsync_cluster::{NodeStatus, Role};
 use bucketsync_ingest as ingest;
-use bucketsync_model::OpId;
+use bucketsync_model::{OpId, bucket_prefix};
 use bucketsync_server::KeyHealth;
 use bucketsync_store::BucketStats;
 use serde::{Deserialize, Serialize};
@@ -188,7 +188,7 @@ pub async fn get(
         nodes.iter_mut().flat_map(|it| &mut it.report).chain([&mut own]).for_each(Report::hide_users);
     }
     let history = if detail { node.history.samples() } else { Vec::new() };
-    let buckets = if detail { Some(rankings(&node).await) } else { None };
+    let buckets = if detail { Some(rankings(&node, sight).await) } else { None };
     let problems = problems(&own, source.as_ref(), &nodes);
     let mut warnings = once_for_all_nodes(&own, &nodes, |report| &report.keys.warnings);
     warnings.extend(once_for_all_nodes(&own, &nodes, |report| &report.joins_that_would_pay));
@@ -283,7 +283,15 @@ fn problems(own: &Report, source: Option<&ingest::Status>, nodes: &[Member]) -> 
     problems
 }
 
-async fn rankings(node: &Node) -> Rankings {
-    let biggest = node.biggest.of(&node.machine.store).await;
-    Rankings { biggest, busiest: node.machine.activity.lock().busiest() }
+async fn rankings(node: &Node, sight: Sight) -> Rankings {
+    let mut biggest = node.biggest.of(&node.machine.store).await;
+    let mut busiest = node.machine.activity.lock().busiest();
+    if sight == Sight::NoUsers {
+        // Any parameter may be a user's id.
+        let names = biggest.iter_mut().map(|it| &mut it.name).chain(busiest.iter_mut().map(|it| &mut it.0));
+        names
+            .filter(|name| !name.ends_with("[]"))
+            .for_each(|name| *name = format!("{}[…]", bucket_prefix(name)));
+    }
+    Rankings { biggest, busiest }
 }

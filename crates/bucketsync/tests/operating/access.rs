@@ -165,3 +165,30 @@ async fn the_prometheus_port_serves_metrics_without_a_token_and_nothing_else() {
     assert_has(&String::from_utf8_lossy(metrics.as_ref()), "bucketsync_catch_up_seconds_count");
     assert_has(&get(&endpoint, "/admin/status", "").await.unwrap_err().to_string(), "404");
 }
+
+#[tokio::test]
+async fn a_read_only_token_is_shown_no_user_in_the_name_of_a_bucket() {
+    let postgres = postgres();
+    postgres.sql("INSERT INTO members VALUES ('a-rare-name', 'north')").unwrap();
+    let rules = "{config: {edition: 3}, streams: {mine: {
+        query: 'SELECT user_id AS id, crew FROM members WHERE user_id = auth.user_id()'}}}";
+    let cluster = bucketsync_testkit::Cluster::builder(BINARY, &postgres, rules)
+        .voters(1)
+        .configure(|config| config["api"]["read_only_tokens"] = json!(["a-read-only-token"]));
+    let cluster = cluster.start().await.unwrap();
+    let endpoint = cluster.node(0).url().parse().unwrap();
+    let status = async |token| {
+        let body = get(&endpoint, "/admin/status?detail=true", token).await.unwrap();
+        serde_json::from_slice::<Value>(&body).unwrap()
+    };
+    let ranked_twice = async || {
+        postgres.sql("UPDATE members SET crew = md5(crew) WHERE user_id = 'a-rare-name'").unwrap();
+        let (full, read_only) = (status(cluster.admin_token()).await, status("a-read-only-token").await);
+        let both_have = |status: &Value, part| {
+            ["biggest", "busiest"].iter().all(|it| status["buckets"][it].to_string().contains(part))
+        };
+        (both_have(&full, "a-rare-name") && both_have(&read_only, "mine#")).then(|| read_only.to_string())
+    };
+    let shown = wait_for("the bucket in both rankings", ranked_twice).await.unwrap();
+    assert!(!shown.contains("a-rare-name"), "{shown}");
+}
