@@ -36,7 +36,7 @@ A node that answers a refused number by itself while the source is away applies 
 ## What 0.4 left
 
 - A user's ceiling counts as the cluster's if it is less than a week above that. So an SDK that 0.4 lifted by hours goes on, even if its record is lost.
-- A client whose record has a huge number may count on from it. The ceiling does not follow, so after a loss that client starts from the cluster's number, and its own gets 400.
+- A client whose record has a huge number may count on from it. The ceiling does not follow, so after a loss that client starts from the cluster's number, and its own got 400, [until its user was exempted](bug-an-sdk-with-a-huge-number-was-refused-for-good.md).
 
 **Cost.** A client that chooses nanoseconds or random numbers is refused.
 

@@ -215,7 +215,7 @@ impl SourceLink {
                     .map(SourceEvent::WriteCeilingRaised)
             }),
             SourceAction::RaiseChosenCeiling(wanted) => self.call(async move {
-                record::raise_chosen_ceiling(connection.control(), &claim, &wanted)
+                record::raise_chosen_ceiling(connection.control(), &claim, wanted)
                     .await
                     .map(SourceEvent::ChosenCeilingRaised)
             }),

@@ -84,17 +84,25 @@ pub async fn write_last_slot(control: &dyn ControlStore, claim: &Claim, slot: La
     update(control, claim, SLOT_FIELD, |_| Ok(slot)).await.map(drop)
 }
 
-/// Release 0.4 kept further ceilings for single users, and lifted their numbers by 71 minutes at each loss. Those count for
-/// everyone, unless they are so high that only a client's own choice can have put them there.
 pub fn write_ceiling(record: &ControlRecord) -> Result<u64> {
-    const WEEK_MICROS: u64 = 7 * 86_400_000_000;
-    let ceiling: u64 = record.get(WRITE_CEILING_FIELD)?.unwrap_or(0);
-    let users: std::collections::BTreeMap<u64, u64> = record.get(USER_CEILINGS_FIELD)?.unwrap_or_default();
-    Ok(users.into_values().filter(|&it| it < ceiling + WEEK_MICROS).map(|it| it + 1).fold(ceiling, u64::max))
+    chosen_ceiling(record).map(|it| it.number)
 }
 
+/// Release 0.4 kept further ceilings for single users, and lifted their numbers by 71 minutes at each loss. Those count for
+/// everyone, unless they are so high that only a client's own choice can have put them there. Then the user is exempt.
 pub fn chosen_ceiling(record: &ControlRecord) -> Result<ChosenCeiling> {
-    write_ceiling(record).map(ChosenCeiling)
+    const WEEK_MICROS: u64 = 7 * 86_400_000_000;
+    let own: u64 = record.get(WRITE_CEILING_FIELD)?.unwrap_or(0);
+    let users: std::collections::BTreeMap<u64, u64> = record.get(USER_CEILINGS_FIELD)?.unwrap_or_default();
+    let mut ceiling = ChosenCeiling { number: own, ..Default::default() };
+    for (user, number) in users {
+        if number < own + WEEK_MICROS {
+            ceiling.number = ceiling.number.max(number + 1);
+        } else {
+            ceiling.exempt_users.insert(user);
+        }
+    }
+    Ok(ceiling)
 }
 
 /// A record travels with a dump, so its masks are of the database that its reservations name.
@@ -158,10 +166,7 @@ pub async fn replace_reservations(
 
 /// Returns the new ceiling, which is at least `wanted`.
 pub async fn raise_write_ceiling(control: &dyn ControlStore, claim: &Claim, wanted: u64) -> Result<u64> {
-    update(control, claim, WRITE_CEILING_FIELD, |record| {
-        Ok((wanted + extra_reservation(record)).max(write_ceiling(record)?))
-    })
-    .await
+    raise_chosen_ceiling(control, claim, wanted).await.map(|it| it.number)
 }
 
 /// In microseconds of the clock. Each raise moves the whole record, and MySQL logs all of it, so one that revocations have
@@ -176,9 +181,12 @@ fn extra_reservation(record: &ControlRecord) -> u64 {
 pub async fn raise_chosen_ceiling(
     control: &dyn ControlStore,
     claim: &Claim,
-    wanted: &ChosenCeiling,
+    wanted: u64,
 ) -> Result<ChosenCeiling> {
-    raise_write_ceiling(control, claim, wanted.0).await.map(ChosenCeiling)
+    let raised =
+        |record: &ControlRecord| Ok((wanted + extra_reservation(record)).max(write_ceiling(record)?));
+    let (number, replaced) = update_from(control, claim, None, WRITE_CEILING_FIELD, raised).await?;
+    Ok(ChosenCeiling { number, ..chosen_ceiling(&replaced)? })
 }
 
 /// Leaves the record with no owner, unless another history than this one has taken the source over.

@@ -99,7 +99,7 @@ pub enum SourceAction {
     WriteReservations(Box<ReservationWrite>),
     /// Raise the record's ceiling of write checkpoints to at least this.
     RaiseWriteCeiling(u64),
-    RaiseChosenCeiling(ChosenCeiling),
+    RaiseChosenCeiling(u64),
     /// Replace the schema's past in the source's record.
     WriteSchema(SchemaRecord),
     /// Merge these into the revocations in the source's record.

@@ -156,6 +156,7 @@ impl WriteCheckpoints {
         } else if let WriteRequest::Choose(0 | CHOSEN_BIT..) = request {
             Err(Refusal::Invalid(format!("a checkpoint request must be from 1 to {LAST_WRITE_CHECKPOINT}")))
         } else if let WriteRequest::Choose(number) = request
+            && !self.chosen.is_exempt(&user_id)
             && !WriteCheckpoint::may_choose(record, number, write_floor(writer)?, micros(writer.now))
         {
             Err(Refusal::Invalid(
@@ -205,7 +206,8 @@ impl WriteCheckpoints {
             _ => before,
         };
         let after = WriteCheckpoint::after(presumed, request, floor);
-        if !self.is_reserved(after.carried(floor)) && !self.is_past_reserving(writer, before, floor) {
+        let judged = if self.chosen.is_exempt(user_id) { Some(after) } else { before };
+        if !self.is_reserved(after.carried(floor)) && !self.is_past_reserving(writer, judged, floor) {
             self.chosen.reserve(pending, after.carried(floor));
             return Ok(());
         }

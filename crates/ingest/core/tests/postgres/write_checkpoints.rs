@@ -9,7 +9,7 @@ use futures::future::join_all;
 
 use crate::identity;
 use crate::positions::with_items;
-use crate::support::insert_items;
+use crate::support::{Rig, insert_items};
 
 #[tokio::test]
 async fn a_write_checkpoint_never_appears_before_the_write_even_with_asynchronous_commit() {
@@ -117,4 +117,45 @@ async fn numbers_pass_those_that_release_0_4_lifted_for_one_user_but_no_huge_cho
     identity::start_on(&mut rig, &backup);
     assert!((lifted + 1..1 << 53).contains(&rig.write_checkpoint("other", None).await));
     assert!((lifted + 1..1 << 53).contains(&rig.write_checkpoint("sdk", Some(lifted + 1)).await));
+}
+
+/// The last record of a huge number is lost. Release 0.4 had given that number to every client of its user, SDKs included.
+async fn start_after_losing(huge: u64) -> Rig {
+    let mut rig = identity::start().await;
+    let backup = identity::back_up(&rig);
+    rig.stop().await;
+    let source = bucketsync_postgres::Source::connect(&rig.source.connection).await.unwrap();
+    let users = serde_json::json!({xxhash_rust::xxh3::xxh3_64(b"user").to_string(): huge + (1 << 32)});
+    let record = source.record("").await.unwrap();
+    assert!(source.update_record(&record, "user_write_ceilings", &users).await.unwrap());
+    identity::start_on(&mut rig, &backup);
+    rig
+}
+
+#[tokio::test]
+async fn a_user_to_whom_release_0_4_gave_a_huge_number_may_count_on_from_it_after_a_loss() {
+    let huge = 1 << 62;
+    let mut rig = start_after_losing(huge).await;
+    let choice = |user_id: &str, number| Request::WriteCheckpoint {
+        user_id: user_id.into(),
+        client_id: "sdk".into(),
+        request: WriteRequest::Choose(number),
+    };
+    assert!(rig.write_checkpoint("other", None).await < 1 << 53);
+    assert_eq!(rig.ask(choice("user", huge)).await, Ok(Reply::WriteCheckpoint(huge)));
+    assert!(matches!(rig.ask(choice("another user", huge)).await, Err(Refusal::Invalid(_))));
+
+    rig.stop().await;
+    let backup = identity::back_up(&rig);
+    identity::start_on(&mut rig, &backup);
+    assert!(rig.write_checkpoint("other", None).await < 1 << 53, "one user's number has become everyone's");
+    assert_eq!(rig.write_checkpoint("sdk", Some(huge + 1)).await, huge + 1);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the number went back")]
+async fn known_issue_a_huge_number_of_release_0_4_goes_back_for_a_client_that_does_not_choose() {
+    let huge = 1 << 62;
+    let rig = start_after_losing(huge).await;
+    assert!(rig.write_checkpoint("sdk", None).await > huge, "known issue: the number went back");
 }
