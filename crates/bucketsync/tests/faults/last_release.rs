@@ -98,3 +98,20 @@ async fn an_upgrade_that_kills_each_leader_and_meets_power_cuts_costs_only_time(
     sweep(&rig).await;
     assert_nothing_was_downloaded_again(rig).await;
 }
+
+/// The last writes are in no archive yet, so tablets may download their buckets again.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs the program of the last release, which RELEASE names"]
+async fn empty_disks_are_filled_from_an_archive_that_one_release_began_and_the_other_continued() {
+    let mut rig = start().await;
+    let [leader, first, second] = by_role(&rig).await;
+    for index in [first, second, leader] {
+        restart_upgraded(rig.cluster.node(index)).await;
+    }
+    sweep(&rig).await;
+    rig.inflict(EmptyDisk(Victims::All)).await.unwrap();
+    for node in rig.cluster.nodes() {
+        node.admin(&["verify"]).await.unwrap();
+    }
+    assert_eq!(finish(rig).await.configs, 1);
+}
