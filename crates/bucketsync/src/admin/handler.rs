@@ -11,7 +11,7 @@ use bucketsync_ingest::{self as ingest, Refusal, Reply};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::node::Node;
+use crate::node::{Node, OTHER_VERSION};
 
 const INGEST_LIMIT: Duration = Duration::from_secs(90);
 
@@ -59,5 +59,10 @@ impl IntoResponse for Refused {
 pub async fn ask_ingest(node: &Node, request: ingest::Request) -> Result<Reply, Refused> {
     let late =
         |_| Refused::unavailable("the leader did not answer in time; `status` shows how the source is");
-    Ok(timeout(INGEST_LIMIT, node.ingest.request(request)).await.map_err(late)??)
+    match timeout(INGEST_LIMIT, node.ingest.request(request)).await.map_err(late)? {
+        Err(ingest::Refusal::Invalid(why)) if why == OTHER_VERSION => Err(Refused::invalid(format!(
+            "{why}, and the leader does not know this form of the command; finish the upgrade first"
+        ))),
+        reply => Ok(reply?),
+    }
 }

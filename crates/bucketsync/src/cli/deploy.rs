@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use bucketsync_ingest::{ConfigHistory, ConfigVersion, DeployReply, Preview};
-use bucketsync_rules::{Plan, Revision};
+use bucketsync_rules::Plan;
 use clap::Args;
 use tokio::time::sleep;
 
@@ -60,7 +60,9 @@ impl Rollback {
         };
         let origin = format!("sync config {version}");
         eprintln!("Going back to the text of {origin}.");
-        let text = Plan::text_with_its_nulls(config, language_revision.unwrap_or(Revision::Spares as u32));
+        // A leader that names no revision has only one meaning of NULL, and would refuse the setting.
+        let text =
+            language_revision.map_or_else(|| config.clone(), |it| Plan::text_with_its_nulls(config, it));
         if text != *config {
             eprintln!("It gets `nulls: powersync`, which is the meaning that it had.");
         }

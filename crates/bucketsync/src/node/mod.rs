@@ -46,7 +46,7 @@ use tokio_util::sync::CancellationToken;
 pub use self::freshness::Freshness;
 pub use self::leader::{Ingest, nobody_reaches_source};
 pub use self::machine::Machine;
-pub use self::peer::{ArchiveOrder, Question, encode};
+pub use self::peer::{ArchiveOrder, OTHER_VERSION, Question, encode};
 pub use self::reload::{Reloaded, reload};
 pub use self::repair::scrub_index;
 pub use self::samples::Sample;

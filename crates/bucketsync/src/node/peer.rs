@@ -109,9 +109,12 @@ pub fn encode(message: Result<impl Serialize, Refusal>) -> Bytes {
     bytes.into()
 }
 
+/// Why a message that cannot be decoded is refused. Every release has these words.
+pub const OTHER_VERSION: &str = "two nodes run different versions of bucketsync";
+
 pub(super) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Refusal> {
     let message = bytes.strip_prefix(&[FORMAT]).and_then(|json| serde_json::from_slice(json).ok());
-    message.unwrap_or_else(|| Err(Refusal::Invalid("two nodes run different versions of bucketsync".into())))
+    message.unwrap_or_else(|| Err(Refusal::Invalid(OTHER_VERSION.into())))
 }
 
 impl Node {

@@ -153,3 +153,68 @@ async fn a_new_voter_among_old_ones_reads_nothing_from_the_source() {
     assert_has(log, "so this node hands over the lead");
     assert!(!log.contains("this node leads, and reads from the source"));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs the program of the last release, which RELEASE names"]
+async fn commands_through_a_new_replica_work_on_an_old_leader_or_say_what_to_do() {
+    let postgres = postgres();
+    let config = |condition| {
+        format!(
+            "{{config: {{edition: 3}}, streams: {{all: {{query: SELECT * FROM jobs WHERE {condition}}}}}}}"
+        )
+    };
+    let (first, second) = (config("NOT id = 1"), config("id = 1"));
+    let cluster = start_old(Cluster::builder(BINARY, &postgres, &first).voters(1).replicas(1)).await;
+    let replica = cluster.node(1);
+    upgrade(replica).await;
+
+    replica.deploy(&second).await.unwrap();
+    replica.admin(&["rollback"]).await.unwrap();
+    assert_eq!(replica.admin(&["config"]).await.unwrap().trim(), first);
+
+    let several = ["devices", "revoke", "--user", "ada", "--client", "a", "--client", "b"];
+    assert_has(&refused(replica, &several).await, "finish the upgrade");
+    assert_has(&replica.admin(&["devices", "revoked"]).await.unwrap(), "No user or device is revoked");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs the program of the last release, which RELEASE names"]
+async fn a_new_replica_follows_old_voters_that_have_begun_again_on_empty_disks() {
+    let postgres = postgres();
+    let cluster = start_old(builder(&postgres, 1).replicas(1)).await;
+    let (voter, replica, mut device) = (cluster.node(0), cluster.node(1), Device::new(&cluster));
+    upgrade(replica).await;
+    device.sync(replica, &postgres).await;
+
+    voter.wipe().unwrap();
+    postgres.sql("UPDATE jobs SET title = 'written after the loss'").unwrap();
+    voter.start().unwrap();
+    voter.wait_ready().await.unwrap();
+    device.sync(replica, &postgres).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs the program of the last release, which RELEASE names"]
+async fn a_new_node_does_not_say_that_a_device_which_an_old_one_emptied_has_the_row() {
+    let postgres = postgres();
+    let cluster = start_old(builder(&postgres, 1).replicas(1)).await;
+    let (old, new, mut device) = (cluster.node(0), cluster.node(1), Device::new(&cluster));
+    upgrade(new).await;
+    let explain = async || new.admin(&["explain", "--user", "ada", "--table", "jobs", "--key", "2"]).await;
+    let mut connection = device.sync(old, &postgres).await;
+    let is_sent =
+        async || explain().await.ok().filter(|it| it.contains("tablet-1 was sent the row as it is now"));
+    wait_for("the row to count as sent", is_sent).await.unwrap();
+
+    new.admin(&["devices", "revoke", "--user", "ada", "--client", "tablet-1", "--keep-tokens"])
+        .await
+        .unwrap();
+    while !device.titles("jobs").is_empty() {
+        if device.complete(&mut connection).await.is_none() {
+            connection = device.connect(&old.url()).await.unwrap();
+        }
+    }
+    let said = explain().await.unwrap();
+    assert_has(&said, "No device of theirs is known to have been sent it");
+    assert_has(&said, "Device tablet-1 may have been emptied");
+}

@@ -19,6 +19,8 @@ pub enum Delivery {
     DeployedSince,
     /// Its last checkpoint was a revoked device's, which has no rows.
     Emptied,
+    /// It is or was revoked, and its node does not say whether that checkpoint was a revoked device's.
+    MayBeEmptied,
     /// The device does not get the row, and was sent all that it does get.
     Absent,
     /// The device does not get the row, but has yet to be sent some change, which may be the row's removal.
@@ -29,10 +31,11 @@ pub enum Delivery {
 }
 
 pub fn to(node: &Node, row: &RowReport, connection: &Connection, config_version: u64) -> Delivery {
-    if connection.is_emptied {
-        return Delivery::Emptied;
+    match connection.is_emptied {
+        Some(true) => Delivery::Emptied,
+        Some(false) => work_out(node, row, connection, config_version).unwrap_or(Delivery::Unknown),
+        None => Delivery::MayBeEmptied,
     }
-    work_out(node, row, connection, config_version).unwrap_or(Delivery::Unknown)
 }
 
 /// Works out whether the row reached this connection's device. A connection had a bucket at its last checkpoint if it

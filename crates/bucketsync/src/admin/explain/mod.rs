@@ -76,9 +76,8 @@ pub struct Connection {
     pub duration_ms: u64,
     pub bytes_sent: u64,
     pub last_checkpoint: Option<OpId>,
-    /// Whether that checkpoint was a revoked device's, which has no rows.
-    #[serde(default)]
-    pub is_emptied: bool,
+    /// Whether that checkpoint was a revoked device's, which has no rows. A node of release 0.4 does not say.
+    pub is_emptied: Option<bool>,
     /// The version of the sync config at that checkpoint.
     pub config_version: u64,
     /// The connection's claims, parameters and subscriptions, unless they are not known.
@@ -124,6 +123,11 @@ pub async fn post(State(node): Shared, Json(request): Json<ExplainRequest>) -> A
     node.cluster.barrier().await.map_err(Refused::unavailable)?;
     let (revocations, id) = (super::devices::revocations(&node), user);
     explanation.notes.extend(verdict::revocation_notes(revocations.of_user(&id)));
+    // The list keeps an order that has been undone, so a device that no order names has never been emptied.
+    for it in connections.iter_mut().filter(|it| it.is_emptied.is_none()) {
+        let is_named = revocations.get(&id, None).or(revocations.get(&id, Some(&it.client_id))).is_some();
+        it.is_emptied = (!is_named).then_some(false);
+    }
     let (reader, row) = (node.clone(), explanation.row.clone());
     let user = blocking(move || read_user(&reader, request, connections, row.as_ref())).await;
     let User { basis, askers, grants, connections, facts } = user.map_err(Refused::invalid)?;
@@ -174,7 +178,7 @@ pub fn connections(node: &Node, user: &str) -> Vec<Connection> {
         duration_ms: it.duration_ms,
         bytes_sent: it.bytes_sent,
         last_checkpoint: it.last_checkpoint,
-        is_emptied: it.is_revoked,
+        is_emptied: Some(it.is_revoked),
         config_version: it.config_version,
         request: it.asker.and_then(|json| serde_json::from_str(&json).ok()),
         ended: it.ended.map(Into::into),

@@ -167,6 +167,7 @@ impl Facts {
                 Delivery::GrantedSince => "has completed no checkpoint since the row's bucket was granted",
                 Delivery::DeployedSince => "has completed no checkpoint since the sync config was deployed",
                 Delivery::Emptied => "was last sent the empty checkpoint of a revoked device, which takes every row away",
+                Delivery::MayBeEmptied => "may have been emptied by a revocation, which its node of an older release does not say",
                 Delivery::MayRemain { is_connected: true } => {
                     "does not get the row now. If it had it, the removal comes with its next checkpoint"
                 }

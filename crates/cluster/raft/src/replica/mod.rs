@@ -48,6 +48,8 @@ const SHUN_TIME: Duration = Duration::from_secs(30);
 const FORERUNNER_TIME: Duration = Duration::from_secs(8);
 /// How long a new replica waits for its name to be recorded, before it surveys the cluster again.
 const RECORDING_TIME: Duration = Duration::from_secs(10);
+/// A leader of an earlier revision records no names, and refuses the request if the replica has another cluster's data.
+const RECORDING_REVISION: u32 = 3;
 
 pub struct Replica {
     pub identity: Arc<NodeIdentity>,
@@ -101,7 +103,8 @@ impl Replica {
         let (log, incarnation) = (self.storage.log(), leader.lineage.incarnation().unwrap_or_default());
         self.lifecycle.enter(Phase::Preparing(None));
         let has_data = log.history() == leader.lineage.history() && self.storage.applier().machine_end() > 0;
-        if !has_data && let Err(why) = self.have_name_recorded(leader_name, &name).await {
+        let must_be_recorded = !has_data && answers.details[leader_name].revision >= RECORDING_REVISION;
+        if must_be_recorded && let Err(why) = self.have_name_recorded(leader_name, &name).await {
             self.lifecycle.wait_for(format!(
                 "the leader to write this new read replica's name to the source database, so that `erase` cannot miss it ({why})"
             ));

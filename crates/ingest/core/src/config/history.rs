@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bucketsync_row_index::{Changes, Key};
+use bucketsync_rules::Revision;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -21,7 +22,7 @@ pub struct ConfigVersion {
     /// Until when its buckets are kept up for a rollback, if they are.
     pub standby_until_unix_ms: Option<u64>,
     pub config: String,
-    /// As in its catalog. Up to release 0.4 it was not kept.
+    /// As in its catalog. Release 0.4 did not store it, but a [`ConfigHistory`] lacks it only if a leader of that release made it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub language_revision: Option<u32>,
     /// Whether it is pending, or was replaced while it was.
@@ -54,6 +55,7 @@ impl ConfigHistory {
         let [active, pending] = [&configs.active, &configs.pending].map(|it| Some(it.as_ref()?.version));
         for each in &mut versions {
             let version = Some(each.version);
+            each.language_revision.get_or_insert(Revision::Spares as u32);
             each.is_unfinished = version == pending || each.is_unfinished && version != active;
             let standby = configs.standbys().find(|it| it.catalog.version == each.version);
             each.standby_until_unix_ms = standby.map(|it| it.until_unix_ms);
