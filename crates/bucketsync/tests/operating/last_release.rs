@@ -189,7 +189,8 @@ async fn a_new_replica_follows_old_voters_that_have_begun_again_on_empty_disks()
     voter.wipe().unwrap();
     postgres.sql("UPDATE jobs SET title = 'written after the loss'").unwrap();
     voter.start().unwrap();
-    voter.wait_ready().await.unwrap();
+    let joined = async || replica.status().await.ok().filter(|it| it["problems"] == serde_json::json!([]));
+    wait_for("the replica to join", joined).await.unwrap();
     device.sync(replica, &postgres).await;
 }
 
