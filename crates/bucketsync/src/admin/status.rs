@@ -1,6 +1,6 @@
 //! The state of the whole cluster, as one node can gather it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use axum::extract::{Query, State};
@@ -59,6 +59,9 @@ pub struct Report {
     /// Which streams would cost tablets much less if ingest joined them.
     #[serde(default)]
     pub joins_that_would_pay: Vec<String>,
+    /// The IP addresses of nodes that have called it with no name, and are too old for the cluster.
+    #[serde(default)]
+    outdated_callers: BTreeSet<String>,
 }
 
 impl Report {
@@ -90,6 +93,7 @@ impl Report {
             clock_problem: bucketsync_stream::clock_lead_seconds().and_then(clock_problem),
             lockouts,
             lockout_warnings,
+            outdated_callers: node.cluster.nameless_outdated_peers(),
             joins_that_would_pay: node.hub.joins_that_would_pay(),
         }
     }
@@ -275,6 +279,9 @@ fn problems(own: &Report, source: Option<&ingest::Status>, nodes: &[Member]) -> 
             problem("a rewrite failed its proof and was thrown away; see the log");
         }
     }
+    let reports = nodes.iter().flat_map(|it| &it.report).chain([own]);
+    let outdated = BTreeSet::from_iter(reports.flat_map(|it| &it.outdated_callers));
+    problems.extend(outdated.into_iter().map(|ip| format!("a node at {ip}: {OUTDATED}")));
     problems.extend(once_for_all_nodes(own, nodes, |report| &report.storage_problems));
     problems.extend(once_for_all_nodes(own, nodes, |report| &report.keys.problems));
     problems.extend(once_for_all_nodes(own, nodes, |report| &report.lockouts));

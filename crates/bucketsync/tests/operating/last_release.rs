@@ -58,11 +58,13 @@ async fn an_old_replica_serves_no_revoked_user_whether_it_was_running_stopped_pa
     postgres.sql("INSERT INTO jobs VALUES (1000, 'north', 'written after the revocation')").unwrap();
 
     emptied.wipe().unwrap();
-    [stopped.start(), paused.resume(), emptied.start()].into_iter().for_each(Result::unwrap);
+    stopped.start().unwrap();
+    // A replica learns its name from an answer, so one that has restarted since the gate is known only by its address.
+    await_problem(voter, "a node at 127.0.0.1: its release is too old").await;
+    [paused.resume(), emptied.start()].into_iter().for_each(Result::unwrap);
     for replica in replicas {
         await_problem(replica, "this node is too old; upgrade this node").await;
-        // An empty node that no voter has answered does not know its own name.
-        if replica.index() != emptied.index() {
+        if ![stopped.index(), emptied.index()].contains(&replica.index()) {
             assert_too_old(&cluster, replica, voter).await;
         }
         assert!(!replica.is_ready().await && Device::new(&cluster).connect(&replica.url()).await.is_none());

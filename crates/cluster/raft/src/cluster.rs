@@ -269,6 +269,11 @@ impl Cluster {
         self.node.surveyor.members().await
     }
 
+    /// The IP addresses of nodes that are too old for this cluster, and are not among its members because they have no name.
+    pub fn nameless_outdated_peers(&self) -> BTreeSet<String> {
+        self.node.surveyor.nameless_outdated_peers()
+    }
+
     /// The names of the voters, and of the read replicas that have called lately, whether or not they answer now.
     pub async fn known_names(&self) -> Vec<String> {
         self.node.surveyor.known_names().await

@@ -196,7 +196,11 @@ impl peer::Service for Connection {
             return Err(Refusal::WrongNode("a node that has given up its name".into()));
         }
         identity.check_call(&to, || named(&log.membership())).map_err(Refusal::WrongNode)?;
-        if history.zip(log.history()).is_some_and(|(theirs, ours)| theirs != ours) {
+        let is_stranger = history.zip(log.history()).is_some_and(|(theirs, ours)| theirs != ours);
+        if !is_stranger && matches!(request, Request::Report { caller: None }) {
+            revisions.note_nameless(self.ip, revision);
+        }
+        if is_stranger {
             match &mut request {
                 Request::Report { caller } => *caller = None,
                 // The caller has checked that it may join this cluster.

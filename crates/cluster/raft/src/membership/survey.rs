@@ -272,6 +272,10 @@ impl Surveyor {
         listed().chain(others.map(|(name, _)| name)).chain(unlisted).map(member).collect()
     }
 
+    pub fn nameless_outdated_peers(&self) -> BTreeSet<String> {
+        self.peers.revisions.nameless_outdated_peers()
+    }
+
     pub async fn archive_sightings(&self) -> Vec<Sighting> {
         self.survey(Reach::Members).await.details.into_values().filter_map(|it| it.archive).collect()
     }

@@ -9,6 +9,7 @@
 //! - A node that has passed a gate refuses every call of an older peer, and says why.
 
 use std::collections::BTreeSet;
+use std::net::IpAddr;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -47,11 +48,18 @@ pub struct Revisions {
     /// The lowest that may take part in the cluster. Each gate raises it.
     least: AtomicU32,
     heard: Leases<u32>,
+    /// The same by IP address, for callers that do not know their names yet.
+    nameless: Leases<u32>,
 }
 
 impl Revisions {
     pub fn new(own: u32) -> Self {
-        Self { own, least: own.saturating_sub(1).into(), heard: Leases::default() }
+        Self {
+            own,
+            least: own.saturating_sub(1).into(),
+            heard: Leases::default(),
+            nameless: Leases::default(),
+        }
     }
 
     pub fn own(&self) -> u32 {
@@ -60,6 +68,18 @@ impl Revisions {
 
     pub fn note_peer(&self, name: &str, revision: u32) {
         self.heard.renew(name, revision, MEMORY);
+    }
+
+    /// A node with no `--advertise` learns its name from the first answer that it gets, and an outdated node gets none.
+    pub fn note_nameless(&self, ip: IpAddr, revision: u32) {
+        if revision < self.least.load(Relaxed) {
+            self.nameless.renew(&ip.to_string(), revision, MEMORY);
+        }
+    }
+
+    /// The IP addresses from which outdated nodes with no name have lately called.
+    pub fn nameless_outdated_peers(&self) -> BTreeSet<String> {
+        self.nameless.current().into_keys().collect()
     }
 
     pub fn note_gate(&self, revision: u32) {
