@@ -33,6 +33,9 @@ The witness moved from the program into `crates/ingest/witness`, so that the sim
 The open one has the bytes of a failover that lost nothing: the new timeline begins after our position, and there is no slot to read the last transaction from again. The record shows it only if the
 reservations were written since the backup, and a standby that lacks only such a write must need nobody. A refusal that was seen before the failover is forgotten too, since the right standby may be promoted next.
 
+In 600 further seeds, one deploy was undone by a backup from before the first start, beside empty disks, which is just like a first start. The manual now says so, and the judge excuses it.
+Another seemed to take back a commit that a write checkpoint had covered, but that commit had changed no row.
+
 Two seeds seemed to give tablets wrong rows. That was the judge: several rows of a table with no key had one id and came at two priorities, and then any of them may show.
 
 ## Planted bugs

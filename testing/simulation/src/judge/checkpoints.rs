@@ -161,7 +161,15 @@ impl Ledger {
         let checkpoint =
             &mut self.entries[entry as usize - 1].replay.as_mut().expect("it is judged").published;
         match checkpoint.match_from(&checkpoint.reach.at_least(branch, commit, server), server) {
-            Some(reach) => checkpoint.reach = reach,
+            Some(reach) => {
+                // A failover that loses only commits which changed no row takes nothing back.
+                let (parts, commits) = (checkpoint.unheld(), server.commits_of(branch));
+                let is_match = |nth: &usize| {
+                    parts.iter().all(|(part, sum)| checkpoint.may_serve(part, *sum, &commits[*nth..]))
+                };
+                let first = (0..=reach.newest(server).1).rev().take_while(is_match).last();
+                checkpoint.reach = checkpoint.reach.at_least(branch, first.unwrap_or(commit), server);
+            }
             None => judge
                 .condemn(format!("checkpoint {} answered a write, and lacks commit {commit}", checkpoint.id)),
         }

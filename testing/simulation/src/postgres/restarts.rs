@@ -111,7 +111,10 @@ impl FakeServer {
         let loses_commits = shared(&commits, &self.commits) < self.commits.len();
         // A promotion also explains away the missing slot of an earlier restore.
         let hides_restore = is_promotion && self.slots.is_empty() && self.past.forgot_at.is_some();
-        if loses_commits && (is_promotion || recovery == Recovery::Crash) || hides_restore {
+        // To empty disks, a backup from before the first slot looks like a first start.
+        let shows_nothing =
+            is_promotion || recovery == Recovery::Crash || !record.fields.contains_key("slot");
+        if loses_commits && shows_nothing || hides_restore {
             self.past.forgot_unseen_at = Some(self.now);
         }
         let earlier = std::mem::replace(&mut self.commits, commits);
