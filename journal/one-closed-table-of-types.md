@@ -19,7 +19,7 @@ Once the random comparison drew claims, JSON, denials and selected values, 4,519
 | Compile with types, and store the typed plan | Right in the end, but it changes what is stored and every fingerprint. This pass is the part of it that can come first. |
 | **One pass gives each node a type and a table entry. The binder reads the entry's operator, and the review its flaw.** | No fingerprint changes. A call with no row has a flaw by default. |
 
-`typing/` knows nothing of queries or plans, and is generic over an expression's leaves. `table/advice.rs` only words a refusal. If it lacks words for some pair, the pair is still refused.
+`typing/` knows nothing of queries or plans, and is generic over an expression's leaves. `table/refusals.rs` only words a refusal. If it lacks words for some pair, the pair is still refused.
 
 Nodes have no types. One rule replaces the many `is_of_one_row` guards: an entry that needs another operator, or a conversion, is refused where a node would evaluate it.
 

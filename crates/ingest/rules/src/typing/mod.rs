@@ -23,7 +23,6 @@ mod types;
 pub use claims::heeding_claims;
 pub use flaws::Purpose;
 pub use lower::as_synced;
-pub use storage::{BLOB, INTEGER, NULL, NUMBER, REAL, TEXT};
 pub use table::{Flaw, Harm, Tie};
 pub use tree::{Leaves, Typed};
-pub use types::{Database, Origin, Place, Sql, Type};
+pub use types::{BLOB, Database, INTEGER, NULL, NUMBER, Origin, Place, REAL, Sql, TEXT, Type};

@@ -1,19 +1,7 @@
 //! Which of SQLite's storage classes a call can give. A client's schema needs these, and so does a test for NULL.
 
-use super::types::{Sql, Type};
+use super::types::{BLOB, INTEGER, JSON_MEMBER, Kinds, NULL, NUMBER, REAL, Sql, TEXT, Type, UNKNOWN};
 use crate::expr::Function as F;
-
-/// A set of storage classes.
-pub type Kinds = u8;
-pub const NULL: Kinds = 1;
-pub const INTEGER: Kinds = 2;
-pub const REAL: Kinds = 4;
-pub const TEXT: Kinds = 8;
-pub const BLOB: Kinds = 16;
-/// The value depends on a column that is not known, or on a document's field.
-pub const UNKNOWN: Kinds = 32;
-pub const NUMBER: Kinds = INTEGER | REAL;
-pub const JSON_MEMBER: Kinds = NULL | NUMBER | TEXT;
 
 /// `gives` is the call's type in the source.
 pub fn of_call(function: F, operands: &[Type], gives: Sql) -> Kinds {

@@ -2,9 +2,9 @@
 
 use bucketsync_model::Value;
 
-use super::storage::{self, NULL, NUMBER, TEXT};
+use super::storage;
 use super::table::{self, Entry, Operand};
-use super::types::{Origin, Sql, Type};
+use super::types::{NULL, NUMBER, Origin, Sql, TEXT, Type};
 use crate::expr::{Expr, Function as F};
 use crate::source_types::ValueOptions;
 

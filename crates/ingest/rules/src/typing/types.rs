@@ -2,8 +2,19 @@
 
 use bucketsync_model::{FarTime, Value};
 
-use super::storage::{BLOB, INTEGER, JSON_MEMBER, Kinds, NULL, NUMBER, REAL, TEXT, UNKNOWN};
 use crate::source_types::{Collation, ColumnType, Folding, Nuance, SourceColumn};
+
+/// A set of SQLite's storage classes.
+pub type Kinds = u8;
+pub const NULL: Kinds = 1;
+pub const INTEGER: Kinds = 2;
+pub const REAL: Kinds = 4;
+pub const TEXT: Kinds = 8;
+pub const BLOB: Kinds = 16;
+/// The value depends on a column that is not known, or on a document's field.
+pub const UNKNOWN: Kinds = 32;
+pub const NUMBER: Kinds = INTEGER | REAL;
+pub const JSON_MEMBER: Kinds = NULL | NUMBER | TEXT;
 
 /// A value's type in the source, as far as operators tell types apart.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

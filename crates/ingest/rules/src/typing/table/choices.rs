@@ -5,11 +5,11 @@
 use bucketsync_model::Value;
 
 use super::super::types::{Origin, Sql, TextRules, Type};
+use super::entry::{Entry, Operand, Read, is_on_a_node};
 use super::numbers::{AS_REAL, WIDENED};
 use super::spelling::{
     as_written, is_written_as_array, is_written_as_time, is_written_with_scale, respelt_uuid,
 };
-use super::{Entry, Operand, Read, is_on_a_node};
 use crate::expr::{Function as F, Kind};
 use crate::source_types::ValueOptions;
 

@@ -1,71 +1,13 @@
 //! The table's rows for comparisons, by the types of their two sides.
 
 use super::super::types::{Case, Database, Origin, Sql, TextRules, Type};
-use super::advice::Advice;
+use super::advice::{self, Advice};
+use super::entry::{Comparison, Entry, Flaw, Harm, Method, Operand, Pair, Read, Tie, is_on_a_node};
 use super::numbers::{AS_REAL, WIDENED, has_lost_digits};
-use super::spelling;
 use super::text::as_text;
-use super::times;
-use super::{Entry, Flaw, Harm, Operand, Read, Tie, advice, is_on_a_node};
+use super::{refusals, spelling, times};
 use crate::expr::{Function as F, as_real, spelt_number};
 use crate::source_types::{Collation, SourceColumn, ValueOptions};
-
-/// How the first operand is compared with the second.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Comparison {
-    Equality,
-    /// `<` or `>=`, which both put equal values with the greater ones.
-    Below,
-    /// `>` or `<=`.
-    Above,
-    Pattern,
-}
-
-impl Comparison {
-    pub fn of(function: F) -> Self {
-        match function {
-            F::Less | F::GreaterOrEqual => Self::Below,
-            F::Greater | F::LessOrEqual => Self::Above,
-            F::Like => Self::Pattern,
-            _ => Self::Equality,
-        }
-    }
-
-    pub(super) fn mirrored(self) -> Self {
-        match self {
-            Self::Below => Self::Above,
-            Self::Above => Self::Below,
-            other => other,
-        }
-    }
-
-    pub fn is_order(self) -> bool {
-        matches!(self, Self::Below | Self::Above)
-    }
-}
-
-/// What compares two values, once they are read.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub enum Method {
-    /// SQLite's operator.
-    #[default]
-    Plain,
-    /// An equality or a pattern under a collation. It stays exact where it grants, so that no user gets the rows of one with a like name.
-    Collated(Collation),
-    /// An untyped value. Against a number, text counts as the number that it spells, except in an equality that grants.
-    /// With `needs_a_number`, other text grants nothing.
-    Spelt { needs_a_number: bool },
-    /// A document's field. Values of two types have no order, and a constant beside a date is an instant.
-    Fields(Collation),
-}
-
-/// The table's entry for two values that are compared.
-#[derive(Clone, Default)]
-pub struct Pair {
-    pub reads: [Read; 2],
-    pub method: Method,
-    pub flaw: Option<Flaw>,
-}
 
 const UNPADDED: Read = Read::Through(&[F::Rtrim]);
 const EXACT: Option<Pair> = Some(Pair { reads: [Read::AsIs, Read::AsIs], method: Method::Plain, flaw: None });
@@ -151,16 +93,16 @@ pub fn between([value, low, high]: [&Type; 3]) -> Option<Flaw> {
 
 /// Two values that are compared.
 #[derive(Clone, Copy)]
-pub(super) struct Sides<'a, 'e, 't> {
-    pub how: Comparison,
-    pub a: &'a Operand<'e, 't>,
-    pub b: &'a Operand<'e, 't>,
-    pub is_on_a_node: bool,
-    pub options: ValueOptions,
+struct Sides<'a, 'e, 't> {
+    how: Comparison,
+    a: &'a Operand<'e, 't>,
+    b: &'a Operand<'e, 't>,
+    is_on_a_node: bool,
+    options: ValueOptions,
 }
 
 impl Sides<'_, '_, '_> {
-    pub fn mirrored(self) -> Self {
+    fn mirrored(self) -> Self {
         Self { how: self.how.mirrored(), a: self.b, b: self.a, ..self }
     }
 
@@ -183,8 +125,8 @@ impl Sides<'_, '_, '_> {
         };
         let flaw = match listed {
             Some(pair) if can_read(&pair) => return pair,
-            Some(pair) => advice::on_a_node(&[self.a.clone(), self.b.clone()], &pair.reads),
-            None => advice::for_comparison(self),
+            Some(pair) => refusals::on_a_node(&[self.a.clone(), self.b.clone()], &pair.reads),
+            None => refusals::for_comparison(self.how, self.a, self.b, self.options),
         };
         Pair { flaw: Some(Flaw { harm: Harm::Strays, ..flaw }), ..Pair::default() }
     }

@@ -3,7 +3,7 @@
 use bucketsync_model::Value;
 
 use super::super::types::{Origin, Sql, Type};
-use super::{Entry, Flaw, Harm, Operand};
+use super::entry::{Entry, Flaw, Harm, Operand};
 use crate::expr::Function as F;
 use crate::expr::json::Extract;
 

@@ -3,7 +3,7 @@
 use bucketsync_model::Value;
 
 use super::super::types::{Database, Origin, Sql, Type};
-use super::{Entry, Operand, Read, is_on_a_node};
+use super::entry::{Entry, Operand, Read, is_on_a_node};
 use crate::expr::{Function as F, Kind, Time};
 
 pub const WIDENED: Read = Read::Through(&[F::Single]);

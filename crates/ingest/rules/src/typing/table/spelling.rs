@@ -3,7 +3,7 @@
 use bucketsync_model::Value;
 
 use super::super::types::{Sql, Type};
-use super::Comparison;
+use super::entry::Comparison;
 use crate::expr::{Kind, Time, json};
 use crate::source_types::{ColumnType, ValueOptions};
 

@@ -3,7 +3,8 @@
 use bucketsync_model::Value;
 
 use super::super::types::{Case, Database, Origin, Sql, TextRules, Type};
-use super::{Entry, Flaw, Harm, Operand, Read, advice};
+use super::advice;
+use super::entry::{Entry, Flaw, Harm, Operand, Read};
 use crate::expr::Function as F;
 use crate::source_types::Nuance;
 

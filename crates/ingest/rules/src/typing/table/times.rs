@@ -1,7 +1,7 @@
 //! The table's rows for functions of time. They parse their operands, so a time may be written in any way.
 
 use super::super::types::{Sql, Type};
-use super::{Entry, Flaw, Harm, Operand};
+use super::entry::{Entry, Flaw, Harm, Operand};
 use crate::expr::{Function as F, Kind, Time};
 
 pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>]) -> Entry<'t> {
