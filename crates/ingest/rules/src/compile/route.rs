@@ -244,12 +244,13 @@ impl<R: Registry> Router<'_, R> {
         value.any_leaf(|term| self.is_claim(term))
     }
 
+    /// A client's parameter is read as a claim is.
     fn is_claim(&self, term: &Term) -> bool {
         match term {
             Term::Element(id) => self.stops.iter().any(|stop| stop.source == *id && stop.is_of_claims),
             Term::Cell(id, _) => self.has_claims(*id),
             Term::Argument(_) => self.setting.is_given_claims,
-            term => *term == Term::Document(Document::Claims),
+            term => matches!(term, Term::Document(_)),
         }
     }
 

@@ -7,7 +7,7 @@ use super::lower::{loosely, member_text};
 use super::table::Comparison;
 use crate::expr::{Expr, Function as F, Stake};
 
-/// Gives a test or a value on a route its meaning for claims. `is_claim` tells the leaves that come from the token.
+/// Gives a test or a value on a route its meaning for claims. `is_claim` tells the leaves that come from the token, or from a client's parameters.
 ///
 /// - In an order, text counts as the number that it spells. Other text beside a number grants nothing.
 /// - So it is in an equality, unless the equality grants. That one stays exact.

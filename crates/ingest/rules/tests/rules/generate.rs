@@ -220,12 +220,12 @@ impl Generator {
         }
     }
 
-    /// In edition 3, `!=` holds for a NULL that is taken for false. Where a claim is ordered, text against a number counts as a number, and a word as
+    /// In edition 3, `!=` holds for a NULL that is taken for false. Where a claim or a parameter is ordered, text against a number counts as a number, and a word as
     /// whatever grants less.
     fn comparison(&mut self, forms: &[&str], a: &Sql, b: &Sql) -> Sql {
         match self.pick(forms) {
             form @ "$0 != $1" if !self.legacy => self.logic(form, "NOT coalesce($0 = $1, 0)", &[a, b]),
-            form @ ("$0 < $1" | "$0 > $1") if [a, b].iter().any(|it| it.sqlite.contains(":claims")) => {
+            form @ ("$0 < $1" | "$0 > $1") if [a, b].iter().any(|it| it.sqlite.contains("(:")) => {
                 let numerically = form.replace("$0", "$0 + 0").replace("$1", "$1 + 0");
                 let unless_a_word = format!(
                     "iif('x' IN ($0, $1) AND $0 NOT NULL AND $1 NOT NULL, {}, {numerically})",
@@ -234,7 +234,7 @@ impl Generator {
                 fill(form, &format!("iif(typeof($0) = typeof($1), {form}, {unless_a_word})"), &[a, b])
             }
             // Where that grants less, a word counts as the number.
-            form @ "$0 = 1" if self.is_negated && a.sqlite.contains(":claims") => {
+            form @ "$0 = 1" if self.is_negated && a.sqlite.contains("(:") => {
                 fill(form, "($0 = 1 OR $0 = 'x')", &[a])
             }
             form => both(form, &[a, b]),

@@ -447,12 +447,12 @@ fn may_order_a_claim_as_text(typed: &Typed) -> bool {
     else {
         return false;
     };
-    typed.expr.any_leaf(|term| *term == Term::Document(Document::Claims))
+    reads_the_request(typed)
         && (a.of.may_be(TEXT) && b.of.may_be(NUMBER) || a.of.may_be(NUMBER) && b.of.may_be(TEXT))
 }
 
-/// `stake` is that of `test`.
-pub fn check_claims(test: &Scalar, stake: Stake, span: &Span, report: &mut Report) {
+/// `stake` is `None` unless `test` is a condition.
+pub fn check_claims(test: &Scalar, stake: Option<Stake>, span: &Span, report: &mut Report) {
     let is_word =
         |it: &Scalar| matches!(it.as_literal(), Some(Value::Text(word)) if spelt_number(word).is_none());
     let converts = |it: &Scalar| match it {
@@ -461,8 +461,13 @@ pub fn check_claims(test: &Scalar, stake: Stake, span: &Span, report: &mut Repor
         }
         _ => false,
     };
-    let is_claim = |term: &Term| *term == Term::Document(Document::Claims);
-    if heeding_claims(test, Some(stake), false, &is_claim).any_part(&converts) {
+    let is_claim = |term: &Term| matches!(term, Term::Document(_));
+    let heeding = heeding_claims(test, stake, false, &is_claim);
+    if heeding.calls(Function::IsSet) {
+        let there = "a flag that is text, such as 'true', is false, and here it is set";
+        report.differs(span, there, "check that the flag is sent as true or false");
+    }
+    if heeding.any_part(&converts) {
         let there = "a claim of '1' differs from 1, and here text counts as the number that it spells";
         report.differs(span, there, "cast the claim, as in `CAST(auth.parameter('level') AS integer)`");
     }

@@ -171,7 +171,7 @@ fn review_query<'q, 't>(
         };
         Judge { query, report }.check(typed, purpose, stake, span);
         if role != Role::Value {
-            differences::check_claims(typed.expr, stake, span, report);
+            differences::check_claims(typed.expr, (role == Role::Condition).then_some(stake), span, report);
         }
         differences::check_expression(typed, role, is_optional, query, span, report);
     };

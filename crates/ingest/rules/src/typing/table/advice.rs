@@ -60,7 +60,7 @@ pub const AS_NUMERIC: &str = "write `CAST(COLUMN AS numeric)`";
 pub const MIXED: Advice =
     ("which the source would convert to one type, and queries do not", "cast each choice to one type");
 pub const TOO_LARGE: Advice =
-    ("a constant this large loses digits", "compare `CAST(… AS text)` with the digits in quotes");
+    ("a constant with over 15 digits loses some", "compare `CAST(… AS text)` with the digits in quotes");
 
 pub fn for_time(sql: Sql) -> &'static str {
     match sql {

@@ -111,7 +111,7 @@ impl Sides<'_, '_, '_> {
         let swapped = |Pair { reads: [b, a], method, flaw }| Pair { reads: [a, b], method, flaw };
         let loses_digits = |it: &Operand, other: &Operand| {
             has_lost_digits(it)
-                && other.of.has_many_digits
+                && (other.of.has_many_digits || other.of.is_requested)
                 && !matches!(other.of.sql, Sql::Single | Sql::Real)
         };
         let listed = match self.how {

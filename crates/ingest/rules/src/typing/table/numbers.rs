@@ -47,11 +47,17 @@ fn as_number<'t>(operand: &Operand<'_, 't>) -> Option<(Sql<'t>, Read)> {
     })
 }
 
-/// Whether it is a constant with more digits than it keeps as a real.
+/// Whether it is a constant that may have had more digits than it keeps as a real.
 pub fn has_lost_digits(operand: &Operand) -> bool {
-    operand.values().iter().any(
-        |it| matches!(it.constant, Some(Value::Real(it)) if it.is_finite() && it.abs() >= (1u64 << f64::MANTISSA_DIGITS) as f64),
-    )
+    let is_long = |real: f64| {
+        let digits =
+            format!("{real:e}").bytes().take_while(|it| *it != b'e').filter(u8::is_ascii_digit).count();
+        real.abs() >= (1u64 << f64::MANTISSA_DIGITS) as f64 || digits > f64::DIGITS as usize
+    };
+    operand
+        .values()
+        .iter()
+        .any(|it| matches!(it.constant, Some(&Value::Real(it)) if it.is_finite() && is_long(it)))
 }
 
 fn arithmetic<'t>(function: F, operands: &[Operand<'_, 't>], database: Database) -> Option<Entry<'t>> {
@@ -126,7 +132,10 @@ fn on_bits<'t>(function: F, operands: &[Operand<'_, 't>], database: Database) ->
         (Sql::Untyped(_), false) => Some(AS_NUMBER),
         _ => None,
     };
-    let gives = Type { has_many_digits: is_unsigned, ..Type::new(Sql::Integer, 0) };
+    let gives = Type {
+        has_many_digits: is_unsigned || operands.iter().any(|it| it.of.has_many_digits),
+        ..Type::new(Sql::Integer, 0)
+    };
     Some(Entry::of_type(gives).reading(operands.iter().map(read).collect::<Option<Vec<_>>>()?))
 }
 
