@@ -1,12 +1,15 @@
-//! The differences that are still open. Each test expects its own difference word for word, so it passes for no other reason.
+//! The differences that are still open. Each test expects its differences word for word, so it passes for no other reason, and
+//! fails once one is fixed.
 
 use bucketsync_testkit::{MongoDb, MySql, Postgres};
-use mongodb::bson::{Document, doc};
+use itertools::Itertools;
+use mongodb::bson::{Bson, doc};
 use mysql_async::Conn;
 use serde_json::json;
 
 use super::verdict::{Case, Question, Source, Verdict, verdict};
 use crate::copied::Copied;
+use crate::postgres::{TYPES, copy_table};
 use crate::service::{Edition, Request, Service};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,81 +34,184 @@ pub fn is_rare_form(query: &str) -> bool {
     include_str!("rare_forms.txt").lines().any(|it| it == query)
 }
 
-/// The token has the subject `ann`, and the claim `n`, which is 7.
-async fn assert_agrees<S: Source>(copied: Copied, mut source: S, query: &str, exact: S::Query) {
-    let claims = json!({"sub": "ann", "n": 7}).as_object().unwrap().clone();
+/// Describes the difference, which is empty if there is none or the query is refused. The token is `{"sub": "ann", "n": 7, "yes": true}`.
+async fn difference<S: Source>(copied: Copied, mut source: S, query: &str, exact: S::Query) -> String {
+    let claims = json!({"sub": "ann", "n": 7, "yes": true}).as_object().unwrap().clone();
     let request = Request { query: query.into(), edition: Edition::Three, claims };
     let served = Service::new(&copied).serve(&request);
     let case =
         Case { request, question: Question { exact, least: None }, known: Vec::new(), is_everyday: false };
     let (verdict, detail) = verdict(&case, Ok(served), &mut source).await;
-    assert!(matches!(verdict, Verdict::Equal | Verdict::EqualAndEmpty | Verdict::Refused), "<{detail}>");
+    if verdict == Verdict::Refused { String::new() } else { detail }
 }
 
-fn with_constants(query: &str) -> String {
-    query.replace("auth.user_id()", "'ann'").replace("auth.parameter('n')", "7")
+/// A query, or a condition of one, as we and as the source take it.
+fn spellings(text: &str) -> (String, String) {
+    let query =
+        if text.starts_with("SELECT") { text.into() } else { format!("SELECT id FROM t WHERE {text}") };
+    let exact = query
+        .replace("auth.user_id()", "'ann'")
+        .replace("auth.parameter('n')", "7")
+        .replace("auth.parameter('yes')", "'true'");
+    (query, exact)
 }
 
-/// The table has the row 1, with this value in the column `a` of this type.
-async fn on_postgres(kind: &str, value: &str, query: &str) {
-    let postgres = Postgres::start().unwrap();
-    let table = format!("CREATE TABLE t (id int PRIMARY KEY, a {kind}); INSERT INTO t VALUES (1, {value})");
-    let (client, copied) = crate::postgres::copy(&postgres, &table).await;
-    assert_agrees(copied, client, query, with_constants(query)).await;
+/// It has the row 1, with this value in the column `a` of this type.
+fn table(kind: &str, value: &str) -> String {
+    format!(
+        "DROP TABLE IF EXISTS t; CREATE TABLE t (id int PRIMARY KEY, a {kind}); INSERT INTO t VALUES (1, {value})"
+    )
 }
 
-async fn on_mysql(kind: &str, value: &str, query: &str) {
-    let mysql = MySql::start().unwrap();
-    mysql
-        .sql(&format!("CREATE TABLE t (id int PRIMARY KEY, a {kind}); INSERT INTO t VALUES (1, {value})"))
-        .unwrap();
-    let connection = Conn::from_url(format!("{}?prefer_socket=false", mysql.sync_url())).await.unwrap();
-    assert_agrees(crate::mysql::copy(&mysql).await, connection, query, with_constants(query)).await;
+/// Each line of `forms` is a type, a value, a query and its difference, separated by ` | `. Every one must still differ just so.
+async fn on_postgres(forms: &str) {
+    let (postgres, mut found) = (Postgres::start().unwrap(), Vec::new());
+    postgres.sql(TYPES).unwrap();
+    for [kind, value, text, _] in lines(forms) {
+        postgres.sql(&table(kind, value)).unwrap();
+        let (query, exact) = spellings(text);
+        found.push(
+            difference(copy_table(&postgres).await, postgres.client().await.unwrap(), &query, exact).await,
+        );
+    }
+    assert_still_differ(forms, &found);
 }
 
-async fn on_mongodb(document: Document, test: &str, filter: Document) {
-    let server = MongoDb::start().await.unwrap();
+async fn on_mysql(forms: &str) {
+    let (mysql, mut found) = (MySql::start().unwrap(), Vec::new());
+    for [kind, value, text, _] in lines(forms) {
+        mysql.sql(&format!("SET NAMES utf8mb4, sql_mode = ''; {}", table(kind, value))).unwrap();
+        let connection = Conn::from_url(format!("{}?prefer_socket=false", mysql.sync_url())).await.unwrap();
+        let (query, exact) = spellings(text);
+        // Only `LENGTH` in capitals reaches MySQL as it is written.
+        found.push(difference(crate::mysql::copy(&mysql).await, connection, &query, exact).await);
+    }
+    assert_still_differ(forms, &found);
+}
+
+/// Each line has the field `a` and the same query as a filter, both in extended JSON, in place of a type and a value.
+async fn on_mongodb(forms: &str) {
+    let (server, mut found) = (MongoDb::start().await.unwrap(), Vec::new());
     let database = server.database().await.unwrap();
-    database.collection("t").insert_one(document).await.unwrap();
-    let (query, pipeline) = (format!("SELECT _id AS id FROM t WHERE {test}"), vec![doc! {"$match": filter}]);
-    assert_agrees(crate::mongodb::copy(&server).await, database, &query, ("t", pipeline)).await;
+    let parse = |text| serde_json::from_str::<Bson>(text).unwrap();
+    for [value, filter, test, _] in lines(forms) {
+        let collection = database.collection("t");
+        collection.drop().await.unwrap();
+        collection.insert_one(doc! {"_id": 1, "a": parse(value)}).await.unwrap();
+        let (query, pipeline) =
+            (format!("SELECT _id AS id FROM t WHERE {test}"), vec![doc! {"$match": parse(filter)}]);
+        found.push(
+            difference(crate::mongodb::copy(&server).await, database.clone(), &query, ("t", pipeline)).await,
+        );
+    }
+    assert_still_differ(forms, &found);
+}
+
+fn lines(forms: &str) -> Vec<[&str; 4]> {
+    forms.lines().map(|line| line.trim().split(" | ").collect_array().expect(line)).collect()
+}
+
+fn assert_still_differ(forms: &str, found: &[String]) {
+    let changed = lines(forms).into_iter().zip(found).filter(|(line, found)| line[3] != *found);
+    let changed = changed.map(|(line, found)| format!("{}: now `{found}`", line[2])).join("\n");
+    assert!(changed.is_empty(), "these no longer differ as listed; delete any that is fixed:\n{changed}");
 }
 
 #[tokio::test]
-#[should_panic(expected = "<value of row 1 is 2, and in the source 3>")]
 async fn known_issue_a_selected_value_is_computed_as_powersync_does() {
-    on_postgres("float8", "2.7", "SELECT id, a::integer AS v FROM t").await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "<missing 1>")]
-async fn known_issue_a_grant_misses_another_spelling() {
-    on_postgres("numeric(10,2)", "7", "SELECT id FROM t WHERE a = auth.parameter('n')").await;
+    on_postgres(r#"float8 | 2.7 | SELECT id, a::integer AS v FROM t | value of row 1 is 2, and in the source 3
+        numeric | 7.0 | SELECT id, a = 7 AS v FROM t | value of row 1 is 0, and in the source t
+        citext | 'BOB' | SELECT id, replace(a, 'bob', '***') AS v FROM t | value of row 1 is "BOB", and in the source ***"#).await;
 }
 
 #[tokio::test]
 #[ignore = "needs MySQL"]
-#[should_panic(expected = "<missing 1>")]
+async fn known_issue_a_selected_quotient_drops_its_fraction_on_mysql() {
+    on_mysql("int | 7 | SELECT id, a / 2 AS v FROM t | value of row 1 is 3, and in the source 3.5000").await;
+}
+
+#[tokio::test]
+async fn known_issue_a_grant_misses_another_spelling() {
+    on_postgres(
+        r#"numeric(10,2) | 7 | a = auth.parameter('n') | missing 1
+        citext | 'Ann' | a = auth.user_id() | missing 1
+        jsonb | '{"k": 1}' | id::text IN (SELECT o.a ->> 'k' FROM t AS o) | missing 1"#,
+    )
+    .await;
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
 async fn known_issue_a_grant_ignores_the_collation_on_mysql() {
-    on_mysql("varchar(9)", "'Ann'", "SELECT id FROM t WHERE a = auth.user_id()").await;
+    on_mysql(
+        "varchar(9) | 'Ann' | a = auth.user_id() | missing 1
+        varchar(9) | 'Ann' | a = 'ann' | missing 1",
+    )
+    .await;
 }
 
 #[tokio::test]
 #[ignore = "needs MongoDB"]
-#[should_panic(expected = "<extra 1>")]
-async fn known_issue_a_boolean_is_a_number_on_mongodb() {
-    on_mongodb(doc! {"_id": 1, "a": true}, "a = 1", doc! {"a": 1}).await;
+async fn known_issue_values_compare_as_they_are_synced_on_mongodb() {
+    on_mongodb(
+        r#"true | {"a": 1} | a = 1 | extra 1
+        {"$oid": "65f0000000000000000000a1"} | {"a": {"$lt": "b"}} | a < 'b' | extra 1
+        {"k": 1} | {"$expr": {"$gte": ["$a", "$a"]}} | a >= a | missing 1"#,
+    )
+    .await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "<extra 1>")]
 async fn known_issue_a_json_scalar_has_no_first_element() {
-    on_postgres("jsonb", "'7'", "SELECT id FROM t WHERE a ->> 0 IS NULL").await;
+    on_postgres("jsonb | '7' | a ->> 0 IS NULL | extra 1").await;
 }
 
 #[tokio::test]
 #[ignore = "needs MySQL"]
-#[should_panic(expected = "<missing 1>")]
 async fn known_issue_json_extract_unquotes_on_mysql() {
-    on_mysql("json", r#"'{"k": "7"}'"#, "SELECT id FROM t WHERE json_extract(a, '$.k') != 7").await;
+    on_mysql(r#"json | '{"k": "7"}' | json_extract(a, '$.k') != 7 | missing 1"#).await;
+}
+
+#[tokio::test]
+async fn known_issue_rare_forms_differ() {
+    on_postgres(
+        r#"int | 0 | 0.1 + 0.2 != 0.3 | extra 1
+        numeric | 9.99 | a::real = 9.99 | extra 1
+        text COLLATE "C" | 'É' | a ILIKE 'é' | extra 1
+        char(4) | 'ab' | a ILIKE 'ab' | extra 1
+        float8 | 'Infinity' | a - a IS NULL | extra 1
+        bigint | 9007199254740993 | a::float8 = (a + 0) | missing 1
+        jsonb | '{"k": 1}' | a ->> 'k' = auth.parameter('yes') | extra 1
+        jsonb | '["x"]' | a ->> '0' IS NULL | missing 1
+        boolean | true | SELECT id || a::text AS id FROM t | extra 11"#,
+    )
+    .await;
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn known_issue_rare_forms_differ_on_mysql() {
+    on_mysql(
+        r#"varchar(9) | 'É' | LENGTH(a) != 2 | extra 1
+        int | 7 | hex(a) != '7' | extra 1
+        int | 0 | 1 / 2 = 0 | extra 1
+        json | '{"k": true}' | a ->> '$.k' = true | extra 1
+        json | '{"k": "a "}' | a ->> '$.k' != 'a' | extra 1
+        varchar(9) | 'x' | NOT EXISTS (SELECT 1 FROM t AS o WHERE auth.user_id() IN (o.a, 'ANN')) | extra 1
+        date | '2024-03-04' | CAST(a AS date) + 2 < '2025-01-01' | extra 1
+        date NOT NULL | '0000-00-00' | a IS NULL OR id = 2 | extra 1
+        time | '09:30' | a IN ('09:30:00', NULL) | extra 1
+        datetime(6) | '2024-03-04 12:00:00.000123' | a > '2024-03-04 12:00:00' | missing 1"#,
+    )
+    .await;
+}
+
+#[tokio::test]
+#[ignore = "needs MongoDB"]
+async fn known_issue_rare_forms_differ_on_mongodb() {
+    on_mongodb(r#"{"$oid": "65f0000000000000000000a1"} | {"a": {"$ne": {"$oid": "65F0000000000000000000A1"}}} | a != '65F0000000000000000000A1' | extra 1
+        {"k": true} | {"a.k": {"$ne": "true"}} | a ->> 'k' != 'true' | missing 1
+        {"$numberDecimal": "9.99"} | {"a": {"$regex": "^9"}} | a LIKE '9%' | extra 1
+        "b" | {"a": {"$gt": "2024-03-06T12:00:00Z"}} | a > '2024-03-06T12:00:00Z' | missing 1
+        "b" | {"$expr": "$a"} | a | missing 1"#).await;
 }
