@@ -51,7 +51,8 @@ fn spellings(text: &str) -> (String, String) {
         if text.starts_with("SELECT") { text.into() } else { format!("SELECT id FROM t WHERE {text}") };
     let exact = query
         .replace("auth.user_id()", "'ann'")
-        .replace("auth.parameter('n')", "7")
+        .replace("auth.parameter('n')", "'7'")
+        .replace("auth.parameter('none')", "NULL")
         .replace("auth.parameter('yes')", "'true'");
     (query, exact)
 }
@@ -180,7 +181,8 @@ async fn known_issue_rare_forms_differ() {
         text COLLATE "C" | 'É' | a ILIKE 'é' | extra 1
         char(4) | 'ab' | a ILIKE 'ab' | extra 1
         float8 | 'Infinity' | a - a IS NULL | extra 1
-        bigint | 9007199254740993 | a::float8 = (a + 0) | missing 1
+        bigint | 9007199254740992 | a::float8::numeric = a::numeric | extra 1
+        json | '{"k": 7.0}' | a ->> 'k' = auth.parameter('n') | extra 1
         jsonb | '{"k": 1}' | a ->> 'k' = auth.parameter('yes') | extra 1
         jsonb | '["x"]' | a ->> '0' IS NULL | missing 1
         boolean | true | SELECT id || a::text AS id FROM t | extra 11"#,
@@ -200,6 +202,7 @@ async fn known_issue_rare_forms_differ_on_mysql() {
         varchar(9) | 'x' | NOT EXISTS (SELECT 1 FROM t AS o WHERE auth.user_id() IN (o.a, 'ANN')) | extra 1
         date | '2024-03-04' | CAST(a AS date) + 2 < '2025-01-01' | extra 1
         date NOT NULL | '0000-00-00' | a IS NULL OR id = 2 | extra 1
+        datetime | '2024-03-02' | a = coalesce(auth.parameter('none'), '2024-03-02') | missing 1
         time | '09:30' | a IN ('09:30:00', NULL) | extra 1
         datetime(6) | '2024-03-04 12:00:00.000123' | a > '2024-03-04 12:00:00' | missing 1"#,
     )
@@ -213,5 +216,6 @@ async fn known_issue_rare_forms_differ_on_mongodb() {
         {"k": true} | {"a.k": {"$ne": "true"}} | a ->> 'k' != 'true' | missing 1
         {"$numberDecimal": "9.99"} | {"a": {"$regex": "^9"}} | a LIKE '9%' | extra 1
         "b" | {"a": {"$gt": "2024-03-06T12:00:00Z"}} | a > '2024-03-06T12:00:00Z' | missing 1
+        {"$date": "2024-03-06T00:00:00Z"} | {"a": {"$lte": "ann"}} | _id IN (SELECT o._id FROM t AS o WHERE o.a <= auth.user_id()) | extra 1
         "b" | {"$expr": "$a"} | a | missing 1"#).await;
 }
