@@ -191,3 +191,19 @@ async fn every_job_of_the_grown_load_is_timed_and_its_tablets_are_judged() {
     assert!(figure(&report, "checked.tablets_against_postgres") > 500.0);
     assert_eq!(figure(&report, "checked.wrong_answers"), 0.0);
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn the_tablets_of_a_frozen_zone_are_timed_from_the_fault() {
+    let report = run("zone --tablets 90 --replicas 0 --seconds 4 --at 1 --silence 30 --retry 1").await;
+
+    // Nothing tells the tablets, so they notice only the silence. That may have begun just before the fault.
+    let [noticed, back] =
+        ["outage_noticed_p99_ms", "outage_p99_ms"].map(|it| figure(&report, &format!("wave.{it}")));
+    assert!(noticed > 10_000.0 && back > noticed + 900.0, "{noticed} and {back}");
+    assert!(figure(&report, "wave.outages") > 0.0);
+    assert_eq!(figure(&report, "wave.unfinished"), 0.0);
+    // Before the night, and after the fault.
+    assert!(figure(&report, "checked.tablets_against_postgres") > 1.5 * 90.0);
+    assert_eq!(figure(&report, "checked.wrong_answers"), 0.0);
+}

@@ -29,7 +29,7 @@ pub use mobile_link::{LinkQuality, MobileLink};
 pub use mysql::{MySql, MySqlBuilder};
 pub use port::Port;
 pub use postgres::{Postgres, PostgresBuilder};
-pub use process::Process;
+pub use process::{Process, Scratch, run};
 pub use proxy::Proxy;
 pub use reverse_proxy::{Haproxy, Nginx};
 pub use s3::S3;

@@ -41,7 +41,7 @@ impl Drop for LastWill {
 
 /// A temporary directory.
 #[derive(Debug)]
-pub(crate) struct Scratch {
+pub struct Scratch {
     dir: TempDir,
     _will: LastWill,
 }
@@ -123,7 +123,7 @@ impl Drop for Process {
 }
 
 /// Runs a command to its end and returns what it printed. A failure carries its error output.
-pub(crate) fn run(command: &mut Command) -> Result<String> {
+pub fn run(command: &mut Command) -> Result<String> {
     let program = command.get_program().to_owned();
     let output = command.output().with_context(|| format!("cannot run {program:?}"))?;
     ensure!(output.status.success(), "{program:?} failed: {}", String::from_utf8_lossy(&output.stderr));

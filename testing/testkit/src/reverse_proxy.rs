@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::process::Command;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use nix::sys::signal::Signal;
 use tokio::net::TcpStream;
 
@@ -35,7 +35,7 @@ impl Nginx {
 
     /// Balances over the nodes, as the docs say.
     pub async fn balance(nodes: &[SocketAddr]) -> Result<Self> {
-        Self::run(&documented("nginx", nodes)?).await
+        Self::run(&for_nodes(documented("nginx")?, nodes)).await
     }
 
     async fn run(http: &str) -> Result<Self> {
@@ -59,9 +59,27 @@ impl Nginx {
 impl Haproxy {
     /// Balances over the nodes, as the docs say.
     pub async fn balance(nodes: &[SocketAddr]) -> Result<Self> {
+        Self::run(&for_nodes(documented("haproxy")?, nodes), 1000).await
+    }
+
+    /// Balances over nodes that speak TLS, and leaves the handshakes to them. `config` is written like the manual's,
+    /// which is the default.
+    pub async fn pass_tls(config: Option<&str>, nodes: &[SocketAddr], connections: usize) -> Result<Self> {
+        let config = for_nodes(config.map_or_else(|| documented("haproxy"), Ok)?, nodes);
+        ensure!(config.contains("mode http"), "HAProxy's config must have `mode http` among its defaults");
+        Self::run(
+            &config.replace("mode http", "mode tcp\n    default-server check-ssl verify none"),
+            connections,
+        )
+        .await
+    }
+
+    async fn run(config: &str, connections: usize) -> Result<Self> {
         let port = Port::reserve()?;
-        let config = documented("haproxy", nodes)?.replace("bind :80", &format!("bind {}", port.address()));
-        Running::start("haproxy", &["-db", "-n", "1000", "-f"], &config, port).await.map(Self)
+        ensure!(config.contains("bind :80\n"), "HAProxy's config must have `bind :80`");
+        let config = config.replace("bind :80", &format!("bind {}", port.address()));
+        let args = ["-db", "-n", &connections.to_string(), "-f"];
+        Running::start("haproxy", &args, &config, port).await.map(Self)
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -86,11 +104,16 @@ impl Running {
     }
 }
 
-/// The manual's block of settings in this language, with these nodes in place of its examples.
-fn documented(language: &str, nodes: &[SocketAddr]) -> Result<String> {
+/// The manual's block of settings in this language.
+fn documented(language: &str) -> Result<&'static str> {
     let block = MANUAL.split("```").find_map(|block| block.strip_prefix(&format!("{language}\n")));
+    block.with_context(|| format!("the manual has no settings for {language}"))
+}
+
+/// Repeats each line about the node `a:8080` for these nodes, and leaves out the lines about other examples.
+fn for_nodes(example: &str, nodes: &[SocketAddr]) -> String {
     let mut config = String::new();
-    for line in block.with_context(|| format!("the manual has no settings for {language}"))?.lines() {
+    for line in example.lines() {
         if line.contains(" a:8080") {
             for (number, node) in nodes.iter().enumerate() {
                 config += &line.replace("a:8080", &node.to_string()).replace(" a ", &format!(" n{number} "));
@@ -100,5 +123,5 @@ fn documented(language: &str, nodes: &[SocketAddr]) -> Result<String> {
             config.extend([line, "\n"]);
         }
     }
-    Ok(config)
+    config
 }

@@ -92,7 +92,11 @@ impl Figures {
         self.millis("due_to_tablet_", &tally.from_due, &[P99]);
         self.millis("commit_to_synced_tablet_", &tally.from_commit_once_synced, &[P99]);
         self.millis("simulator_delay_", &tally.simulator_delay, &[P99]);
-        self.millis("outage_", &tally.outages, &[P99, MAX]);
+        if tally.outages.count() > 0 {
+            self.count("outages", tally.outages.count());
+        }
+        self.millis("outage_", &tally.outages, &[P50, P99, MAX]);
+        self.millis("outage_noticed_", &tally.noticed, &[P99]);
         self.count("refusals", tally.refusals);
         self.count("renewals", tally.renewals);
         self.count("failures", tally.failures);
@@ -109,6 +113,7 @@ impl Figures {
         self.add("finished_per_s", middle.map(|seconds| 0.9 * tally.finished_after.count() as f64 / seconds));
         if tally.failures > 0 {
             self.millis("excused_", &tally.arrivals_excused, &[P99]);
+            self.millis("spared_", &tally.arrivals_spared, &[P99]);
         }
         for class in Class::ALL {
             let (name, download) = (format!("{class:?}").to_lowercase(), tally.downloads[class as usize]);

@@ -223,6 +223,9 @@ pub struct HabitFlags {
     /// The wait after a failure
     #[arg(long, value_parser = seconds, default_value = "5", value_name = "SECONDS")]
     retry: Duration,
+    /// Give up on a server that sends nothing for this long
+    #[arg(long, value_parser = seconds, default_value = "40", value_name = "SECONDS")]
+    silence: Duration,
     /// Drop out after this long on average, and come back to another server
     #[arg(long, value_parser = seconds, value_name = "SECONDS")]
     online: Option<Duration>,
@@ -248,9 +251,11 @@ pub struct HabitFlags {
 
 impl HabitFlags {
     pub fn habits(&self) -> Habits {
-        let Self { retry, online, offline, cut_chance, slow_share, slow_rate, stall_share, stall } = *self;
+        let Self { retry, silence, online, offline, cut_chance, slow_share, slow_rate, stall_share, stall } =
+            *self;
         Habits {
             retry,
+            silence,
             online,
             offline,
             cut_chance,

@@ -49,6 +49,8 @@ pub struct Launch {
 pub struct Launched {
     // Declared first: the nodes must end before their source does.
     pub cluster: Cluster,
+    #[cfg(target_os = "linux")]
+    disks: Vec<super::disk::Mounted>,
     postgres: Postgres,
     pub started: SystemTime,
     binary: PathBuf,
@@ -112,11 +114,43 @@ impl Launch {
             .replicas((nodes - voters).into())
             .args(&self.serve_arg.iter().map(String::as_str).collect::<Vec<_>>())
             .build()?;
-        Ok(Launched { cluster, postgres, started: SystemTime::now(), binary, certificates, signer })
+        Ok(Launched {
+            cluster,
+            #[cfg(target_os = "linux")]
+            disks: Vec::new(),
+            postgres,
+            started: SystemTime::now(),
+            binary,
+            certificates,
+            signer,
+        })
     }
 }
 
 impl Launched {
+    /// Gives each node a slow disk of its own. No node may have started.
+    #[cfg(target_os = "linux")]
+    pub async fn cap_disks(&mut self) -> Result<()> {
+        for node in self.cluster.nodes() {
+            let disk = super::disk::Mounted::start().await?;
+            node.set_data_dir(disk.path().join("data"));
+            self.disks.push(disk);
+        }
+        self.started = SystemTime::now();
+        Ok(())
+    }
+
+    /// The way to a balancer that passes the nodes' TLS on.
+    #[cfg(target_os = "linux")]
+    pub fn endpoint_at(&self, address: std::net::SocketAddr) -> Result<bucketsync_client::Endpoint> {
+        let mut endpoint: bucketsync_client::Endpoint =
+            format!("https://{address}").parse().map_err(anyhow::Error::msg)?;
+        self.ca_file().iter().try_for_each(|path| {
+            bucketsync_client::Trust::from_pem_file(path).map(|it| endpoint.trust(&it))
+        })?;
+        Ok(endpoint)
+    }
+
     /// Points `servers` at what was launched.
     pub fn describe(&self, servers: &mut Servers) {
         servers.postgres = Some(self.postgres.url());

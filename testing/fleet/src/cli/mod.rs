@@ -1,6 +1,8 @@
 //! The command line. Progress goes to standard error, and figures to standard output.
 
 mod compaction;
+#[cfg(target_os = "linux")]
+mod disk;
 mod flags;
 mod launch;
 mod phases;
@@ -34,6 +36,12 @@ pub enum Command {
     /// Time routine jobs and failures beside a large cold archive, with memory in proportion
     #[cfg(target_os = "linux")]
     Grown(Box<share::Grown>),
+    /// Lose one of three zones at the peak of a wave, behind HAProxy, and time its tablets from the fault
+    #[cfg(target_os = "linux")]
+    Zone(Box<share::Zone>),
+    /// Mount a disk that is as slow as a default cloud volume at DIR/mount, until it is interrupted. It needs root
+    #[cfg(target_os = "linux")]
+    Disk(disk::Disk),
     /// Run any schema, sync config and write script against a private node, at several sizes
     Scenario(scenarios::Scenarios),
     /// Make and fill Fieldline's tables, and the publication `powersync`
@@ -85,6 +93,10 @@ impl Command {
             Self::Share(share) => Box::pin(share.run()).await?,
             #[cfg(target_os = "linux")]
             Self::Grown(grown) => Box::pin(grown.run()).await?,
+            #[cfg(target_os = "linux")]
+            Self::Zone(zone) => Box::pin(zone.run()).await?,
+            #[cfg(target_os = "linux")]
+            Self::Disk(disk) => disk.run().await?,
             Self::Scenario(scenarios) => scenarios.run().await?,
             Self::Load { postgres, size } => drop(load(&postgres, size.layout()).await?),
             Self::Rules { shape, rules } => print!("{}", Layout::new(shape, 1).rules(rules)),

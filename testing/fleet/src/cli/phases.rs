@@ -143,6 +143,9 @@ pub struct Wave {
     /// Then measure them for this long. The writer should end with it: tablets are judged once it has
     #[arg(long, value_parser = seconds, default_value = "30", value_name = "SECONDS")]
     hold: Duration,
+    /// The Unix time at which you will have servers fail. Outages are then timed from it
+    #[arg(long, value_parser = unix_time, value_name = "SECONDS")]
+    fault_at: Option<SystemTime>,
     #[command(flatten)]
     tablets: Tablets,
     #[command(flatten)]
@@ -155,7 +158,8 @@ pub struct Wave {
 
 impl Wave {
     pub async fn run(self) -> Result<()> {
-        let mut bench = self.servers.bench(self.habits.habits()).await?;
+        let mut bench =
+            self.servers.bench(Habits { fault_at: self.fault_at, ..self.habits.habits() }).await?;
         let (layout, shard) = (bench.database.layout().clone(), self.tablets.shard);
         let work = async {
             let mut devices = match &self.state {

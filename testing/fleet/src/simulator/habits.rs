@@ -1,6 +1,6 @@
 //! How badly tablets behave.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Habits {
@@ -20,6 +20,8 @@ pub struct Habits {
     /// The share of tablets that stop reading once on each connection, in a download, and for how long.
     pub stall_share: f64,
     pub stall: Duration,
+    /// When servers are due to fail. Outages are then timed from that moment, and not from when a tablet notices.
+    pub fault_at: Option<SystemTime>,
 }
 
 /// Tablets stay connected and read at once. The waits are the stock clients'.
@@ -35,6 +37,7 @@ impl Default for Habits {
             slow_rate: 100_000.0,
             stall_share: 0.0,
             stall: Duration::from_secs(5),
+            fault_at: None,
         }
     }
 }

@@ -87,6 +87,8 @@ struct Shared {
     tallies: [Mutex<Tally>; TALLIES],
     connected: AtomicUsize,
     arrived: AtomicUsize,
+    /// Tablets that have verified a checkpoint which was sent after the fault.
+    outlived_fault: AtomicUsize,
     last_failure: Mutex<String>,
 }
 
@@ -124,6 +126,7 @@ impl Fleet {
             tallies: Default::default(),
             connected: AtomicUsize::new(0),
             arrived: AtomicUsize::new(0),
+            outlived_fault: AtomicUsize::new(0),
             last_failure: Mutex::new("none".into()),
         });
         let devices: Vec<_> = devices.into_iter().map(|device| Arc::new(Mutex::new(device))).collect();
@@ -174,6 +177,12 @@ impl Fleet {
 
     pub async fn wait_connected(&self, patience: Duration) -> Result<()> {
         self.wait("had no stream", patience, || self.size() - self.connected()).await
+    }
+
+    /// Waits until every tablet has verified a checkpoint after [`Habits::fault_at`]. An open stream may be a silent one.
+    pub async fn wait_past_fault(&self, patience: Duration) -> Result<()> {
+        let left = || self.size() - self.shared.outlived_fault.load(Ordering::Relaxed);
+        self.wait("verified nothing after the fault", patience, left).await
     }
 
     /// Waits until the tally holds the wait for a live change.

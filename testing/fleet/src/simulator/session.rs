@@ -16,6 +16,8 @@ use crate::fieldline::technician_id;
 
 /// What an app's backend is taken to need for a new token.
 const TOKEN_FETCH: Duration = Duration::from_millis(100);
+/// What a server had sent before a fault has arrived by this time after it.
+const IN_FLIGHT: Duration = Duration::from_secs(1);
 
 /// Why a connection ended.
 enum End {
@@ -36,9 +38,9 @@ enum Failure {
 
 /// The way to a tablet's first verified checkpoint.
 struct Approach {
-    due_us: u64,
     download: Download,
     excused: Duration,
+    has_failed: bool,
 }
 
 struct Session {
@@ -46,9 +48,13 @@ struct Session {
     device: Arc<Mutex<Device>>,
     index: usize,
     number: u64,
+    due_us: u64,
     approach: Option<Approach>,
-    /// When it lost the last stream on which it had verified a checkpoint, unless it has another by now.
-    cut_off_at: Option<Instant>,
+    /// When its present outage began, in wall-clock microseconds.
+    out_since_us: Option<u64>,
+    /// When it last recovered from an outage.
+    back_at_us: Option<u64>,
+    has_outlived_fault: bool,
 }
 
 pub(super) async fn run(shared: Arc<Shared>, device: Arc<Mutex<Device>>, index: usize) {
@@ -62,8 +68,22 @@ pub(super) async fn run(shared: Arc<Shared>, device: Arc<Mutex<Device>>, index: 
         }
     };
     clock::sleep_until(due_us).await;
-    let approach = Some(Approach { due_us, download: Download::default(), excused: Duration::ZERO });
-    Session { shared: shared.clone(), device, index, number, approach, cut_off_at: None }.live().await;
+    let approach =
+        Some(Approach { download: Download::default(), excused: Duration::ZERO, has_failed: false });
+    let (shared, out_since_us, back_at_us) = (shared.clone(), None, None);
+    Session {
+        shared,
+        device,
+        index,
+        number,
+        due_us,
+        approach,
+        out_since_us,
+        back_at_us,
+        has_outlived_fault: false,
+    }
+    .live()
+    .await;
 }
 
 impl Session {
@@ -87,7 +107,7 @@ impl Session {
                         && self.shared.balancer.redispatch(server) => {}
                 End::Failed(failure) => {
                     self.record(server, failure);
-                    self.cut_off_at = self.cut_off_at.or(self.approach.is_none().then(Instant::now));
+                    self.out_since_us = self.out_since_us.or_else(|| self.notice_outage());
                     sleep(habits.retry).await;
                 }
             }
@@ -155,21 +175,46 @@ impl Session {
         }
     }
 
+    /// Returns when the outage began, if this failure starts one. A silent server fails its tablets long before they notice.
+    fn notice_outage(&self) -> Option<u64> {
+        let (now, fault) = (clock::now(), self.shared.habits.fault_at.map(clock::micros));
+        // A tablet that has come back from the fault once owes a later failure to something else.
+        let Some(fault) = fault.filter(|&fault| fault <= now && self.back_at_us < Some(fault)) else {
+            return self.approach.is_none().then_some(now);
+        };
+        let began = fault.max(self.due_us);
+        self.shared.tally(self.index).noticed.record(now.saturating_sub(began));
+        Some(began)
+    }
+
+    fn end_outage(&mut self) {
+        if let Some(began) = self.out_since_us.take() {
+            self.shared.tally(self.index).outages.record(clock::since(began).as_micros() as u64);
+            self.back_at_us = Some(clock::now());
+        }
+        let is_past = |fault| clock::now() > clock::micros(fault + IN_FLIGHT);
+        if !self.has_outlived_fault && self.shared.habits.fault_at.is_some_and(is_past) {
+            self.has_outlived_fault = true;
+            self.shared.outlived_fault.fetch_add(1, Ordering::Relaxed);
+        }
+    }
+
     /// Notes a verified checkpoint, and returns whether it ends a visit.
     fn arrive(&mut self, needed: u64) -> bool {
-        if let Some(cut_off_at) = self.cut_off_at.take() {
-            self.shared.tally(self.index).outages.record(cut_off_at.elapsed().as_micros() as u64);
-        }
+        self.end_outage();
         let Some(approach) = &mut self.approach else { return false };
         let device = self.device.lock();
         approach.download.needed += needed;
         if matches!(self.shared.arrival, Arrival::Visit { fence, .. } if device.fence().stamp < fence) {
             return false;
         }
-        let (waited, class) = (clock::since(approach.due_us), device.class() as usize);
+        let (waited, class) = (clock::since(self.due_us), device.class() as usize);
         let mut tally = self.shared.tally(self.index);
         tally.arrivals[class].record(waited.as_micros() as u64);
         tally.arrivals_excused.record(waited.saturating_sub(approach.excused).as_micros() as u64);
+        if !approach.has_failed {
+            tally.arrivals_spared.record(waited.as_micros() as u64);
+        }
         if let Arrival::Wave { start, .. } = self.shared.arrival {
             tally.last_arrival_us = clock::now();
             tally.finished_after.record(clock::since(clock::micros(start)).as_micros() as u64);
@@ -192,8 +237,11 @@ impl Session {
             Failure::WrongAnswer(_) => {}
             _ => tally.failures += 1,
         }
-        if let (Failure::Transport(TransportError::Io(_)), Some(approach)) = (&failure, &mut self.approach) {
-            approach.excused = self.shared.habits.retry;
+        if let Some(approach) = &mut self.approach {
+            approach.has_failed = true;
+            if let Failure::Transport(TransportError::Io(_)) = failure {
+                approach.excused = self.shared.habits.retry;
+            }
         }
         let reason = match failure {
             Failure::Transport(error) => error.to_string(),

@@ -82,14 +82,19 @@ pub struct Tally {
     pub failures: u64,
     /// For each [`Class`](super::Class): from when a tablet was due until its first verified checkpoint.
     pub arrivals: [Latencies; 3],
-    /// The same for all classes, less the retry wait of each tablet whose server vanished under it, once.
+    /// The same for all classes, but only of the tablets that met no failure and no refusal on the way.
+    pub arrivals_spared: Latencies,
+    /// The same for all tablets, less the retry wait of each tablet whose server vanished under it, once.
     pub arrivals_excused: Latencies,
     /// From the start of a wave until each tablet's first verified checkpoint.
     pub finished_after: Latencies,
     /// When the last tablet verified its first checkpoint.
     pub last_arrival_us: u64,
-    /// From the failure of a tablet's stream until it had verified a checkpoint on another.
+    /// From the start of each outage until the tablet had verified a checkpoint again. An outage starts at the
+    /// [fault](super::Habits::fault_at), or when the tablet was due if that is later. With no fault, it starts when a stream fails.
     pub outages: Latencies,
+    /// From the start of each outage that a fault caused until the tablet noticed it.
+    pub noticed: Latencies,
     pub downloads: [Download; 3],
     /// PUTs and REMOVEs that reached tablets as they happened.
     pub live_ops: u64,
@@ -121,6 +126,8 @@ impl Tally {
         self.finished_after.merge(&other.finished_after);
         self.last_arrival_us = self.last_arrival_us.max(other.last_arrival_us);
         self.outages.merge(&other.outages);
+        self.noticed.merge(&other.noticed);
+        self.arrivals_spared.merge(&other.arrivals_spared);
         self.downloads.iter_mut().zip(other.downloads).for_each(|(ours, theirs)| *ours += theirs);
         self.live_ops += other.live_ops;
         self.from_commit.merge(&other.from_commit);

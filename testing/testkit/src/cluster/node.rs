@@ -41,6 +41,8 @@ pub struct Node {
     port: Port,
     peer_address: Mutex<SocketAddr>,
     binary: Mutex<PathBuf>,
+    data_dir: Mutex<PathBuf>,
+    wrappers: Mutex<Vec<String>>,
 }
 
 pub(super) fn host_name(index: usize) -> String {
@@ -52,6 +54,8 @@ impl Node {
         Ok(Self {
             running: Mutex::new(None),
             binary: shared.binary.clone().into(),
+            data_dir: shared.dir.path().join(format!("node{index}")).into(),
+            wrappers: Mutex::default(),
             shared,
             index,
             port: Port::reserve()?,
@@ -82,6 +86,16 @@ impl Node {
         *self.binary.lock() = binary;
     }
 
+    /// Takes effect at the next start. The node's files are not moved.
+    pub fn set_data_dir(&self, directory: PathBuf) {
+        *self.data_dir.lock() = directory;
+    }
+
+    /// From the next start, runs the node through this command, such as `env A=1`. The command must `exec` its last arguments.
+    pub fn wrap_in(&self, command: &[&str]) {
+        self.wrappers.lock().extend(command.iter().map(|&word| word.to_owned()));
+    }
+
     /// See [`ClusterBuilder::host_names`](super::ClusterBuilder::host_names).
     pub fn host_name(&self) -> String {
         host_name(self.index)
@@ -92,7 +106,7 @@ impl Node {
     }
 
     pub fn data_dir(&self) -> PathBuf {
-        self.shared.dir.path().join(format!("node{}", self.index))
+        self.data_dir.lock().clone()
     }
 
     /// Has the kernel forget the pages of the node's files, so that its next reads go to the disk.
@@ -106,7 +120,7 @@ impl Node {
     }
 
     pub fn log_path(&self) -> PathBuf {
-        self.data_dir().with_extension("log")
+        self.shared.dir.path().join(format!("node{}.log", self.index))
     }
 
     /// Everything that the node has printed, over all of its runs.
@@ -122,7 +136,10 @@ impl Node {
     pub fn start(&self) -> Result<()> {
         let mut running = self.running.lock();
         ensure!(running.is_none(), "node {} is already running", self.index);
-        let mut serve = self.shared.command_of(&self.binary.lock());
+        let mut words = Vec::from_iter(self.wrappers.lock().iter().map(PathBuf::from));
+        words.push(self.binary.lock().clone());
+        let mut serve = self.shared.command_of(&words[0]);
+        serve.args(&words[1..]);
         serve.arg("serve").arg("--config").arg(self.shared.config_path());
         serve.arg("--data-dir").arg(self.data_dir()).args(["--listen", &self.address().to_string()]);
         if let Some(peers) = &self.shared.peers {

@@ -12,16 +12,20 @@ const VOTER_CORES: usize = 2;
 /// While this lives, the process and what it spawns keep off the nodes' cores.
 pub struct Cores {
     pub all: CpuSet,
-    /// Of each voter, and then of the replica.
+    /// Of each voter, and then of each replica.
     pub nodes: Vec<CpuSet>,
 }
 
 impl Cores {
-    pub fn divide(voters: usize, for_replica: usize) -> Result<Self> {
+    pub fn divide(voters: usize, replicas: usize, for_each: usize) -> Result<Self> {
         let all = sched_getaffinity(THIS_THREAD)?;
         let mut free = list(&all);
-        ensure!(free.len() > for_replica, "--cores must leave one of these {} for the load", free.len());
-        let replica = set_of(&free.split_off(free.len() - for_replica))?;
+        ensure!(
+            free.len() > replicas * for_each,
+            "--cores must leave one of these {} for the load",
+            free.len()
+        );
+        let for_replicas = free.split_off(free.len() - replicas * for_each);
         let mut nodes = if free.len() >= (voters + 1) * VOTER_CORES {
             let taken = free.split_off(free.len() - voters * VOTER_CORES);
             taken.chunks(VOTER_CORES).map(set_of).collect::<Result<_>>()?
@@ -29,7 +33,7 @@ impl Cores {
             eprintln!("There are too few cores, so the voters share theirs with the load.");
             vec![set_of(&free)?; voters]
         };
-        nodes.push(replica);
+        nodes.extend(for_replicas.chunks(for_each).map(set_of).collect::<Result<Vec<_>>>()?);
         move_process(&set_of(&free)?)?;
         Ok(Self { all, nodes })
     }

@@ -9,12 +9,13 @@ mod grown;
 mod sample;
 mod stage;
 mod threads;
+mod zone;
 
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
-use clap::{Args, ValueEnum};
+use clap::{Args, FromArgMatches, ValueEnum};
 use futures::FutureExt;
 use tokio::fs::File;
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -26,6 +27,7 @@ use self::floors::Floors;
 pub use self::grown::Grown;
 use self::sample::Sample;
 use self::stage::{Stage, Victim};
+pub use self::zone::Zone;
 use super::flags::{Output, Wire, positive, seconds, share};
 use super::launch::{Launch, server_binary};
 use super::{HEAD_START, compaction, history, step};
@@ -73,6 +75,11 @@ pub struct Share {
     cores: u8,
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=5))]
     voters: u8,
+    #[arg(skip = 1u8)]
+    replicas: u8,
+    /// Give each node a disk of 3,000 IOPS and 125 MiB/s. It needs root
+    #[arg(long)]
+    capped: bool,
     /// Kill this node in the middle of the wave's timed part. Only the replica is started again
     #[arg(long, value_name = "NODE")]
     kill: Option<Victim>,
@@ -133,6 +140,12 @@ impl Share {
         self.output.finish(report, outcome)
     }
 
+    /// For the commands that play on the same stage.
+    fn with_flags(flags: &str) -> Result<Self> {
+        let command = Self::augment_args(clap::Command::new("share").no_binary_name(true));
+        Ok(Self::from_arg_matches(&command.try_get_matches_from(flags.split(' '))?)?)
+    }
+
     fn wants(&self, part: Part) -> bool {
         self.only.contains(&part)
     }
@@ -144,10 +157,7 @@ impl Share {
         company: &Company,
         costs: &mut Costs,
     ) -> Result<()> {
-        step("first copy", bench.first_copy(stage.launched.started)).await?;
-        let devices = self.fall_behind(stage, bench, company).await?;
-        step("restarting each node on its own cores", stage.pin_nodes(bench)).await?;
-        bench.database = bench.database.with_mix(company.day());
+        let devices = self.set_scene(stage, bench, company).await?;
         if self.wants(Part::Wave) || self.wants(Part::Live) {
             let sample = Sample::take(&bench.service, &devices).await?;
             costs.floors =
@@ -171,6 +181,15 @@ impl Share {
             println!("{}", serde_json::Value::Object(fields.collect()));
         }
         Ok(())
+    }
+
+    /// Brings the nodes and the tablets to the morning of the wave.
+    async fn set_scene(&self, stage: &Stage, bench: &mut Bench, company: &Company) -> Result<Vec<Device>> {
+        step("first copy", bench.first_copy(stage.launched.started)).await?;
+        let devices = self.fall_behind(stage, bench, company).await?;
+        step("restarting each node on its own cores", stage.pin_nodes(bench)).await?;
+        bench.database = bench.database.with_mix(company.day());
+        Ok(devices)
     }
 
     /// The timed parts.

@@ -44,22 +44,30 @@ impl Stage {
     /// Loads the company and starts the nodes, which have all cores for now. Tablets go only to the replica.
     pub async fn set(share: &Share, company: &Company) -> Result<(Self, Bench)> {
         let (stage, bench) = Self::prepare(share, company).await?;
-        cores::on(&stage.cores.all, || stage.nodes().iter().try_for_each(Node::start))?;
+        stage.start()?;
         Ok((stage, bench))
+    }
+
+    pub fn start(&self) -> Result<()> {
+        cores::on(&self.cores.all, || self.nodes().iter().try_for_each(Node::start))
     }
 
     /// The same, but it starts no node.
     pub async fn prepare(share: &Share, company: &Company) -> Result<(Self, Bench)> {
-        let cores = Cores::divide(share.voters.into(), share.cores.into())?;
+        let cores = Cores::divide(share.voters.into(), share.replicas.into(), share.cores.into())?;
         let launch = Launch::of(share.bucketsync.clone(), share.voters);
-        let launched = launch.prepare(share.voters + 1, company.layout.clone(), Rules::Buckets).await?;
+        let nodes = share.voters + share.replicas;
+        let mut launched = launch.prepare(nodes, company.layout.clone(), Rules::Buckets).await?;
+        if share.capped {
+            launched.cap_disks().await?;
+        }
         let mut bench = launched.bench(&share.wire, share.patience).await?;
         let endpoints = bench.service.endpoints.clone();
         bench.service.endpoints.drain(..usize::from(share.voters));
         Ok((Self { launched, cores, endpoints, observe: share.observe.clone() }, bench))
     }
 
-    fn nodes(&self) -> &[Node] {
+    pub fn nodes(&self) -> &[Node] {
         self.launched.cluster.nodes()
     }
 
@@ -81,7 +89,7 @@ impl Stage {
         serde_json::from_slice(&status.unwrap_or_default()).unwrap_or_default()
     }
 
-    async fn leader(&self) -> Result<&Node> {
+    pub async fn leader(&self) -> Result<&Node> {
         let find = async || {
             for node in self.nodes() {
                 if self.status(node).await["cluster"]["role"] == "leader" {
@@ -155,7 +163,8 @@ impl Stage {
     }
 
     async fn wait_served(&self, bench: &mut Bench) -> Result<()> {
-        bench.meter = Meter(self.replica().process_id().map(Source::Process).into_iter().collect());
+        let served = &self.nodes()[self.nodes().len() - bench.service.endpoints.len()..];
+        bench.meter = Meter(served.iter().filter_map(Node::process_id).map(Source::Process).collect());
         bench.wait_served().await?;
         self.rest(bench.patience).await
     }

@@ -1,7 +1,8 @@
 //! Stands in for machines that have only their node's budget of memory, and notes what the nodes use.
 //!
-//! A node's files leave the page cache each time that it has read or written as much as its process leaves of the budget.
-//! That needs no privilege, and is harsher than a kernel, which would keep the busiest pages.
+//! As root, a memory cgroup holds each node and its page cache to the budget. Otherwise a node's files leave the page cache
+//! each time that it has read or written as much as its process leaves of the budget. That is harsher than a kernel, which
+//! would keep the busiest pages.
 
 use std::collections::HashMap;
 use std::convert::Infallible;
@@ -10,7 +11,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bucketsync_testkit::Node;
 use parking_lot::Mutex;
 use tokio::task::block_in_place;
@@ -32,13 +33,34 @@ pub struct Usage {
 
 pub struct Machines {
     budget: u64,
+    /// A cgroup below our own, which has one for each node.
+    cgroup: Option<PathBuf>,
     /// By node.
     pub usage: Mutex<HashMap<usize, Usage>>,
 }
 
 impl Machines {
-    pub fn new(budget: u64) -> Self {
-        Self { budget, usage: Mutex::default() }
+    pub fn new(budget: u64, has_cgroups: bool) -> Result<Self> {
+        let cgroup = has_cgroups.then(make_cgroup).transpose();
+        let cgroup = cgroup.context("--capped needs root, and the memory controller of cgroup v1")?;
+        Ok(Self { budget, cgroup, usage: Mutex::default() })
+    }
+
+    /// Takes effect at each node's next start.
+    pub fn admit(&self, nodes: &[Node]) -> Result<()> {
+        let Some(parent) = &self.cgroup else { return Ok(()) };
+        for node in nodes {
+            let cgroup = parent.join(node.index().to_string());
+            fs::create_dir(&cgroup)?;
+            fs::write(cgroup.join("memory.limit_in_bytes"), self.budget.to_string())?;
+            node.wrap_in(&[
+                "sh",
+                "-c",
+                r#"echo $$ > "$0/cgroup.procs" && exec "$@""#,
+                &cgroup.to_string_lossy(),
+            ]);
+        }
+        Ok(())
     }
 
     pub async fn watch(&self, nodes: &[Node]) -> Result<Infallible> {
@@ -60,12 +82,31 @@ impl Machines {
         let traffic = number(&io, "read_bytes:") + number(&io, "write_bytes:");
         let room = self.budget.saturating_sub(number(&status, "VmRSS:") << 10).max(LEAST_CACHE_BYTES);
         // It falls when the node restarts.
-        if !(usage.traffic..usage.traffic + room).contains(&traffic) {
+        if self.cgroup.is_none() && !(usage.traffic..usage.traffic + room).contains(&traffic) {
             usage.traffic = traffic;
             node.drop_page_cache()?;
         }
         Ok(())
     }
+}
+
+impl Drop for Machines {
+    fn drop(&mut self) {
+        let Some(parent) = &self.cgroup else { return };
+        for entry in fs::read_dir(parent).into_iter().flatten().flatten() {
+            let _ = fs::remove_dir(entry.path());
+        }
+        let _ = fs::remove_dir(parent);
+    }
+}
+
+fn make_cgroup() -> Result<PathBuf> {
+    let memberships = fs::read_to_string("/proc/self/cgroup")?;
+    let (_, own) =
+        memberships.lines().find_map(|line| line.split_once(":memory:")).context("there is none")?;
+    let cgroup = PathBuf::from(format!("/sys/fs/cgroup/memory{own}/bucketsync-{}", std::process::id()));
+    fs::create_dir(&cgroup)?;
+    Ok(cgroup)
 }
 
 /// How many reads the disk under `path` has done, for anybody. `None` if that is no block device.

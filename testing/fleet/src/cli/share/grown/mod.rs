@@ -4,13 +4,12 @@ mod archive;
 mod jobs;
 mod machine;
 
-use std::ffi::OsString;
 use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use clap::{Args, FromArgMatches, ValueEnum};
+use clap::{Args, ValueEnum};
 use serde_json::Value;
 
 use self::archive::Archive;
@@ -60,6 +59,9 @@ pub struct Grown {
     /// Each node's memory, with its page cache [default: 24 bytes a row, or 256]
     #[arg(long)]
     memory_mb: Option<u64>,
+    /// Give each node a disk of 3,000 IOPS and 125 MiB/s, and have the kernel hold it to its memory. It needs root
+    #[arg(long)]
+    capped: bool,
     /// Changes a second. The large commit and the replica's absence grow with it
     #[arg(long, default_value_t = 25_000, value_parser = clap::value_parser!(u64).range(25..))]
     rate: u64,
@@ -83,6 +85,8 @@ impl Grown {
         let memory_mb =
             self.memory_mb.unwrap_or(((self.rows * BUDGET_BYTES_PER_ROW) >> 20).max(LEAST_BUDGET_MB));
 
+        // Made first, so that it ends after the nodes.
+        let machines = Machines::new(memory_mb << 20, self.capped)?;
         let (stage, mut bench) = Stage::prepare(&share, &company).await?;
         step(format!("loading {} cold rows", archive.rows), archive.load(&bench.database)).await?;
         let cluster = &stage.launched.cluster;
@@ -92,7 +96,7 @@ impl Grown {
         config["tuning"]["memory_mb"] = memory_mb.into();
         fs::write(cluster.config_path(), config.to_string())?;
 
-        let machines = Machines::new(memory_mb << 20);
+        machines.admit(cluster.nodes())?;
         let (options, share, company, archive) = (&self, &share, &company, &archive);
         let mut jobs = Jobs {
             options,
@@ -121,12 +125,8 @@ impl Grown {
     /// What `share` would be given for the wave.
     fn share(&self) -> Result<Share> {
         let (tablets, patience) = (self.rows / ROWS_PER_TABLET, self.patience.as_secs_f64());
-        let words = format!(
-            "share --only wave --voters 1 --tablets {tablets} --seed {} --patience {patience}",
-            self.seed
-        );
-        let matches = Share::augment_args(clap::Command::new("share"))
-            .try_get_matches_from(words.split(' ').map(OsString::from))?;
-        Ok(Share { bucketsync: self.bucketsync.clone(), ..Share::from_arg_matches(&matches)? })
+        let share =
+            Share::with_flags(&format!("--only wave --voters 1 --tablets {tablets} --patience {patience}"))?;
+        Ok(Share { bucketsync: self.bucketsync.clone(), capped: self.capped, seed: self.seed, ..share })
     }
 }
