@@ -40,6 +40,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [The row index by the page, and in segments](the-row-index-by-the-page.md) | Current |
 | [Converting older state in one place](older-state-in-one-place.md) | Current |
 | [Reading ahead of a commit](reading-ahead-of-a-commit.md) | Current |
+| [A source's state, apart from the cluster's](a-sources-state-apart-from-the-clusters.md) | Current |
 
 ## Schema changes
 
@@ -78,12 +79,14 @@ day. [The manual](../docs/README.md) describes today's.
 | [A user with two roles saw fewer columns than with one](two-roles-give-less-than-one.md) | Current |
 | [Checking a config without a node](checking-a-config-without-a-node.md) | Current |
 | [Time in the rules](time-in-rules.md) | Current |
-| [Operators follow their columns' types](operators-follow-types.md) | Current |
+| [Operators follow their columns' types](operators-follow-types.md) | Replaced by [one-closed-table-of-types](one-closed-table-of-types.md) |
 | [Joins to parents and shares are kept at ingest](joins-at-ingest.md) | Current |
 | [Nodes end the grants that ingest has filed](deadlines.md) | Current |
 | [More forms are joined](more-joins.md) | Current |
 | [A row that can only leave keeps no draft](rows-that-can-only-leave.md) | Current |
 | [Documents in sync rules, and what an absent field may decide](documents-and-absent-fields.md) | Current |
+| [NULL as the source means it](null-as-the-source-means-it.md) | Current |
+| [One closed table chooses each operator, and refuses the rest](one-closed-table-of-types.md) | Current |
 
 ## The store and compaction
 
@@ -140,6 +143,8 @@ day. [The manual](../docs/README.md) describes today's.
 | [A takeover in ten round trips](a-takeover-in-ten-round-trips.md) | Current |
 | [Restoring the archive when the source keeps no record](archive-without-a-record.md) | Current |
 | [Starting only on evidence](starting-only-on-evidence.md) | Current |
+| [One gate between releases](one-gate-between-releases.md) | Current |
+| [The archive's pause after a reboot](the-archives-pause-after-a-reboot.md) | Current |
 
 ## Load and memory
 
@@ -201,6 +206,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [A static program, and its image](a-static-program-and-its-image.md) | Current |
 | [Testing a Helm chart with no container runtime](a-chart-without-a-cluster.md) | Current |
 | [Where the list of devices and the revocations live](devices-and-revocations.md) | Current |
+| [Revoking several devices at once](revoking-several-devices-at-once.md) | Current |
 
 ## Tests
 
@@ -250,6 +256,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [What the fixes of 0.4.1 cost](what-the-fixes-of-0-4-1-cost.md) | Current |
 | [The fleet of 0.4.0](the-fleet-of-0-4-0.md) | Current |
 | [What joins and midnights still cost](what-joins-still-cost.md) | Current |
+| [A lost zone and a capped disk in the benchmark](a-lost-zone-and-a-capped-disk-in-the-benchmark.md) | Current |
 
 ## Bugs
 
@@ -460,7 +467,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A restored slot prefix undid a deploy](bug-a-restored-prefix-undid-a-deploy.md)
 - [`erase` missed the earlier of two replicas with one name](bug-erase-missed-the-earlier-twin.md)
 - [The upgrade's sealing ended a hold](bug-sealing-ended-a-hold.md)
-- [A voter of 0.4.0 that leads again](bug-a-voter-of-0-4-0-leads-again.md)
+- [An older voter that leads again](bug-a-voter-of-0-4-0-leads-again.md)
 - [A wait for the source passed for an election](bug-a-wait-for-the-source-passed-for-an-election.md)
 - [A new voter wrote an archive under the mount point](bug-a-new-voter-wrote-under-the-mount-point.md)
 - [A young backup passed over an absent archive](bug-a-young-backup-passed-over-the-archive.md)
@@ -621,3 +628,23 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [What the oracles excused](bug-what-the-oracles-excused.md)
 - [A test wanted progress from one sound voter](bug-a-test-wanted-progress-from-one-sound-voter.md)
 - [A MySQL fault test hung](bug-a-mysql-fault-test-hung.md)
+- [A cold start followed the old primary](bug-a-cold-start-followed-the-old-primary.md)
+- [A join of wildcards crossed tenants](bug-a-join-of-wildcards-crossed-tenants.md)
+- [A crash of MySQL left rows on tablets that it had lost](bug-a-mysql-crash-left-rows-that-it-had-lost.md)
+- [A MySQL replica confirmed writes that it lacked](bug-a-mysql-replica-confirmed-writes.md)
+- [A read-only token saw users and devices](bug-a-read-only-token-saw-users-and-devices.md)
+- [A successor that left no sign](bug-a-successor-that-left-no-sign.md)
+- [A write in an outage kept a revoked device's rows](bug-a-write-in-an-outage-kept-a-revoked-devices-rows.md)
+- [An open connection passed for the primary](bug-an-open-connection-passed-for-the-primary.md)
+- [An outage just after a cascade left readers with no checkpoint](bug-an-outage-after-a-cascade-served-nobody.md)
+- [A MySQL rename that no node saw emptied tablets](bug-an-unseen-mysql-rename-emptied-tablets.md)
+- [Commands gave no answer while a deploy was awaited](bug-commands-gave-no-answer-while-a-deploy-was-awaited.md)
+- [`explain` overlooked empty checkpoints and silent nodes](bug-explain-overlooked-empty-checkpoints-and-silent-nodes.md)
+- [Lifted write checkpoints went back after a second loss](bug-lifted-write-checkpoints-went-back.md)
+- [Long MySQL decimals were rounded](bug-long-mysql-decimals-were-rounded.md)
+- [MySQL was read under settings that could leave wrong rows](bug-mysql-was-read-under-unsafe-settings.md)
+- [Published commits were taken back unasked](bug-published-commits-were-taken-back-unasked.md)
+- [`voters recover` was accepted on an earlier cluster's disk](bug-recover-was-accepted-on-an-earlier-cluster.md)
+- [Restored voters forgot a read replica](bug-restored-voters-forgot-a-replica.md)
+- [Stages of CI passed without running](bug-stages-passed-without-running.md)
+- [`validate` passed what a deploy refused](bug-validate-passed-what-a-deploy-refused.md)
