@@ -227,6 +227,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [Which tests of disasters could fail](tests-of-disasters-that-could-not-fail.md) | Current |
 | [The promises of 0.4.0, and how each was checked](promises-of-0-4-0.md) | Current |
 | [Second readings of changed tests](second-readings.md) | Current |
+| [One simulation of the cluster and ingest](one-simulation-of-the-cluster-and-ingest.md) | Current |
 
 ## Words
 
@@ -648,3 +649,6 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [Restored voters forgot a read replica](bug-restored-voters-forgot-a-replica.md)
 - [Stages of CI passed without running](bug-stages-passed-without-running.md)
 - [`validate` passed what a deploy refused](bug-validate-passed-what-a-deploy-refused.md)
+- [A backup of a branch that was given up needed no `adopt`](bug-a-backup-of-a-given-up-branch-needed-no-adopt.md)
+- [A promoted host that refused the login passed for one that is down](bug-a-host-that-refused-the-login-passed-for-down.md)
+- [A MySQL table that was dropped after a rename needed an operator](bug-a-mysql-table-dropped-after-a-rename-needed-an-operator.md)

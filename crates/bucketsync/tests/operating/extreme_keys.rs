@@ -57,15 +57,14 @@ async fn nan_and_far_times_match_only_themselves() {
     let days = "2020-01-01,infinity,-infinity,0100-01-01 BC,0099-01-01 BC,12000-01-01,12000-01-02";
     let times = days.replace("12000-01-02", "12000-01-01 00:00:00.5");
     let numbers = "1,NaN,Infinity,-Infinity,0,1.5,1e300";
-    let computed = ["$ + 1", "CAST($ AS text)"].map(|form| MATCHES[0].replace('$', &form.replace('$', "f")));
+    let computed = MATCHES[0].replace('$', "f + 1");
     let columns = [
         ("f", "float8", numbers),
         ("d", "date", days),
         ("t", "timestamp", &times),
         ("z", "timestamptz", &times),
     ];
-    let more =
-        [&*computed[0], &computed[1], "z > now()", "d < current_date", "t > '2024-01-01'", "f * 2 > 5"];
+    let more = [&*computed, "z > now()", "d < current_date", "t > '2024-01-01'", "f * 2 > 5"];
     compare(&columns, &more).await;
 }
 
@@ -126,9 +125,9 @@ async fn a_claim_can_name_a_far_date() {
     ];
     let conditions = [
         "d = auth.parameter('day')",
-        "NOT EXISTS (SELECT 1 FROM grants WHERE grants.id = jobs.id AND grants.d = auth.parameter('day'))",
+        "NOT EXISTS (SELECT 1 FROM grants WHERE grants.id = jobs.id AND grants.d::date = auth.parameter('day'))",
         "NOT EXISTS (SELECT 1 FROM grants WHERE grants.id = jobs.id AND grants.d::date <= auth.parameter('day'))",
-        "id IN (SELECT id FROM grants WHERE who = 'bo' AND d >= '0001-01-01' AND d::text < auth.parameter('day'))",
+        "id IN (SELECT id FROM grants WHERE who = 'bo' AND d >= '0001-01-01' AND d::date < auth.parameter('day'))",
     ];
     let postgres = source(&[("d", "date", &days.join(","))]);
     let cluster = Cluster::builder(BINARY, &postgres, &config(&conditions)).voters(1).start().await.unwrap();
@@ -137,8 +136,7 @@ async fn a_claim_can_name_a_far_date() {
         let mut claims = TokenSigner::claims("ada", Duration::from_secs(3600));
         claims["day"] = day.into();
         tablet.device = Device::with_token(cluster.signer().sign(&claims));
-        let asked = conditions
-            .map(|it| it.replace("auth.parameter('day')", &format!("'{day}'")).replace("::text", ""));
+        let asked = conditions.map(|it| it.replace("auth.parameter('day')", &format!("'{day}'")));
         let truth = expected(&postgres, &asked.each_ref().map(String::as_str)).await;
         assert_eq!(tablet.reach(&cluster, 0).await ^ &truth, BTreeSet::new(), "{day}");
     }

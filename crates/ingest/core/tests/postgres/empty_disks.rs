@@ -95,12 +95,30 @@ async fn a_missing_column_stays_held() {
 #[tokio::test]
 async fn a_renamed_table_and_its_renamed_columns_are_still_followed() {
     let mut rig = start().await;
-    let unseen = format!("{RENAME}; ALTER TABLE old RENAME id TO n; ALTER TABLE old RENAME level TO secrecy");
-    for meanwhile in [&unseen, "UPDATE old SET secrecy = 10 - secrecy"] {
+    rig.sql(&format!("{RENAME}; ALTER TABLE old RENAME id TO n; ALTER TABLE old RENAME level TO secrecy"));
+    let is_recorded =
+        "SELECT count(*) FROM pg_largeobject_metadata WHERE encode(lo_get(oid), 'escape') LIKE '%secrecy%'";
+    rig.until("the record", async || (rig.sql(is_recorded) != "0").then_some(())).await;
+    for meanwhile in ["", "UPDATE old SET secrecy = 10 - secrecy"] {
         lose_disks(&mut rig, meanwhile).await;
         resume(&mut rig).await;
         let rows = "SELECT '[]'::jsonb, to_jsonb(d) FROM (SELECT n AS id, secrecy AS level FROM old WHERE secrecy < 5) d";
         rig.assert_serves("docs", rows).await;
+    }
+}
+
+#[tokio::test]
+async fn a_rename_that_no_leader_saw_is_held_until_it_is_undone() {
+    for (rename, undo) in [
+        (RENAME, "ALTER TABLE old RENAME TO docs"),
+        ("ALTER TABLE docs RENAME level TO secrecy", "ALTER TABLE docs RENAME secrecy TO level"),
+    ] {
+        let mut rig = start().await;
+        lose_disks(&mut rig, rename).await;
+        resume(&mut rig).await;
+        rig.has_problem("tablets that read `docs` wait: ").await;
+        rig.sql(undo);
+        rig.assert_serves("docs", "SELECT '[]'::jsonb, to_jsonb(docs) FROM docs WHERE level < 5").await;
     }
 }
 
