@@ -652,3 +652,8 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A backup of a branch that was given up needed no `adopt`](bug-a-backup-of-a-given-up-branch-needed-no-adopt.md)
 - [A promoted host that refused the login passed for one that is down](bug-a-host-that-refused-the-login-passed-for-down.md)
 - [A MySQL table that was dropped after a rename needed an operator](bug-a-mysql-table-dropped-after-a-rename-needed-an-operator.md)
+- [A new replica did not follow old voters after a loss](bug-a-new-replica-did-not-follow-old-voters-after-a-loss.md)
+- [A standby was offered for adoption before its promotion](bug-a-standby-was-offered-for-adoption.md)
+- [An SDK with a huge number was refused for good](bug-an-sdk-with-a-huge-number-was-refused-for-good.md)
+- [Commands misread an old node in mid-upgrade](bug-commands-misread-an-old-leader.md)
+- [`status` overlooked an old replica with no name](bug-status-overlooked-an-old-replica-with-no-name.md)
