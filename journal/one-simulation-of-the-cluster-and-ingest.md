@@ -54,3 +54,17 @@ Two seeds seemed to give tablets wrong rows. That was the judge: several rows of
 Unless a row says otherwise, these ran with `--disasters`. The judge of needless operators is weak there, since any earlier loss in the run counts as a cause.
 
 The seeds that had once found faults were dropped from the tests. They tell other stories now, and each of their faults has a scripted test.
+
+## What a second reading changed
+
+A reader who wrote none of it compared the joined simulation with the two that it replaced, and found three things weaker. They are mended.
+
+- A run no longer ended with a deploy that had to succeed. It does again, after the cluster has settled.
+- A slow witness took at most 600 ms, where it had taken 1,500.
+- A deploy could be undone after any restore that left no sign, even beside sound disks. That excuse now also needs a cold start that had a reason to lose entries.
+
+With the slower witness, seed 16 then asked for `adopt` "without cause". Every disk had been lost, a new history had dropped the old one's slot, the old disks had come back, and Postgres had restarted. The server had
+restarted without the slot of the history that was reading it, which is the documented sign of a base backup. The judge allowed that only if the server had no slot *at all*, and now goes by the reader's own.
+Ingest could instead infer from the record that a successor dropped the slot. But a snapshot from before our history, or from another branch, has a stranger's slot too, and a wrong guess takes commits back. So it asks.
+
+Two excuses are still wider than the guarantees. After any loss in the source, the checks of announced checkpoints and of reused ids are waived for the rest of the run, and not only when the disks were restored too.

@@ -93,7 +93,7 @@ const SIDE_KINDS: [(&str, Strike); 13] = [
         faults.cut_off_from_witness(world, [node])
     }),
     ("fault: slow witness", |faults, world, _| {
-        world.around.postgres.lock().witness_links.delay = faults.rng.random_range(10..600);
+        world.around.postgres.lock().witness_links.delay = faults.rng.random_range(20..1500);
         faults.cut_off_from_witness(world, []);
     }),
     ("fault: record lost", |faults, world, _| faults.replace_record(world, Record::default())),

@@ -200,6 +200,30 @@ impl World {
         }
     }
 
+    /// A cluster that has settled must be able to switch to a new config.
+    pub fn deploy_once_more(&mut self) {
+        let config = random_config(self.operator.is_mixing, &mut self.operator.rng);
+        if !self.is_condemned() {
+            self.deploy(config.clone());
+        }
+        let deadline = self.now + SETTLING;
+        while !self.is_condemned() && !self.serves(&config) {
+            self.tick();
+            if self.now > deadline {
+                self.condemn(format!("the last deploy has not ended: {:?}", self.ingest_status()));
+            }
+        }
+        self.settle();
+    }
+
+    fn serves(&self, config: &str) -> bool {
+        let Some(process) = self.leading_process() else { return false };
+        let ledger = self.around.ledger.lock();
+        ledger
+            .checkpoint_at(process.workload.machine.shared_chain().last.id)
+            .is_some_and(|it| it.catalog.config == config)
+    }
+
     fn is_current(&self) -> bool {
         let Some(process) = self.leading_process() else { return false };
         let ledger = self.around.ledger.lock();

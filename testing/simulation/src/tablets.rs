@@ -219,7 +219,7 @@ impl Tablet {
         Ok(())
     }
 
-    /// Only a source that forgot a deploy with no sign of a restore may let the cluster undo it.
+    /// Only a source that forgot a deploy with no sign of a restore may let the cluster undo it, and only if the disks lost it too.
     fn judge_config(
         &mut self,
         checkpoint: &Checkpoint,
@@ -231,7 +231,9 @@ impl Tablet {
         if let Some(later) = deploys[self.deploy..].iter().position(is_served) {
             self.deploy += later;
             return Ok(());
-        } else if server.past.forgot_unseen_at < Some(deploys[self.deploy].at) {
+        } else if server.past.forgot_unseen_at < Some(deploys[self.deploy].at)
+            || !judge.has_excused_loss_since(deploys[self.deploy].at)
+        {
             return Err(format!("the deploy at {} ms was undone unasked", deploys[self.deploy].at));
         }
         judge.count("deploys that both sides had lost");

@@ -207,6 +207,7 @@ impl World {
             self.await_recovery();
         }
         self.settle();
+        self.deploy_once_more();
         (0..self.nodes.len()).for_each(|node| self.stop(node));
         let judge = self.around.judge.lock();
         Outcome {

@@ -72,6 +72,11 @@ impl Judge {
         };
     }
 
+    /// Whether a cold start since that time had a reason to lose entries.
+    pub fn has_excused_loss_since(&self, time: u64) -> bool {
+        self.excuses.values().any(|(at, _)| *at >= time)
+    }
+
     /// No excuse covers the loss of the entry `id` in that incarnation.
     pub fn demand(&mut self, incarnation: u64, id: u64, archived_at: u64) {
         self.demands.insert(incarnation, (id, archived_at));

@@ -39,6 +39,11 @@ impl Source for FakeSource {
     }
 
     async fn connect(&self, history: u64) -> Result<Arc<dyn Connection>> {
+        {
+            // Restored disks can bring back a history whose slot a successor has dropped.
+            let past = &mut self.postgres.lock().past;
+            past.has_seemed_restored |= past.dropped_slots.get(&history) == Some(&true);
+        }
         Ok(Arc::new(Wire::open(self, history).await?))
     }
 
@@ -250,7 +255,11 @@ impl Connection for Wire {
     }
 
     async fn drop_slot(&self, history: u64) -> Result<()> {
-        self.call(|server| _ = (server.slots.remove(&history), server.readers.remove(&history))).await
+        self.call(|server| {
+            server.past.dropped_slots.extend(server.slots.remove(&history).map(|_| (history, false)));
+            server.readers.remove(&history);
+        })
+        .await
     }
 
     async fn blockers(&self) -> Result<Vec<String>> {

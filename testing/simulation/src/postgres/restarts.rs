@@ -62,8 +62,10 @@ pub struct Past {
     rewritten: Option<usize>,
     /// A second start hides such a restore from a leader that was away meanwhile. This is the last branch that it did.
     pub hidden: Option<usize>,
-    /// It has been restarted with no slot, as a restored one is.
+    /// It has been restarted without the slot of the history that reads it, as a restored one is.
     pub has_seemed_restored: bool,
+    /// The histories whose slots have been dropped and not made again, each with whether the server has restarted since.
+    pub(super) dropped_slots: BTreeMap<u64, bool>,
 }
 
 impl Past {
@@ -99,6 +101,7 @@ impl FakeServer {
             }
         }
         self.past.has_seemed_restored |= self.slots.is_empty();
+        self.past.dropped_slots.values_mut().for_each(|has_restarted| *has_restarted = true);
         self.past.hidden = self.past.hidden.max(self.past.rewritten);
         let record = std::mem::take(&mut self.record);
         self.set_record(record);

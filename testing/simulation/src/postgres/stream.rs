@@ -47,6 +47,7 @@ impl Subscription for FakeSubscription {
             if server.slots.contains_key(&history) {
                 return Err(Error::Transient("the slot exists".into()));
             }
+            server.past.dropped_slots.remove(&history);
             server.slots.insert(history, server.end());
             server.saved_slots.insert(history, server.end());
             Ok((server.end(), server.commits.len()))

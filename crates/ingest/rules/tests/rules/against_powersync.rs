@@ -22,7 +22,7 @@ const MISTAKES: [&str; 5] =
     ["the id is a blob", "lacks the claim", "bind in one order", "this reads ", "`->` gives JSON"];
 
 fn is_mistake(error: &Diagnostic) -> bool {
-    MISTAKES.iter().any(|words| error.message.contains(words))
+    MISTAKES.iter().any(|words| error.message.contains(words)) && !error.message.contains("the whole table")
 }
 
 /// A row as a tablet sees it, without its NULLs. Each value is a letter for its type, and then its text.
