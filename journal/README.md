@@ -228,6 +228,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [The promises of 0.4.0, and how each was checked](promises-of-0-4-0.md) | Current |
 | [Second readings of changed tests](second-readings.md) | Current |
 | [One simulation of the cluster and ingest](one-simulation-of-the-cluster-and-ingest.md) | Current |
+| [Comparing drawn queries with the real sources](comparing-with-the-real-sources.md) | Current |
 
 ## Words
 
