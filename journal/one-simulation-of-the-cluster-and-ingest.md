@@ -65,6 +65,7 @@ A reader who wrote none of it compared the joined simulation with the two that i
 
 With the slower witness, seed 16 then asked for `adopt` "without cause". Every disk had been lost, a new history had dropped the old one's slot, the old disks had come back, and Postgres had restarted. The server had
 restarted without the slot of the history that was reading it, which is the documented sign of a base backup. The judge allowed that only if the server had no slot *at all*, and now goes by the reader's own.
+A second reader found the first version of that too wide: it also covered promotions, ingest's own drops and requests for a `deploy`. It no longer does.
 Ingest could instead infer from the record that a successor dropped the slot. But a snapshot from before our history, or from another branch, has a stranger's slot too, and a wrong guess takes commits back. So it asks.
 
 Two excuses are still wider than the guarantees. After any loss in the source, the checks of announced checkpoints and of reused ids are waived for the rest of the run, and not only when the disks were restored too.

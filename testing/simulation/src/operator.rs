@@ -92,9 +92,10 @@ impl World {
             let server = self.around.postgres.lock();
             (server.branch(), server.past.forgot_at.is_some(), server.past.has_seemed_restored)
         };
+        let has_lacked_slot = self.around.postgres.lock().past.has_lacked_readers_slot;
         let has_lost_disks = self.nodes.iter().any(|node| node.has_ever_forgotten);
         let (what, has_cause) = match advice {
-            Advice::Adopt => ("`adopt` when asked", has_forgotten || has_seemed_restored),
+            Advice::Adopt => ("`adopt` when asked", has_forgotten || has_seemed_restored || has_lacked_slot),
             Advice::DeployAgain => ("`deploy` when asked", has_lost_disks || has_seemed_restored),
             Advice::DeployFirst => ("`deploy` to a cluster that had no config", true),
         };

@@ -41,8 +41,9 @@ impl Source for FakeSource {
     async fn connect(&self, history: u64) -> Result<Arc<dyn Connection>> {
         {
             // Restored disks can bring back a history whose slot a successor has dropped.
-            let past = &mut self.postgres.lock().past;
-            past.has_seemed_restored |= past.dropped_slots.get(&history) == Some(&true);
+            let FakeServer { past, slots, .. } = &mut *self.postgres.lock();
+            past.has_lacked_readers_slot |=
+                past.dropped_slots.get(&history) == Some(&true) && !slots.contains_key(&history);
         }
         Ok(Arc::new(Wire::open(self, history).await?))
     }
@@ -256,7 +257,9 @@ impl Connection for Wire {
 
     async fn drop_slot(&self, history: u64) -> Result<()> {
         self.call(|server| {
-            server.past.dropped_slots.extend(server.slots.remove(&history).map(|_| (history, false)));
+            if server.slots.remove(&history).is_some() && history != self.history {
+                server.past.dropped_slots.insert(history, false);
+            }
             server.readers.remove(&history);
         })
         .await

@@ -62,9 +62,11 @@ pub struct Past {
     rewritten: Option<usize>,
     /// A second start hides such a restore from a leader that was away meanwhile. This is the last branch that it did.
     pub hidden: Option<usize>,
-    /// It has been restarted without the slot of the history that reads it, as a restored one is.
+    /// It has been restarted with no slot, as a restored one is.
     pub has_seemed_restored: bool,
-    /// The histories whose slots have been dropped and not made again, each with whether the server has restarted since.
+    /// A history has come back to find that it was restarted without that history's slot.
+    pub has_lacked_readers_slot: bool,
+    /// The histories whose slots a successor has dropped, each with whether the server has restarted since. A promotion is no restart.
     pub(super) dropped_slots: BTreeMap<u64, bool>,
 }
 
@@ -137,7 +139,7 @@ impl FakeServer {
         if loses_commits {
             self.saved_slots.clear();
         }
-        let seemed_restored = self.past.has_seemed_restored;
+        let earlier_signs = (self.past.has_seemed_restored, self.past.dropped_slots.clone());
         self.restart();
         if loses_commits {
             // The image may be of a branch that had been given up, and have other commits at the positions that were read.
@@ -150,7 +152,7 @@ impl FakeServer {
             self.recovered_to = Some(self.end());
         }
         if is_promotion {
-            self.past.has_seemed_restored = seemed_restored;
+            (self.past.has_seemed_restored, self.past.dropped_slots) = earlier_signs;
         }
     }
 
