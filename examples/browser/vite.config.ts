@@ -1,4 +1,5 @@
 import { readFileSync } from 'node:fs';
+import { resolve } from 'node:path';
 import { defineConfig, type Plugin } from 'vite';
 import { backend } from './backend/routes.ts';
 
@@ -18,6 +19,9 @@ const serviceWorker: Plugin = {
 
 export default defineConfig({
   plugins: [backend, serviceWorker],
+  build: {
+    rollupOptions: { input: ['index.html', 'office.html'].map((page) => resolve(import.meta.dirname, page)) },
+  },
   worker: { format: 'es' },
   preview: { host: '127.0.0.1' },
 });

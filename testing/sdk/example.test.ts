@@ -3,12 +3,15 @@
 import { spawn } from 'node:child_process';
 import { randomBytes } from 'node:crypto';
 import { once } from 'node:events';
-import { mkdtemp, readFile, rm } from 'node:fs/promises';
+import { mkdtemp, rm } from 'node:fs/promises';
 import { tmpdir } from 'node:os';
 import { join, resolve } from 'node:path';
+import { Uploads } from 'bucketsync-uploads/backend';
 import { build, preview } from 'vite';
 import { expect, onTestFinished, test, vi } from 'vitest';
+import { RULES } from '../../examples/browser/backend/routes.ts';
 import { launchChromium } from './support/chromium.ts';
+import { exampleSchema } from './support/example-schema.ts';
 import { BUCKETSYNC, Testbed } from './support/testbed.ts';
 
 const root = resolve(import.meta.dirname, '../../examples/browser');
@@ -29,7 +32,7 @@ async function startNode(address: string) {
 async function startExample() {
   const testbed = new Testbed();
   onTestFinished(() => testbed.stop());
-  await testbed.createSource(await readFile(join(root, 'setup/schema.sql'), 'utf8'));
+  await testbed.createSource(await exampleSchema());
   const [nodeAddress, siteAddress] = [await testbed.freeAddress(), await testbed.freeAddress()];
   const [syncLink, siteLink] = [await testbed.link(nodeAddress), await testbed.link(siteAddress)];
 
@@ -91,7 +94,9 @@ test('the example opens offline, takes edits, catches up, and shows a failing up
   const checkbox = page.getByLabel('Substation 12');
   await checkbox.press('Space');
   await expect.poll(status).toBe('Upload failing, 1 to upload');
-  expect(await page.getByRole('alert').textContent()).toContain('/api/write answered');
+  expect(await page.getByRole('alert').textContent()).toBe(
+    'Your changes are kept, and will be sent again: the server has a problem at the moment',
+  );
   await testbed.sql('DROP TRIGGER failing ON inspections');
   await expect.poll(status).toBe('Up to date');
   expect(await checkbox.isChecked()).toBe(true);
@@ -172,7 +177,7 @@ test('a write that Postgres refuses blocks nothing, and a node that hangs is not
   await page.reload();
   await expect
     .poll(() => page.locator('#refused li').allTextContents())
-    .toEqual([expect.stringMatching(/^Darn: .*polite/)]);
+    .toEqual(['Darn: one of its values is not allowed. The office has your change.']);
   await page.getByRole('button', { name: 'Dismiss' }).click();
   await expect.poll(() => page.locator('#refused').isVisible()).toBe(false);
 
@@ -198,7 +203,9 @@ test('an offline edit merges with a newer one, and a deletion of what has change
   expect(await testbed.sql('SELECT title FROM inspections WHERE done')).toEqual([{ title: 'Pole: urgent' }]);
   await expect
     .poll(() => page.locator('#refused li').allTextContents())
-    .toEqual(['Substation 12: transformer oil level: someone else has changed title since']);
+    .toEqual([
+      'Substation 12: transformer oil level: someone else has changed title since. The office has your change.',
+    ]);
 });
 
 test('a photo that is added offline reaches another device, and leaves both with the grant', async () => {
@@ -242,4 +249,62 @@ test('an upload that hangs, and a deletion that a foreign key refuses, are told 
   await expect
     .poll(() => page.locator('#refused li').allTextContents())
     .toEqual([expect.stringContaining('someone else has added something to it')]);
+});
+
+test('work on a job that was reassigned while its technician was offline reaches the office', async () => {
+  const { testbed, browser, syncLink, siteLink, page, titles, status } = await startExample();
+  await page.goto(siteLink.url);
+  await expect.poll(status).toBe('Up to date');
+  await Promise.all([syncLink.goOffline(), siteLink.goOffline()]);
+  await page.getByLabel('Pole 4417').check();
+  await expect.poll(status).toBe('Offline, 1 to upload');
+  await testbed.sql("UPDATE inspections SET crew = 'south' WHERE title LIKE 'Pole%'");
+
+  await Promise.all([syncLink.goOnline(), siteLink.goOnline()]);
+  await expect.poll(titles).toEqual(['Substation 12: transformer oil level']);
+  await expect
+    .poll(() => page.locator('#refused li').allTextContents())
+    .toEqual([
+      'Pole 4417: cracked crossarm: it has been deleted, or you may no longer change it. The office has your change.',
+    ]);
+
+  const office = await browser.newPage();
+  await office.goto(`${siteLink.url}/office.html`);
+  expect(await office.getByRole('article').textContent()).toMatch(/tech-1.*"done": 1/s);
+  await office.getByRole('button', { name: 'Try again' }).click();
+  await expect.poll(() => office.getByRole('alert').textContent()).toContain('It was not applied');
+  expect(await testbed.sql('SELECT FROM inspections WHERE done')).toEqual([]);
+  await office.getByRole('button', { name: 'Apply as the office' }).click();
+  await expect.poll(() => office.getByRole('status').textContent()).toBe('None waiting');
+  expect(await testbed.sql('SELECT title, crew FROM inspections WHERE done')).toEqual([
+    { title: 'Pole 4417: cracked crossarm', crew: 'south' },
+  ]);
+});
+
+test('an app from before a column was renamed goes on writing to it', async () => {
+  const { testbed, syncLink, siteLink, page, status } = await startExample();
+  await page.goto(siteLink.url);
+  await expect.poll(status).toBe('Up to date');
+  await Promise.all([syncLink.goOffline(), siteLink.goOffline()]);
+  await page.getByLabel('Pole 4417').check();
+  await expect.poll(status).toBe('Offline, 1 to upload');
+  await testbed.sql('ALTER TABLE inspections RENAME done TO finished');
+  // The backend is deployed with the former name.
+  const uploads = new Uploads({
+    ...RULES,
+    pool: testbed.postgres,
+    tables: { inspections: { formerNames: { finished: ['done'] } } },
+  });
+  await page.context().route('**/api/write', async (route) => {
+    await route.fulfill({ json: await uploads.store('tech-1', route.request().postDataJSON()) });
+  });
+
+  await Promise.all([syncLink.goOnline(), siteLink.goOnline()]);
+  await expect.poll(status).toBe('Up to date');
+  expect(await testbed.sql('SELECT title FROM inspections WHERE finished')).toEqual([
+    { title: 'Pole 4417: cracked crossarm' },
+  ]);
+  await page.reload();
+  await expect.poll(() => page.getByLabel('Pole 4417').isChecked()).toBe(true);
+  expect(await page.locator('#refused').isVisible()).toBe(false);
 });

@@ -1,15 +1,28 @@
-// The app's own backend: it issues sync tokens, takes uploads, and hands out photos.
+// The app's own backend: it issues sync tokens, takes uploads, hands out photos, and serves the office's page.
 
 import type { IncomingMessage } from 'node:http';
+import { json } from 'node:stream/consumers';
+import { Uploads, withClaims, type Options } from 'bucketsync-uploads/backend';
 import { base64url, SignJWT } from 'jose';
 import pg from 'pg';
 import type { Plugin } from 'vite';
-import { actAs, storeUpload, transaction, type Upload } from './uploads.ts';
 
-const MAX_REQUEST_MB = 16;
+/** What devices may write to. Postgres's grants and policies decide the rest. */
+export const RULES: Omit<Options, 'pool'> = {
+  actAs: withClaims('app_user'),
+  tables: {
+    inspections: { conflicts: 'refuse' },
+    // Photos are never edited, so they need no stamps.
+    photos: { conflicts: 'device-wins' },
+    photo_files: { conflicts: 'device-wins' },
+  },
+  reasons: { is_an_image: 'a photo must be a JPEG, PNG or WebP image' },
+};
 
 /** Put your login here. Until then, everyone is the same technician. */
 const userOf: (request: IncomingMessage) => string = () => 'tech-1';
+/** Put the office's login here, and throw for anybody else. The office reads every user's refused writes. */
+const officerOf: (request: IncomingMessage) => string = () => 'office';
 
 function setting(name: string) {
   const value = process.env[name];
@@ -26,47 +39,47 @@ async function credentials(key: Uint8Array, user: string) {
   return { endpoint: process.env.BUCKETSYNC_URL ?? 'http://127.0.0.1:8080', token };
 }
 
-function photo(pool: pg.Pool, user: string, id: unknown) {
-  return transaction(pool, async (postgres) => {
-    await actAs(postgres, user);
-    return (
-      (await postgres.query<object>('SELECT data_url FROM photo_files WHERE id = $1', [id])).rows[0] ?? {}
-    );
-  });
+async function photo(uploads: Uploads, user: string, id: unknown) {
+  const query = 'SELECT data_url FROM photo_files WHERE id = $1';
+  return (await uploads.asUser(user, (postgres) => postgres.query<object>(query, [id]))).rows[0] ?? {};
 }
 
-/** A body that can never be read is refused, since a device would otherwise send it for ever. */
-async function readBody(request: IncomingMessage): Promise<{ body: unknown } | { refusal: string }> {
-  const chunks = [];
-  let room = MAX_REQUEST_MB * 2 ** 20;
-  for await (const chunk of request as AsyncIterable<Buffer>)
-    if ((room -= chunk.length) >= 0) chunks.push(chunk);
-  if (room < 0) return { refusal: `it is larger than ${MAX_REQUEST_MB} MB` };
-  try {
-    return { body: JSON.parse(Buffer.concat(chunks).toString()) };
-  } catch {
-    return { refusal: 'it is not JSON' };
-  }
+export interface Decision {
+  id: string;
+  action: 'retry' | 'overrule' | 'discard';
+}
+
+/** A retry has the technician's own rights. To overrule is to write with the office's, over any newer change. */
+async function decide(uploads: Uploads, by: string, { id, action }: Decision) {
+  if (action === 'discard') return uploads.discard(id, { by }).then(() => ({ refusal: null }));
+  return uploads.applyAgain(id, action === 'overrule' ? { by, as: by, conflicts: 'device-wins' } : { by });
 }
 
 export const backend: Plugin = {
   name: 'backend',
   configurePreviewServer({ middlewares, httpServer }) {
     const key = base64url.decode(setting('PS_TOKEN_KEY'));
-    const postgres = new pg.Pool({ connectionString: setting('PS_DATABASE_URL') }).on('error', console.error);
-    httpServer.on('close', () => void postgres.end());
+    const pool = new pg.Pool({ connectionString: setting('PS_DATABASE_URL') }).on('error', console.error);
+    httpServer.on('close', () => void pool.end());
+    const uploads = new Uploads({ pool, ...RULES });
 
-    const route = (path: string, answer: (user: string, body: unknown) => Promise<object>) =>
+    const route = (
+      path: string,
+      loginOf: typeof userOf,
+      answer: (user: string, request: IncomingMessage) => Promise<object>,
+    ) =>
       middlewares.use(path, (request, response, fail) => {
-        readBody(request)
-          .then((read) => ('body' in read ? answer(userOf(request), read.body) : read))
-          .then(
-            (reply) => response.setHeader('Content-Type', 'application/json').end(JSON.stringify(reply)),
-            fail,
-          );
+        answer(loginOf(request), request).then(
+          (reply) => response.setHeader('Content-Type', 'application/json').end(JSON.stringify(reply)),
+          fail,
+        );
       });
-    route('/api/credentials', (user) => credentials(key, user));
-    route('/api/write', (user, body) => storeUpload(postgres, user, body as Upload));
-    route('/api/photo', (user, id) => photo(postgres, user, id));
+    route('/api/credentials', userOf, (user) => credentials(key, user));
+    route('/api/write', userOf, (user, request) => uploads.receive(user, request));
+    route('/api/photo', userOf, async (user, request) => photo(uploads, user, await json(request)));
+    route('/api/office/refused', officerOf, () => uploads.refused());
+    route('/api/office/decide', officerOf, async (officer, request) =>
+      decide(uploads, officer, (await json(request)) as Decision),
+    );
   },
 };

@@ -1,3 +1,5 @@
+-- Run the schema.sql of bucketsync-uploads first.
+
 CREATE TABLE members (
   user_id text,
   crew text,
@@ -28,25 +30,7 @@ CREATE TABLE photo_files (
   data_url text NOT NULL CONSTRAINT is_an_image CHECK (data_url ~ '^data:image/(jpeg|png|webp);base64,')
 );
 
--- Each upload that has been answered, so that a repeat gets the same answer.
-CREATE TABLE uploads (
-  key text PRIMARY KEY,
-  refusal text,
-  received_at timestamptz NOT NULL DEFAULT now()
-);
-
--- Notes which device and transaction last changed each column, whoever writes.
-CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS $$
-DECLARE
-  stamp text := concat(current_setting('app.device', true), '/', pg_current_xact_id());
-BEGIN
-  NEW.stamps := coalesce(OLD.stamps, '{}') || (
-    SELECT coalesce(jsonb_object_agg(key, stamp), '{}')
-    FROM jsonb_each(to_jsonb(NEW) - 'id' - 'stamps')
-    WHERE value IS DISTINCT FROM to_jsonb(OLD) -> key
-  );
-  RETURN NEW;
-END $$;
+-- Stamps show which changes a device had seen.
 CREATE TRIGGER stamp BEFORE INSERT OR UPDATE ON inspections FOR EACH ROW EXECUTE FUNCTION stamp();
 
 -- What a user may do. The sync config says separately what they are sent.
@@ -64,7 +48,8 @@ CREATE POLICY by_crew ON inspections USING (crew = ANY (my_crews()));
 CREATE POLICY by_inspection ON photos USING (inspection_id IN (SELECT id FROM inspections));
 CREATE POLICY by_photo ON photo_files USING (id IN (SELECT id FROM photos));
 
-INSERT INTO members VALUES ('tech-1', 'north'), ('tech-2', 'south');
+INSERT INTO members VALUES
+  ('tech-1', 'north'), ('tech-2', 'south'), ('office', 'north'), ('office', 'south');
 INSERT INTO inspections (crew, title) VALUES
   ('north', 'Pole 4417: cracked crossarm'),
   ('north', 'Substation 12: transformer oil level'),

@@ -10,11 +10,11 @@ import {
   type PowerSyncCredentials,
 } from '@powersync/web';
 import { downloadSnapshot } from 'bucketsync-snapshot/web';
-import type { Outcome, Upload, Write } from '../backend/uploads.ts';
+import { post, uploadTo } from 'bucketsync-uploads/device';
 
-/** Without a limit, a request to a server that hangs would never end, and none would follow it. */
+const APP_VERSION = '1.0';
+/** How long a first visit waits for a silent node's snapshot. */
 const PATIENCE_MS = 10_000;
-const SLOWEST_BYTES_PER_MS = 10;
 
 const schema = new Schema({
   // Each write carries the stamps that the row had, which tell the backend what this device had seen.
@@ -30,48 +30,23 @@ const schema = new Schema({
 });
 const database = { dbFilename: 'inspections.db' };
 
-export async function post(path: string, content: unknown = {}): Promise<unknown> {
-  const [body, abort] = [JSON.stringify(content), new AbortController()];
-  const giveUp = () => abort.abort(new Error('the server did not answer in time'));
-  const timer = setTimeout(giveUp, PATIENCE_MS + body.length / SLOWEST_BYTES_PER_MS);
-  const response = await fetch(path, { method: 'POST', body, signal: abort.signal }).finally(() =>
-    clearTimeout(timer),
-  );
-  if (!response.ok) throw new Error(`${path} answered ${response.status}`);
-  return response.json();
-}
-
 const connector: PowerSyncBackendConnector = {
   fetchCredentials: async () => (await post('/api/credentials')) as PowerSyncCredentials,
 
-  // If this throws, the SDK calls it again, and applies nothing from the server until the queue is empty. So a
-  // transaction that can never succeed must leave the queue. It is kept for the user to see.
-  async uploadData(db) {
-    const transaction = await db.getNextCrudTransaction();
-    if (!transaction) return;
-    const writes = transaction.crud.map(({ op, table, id, opData, previousValues }): Write => {
-      const stamps = previousValues?.stamps as string | null | undefined;
-      return { op, table, id, data: opData, seen: JSON.parse(stamps ?? '{}') as Write['seen'] };
-    });
-    const upload: Upload = { device: await db.getClientId(), sequence: transaction.crud[0].clientId, writes };
-    const { refusal } = (await post('/api/write', upload)) as Outcome;
-    if (refusal) {
-      const titles = transaction.crud.map(
-        (it) => (it.opData?.title ?? it.previousValues?.title) as string | undefined,
-      );
-      const row = [
+  // The SDK applies nothing from the server until its queue is empty. So a transaction that can never succeed leaves
+  // the queue. The backend keeps it for the office, and this table for the user.
+  uploadData: uploadTo('/api/write', {
+    appVersion: APP_VERSION,
+    onRefused({ upload, entries, reason, isKept }, db) {
+      const subject = entries.map((it) => it.opData?.title ?? it.previousValues?.title).find(Boolean);
+      return db.execute('INSERT OR REPLACE INTO refused (id, subject, writes, reason) VALUES (?, ?, ?, ?)', [
         String(upload.sequence),
-        titles.find(Boolean) ?? 'A photo',
-        JSON.stringify(writes),
-        refusal,
-      ];
-      await db.execute(
-        'INSERT OR REPLACE INTO refused (id, subject, writes, reason) VALUES (?, ?, ?, ?)',
-        row,
-      );
-    }
-    await transaction.complete();
-  },
+        subject ?? 'A photo',
+        JSON.stringify(upload.writes),
+        isKept ? `${reason}. The office has your change.` : `${reason}.`,
+      ]);
+    },
+  }),
 };
 
 export async function openDatabase() {

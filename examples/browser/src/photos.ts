@@ -1,7 +1,7 @@
 // An inspection's photos. Their rows sync only once the user has opened them, and each image is fetched once.
 
 import type { PowerSyncDatabase } from '@powersync/web';
-import { post } from './database.ts';
+import { post } from 'bucketsync-uploads/device';
 
 /** After the panel closes, the rows go on syncing for this long, so they are there offline. */
 const KEEP_SECONDS = 7 * 24 * 3600;

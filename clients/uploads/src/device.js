@@ -1,0 +1,98 @@
+// The device's side. A transaction leaves the SDK's queue only once the backend has stored or refused it.
+
+/** @import * as api from './device-api.js' */
+
+const DEFAULT_TIMEOUT_MS = 10_000;
+const SLOWEST_BYTES_PER_MS = 10;
+const TOO_LARGE = 413;
+
+class StatusError extends Error {
+  /** @param {number} status */
+  constructor(status) {
+    super(describeStatus(status));
+    this.status = status;
+  }
+}
+
+/** @param {number} status */
+function describeStatus(status) {
+  if (status === 401 || status === 403) return 'you need to sign in again';
+  if (status === TOO_LARGE) return 'it is too large for the server';
+  if (status === 429) return 'the server is busy';
+  return 'the server has a problem at the moment';
+}
+
+/** @type {typeof api.post} */
+export async function post(url, content = {}, options = {}) {
+  const headers = { 'Content-Type': 'application/json', ...(await options.headers?.()) };
+  const [body, abort] = [JSON.stringify(content), new AbortController()];
+  // Without a limit, a request to a server that hangs would never end, and none would follow it.
+  const limit = (options.timeoutMs ?? DEFAULT_TIMEOUT_MS) + body.length / SLOWEST_BYTES_PER_MS;
+  const timer = setTimeout(() => abort.abort(), limit);
+  try {
+    const response = await fetch(url, { method: 'POST', headers, body, signal: abort.signal });
+    if (!response.ok) throw new StatusError(response.status);
+    /** @type {unknown} */
+    const answer = await response.json();
+    return answer;
+  } catch (cause) {
+    if (cause instanceof StatusError) throw cause;
+    const why = abort.signal.aborted ? 'the server did not answer in time' : 'the server cannot be reached';
+    throw new Error(why, { cause });
+  } finally {
+    clearTimeout(timer);
+  }
+}
+
+/**
+ * @param {api.Entry} entry
+ * @returns {api.Write}
+ */
+function writeOf({ op, table, id, opData, previousValues }) {
+  const stamps = previousValues?.stamps;
+  /** @type {unknown} */
+  const seen = typeof stamps === 'string' ? JSON.parse(stamps) : {};
+  return { op, table, id, data: opData, seen: /** @type {api.Stamps} */ (seen) };
+}
+
+/**
+ * @param {string} url
+ * @param {api.Upload} upload
+ * @param {api.PostOptions} options
+ * @returns {Promise<api.Outcome>}
+ */
+async function send(url, upload, options) {
+  let answer;
+  try {
+    answer = /** @type {Partial<api.Outcome> | null} */ (await post(url, upload, options));
+  } catch (error) {
+    // No retry makes an upload smaller, and the device shows nothing new until its queue is empty.
+    if (error instanceof StatusError && error.status === TOO_LARGE)
+      return { refusal: error.message, isKept: false };
+    throw error;
+  }
+  // Another program's answer, such as a hotel's login page, must not pass for a receipt.
+  if (answer?.refusal !== null && typeof answer?.refusal !== 'string')
+    throw new Error('the server cannot be reached', { cause: answer });
+  return { refusal: answer.refusal, isKept: answer.isKept === true };
+}
+
+/** @type {typeof api.uploadTo} */
+export function uploadTo(url, options) {
+  if (typeof options?.onRefused !== 'function')
+    throw new TypeError('uploadTo needs `onRefused`, which tells the user of a refused change');
+  return async (db) => {
+    const transaction = await db.getNextCrudTransaction();
+    if (!transaction) return;
+    const entries = transaction.crud;
+    const upload = {
+      device: await db.getClientId(),
+      sequence: entries[0].clientId,
+      writes: entries.map(writeOf),
+      appVersion: options.appVersion,
+    };
+    const { refusal, isKept } = await send(url, upload, options);
+    if (refusal !== null) await options.onRefused({ upload, entries, reason: refusal, isKept }, db);
+    await transaction.complete();
+  };
+}

@@ -1,0 +1,58 @@
+// Tells a lasting failure from a passing one, and puts it in words for the user.
+
+/** @import { DatabaseError } from 'pg' */
+
+export class Refusal extends Error {
+  /**
+   * @param {string} reason For the user.
+   * @param {string | null} detail For the office. It can quote rows that the user may not see.
+   */
+  constructor(reason, detail = null) {
+    super(reason);
+    this.detail = detail;
+  }
+}
+
+export const OUT_OF_DATE = 'this version of the app no longer fits the database';
+const BAD_VALUE = 'one of its values is not allowed';
+
+/**
+ * Postgres's errors that a retry cannot cure, by their code or else its class.
+ * @type {Record<string, string | ((error: DatabaseError) => string) | undefined>}
+ */
+const WORDS = {
+  21: BAD_VALUE,
+  22: BAD_VALUE,
+  22001: 'one of its texts is too long',
+  22003: 'one of its numbers is too large',
+  23: BAD_VALUE,
+  23001: 'something else still belongs to it',
+  23502: ({ column }) => `${column ?? 'a value'} must be filled in`,
+  23503: 'someone else has added something to it since, or has deleted what it belongs to',
+  23505: 'another entry already has one of its values',
+  '23P01': 'it overlaps another entry',
+  42: OUT_OF_DATE,
+  42501: 'you may not make this change, or no longer may',
+  44: BAD_VALUE,
+  54: 'it is too large',
+  P0: BAD_VALUE,
+  // The app's own trigger has chosen these words, with `RAISE`.
+  P0001: ({ message }) => message,
+};
+
+/**
+ * @param {unknown} thrown
+ * @param {Record<string, string>} reasons By the name of a constraint.
+ * @returns {Refusal | undefined} Nothing if the same upload may succeed later.
+ */
+export function asRefusal(thrown, reasons) {
+  if (thrown instanceof Refusal) return thrown;
+  if (!(thrown instanceof Error && 'severity' in thrown)) return undefined;
+  const error = /** @type {DatabaseError} */ (thrown);
+  const { code = '', constraint = '' } = error;
+  const words = WORDS[code] ?? WORDS[code.slice(0, 2)];
+  if (!words) return undefined;
+  const general = typeof words === 'string' ? words : words(error);
+  const detail = [error.message, error.detail].filter(Boolean).join('. ');
+  return new Refusal(Object.hasOwn(reasons, constraint) ? reasons[constraint] : general, detail);
+}

@@ -1,0 +1,47 @@
+// The device's side of bucketsync-uploads, on the Node SDK's own queue, against answers that no good backend gives.
+
+import { once } from 'node:events';
+import { mkdtemp, rm } from 'node:fs/promises';
+import { createServer } from 'node:http';
+import type { AddressInfo } from 'node:net';
+import { tmpdir } from 'node:os';
+import { join } from 'node:path';
+import { column, PowerSyncDatabase, Schema, Table } from '@powersync/node';
+import { uploadTo, type Refused } from 'bucketsync-uploads/device';
+import { expect, onTestFinished, test } from 'vitest';
+
+test('a transaction leaves the queue only for a receipt, or for a refusal that the app has taken', async () => {
+  const dbLocation = await mkdtemp(join(tmpdir(), 'bucketsync-sdk-'));
+  const schema = new Schema({ notes: new Table({ text: column.text }) });
+  const db = new PowerSyncDatabase({ schema, database: { dbFilename: 'notes.db', dbLocation } });
+  onTestFinished(() => db.close().then(() => rm(dbLocation, { recursive: true })));
+  await db.execute("INSERT INTO notes (id, text) VALUES ('n1', 'Valve 7')");
+  const queued = async () => (await db.getUploadQueueStats()).count;
+
+  let answer: [number, string];
+  const server = createServer((_, response) => response.writeHead(answer[0]).end(answer[1]));
+  await once(server.listen(0, '127.0.0.1'), 'listening');
+  onTestFinished(() => void server.close());
+  const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+
+  const failing = uploadTo(url, { onRefused: () => Promise.reject(new Error('the disk is full')) });
+  for (const [status, body, words] of [
+    [500, '{"refusal": null}', 'the server has a problem at the moment'],
+    [401, '', 'you need to sign in again'],
+    [200, '<h1>Welcome to the hotel</h1>', 'the server cannot be reached'],
+    [200, '{}', 'the server cannot be reached'],
+    [200, '{"refusal": "no"}', 'the disk is full'],
+  ] as const) {
+    answer = [status, body];
+    await expect(failing(db)).rejects.toThrow(words);
+    expect(await queued()).toBe(1);
+  }
+
+  answer = [413, ''];
+  const refused: Refused[] = [];
+  await uploadTo(url, { onRefused: (it) => refused.push(it) })(db);
+  expect(await queued()).toBe(0);
+  expect(refused).toMatchObject([
+    { isKept: false, upload: { writes: [{ id: 'n1', data: { text: 'Valve 7' } }] } },
+  ]);
+});
