@@ -12,7 +12,7 @@ const COLD_ROWS: &str = "CREATE TABLE cold AS SELECT g AS id, g % 64 AS shelf,
     FROM generate_series(1, 10000) g; ALTER TABLE cold ADD PRIMARY KEY (id); CREATE PUBLICATION powersync FOR TABLE cold";
 const COLD_DEFINITION: &str = "bucket_definitions:
   cold:
-    parameters: SELECT shelf FROM cold WHERE id = request.parameters() ->> 'cold'
+    parameters: SELECT shelf FROM cold WHERE id IN request.parameters() -> 'cold'
     data: [SELECT * FROM cold WHERE shelf = bucket.shelf]
 ";
 
@@ -130,7 +130,8 @@ async fn a_tablet_that_waited_for_a_lost_peer_is_no_failure_of_the_replica() {
     replica.start().unwrap();
     let source = serves_while_filling(&rig, replica).await;
     source.pause().unwrap();
-    let body = r#"{"parameters":{"cold":7}}"#;
+    // Buckets lie in a random order, so any one shelf may have arrived already. The tablet asks for them all.
+    let body = serde_json::json!({"parameters": {"cold": (1..=64).collect::<Vec<_>>()}}).to_string();
     let (token, length) = (rig.cluster.token("cold"), body.len());
     let request = format!(
         "POST /sync/stream HTTP/1.0\r\nAuthorization: Token {token}\r\nContent-Length: {length}\r\n\r\n{body}"
@@ -140,7 +141,7 @@ async fn a_tablet_that_waited_for_a_lost_peer_is_no_failure_of_the_replica() {
     let mut answer = String::new();
     let _ = socket.read_to_string(&mut answer).await;
     let is_cut = answer.starts_with("HTTP/1.0 200") && !answer.contains("\"checkpoint_complete");
-    assert!(is_cut || answer.starts_with("HTTP/1.0 503"), "{answer:.500}");
+    assert!(is_cut || answer.starts_with("HTTP/1.0 503"), "{answer:.2000}");
     wait_until("another root", async || copies(replica).await > 1.0).await;
     source.resume().unwrap();
     assert!(!replica.log().contains("a stream failed"), "{}", replica.log());
