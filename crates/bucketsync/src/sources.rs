@@ -1,4 +1,4 @@
-//! The one place where the program tells the types of source apart. A new connector needs only an arm in [`open`].
+//! The one place where the program tells the types of source apart. A new connector needs only an arm in [`open_one`].
 
 use std::sync::Arc;
 
@@ -8,9 +8,14 @@ use bucketsync_disk::NamelessFiles;
 use bucketsync_ingest::{Source, release_record};
 use bucketsync_postgres::{self as postgres, Replication, Spooling};
 
-/// It does not connect. A leader gives `scratch` files, for open transactions.
+/// The first source.
 pub fn open(config: &Config, scratch: Option<&NamelessFiles>) -> Arc<dyn Source> {
-    match &config.source {
+    open_one(config.first_source(), scratch)
+}
+
+/// It does not connect. A leader gives `scratch` files, for open transactions.
+pub fn open_one(settings: &Settings, scratch: Option<&NamelessFiles>) -> Arc<dyn Source> {
+    match settings {
         Settings::Postgres(settings) => {
             let mut database = postgres::Database {
                 publication: settings.publication.clone(),
@@ -31,7 +36,7 @@ pub fn open(config: &Config, scratch: Option<&NamelessFiles>) -> Arc<dyn Source>
 
 /// The settings that every voter must agree on, by name.
 pub fn shared_settings(config: &Config) -> Vec<(&'static str, String)> {
-    let of_postgres = config.source.postgres().into_iter().flat_map(|it| {
+    let of_postgres = config.first_source().postgres().into_iter().flat_map(|it| {
         [("the publication", it.publication.clone()), ("slot_name_prefix", it.slot_name_prefix.clone())]
     });
     of_postgres.chain([("the source", open(config, None).address())]).collect()
@@ -40,7 +45,7 @@ pub fn shared_settings(config: &Config) -> Vec<(&'static str, String)> {
 /// What an archive calls the source.
 pub fn archive_address(config: &Config) -> String {
     let address = open(config, None).address();
-    match config.source.postgres() {
+    match config.first_source().postgres() {
         Some(it) => format!("{address}, slot prefix {:?}", it.slot_name_prefix),
         None => address,
     }
@@ -48,20 +53,20 @@ pub fn archive_address(config: &Config) -> String {
 
 /// Tells apart clusters that read one database.
 pub fn deployment(config: &Config) -> &str {
-    config.source.postgres().map_or("", |it| &it.slot_name_prefix)
+    config.first_source().postgres().map_or("", |it| &it.slot_name_prefix)
 }
 
 /// Whether this node can open every kind of connection that a leader needs.
 pub async fn is_reachable(config: &Config) -> bool {
     let source = open(config, None);
     let sql = async { source.connect(0).await?.control().clock().await };
-    matches!(tokio::join!(sql, stream_fault(config)), (Ok(_), None))
+    matches!(tokio::join!(sql, stream_fault(config.first_source())), (Ok(_), None))
 }
 
 /// Why no stream can be opened, and the fix. `pg_hba.conf` and poolers treat a replication connection apart, so only opening
 /// one shows that it works.
-pub async fn stream_fault(config: &Config) -> Option<(String, &'static str)> {
-    let error = Replication::connect(&config.source.postgres()?.connection, 0).await.err()?;
+pub async fn stream_fault(settings: &Settings) -> Option<(String, &'static str)> {
+    let error = Replication::connect(&settings.postgres()?.connection, 0).await.err()?;
     Some((
         format!("a replication connection fails: {error}"),
         "connect to the primary directly, with a role that may replicate",
@@ -69,8 +74,8 @@ pub async fn stream_fault(config: &Config) -> Option<(String, &'static str)> {
 }
 
 /// With its fix. A role that may not read the setting loses only the advice.
-pub async fn advice(config: &Config) -> Option<(&'static str, &'static str)> {
-    let source = postgres::Source::connect(&config.source.postgres()?.connection).await.ok()?;
+pub async fn advice(settings: &Settings) -> Option<(&'static str, &'static str)> {
+    let source = postgres::Source::connect(&settings.postgres()?.connection).await.ok()?;
     source.keeps_unlimited_wal().await.ok()?.then_some((
         "max_slot_wal_keep_size is not set, so WAL can fill Postgres's disk while bucketsync is stopped",
         "ALTER SYSTEM SET max_slot_wal_keep_size = '50GB'; or what the disk can spare, and reload Postgres",
@@ -80,7 +85,7 @@ pub async fn advice(config: &Config) -> Option<(&'static str, &'static str)> {
 /// For a cluster that has stopped. Returns the slots that it dropped.
 pub async fn tear_down(config: &Config, slot: Option<String>) -> Result<Vec<String>> {
     let source = open(config, None);
-    if let Some(settings) = config.source.postgres() {
+    if let Some(settings) = config.first_source().postgres() {
         return drop_idle_slot(settings, &*source, slot).await;
     }
     ensure!(slot.is_none(), "only Postgres has slots");

@@ -35,6 +35,8 @@ sections! {
 
     Connection {
         r#type: Scalar,
+        id: Scalar,
+        tag: OneOrMany,
         uri: Scalar,
         hostname: Scalar,
         port: Scalar,
@@ -53,7 +55,7 @@ sections! {
         app_writes_here: Scalar,
         record: Scalar,
     } + unused {
-        "id" | "name" | "tag" => "there is one source",
+        "name" => "a connection is known by its `id`",
         "max_pool_size" => "there is no connection pool",
         "snapshot_socket_timeout" => "TCP keepalives detect a dead source",
         "heartbeat_interval_seconds" => "the interval is fixed",

@@ -29,7 +29,7 @@ impl Reader<'_> {
         let api = file.api.unwrap_or_default();
         let telemetry = file.telemetry.unwrap_or_default();
         Config {
-            source: self.source(file.replication),
+            connections: self.connections(file.replication),
             port: self.number(&file.port, 0..=65_535).unwrap_or(8080),
             metrics_port: self.number(&telemetry.prometheus_port, 0..=65_535).filter(|&port| port != 0),
             sync_config: self.sync_config(file.sync_config.or(file.sync_rules), sync_text),

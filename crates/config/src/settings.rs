@@ -1,12 +1,15 @@
 //! A config after checking, with defaults filled in and files read.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use bucketsync_model::Layout;
 pub use bucketsync_postgres::{ConnectOptions, Secret, SslMode};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Config {
-    pub source: Source,
+    /// There is at least one.
+    pub connections: Vec<Connection>,
     /// Where to listen, on all interfaces, unless the command line says otherwise.
     pub port: u16,
     /// Where `/metrics` is also served, with no token.
@@ -28,6 +31,25 @@ pub struct Config {
     pub guards_soft_clears: bool,
     pub archive: Option<Archive>,
     pub tuning: Tuning,
+}
+
+impl Config {
+    pub fn first_source(&self) -> &Source {
+        &self.connections[0].source
+    }
+
+    pub fn layout(&self) -> Layout {
+        Layout::new(self.connections.iter().map(|it| (&it.id, &it.tags)))
+    }
+}
+
+/// One entry of `replication.connections`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Connection {
+    pub id: String,
+    /// What a sync config calls it. Connections that share a tag are shards.
+    pub tags: BTreeSet<String>,
+    pub source: Source,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

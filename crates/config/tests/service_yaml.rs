@@ -36,7 +36,7 @@ fn a_powersync_file_loads_with_a_notice_for_each_unused_key() {
         ("PS_ADMIN_TOKEN", "hunter2"),
     ]);
     let loaded = load(None, &environment).unwrap();
-    let (config, source) = (&loaded.config, &loaded.config.source.postgres().unwrap().connection);
+    let (config, source) = (&loaded.config, &loaded.config.first_source().postgres().unwrap().connection);
     assert_eq!((&*source.host, source.port, &*source.database), ("::1", 6432, "field line"));
     assert_eq!((&source.password, source.ssl_mode), (&Some(Secret("p@ss".into())), SslMode::Disable));
     assert_eq!((config.port, config.logging.level, config.logging.format), (9000, "debug", LogFormat::Json));
@@ -59,8 +59,8 @@ fn the_defaults_verify_the_source_close_the_admin_routes_and_suit_a_large_fleet(
     let config = config(SOURCE);
     assert_eq!(
         (
-            config.source.postgres().unwrap().connection.ssl_mode,
-            &*config.source.postgres().unwrap().publication
+            config.first_source().postgres().unwrap().connection.ssl_mode,
+            &*config.first_source().postgres().unwrap().publication
         ),
         (SslMode::VerifyFull, "powersync")
     );
@@ -81,7 +81,10 @@ fn a_password_that_looks_like_a_number_stays_as_written() {
     for password in ["0123", "1e3", "no", "0x10", "1_0", "1e999", ".inf", "+1.50", "99999999999999999999999"]
     {
         let config = config(&format!("{SOURCE}      password: {password}\n"));
-        assert_eq!(config.source.postgres().unwrap().connection.password, Some(Secret(password.into())));
+        assert_eq!(
+            config.first_source().postgres().unwrap().connection.password,
+            Some(Secret(password.into()))
+        );
         let aliased =
             format!("\u{feff}# é\r\nmetadata: [&p {password} ]\r\n{SOURCE}      password: *p # é\n");
         assert_eq!(self::config(&aliased), config);
@@ -96,7 +99,10 @@ fn both_configs_can_come_from_the_environment() {
         environment(&[("POWERSYNC_CONFIG_B64", &wrapped), ("POWERSYNC_SYNC_CONFIG_B64", &sync)]);
     let config = load(None, &environment).unwrap().config;
     assert_eq!(
-        (&*config.source.postgres().unwrap().connection.host, &*config.sync_config.unwrap().text),
+        (
+            &*config.first_source().postgres().unwrap().connection.host,
+            &*config.sync_config.as_ref().unwrap().text
+        ),
         ("db", "streams: {}")
     );
 }
@@ -163,7 +169,8 @@ fn the_cloud_form_loads_with_the_sync_config_beside_it() {
          jwks: {{keys: [{{kty: oct, k: {{secret: c2VjcmV0}}}}]}}\n"
     );
     let loaded = parse(&text, "f", folder.path(), &environment(&[("DATABASE_PASSWORD", "p")])).unwrap();
-    let Config { source, client_auth, sync_config, .. } = loaded.config;
+    let Config { connections, client_auth, sync_config, .. } = loaded.config;
+    let source = &connections[0].source;
     assert_eq!(
         (source.postgres().unwrap().connection.clone().password, &*sync_config.unwrap().text),
         (Some("p".into()), "streams: {}")
@@ -179,7 +186,7 @@ fn a_uri_brings_its_hosts_and_files_but_cannot_turn_verification_off() {
     std::fs::write(folder.path().join("ca.pem"), "PEM").unwrap();
     let text = SOURCE.replace("db/main", "a,b:6/main?sslrootcert=ca.pem&sslmode=require&connect_timeout=3");
     let loaded = parse(&text, "f", folder.path(), &Environment::new()).unwrap();
-    let source = &loaded.config.source.postgres().unwrap().connection;
+    let source = &loaded.config.first_source().postgres().unwrap().connection;
     assert_eq!((&*source.host, &*source.other_hosts[0].name, source.other_hosts[0].port), ("a", "b", 6));
     assert_eq!((source.ca_pem.as_deref(), source.connect_timeout.as_secs()), (Some("PEM"), 3));
     assert_eq!(source.ssl_mode, SslMode::VerifyFull);
@@ -223,7 +230,7 @@ fn a_source_that_cannot_be_used_is_refused_without_showing_its_password() {
         (SOURCE.replace("uri:", "hostname:"), "the source needs `uri`"),
         (format!("{SOURCE}      type: mssql\n"), "must be `postgresql`"),
         (format!("{SOURCE}      sslmode: verify-ca\n"), "needs `cacert`"),
-        (format!("{SOURCE}    - uri: postgres://a:secret@b/c\n"), "only one source"),
+        (format!("{SOURCE}    - uri: postgres://a:secret@b/c\n"), "two connections have the id `default`"),
         (format!("{SOURCE}      password: [secret\n"), "f:"),
     ] {
         let message = errors(&text);
@@ -252,7 +259,7 @@ fn a_secret_can_come_from_a_file_as_editors_save_it() {
     for saved in [" p w", " p w\n", "\u{feff} p w\r\n"] {
         std::fs::write(folder.path().join("password"), saved).unwrap();
         assert_eq!(
-            read().unwrap().config.source.postgres().unwrap().connection.password,
+            read().unwrap().config.first_source().postgres().unwrap().connection.password,
             Some(Secret(" p w".into()))
         );
     }
@@ -311,7 +318,7 @@ fn a_mysql_source_takes_powersyncs_keys() {
     let source = |keys: &str| {
         let entry =
             "replication:\n  connections:\n    - type: mysql\n      uri: mysql://app:p%40ss@db/shop\n";
-        match config(&format!("{entry}{keys}")).source {
+        match config(&format!("{entry}{keys}")).first_source().clone() {
             bucketsync_config::Source::MySql(options) => options,
             other => panic!("{other:?}"),
         }
@@ -342,7 +349,9 @@ fn a_mysql_uri_that_asks_for_tls_gets_it() {
         ("sslMode=VERIFY_IDENTITY", SslMode::VerifyFull),
         ("sslmode=verify-full", SslMode::VerifyFull),
     ] {
-        let bucketsync_config::Source::MySql(options) = config(&source(query)).source else { panic!() };
+        let bucketsync_config::Source::MySql(options) = config(&source(query)).first_source().clone() else {
+            panic!()
+        };
         assert_eq!(options.tls.mode, mode, "{query}");
     }
     assert!(errors(&source("ssl_mode=VERIFY_CA")).contains("needs `cacert`"));
@@ -362,4 +371,26 @@ fn a_mongodb_source_takes_powersyncs_keys_and_notes_those_of_postgres() {
     assert!(notices(&source("uri: 'mongodb://db/app', sslmode: verify-full"))[0].contains("tls=true"));
     assert!(errors(&source("database: app")).contains("needs `uri`"));
     assert!(errors(&source("uri: 'mongodb://db/app', post_images: on")).contains("auto_configure"));
+}
+
+#[test]
+fn several_connections_have_ids_and_tags() {
+    let with = |entry: &str| format!("{SOURCE}    - {{{entry}}}\n");
+    let read = config(&with("id: b, tag: [directory, default], type: mysql, uri: 'mysql://app@db/main'"));
+    let expected = [("default", vec!["default"]), ("b", vec!["default", "directory"])];
+    assert_eq!(read.layout(), bucketsync_model::Layout::new(expected));
+    assert!(matches!(read.connections[1].source, bucketsync_config::Source::MySql(_)));
+    for (entry, said) in [
+        ("id: b, uri: 'postgres://other@db/main'", "`b` and `default` are the same database"),
+        ("id: b, tag: a.b, uri: 'postgres://app@db/b'", "`tag` takes 1 to 64 letters"),
+        ("id: '', uri: 'postgres://app@db/b'", "`id` takes 1 to 64 letters"),
+        ("id: b, tag: [], uri: 'postgres://app@db/b'", "`tag` lists no tag"),
+        ("id: b", "the source needs `uri`"),
+    ] {
+        assert!(errors(&with(entry)).contains(said), "{entry}");
+    }
+    let many = (0..256).map(|nth| format!("    - {{id: s{nth}, uri: 'postgres://app@db/{nth}'}}\n"));
+    assert!(errors(&(SOURCE.to_owned() + &many.collect::<String>())).contains("at most 256"));
+    // A lone connection may keep whatever it had in PowerSync's file.
+    assert_eq!(config(&format!("{SOURCE}      id: my db\n")).connections[0].id, "my db");
 }

@@ -119,6 +119,7 @@ impl Source {
             joins: plan.joins(),
             seals: plan.seals().clone(),
             fit: plan.fit(),
+            layout: Default::default(),
             version: 1,
             config: CONFIG.into(),
             language_revision: plan.revision() as u32,

@@ -30,6 +30,9 @@ pub struct Catalog {
     pub seals: Seals,
     #[serde(default, skip_serializing_if = "Fit::is_none")]
     pub fit: Fit,
+    /// The sources that the config was deployed for, if there were several.
+    #[serde(default, skip_serializing_if = "crate::Layout::is_single")]
+    pub layout: crate::Layout,
 }
 
 /// Where a config follows its source in a way that nodes must know of too, or that earlier releases did not. A deploy settles it.

@@ -47,7 +47,7 @@ pub struct RowSecurity {
 impl RowSecurity {
     /// Gives what it found in the sync config, and a summary.
     pub async fn check(&self, config: &Config, plan: &Plan) -> Result<(Vec<Diagnostic>, String)> {
-        let postgres = config.source.postgres().context("only Postgres has row-level security")?;
+        let postgres = config.first_source().postgres().context("only Postgres has row-level security")?;
         let (role, users) = (&self.role, self.users(postgres, plan).await?);
         let now = jiff::Timestamp::now().as_microsecond();
         let report =

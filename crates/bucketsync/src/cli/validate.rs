@@ -8,6 +8,7 @@ use bucketsync_ingest as ingest;
 use bucketsync_rules::{Diagnostic, Plan, Severity};
 use bucketsync_source_api::Severity as SourceSeverity;
 use clap::Args;
+use futures::future::join_all;
 use serde::Serialize;
 
 use super::row_security::RowSecurity;
@@ -42,7 +43,7 @@ pub struct Validate {
 struct Finding {
     /// `error`, `warning` or `notice`.
     severity: &'static str,
-    /// A file, or `source`.
+    /// A file, or `source`, which is followed by an id if there are several.
     origin: String,
     line: Option<u64>,
     message: String,
@@ -74,6 +75,20 @@ impl Findings {
             message: found.message,
             fix: None,
         }));
+    }
+
+    fn of_source(&mut self, id: Option<&str>, file: Option<&SyncFile>, found: ingest::Finding) {
+        let ingest::Finding { severity, place, problem, fix, is_missing_table } = found;
+        // A running cluster waits for such a table, but here it is far more likely to be a misspelt one.
+        let is_error = severity == SourceSeverity::Error || is_missing_table;
+        let severity = if is_error { Severity::Error } else { Severity::Warning };
+        match file.zip(place) {
+            Some((file, place)) => {
+                let message = id.map_or(String::new(), |id| format!("in source {id}, ")) + &problem;
+                self.in_sync_config(file, Diagnostic { severity, message, fix, place })
+            }
+            None => self.plain(severity, &source_origin(id), problem, Some(fix)),
+        }
     }
 
     fn in_sync_config(&mut self, file: &SyncFile, found: Diagnostic) {
@@ -124,14 +139,14 @@ impl Validate {
             None => config.as_ref().and_then(SyncFile::named_by),
         };
         let compiled = file.as_ref().and_then(|file| {
-            let plan = Plan::check(&file.text);
+            let plan = Plan::check_for(&file.text, &config.as_ref().map(Config::layout).unwrap_or_default());
             let found = plan.as_ref().map_or_else(|errors| errors.0.clone(), |plan| plan.warnings().to_vec());
             found.into_iter().for_each(|found| findings.in_sync_config(file, found));
             Some((file, plan.ok()?))
         });
         let source = config.as_ref().filter(|_| is_usable && !self.offline);
         if let Some(config) = source {
-            check_source(config, compiled.as_ref(), findings).await;
+            check_sources(config, compiled.as_ref(), findings).await;
         }
         if let Some((config, (file, plan))) = source.zip(compiled.as_ref())
             && self.row_security.against_rls
@@ -204,32 +219,55 @@ async fn check_archive(config: &Config, may_connect: bool) -> Result<()> {
     Ok(())
 }
 
-async fn check_source(config: &Config, compiled: Option<&(&SyncFile, Plan)>, findings: &mut Findings) {
-    let found = match ingest::validate(&*sources::open(config, None), compiled.map(|(_, plan)| plan)).await {
-        Ok(found) => found,
+async fn check_sources(config: &Config, compiled: Option<&(&SyncFile, Plan)>, findings: &mut Findings) {
+    let (layout, file) = (config.layout(), compiled.map(|(file, _)| *file));
+    let checks = config.connections.iter().enumerate().map(async |(nth, connection)| {
+        let plan = file
+            .and_then(|it| Plan::compile_for(&it.text, &layout).ok())
+            .map(|it| it.of_source(&layout, nth));
+        let (id, mut findings) = ((!layout.is_single()).then_some(&*connection.id), Findings::default());
+        let schema = check_source(&connection.source, id, file.zip(plan.as_ref()), &mut findings).await;
+        (findings, schema)
+    });
+    let (found, schemas): (Vec<_>, Vec<_>) = join_all(checks).await.into_iter().unzip();
+    findings.0.extend(found.into_iter().flat_map(|it| it.0));
+    if let Some((_, plan)) = compiled {
+        let schemas = Vec::from_iter(schemas.iter().map(Option::as_ref));
+        ingest::check_across(plan, &layout, &schemas)
+            .into_iter()
+            .for_each(|it| findings.of_source(None, file, it));
+    }
+}
+
+/// `id` names the source if there are several.
+async fn check_source(
+    settings: &config::Source,
+    id: Option<&str>,
+    compiled: Option<(&SyncFile, &Plan)>,
+    findings: &mut Findings,
+) -> Option<ingest::SourceSchema> {
+    let (origin, (file, plan)) = (source_origin(id), compiled.unzip());
+    let (found, schema) = match ingest::validate_source(&*sources::open_one(settings, None), plan).await {
+        Ok(checked) => checked,
         Err(error) => {
             let fix = "check `replication` in the service config";
-            return findings.plain(Severity::Error, "source", error.to_string(), Some(fix.into()));
+            findings.plain(Severity::Error, &origin, error.to_string(), Some(fix.into()));
+            return None;
         }
     };
     let is_explained = found.iter().any(|it| it.place.is_none() && it.severity == SourceSeverity::Error);
-    if !is_explained && let Some((problem, fix)) = sources::stream_fault(config).await {
-        findings.plain(Severity::Error, "source", problem, Some(fix.into()));
+    if !is_explained && let Some((problem, fix)) = sources::stream_fault(settings).await {
+        findings.plain(Severity::Error, &origin, problem, Some(fix.into()));
     }
-    for ingest::Finding { severity, place, problem: message, fix, is_missing_table } in found {
-        // A running cluster waits for such a table, but here it is far more likely to be a misspelt one.
-        let is_error = severity == SourceSeverity::Error || is_missing_table;
-        let severity = if is_error { Severity::Error } else { Severity::Warning };
-        match compiled.zip(place) {
-            Some(((file, _), place)) => {
-                findings.in_sync_config(file, Diagnostic { severity, message, fix, place })
-            }
-            None => findings.plain(severity, "source", message, Some(fix)),
-        }
+    found.into_iter().for_each(|it| findings.of_source(id, file, it));
+    if let Some((message, fix)) = sources::advice(settings).await {
+        findings.push("notice", &origin, message.into(), Some(fix.into()));
     }
-    if let Some((message, fix)) = sources::advice(config).await {
-        findings.push("notice", "source", message.into(), Some(fix.into()));
-    }
+    schema
+}
+
+fn source_origin(id: Option<&str>) -> String {
+    id.map_or("source".into(), |id| format!("source {id}"))
 }
 
 fn word(severity: Severity) -> &'static str {

@@ -72,7 +72,7 @@ async fn apply(node: &Node) -> Result<Reloaded> {
 fn fixed_parts_that_differ(started: &Config, now: &Config) -> Vec<String> {
     // Every field is named, so that a new one must be sorted here. A sync config changes by a deploy.
     let Config {
-        source,
+        connections,
         port,
         metrics_port,
         limits,
@@ -88,7 +88,7 @@ fn fixed_parts_that_differ(started: &Config, now: &Config) -> Vec<String> {
         sync_config: _,
     } = started;
     let parts = [
-        ("replication", *source != now.source),
+        ("replication", *connections != now.connections),
         ("port", *port != now.port),
         ("telemetry", *metrics_port != now.metrics_port),
         ("api.parameters", *limits != now.limits),

@@ -26,7 +26,7 @@ fn shares(config: &Config) -> Shares {
 }
 
 pub fn auth(config: &Config) -> AuthOptions {
-    let (auth, database) = (&config.client_auth, config.source.postgres().map(|it| &it.connection));
+    let (auth, database) = (&config.client_auth, config.first_source().postgres().map(|it| &it.connection));
     AuthOptions {
         audience: auth.audience.clone(),
         issuers: auth.issuers.clone(),

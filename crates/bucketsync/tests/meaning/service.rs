@@ -89,6 +89,7 @@ impl<'a> Service<'a> {
         });
         let columns = Vec::from_iter(columns);
         let table = |(schema, name, _): (&str, &str, _)| SourceTable {
+            tag: None,
             schema: schema.into(),
             name: name.into(),
             columns: columns.clone(),

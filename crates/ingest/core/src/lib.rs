@@ -82,6 +82,7 @@ pub use inspect::{
 };
 
 pub use recorder::OWNER_FIELD;
+pub use schema::SourceSchema;
 pub use source::{SilentHosts, SourceClient, SourceConnection};
 pub use state::is_torn_down;
-pub use validate::validate;
+pub use validate::{check_across, validate, validate_source};

@@ -118,16 +118,16 @@ impl Offer<'_> {
         self.selection.order > other.selection.order && self.selection.is_rival_of(other.selection)
     }
 
-    fn key(&self) -> [String; 3] {
+    fn key(&self) -> [String; 4] {
         let table = &self.selection.table;
-        [&self.route, &table.schema, &table.table].map(String::clone)
+        [&self.route, &table.tag.name, &table.schema, &table.table].map(String::clone)
     }
 }
 
 /// Whether `wider` files every row that `narrower` does, and in the same buckets.
 fn is_within(narrower: &Selection, wider: &Selection) -> bool {
-    (&narrower.table.schema, &narrower.table.table, &narrower.expansions, &narrower.keys)
-        == (&wider.table.schema, &wider.table.table, &wider.expansions, &wider.keys)
+    (narrower.table.name(), &narrower.expansions, &narrower.keys)
+        == (wider.table.name(), &wider.expansions, &wider.keys)
         && narrower.table.optional_fields.is_subset(&wider.table.optional_fields)
         && wider.filters.iter().all(|it| narrower.filters.contains(it))
 }
@@ -139,7 +139,7 @@ fn unmatched_columns(ours: &Selection, theirs: &[&Offer], schema: Schema) -> Vec
         Shape::Object { rename: theirs, members } if theirs == rename => Some(&members[..]),
         _ => None,
     }));
-    let tables = schema.tables.iter().filter(|it| ours.table.matches(&it.schema, &it.name));
+    let tables = schema.tables.iter().filter(|it| ours.table.reads(it));
     let tables = Vec::from_iter(tables);
     let columns = tables.iter().flat_map(|it| it.named_columns()).map(|it| it.name.as_str());
     let present = BTreeSet::from_iter(columns.chain(named(members)));

@@ -300,7 +300,7 @@ impl Plan {
         selection: &Selection,
         tables: &[SourceTable],
     ) -> Option<Diagnostic> {
-        let own = tables.iter().filter(|it| selection.table.matches(&it.schema, &it.name));
+        let own = tables.iter().filter(|it| selection.table.reads(it));
         let folding = own.flat_map(|it| &it.columns).find_map(|it| match it.nuance {
             Nuance::Collated(it) if it.folding != Folding::None => Some(it.folding),
             _ => None,

@@ -16,9 +16,7 @@ impl Definition {
         };
         let queries = self.queries();
         let likeness = |it: &Self| {
-            let is_shared = |table: &&TablePattern| {
-                self.tables.iter().any(|own| (&own.schema, &own.table) == (&table.schema, &table.table))
-            };
+            let is_shared = |table: &&TablePattern| self.tables.iter().any(|own| own.name() == table.name());
             (it.queries().intersection(&queries).count(), it.tables.iter().filter(is_shared).count())
         };
         let namesakes = earlier.into_iter().filter(|(_, it)| is_namesake(it));

@@ -6,10 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use bucketsync_model::{Catalog, Fingerprint, Joins, Value};
+use bucketsync_model::{Catalog, Fingerprint, Joins, Layout, Value};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::compile::{Buckets, Joining, compile, compile_knowing};
+use crate::compile::{Buckets, Joining, Known, compile, compile_knowing};
 use crate::encode::{push_key, read_tuple};
 use crate::expr::{Expr, Function, json};
 use crate::seal::Seal;
@@ -133,7 +133,7 @@ impl Selection {
     /// As in [`Joins::ambiguous_keys`].
     pub(crate) fn key_name(&self) -> String {
         let keys = Vec::from_iter(self.keys.iter().map(ToString::to_string));
-        format!("{}.{}({})", self.table.schema, self.table.table, keys.join(", "))
+        format!("{}({})", self.table, keys.join(", "))
     }
 }
 
@@ -179,55 +179,80 @@ impl Definition {
 impl Plan {
     /// As [`Plan::compile`], and joins every stream that does not forbid it.
     pub fn compile_joined(config: &str) -> Result<Self, Diagnostics> {
-        compile(config, None, &|_, asked| asked.unwrap_or(Joining::ByNames))
+        Self::compile_joined_for(config, &Layout::default())
+    }
+
+    pub fn compile_joined_for(config: &str, layout: &Layout) -> Result<Self, Diagnostics> {
+        compile(config, None, &|_, asked| asked.unwrap_or(Joining::ByNames), layout)
     }
 
     /// As [`Plan::compile`], but it refuses all that a deploy would which can be told without the source.
     pub fn check(config: &str) -> Result<Self, Diagnostics> {
-        let plan = Self::compile(config)?;
-        Self::compile_joined(config)?;
+        Self::check_for(config, &Layout::default())
+    }
+
+    pub fn check_for(config: &str, layout: &Layout) -> Result<Self, Diagnostics> {
+        let plan = Self::compile_for(config, layout)?;
+        Self::compile_joined_for(config, layout)?;
         let found = [plan.review(&[]), plan.warnings().to_vec()].concat();
         if Diagnostics::has_errors(&found) { Err(Diagnostics(found)) } else { Ok(plan) }
     }
 
     /// Compiles a config that is to replace the `active` one. A stream that is in service unjoined stays so, and so keeps its
     /// buckets, even if it is edited or renamed.
-    pub fn compile_after(config: &str, active: &Catalog) -> Result<Self, Diagnostics> {
+    pub fn compile_after(config: &str, active: &Catalog, layout: &Layout) -> Result<Self, Diagnostics> {
         let unsealed = Catalog { seals: Default::default(), ..active.clone() };
-        let (unjoined, plain) = (Self::unjoined_streams(&unsealed), Self::compile(config)?);
+        let (unjoined, plain) = (Self::unjoined_streams(&unsealed), Self::compile_for(config, layout)?);
         let in_service = BTreeSet::from_iter(unjoined.values().flatten());
-        compile(config, None, &|name, asked| {
-            let is_new =
-                !unjoined.contains_key(name) && !plain.granted(name).any(|it| in_service.contains(&it));
-            asked.unwrap_or(if is_new || active.joins.streams.contains(name) {
-                Joining::ByNames
-            } else {
-                Joining::Never
-            })
-        })
+        compile(
+            config,
+            None,
+            &|name, asked| {
+                let is_new =
+                    !unjoined.contains_key(name) && !plain.granted(name).any(|it| in_service.contains(&it));
+                asked.unwrap_or(if is_new || active.joins.streams.contains(name) {
+                    Joining::ByNames
+                } else {
+                    Joining::Never
+                })
+            },
+            layout,
+        )
     }
 
     /// Compiles a config that an earlier release deployed, and whose catalog is lost.
     pub fn compile_resumed(config: &str) -> Result<Self, Diagnostics> {
-        compile(config, Some(Revision::Spares), &|_, asked| asked.unwrap_or(Joining::ByNames))
+        compile(
+            config,
+            Some(Revision::Spares),
+            &|_, asked| asked.unwrap_or(Joining::ByNames),
+            &Layout::default(),
+        )
     }
 
     /// Compiles a config to be deployed again with the joins that it had.
-    pub fn compile_again(earlier: &Catalog) -> Result<Self, Diagnostics> {
-        Self::compile_with(&earlier.config, None, &earlier.joins)
+    pub fn compile_again(earlier: &Catalog, layout: &Layout) -> Result<Self, Diagnostics> {
+        Self::compile_with(&earlier.config, None, &earlier.joins, layout)
     }
 
     pub(crate) fn compile_with(
         config: &str,
         stored_as: Option<Revision>,
         joins: &Joins,
+        layout: &Layout,
     ) -> Result<Self, Diagnostics> {
         let may_join = |name: &str, asked| match asked {
             _ if !joins.streams.contains(name) => Joining::Never,
             Some(Joining::All) => Joining::All,
             _ => Joining::ByNames,
         };
-        compile_knowing(config, stored_as, &may_join, &joins.ambiguous_keys, Buckets::Plain)
+        compile_knowing(
+            config,
+            stored_as,
+            &may_join,
+            Known { ambiguous_keys: &joins.ambiguous_keys, layout },
+            Buckets::Plain,
+        )
     }
 
     /// The plan to deploy instead of this one, if it has a parent whose key `may_repeat`. That is asked of the link, its table and
@@ -244,7 +269,7 @@ impl Plan {
         let mut joins = (!keys.is_empty()).then(|| self.joins())?;
         joins.ambiguous_keys.extend(keys);
         // Other joins may take it over a limit of the compiler.
-        let plan = Self::compile_with(self.queries.config(), Some(self.revision), &joins)
+        let plan = Self::compile_with(self.queries.config(), Some(self.revision), &joins, &self.layout)
             .ok()
             .or_else(|| self.compile_unjoined())?;
         Some(plan.without_ambiguous_parents(may_repeat).unwrap_or(plan))
@@ -258,7 +283,7 @@ impl Plan {
                 &catalog.config,
                 None,
                 &|_, _| Joining::ByNames,
-                &catalog.joins.ambiguous_keys,
+                Known { ambiguous_keys: &catalog.joins.ambiguous_keys, layout: &catalog.layout },
                 Buckets::Plain,
             ),
         ) else {
@@ -275,7 +300,7 @@ impl Plan {
                 &catalog.config,
                 None,
                 &|_, asked| asked.map_or(joining, |it| it.max(joining)),
-                &catalog.joins.ambiguous_keys,
+                Known { ambiguous_keys: &catalog.joins.ambiguous_keys, layout: &catalog.layout },
                 Buckets::Plain,
             )
         };
@@ -297,7 +322,7 @@ impl Plan {
     }
 
     fn compile_unjoined(&self) -> Option<Self> {
-        compile(self.queries.config(), Some(self.revision), &|_, _| Joining::Never).ok()
+        compile(self.queries.config(), Some(self.revision), &|_, _| Joining::Never, &self.layout).ok()
     }
 
     /// The same config with no join or fit, and with no definition that two of its lines share.
@@ -306,7 +331,7 @@ impl Plan {
             self.queries.config(),
             Some(self.revision),
             &|_, _| Joining::Never,
-            &BTreeSet::new(),
+            Known::only(&self.layout),
             Buckets::ByLine,
         )
     }

@@ -82,9 +82,7 @@ impl Plan {
         let on_routes =
             Vec::from_iter(self.streams.values().flat_map(|it| &it.grants).flat_map(|it| it.route.values()));
         let knows_others = |definition: &Definition| {
-            let read = tables
-                .iter()
-                .filter(|table| definition.tables.iter().any(|it| it.matches(&table.schema, &table.name)));
+            let read = tables.iter().filter(|table| definition.tables.iter().any(|it| it.reads(table)));
             let others = read
                 .flat_map(|it| &it.columns)
                 .filter(|it| it.class.is_collatable() && it.nuance != Nuance::AsciiCase);
@@ -116,7 +114,7 @@ impl Plan {
             for (definition, selection) in
                 inexact.flat_map(|(nth, it)| it.selections.iter().map(move |it| (nth, it)))
             {
-                let read = tables.iter().filter(|it| selection.table.matches(&it.schema, &it.name));
+                let read = tables.iter().filter(|it| selection.table.reads(it));
                 let mut of_ascii =
                     read.flat_map(|it| &it.columns).filter(|it| it.nuance == Nuance::AsciiCase);
                 let matched =

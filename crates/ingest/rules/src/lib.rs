@@ -48,6 +48,7 @@ mod rows;
 mod seal;
 mod selection;
 mod source_types;
+mod sources;
 mod spares;
 mod synced_query;
 mod typing;
@@ -68,7 +69,7 @@ pub use resolve::{Bucket, Explanation, LimitError, Limits, LookupRow, REFERENCE_
 pub use rows::{
     BoundTable, EvalError, HiddenColumn, MissingColumn, NamedBy, Output, Remedy, Renamed, Scratch, Star, View,
 };
-pub use selection::TablePattern;
+pub use selection::{TablePattern, Tag};
 pub use source_types::{Collation, ColumnType, Folding, Nuance, SourceColumn, SourceTable, ValueOptions};
 pub use spares::CommonBuckets;
 pub use synced_query::SyncedQuery;

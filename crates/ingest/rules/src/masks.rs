@@ -75,13 +75,15 @@ impl StarLimit {
 
 impl Definition {
     pub fn masks(&self) -> impl Iterator<Item = Mask<'_>> {
-        self.selections.iter().flat_map(|Selection { table, shape, .. }| {
-            let members = if let Shape::Object { members, .. } = shape { &members[..] } else { &[] };
-            members.iter().filter_map(move |member| {
-                let Member::Named(name, _) = member else { return None };
-                Some(Mask { tables: table, name, kind: kind_of(name, mask(members, name)?) })
-            })
-        })
+        self.selections.iter().filter(|it| !it.table.tag.is_foreign).flat_map(
+            |Selection { table, shape, .. }| {
+                let members = if let Shape::Object { members, .. } = shape { &members[..] } else { &[] };
+                members.iter().filter_map(move |member| {
+                    let Member::Named(name, _) = member else { return None };
+                    Some(Mask { tables: table, name, kind: kind_of(name, mask(members, name)?) })
+                })
+            },
+        )
     }
 }
 

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
-use bucketsync_model::{Catalog, Fingerprint, Fit, Seals};
+use bucketsync_model::{Catalog, Fingerprint, Fit, Layout, Seals};
 use indexmap::IndexMap;
 use serde::Serialize;
 
-use crate::compile::{Dialect, Joining, Queries};
+use crate::compile::{Dialect, Joining, Queries, SourceOptions};
 use crate::expr::Expr;
 use crate::querier::InputValue;
 use crate::selection::Selection;
@@ -31,6 +31,10 @@ pub struct Plan {
     pub(crate) reads_clock: bool,
     pub(crate) seals: Seals,
     pub(crate) fit: Fit,
+    pub(crate) layout: Layout,
+    pub(crate) source_options: SourceOptions,
+    /// The source that it is [the part of](Plan::of_source), if any.
+    pub(crate) source_id: String,
 }
 
 /// Which release's reading of the language a config gets. A stored config keeps the one that it was deployed with,
@@ -68,7 +72,12 @@ impl Revision {
 impl Plan {
     /// Reports every problem that it finds, not only the first. It joins only the streams that ask for that.
     pub fn compile(config: &str) -> Result<Self, Diagnostics> {
-        crate::compile::compile(config, None, &|_, asked| asked.unwrap_or(Joining::Never))
+        Self::compile_for(config, &Layout::default())
+    }
+
+    /// As [`Plan::compile`], which is for one connection, but for these sources.
+    pub fn compile_for(config: &str, layout: &Layout) -> Result<Self, Diagnostics> {
+        crate::compile::compile(config, None, &|_, asked| asked.unwrap_or(Joining::Never), layout)
     }
 
     /// Compiles a config that has been deployed, as it was compiled then. What a deploy would now refuse is among its
@@ -80,8 +89,10 @@ impl Plan {
     /// The same, with every value in its buckets' names.
     pub fn compile_unsealed(catalog: &Catalog) -> Result<Self, Diagnostics> {
         match Revision::numbered(catalog.language_revision) {
-            Some(revision) => Self::compile_with(&catalog.config, Some(revision), &catalog.joins)
-                .map(|it| it.fitted(catalog.fit)),
+            Some(revision) => {
+                Self::compile_with(&catalog.config, Some(revision), &catalog.joins, &catalog.layout)
+                    .map(|it| it.fitted(catalog.fit))
+            }
             None => Err(Diagnostics(vec![Diagnostic {
                 severity: crate::Severity::Error,
                 message: "a newer release deployed this config".into(),

@@ -114,9 +114,7 @@ impl Definition {
             }
         }
         let mut tables = self.tables.clone();
-        tables.retain(|table| {
-            selections.iter().any(|it| (&it.table.schema, &it.table.table) == (&table.schema, &table.table))
-        });
+        tables.retain(|table| selections.iter().any(|it| it.table.name() == table.name()));
         let fingerprint = Fingerprint(xxhash_rust::xxh3::xxh3_64(fingerprint.as_bytes()));
         Self { name: self.name.clone(), kind: self.kind, fingerprint, tables, selections }
     }

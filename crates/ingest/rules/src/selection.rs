@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
-use bucketsync_model::Fingerprint;
+use bucketsync_model::{DEFAULT_TAG, Fingerprint};
 
 use crate::expr::Expr;
 use crate::seal::Seal;
-use crate::{Hop, Place, Role, ValueOptions};
+use crate::{Hop, Place, Role, SourceTable, ValueOptions};
 
 /// Part of every fingerprint. Raise it with any change that gives an unchanged selection other output: every
 /// bucket is then copied and downloaded again, rather than left with rows of both kinds.
@@ -17,6 +17,7 @@ const SEMANTICS: u32 = 1;
 /// The tables that a query reads. A name that ends in `%` stands for all that start with the rest.
 #[derive(Clone, Debug)]
 pub struct TablePattern {
+    pub tag: Tag,
     pub schema: String,
     pub table: String,
     pub place: Place,
@@ -24,13 +25,37 @@ pub struct TablePattern {
     pub optional_fields: BTreeSet<String>,
 }
 
+/// Which sources a table is read from.
+#[derive(Clone, Debug)]
+pub struct Tag {
+    pub name: String,
+    /// The config gives another tag than `default`, and was compiled for one connection.
+    pub(crate) is_ignored: bool,
+    /// The plan is [one source's](crate::Plan::of_source), and that source lacks the tag.
+    pub(crate) is_foreign: bool,
+}
+
 impl TablePattern {
+    /// Equal for two patterns that are written alike.
+    pub(crate) fn name(&self) -> (&str, &str, &str) {
+        (&self.tag.name, &self.schema, &self.table)
+    }
+
+    /// What goes before the schema, in messages and fingerprints.
+    fn tag_prefix(&self) -> String {
+        if self.tag.name == DEFAULT_TAG { String::new() } else { format!("{}.", self.tag.name) }
+    }
+
+    pub(crate) fn reads(&self, table: &SourceTable) -> bool {
+        table.tag.as_ref().is_none_or(|it| *it == self.tag.name) && self.matches(&table.schema, &table.name)
+    }
+
     pub(crate) fn overlaps(&self, other: &Self) -> bool {
         self.matches(&other.schema, &other.table) || other.matches(&self.schema, &self.table)
     }
 
     pub fn matches(&self, schema: &str, table: &str) -> bool {
-        fits(&self.schema, schema) && fits(&self.table, table)
+        !self.tag.is_foreign && fits(&self.schema, schema) && fits(&self.table, table)
     }
 
     pub fn is_wildcard(&self) -> bool {
@@ -49,7 +74,7 @@ pub fn fits(pattern: &str, name: &str) -> bool {
 
 impl fmt::Display for TablePattern {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}.{}", self.schema, self.table)
+        write!(f, "{}{}.{}", self.tag_prefix(), self.schema, self.table)
     }
 }
 
@@ -62,6 +87,8 @@ pub enum Field {
     Schema,
     TableName,
     TableSuffix,
+    /// The id of the row's source. Only `same_shard` reads it.
+    Shard,
 }
 
 #[derive(Clone, Debug)]
@@ -123,6 +150,7 @@ impl fmt::Display for Field {
             Self::Schema => f.write_str("schema()"),
             Self::TableName => f.write_str("table_name()"),
             Self::TableSuffix => f.write_str("table_suffix()"),
+            Self::Shard => f.write_str("shard()"),
         }
     }
 }
@@ -148,8 +176,9 @@ impl Selection {
             Some(Role::Direct { .. }) => " DIRECT",
         };
         format!(
-            "{} FROM {}.{} EACH {} WHERE {} KEY {}{hops}{role}{repeat}{denies}{optional}{seal};",
+            "{} FROM {}{}.{} EACH {} WHERE {} KEY {}{hops}{role}{repeat}{denies}{optional}{seal};",
             self.shape.canonical(),
+            self.table.tag_prefix(),
             Quoted(&self.table.schema),
             Quoted(&self.table.table),
             texts(&self.expansions).join(", "),

@@ -19,14 +19,16 @@ impl ValueOptions {
 }
 
 /// A table as queries can name it.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct SourceTable {
+    /// Where the tables of several sources are reviewed together, the one tag under which queries read this one.
+    pub tag: Option<String>,
     pub schema: String,
     pub name: String,
     pub columns: Vec<SourceColumn>,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct SourceColumn {
     pub name: String,
     pub class: ColumnType,

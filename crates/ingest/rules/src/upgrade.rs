@@ -39,7 +39,13 @@ impl Upgrade {
         let read_anew = |planning| {
             let reading = Reading { stored_as: None, planning, nulls_as_in: Revision::Original };
             let unjoined = &|_: &str, _| Joining::Never;
-            compile_in_part(&catalog.config, reading, unjoined, &BTreeSet::new(), Default::default())
+            compile_in_part(
+                &catalog.config,
+                reading,
+                unjoined,
+                crate::compile::Known::only(&catalog.layout),
+                Default::default(),
+            )
         };
         // Lookups are ordered as they were, since their order changes what a route costs but not what it gives.
         let (reread, found) = read_anew(Revision::Original);
@@ -149,11 +155,7 @@ impl Plan {
         let mut members = definition.selections.iter().flat_map(|selection| members(&selection.shape));
         let extracts_json =
             members.any(|member| matches!(member, Member::Named(_, value) if value.extracts_json()));
-        let read = || {
-            tables
-                .iter()
-                .filter(|table| definition.tables.iter().any(|it| it.matches(&table.schema, &table.name)))
-        };
+        let read = || tables.iter().filter(|table| definition.tables.iter().any(|it| it.reads(table)));
         extracts_json && self.dialect.respells_numbers() != earlier.dialect.respells_numbers()
             || self.hides_private_columns() != earlier.hides_private_columns()
                 && definition.column_that_star_decides(tables).is_some()
@@ -184,8 +186,7 @@ impl Definition {
                     _ => false,
                 })
             };
-            let mut matching =
-                tables.iter().filter(|table| selection.table.matches(&table.schema, &table.name));
+            let mut matching = tables.iter().filter(|table| selection.table.reads(table));
             matching.find_map(|table| {
                 let mut names = table.columns.iter().map(|column| column.name.as_str());
                 Some((table, names.find(|name| name.starts_with('_') || is_shadowed(name))?))

@@ -33,6 +33,7 @@ fn log() -> Vec<(Bytes, OpId, Rows)> {
                 joins: Default::default(),
                 seals: Default::default(),
                 fit: Default::default(),
+                layout: Default::default(),
                 version: 1,
                 config: "{}".into(),
                 language_revision: 0,

@@ -64,6 +64,7 @@ impl Node {
             joins: Default::default(),
             seals: Default::default(),
             fit: Default::default(),
+            layout: Default::default(),
             version: 1,
             config: CONFIG.into(),
             language_revision: plan.revision() as u32,

@@ -187,6 +187,7 @@ impl Configs {
             joins: plan.joins(),
             seals: plan.seals().clone(),
             fit: plan.fit(),
+            layout: plan.layout().clone(),
         };
         let all = plan.definitions().iter().map(|it| it.fingerprint).enumerate();
         let fresh = all.filter(|(index, it)| renamed.contains(index) || self.prefix_of(*it).is_none());

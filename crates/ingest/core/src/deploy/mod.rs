@@ -357,7 +357,7 @@ impl Deploys {
     }
 
     fn deploy(&mut self, writer: &mut Writer, config: &str, if_missing: IfMissing, responder: Responder) {
-        let plan = admission::compile(&writer.state().configs, config);
+        let plan = admission::compile(&writer.state().configs, config, &Default::default());
         let outcome = plan.and_then(|plan| self.start_deploy(writer, config, plan, if_missing));
         if outcome.is_ok() {
             let (incarnation, state) = (self.incarnation, writer.state_mut());
@@ -389,7 +389,12 @@ impl Deploys {
             );
         }
         let configs = &writer.state().configs;
-        let plan = admission::compile_restored(configs, config, lost.is_none_or(|it| it.has_source_nulls));
+        let plan = admission::compile_restored(
+            configs,
+            config,
+            lost.is_none_or(|it| it.has_source_nulls),
+            &Default::default(),
+        );
         let outcome = plan.and_then(|plan| self.start_deploy(writer, config, plan, IfMissing::Wait));
         let Configs { files, unchecked_deploys, .. } = &mut writer.state_mut().configs;
         if let (Ok(_), Some(unchecked)) = (&outcome, unchecked_deploys.last_mut()) {

@@ -90,7 +90,7 @@ impl Inspector {
         let _turn = self.previewing.try_lock().map_err(busy)?;
         request.sample.truncate(SAMPLED_TABLETS);
         let state = self.state().await?;
-        let new = admission::compile(&state.configs, &request.config)?;
+        let new = admission::compile(&state.configs, &request.config, &Default::default())?;
         let old = state.configs.active.as_ref().map(Plan::compile_stored).transpose();
         let old =
             old.map_err(|why| Refusal::Unavailable(format!("the active config does not compile: {why}")))?;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use bucketsync_model::{Catalog, WRITE_CHECKPOINT_PREFIX};
+use bucketsync_model::{Catalog, Layout, WRITE_CHECKPOINT_PREFIX};
 use bucketsync_rules::{
     BoundTable, Definition, Fault, NamedBy, Plan, Remedy, SourceTable, Star, TablePattern, View,
 };
@@ -119,6 +119,11 @@ pub struct Rules {
 impl Rules {
     /// Fails only for configs that another version of this program stored.
     pub fn compile(configs: &Configs) -> Result<Self, String> {
+        Self::compile_for(configs, &Layout::default(), 0)
+    }
+
+    /// Has every definition, but only the tables of the `nth` source of `layout`.
+    pub fn compile_for(configs: &Configs, layout: &Layout, nth: usize) -> Result<Self, String> {
         let active = configs.active_definitions();
         let write_checkpoints =
             Target { id: WRITE_CHECKPOINTS, prefix: WRITE_CHECKPOINT_PREFIX.into(), is_active: true };
@@ -128,8 +133,9 @@ impl Rules {
             .map(|target| (target.id, target))
             .collect();
         let mut taken = BTreeSet::new();
-        let mut layer =
-            |catalog: &Catalog, is_partial| Layer::compile(catalog, is_partial, &mut taken, &targets);
+        let mut layer = |catalog: &Catalog, is_partial| {
+            Layer::compile(catalog, (layout, nth), is_partial, &mut taken, &targets)
+        };
         let rules = Self {
             active: configs.active.as_ref().map(|it| layer(it, false)).transpose()?,
             pending: configs.pending.as_ref().map(|it| layer(it, false)).transpose()?,
@@ -356,6 +362,7 @@ impl Layer {
 
     fn compile(
         catalog: &Catalog,
+        (layout, nth): (&Layout, usize),
         is_partial: bool,
         taken: &mut BTreeSet<DefinitionId>,
         all: &BTreeMap<DefinitionId, Target>,
@@ -366,7 +373,7 @@ impl Layer {
                 catalog.version
             )
         };
-        let plan = Plan::compile_stored(catalog).map_err(|why| error(&why))?;
+        let plan = Plan::compile_stored(catalog).map_err(|why| error(&why))?.of_source(layout, nth);
         let by_prefix: HashMap<_, _> = all.values().map(|target| (&target.prefix, target)).collect();
         let mut ids = Vec::new();
         let targets = plan.definitions().iter().map(|definition| {

@@ -14,6 +14,7 @@ pub fn source_tables<'a>(tables: impl IntoIterator<Item = &'a Table>) -> Vec<Sou
             .map(|(nth, column)| source_column(column, table.nuance(nth), key.contains(&nth)));
         let columns: Vec<_> = columns.collect();
         table.names().map(move |name| SourceTable {
+            tag: None,
             schema: name.schema.clone(),
             name: name.name.clone(),
             columns: columns.clone(),

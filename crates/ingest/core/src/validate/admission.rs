@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use bucketsync_model::Catalog;
+use bucketsync_model::{Catalog, Layout};
 use bucketsync_rules::Plan;
 use bucketsync_source_api::{Severity, Table};
 use itertools::Itertools;
@@ -38,25 +38,30 @@ struct Assessment {
 }
 
 /// Streams that are new get joins at ingest. A config that is active or on standby gets those that it had.
-pub fn compile(configs: &Configs, config: &str) -> Result<Plan, Refusal> {
+pub fn compile(configs: &Configs, config: &str, layout: &Layout) -> Result<Plan, Refusal> {
     if config.len() > MAX_CONFIG_BYTES {
         return Err(Refusal::Invalid("the sync config is over 1 MiB".into()));
     }
     if configs.resumes_earlier_nulls(config) {
-        return compile_restored(configs, config, false);
+        return compile_restored(configs, config, false, layout);
     }
     let mut known = configs.active.iter().chain(configs.standbys().map(|it| &it.catalog));
     let plan = match (known.find(|it| it.config == config), &configs.active) {
-        (Some(same), _) => Plan::compile_again(same),
-        (None, Some(active)) => Plan::compile_after(config, active),
-        (None, None) => Plan::compile_joined(config),
+        (Some(same), _) => Plan::compile_again(same, layout),
+        (None, Some(active)) => Plan::compile_after(config, active, layout),
+        (None, None) => Plan::compile_joined_for(config, layout),
     };
     plan.map_err(|errors| Refusal::Invalid(errors.to_string()))
 }
 
 /// Compiles a config that is put back in service, with the meaning that it had. `had_source_nulls` tells that meaning if no catalog
 /// of the text is left.
-pub fn compile_restored(configs: &Configs, config: &str, had_source_nulls: bool) -> Result<Plan, Refusal> {
+pub fn compile_restored(
+    configs: &Configs,
+    config: &str,
+    had_source_nulls: bool,
+    layout: &Layout,
+) -> Result<Plan, Refusal> {
     let plan = match configs.pending.iter().chain(&configs.active).find(|it| is_same_text(&it.config, config))
     {
         Some(same) if !has_source_nulls(same) => Plan::compile_unsealed(&Catalog {
@@ -65,7 +70,7 @@ pub fn compile_restored(configs: &Configs, config: &str, had_source_nulls: bool)
             ..same.clone()
         }),
         _ if !had_source_nulls => Plan::compile_resumed(config),
-        _ => return compile(configs, config),
+        _ => return compile(configs, config, layout),
     };
     plan.map_err(|errors| Refusal::Invalid(errors.to_string()))
 }

@@ -2,7 +2,8 @@
 
 pub mod admission;
 
-use bucketsync_rules::{Plan, TablePattern};
+use bucketsync_model::Layout;
+use bucketsync_rules::{Plan, SourceTable, TablePattern};
 use bucketsync_source_api::{Severity, TableName};
 use itertools::Itertools;
 
@@ -19,6 +20,14 @@ pub async fn validate(
     source: &dyn SourceClient,
     plan: Option<&Plan>,
 ) -> bucketsync_source_api::Result<Vec<Finding>> {
+    Ok(validate_source(source, plan).await?.0)
+}
+
+/// As [`validate`], for [one source's part](Plan::of_source) of a plan. It also gives the source's tables, for [`check_across`].
+pub async fn validate_source(
+    source: &dyn SourceClient,
+    plan: Option<&Plan>,
+) -> bucketsync_source_api::Result<(Vec<Finding>, Option<SourceSchema>)> {
     let readers = plan.map(|plan| (plan.definitions(), ReaderIndex::new(plan)));
     let reader = |name: &TableName| {
         let (definitions, index) = readers.as_ref()?;
@@ -33,14 +42,36 @@ pub async fn validate(
         Finding { severity, place, problem, fix, is_missing_table: false }
     };
     let mut findings = found.into_iter().map(place).collect_vec();
-    if let Some((plan, schema)) = plan.zip(schema) {
+    if let Some((plan, schema)) = plan.zip(schema.as_ref()) {
         // The source has said more precisely why a table that exists is not published.
         let errors = findings.iter().filter(|it| it.severity == Severity::Error);
         let explained = errors.map(|it| it.place.clone()).collect_vec();
-        findings.extend(check_plan(plan, &schema).into_iter().filter(|it| !explained.contains(&it.place)));
+        findings.extend(check_plan(plan, schema).into_iter().filter(|it| !explained.contains(&it.place)));
     }
     findings.sort_by_key(|finding| std::cmp::Reverse(finding.severity));
-    Ok(findings)
+    Ok((findings, schema))
+}
+
+/// What only the tables of several sources together show, such as a uuid in one that is compared with a number in another. `plan` is
+/// whole, and `schemas` are those of the sources of `layout`, as far as they are known.
+pub fn check_across(plan: &Plan, layout: &Layout, schemas: &[Option<&SourceSchema>]) -> Vec<Finding> {
+    if layout.is_single() {
+        return Vec::new();
+    }
+    let (mut all, mut of_one) = (Vec::<SourceTable>::new(), Vec::new());
+    // Most shards are alike, and one of each kind is enough.
+    let mut kinds = Vec::new();
+    for (source, schema) in plan.layout_within(layout).sources.into_iter().zip(schemas) {
+        let tables = schema.map_or(Vec::new(), |it| source_tables(it.tables()));
+        let tagged = source.tags.iter().cartesian_product(&tables);
+        let own = tagged.map(|(tag, it)| SourceTable { tag: Some(tag.clone()), ..it.clone() }).collect_vec();
+        if !kinds.contains(&own) {
+            of_one.extend(plan.review(&own));
+            all.extend(own.iter().filter(|it| !kinds.iter().any(|kind: &Vec<_>| kind.contains(it))).cloned());
+            kinds.push(own);
+        }
+    }
+    plan.review(&all).into_iter().filter(|it| !of_one.contains(it)).map(Finding::from).collect()
 }
 
 pub fn check_plan(plan: &Plan, schema: &SourceSchema) -> Vec<Finding> {

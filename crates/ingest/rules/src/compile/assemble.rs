@@ -94,6 +94,9 @@ fn attempt(
         reads_clock: report.reads_clock,
         seals: Default::default(),
         fit: Default::default(),
+        layout: config.layout.clone(),
+        source_options: config.source_options.clone(),
+        source_id: String::new(),
         queries,
         ambiguous_keys: config.ambiguous_keys.clone(),
         dialect: config.dialect,
@@ -124,8 +127,9 @@ fn each_branch(
         return None;
     }
     let result = lower(sql, context, report).and_then(|mut query| {
-        let branches = branches(&query.condition, &query.span, query.logic, &mut query.sources, report)?;
+        let mut branches = branches(&query.condition, &query.span, query.logic, &mut query.sources, report)?;
         query.settle_values(report)?;
+        branches.iter_mut().for_each(|it| context.config.keep_to_one_shard(it, &query.sources));
         for branch in &branches {
             report.spend(query.weight_of_a_branch(), &query.span)?;
             visit(&query, branch.clone(), report)?;
@@ -188,8 +192,11 @@ impl Registry for Builder<'_> {
     }
 }
 
-impl Builder<'_> {
-    fn context<'w>(&self, language: Language, with: &'w [&'w NamedQueries]) -> Context<'w> {
+impl<'a> Builder<'a> {
+    fn context<'w>(&self, language: Language, with: &'w [&'w NamedQueries]) -> Context<'w>
+    where
+        'a: 'w,
+    {
         Context::new(self.config, language, with)
     }
 
@@ -201,8 +208,7 @@ impl Builder<'_> {
             let mut name = name.replace(|character| !allowed(character), "_");
             name.truncate(MAX_NAME_BYTES);
             let tables = selections.values().map(|selection| &selection.table);
-            let tables: BTreeMap<_, _> =
-                tables.map(|table| ((&table.schema, &table.table), table.clone())).collect();
+            let tables: BTreeMap<_, _> = tables.map(|table| (table.name(), table.clone())).collect();
             let tables = tables.into_values().collect();
             let fingerprint = fingerprint(self.config.options, canonical);
             Definition { name, kind, fingerprint, tables, selections: selections.into_values().collect() }

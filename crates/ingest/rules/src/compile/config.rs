@@ -2,12 +2,14 @@
 
 use std::collections::BTreeSet;
 
+use bucketsync_model::Layout;
 use indexmap::IndexMap;
 
 use super::Joining;
 use super::dialect::Dialect;
 use super::logic::Logic;
 use super::report::{Problem, Report, Span, suggest};
+use super::shards::SourceOptions;
 use super::sql::{self, Sql};
 use super::yaml::{Key, Node, Yaml};
 use crate::{Revision, ValueOptions};
@@ -27,6 +29,9 @@ pub struct Config {
     pub entries: Vec<Entry>,
     pub ambiguous_keys: BTreeSet<String>,
     pub buckets: super::Buckets,
+    /// It lists no source if there is only one.
+    pub layout: Layout,
+    pub source_options: SourceOptions,
     /// Why the whole config is refused, although an earlier release took it.
     pub refusal: Option<Problem>,
 }
@@ -63,8 +68,8 @@ type Field<'n> = Option<&'n (Key, Node)>;
 
 pub fn read(root: &Node, revision: Revision, nulls_as_in: Revision, report: &mut Report) -> Config {
     let mut reader = Reader { report, revision };
-    let [options, buckets, streams, with, events] =
-        reader.fields(root, ["config", "bucket_definitions", "streams", "with", "event_definitions"]);
+    let [options, buckets, streams, with, events, sources] = reader
+        .fields(root, ["config", "bucket_definitions", "streams", "with", "event_definitions", "sources"]);
     let (edition, mut config) = reader.options(options);
     config.revision = revision;
     let default = if nulls_as_in.has_source_nulls() { Logic::Source } else { Logic::TwoValued };
@@ -74,6 +79,7 @@ pub fn read(root: &Node, revision: Revision, nulls_as_in: Revision, report: &mut
     };
     reader.report.warns_of_nulls = config.logic == Logic::Source && config.nulls.is_none();
     config.with = reader.named_queries(with);
+    config.source_options = reader.source_options(sources);
 
     if let Some((key, node)) = buckets {
         let entries = reader.entries(node);
@@ -247,6 +253,28 @@ impl Reader<'_, '_> {
             _ => None,
         });
         (edition, Config { options, dialect, nulls, fixed_json_extract, ..Config::default() })
+    }
+
+    fn source_options(&mut self, field: Field) -> SourceOptions {
+        let Some((_, node)) = field else { return SourceOptions::default() };
+        let [same_shard, unordered, tenants] = self.fields(node, ["same_shard", "unordered", "tenants"]);
+        if let Some((key, _)) = tenants {
+            let fix = "remove it; a table is then the union of its shards' rows, wherever a tenant is";
+            self.error(&key.span, "`tenants` is not supported yet", fix);
+        }
+        let nodes = unordered.map_or(&[][..], |(_, node)| match &node.value {
+            Yaml::List(items) => items,
+            _ => std::slice::from_ref(node),
+        });
+        let mut options =
+            SourceOptions { same_shard: self.flag(same_shard).unwrap_or(false), unordered: Vec::new() };
+        for node in nodes {
+            match &node.value {
+                Yaml::Text(tag) => options.unordered.push((tag.clone(), node.span.clone())),
+                _ => self.error(&node.span, "expected a tag here", "write `unordered: [directory]`"),
+            }
+        }
+        options
     }
 
     /// The only option of a table is a filter for MongoDB. It is refused, since to ignore it would sync more rows.

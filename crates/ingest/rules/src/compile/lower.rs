@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use bucketsync_model::DEFAULT_TAG;
 use sqlparser::ast::{self, Spanned};
 
 use super::config::{Config, NamedQueries};
@@ -16,7 +17,7 @@ use super::scope::Relation;
 use super::sql::{self, NO_COLUMNS, Sql};
 use super::with::Inline;
 use crate::expr::Function;
-use crate::{Revision, TablePattern, ValueOptions};
+use crate::{Revision, TablePattern, Tag, ValueOptions};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Language {
@@ -37,12 +38,23 @@ pub struct Context<'a> {
     pub with: &'a [&'a NamedQueries],
     /// Whether the query is itself a `with` entry.
     pub is_named: bool,
+    pub config: &'a Config,
 }
 
 impl<'a> Context<'a> {
-    pub fn new(config: &Config, language: Language, with: &'a [&'a NamedQueries]) -> Self {
+    pub fn new(config: &'a Config, language: Language, with: &'a [&'a NamedQueries]) -> Self {
         let Config { revision, dialect, logic, options, fixed_json_extract, .. } = *config;
-        Self { language, revision, dialect, logic, options, fixed_json_extract, with, is_named: false }
+        Self {
+            language,
+            revision,
+            dialect,
+            logic,
+            options,
+            fixed_json_extract,
+            with,
+            is_named: false,
+            config,
+        }
     }
 }
 
@@ -341,7 +353,7 @@ impl Lowerer<'_, '_, '_> {
         };
         let parts = self.path(path)?;
         let name = alias.as_ref().map(sql::name).or(parts.last().cloned()).unwrap_or_default();
-        let (schema, table) = match (&parts[..], arguments) {
+        let ((tag, schema), table) = match (&parts[..], arguments) {
             ([function], Some(arguments)) if function == "json_each" => {
                 let [array] = self.arguments(arguments, &span)?.try_into().map_err(|_| unsupported())?;
                 let written = arguments[0].to_string().to_ascii_lowercase();
@@ -377,15 +389,15 @@ impl Lowerer<'_, '_, '_> {
                 let (items, condition) = self.inline(named)?;
                 return Ok((Relation { name, json_each: None, items }, condition));
             }
-            ([table], None) => ("public", table),
-            ([schema, table], None) => (self.without_tag(schema, &span), table),
+            ([table], None) => (self.split_tag("public", &span), table),
+            ([schema, table], None) => (self.split_tag(schema, &span), table),
             _ => return Err(unsupported()),
         };
 
         let place = self.report.place(&self.sql.span(path));
         let optional_fields = self.report.optional_fields.names(place.line).map(Into::into).collect();
         let pattern =
-            TablePattern { schema: schema.to_owned(), table: table.clone(), place, optional_fields };
+            TablePattern { tag, schema: schema.to_owned(), table: table.clone(), place, optional_fields };
         let renames = alias.filter(|_| name != *table);
         let abbreviation = renames.as_ref().filter(|alias| is_join && alias.quote_style.is_none());
         let id = self.sources.0.len();
@@ -399,17 +411,19 @@ impl Lowerer<'_, '_, '_> {
         Ok((Relation { name, json_each: None, items }, Condition::Present(id, span)))
     }
 
-    /// PowerSync lets a schema's name start with the tag of a connection, as in `"default.public"`.
-    fn without_tag<'s>(&mut self, schema: &'s str, span: &Span) -> &'s str {
+    /// A schema's name may start with the tag of a connection, as in `"directory.public"`.
+    fn split_tag<'s>(&mut self, schema: &'s str, span: &Span) -> (Tag, &'s str) {
         let tagged = schema.split_once('.').filter(|_| self.context.dialect != Dialect::Original);
-        let Some((tag, schema)) = tagged else { return schema };
-        if tag != "default" {
+        let (tag, schema) = tagged.unwrap_or((DEFAULT_TAG, schema));
+        let is_ignored = tag != DEFAULT_TAG && self.context.config.layout.is_single();
+        if is_ignored {
             let there = format!(
                 "it may read this table only from a connection tagged `{tag}`, and here it is read from the one source"
             );
-            self.report.differs(span, &there, "remove the tag");
+            self.report.differs(span, &there, "remove the tag, unless the service has several connections");
         }
-        schema
+        let name = if is_ignored { DEFAULT_TAG } else { tag }.to_owned();
+        (Tag { name, is_ignored, is_foreign: false }, schema)
     }
 
     pub fn path(&self, name: &ast::ObjectName) -> Checked<Vec<String>> {

@@ -7,6 +7,7 @@
 //! time                                     dates, intervals, and comparisons with the clock
 //! with                                     inline WITH, and the trees that recursive queries become
 //! branch                                   its ORs multiplied out
+//! shards                                   its sharded tables tied to one shard
 //! cut, order, route, output, buckets       each branch in two halves, for rows and for requests
 //! denials                                  negated subqueries, untied from the rows around them
 //! joins, names                             the tables that ingest joins to the synced row
@@ -42,6 +43,7 @@ mod review;
 mod route;
 mod scalar;
 mod scope;
+mod shards;
 mod sql;
 mod time;
 mod with;
@@ -49,10 +51,13 @@ mod yaml;
 
 use std::collections::BTreeSet;
 
+use bucketsync_model::Layout;
+
 pub use self::deadlines::looked_up_ends;
 pub use self::dialect::Dialect;
 use self::report::{Problem, Report};
 pub use self::review::{ClientType, Fault, ParameterType, Queries};
+pub use self::shards::SourceOptions;
 use crate::{Diagnostic, Diagnostics, Plan, Revision};
 
 const MAX_CONFIG_BYTES: usize = 1 << 20;
@@ -92,25 +97,44 @@ pub struct Reading {
     pub nulls_as_in: Revision,
 }
 
+/// What a deploy has learnt of the sources, and stores with the config.
+#[derive(Clone, Copy)]
+pub struct Known<'a> {
+    /// No table is taken for a parent by one of [these](bucketsync_model::Joins::ambiguous_keys).
+    pub ambiguous_keys: &'a BTreeSet<String>,
+    pub layout: &'a Layout,
+}
+
+impl<'a> Known<'a> {
+    pub fn only(layout: &'a Layout) -> Self {
+        static NO_KEYS: BTreeSet<String> = BTreeSet::new();
+        Self { ambiguous_keys: &NO_KEYS, layout }
+    }
+}
+
 /// Tells what to join of a stream, by its name and its `join_at_ingest`.
 pub type MayJoin<'a> = &'a (dyn Fn(&str, Option<Joining>) -> Joining + Sync);
 
 /// `stored_as` is the revision that a config was deployed with, or `None` for one that is yet to be.
-pub fn compile(text: &str, stored_as: Option<Revision>, may_join: MayJoin) -> Result<Plan, Diagnostics> {
-    compile_knowing(text, stored_as, may_join, &BTreeSet::new(), Buckets::Plain)
+pub fn compile(
+    text: &str,
+    stored_as: Option<Revision>,
+    may_join: MayJoin,
+    layout: &Layout,
+) -> Result<Plan, Diagnostics> {
+    compile_knowing(text, stored_as, may_join, Known::only(layout), Buckets::Plain)
 }
 
-/// Takes no table for a parent by one of the [`ambiguous_keys`](bucketsync_model::Joins::ambiguous_keys).
 pub fn compile_knowing(
     text: &str,
     stored_as: Option<Revision>,
     may_join: MayJoin,
-    ambiguous_keys: &BTreeSet<String>,
+    known: Known,
     buckets: Buckets,
 ) -> Result<Plan, Diagnostics> {
     let revision = stored_as.unwrap_or(Revision::Current);
     let reading = Reading { stored_as, planning: revision, nulls_as_in: revision };
-    match compile_in_part(text, reading, may_join, ambiguous_keys, buckets) {
+    match compile_in_part(text, reading, may_join, known, buckets) {
         (Some(plan), found) if !Diagnostics::has_errors(&found) => Ok(Plan { warnings: found, ..plan }),
         (_, found) => Err(Diagnostics(found)),
     }
@@ -121,7 +145,7 @@ pub fn compile_in_part(
     text: &str,
     reading: Reading,
     may_join: MayJoin,
-    ambiguous_keys: &BTreeSet<String>,
+    known: Known,
     buckets: Buckets,
 ) -> (Option<Plan>, Vec<Diagnostic>) {
     let refuse = |problem| {
@@ -138,7 +162,7 @@ pub fn compile_in_part(
     }
     std::thread::scope(|scope| {
         let thread = std::thread::Builder::new().name("compile".into()).stack_size(STACK_BYTES);
-        match thread.spawn_scoped(scope, || run(text, reading, may_join, ambiguous_keys, buckets)) {
+        match thread.spawn_scoped(scope, || run(text, reading, may_join, known, buckets)) {
             Ok(running) => running.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)),
             Err(error) => refuse(Problem::new(0..0, format!("cannot start a thread: {error}"), "try again")),
         }
@@ -149,7 +173,7 @@ fn run(
     text: &str,
     Reading { stored_as, planning, nulls_as_in }: Reading,
     may_join: MayJoin,
-    ambiguous_keys: &BTreeSet<String>,
+    known: Known,
     buckets: Buckets,
 ) -> (Option<Plan>, Vec<Diagnostic>) {
     let mut report = Report::new(text);
@@ -158,14 +182,19 @@ fn run(
     let plan = report.check(document).map(|document| {
         let mut config =
             config::read(&document, stored_as.unwrap_or(Revision::Current), nulls_as_in, &mut report);
-        config.ambiguous_keys.clone_from(ambiguous_keys);
+        config.ambiguous_keys.clone_from(known.ambiguous_keys);
+        if !known.layout.is_single() {
+            config.layout.clone_from(known.layout);
+        }
         config.buckets = buckets;
         for entry in &mut config.entries {
             if let config::Body::Stream { joining, .. } = &mut entry.body {
                 *joining = Some(may_join(&entry.name, *joining));
             }
         }
-        assemble::assemble(&config, planning, &mut report)
+        let plan = assemble::assemble(&config, planning, &mut report);
+        plan.check_layout(known.layout, &mut report);
+        plan
     });
     if report.has_errors() {
         yaml::blame_odd_spaces(&mut report);

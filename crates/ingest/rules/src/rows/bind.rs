@@ -61,7 +61,8 @@ impl Plan {
                 .flat_map(|(query, selection, view, has_synced_keys)| {
                     let (columns, stars): (Vec<_>, Vec<_>) = view.columns.iter().copied().unzip();
                     let binder = Binder {
-                        schema: view.schema,
+                        source_id: &self.source_id,
+ schema: view.schema,
                         table: view.table,
                         columns: &columns,
                         document: stars.iter().position(|star| *star == Star::Fields),
@@ -98,6 +99,7 @@ impl Plan {
 }
 
 pub(super) struct Binder<'a> {
+    source_id: &'a str,
     schema: &'a str,
     table: &'a str,
     columns: &'a [&'a str],
@@ -363,6 +365,7 @@ impl<'a> Binder<'a> {
         match field {
             Field::Column(name) => self.followed_column(name, Remedy::None).unwrap_or(Expr::NULL),
             Field::Element(index) => Expr::Leaf(Cell::Element(*index)),
+            Field::Shard => Expr::text(self.source_id),
             Field::Schema => Expr::text(self.schema),
             Field::TableName => Expr::text(self.table),
             Field::TableSuffix => Expr::text(self.selection.table.suffix(self.table)),

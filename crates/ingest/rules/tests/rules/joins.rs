@@ -146,7 +146,7 @@ fn a_stream_in_service_keeps_its_plan_until_it_asks_for_another() {
     ];
     for (streams, expected) in deploys {
         let config = config(streams);
-        active = stored(&config, &Plan::compile_after(&config, &active).unwrap());
+        active = stored(&config, &Plan::compile_after(&config, &active, &Default::default()).unwrap());
         assert_eq!(
             active.joins.streams,
             BTreeSet::from_iter(expected.split_terminator(' ').map(String::from)),

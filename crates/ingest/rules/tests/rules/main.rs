@@ -19,6 +19,7 @@ mod review;
 mod rivals;
 mod robustness;
 mod seals;
+mod sources;
 mod streams;
 mod time;
 mod trees;

@@ -198,6 +198,7 @@ impl Cluster {
             joins: Default::default(),
             seals: Default::default(),
             fit: Default::default(),
+            layout: Default::default(),
             version,
             config: config.into(),
             language_revision: plan.revision() as u32,

@@ -37,7 +37,10 @@ impl Builder<'_> {
         let Body::Stream { joining: Some(joining), .. } = self.entry.body else { return Vec::new() };
         let policy =
             Policy { revision: self.config.revision, joining, ambiguous_keys: &self.config.ambiguous_keys };
+        let config = self.config;
+        let is_at_hand = |link: &Link| config.stays_in_one_source(&unjoined.table, &link.selection.table);
         let choices = choose(output, branch, sources, policy).into_iter();
+        let choices = choices.take_while(|it| it.links.iter().all(is_at_hand));
         let Some(joined) = choices.take_while(|it| it.links.last().is_some_and(|it| self.accepts(it))).last()
         else {
             return Vec::new();

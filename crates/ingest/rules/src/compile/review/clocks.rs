@@ -60,7 +60,7 @@ impl Plan {
                 &self.queries.config,
                 reading,
                 &may_join,
-                &BTreeSet::new(),
+                crate::compile::Known::only(&self.layout),
                 Default::default(),
             );
             let Some(other) = other else { continue };

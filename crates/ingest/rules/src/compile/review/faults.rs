@@ -77,9 +77,7 @@ impl Plan {
         definition: usize,
         patterns: &[&TablePattern],
     ) -> impl Iterator<Item = &TablePattern> {
-        let is_among = |own: &&TablePattern| {
-            patterns.iter().any(|it| (&it.schema, &it.table) == (&own.schema, &own.table))
-        };
+        let is_among = |own: &&TablePattern| patterns.iter().any(|it| it.name() == own.name());
         self.definitions[definition].tables.iter().filter(is_among)
     }
 }
@@ -99,7 +97,7 @@ fn trace_errors<'q>(
         return traced;
     }
     for pattern in queries.iter().flat_map(|split| patterns(split)) {
-        let others = tables.iter().copied().filter(|it| !pattern.matches(&it.schema, &it.name));
+        let others = tables.iter().copied().filter(|it| !pattern.reads(it));
         let remaining = errors(&Vec::from_iter(others));
         for (_, causes) in traced.iter_mut().filter(|(problem, _)| !remaining.contains(problem)) {
             causes.push(pattern);

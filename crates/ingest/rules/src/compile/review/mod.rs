@@ -13,6 +13,7 @@ mod missing_claims;
 pub(super) mod nulls;
 mod parameters;
 mod rivals;
+mod sources;
 mod synced;
 mod ties;
 mod types;
@@ -120,18 +121,20 @@ fn review_queries<'q>(
     }
 }
 
-/// Where a wildcard's tables give a column several types, it has none that could be found wrong. So this gives the query's
-/// tables once for each kind of table that a wildcard matches, without its other matches.
+/// Where a wildcard's tables, or a table's shards, give a column several types, it has none that could be found wrong. So this gives
+/// the query's tables once for each kind of table that such a name matches, without its other matches.
 fn one_match_at_a_time<'t>(split: &Split, tables: &[&'t SourceTable]) -> Vec<Vec<&'t SourceTable>> {
     let mut choices = Vec::new();
-    for wildcard in faults::patterns(split).filter(|it| it.is_wildcard()) {
-        let is_read =
-            |table: &&SourceTable| faults::patterns(split).any(|it| it.matches(&table.schema, &table.name));
+    let has_shards = tables.iter().any(|it| it.tag.is_some());
+    for wildcard in faults::patterns(split).filter(|it| has_shards || it.is_wildcard()) {
+        let is_read = |table: &&SourceTable| faults::patterns(split).any(|it| it.reads(table));
         let (mut matches, others): (Vec<_>, Vec<_>) =
-            tables.iter().copied().filter(is_read).partition(|it| wildcard.matches(&it.schema, &it.name));
+            tables.iter().copied().filter(is_read).partition(|it| wildcard.reads(it));
         let mut kinds = HashSet::new();
         matches.retain(|&table| {
-            kinds.insert(Vec::from_iter(table.columns.iter().map(|it| (&it.name, &it.type_name))))
+            kinds.insert(Vec::from_iter(
+                table.columns.iter().map(|it| (&it.name, &it.type_name, &it.class, it.nuance)),
+            ))
         });
         if matches.len() > 1 {
             choices.extend(matches.into_iter().map(|table| [&others[..], &[table]].concat()));

@@ -1,7 +1,5 @@
 //! Names the queries whose rows depend on `nulls`, in a config that does not set it.
 
-use std::collections::BTreeSet;
-
 use super::super::branch::Branch;
 use super::super::dialect::Dialect;
 use super::super::logic::{Logic, keeps_null, may_be_null};
@@ -108,7 +106,7 @@ impl Walk<'_> {
         match value {
             Expr::Leaf(Term::Field(id, Field::Column(name))) => {
                 let pattern = &self.query.sources.table(*id).expect("a field is of a table").pattern;
-                let mut read = self.tables.iter().filter(|it| pattern.matches(&it.schema, &it.name));
+                let mut read = self.tables.iter().filter(|it| pattern.reads(it));
                 !read
                     .any(|table| table.has_documents() || table.column(name).is_some_and(|it| it.is_nullable))
             }
@@ -136,8 +134,13 @@ impl Plan {
         let revision = if self.revision.has_source_nulls() { Revision::Spares } else { Revision::Current };
         let reading =
             Reading { stored_as: Some(self.revision), planning: self.revision, nulls_as_in: revision };
-        let (other, _) =
-            compile_in_part(config, reading, &|_, _| Joining::Never, &BTreeSet::new(), Default::default());
+        let (other, _) = compile_in_part(
+            config,
+            reading,
+            &|_, _| Joining::Never,
+            crate::compile::Known::only(&self.layout),
+            Default::default(),
+        );
         let others = Vec::from_iter(other.iter().flat_map(|it| it.queries.entries.iter().flatten()));
         fn values(Split { query, branches }: &Split) -> (usize, Vec<&Scalar>) {
             (branches.len(), expressions(query, branches).into_iter().map(|it| it.0).collect())

@@ -48,11 +48,16 @@ pub fn check(queries: &Queries, tables: &[&SourceTable], report: &mut Report) {
     for (split, subscription) in all.filter(|(it, _)| it.query.language != Language::Parameters) {
         let Ok(Output { table: id }) = Output::of(&split.query, report) else { continue };
         let Some(source) = split.query.sources.table(id) else { continue };
-        let known = tables.iter().filter(|it| source.pattern.matches(&it.schema, &it.name));
+        let known = tables.iter().filter(|it| source.pattern.reads(it));
         let unknown = tables.is_empty().then_some((&source.pattern.schema, &source.pattern.table, None));
         for (schema, name, table) in known.map(|it| (&it.schema, &it.name, Some(*it))).chain(unknown) {
             let into = source.alias.as_ref().unwrap_or(name);
-            readers.entry((schema, name, into)).or_default().push((split, subscription, id, table));
+            readers.entry((&source.pattern.tag.name, schema, name, into)).or_default().push((
+                split,
+                subscription,
+                id,
+                table,
+            ));
         }
     }
     for readers in readers.into_values().filter(|it| it.len() > 1) {

@@ -31,7 +31,7 @@ impl Plan {
     ) -> Vec<(String, Vec<(String, ClientType)>)> {
         let no_parameters = BTreeMap::new();
         let synced = self.definitions[definition].selections.iter().filter_map(|selection| {
-            let table = names.iter().find(|it| selection.table.matches(&it.schema, &it.name))?;
+            let table = names.iter().find(|it| selection.table.reads(it))?;
             let Shape::Object { rename, members } = &selection.shape else { return None };
             let typing = Typing::of_table(table, &no_parameters);
             let type_of = |expr: &Expr<Field>| {

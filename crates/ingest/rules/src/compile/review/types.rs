@@ -41,8 +41,7 @@ impl<'t, 'p> Typing<'t, 'p> {
         for source in &query.sources.0 {
             let (tables, element) = match source {
                 Source::Table(table) => {
-                    let matching =
-                        all.iter().copied().filter(|it| table.pattern.matches(&it.schema, &it.name));
+                    let matching = all.iter().copied().filter(|it| table.pattern.reads(it));
                     (matching.collect(), Vec::new())
                 }
                 Source::Each { array, .. } => {

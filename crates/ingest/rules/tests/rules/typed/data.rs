@@ -72,7 +72,12 @@ pub fn schema() -> Vec<SourceTable> {
     let others = columns().into_iter().map(|it| describe(it.name, it.class, it.is_nullable));
     let columns: Vec<_> = [describe("id", ColumnType::Integer, false)].into_iter().chain(others).collect();
     TABLES
-        .map(|name| SourceTable { schema: "public".into(), name: name.into(), columns: columns.clone() })
+        .map(|name| SourceTable {
+            tag: None,
+            schema: "public".into(),
+            name: name.into(),
+            columns: columns.clone(),
+        })
         .into()
 }
 

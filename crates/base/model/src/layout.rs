@@ -1,0 +1,56 @@
+//! Which sources a cluster reads, and the tags by which a sync config names them.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+/// The id and the tag of a connection that gives none, and the tag of a table whose name has none.
+pub const DEFAULT_TAG: &str = "default";
+
+/// The sources, in the order of the service config. Sources that share a tag are *shards*.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Layout {
+    pub sources: Vec<TaggedSource>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TaggedSource {
+    pub id: String,
+    pub tags: BTreeSet<String>,
+}
+
+impl Layout {
+    /// From each source's id and tags.
+    pub fn new<Tags: IntoIterator<Item: Into<String>>>(
+        sources: impl IntoIterator<Item = (impl Into<String>, Tags)>,
+    ) -> Self {
+        let sources = sources.into_iter().map(|(id, tags)| TaggedSource {
+            id: id.into(),
+            tags: tags.into_iter().map(Into::into).collect(),
+        });
+        Self { sources: sources.collect() }
+    }
+
+    /// Whether there is one source, in which case tags are ignored. The default layout is such a one.
+    pub fn is_single(&self) -> bool {
+        self.sources.len() <= 1
+    }
+
+    pub fn position(&self, id: &str) -> Option<usize> {
+        self.sources.iter().position(|it| it.id == id)
+    }
+
+    /// The positions of the sources that have this tag.
+    pub fn tagged(&self, tag: &str) -> impl Iterator<Item = usize> {
+        self.sources.iter().enumerate().filter(move |(_, it)| it.tags.contains(tag)).map(|(nth, _)| nth)
+    }
+
+    pub fn is_sharded(&self, tag: &str) -> bool {
+        self.tagged(tag).nth(1).is_some()
+    }
+
+    pub fn tags(&self) -> BTreeSet<&str> {
+        self.sources.iter().flat_map(|it| &it.tags).map(String::as_str).collect()
+    }
+}

@@ -1,0 +1,254 @@
+//! Configs for several sources: tags, shards, and which source waits for which.
+
+use std::collections::BTreeSet;
+
+use bucketsync_model::{Catalog, Layout};
+use bucketsync_rules::{ColumnType, Definition, Plan, Severity, SourceColumn, SourceTable};
+use itertools::Itertools;
+use rand::prelude::*;
+use serde_json::{Value as Json, json};
+
+use crate::world::{Stored, World, user};
+
+const MINE: &str = "SELECT * FROM t WHERE a IN (SELECT a FROM @members WHERE who = auth.user_id())";
+const SHARED: &str = "SELECT * FROM t WHERE id IN (SELECT a FROM shares WHERE who = auth.user_id())";
+
+/// From words such as `id:tag+tag`.
+fn layout(sources: &str) -> Layout {
+    let sources = sources.split(' ').map(|it| it.split_once(':').unwrap_or((it, "default")));
+    Layout::new(sources.map(|(id, tags)| (id, tags.split('+'))))
+}
+
+fn usual() -> Layout {
+    layout("directory:directory s1 s2")
+}
+
+/// `@` stands for the directory's tag and schema.
+fn config(queries: &[&str], sources: Json) -> String {
+    let queries = queries.iter().map(|it| it.replace('@', "\"directory.public\".")).collect_vec();
+    let streams = json!({"s": {"auto_subscribe": true, "queries": queries}});
+    json!({"config": {"edition": 3, "nulls": "source"}, "streams": streams, "sources": sources}).to_string()
+}
+
+fn compile(queries: &[&str], sources: Json, layout: &Layout) -> Result<Plan, String> {
+    Plan::compile_joined_for(&config(queries, sources), layout).map_err(|errors| errors.to_string())
+}
+
+fn stored(config: &str, plan: &Plan) -> Catalog {
+    Catalog {
+        config: config.into(),
+        language_revision: plan.revision() as u32,
+        joins: plan.joins(),
+        layout: plan.layout().clone(),
+        ..Catalog::default()
+    }
+}
+
+/// Each source applies its own part of the plan to its own tables, and all write to the same buckets.
+fn ingest(catalog: &Catalog, layout: &Layout, tables: &[Json]) -> World {
+    let plan = || Plan::compile_stored(catalog).unwrap();
+    let mut all = World::new(plan());
+    for (nth, tables) in tables.iter().enumerate() {
+        let mut source = World::new(plan().of_source(layout, nth));
+        source.fill(tables.clone());
+        let mut is_direct = [true, false, false].into_iter().cycle();
+        source.join(|| is_direct.next().unwrap());
+        source.buckets.into_iter().for_each(|(name, rows)| all.buckets.entry(name).or_default().extend(rows));
+    }
+    all
+}
+
+fn served(queries: &[&str], sources: Json, layout: &Layout, tables: &[Json]) -> World {
+    let text = config(queries, sources);
+    ingest(&stored(&text, &Plan::compile_joined_for(&text, layout).unwrap()), layout, tables)
+}
+
+fn fingerprints(plan: &Plan) -> Vec<u64> {
+    plan.definitions().iter().map(|it| it.fingerprint.0).collect()
+}
+
+#[test]
+fn a_table_is_read_only_from_the_sources_that_have_its_tag() {
+    let tables = |id: u32, a: u32| json!({"t": [{"id": id, "a": 1}, {"id": id + 1, "a": 2}], "members": [{"who": "ann", "a": a}]});
+    let world = served(&[MINE], json!({}), &usual(), &[tables(10, 1), tables(20, 2), tables(30, 2)]);
+    assert_eq!(world.ids(&user("ann")), "20 30");
+    assert_eq!(world.resolve(&user("ann")).len(), 1);
+
+    let read = |layout: &Layout, nth| {
+        let plan = compile(&[MINE], json!({}), layout).unwrap().of_source(layout, nth);
+        plan.definitions().iter().flat_map(|it| &it.tables).map(|it| &it.table).sorted().join(" ")
+    };
+    assert_eq!([0, 1].map(|nth| read(&usual(), nth)), ["members", "t"]);
+    assert_eq!(read(&layout("d:directory+default s2"), 0), "members t");
+}
+
+#[test]
+fn only_a_tag_that_counts_changes_a_fingerprint() {
+    let plain = MINE.replace('@', "");
+    let one = fingerprints(&compile(&[&plain], json!({}), &Layout::default()).unwrap());
+    assert_eq!(fingerprints(&compile(&[MINE], json!({"same_shard": true}), &layout("x:y")).unwrap()), one);
+    assert_eq!(fingerprints(&compile(&[&plain], json!({}), &layout("a b:billing")).unwrap()), one);
+    // The lookup moves to the directory, and the synced rows keep their buckets.
+    let several = fingerprints(&compile(&[MINE], json!({}), &usual()).unwrap());
+    assert!(several[0] != one[0] && several[1] == one[1]);
+}
+
+#[test]
+fn a_source_depends_on_those_whose_tables_grant_or_deny_its_rows() {
+    let depend = |query: &str, sources: Json, layout: &Layout| {
+        format!("{:?}", compile(&[query], sources, layout).unwrap().dependencies(layout))
+    };
+    assert_eq!(depend(MINE, json!({}), &usual()), "[{}, {0}, {0}]");
+    assert_eq!(depend(&MINE.replace(" IN", " NOT IN"), json!({}), &usual()), "[{}, {0}, {0}]");
+    assert_eq!(depend(MINE, json!({}), &layout("d:directory+default s2")), "[{}, {0}]");
+    assert_eq!(depend(MINE, json!({"unordered": ["directory"]}), &usual()), "[{}, {}, {}]");
+    assert_eq!(depend(SHARED, json!({"same_shard": true}), &usual()), "[{}, {}, {}]");
+    assert_eq!(depend(&SHARED.replace("FROM t", "FROM @t"), json!({}), &usual()), "[{1, 2}, {}, {}]");
+
+    let parameters = "SELECT a FROM \"directory.public\".members WHERE who = request.user_id()";
+    let old = crate::world::definition(parameters, "SELECT * FROM t WHERE a = bucket.a");
+    let plan = Plan::compile_for(&old, &usual()).unwrap();
+    assert_eq!(format!("{:?}", plan.dependencies(&usual())), "[{}, {0}, {0}]");
+}
+
+#[test]
+fn what_cannot_be_served_from_the_sources_is_refused() {
+    let back = SHARED.replace("FROM t", "FROM @t");
+    let tree = "WITH RECURSIVE below(id) AS (SELECT a FROM @members WHERE who = auth.user_id() UNION \
+                SELECT f.id FROM f JOIN below ON f.a = below.id) SELECT * FROM @t WHERE a IN (SELECT id FROM below)";
+    let cases: [(&[&str], Json, &str); 9] = [
+        (&[MINE, &back], json!({}), "circle: `directory` for `s1` for `directory`"),
+        (&[MINE, &back], json!({}), "unordered"),
+        (&[SHARED], json!({}), "same_shard: true"),
+        (&[&SHARED.replace(" IN", " NOT IN")], json!({}), "same_shard: true"),
+        (&[tree], json!({"same_shard": true}), "cannot keep a recursive query"),
+        (&["SELECT * FROM \"directroy.public\".t"], json!({}), "did you mean `directory`?"),
+        (&[MINE], json!({"unordered": "billing"}), "no connection has the tag `billing`"),
+        (&[MINE], json!({"unordered": [1]}), "expected a tag"),
+        (&[MINE], json!({"tenants": {"column": "a"}}), "`tenants` is not supported"),
+    ];
+    for (queries, sources, said) in cases {
+        let error = compile(queries, sources, &usual()).unwrap_err();
+        assert!(error.contains(said), "{queries:?}: {error}");
+    }
+    assert!(compile(&[MINE, &back], json!({"unordered": "default"}), &usual()).is_ok());
+    assert!(compile(&[MINE], json!({}), &layout("a:directory b:billing")).unwrap_err().contains("`default`"));
+    let old = crate::world::definition(
+        "SELECT a FROM shares WHERE who = request.user_id()",
+        "SELECT * FROM t WHERE a = bucket.a",
+    );
+    assert!(Plan::compile_for(&old, &usual()).unwrap_err().to_string().contains("sharded tables"));
+}
+
+#[test]
+fn a_join_at_ingest_stays_inside_one_source() {
+    let is_joined = |query: &str, sources: Json, layout: &Layout| {
+        compile(&[query], sources, layout).unwrap().definitions().iter().any(Definition::is_joined)
+    };
+    assert!(is_joined(SHARED, json!({}), &layout("directory:directory s1")));
+    assert!(is_joined(SHARED, json!({"same_shard": true}), &usual()));
+    assert!(!is_joined(&SHARED.replace("shares", "@shares"), json!({}), &usual()));
+    assert!(!is_joined(SHARED, json!({"unordered": ["default"]}), &usual()));
+
+    let tables = [json!({}), json!({"t": [{"id": 7}]}), json!({"shares": [{"who": "ann", "a": 7}]})];
+    let ids = |sources| served(&[SHARED], sources, &usual(), &tables).ids(&user("ann"));
+    assert_eq!([json!({"unordered": ["default"]}), json!({"same_shard": true})].map(ids), ["7", ""]);
+}
+
+#[test]
+fn a_source_that_is_added_is_read_only_if_the_active_plan_is_right_with_it() {
+    let errors = |query: &str, sources: Json, then: &str, now: &str| {
+        compile(&[query], sources, &layout(then)).unwrap().layout_errors(&layout(now)).iter().join("\n")
+    };
+    assert_eq!(errors("SELECT * FROM t", json!({}), "a", "a b"), "");
+    assert_eq!(errors(SHARED, json!({}), "a", "a b:billing"), "");
+    assert_eq!(errors(SHARED, json!({"same_shard": true}), "a b", "a b c"), "");
+    assert!(errors(SHARED, json!({}), "a", "a b").contains("same_shard"));
+    assert!(errors(SHARED, json!({"same_shard": true}), "a", "a b").contains("deploy the sync config again"));
+    assert!(errors(SHARED, json!({"unordered": "default"}), "a", "a b").contains("joined at ingest"));
+    assert!(errors(MINE, json!({"unordered": "default"}), "a", "a b").contains("tag is ignored"));
+
+    // A plan for one connection goes on reading that one, whatever tag it has been given since.
+    let reads = |now: &str| {
+        let plan = || compile(&["SELECT * FROM t"], json!({}), &Layout::default()).unwrap();
+        [0, 1].map(|nth| plan().of_source(&layout(now), nth).definitions()[0].tables.len())
+    };
+    assert_eq!(["a b", "a b:billing", "a:directory b"].map(reads), [[1, 1], [1, 0], [1, 0]]);
+}
+
+#[test]
+fn each_table_has_the_types_of_its_own_sources() {
+    let table = |tag: &str, name: &str, class: ColumnType| {
+        let column = |(name, class): (&str, ColumnType)| SourceColumn {
+            name: name.into(),
+            type_name: format!("{class:?}"),
+            class,
+            nuance: Default::default(),
+            is_nullable: false,
+        };
+        let columns =
+            [("id", ColumnType::Integer), ("who", ColumnType::Text), ("a", class)].map(column).into();
+        SourceTable { tag: Some(tag.into()), schema: "public".into(), name: name.into(), columns }
+    };
+    let plan = compile(&[MINE], json!({}), &usual()).unwrap();
+    let is_refused = |third: SourceTable| {
+        let tables = [
+            table("directory", "members", ColumnType::Integer),
+            table("default", "t", ColumnType::Integer),
+            third,
+        ];
+        plan.review(&tables).iter().any(|it| it.severity == Severity::Error)
+    };
+    assert!(!is_refused(table("default", "members", ColumnType::Uuid)));
+    assert!(!is_refused(table("default", "t", ColumnType::BigInteger)));
+    assert!(is_refused(table("default", "t", ColumnType::Uuid)));
+}
+
+/// Under `same_shard`, a user gets what the query gives on each shard by itself, beside the directory.
+#[test]
+fn same_shard_gives_the_union_of_each_shards_answer() {
+    let queries = [
+        SHARED,
+        "SELECT * FROM t WHERE a IN (SELECT a FROM shares WHERE who = auth.user_id())",
+        "SELECT * FROM t WHERE a IN (SELECT id FROM p WHERE who = auth.user_id())",
+        "SELECT * FROM t WHERE a IN (SELECT id FROM p WHERE a IN (SELECT a FROM @members WHERE who = auth.user_id()))",
+        "SELECT t.* FROM t JOIN p ON t.a = p.id JOIN shares ON shares.a = p.id WHERE shares.who = auth.user_id()",
+        "SELECT * FROM t WHERE a IN (SELECT id FROM @members WHERE a IN (SELECT a FROM shares WHERE who = auth.user_id()))",
+        "SELECT * FROM t WHERE who = auth.user_id() OR a IN (SELECT a FROM shares WHERE who = auth.user_id())",
+        "SELECT * FROM t WHERE who = auth.user_id() AND a IN (SELECT id FROM p WHERE a > 1)",
+        "SELECT * FROM t WHERE EXISTS (SELECT 1 FROM shares WHERE who = auth.user_id() AND a = 1)",
+        "SELECT * FROM t WHERE who = auth.user_id() AND a NOT IN (SELECT a FROM shares WHERE who = auth.user_id())",
+        "SELECT * FROM t WHERE who = auth.user_id() AND NOT EXISTS (SELECT 1 FROM shares WHERE who = auth.user_id() AND a = 1)",
+        "SELECT * FROM t WHERE a IN (SELECT id FROM p WHERE who = auth.user_id() AND NOT EXISTS \
+         (SELECT 1 FROM shares WHERE shares.a = p.a AND shares.who = auth.user_id()))",
+    ];
+    let mut rng = StdRng::seed_from_u64(1);
+    for query in queries {
+        let (mut has_rows, mut would_mix) = (false, false);
+        for _ in 0..12 {
+            let mut rows = |shard: usize| {
+                let row = |id| json!({"id": id, "a": rng.random_range(0..4), "who": (["ann", "bob"][rng.random_range(0..2)]), "shard": shard});
+                Json::from_iter((0..4).map(row))
+            };
+            let members = rows(0);
+            let [s1, s2] = [1, 2].map(|it| json!({"t": rows(it), "p": rows(it), "shares": rows(it)}));
+            let alone = |shard: &Json| {
+                let mut world = World::of(&config(&[query], json!({})), shard.clone());
+                world.fill(json!({"members": members}));
+                world.rows(&user("ann"))
+            };
+            let expected: BTreeSet<Stored> = &alone(&s1) | &alone(&s2);
+            let tables = [json!({"members": members}), s1, s2];
+            let text = config(&[query], json!({"same_shard": true}));
+            for plan in [Plan::compile_for(&text, &usual()), Plan::compile_joined_for(&text, &usual())] {
+                let world = ingest(&stored(&text, &plan.unwrap()), &usual(), &tables);
+                assert_eq!(world.rows(&user("ann")), expected, "{query}");
+            }
+            has_rows |= !expected.is_empty();
+            would_mix |= served(&[query], json!({"unordered": "default"}), &usual(), &tables)
+                .rows(&user("ann"))
+                != expected;
+        }
+        assert!(has_rows && would_mix, "the rows tell nothing of {query}");
+    }
+}
