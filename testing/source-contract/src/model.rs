@@ -147,7 +147,7 @@ impl Model {
                         (Some(incarnation), lost_before)
                 }
                 Event::Hold(holds) => published.holds = holds,
-                Event::RaiseWriteFloor(_) | Event::Revoke(_) => {}
+                Event::RaiseWriteFloor(_) | Event::Revoke(_) | Event::Open(_) => {}
                 Event::DropBuckets { prefix } => {
                     assert!(
                         published.catalog.iter().all(|it| !it.prefixes.values().any(|used| *used == prefix))

@@ -49,6 +49,18 @@ pub enum Event {
     RaiseWriteFloor(WriteFloor),
     /// Merges these orders into the revocations at once, without a checkpoint.
     Revoke(Revocations),
+    /// After this batch, the log has a part of a commit of exactly these sources. A checkpoint is not whole for a reader of a bucket
+    /// that such a part has written. Only a cluster with several sources says this, since it alone publishes meanwhile.
+    Open(Vec<OpenSource>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenSource {
+    pub source: u32,
+    /// Whether the same commit was open before this batch.
+    pub continues: bool,
+    /// Which of the batch's ops belong to it, as ranges of positions from 0, each without its end.
+    pub ops: Vec<(u32, u32)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

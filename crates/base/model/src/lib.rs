@@ -17,7 +17,7 @@ mod value;
 mod write_checkpoint;
 
 pub use ancestry::{ANCESTRY_BUCKET, Ancestry, AncestryEntry, Branch, Replay, fenced_incarnation};
-pub use batch::{Batch, BatchBuilder, Event};
+pub use batch::{Batch, BatchBuilder, Event, OpenSource};
 pub use catalog::{Catalog, Fingerprint, Fit, Holds, Joins, Seals, bucket_prefix, is_internal_bucket};
 pub use document::Document;
 pub use id::{Era, OpId, WireId};

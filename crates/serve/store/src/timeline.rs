@@ -8,6 +8,7 @@ use bucketsync_model::{Batch, Catalog, Era, Event, Holds, OpId, Revocations, Wir
 use serde::{Deserialize, Serialize};
 
 use crate::stretches::Stretches;
+use crate::touched::Openings;
 
 /// Each new leader skips ids. Past this many gaps inside eras, an old one is forgotten.
 /// A tablet that still holds an id from it then finds its checksum wrong, and starts that bucket over by itself.
@@ -38,6 +39,8 @@ pub(crate) struct Timeline {
     pub holds: Option<Arc<Holds>>,
     #[serde(default)]
     pub stretches: Stretches,
+    #[serde(default, skip_serializing_if = "Openings::is_default")]
+    pub openings: Openings,
     #[serde(rename = "vouched")] // Its stored name.
     pub confirmed_incarnation: Option<u64>,
     /// The checkpoint that carried the last [`Event::ConfirmIncarnation`].
@@ -92,6 +95,7 @@ impl Timeline {
                     self.revocations =
                         Some(self.revocations.take().unwrap_or_default().merged(orders).into());
                 }
+                Event::Open(_) => {}
                 event => self.unpublished_events.push(event.clone()),
             }
         }
@@ -137,7 +141,7 @@ impl Timeline {
                     self.lost_before = self.lost_before.max(lost_before);
                 }
                 Event::RaiseWriteFloor(floor) => self.write_floor = floor,
-                Event::Revoke(_) => {}
+                Event::Revoke(_) | Event::Open(_) => {}
             }
         }
         let (checkpoint, none) = ((self.published, self.write_floor), Holds::default());

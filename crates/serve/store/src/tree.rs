@@ -15,6 +15,7 @@ use smallvec::SmallVec;
 use crate::codec::Excerpt;
 use crate::error::Result;
 use crate::follow::{Followed, Follower, Followers};
+use crate::freed::Freed;
 use crate::head::{Head, Heads};
 use crate::key::{BucketKey, hash_name};
 use crate::maintenance::Bell;
@@ -23,6 +24,7 @@ use crate::placement::Readings;
 use crate::read::Prefetched;
 use crate::stretches::EarlierCheckpoint;
 use crate::timeline::Timeline;
+use crate::touched::Touches;
 use crate::version::{Version, heads_of};
 
 pub(crate) struct Tree {
@@ -44,6 +46,7 @@ pub(crate) struct State {
     is_unsaved: bool,
     /// See [`CheckpointGuard::broadcasts`].
     broadcasts: u64,
+    pub freed: Freed,
 }
 
 /// Everything that holds ops. Whoever holds one can go on reading it, whatever is flushed or compacted meanwhile.
@@ -110,7 +113,14 @@ impl Tree {
     pub fn new(version: Version) -> Self {
         let timeline = Timeline::clone(&version.timeline);
         let layers = Layers::new(version, 0);
-        let state = State { timeline, layers, retired: Vec::new(), is_unsaved: false, broadcasts: 0 };
+        let state = State {
+            timeline,
+            layers,
+            retired: Vec::new(),
+            is_unsaved: false,
+            broadcasts: 0,
+            freed: Freed::default(),
+        };
         Self {
             state: state.into(),
             followers: Followers::default(),
@@ -157,6 +167,7 @@ impl Tree {
         batch.ops().try_for_each(|op| op.map(|op| ops.push(op)))?;
         let by_bucket = ops.chunk_by(|op, next| op.bucket == next.bucket);
         let by_bucket: Vec<_> = by_bucket.map(|ops| (hash_name(ops[0].bucket), ops)).collect();
+        let touches = Touches::of(&batch, &ops)?;
 
         let mut state = self.state.write();
         if index <= state.timeline.applied {
@@ -168,11 +179,20 @@ impl Tree {
             state.timeline.catalog = None;
             return Err(reason);
         }
+        let earlier = (state.timeline.holds.clone(), state.timeline.confirmed_at);
         let concerns_all = state.timeline.advance(index, &batch);
+        touches.into_iter().for_each(|it| state.timeline.openings.note(it));
+        state.freed.forget_old(batch.time_ms);
+        if concerns_all || earlier != (state.timeline.holds.clone(), state.timeline.confirmed_at) {
+            state.freed.forget();
+        }
         if batch.events.iter().any(|event| matches!(event, Event::Revoke(_))) {
             self.revocation_changes.fetch_add(1, SeqCst);
         }
         let mut woken = if batch.publishes { self.followers.announce() } else { Vec::new() };
+        if batch.publishes && state.timeline.openings.publish(batch.last_id()) {
+            woken.extend(state.note_freed());
+        }
         if concerns_all {
             woken.extend(self.broadcast(&mut state));
         }
@@ -330,12 +350,13 @@ impl Tree {
         let layers = Layers::new(version, state.layers.imports + 1);
         let reloaded =
             self.followers.reload(timeline.published, |key| layers.heads(key, timeline.published).map(Some));
-        *state =
-            State { timeline, layers, retired: Vec::new(), is_unsaved: false, broadcasts: state.broadcasts };
+        let (broadcasts, freed) = (state.broadcasts, std::mem::take(&mut state.freed));
+        *state = State { timeline, layers, retired: Vec::new(), is_unsaved: false, broadcasts, freed };
         if reloaded.is_err() {
             state.timeline.catalog = None;
         }
-        let woken = self.broadcast(&mut state);
+        let mut woken = self.broadcast(&mut state);
+        woken.extend(state.freed.restart());
         drop(state);
         woken.iter().for_each(|follower| follower.wake());
         reloaded
@@ -353,6 +374,9 @@ impl State {
         let retired = replaced.version.files().filter(|file| !kept.contains(&file.serial));
         self.retired.extend(retired.map(|file| file.name.clone()));
         self.is_unsaved = true;
+        if self.timeline.openings.is_empty() {
+            self.freed.forget();
+        }
         replaced
     }
 }

@@ -3,11 +3,11 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use bucketsync_model::{Holds, WireId};
+use bucketsync_model::WireId;
 use bucketsync_rules::{Limits, REFERENCE_BYTES, Reference};
 use bucketsync_store::{
     BucketKey, ChangeBit, ChangedBuckets, CheckpointGuard, Follower, Head, Prefetched, TabletPosition, View,
-    prefetch,
+    Withheld, prefetch,
 };
 use bucketsync_wire::{BucketEntry, BucketPosition, DEFAULT_PRIORITY, LiveRows, Reason};
 
@@ -376,7 +376,16 @@ impl Buckets {
         self.reindex();
     }
 
-    pub fn any_is_held(&self, holds: &Holds) -> bool {
+    /// As [`Buckets::set_heads`], for a checkpoint that can still be viewed.
+    pub fn rewind(&mut self, following: &Following, view: &View) -> Result<(), Error> {
+        for bucket in &mut self.all {
+            bucket.is_changed |= bucket.watched.rewind(following, view)?;
+        }
+        self.reindex();
+        Ok(())
+    }
+
+    pub fn any_is_held(&self, holds: &Withheld) -> bool {
         self.all.iter().any(|bucket| bucket.is_granted() && holds.covers(&bucket.watched.name()))
     }
 

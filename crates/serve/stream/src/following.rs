@@ -73,6 +73,15 @@ impl Watched {
             std::mem::replace(&mut self.head, head) != head
         }
     }
+
+    /// Puts the head back to an earlier checkpoint, which may take a read. Returns whether it moved.
+    pub fn rewind(&mut self, following: &Following, view: &View) -> Result<bool, Error> {
+        let is_later = self.head.last_op > view.checkpoint();
+        if is_later {
+            self.head = view.head(following.hub.store(), &self.key())?;
+        }
+        Ok(is_later)
+    }
 }
 
 impl Following {

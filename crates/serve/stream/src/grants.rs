@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use bucketsync_model::{Catalog, Holds};
+use bucketsync_model::Catalog;
 use bucketsync_rules::{Asker, JsonObject, Querier, Reached, StreamStatus};
-use bucketsync_store::{ChangedBuckets, CheckpointGuard, View};
+use bucketsync_store::{ChangedBuckets, CheckpointGuard, View, Withheld};
 use bucketsync_wire::Streams;
 
 use crate::alarms::{self, Timer};
@@ -104,18 +104,24 @@ impl Grants {
         for lookup in self.lookups.iter_mut() {
             lookup.refresh(snapshot, changes);
         }
-        self.is_stale |= snapshot.holds().is_some_and(|holds| self.any_is_held(holds));
+        self.is_stale |= snapshot.withheld().is_some_and(|it| self.any_is_held(&it));
         if let Some(timer) = &mut self.timer {
             self.is_stale |= timer.advance();
             self.querier.set_time(timer.now);
         }
     }
 
+    /// Goes back to an earlier checkpoint. The next refresh must then be of all buckets.
+    pub fn rewind(&mut self, following: &Following, view: &View) -> Result<(), Error> {
+        self.is_stale = true;
+        self.lookups.iter_mut().try_for_each(|lookup| lookup.rewind(following, view))
+    }
+
     pub fn prefetch(&self) {
         self.lookups.prefetch();
     }
 
-    pub fn any_is_held(&self, holds: &Holds) -> bool {
+    pub fn any_is_held(&self, holds: &Withheld) -> bool {
         self.lookups.iter().any(|lookup| holds.covers(&lookup.name()))
     }
 
@@ -141,7 +147,7 @@ impl Grants {
         buckets: &mut Buckets,
         following: &Following,
         view: &View,
-        holds: Option<&Holds>,
+        holds: Option<&Withheld>,
     ) -> Result<bool, Error> {
         let Self { rules, querier, lookups, is_stale, timer, .. } = self;
         let scope = Scope { rules, querier, following, view, holds };

@@ -5,7 +5,7 @@
 //! a slow tablet costs no memory and simply skips the checkpoints that it was too slow for.
 //!
 //! A session that reads a [held](bucketsync_model::Holds) definition waits, and goes on from its positions when the hold
-//! ends. Meanwhile only its timed grants end.
+//! ends. Meanwhile only its timed grants end. So does one that reads a bucket in which the newest checkpoint has only a part of a commit.
 //!
 //! The caller must have passed the read barrier before it opens a session.
 

@@ -1,5 +1,7 @@
 //! One tablet's stream: when a round begins, what it announces, and when it is given up for a newer one.
 
+mod touched;
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -9,6 +11,7 @@ use bucketsync_store::{BucketKey, ChangedBuckets, Follower, Head, prefetch};
 use bucketsync_wire::{Body, Mark, StreamRequest};
 use serde_json::Value;
 
+use self::touched::Waiting;
 use crate::announcement::{Announcement, News};
 use crate::bookmark::Bookmark;
 use crate::buckets::Buckets;
@@ -43,7 +46,7 @@ pub enum Progress {
     NeedsMemory(usize),
 }
 
-/// A session's state while it reads a definition that is held at the newest checkpoint.
+/// A session's state while it reads a bucket that is held or touched at the newest checkpoint.
 struct Hold {
     /// When one of the tablet's timed grants may next end.
     expires_at: Option<i64>,
@@ -66,6 +69,7 @@ pub struct Session {
     /// Whether the last aim was put off, for a step that may block.
     is_deferred: bool,
     hold: Option<Box<Hold>>,
+    waiting: Waiting,
     /// The last checkpoint that was announced or had no news for the tablet, and the write checkpoint that it carried.
     announced: Option<(OpId, Option<u64>)>,
     /// Its rules, if a deploy has replaced them.
@@ -99,6 +103,7 @@ impl Session {
             is_aimed: false,
             is_deferred: false,
             hold: None,
+            waiting: Waiting::default(),
             announced_rules: None,
             announced: None,
             round: None,
@@ -329,12 +334,12 @@ impl Session {
             self.buckets.all.iter().filter(|bucket| Some(bucket.priority) < round.priority(&self.buckets));
         let snapshot = self.following.hub.store().snapshot();
         // In a hold no other round can begin, so only a grant that may have ended is worth stopping for.
-        let is_held = |holds: &Arc<_>| {
-            self.is_held() || self.buckets.any_is_held(holds) || self.grants.any_is_held(holds)
+        let is_held = |withheld| {
+            self.is_held() || self.buckets.any_is_held(&withheld) || self.grants.any_is_held(&withheld)
         };
         self.grants.has_moved(&snapshot, changes)
             || urgent.any(|bucket| bucket.watched.has_moved(&snapshot, changes))
-                && !snapshot.holds().is_some_and(is_held)
+                && !snapshot.withheld().is_some_and(is_held)
     }
 
     /// Brings every head, the grants and the write checkpoint to one checkpoint, the newest. If that takes reading and it
@@ -344,6 +349,8 @@ impl Session {
         let snapshot = hub.store().snapshot();
         self.following.ensure_not_rewound()?;
         let changes = self.following.follower.aim(&snapshot);
+        let changes =
+            if std::mem::take(&mut self.waiting.has_old_heads) { ChangedBuckets::ALL } else { changes };
         self.following.checkpoint = snapshot.checkpoint();
         self.grants.refresh(&snapshot, changes);
         let has_old_heads = self.hold.as_mut().is_some_and(|hold| hold.served_config.take().is_some());
@@ -352,14 +359,16 @@ impl Session {
         let catalog = snapshot.catalog().ok_or(Error::NoConfig)?;
         let deployed = (!Arc::ptr_eq(catalog, self.grants.catalog())).then(|| catalog.clone());
         let restarted = (!self.bookmark.history().is_of(&snapshot)).then(|| snapshot.confirmed_at());
-        let (holds, view) = (snapshot.holds().cloned(), snapshot.view());
+        let (withheld, mut view) = (snapshot.withheld(), snapshot.view());
+        let partial = self.waiting.partial(&snapshot, withheld.as_ref());
         drop(snapshot);
 
         self.is_deferred = !may_block
             && (deployed.is_some()
                 || restarted.is_some()
                 || self.grants.is_unread()
-                || self.write_record.is_unread());
+                || self.write_record.is_unread()
+                || self.may_aim_earlier(partial.as_ref(), withheld.as_ref()));
         if self.is_deferred {
             return Ok(());
         }
@@ -373,11 +382,19 @@ impl Session {
             self.announced_rules = self.announced_rules.take().or(self.announced.map(|_| earlier));
             self.news = News::Everything;
         }
-        let is_granted = self.grants.update(&mut self.buckets, &self.following, &view, holds.as_deref())?;
+        let mut is_served =
+            self.grants.update(&mut self.buckets, &self.following, &view, withheld.as_ref())?
+                && !withheld.is_some_and(|it| self.buckets.any_is_held(&it));
+        self.waiting.note_considered(view.checkpoint());
+        if let Some(partial) = partial.filter(|_| !is_served)
+            && let Some((earlier, is_whole)) = self.aim_earlier(partial)?
+        {
+            (view, is_served) = (earlier.view, is_whole);
+        }
         if self.write_record.read(&self.following, &view)? {
             self.news = self.news.max(News::Checkpoint);
         }
-        if !is_granted || holds.as_ref().is_some_and(|holds| self.buckets.any_is_held(holds)) {
+        if !is_served {
             let expires_at = self.grants.reads_clock().then_some(i64::MIN);
             self.hold.get_or_insert_with(|| {
                 Box::new(Hold { expires_at, served_config: None, past: Past::default() })
@@ -482,16 +499,23 @@ impl Session {
         let Self { following, buckets, hold: Some(hold), .. } = self else { return Ok(None) };
         let (hub, is_returning) = (&*following.hub, self.announced.is_none());
         let snapshot = hub.store().snapshot();
-        let earlier =
+        let mut earlier =
             if is_returning { snapshot.checkpoints_from(self.bookmark.claimed) } else { Vec::new() };
-        let (view, holds) = (&snapshot.view(), &snapshot.holds().cloned().unwrap_or_default());
+        // One that may have a part of a commit is known to be whole only for what the tablet had of it.
+        earlier.retain(|it| snapshot.is_whole(it.id) || it.id == self.bookmark.claimed);
+        let are_whole = Vec::from_iter(earlier.iter().map(|it| snapshot.is_whole(it.id)));
+        let prefixes = self.grants.catalog().prefixes.values();
+        let (view, holds) =
+            (&snapshot.view(), &snapshot.withheld().map(|it| it.as_holds(prefixes)).unwrap_or_default());
         drop(snapshot);
         hold.expires_at = None;
         // One that was cut off in a live update has no one checkpoint, and has to be sent the rest.
         let was_cut_off = buckets.positions().values().any(|it| it.op() > self.bookmark.claimed);
         let as_it_is = self.announced.map(|(id, _)| (id, None, false)).into_iter();
         let passes = [false].into_iter().chain(was_cut_off.then_some(true));
-        let others = passes.flat_map(|may_send| earlier.iter().map(move |it| (it.id, Some(it), may_send)));
+        let others = passes.flat_map(|may_send| {
+            earlier.iter().zip(&are_whole).map(move |(it, &is_whole)| (it.id, Some(it), may_send && is_whole))
+        });
         let (mut found, nothing) = (None, Holds::default());
         for (checkpoint, earlier, may_send) in as_it_is.chain(others) {
             let Ok(rules) = earlier.map(|it| hub.rules.of(&it.catalog)).transpose() else { continue };

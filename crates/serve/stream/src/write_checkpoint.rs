@@ -39,6 +39,12 @@ impl WriteRecord {
         self.floor = snapshot.write_floor();
     }
 
+    /// Goes back to an earlier checkpoint, which must be no older than the last that it was read at.
+    pub fn rewind(&mut self, following: &Following, view: &View, floor: WriteFloor) -> Result<(), Error> {
+        self.floor = floor;
+        self.bucket.iter_mut().try_for_each(|bucket| bucket.rewind(following, view).map(drop))
+    }
+
     /// Whether [`WriteRecord::read`] has anything to do.
     pub fn is_unread(&self) -> bool {
         self.bucket.as_ref().is_none_or(|bucket| bucket.head.last_op != self.read_at)

@@ -236,7 +236,10 @@ impl Replay {
                 Event::DropBuckets { prefix } => {
                     Arc::make_mut(&mut self.live).retain(|key, _| bucket_prefix(&key[0]) != prefix)
                 }
-                Event::ConfirmIncarnation { .. } | Event::RaiseWriteFloor(_) | Event::Revoke(_) => {}
+                Event::ConfirmIncarnation { .. }
+                | Event::RaiseWriteFloor(_)
+                | Event::Revoke(_)
+                | Event::Open(_) => {}
             }
         }
         self.last_used = self.last_id;

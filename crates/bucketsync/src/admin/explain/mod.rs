@@ -238,8 +238,8 @@ fn read_user(
         let devices = latest_of_each_device(&connections, |it| it.last_checkpoint.is_some()).into_iter();
         let deliveries =
             devices.map(|it| (it.client_id.clone(), delivery::to(node, row, it, catalog.version)));
-        let holds = node.machine.store.snapshot().holds().cloned().unwrap_or_default();
-        let is_held = grants.keys().any(|(bucket, _)| holds.covers(bucket));
+        let withheld = node.machine.store.snapshot().withheld();
+        let is_held = withheld.is_some_and(|it| grants.keys().any(|(bucket, _)| it.covers(bucket)));
         anyhow::Ok(Facts {
             through,
             denials,

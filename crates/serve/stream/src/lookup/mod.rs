@@ -75,6 +75,14 @@ impl Lookup {
         }
     }
 
+    /// Moves back to the view's checkpoint. It must then be [read](Lookup::read) whole.
+    pub fn rewind(&mut self, following: &Following, view: &View) -> Result<(), Error> {
+        match self {
+            Self::Own(own) => own.rewind(following, view),
+            Self::Shared(reader) => reader.rewind(view),
+        }
+    }
+
     /// Whether it has changed after the session's checkpoint.
     pub fn has_moved(&self, snapshot: &CheckpointGuard, changes: ChangedBuckets) -> bool {
         match self {

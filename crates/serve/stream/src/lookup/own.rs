@@ -27,6 +27,11 @@ impl OwnLookup {
         self.is_unread |= self.watched.refresh(snapshot, changes);
     }
 
+    pub fn rewind(&mut self, following: &Following, view: &View) -> Result<(), Error> {
+        self.is_unread |= self.watched.rewind(following, view)?;
+        Ok(())
+    }
+
     pub fn is_unread(&self) -> bool {
         self.is_unread
     }

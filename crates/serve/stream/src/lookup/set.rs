@@ -3,9 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 
-use bucketsync_model::Holds;
 use bucketsync_rules::{Bucket, Querier, Reached};
-use bucketsync_store::View;
+use bucketsync_store::{View, Withheld};
 
 use super::{Difference, Lookup};
 use crate::following::Following;
@@ -33,7 +32,7 @@ pub(crate) struct Scope<'a> {
     pub querier: &'a Querier,
     pub following: &'a Following,
     pub view: &'a View,
-    pub holds: Option<&'a Holds>,
+    pub holds: Option<&'a Withheld>,
 }
 
 impl Scope<'_> {

@@ -288,6 +288,13 @@ impl Reader {
         }
     }
 
+    pub fn rewind(&mut self, view: &View) -> Result<(), Error> {
+        if self.head.last_op > view.checkpoint() {
+            self.head = view.head(&self.lookup.owner.store, &self.lookup.followed().key())?;
+        }
+        Ok(())
+    }
+
     /// Whether the results at the session's checkpoint may differ from those that it last read.
     pub fn is_unread(&self) -> bool {
         self.seen != self.head.last_op
