@@ -51,6 +51,9 @@ pub struct Serve {
     /// Where this node is, so that data crosses between regions once and the lead stays near the source
     #[arg(long, value_name = "REGION/ZONE", env = "BUCKETSYNC_ZONE")]
     zone: Option<String>,
+    /// For a read replica: once it has drained, delete its data, and have the cluster forget it
+    #[arg(long, env = "BUCKETSYNC_EPHEMERAL", requires = "peer_listen")]
+    ephemeral: bool,
 }
 
 fn address(text: &str) -> Result<SocketAddr, String> {
@@ -81,6 +84,7 @@ impl Serve {
         let options = ServeOptions {
             peering: peering.transpose()?,
             loaded,
+            is_ephemeral: self.ephemeral,
             data_dir: self.data_dir,
             listen: self.listen,
             admin_listen: self.admin_listen,

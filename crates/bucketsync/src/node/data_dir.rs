@@ -18,6 +18,7 @@ const OPENED_BY: &str = "needs bucketsync of revision ";
 const FIRST_LAYOUT: &str = "bucketsync data directory, layout 1";
 /// A node that was just killed holds the lock until the kernel has freed its memory.
 const LOCK_PATIENCE: Duration = Duration::from_secs(3);
+const WIPE_ATTEMPTS: u32 = 10;
 /// A freshly made file system has this one entry.
 const LOST_AND_FOUND: &str = "lost+found";
 
@@ -194,6 +195,22 @@ impl DataDir {
         Ok(quarantine)
     }
 
+    /// Deletes everything but the lock. If this is cut short, the next start takes what is left for damaged, and refills it.
+    pub fn wipe(&self) -> io::Result<()> {
+        self.mark_damaged("an ephemeral replica was stopped while it wiped its disk")?;
+        for part in Part::ALL.into_iter().rev().filter(|&part| part != Part::Lock) {
+            let mut attempts = 1..WIPE_ATTEMPTS;
+            // A merge that is still running may add a file.
+            while let Err(error) = ignore_missing(empty(&self.path_of(part))) {
+                attempts.next().ok_or(error)?;
+            }
+        }
+        match self.files()?.into_iter().find(|file| file != Part::Lock.name()) {
+            Some(file) => Err(io::Error::other(format!("{file} is still in the data directory"))),
+            None => File::open(&self.path)?.sync_all(),
+        }
+    }
+
     /// The path of every file, from the top of the directory. A link to a folder is followed only if it is a part.
     pub fn files(&self) -> io::Result<BTreeSet<String>> {
         let (mut files, mut folders) = (BTreeSet::new(), vec![(self.path.clone(), String::new())]);
@@ -258,6 +275,22 @@ fn claim(lock: &mut File, directory: &Path) -> Result<()> {
     lock.write_all(own.as_bytes())?;
     lock.sync_all()?;
     Ok(File::open(directory)?.sync_all()?)
+}
+
+/// Deletes a file, or durably all that is in a folder. The folder stays, since it may be another disk or a link to one.
+fn empty(path: &Path) -> io::Result<()> {
+    if !path.is_dir() {
+        return fs::remove_file(path);
+    }
+    for entry in fs::read_dir(path)? {
+        let entry = entry?;
+        if !entry.file_type()?.is_dir() {
+            ignore_missing(fs::remove_file(entry.path()))?;
+        } else if entry.file_name() != LOST_AND_FOUND {
+            ignore_missing(fs::remove_dir_all(entry.path()))?;
+        }
+    }
+    File::open(path)?.sync_all()
 }
 
 pub fn ignore_missing(result: io::Result<()>) -> io::Result<()> {

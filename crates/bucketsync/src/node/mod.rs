@@ -26,6 +26,7 @@ mod samples;
 mod serve;
 pub mod settings;
 mod signals;
+mod stop;
 mod totals;
 
 use std::net::SocketAddr;

@@ -31,6 +31,7 @@ use super::reload::{ConfigLoader, Reloader};
 use super::signals::Signals;
 use super::{
     Admin, Ingest, Node, devices, freshness, index_cache, leader, open_files, presence, repair, settings,
+    stop,
 };
 use crate::logging;
 
@@ -50,11 +51,14 @@ pub struct ServeOptions {
     pub admin_listen: Option<SocketAddr>,
     pub drain_notice: Duration,
     pub peering: Option<Peering>,
+    /// Whether a read replica deletes its data once it has drained.
+    pub is_ephemeral: bool,
 }
 
 /// Runs a node until it has drained, or cannot go on.
 pub fn serve(options: ServeOptions, admin: &'static dyn Admin) -> Result<()> {
-    let ServeOptions { loaded, reload, data_dir, listen, admin_listen, drain_notice, peering } = options;
+    let ServeOptions { loaded, reload, data_dir, listen, admin_listen, drain_notice, peering, is_ephemeral } =
+        options;
     let Loaded { mut config, notices } = loaded;
     check_sync_config(&mut config)?;
     settings::auth(&config).check()?;
@@ -86,7 +90,10 @@ pub fn serve(options: ServeOptions, admin: &'static dyn Admin) -> Result<()> {
     let server = node.server.clone();
     let serving = tablets.spawn(async move { server.serve(listener, routes).await });
     // On a worker, since each of its timers would otherwise wake a worker and then this thread.
-    let running = control.spawn(async move { run(&node, signals, admin_listener, drain_notice).await });
+    let running = control.spawn(async move {
+        run(&node, signals, admin_listener, drain_notice).await?;
+        stop::stop(&node, is_ephemeral).await
+    });
     let outcome = control.block_on(async {
         tokio::select! {
             outcome = running => outcome?,
@@ -257,7 +264,6 @@ async fn run(
     let _ = tokio::join!(timeout(LAST_REPORT_LIMIT, devices::hand_in(node)), presence::leave(node));
     stop_ingest.cancel();
     let _ = timeout(STEP_LIMIT, leading).await;
-    node.cluster.shutdown().await;
     Ok(())
 }
 

@@ -272,6 +272,33 @@ async fn a_replica_that_is_down_fails_it_until_an_operator_forgets_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_ephemeral_replica_leaves_no_data_and_no_name_but_a_voter_keeps_its_disk() {
+    let postgres = postgres();
+    let cluster = builder(&postgres, 3).replicas(1).start().await.unwrap();
+    let (node, voter, replica) = (cluster.node(0), cluster.node(1), cluster.node(3));
+    let (secret, name) = (plant(&cluster, &postgres, 2, 3).await, replica.peer_address().to_string());
+    for it in [voter, replica] {
+        it.wrap_in(&["env", "BUCKETSYNC_EPHEMERAL=true"]);
+        it.stop().await.unwrap();
+        start_again(it).await;
+    }
+    assert!(voter.stop().await.unwrap().success());
+    assert!(!places(voter, &secret).is_empty());
+    start_again(voter).await;
+
+    assert!(replica.stop().await.unwrap().success(), "{}", replica.log());
+    let left = replica.data_files();
+    assert!(left.iter().all(|(path, _)| path.ends_with("lock")), "{left:?}");
+    // For ten seconds the voters still know it as a recent caller.
+    wait_for("an erasure", async || node.admin(&["erase"]).await.ok()).await.unwrap();
+
+    // It can start again, and is then remembered like any other if it has no time to drain.
+    start_again(replica).await;
+    replica.kill();
+    assert_has(&refused(node, &["erase"]).await, &format!("{name}: NOT erased: it is down"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn restored_or_emptied_voters_know_of_a_later_replica_that_is_down() {
     let postgres = postgres();
     let cluster = builder(&postgres, 3).replicas(1).build().unwrap();

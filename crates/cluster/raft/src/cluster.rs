@@ -461,6 +461,25 @@ impl Cluster {
         }
         self.resources.release();
     }
+
+    /// Stops a read replica for good. Once `wipe` has deleted its data, the voters and the source's record forget its name,
+    /// so that no erasure waits for it. Nothing is received in between, and nothing is forgotten if `wipe` fails.
+    pub async fn depart(&self, wipe: impl Future<Output = std::io::Result<()>>) -> Result<(), Error> {
+        let node = &self.node;
+        let (name, voters) = (self.status().name, named(&node.storage.log().membership()).voters());
+        node.tasks.stop();
+        node.tasks.ended().await;
+        let _paused = node.storage.applier().pause().await;
+        // This leaves the store's own threads nothing to write.
+        let _ = node.storage.applier().flush().await;
+        node.storage.log().close();
+        let outcome = match wipe.await {
+            Ok(()) => node.sign_off.send(name, &voters).await,
+            Err(error) => Err(Error::unavailable(error)),
+        };
+        self.resources.release();
+        outcome
+    }
 }
 
 fn answer_of(reply: Reply) -> Result<Bytes, Error> {

@@ -36,6 +36,7 @@ use crate::recovery::cold_start::Coordinator;
 use crate::recovery::discovery::Discovery;
 use crate::recovery::rejoin::Rejoiner;
 use crate::replica::Replica;
+use crate::replica::sign_off::SignOff;
 use crate::retention::age::Age;
 use crate::retention::backlog::BacklogRetention;
 use crate::retention::trim::Trimmer;
@@ -58,6 +59,7 @@ pub struct Parts {
     pub identity: Arc<NodeIdentity>,
     pub sync_state: Arc<SyncState>,
     pub peers: Arc<Peers>,
+    pub sign_off: SignOff,
     pub storage: Arc<Storage>,
     pub lifecycle: Arc<Lifecycle>,
     pub barrier: Arc<Barrier>,
@@ -141,6 +143,7 @@ pub fn start(
     let (sync_state, lifecycle, pins): (Arc<SyncState>, Arc<Lifecycle>, Arc<Pins>) = Default::default();
     let revisions = Arc::new(Revisions::new(tuning.revision));
     let peers = Arc::new(Peers::new(endpoint.clone(), detector.clone(), log.clone(), revisions.clone()));
+    let sign_off = SignOff::new(endpoint.clone(), log.clone(), revisions.clone());
     let witness = Arc::new(WitnessClient::new(options.witness.clone()));
     let applier = Arc::new(Applier::new(machine, log.clone(), workers.clone(), revisions.clone()));
     let storage = Arc::new(Storage::new(log.clone(), applier.clone(), sync_state.clone()));
@@ -382,6 +385,7 @@ pub fn start(
         identity,
         sync_state,
         peers,
+        sign_off,
         storage,
         lifecycle,
         barrier,

@@ -89,6 +89,10 @@ spec:
             - { name: BUCKETSYNC_ADVERTISE, value: "$(POD_NAME){{ include "bucketsync.peerSuffix" . }}" }
             - { name: BUCKETSYNC_PEERS, value: {{ include "bucketsync.peers" . | quote }} }
             - { name: BUCKETSYNC_DRAIN_NOTICE, value: {{ .Values.drainNoticeSeconds | quote }} }
+            {{- if and (eq $role "replica") $isAutoscaled }}
+            # A replica that is scaled away must not leave a name that every erasure waits for.
+            - { name: BUCKETSYNC_EPHEMERAL, value: "true" }
+            {{- end }}
             - name: BUCKETSYNC_CLUSTER_SECRET
               valueFrom: { secretKeyRef: { name: {{ .Values.secret | quote }}, key: cluster-secret } }
             - name: BUCKETSYNC_PREVIOUS_CLUSTER_SECRET

@@ -5,6 +5,7 @@
 //! replica is fed from afar, and the others through it.
 
 mod peer_selection;
+pub mod sign_off;
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
