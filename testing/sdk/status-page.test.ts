@@ -134,6 +134,22 @@ test('on a phone, no table is cut off, however long the bucket names', async () 
     return nodes.scrollHeight - nodes.clientHeight;
   });
   expect(hiddenOfTwelveNodes).toBe(0);
+  const hiddenOfLongTable = await page
+    .locator('#explanation .scroll')
+    .first()
+    .evaluate((box) => {
+      const row = box.querySelector('tr:last-child')!;
+      row.after(...Array.from({ length: 30 }, () => row.cloneNode(true)));
+      return box.scrollHeight - box.clientHeight;
+    });
+  expect(hiddenOfLongTable).toBe(0);
+  await page.setViewportSize({ width: 1280, height: 800 });
+  const hiddenByLongName = await page.locator('#nodes').evaluate((nodes) => {
+    nodes.querySelector('code')!.textContent =
+      'field-sync-bucketsync-replica-17.field-sync-bucketsync-nodes.production.svc:7000';
+    return nodes.scrollWidth - nodes.clientWidth;
+  });
+  expect(hiddenByLongName).toBe(0);
   await page.setViewportSize({ width: 1024, height: 800 });
   const hidden = await page
     .locator('#nodes, #explanation .scroll')
