@@ -12,7 +12,7 @@ use bucketsync_model::{Revocation, Revocations};
 use futures::future::try_join_all;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tracing::info;
 
 use super::handler::{Answer, Refused, Shared, ask_ingest};
@@ -110,15 +110,33 @@ pub async fn list(State(node): Shared, Json(request): Json<ListRequest>) -> Answ
         return Err(Refused::invalid(format!("`limit` must be from 1 to {MAX_PAGE}")));
     }
     let ago = |seconds: u64| now_ms().saturating_sub(seconds.saturating_mul(1000));
-    let (open_since_unix_ms, away_since_unix_ms) =
-        (ago(CONNECTED_FOR.as_secs()), request.away_seconds.map(ago));
-    let query =
+    let away_since_unix_ms = request.away_seconds.map(ago);
+    // The list cannot know whose node has died, so it leaves out no open stream, and the nodes are asked.
+    let open_since_unix_ms = u64::MAX;
+    let mut query =
         Query { user_id: request.user, away_since_unix_ms, open_since_unix_ms, from: request.from, limit };
-    let (Page { devices, next }, revocations) = (find(&node, query).await?, revocations(&node));
+    let (mut devices, deadline) = (Vec::new(), Instant::now() + LIST_LIMIT);
+    loop {
+        let Listing { devices: page, next } = list_page(&node, query.clone()).await?;
+        devices.extend(page.into_iter().filter(|it| away_since_unix_ms.is_none() || !it.is_connected));
+        if let Some(surplus) = devices.get(limit) {
+            let next = Some((surplus.user_id.clone(), surplus.client_id.clone()));
+            devices.truncate(limit);
+            return Ok(Json(Listing { devices, next }));
+        } else if next.is_none() || devices.len() == limit || Instant::now() >= deadline {
+            return Ok(Json(Listing { devices, next }));
+        }
+        (query.from, query.limit) = (next, MAX_PAGE);
+    }
+}
+
+async fn list_page(node: &Arc<Node>, query: Query) -> Result<Listing, Refused> {
+    let open_since_unix_ms = now_ms().saturating_sub(CONNECTED_FOR.as_millis() as u64);
+    let (Page { devices, next }, revocations) = (find(node, query).await?, revocations(node));
     let ids = |device: &Device| (device.user_id.clone(), device.client_id.clone());
     let open =
         devices.iter().filter(|it| it.ended.is_none() && it.last_contact_unix_ms >= open_since_unix_ms);
-    let connected = still_connected(&node, open.map(ids).collect()).await;
+    let connected = still_connected(node, open.map(ids).collect()).await;
     let describe = |device: Device| Listed {
         is_revoked: revocations.covers(&device.user_id, &device.client_id),
         is_told_to_delete: device.is_told_to_delete(),
@@ -131,7 +149,7 @@ pub async fn list(State(node): Shared, Json(request): Json<ListRequest>) -> Answ
         sdk: device.sdk,
         app_metadata: serde_json::from_str(&device.app_metadata).unwrap_or_default(),
     };
-    Ok(Json(Listing { devices: devices.into_iter().map(describe).collect(), next }))
+    Ok(Listing { devices: devices.into_iter().map(describe).collect(), next })
 }
 
 /// A node that dies does not report the end of its streams, so the living are asked.

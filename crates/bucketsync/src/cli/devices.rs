@@ -1,11 +1,14 @@
 //! `bucketsync devices`.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
 use bucketsync_model::Revocation;
 use clap::{Args, Subcommand};
 use itertools::Itertools;
+use serde::Serialize;
 
 use super::client::Remote;
 use super::output::{known, table, time};
@@ -29,6 +32,9 @@ pub struct List {
     /// Only those that have not been connected for this long, such as 90m or 3d
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     away: Option<Duration>,
+    /// Count the devices for each value of this key of their app_metadata, such as `version`
+    #[arg(long, value_name = "KEY", conflicts_with = "limit")]
+    by: Option<String>,
     /// The most to show
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
     limit: u32,
@@ -81,21 +87,68 @@ impl Devices {
     }
 }
 
+/// The devices that have one value of a key.
+#[derive(Default, Serialize)]
+struct Group {
+    /// Absent for those that lack the key.
+    value: Option<String>,
+    devices: u64,
+    connected: u64,
+    last_contact_unix_ms: u64,
+}
+
 impl List {
     async fn run(self) -> Result<()> {
-        let (client, mut all) = (self.remote.connect()?, Listing::default());
+        let Some(key) = &self.by else {
+            let mut devices = Vec::new();
+            let next = self.visit(self.limit as usize, |device| devices.push(device)).await?;
+            return self.remote.print(&Listing { devices, next }, describe_listing);
+        };
+        let mut groups = BTreeMap::<_, Group>::new();
+        let count = |mut device: Listed| {
+            let group = groups.entry(device.app_metadata.remove(key)).or_default();
+            group.devices += 1;
+            group.connected += u64::from(device.is_connected);
+            group.last_contact_unix_ms = group.last_contact_unix_ms.max(device.last_contact_unix_ms);
+        };
+        self.visit(usize::MAX, count).await?;
+        let groups = groups.into_iter().map(|(value, group)| Group { value, ..group });
+        let groups = groups.sorted_by_key(|group| Reverse(group.devices)).collect_vec();
+        self.remote.print(&groups, |groups| describe_groups(key, groups))
+    }
+
+    /// Returns where the list goes on, if it has more than `room` devices.
+    async fn visit(
+        &self,
+        mut room: usize,
+        mut visit: impl FnMut(Listed),
+    ) -> Result<Option<(String, String)>> {
+        let (client, away_seconds) = (self.remote.connect()?, self.away.map(|away| away.as_secs()));
+        let mut from = None;
         loop {
-            let limit = Some(MAX_PAGE.min(self.limit as usize - all.devices.len()));
-            let away_seconds = self.away.map(|away| away.as_secs());
-            let request = ListRequest { user: self.user.clone(), away_seconds, limit, from: all.next };
-            let page: Listing = client.post("devices", &request).await?;
-            all.devices.extend(page.devices);
-            all.next = page.next;
-            if all.next.is_none() || all.devices.len() >= self.limit as usize {
-                return self.remote.print(&all, describe_listing);
+            let request =
+                ListRequest { user: self.user.clone(), away_seconds, limit: Some(MAX_PAGE.min(room)), from };
+            let Listing { devices, next } = client.post("devices", &request).await?;
+            room = room.saturating_sub(devices.len());
+            devices.into_iter().for_each(&mut visit);
+            if next.is_none() || room == 0 {
+                return Ok(next);
             }
+            from = next;
         }
     }
+}
+
+fn describe_groups(key: &str, groups: &[Group]) -> String {
+    if groups.is_empty() {
+        return "No device is listed.".into();
+    }
+    let row = |group: &Group| {
+        let last_contact = if group.connected > 0 { "now".into() } else { time(group.last_contact_unix_ms) };
+        let value = group.value.as_deref().map_or("(none)".into(), cell);
+        [value, group.devices.to_string(), group.connected.to_string(), last_contact]
+    };
+    table([&cell(key), "Devices", "Connected", "Last contact"], groups.iter().map(row))
 }
 
 /// A device's text must not pass for another row or column.

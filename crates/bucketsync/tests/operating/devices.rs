@@ -45,6 +45,32 @@ async fn assert_gets_no_more_rows(device: &mut Device, mut connection: Connectio
 }
 
 #[tokio::test]
+async fn devices_are_counted_by_version_and_those_of_a_dead_node_are_away() {
+    let postgres = postgres();
+    let cluster = builder(&postgres, 1).replicas(1).start().await.unwrap();
+    let (node, replica, mut streams) = (cluster.node(0), cluster.node(1), Vec::new());
+    for (user, version, on) in
+        [("a", "4.1", node), ("b", "4.2", node), ("c", "4.2", replica), ("d", "4.2", replica)]
+    {
+        let fields = json!({"app_metadata": {"version": version}});
+        let request = Tablet::new(user, Mode::Full).connect_with(fields.as_object().unwrap());
+        let (endpoint, token) = (on.url().parse().unwrap(), cluster.token(user));
+        streams.push(Connection::open(&endpoint, &token, &request, Transport::default()).await.unwrap());
+    }
+    listed(node, &[], |all| all.len() == 4 && all.iter().all(|it| it["is_connected"] == true)).await;
+    assert!(listed(node, &["--away", "0s"], |_| true).await.is_empty());
+
+    replica.kill();
+    let users = |all: Vec<Value>| Vec::from_iter(all.iter().map(|it| it["user_id"].clone()));
+    assert_eq!(users(listed(node, &["--away", "0s"], |_| true).await), ["c", "d"]);
+    assert_eq!(users(listed(node, &["--away", "0s", "--limit", "1"], |_| true).await), ["c"]);
+    let text = node.admin(&["devices", "list", "--by", "version"]).await.unwrap();
+    let rows = Vec::from_iter(text.lines().skip(1).map(|line| Vec::from_iter(line.split_whitespace())));
+    assert_eq!(rows, [["4.2", "3", "1", "now"], ["4.1", "1", "1", "now"]], "{text}");
+    assert_has(&node.admin(&["devices", "list", "--by", "model"]).await.unwrap(), "(none)");
+}
+
+#[tokio::test]
 async fn the_list_outlives_the_node_that_served_a_device_and_each_voter_that_kept_it() {
     let postgres = postgres();
     let cluster = builder(&postgres, 3).replicas(1).start().await.unwrap();
