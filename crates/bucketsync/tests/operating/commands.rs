@@ -34,8 +34,11 @@ async fn status_and_metrics_show_the_cluster_and_then_what_is_wrong_with_it() {
     assert_eq!(node.metric("bucketsync_catch_up_seconds_count").await.unwrap(), 1.0);
     assert!(node.metric("process_resident_memory_bytes").await.unwrap() > 1e6);
 
-    // Every metric that an example alert names is one that the leader exports.
-    let alerts = include_str!("../../../../deploy/alerts.yaml");
+    // Every metric that an example alert or the dashboard names is one that the leader exports.
+    let alerts = concat!(
+        include_str!("../../../../deploy/alerts.yaml"),
+        include_str!("../../../../deploy/dashboard.json")
+    );
     for name in alerts
         .split(|c: char| !c.is_alphanumeric() && c != '_')
         .filter(|word| word.starts_with("bucketsync_"))
