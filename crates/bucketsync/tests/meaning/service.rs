@@ -93,6 +93,7 @@ impl<'a> Service<'a> {
             schema: schema.into(),
             name: name.into(),
             columns: columns.clone(),
+            key: Vec::new(),
         };
         Self { tables: NAMES.map(table).into(), copied, is_fitted: true }
     }

@@ -38,6 +38,7 @@ mod delay;
 mod deploy;
 mod driver;
 pub mod extension;
+mod groups;
 mod handle;
 mod identity;
 mod index;

@@ -26,6 +26,8 @@ const DRAFTS: u128 = 3 << 120;
 const LINK: u128 = 4 << 120;
 const READER: u128 = 5 << 120;
 const DUE: u128 = 6 << 120;
+const GROUP: u128 = 7 << 120;
+const PAGE: u128 = 8 << 120;
 const WITHIN_KIND: u128 = (1 << 120) - 1;
 const ROW_HASH: u128 = u64::MAX as u128;
 /// A subkey only has to tell apart rows with the same bucket, type and id.
@@ -38,9 +40,11 @@ pub struct TableId(pub u32);
 impl TableId {
     /// Holds write checkpoints, as if they were a table's rows.
     pub const WRITE_CHECKPOINTS: Self = Self(0);
+    /// Holds the totals of groups, likewise.
+    pub const TOTALS: Self = Self((1 << 24) - 1);
 
     pub fn next(self) -> Option<Self> {
-        Some(Self(self.0 + 1)).filter(|next| next.0 < 1 << 24)
+        Some(Self(self.0 + 1)).filter(|next| *next < Self::TOTALS)
     }
 
     /// One of [`Key::TABLES`].
@@ -117,6 +121,29 @@ impl Key {
     pub fn link(seed: u64, definition: u32, key: &str) -> Self {
         let seed = xxh3_64_with_seed(&definition.to_le_bytes(), seed);
         Self(xxh3_128_with_seed(key.as_bytes(), seed) & WITHIN_KIND | LINK)
+    }
+
+    /// Where a definition keeps the group of rows that has this name.
+    pub fn group(seed: u64, definition: u32, name: &[&str]) -> Self {
+        let first = u128::from(xxh3_64_with_seed(&definition.to_le_bytes(), seed));
+        let hash = name.iter().fold(first, |hash, part| {
+            xxh3_128_with_seed(part.as_bytes(), hash as u64) ^ hash.rotate_left(64)
+        });
+        Self(hash & (HASHED - 1) | GROUP)
+    }
+
+    pub fn is_group(self) -> bool {
+        self.0 & !WITHIN_KIND == GROUP
+    }
+
+    /// One of this group's pages. They lie together, from a random place that is far from any other group's.
+    pub fn page(self, number: u64) -> Self {
+        Self(((self.0 & ROW_MASK) << 25).wrapping_add(number.into()) & WITHIN_KIND | PAGE)
+    }
+
+    /// The record of this group's row of totals.
+    pub fn totals(self) -> Self {
+        Self(TableId::TOTALS.hashed_records().start().0 | self.0 & ROW_MASK)
     }
 
     /// A link with no value, whose readers are this one's members.

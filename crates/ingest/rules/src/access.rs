@@ -6,6 +6,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use crate::expr::Expr;
+use crate::groups::Keeps;
 use crate::selection::{Field, Member, Selection, Shape};
 use crate::{Plan, SourceTable, StarLimit};
 
@@ -130,6 +131,21 @@ fn is_within(narrower: &Selection, wider: &Selection) -> bool {
         == (wider.table.name(), &wider.expansions, &wider.keys)
         && narrower.table.optional_fields.is_subset(&wider.table.optional_fields)
         && wider.filters.iter().all(|it| narrower.filters.contains(it))
+        && match (&narrower.grouping, &wider.grouping) {
+            (ours, None) => ours.as_ref().is_none_or(|it| !it.has_totals()),
+            (None, Some(_)) => false,
+            // With fewer members, a group has other totals, and other rows come first.
+            (Some(ours), Some(theirs)) => {
+                let keeps_no_more = match (&ours.keeps, &theirs.keeps) {
+                    (Keeps::First { limit: few, .. }, Keeps::First { limit: many, .. }) => {
+                        few <= many && ours.order() == theirs.order()
+                    }
+                    (Keeps::Totals(few), Keeps::Totals(many)) => few.iter().all(|it| many.contains(it)),
+                    _ => false,
+                };
+                keeps_no_more && ours.by == theirs.by && narrower.filters.iter().all(|it| wider.filters.contains(it))
+            }
+        }
 }
 
 /// The columns that `ours` sends and none of `theirs` sends alike, by name if they exist. There are none without `theirs`.

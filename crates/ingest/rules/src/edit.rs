@@ -13,6 +13,9 @@ impl Definition {
             [it.kind, self.kind] == [DefinitionKind::Data; 2]
                 && it.name == self.name
                 && it.fingerprint != self.fingerprint
+                // A repair of their table would not show which totals or ranks differ.
+                && !it.is_grouped()
+                && !self.is_grouped()
         };
         let queries = self.queries();
         let likeness = |it: &Self| {

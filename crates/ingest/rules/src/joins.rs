@@ -51,6 +51,7 @@ pub struct QueryPlan<'a> {
     /// As in [`SyncedQuery`](crate::SyncedQuery).
     pub order: usize,
     pub hops: &'a [Hop],
+    pub group: Option<crate::GroupPlan>,
 }
 
 impl Hop {
@@ -158,6 +159,7 @@ impl Definition {
             id: xxh3_64(it.canonical().as_bytes()),
             order: it.order,
             hops: &it.hops,
+            group: it.group_plan(),
         })
     }
 

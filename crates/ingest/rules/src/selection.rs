@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bucketsync_model::{DEFAULT_TAG, Fingerprint};
 
 use crate::expr::Expr;
+use crate::groups::Grouping;
 use crate::seal::Seal;
 use crate::{Hop, Place, Role, SourceTable, ValueOptions};
 
@@ -113,6 +114,8 @@ pub struct Selection {
     pub hops: Vec<Hop>,
     pub role: Option<Role>,
     pub seal: Option<Arc<Seal>>,
+    /// If it has totals, the shape has a stand-in of the same type for each.
+    pub grouping: Option<Grouping<Field>>,
 }
 
 #[derive(Clone, Debug)]
@@ -169,6 +172,7 @@ impl Selection {
         let optional: String =
             self.table.optional_fields.iter().map(|it| format!(" OPTIONAL {}", Quoted(it))).collect();
         let seal = self.seal.as_ref().map_or(String::new(), |it| format!(" SEALED {}", it.id));
+        let grouping = self.grouping.as_ref().map_or(String::new(), ToString::to_string);
         let role = match self.role {
             None => "",
             Some(Role::Parent) => " PARENT",
@@ -176,7 +180,7 @@ impl Selection {
             Some(Role::Direct { .. }) => " DIRECT",
         };
         format!(
-            "{} FROM {}{}.{} EACH {} WHERE {} KEY {}{hops}{role}{repeat}{denies}{optional}{seal};",
+            "{} FROM {}{}.{} EACH {} WHERE {} KEY {}{hops}{role}{repeat}{denies}{optional}{seal}{grouping};",
             self.shape.canonical(),
             self.table.tag_prefix(),
             Quoted(&self.table.schema),
@@ -197,7 +201,7 @@ impl Selection {
         let members = if let Shape::Object { members, .. } = &self.shape { &members[..] } else { &[] };
         let named =
             members.iter().filter_map(|it| if let Member::Named(_, value) = it { Some(value) } else { None });
-        self.expansions.iter().chain(&self.filters).chain(&self.keys).chain(self.results()).chain(named)
+        self.expansions.iter().chain(&self.filters).chain(&self.keys).chain(self.results()).chain(named).chain(self.grouping.iter().flat_map(Grouping::values))
     }
 
     pub fn shares_a_table_with(&self, other: &Self) -> bool {

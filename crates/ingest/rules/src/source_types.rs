@@ -26,6 +26,8 @@ pub struct SourceTable {
     pub schema: String,
     pub name: String,
     pub columns: Vec<SourceColumn>,
+    /// The columns that identify a row. There are none if rows can be identical.
+    pub key: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -1,6 +1,6 @@
 //! The part of a row's record that is about its drafts.
 
-use bucketsync_model::codec::{Malformed, Reader, put_varint};
+use bucketsync_model::codec::{Malformed, Reader, put_bytes, put_varint};
 use bucketsync_row_index::Key;
 use smallvec::SmallVec;
 
@@ -33,6 +33,25 @@ impl Mark {
     }
 }
 
+/// A row's place in a [group](crate::groups).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Membership {
+    pub group: Key,
+    pub standing: Standing,
+    /// As [`GroupMember::values`](bucketsync_rules::GroupMember::values).
+    pub values: Vec<u8>,
+}
+
+/// Each is stored as its number, which follows those of the marks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// It is among its group's first rows, and so is placed.
+    Shown = 6,
+    Hidden = 7,
+    /// It is a part of its group's totals.
+    Counted = 8,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Marks {
     /// Each definition that the row has drafts in, rising, with their hash.
@@ -43,11 +62,17 @@ pub struct Marks {
     pub is_left_out: bool,
     /// Sorted.
     pub marks: Vec<Mark>,
+    /// By group.
+    pub memberships: Vec<Membership>,
 }
 
 impl Marks {
     pub fn has(&self, mark: Mark) -> bool {
         self.marks.binary_search(&mark).is_ok()
+    }
+
+    pub fn membership(&self, group: Key) -> Option<&Membership> {
+        self.memberships.binary_search_by_key(&group, |it| it.group).ok().map(|nth| &self.memberships[nth])
     }
 
     pub fn hash_of(&self, definition: DefinitionId) -> Option<u64> {
@@ -75,7 +100,14 @@ impl Marks {
             marks.drafted.push((reader.varint32()?, reader.u64()?));
         }
         while !reader.is_empty() {
-            marks.marks.push(match reader.u8()? {
+            let kind = reader.u8()?;
+            let standings = [Standing::Shown, Standing::Hidden, Standing::Counted];
+            if let Some(standing) = standings.into_iter().find(|it| *it as u8 == kind) {
+                let (group, values) = (Key::read(&mut reader)?, reader.bytes()?.to_vec());
+                marks.memberships.push(Membership { group, standing, values });
+                continue;
+            }
+            marks.marks.push(match kind {
                 0 => Mark::Reads(Key::read(&mut reader)?),
                 1 => Mark::Member(Key::read(&mut reader)?, reader.varint32()?, reader.u64()?),
                 2 => Mark::Counted(Key::read(&mut reader)?),
@@ -117,6 +149,10 @@ impl Marks {
                     out.extend(time.to_le_bytes());
                 }
             }
+        }
+        for Membership { group, standing, values } in &self.memberships {
+            out.extend([*standing as u8].into_iter().chain(group.to_bytes()));
+            put_bytes(&mut out, values);
         }
         out
     }

@@ -1,7 +1,7 @@
 //! A sync config run on given rows, with no source and no store.
 
 use bucketsync_model::{Document, Value};
-use bucketsync_rules::{Asker, DefinitionKind, Limits, Plan, Scratch, Star, View};
+use bucketsync_rules::{Asker, DefinitionKind, Groups, Limits, Output, Plan, Scratch, Star, View};
 use bucketsync_source_api::{ColumnType, RowDecoder};
 use foldhash::HashMap;
 use itertools::Itertools;
@@ -45,6 +45,15 @@ impl<'p> Fixture<'p> {
     /// `plan` must be [unjoined](Plan::unjoined), and `now` is in microseconds since 1970.
     pub fn new(plan: &'p Plan, tables: &[FixtureTable], now: i64) -> Result<Self, String> {
         let mut buckets = plan.definitions().iter().map(|_| HashMap::<_, Vec<_>>::default()).collect_vec();
+        let (definitions, mut groups) = (0..buckets.len(), Groups::new(plan));
+        let mut file = |output: Output| {
+            let mut queries = plan.definitions()[output.definition].synced_queries();
+            let query = queries.find(|it| it.query == output.query);
+            let (line, order) = query.map(|it| (it.table.place.line, it.order)).unwrap_or_default();
+            let (table, id, data) = (output.object_type.into(), output.object_id.into(), output.data.into());
+            let bucket = buckets[output.definition].entry(output.parameters.into()).or_default();
+            bucket.push(FixtureRow { table, id, data, line, order });
+        };
         for FixtureTable { schema, name, columns, decoder, rows, fields } in
             tables.iter().filter(|it| !it.rows.is_empty())
         {
@@ -53,9 +62,10 @@ impl<'p> Fixture<'p> {
                 table: name,
                 columns: columns.iter().map(|(name, _)| (name.as_str(), Star::Always)).collect(),
                 types: columns.iter().map(|(_, class)| (class, Default::default())).collect(),
+                key: columns.iter().positions(|(name, _)| name == "id").collect(),
                 ..View::default()
             };
-            let bound = plan.bind_views(&[view], &[], &[], 0..buckets.len());
+            let bound = plan.bind_views(&[view], &[], &[], definitions.clone());
             if let Some(missing) = bound.missing_columns().first() {
                 let (column, line) = (&missing.name, missing.place.line);
                 return Err(format!(
@@ -63,7 +73,7 @@ impl<'p> Fixture<'p> {
                 ));
             }
             let bound = if fields.is_some() {
-                plan.bind_views(&[of_documents(schema, name)], &[], &[], 0..buckets.len())
+                plan.bind_views(&[of_documents(schema, name)], &[], &[], definitions.clone())
             } else {
                 bound
             };
@@ -79,17 +89,14 @@ impl<'p> Fixture<'p> {
                     row = vec![Value::Blob(document.into())];
                 }
                 let outcome = bound.evaluate(&row, &mut scratch, |output| {
-                    let mut queries = plan.definitions()[output.definition].synced_queries();
-                    let query = queries.find(|it| it.query == output.query);
-                    let (line, order) = query.map(|it| (it.table.place.line, it.order)).unwrap_or_default();
-                    let (table, id, data) =
-                        (output.object_type.into(), output.object_id.into(), output.data.into());
-                    let bucket = buckets[output.definition].entry(output.parameters.into()).or_default();
-                    bucket.push(FixtureRow { table, id, data, line, order });
+                    if !groups.add(&output) {
+                        file(output);
+                    }
                 });
                 outcome.map_err(|error| format!("row {number} of `{name}`: {error}"))?;
             }
         }
+        groups.finish(file);
         Ok(Self { plan, now, buckets })
     }
 

@@ -4,6 +4,7 @@
 mod client_schema;
 mod fixture;
 mod gains;
+mod grouped;
 mod joined;
 mod near_miss;
 mod preview;

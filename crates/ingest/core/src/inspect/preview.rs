@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::task::yield_now;
 
 use super::gains::stranger;
+use super::grouped::GroupedRows;
 use super::readers::{Readers, STRANGER, Side, Tablets};
 use super::regrouping::Regrouping;
 use super::tally::{Preview, Tally};
@@ -132,15 +133,21 @@ impl Inspector {
         let tables = source_tables(comparison.schema.tables());
         let mut tally = Tally::new(old, new, readers, Schema { tables: &tables, limits: &limits });
         tally.regrouping = regrouping.unwrap_or_default();
-        for table in comparison.schema.tables() {
-            let differs = comparison.plans.iter().any(|(_, plan, readers)| {
+        let differs = |table: &&Table| {
+            comparison.plans.iter().any(|(_, plan, readers)| {
                 readers.of(table.names()).iter().any(|&it| tally.differs(plan.definitions()[it].fingerprint))
-            });
-            if differs {
-                comparison.scan(table, |_| true, &mut tally, Tally::add_output, |it, _| it.end_row()).await?;
-                tally.end_table();
-            }
+            })
+        };
+        let differing = comparison.schema.tables().filter(differs).collect_vec();
+        let groups = GroupedRows::read(&comparison, &differing, self.memory_bytes).await?;
+        for table in differing {
+            let add = |tally: &mut Tally, side, definition, output: Output| {
+                groups.sent(side, output).into_iter().for_each(|it| tally.add_output(side, definition, it));
+            };
+            comparison.scan(table, |_| true, &mut tally, add, |it, _| it.end_row()).await?;
+            tally.end_table();
         }
+        groups.add_totals(&comparison, &mut tally);
         let schema = |plan| ClientSchema::of(plan, comparison.schema.tables());
         let new_columns = schema(new).columns_added_to(&old.map(schema).unwrap_or_default());
         let mut preview = tally.finish(&request, refused, new_columns, warnings);

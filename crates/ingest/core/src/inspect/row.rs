@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use bucketsync_model::{OpId, bucket_prefix};
 use bucketsync_row_index::{Key, TableId};
-use bucketsync_rules::{Hop, Output, Role, Scratch};
+use bucketsync_rules::{GroupMember, GroupPlan, Hop, Output, Role, Scratch};
 use bucketsync_source_api::{Field, RowScope, Selection, TableName, Tuple};
 use futures::TryStreamExt;
 use itertools::Itertools;
@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::joined::Unplaced;
 use super::{Inspector, Queries, active_plan, in_time};
 use crate::Refusal;
+use crate::index::marks::{Marks, Standing};
 use crate::index::record::{Live, RowRecord};
 use crate::rows::room::{Room, TOO_LARGE};
 use crate::rows::rules::ReaderIndex;
@@ -124,6 +125,17 @@ impl Inspector {
         Ok(RowReport { table: name.to_string(), key_columns, buckets, key, source })
     }
 
+    /// The groups among whose first rows this one is, according to the row index.
+    async fn groups_that_show(&self, state: &State, parts: &[(TableId, &Description)], key: &[String]) -> Result<Vec<Key>, Refusal> {
+        let (identity, mut groups) = (key.iter().map(|value| Some(value.as_str())).collect_vec(), Vec::new());
+        for (id, _) in parts {
+            let record = Key::record(*id, state.seed, &identity);
+            let marks = self.read(move |index| Ok(Marks::decode(RowRecord::decode(&index.get(record)?)?.marks)?)).await?;
+            groups.extend(marks.memberships.iter().filter(|it| it.standing == Standing::Shown).map(|it| it.group));
+        }
+        Ok(groups)
+    }
+
     /// Also gives the key as the source prints it.
     async fn ask_source(
         &self,
@@ -149,12 +161,33 @@ impl Inspector {
                 Ok(Field::Text(text)) => text.to_owned(),
                 _ => given.clone(),
             });
+            let printed = printed.collect_vec();
+            let (shown, active) = (self.groups_that_show(state, parts, &printed).await?, state.configs.active_definitions());
+            let group_of = |definition: usize, member: GroupMember| {
+                let prefix = &catalog.prefixes[&plan.definitions()[definition].fingerprint];
+                let (&id, _) = active.iter().find(|(_, it)| *it == prefix).expect("it is an active definition");
+                Key::group(state.seed, id, &[member.group])
+            };
             let (mut buckets, mut rejections, mut unplaced) = (Vec::<String>::new(), Vec::new(), Vec::new());
             for bound in &queries.bound {
                 // A failure is among the rejections.
                 _ = bound.evaluate(&row, &mut Scratch::at(now), |output| {
                     let Output { definition, query, parameters, .. } = output;
-                    unplaced.push(Unplaced { definition, query, parameters: parameters.into() });
+                    let (member, own) = (GroupMember::of(parameters), &plan.definitions()[definition]);
+                    let why = member.and_then(|member| match own.group_plan()? {
+                        GroupPlan::First(_) if shown.contains(&group_of(definition, member)) => None,
+                        GroupPlan::First(1) => Some("it is not the first row of its group".to_owned()),
+                        GroupPlan::First(limit) => Some(format!("it is not among the first {limit} rows of its group")),
+                        GroupPlan::Totals(form) => Some(format!(
+                            "it is only counted, in the row {} of `{}`",
+                            output.object_id, form.object_type
+                        )),
+                    });
+                    let parameters = member.map_or(parameters, |it| it.parameters).into();
+                    match why {
+                        None => unplaced.push(Unplaced { definition, query, parameters }),
+                        Some(why) => rejections.push(format!("`{}` passes it over: {why}", own.name)),
+                    }
                 });
                 rejections.extend(bound.rejections(&row, now).into_iter().map(|(definition, line, why)| {
                     format!("`{}`, line {line}, passes it over: {why}", plan.definitions()[definition].name)
@@ -182,7 +215,7 @@ impl Inspector {
                     Err(why) => rejections.push(format!("`{}` passes it over: {why}", definition.name)),
                 }
             }
-            return Ok((printed.collect(), SourceRow::Present { buckets, rejections, joined }));
+            return Ok((printed, SourceRow::Present { buckets, rejections, joined }));
         }
         let is_filtered = parts.iter().any(|(_, table)| table.is_filtered());
         Ok((key.to_vec(), if is_filtered { SourceRow::MissingOrUnpublished } else { SourceRow::Missing }))

@@ -77,7 +77,8 @@ impl<'a> Draft<'a> {
     }
 
     fn is_joined(&self, joins: &Joins) -> bool {
-        joins.role(self.definition).is_some() || !joins.query(self.definition, self.query).hops.is_empty()
+        let query = joins.query(self.definition, self.query);
+        joins.role(self.definition).is_some() || !query.hops.is_empty() || query.group.is_some()
     }
 
     /// When these drafts all end, if nothing else can happen to them.

@@ -1,4 +1,4 @@
-//! Places the outputs that depend on more than their row: on a join, or on the time.
+//! Places the outputs that depend on more than their row: on a join, on a [group](crate::groups), or on the time.
 //!
 //! Such an output is first a [`Draft`]. Its row keeps its drafts in the row index, so that it can be placed again with no
 //! change in the source, and with no need to know the table's columns. The row's [`Marks`] say where else the index knows of it,

@@ -12,6 +12,7 @@ use super::schedule::{require, watch_transient_objects};
 use super::step::{Job, Readable, ReconciliationId, Step, TableStep};
 use super::touched::Notes;
 use super::verify::SnapshotRow;
+use crate::index::marks::Marks;
 use crate::index::record::RowRecord;
 use crate::rows::outputs::Outputs;
 use crate::rows::prepare::{PreparedRow, Rows};
@@ -205,6 +206,7 @@ impl Copies {
                 writer.scratch_space(),
             );
             verification.keep_earlier_records(writer);
+            verification.count_rows_of_totals(writer)?;
             for &table in tables.keys() {
                 for key in touched.keys(table)? {
                     let key = key?;
@@ -291,8 +293,12 @@ impl Copies {
         let bytes = writer.get(probe)?;
         let stored = RowRecord::decode(&bytes)?;
         if let Purpose::Verify(verification) = purpose {
-            let outputs = outputs.get(evaluated.outputs);
+            let (outputs, differing) = (outputs.get(evaluated.outputs), verification.rows_differing());
             verification.compare(key.table(), &table.name, &stored, outputs, rules.overlaps());
+            if !stored.marks.is_empty() && differing == verification.rows_differing() {
+                let marks = Marks::decode(stored.marks)?;
+                verification.compare_groups(key.table(), &table.name, rules, &marks, &Marks::default());
+            }
             if evaluated.omission.is_some() || stored.is_left_out {
                 writer.note_omission(key, &stored, evaluated.omission.as_deref());
             }

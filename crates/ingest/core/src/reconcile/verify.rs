@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bucketsync_model::OpId;
 use bucketsync_row_index::{Key, ScratchMap, ScratchSpace, TableId};
+use bucketsync_rules::GroupMember;
 use bucketsync_source_api::TableName;
 use foldhash::HashSet;
 use tokio::time::Instant;
@@ -133,6 +134,14 @@ impl Verification {
         self.add_record(record);
     }
 
+    /// Adds the rows of totals, which no table has. The row index must be as of the checkpoint.
+    pub(super) fn count_rows_of_totals(&mut self, writer: &SourceWriter) -> Result {
+        for entry in writer.records_of_totals() {
+            self.add_record(&RowRecord::decode(&entry?.1)?);
+        }
+        Ok(())
+    }
+
     fn add_record(&mut self, record: &RowRecord) {
         for Live { place, put, .. } in &record.outputs {
             if let Some(total) = self.pass.totals.get_mut(&place.definition) {
@@ -223,11 +232,17 @@ impl Verification {
         let (differing, marks) = (self.pass.report.rows_differing, Marks::decode(stored.marks)?);
         self.compare(key.table(), table, &stored.shortened(), placed.outputs(), rules.overlaps());
         // A wrong draft would show only once its parent has moved.
-        let is_stale = |id| placed.marks.hash_of(id).is_some_and(|hash| marks.hash_of(id) != Some(hash));
+        let unsound = writer.unsound_groups(rules, key, &marks)?;
+        let is_stale = |id| {
+            unsound.contains(&id) || placed.marks.hash_of(id).is_some_and(|hash| marks.hash_of(id) != Some(hash))
+        };
         if differing == self.pass.report.rows_differing {
             let stale =
                 drafts.find(|it| is_stale(it.place.definition)).map(|it| (DifferenceKind::Stale, it.place));
             self.report(key.table(), table, stale.into_iter(), None);
+        }
+        if differing == self.pass.report.rows_differing {
+            self.compare_groups(key.table(), table, rules, &marks, &placed.marks);
         }
         if placed.omission.is_some() || stored.is_left_out {
             writer.note_omission(key, &stored, placed.omission.as_ref());
@@ -235,21 +250,22 @@ impl Verification {
         Ok(())
     }
 
+    /// A row that is ranked or counted, and should not be, may be in no bucket. Its group is wrong all the same.
+    pub(super) fn compare_groups(&mut self, id: TableId, table: &TableName, rules: &Rules, stored: &Marks, wanted: &Marks) {
+        let extra = stored.drafted.iter().map(|it| it.0).filter(|&it| wanted.hash_of(it).is_none() && rules.joins().is_grouped(it));
+        self.report(id, table, extra.map(|it| (DifferenceKind::Extra, somewhere_in(it))), None);
+    }
+
+    pub(super) fn rows_differing(&self) -> u64 {
+        self.pass.report.rows_differing
+    }
+
     /// A row whose count is wrong leaves its buckets at another delete than its last.
     pub(super) fn compare_count(&mut self, id: TableId, table: &TableName, stored: &RowRecord, copies: u32) {
         if copies != stored.copies && stored.outputs.is_empty() {
             // Its drafts would reach a bucket once it has a parent, or its time has come.
             let drafted = Marks::decode(stored.marks).unwrap_or_default().drafted.into_iter();
-            let places = drafted.map(|(definition, _)| {
-                let unknown = Name::Borrowed("");
-                OutputKey {
-                    definition,
-                    parameters: unknown,
-                    object_type: None,
-                    object_id: unknown,
-                    discriminator: 0,
-                }
-            });
+            let places = drafted.map(|(definition, _)| somewhere_in(definition));
             self.report(id, table, places.map(|place| (DifferenceKind::Extra, place)), None);
         } else if copies == 0 {
             self.compare(id, table, stored, std::iter::empty(), &Overlaps::default());
@@ -272,10 +288,12 @@ impl Verification {
         for (kind, place) in differences {
             let Some(total) = self.pass.totals.get(&place.definition) else { continue };
             differs = true;
+            let parameters = place.parameters.as_str();
+            let parameters = GroupMember::of(parameters).map_or(parameters, |it| it.parameters);
             if report.differences.len() < DIFFERENCES_NAMED {
                 report.differences.push(Difference {
                     table: table.to_string(),
-                    bucket: format!("{}{}", total.prefix, place.parameters),
+                    bucket: format!("{}{parameters}", total.prefix),
                     object_type: place.object_type.unwrap_or(&table.name).to_owned(),
                     object_id: place.object_id.to_string(),
                     kind,
@@ -305,4 +323,10 @@ impl Verification {
         _ = self.responder.send(Ok(Reply::Verify(report)));
         None
     }
+}
+
+/// For a row that is drafted in a definition, and may be in none of its buckets.
+fn somewhere_in(definition: DefinitionId) -> OutputKey<'static> {
+    let unknown = Name::Borrowed("");
+    OutputKey { definition, parameters: unknown, object_type: None, object_id: unknown, discriminator: 0 }
 }

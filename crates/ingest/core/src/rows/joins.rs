@@ -1,6 +1,6 @@
 //! The joins of every config, in terms of definition ids.
 
-use bucketsync_rules::{Hop, Plan, Role};
+use bucketsync_rules::{GroupPlan, Hop, Plan, Role};
 use foldhash::HashMap;
 
 use crate::index::record::DefinitionId;
@@ -14,6 +14,7 @@ pub struct Query {
     pub order: usize,
     /// Each after its link.
     pub hops: Vec<(DefinitionId, Hop)>,
+    pub group: Option<GroupPlan>,
 }
 
 impl Joins {
@@ -25,6 +26,7 @@ impl Joins {
                 id: it.id,
                 order: it.order,
                 hops: it.hops.iter().map(|hop| (link(hop.link), hop.clone())).collect(),
+                group: it.group,
             });
             self.0.entry(id).or_insert_with(|| (definition.role().map(|it| it.map(link)), queries.collect()));
         }
@@ -32,6 +34,10 @@ impl Joins {
 
     pub fn role(&self, definition: DefinitionId) -> Option<Role<DefinitionId>> {
         self.0.get(&definition)?.0
+    }
+
+    pub fn is_grouped(&self, definition: DefinitionId) -> bool {
+        self.0.get(&definition).is_some_and(|(_, queries)| queries.iter().any(|it| it.group.is_some()))
     }
 
     pub fn has(&self, definition: DefinitionId) -> bool {

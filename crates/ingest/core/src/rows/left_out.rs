@@ -100,7 +100,11 @@ impl LeftOut {
         &'a self,
         tables: &'a BTreeMap<TableId, SyncedTable>,
     ) -> impl Iterator<Item = Problem> {
-        let tracked = self.0.iter().filter_map(|(id, rows)| Some((&tables.get(id)?.name, rows)));
+        let name = |id: &TableId| match *id {
+            TableId::TOTALS => Some("totals".to_owned()),
+            _ => tables.get(id).map(|it| it.name.to_string()),
+        };
+        let tracked = self.0.iter().filter_map(move |(id, rows)| Some((name(id)?, rows)));
         tracked.flat_map(|(table, rows)| {
             let count = rows.count.saturating_sub(rows.named.len() as u64);
             let message = match rows.named.len() {

@@ -408,6 +408,7 @@ pub fn views(table: &Table, star: impl Fn(&str) -> Star) -> Vec<View<'_>> {
             table: &name.name,
             columns: columns.collect(),
             types: types.clone(),
+            key: table.identity.key().unwrap_or_default().to_vec(),
             has_synced_keys: false,
             named_by: match nth {
                 _ if !table.is_public_an_alias || name.schema != UNQUALIFIED => NamedBy::Any,

@@ -2,6 +2,8 @@
 //!
 //! There may be millions, so they are written at the log's pace, and no checkpoint is published meanwhile. Each entry says which
 //! links and times are still to do. A new leader starts each of those again, and finds most of its rows right.
+//!
+//! A [group](crate::groups) that has to be settled waits here as one more link.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;

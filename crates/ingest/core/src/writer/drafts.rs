@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 
 use super::marks::Move;
 use super::{EarlierRecords, SourceWriter};
+use crate::groups::{Admission, Group};
 use crate::index::marks::{Mark, Marks};
 use crate::index::record::{DefinitionId, RowRecord};
 use crate::placement::{Draft, Placement, Placer};
@@ -31,6 +32,8 @@ pub struct PlacedRow<'a> {
     pub omission: Option<Omission>,
     /// The definitions in which it stays as it was.
     untouched: Vec<DefinitionId>,
+    /// The groups that it joins, as they are without it.
+    new_groups: Vec<Group>,
 }
 
 impl PlacedRow<'_> {
@@ -152,6 +155,10 @@ impl SourceWriter<'_> {
         room.set_aside(kept.len() + new.kept.len());
 
         let read = &|key: Key| self.overlay.get(key.into());
+        // A row that is in no bucket may still be named as left out.
+        let first = drafts.first().copied();
+        let admission = Admission { joins, read, seed: self.state.seed, clock, row: key, marks: &earlier };
+        let joining = admission.admit(&mut drafts)?;
         let placer = Placer {
             rules,
             read,
@@ -165,7 +172,10 @@ impl SourceWriter<'_> {
         };
         let mut placement = placer.place(&drafts, room)?;
         marks.marks = std::mem::take(&mut placement.marks);
-        if !ends.is_empty() {
+        marks.memberships = joining.memberships;
+        placement.failures.extend(joining.failures);
+        if !ends.is_empty() || joining.due.is_some() {
+            marks.marks.extend(joining.due);
             marks.marks.extend(
                 ends.into_iter().flat_map(|(definition, end)| [Mark::Due(end), Mark::Ends(definition, end)]),
             );
@@ -174,7 +184,7 @@ impl SourceWriter<'_> {
         }
         let mut omission = new.omission.cloned();
         for &(why, definition) in placement.failures.iter().chain(unplaced) {
-            let name = drafts.iter().find(|it| it.definition == definition).or(drafts.first());
+            let name = drafts.iter().find(|it| it.definition == definition).or(first.as_ref());
             let name =
                 name.map_or("", |it| if it.object_id.is_empty() { it.parameters } else { it.object_id });
             let omit = || Omission {
@@ -186,7 +196,7 @@ impl SourceWriter<'_> {
             omission.definitions.push(definition);
             omission.is_crowded |= why == CROWDED;
         }
-        Ok(PlacedRow { plain, placement, earlier, marks, drafts: kept, omission, untouched })
+        Ok(PlacedRow { plain, placement, earlier, marks, drafts: kept, omission, untouched, new_groups: joining.new_groups })
     }
 
     pub(super) fn place_and_write<'a>(
@@ -239,7 +249,9 @@ impl SourceWriter<'_> {
             results: take(results),
             closes: take(closes),
         };
+        let groups = self.regroup(key, &row.earlier.memberships, &row.marks.memberships, take(&mut row.new_groups))?;
         row.marks.marks = self.move_marks(rules, &row.earlier.marks, wanted, take(links))?;
+        let changes_served_group = self.write_groups(rules, groups);
         if let Some(records) = self.intake().earlier_records.upgrade() {
             records.note(key, stored);
         }
@@ -250,5 +262,6 @@ impl SourceWriter<'_> {
         let record = RowRecord { marks: &marks, is_left_out, ..record.shortened() };
         let new = NewRow { kept, omission: row.omission.as_ref(), lapsed: &row.untouched, ..NewRow::none() };
         self.write_outputs(rules, table, key, &stored.shortened(), record, new.with_outputs(row.outputs()))
+            .map(|is_visible| is_visible || changes_served_group)
     }
 }

@@ -10,6 +10,7 @@
 mod backlog;
 mod drafts;
 mod earlier_records;
+mod groups;
 mod marks;
 mod placing;
 mod rows;

@@ -67,6 +67,14 @@ impl SourceWriter<'_> {
                 return Ok(true);
             }
             match self.pass().found.last().copied() {
+                None if let Some(&group) = self.pass().links.last().filter(|it| it.is_group()) => {
+                    if !self.pace() {
+                        return Ok(false);
+                    }
+                    if self.settle(group)? {
+                        self.end_link()?;
+                    }
+                }
                 None => self.search()?,
                 Some(_) if !self.pace() => return Ok(false),
                 Some(_) if self.move_more_marks()? => {}
@@ -102,21 +110,28 @@ impl SourceWriter<'_> {
             pass.placed.insert(row);
         }
         pass.found.pop();
-        if self.progress().transaction.is_some() {
-            self.intake_mut().backlog.placed_marks += links;
-        }
+        self.count_placed_marks(links);
         Ok(())
+    }
+
+    pub(super) fn count_placed_marks(&mut self, marks: usize) {
+        if self.progress().transaction.is_some() {
+            self.intake_mut().backlog.placed_marks += marks;
+        }
+    }
+
+    /// Moves the pass at hand to its next link or group, or ends it.
+    fn end_link(&mut self) -> Result {
+        let Pass { links, rest, .. } = self.pass();
+        links.pop();
+        *rest = links.last().map(|it| it.readers());
+        self.intake_mut().backlog.passes.pop_if(|it| it.links.is_empty());
+        Ok(self.overlay.read_ahead(&[], 0)?)
     }
 
     /// Finds the next rows of the pass at hand, or moves it to its next link, or ends it.
     fn search(&mut self) -> Result {
-        let Some(keys) = self.pass().rest.clone() else {
-            let Pass { links, rest, .. } = self.pass();
-            links.pop();
-            *rest = links.last().map(|it| it.readers());
-            self.intake_mut().backlog.passes.pop_if(|it| it.links.is_empty());
-            return Ok(self.overlay.read_ahead(&[], 0)?);
-        };
+        let Some(keys) = self.pass().rest.clone() else { return self.end_link() };
         let (entries, rest) = self.overlay.scan(keys, ROWS_AT_ONCE)?;
         let found = entries.iter().map(|(_, row)| Key::read(&mut Reader(row)));
         let mut found = found.collect::<std::result::Result<Vec<_>, _>>()?;

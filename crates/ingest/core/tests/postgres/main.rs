@@ -10,6 +10,7 @@ mod crashes;
 mod deploys;
 mod empty_disks;
 mod faults;
+mod groups;
 mod holds;
 mod identity;
 mod ids;

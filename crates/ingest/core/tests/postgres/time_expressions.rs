@@ -158,7 +158,7 @@ async fn a_row_passes_at_just_the_times_at_which_it_passes_in_postgres() {
         is_nullable: true,
     });
     let tables =
-        [SourceTable { tag: None, schema: "public".into(), name: "t".into(), columns: described.collect() }];
+        [SourceTable { tag: None, key: Vec::new(), schema: "public".into(), name: "t".into(), columns: described.collect() }];
 
     for condition in CONDITIONS.trim().lines() {
         let query = format!("SELECT id FROM t WHERE {condition}");

@@ -25,6 +25,7 @@ use super::report::{Checked, Problem, Report};
 use super::review::{Queries, Split};
 use super::route::{self, Registry};
 use super::sql::Sql;
+use super::whole_groups;
 use crate::expr::{Expr, Function};
 use crate::plan::{Document, Grant, Input, Origin, Route, Slot, Stream};
 use crate::selection::{Selection, fingerprint};
@@ -271,6 +272,7 @@ impl<'a> Builder<'a> {
         let mut last = BTreeMap::new();
         let mut split = Vec::new();
         for sql in queries {
+            let mut picked = None;
             split.extend(each_branch(
                 sql,
                 self.context(Language::Stream, &with),
@@ -283,6 +285,7 @@ impl<'a> Builder<'a> {
                     let untied = (!branch.denials.is_empty())
                         .then(|| untie_from_output(&mut part, &mut branch, &query.sources, report));
                     let sources = untied.as_ref().unwrap_or(&query.sources);
+                    whole_groups::check(query, &part, &mut picked)?;
                     let selection = output.selection(&part, query);
                     let parameters: Vec<_> = part.keys.iter().map(|key| key.other.value.clone()).collect();
                     self.check_trust(query, sources, &branch, &parameters, report);
@@ -298,6 +301,7 @@ impl<'a> Builder<'a> {
                             self.route(bridged.as_ref().unwrap_or(sources), branch, &parameters),
                         ));
                     }
+                    self.check_groups_have_no_deadline(query, &halves, &parameters)?;
                     let halves = halves.into_iter().flat_map(|(selection, route)| {
                         let mut selection = [selection];
                         let routes = with_deadlines(route, self.add_deadlines(&mut selection, &parameters));
@@ -319,12 +323,14 @@ impl<'a> Builder<'a> {
                 },
             ));
         }
-        let mut groups: IndexMap<(BTreeSet<usize>, bool), Selections> = IndexMap::new();
+        let mut groups: IndexMap<(BTreeSet<usize>, bool, Option<String>), Selections> = IndexMap::new();
         for (canonical, (selection, reached_by)) in reached {
             // A hold may take a joined bucket away whole, so it has no other rows.
-            groups.entry((reached_by, selection.hops.is_empty())).or_default().insert(canonical, selection);
+            // Nor has one whose rows are grouped, so that editing another query leaves it alone.
+            let apart = selection.grouping.is_some().then(|| canonical.clone());
+            groups.entry((reached_by, selection.hops.is_empty(), apart)).or_default().insert(canonical, selection);
         }
-        for ((reached_by, _), selections) in groups {
+        for ((reached_by, ..), selections) in groups {
             let reached_by =
                 Vec::from_iter(reached_by.into_iter().filter_map(|index| routes.get_index(index)));
             let last = Vec::from_iter(selections.values().map(|selection| last[&selection.order]));

@@ -91,7 +91,16 @@ impl Lowerer<'_, '_, '_> {
         let name = match &path[..] {
             [name] if let Some(lowered) = self.time_function(name, call)? => return Ok(lowered),
             [name] if AGGREGATES.contains(&name.as_str()) => {
-                return refuse("aggregates are not supported", "sync the rows and aggregate on the device");
+                return refuse(
+                    "aggregates are not supported here",
+                    "a stream's query with GROUP BY can select `count`, `sum`, `min` and `max`, each as a whole column; work out the rest on the device",
+                );
+            }
+            [name] if name == "row_number" => {
+                return refuse(
+                    "`row_number` is not supported here",
+                    "end the query with `QUALIFY row_number() OVER (PARTITION BY … ORDER BY …) <= 50`",
+                );
             }
             [name] if call.args == ast::FunctionArguments::None => {
                 return refuse(

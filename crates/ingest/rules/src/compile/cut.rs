@@ -115,6 +115,7 @@ impl Part {
             hops: Vec::new(),
             role: None,
             seal: None,
+            grouping: None,
         }
     }
 }

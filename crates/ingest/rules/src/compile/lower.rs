@@ -77,12 +77,12 @@ pub fn lower<'a>(sql: &'a Sql, context: Context<'a>, report: &mut Report) -> Che
         test_depth: None,
         is_under_not: false,
     };
-    let mut lowered = lowerer.whole_query()?;
+    let mut lowered = lowerer.outermost_query()?;
     if !lowerer.keyed_arrays.is_empty() {
         (lowerer.sources, lowerer.notes, lowerer.refusals) = Default::default();
-        lowered = lowerer.whole_query()?;
+        lowered = lowerer.outermost_query()?;
     }
-    let (Context { language, dialect, logic, options, .. }, (items, condition)) = (context, lowered);
+    let (Context { language, dialect, logic, options, .. }, (items, condition, grouping)) = (context, lowered);
     let query = Query {
         dialect,
         logic,
@@ -93,6 +93,7 @@ pub fn lower<'a>(sql: &'a Sql, context: Context<'a>, report: &mut Report) -> Che
         refusals: lowerer.refusals,
         items,
         condition,
+        grouping,
         span: sql.whole(),
     };
     super::time::check_values(&query).map(|()| query)
@@ -125,7 +126,7 @@ pub struct Lowerer<'a, 'r, 't> {
     pub is_under_not: bool,
 }
 
-const ONE_ROW_AT_A_TIME: &str = "remove it: each row is synced on its own, as it changes";
+const ONLY_OUTERMOST: &str = "only the outermost SELECT of a stream's query can keep the first rows or the totals of each group";
 
 impl Lowerer<'_, '_, '_> {
     pub fn problem(
@@ -190,9 +191,9 @@ impl Lowerer<'_, '_, '_> {
         let other =
             !locks.is_empty() || for_clause.is_some() || settings.is_some() || format_clause.is_some();
         self.forbid([
-            (self.at(order_by.as_ref()), "ORDER BY", "remove it, and sort on the device"),
-            (self.at(limit_clause.as_ref()), "LIMIT or OFFSET", ONE_ROW_AT_A_TIME),
-            (self.at(fetch.as_ref()), "FETCH", ONE_ROW_AT_A_TIME),
+            (self.at(order_by.as_ref()), "ORDER BY", "remove it, and sort on the device; to sync only the first rows, add LIMIT"),
+            (self.at(limit_clause.as_ref()), "LIMIT or OFFSET", ONLY_OUTERMOST),
+            (self.at(fetch.as_ref()), "FETCH", "write LIMIT"),
             (
                 (other || !pipe_operators.is_empty()).then(|| self.sql.span(query)),
                 "the last clause",
@@ -230,15 +231,16 @@ impl Lowerer<'_, '_, '_> {
         let grouped = *group_by != ast::GroupByExpr::Expressions(Vec::new(), Vec::new());
         let other = [
             select_modifiers.is_some() || top.is_some() || exclude.is_some() || into.is_some(),
-            prewhere.is_some() || qualify.is_some() || value_table_mode.is_some(),
+            prewhere.is_some() || value_table_mode.is_some(),
             lateral_views.len() + connect_by.len() + cluster_by.len() + distribute_by.len() > 0,
             sort_by.len() + named_window.len() > 0 || *flavor != ast::SelectFlavor::Standard,
         ];
         let whole = |present: bool| present.then(|| self.sql.span(select));
         self.forbid([
-            (self.at(Some(group_by).filter(|_| grouped)), "GROUP BY", ONE_ROW_AT_A_TIME),
-            (self.at(having.as_ref()), "HAVING", "use WHERE"),
-            (whole(matches!(distinct, Some(ast::Distinct::On(_)))), "DISTINCT ON", ONE_ROW_AT_A_TIME),
+            (self.at(Some(group_by).filter(|_| grouped)), "GROUP BY", ONLY_OUTERMOST),
+            (self.at(having.as_ref()), "HAVING", "use WHERE, or filter the totals on the device"),
+            (whole(matches!(distinct, Some(ast::Distinct::On(_)))), "DISTINCT ON", ONLY_OUTERMOST),
+(self.at(qualify.as_ref()), "QUALIFY", ONLY_OUTERMOST),
             (whole(other.contains(&true)), "a clause of this query", "use only SELECT, FROM, JOIN and WHERE"),
         ])?;
 

@@ -6,6 +6,7 @@
 //! logic                                    what AND, OR and NOT make of NULL
 //! time                                     dates, intervals, and comparisons with the clock
 //! with                                     inline WITH, and the trees that recursive queries become
+//! grouping, whole_groups                   the first rows or the totals of each group
 //! branch                                   its ORs multiplied out
 //! shards                                   its sharded tables tied to one shard
 //! cut, order, route, output, buckets       each branch in two halves, for rows and for requests
@@ -30,6 +31,7 @@ mod deadlines;
 mod denials;
 mod dialect;
 mod grammar;
+mod grouping;
 mod joins;
 mod logic;
 mod lower;
@@ -46,6 +48,7 @@ mod scope;
 mod shards;
 mod sql;
 mod time;
+mod whole_groups;
 mod with;
 mod yaml;
 

@@ -80,6 +80,7 @@ impl Output {
             ItemKind::Value { name, value, .. } => Member::Named(name.clone(), part.on_row(value)),
         });
         let rename = query.sources.table(self.table).and_then(|table| table.alias.clone());
-        part.selection(Shape::Object { rename, members: members.collect() }, &query.sources)
+        let grouping = query.grouping.as_ref().map(|it| it.grouping.map(|value| part.on_row(value)));
+        Selection { grouping, ..part.selection(Shape::Object { rename, members: members.collect() }, &query.sources) }
     }
 }

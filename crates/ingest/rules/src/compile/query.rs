@@ -8,6 +8,7 @@ use indexmap::IndexMap;
 
 use super::branch::Branch;
 use super::dialect::Dialect;
+use super::grouping::Grouped;
 use super::logic::Logic;
 use super::lower::Language;
 use super::report::{Checked, Problem, Report, Span};
@@ -75,6 +76,7 @@ pub struct Query {
     pub sources: Sources,
     pub items: Vec<Item>,
     pub condition: Condition,
+    pub grouping: Option<Grouped>,
     /// Operands of forms that the review needs to know of, and that lowering has taken apart.
     pub notes: Vec<(Form, Test)>,
     /// What a deploy would refuse, in a config that an earlier release has stored.
@@ -103,6 +105,11 @@ impl Query {
     pub fn settle_values(&mut self, report: &mut Report) -> Checked<()> {
         for Item { kind, span } in &mut self.items {
             if let ItemKind::Value { value, .. } = kind {
+                self.logic.settle(value, false, span, report)?;
+            }
+        }
+        if let Some(Grouped { grouping, span }) = &mut self.grouping {
+            for value in grouping.values_mut() {
                 self.logic.settle(value, false, span, report)?;
             }
         }

@@ -80,15 +80,17 @@ pub fn parse(text: &str, config: &str, written: Span, revision: Revision) -> Che
     let comments = tokens.iter().try_for_each(|token| check_comment(token, &map, config));
     let hidden = comments.and(check_end(config, written)).err().filter(|_| revision != Revision::Original);
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
-    let mut precedes_text = false;
+    let (mut precedes_text, mut precedes_by) = (false, false);
     for TokenWithSpan { token, .. } in tokens.iter_mut().rev() {
         if let Token::Word(word) = token
             && PLAIN_NAMES.contains(&word.keyword)
             && !precedes_text
+            && !(precedes_by && word.keyword == Keyword::PARTITION)
         {
             word.keyword = Keyword::NoKeyword;
         }
         precedes_text = matches!(token, Token::SingleQuotedString(_));
+        precedes_by = matches!(token, Token::Word(word) if word.keyword == Keyword::BY);
     }
     let is_long = |token: &&TokenWithSpan| matches!(&token.token, Token::Word(word) if word.value.len() > MAX_NAME_BYTES);
     if let Some(token) = tokens.iter().find(is_long) {

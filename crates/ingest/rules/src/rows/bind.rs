@@ -65,6 +65,7 @@ impl Plan {
  schema: view.schema,
                         table: view.table,
                         columns: &columns,
+                        key: &view.key,
                         document: stars.iter().position(|star| *star == Star::Fields),
                         stars,
                         tester: Tester::new(&view.types, self.options),
@@ -103,6 +104,7 @@ pub(super) struct Binder<'a> {
     schema: &'a str,
     table: &'a str,
     columns: &'a [&'a str],
+    pub key: &'a [usize],
     stars: Vec<Star>,
     pub tester: Tester<'a>,
     /// False if the query's pattern only seems to name the table.
@@ -155,6 +157,7 @@ impl<'a> Binder<'a> {
         masks.contains(&column)
             || id.map_or(column == "id", is_in)
             || expansions.iter().chain(filters).chain(keys).any(is_in)
+            || self.selection.grouping.iter().flat_map(|it| it.values()).any(is_in)
     }
 
     fn bind(
@@ -193,6 +196,12 @@ impl<'a> Binder<'a> {
             Shape::Tuple(values) => {
                 BoundShape::Tuple(values.iter().chain(&notes).map(|value| self.condition(value)).collect())
             }
+            // A row that is counted is not sent, and so has no type.
+            Shape::Object { members, .. } if let Some(grouping) = self.selection.grouping.as_ref().filter(|it| it.has_totals()) => {
+                let is_total = |it: &&Member| matches!(it, Member::Named(name, _) if grouping.totals().iter().any(|it| it.name == *name));
+                let object = self.object("", &Vec::from_iter(members.iter().filter(|it| !is_total(it)).cloned()));
+                BoundShape::Object(self.into.objects.insert_full(object).0)
+            }
             Shape::Object { rename, members } => {
                 let object = self.object(rename.as_deref().unwrap_or(self.table), members);
                 BoundShape::Object(self.into.objects.insert_full(object).0)
@@ -213,7 +222,8 @@ impl<'a> Binder<'a> {
             denies: self.selection.denies,
             is_collated: !notes.is_empty(),
             required,
-            is_joined: !self.selection.hops.is_empty() || self.selection.role.is_some(),
+            is_joined: !self.selection.hops.is_empty() || self.selection.role.is_some() || self.selection.grouping.is_some(),
+            group: self.group(),
             seal: self.selection.seal.clone().filter(|_| self.selection.hops.is_empty()),
             shared: Vec::new(),
         };
@@ -351,7 +361,7 @@ impl<'a> Binder<'a> {
         Bound { expr: expr.map_leaves(&mut |field| self.field(field)), text: expr.to_string(), in_loop: None }
     }
 
-    fn condition(&mut self, expr: &Expr<Field>) -> Bound {
+    pub(super) fn condition(&mut self, expr: &Expr<Field>) -> Bound {
         let bound = self.deciding(expr);
         Bound { expr: self.tester.key(&bound.expr), ..bound }
     }

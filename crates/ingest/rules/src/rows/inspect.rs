@@ -78,7 +78,8 @@ impl BoundTable {
     fn conditions(&self) -> impl Iterator<Item = &Bound> {
         let levels = self.selections.iter().flatten().flat_map(|selection| &selection.levels);
         let selected = self.objects.iter().flat_map(|object| &object.members).map(|entry| &entry.value);
-        levels.flat_map(|level| &level.filters).chain(selected)
+        let grouped = self.selections.iter().flatten().flat_map(|it| &it.group).flat_map(|it| it.values());
+        levels.flat_map(|level| &level.filters).chain(selected).chain(grouped)
     }
 
     /// Keys, arrays, and the results of lookups.

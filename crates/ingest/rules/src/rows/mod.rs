@@ -6,6 +6,7 @@
 mod ascii_case;
 mod bind;
 mod bind_document;
+mod grouped;
 mod inspect;
 mod loops;
 mod run;
@@ -82,6 +83,8 @@ pub struct View<'a> {
     pub columns: Vec<(&'a str, Star)>,
     /// One for each column. If there are none, every operator means what it does in SQLite.
     pub types: Vec<(&'a ColumnType, Nuance)>,
+    /// The indexes of the columns that identify a row. There are none if rows can be identical.
+    pub key: Vec<usize>,
     pub named_by: NamedBy,
     /// Whether a request also finds an infinite time by the text that tablets get for it, as under release 0.3.
     pub has_synced_keys: bool,
@@ -121,7 +124,7 @@ pub struct Output<'a> {
     pub definition: usize,
     /// Which of the definition's queries gave it: see [`SyncedQuery`](crate::SyncedQuery).
     pub query: usize,
-    /// A canonical JSON array: the end of the bucket's name.
+    /// A canonical JSON array: the end of the bucket's name. More follows it if the row is a [`GroupMember`](crate::GroupMember).
     pub parameters: &'a str,
     /// The client's table for the row. Empty for a lookup.
     pub object_type: &'a str,
@@ -131,7 +134,7 @@ pub struct Output<'a> {
     pub discriminator: u32,
     /// Valid JSON: an object for data, an array for a lookup.
     pub data: &'a str,
-    /// Whether ingest has yet to place it, by its query's [`Hop`](crate::Hop)s or its definition's [`Role`](crate::Role).
+    /// Whether ingest has yet to place it, by its query's [`Hop`](crate::Hop)s, its definition's [`Role`](crate::Role) or its group.
     pub is_joined: bool,
 }
 
@@ -162,6 +165,7 @@ struct BoundSelection {
     /// That of its definition, unless a hop applies it.
     seal: Option<std::sync::Arc<crate::seal::Seal>>,
     is_joined: bool,
+    group: Option<grouped::BoundGroup>,
     /// For each level, what it works out once for the loops inside it.
     shared: Vec<Vec<Expr<Part>>>,
 }

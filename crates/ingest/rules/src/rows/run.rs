@@ -34,6 +34,7 @@ pub struct Scratch {
     /// The parameters and lookup results of the current definition's outputs.
     text: String,
     outputs: Vec<Made>,
+    group_bytes: Vec<u8>,
     pub(super) now: Option<i64>,
 }
 
@@ -304,7 +305,7 @@ impl<'t, 'r> Run<'t, 'r> {
     }
 
     fn output(&mut self, selection: &'t BoundSelection, frame: &Frame) -> Result<(), Failed<'t>> {
-        let Scratch { object_text, objects, text, .. } = &mut *self.scratch;
+        let Scratch { object_text, objects, text, group_bytes, .. } = &mut *self.scratch;
         let start = text.len();
         if !push_keys(text, selection.keys.iter().map(|key| frame.eval(key)))? {
             text.truncate(start);
@@ -312,6 +313,9 @@ impl<'t, 'r> Run<'t, 'r> {
         }
         if let Some(seal) = &selection.seal {
             text.replace_range(start.., &seal.apply(&text[start..]));
+        }
+        if let Some(group) = &selection.group {
+            group.append_to(text, self.row, group_bytes)?;
         }
         let parameters = start..text.len();
         let payload = match &selection.shape {

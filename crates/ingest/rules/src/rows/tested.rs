@@ -12,7 +12,7 @@ type Typed<'e, 't> = crate::typing::Typed<'e, 't, Cell>;
 pub struct Tester<'a> {
     /// As [`View::types`](super::View::types).
     pub types: &'a [(&'a ColumnType, Nuance)],
-    database: Database,
+    pub(super) database: Database,
     options: ValueOptions,
     /// For each array that the query expands.
     elements: Vec<Type<'a>>,
@@ -54,6 +54,10 @@ impl<'a> Tester<'a> {
     pub(super) fn expand(&mut self, array: &Expr<Cell>) {
         self.elements.push(Typed::new(array, self).of.element());
         self.ascii_elements.push(self.has_ascii_case(array));
+    }
+
+    pub(super) fn type_of_value(&self, value: &Expr<Cell>) -> Type<'a> {
+        Typed::new(value, self).of
     }
 
     /// A value that is matched with those of other rows, or of a request.

@@ -204,7 +204,7 @@ impl TextRules {
         self.collation.filter(|it| !it.is_exact())
     }
 
-    pub(super) fn is_exact(self) -> bool {
+    pub fn is_exact(self) -> bool {
         self.case == Case::Exact && self.inexact_collation().is_none()
     }
 }

@@ -9,6 +9,7 @@ mod editions;
 mod expressions;
 mod fingerprints;
 mod generate;
+mod groups;
 mod joins;
 mod large_rows;
 mod nulls;

@@ -20,7 +20,7 @@ fn warnings(queries: &[&str]) -> String {
         is_nullable: false,
     });
     let staff =
-        SourceTable { tag: None, schema: "public".into(), name: "staff".into(), columns: columns.into() };
+        SourceTable { tag: None, key: Vec::new(), schema: "public".into(), name: "staff".into(), columns: columns.into() };
     plan.warnings().iter().chain(&plan.review(&[staff])).filter(|it| it.message.contains("loses")).join("\n")
 }
 

@@ -10,7 +10,8 @@ use crate::compile::config::Body;
 use crate::compile::cut::Part;
 use crate::compile::deadlines::{self, Lookups, Stake};
 use crate::compile::joins::{Joined, Link, Policy, choose};
-use crate::compile::query::{Scalar, Sources};
+use crate::compile::query::{Query, Scalar, Sources};
+use crate::compile::report::{Checked, Problem};
 use crate::compile::route::Registry;
 use crate::expr::Expr;
 use crate::plan::{Route, Slot, Step};
@@ -116,6 +117,33 @@ impl Builder<'_> {
         is_accepted
     }
 
+    /// How a synced row ends, if it is a grant that can.
+    fn ending(&self, selection: &Selection, parameters: &[Scalar]) -> Option<deadlines::Ending> {
+        // Rows that all users get alike are granted to nobody.
+        if self.config.revision < Revision::Deadlines || parameters.is_empty() {
+            return None;
+        }
+        let stake = if parameters.iter().any(Scalar::is_subject) { Stake::Present } else { Stake::Moment };
+        deadlines::ending(selection, stake, self.config.revision)
+    }
+
+    /// Nodes end such rows by themselves while the source is away, and could not then fill their places.
+    pub(super) fn check_groups_have_no_deadline(
+        &self,
+        query: &Query,
+        halves: &[(Selection, Route)],
+        parameters: &[Scalar],
+    ) -> Checked<()> {
+        match &query.grouping {
+            Some(grouped) if halves.iter().any(|(it, _)| self.ending(it, parameters).is_some()) => Err(Problem::new(
+                grouped.span.clone(),
+                "rows that each expire by their own column cannot be ranked or counted",
+                "let the membership or the share expire instead, or use a window such as `at > now() - interval '30 days'`",
+            )),
+            _ => Ok(()),
+        }
+    }
+
     /// If any of these synced rows is a grant that can end, keys them all by their slots, and gives the lookups of their ends.
     /// `parameters` are the request's side of their keys.
     pub(super) fn add_deadlines(
@@ -123,13 +151,7 @@ impl Builder<'_> {
         selections: &mut [Selection],
         parameters: &[Scalar],
     ) -> Option<Lookups> {
-        // Rows that all users get alike are granted to nobody.
-        if self.config.revision < Revision::Deadlines || parameters.is_empty() {
-            return None;
-        }
-        let stake = if parameters.iter().any(Scalar::is_subject) { Stake::Present } else { Stake::Moment };
-        let endings =
-            Vec::from_iter(selections.iter().map(|it| deadlines::ending(it, stake, self.config.revision)));
+        let endings = Vec::from_iter(selections.iter().map(|it| self.ending(it, parameters)));
         let ending =
             || selections.iter().zip(&endings).filter_map(|(it, ending)| Some((it, ending.as_ref()?)));
         let mut define = |lookups: Vec<Selection>| {

@@ -9,6 +9,7 @@ mod columns;
 mod differences;
 mod faults;
 mod flaws;
+mod grouping;
 mod missing_claims;
 pub(super) mod nulls;
 mod parameters;
@@ -206,6 +207,7 @@ fn review_query<'q, 't>(
     if query.language != Language::Parameters {
         columns::check(query, typing, report);
     }
+    grouping::check(query, typing, report);
     differences::check_query(query, typing, report);
     for branch in branches {
         let typing = typing.within(branch);

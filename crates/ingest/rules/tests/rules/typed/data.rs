@@ -73,7 +73,7 @@ pub fn schema() -> Vec<SourceTable> {
     let columns: Vec<_> = [describe("id", ColumnType::Integer, false)].into_iter().chain(others).collect();
     TABLES
         .map(|name| SourceTable {
-            tag: None,
+            tag: None, key: Vec::new(),
             schema: "public".into(),
             name: name.into(),
             columns: columns.clone(),

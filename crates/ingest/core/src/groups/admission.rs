@@ -1,0 +1,98 @@
+//! Works out which groups a row's drafts make it a member of, and so which of the drafts are to be placed. It only reads.
+
+use bucketsync_model::Period;
+use bucketsync_row_index::Key;
+use bucketsync_rules::{GroupMember, GroupPlan};
+
+use super::{Group, Read, Result};
+use crate::index::marks::{Mark, Marks, Membership, Standing};
+use crate::index::record::DefinitionId;
+use crate::placement::Draft;
+use crate::rows::joins::Joins;
+
+/// Of one row, as by the elements of an array. Each rewrites a few kilobytes, and all have to fit one entry.
+const MAX_GROUPS: usize = 1000;
+const TOO_MANY_GROUPS: &str = "it is in over 1,000 groups";
+
+pub struct Admission<'a> {
+    pub joins: &'a Joins,
+    pub read: Read<'a>,
+    pub seed: u64,
+    pub clock: i64,
+    pub row: Key,
+    /// As they were after the row was last placed.
+    pub marks: &'a Marks,
+}
+
+/// The groups that a row is to be in.
+#[derive(Default)]
+pub struct Joining {
+    /// By group.
+    pub memberships: Vec<Membership>,
+    /// Those that it is not in yet, as they are without it.
+    pub new_groups: Vec<Group>,
+    /// When a draft that is not placed begins or ends.
+    pub due: Option<Mark>,
+    pub failures: Vec<(&'static str, DefinitionId)>,
+}
+
+impl Admission<'_> {
+    /// Leaves the drafts that are to be placed, sorted and with just their buckets' parameters.
+    pub fn admit(&self, drafts: &mut Vec<Draft>) -> Result<Joining> {
+        let mut joining = Joining::default();
+        if drafts.iter().all(|it| GroupMember::of(it.parameters).is_none()) {
+            return Ok(joining);
+        }
+        for draft in std::mem::take(drafts) {
+            let Some(member) = GroupMember::of(draft.parameters) else {
+                drafts.push(draft);
+                continue;
+            };
+            if draft.period.contains(self.clock) && self.join(&draft, member, &mut joining)? == Some(Standing::Shown) {
+                drafts.push(Draft { parameters: member.parameters, ..draft });
+                continue;
+            }
+            let edges = [draft.period.from, draft.period.until].into_iter();
+            let due = edges.filter(|&edge| self.clock < edge && edge < Period::ALWAYS.until).map(Mark::Due);
+            joining.due = due.chain(joining.due).min();
+        }
+        drafts.sort_unstable();
+        joining.memberships.sort_unstable_by_key(|it| it.group);
+        Ok(joining)
+    }
+
+    /// A row that stays in its group keeps its standing until the group is settled, so an edit of a shown row costs one op.
+    fn join(&self, draft: &Draft, member: GroupMember, joining: &mut Joining) -> Result<Option<Standing>> {
+        let (definition, values) = (draft.definition, member.values());
+        let plan = self.joins.query(definition, draft.query).group.as_ref().expect("its query has groups");
+        let key = match plan {
+            GroupPlan::First(_) => Key::group(self.seed, definition, &[member.group]),
+            GroupPlan::Totals(_) => Key::group(self.seed, definition, &[member.group, draft.object_id, draft.data]),
+        };
+        if joining.memberships.len() == MAX_GROUPS {
+            joining.failures.push((TOO_MANY_GROUPS, definition));
+            return Ok(None);
+        }
+        if let Some(joined) = joining.memberships.iter().find(|it| it.group == key) {
+            return Ok(Some(joined.standing));
+        }
+        let standing = match self.marks.membership(key) {
+            Some(earlier) => earlier.standing,
+            None => {
+                let group = Group::load(key, self.read)?.unwrap_or_else(|| match plan {
+                    GroupPlan::First(limit) => Group::ranked(key, definition, *limit),
+                    GroupPlan::Totals(_) => Group::counted(key, definition, [member.parameters, draft.object_id, draft.data]),
+                });
+                let standing = match plan {
+                    GroupPlan::Totals(_) => Standing::Counted,
+                    _ if group.shows_at_once(self.row, &values, self.read)? => Standing::Shown,
+                    _ => Standing::Hidden,
+                };
+                joining.new_groups.push(group);
+                standing
+            }
+        };
+        joining.memberships.push(Membership { group: key, standing, values });
+        Ok(Some(standing))
+    }
+}

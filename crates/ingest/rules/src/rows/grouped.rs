@@ -1,0 +1,115 @@
+//! Works out a row's [group, and the values by which it is ranked or counted there](crate::groups).
+
+use super::bind::Binder;
+use super::{Bound, Cell, Failed, Row};
+use crate::expr::{Expr, Failure, Function};
+use crate::groups::{Aggregate, Direction, Input, Keeps, SEPARATOR, Sorting, Total, push_input};
+use crate::selection::Field;
+use crate::typing::Database;
+
+/// For a row's group and values together. Several of them fit a page of the row index, and in hexadecimal they leave room for a bucket's parameters.
+const MAX_BYTES: usize = 3000;
+const TOO_LONG: Failure = "the values by which it is grouped, sorted or counted take over 3,000 bytes";
+
+#[derive(Clone, Debug)]
+pub struct BoundGroup {
+    by: Vec<Sorted>,
+    /// It ends with the table's key, which settles ties.
+    order: Vec<Sorted>,
+    totals: Vec<BoundTotal>,
+}
+
+#[derive(Clone, Debug)]
+struct Sorted {
+    value: Bound,
+    sorting: Sorting,
+    direction: Direction,
+}
+
+#[derive(Clone, Debug)]
+struct BoundTotal {
+    input: Input,
+    of: Sorted,
+    /// What tablets get if it is the least or the greatest.
+    synced: Bound,
+}
+
+impl Binder<'_> {
+    pub(super) fn group(&mut self) -> Option<BoundGroup> {
+        let grouping = self.selection.grouping.as_ref()?;
+        let by = grouping.by.iter().map(|value| self.sorted(value, Direction::default())).collect();
+        let mut order = Vec::from_iter(grouping.order().iter().map(|it| {
+            // Postgres takes NULL for the greatest value, and the others for the least.
+            let usual = it.is_descending == (self.tester.database == Database::Postgres);
+            let direction = Direction { is_descending: it.is_descending, nulls_first: it.nulls_first.unwrap_or(usual) };
+            self.sorted(&it.value, direction)
+        }));
+        if let Keeps::First { .. } = grouping.keeps {
+            for part in self.key_parts() {
+                let value = self.tester.key(&part);
+                if order.iter().all(|it| it.value.expr != value) {
+                    let sorting = Sorting::of(&self.tester.type_of_value(&part));
+                    let value = Bound { expr: value, text: "the table's key".into(), in_loop: None };
+                    order.push(Sorted { value, sorting, direction: Direction::default() });
+                }
+            }
+        }
+        Some(BoundGroup { by, order, totals: grouping.totals().iter().map(|it| self.total(it)).collect() })
+    }
+
+    /// The values that identify a row in the source.
+    fn key_parts(&mut self) -> Vec<Expr<Cell>> {
+        match self.document_field(Function::Field, "_id") {
+            Some(id) => vec![id],
+            None => self.key.iter().map(|&column| self.read(column)).collect(),
+        }
+    }
+
+    fn sorted(&mut self, value: &Expr<Field>, direction: Direction) -> Sorted {
+        let plain = self.expr(value).expr;
+        Sorted { sorting: Sorting::of(&self.tester.type_of_value(&plain)), value: self.condition(value), direction }
+    }
+
+    fn total(&mut self, Total { aggregate, value, .. }: &Total<Field>) -> BoundTotal {
+        let direction = Direction { is_descending: *aggregate == Aggregate::Max, ..Direction::default() };
+        let (of, plain) = (self.sorted(value, direction), self.expr(value));
+        let input = Input::of(*aggregate, &self.tester.type_of_value(&plain.expr));
+        let synced = match value {
+            Expr::Leaf(_) => plain,
+            _ => Bound { expr: Expr::Call(Function::AsSynced, vec![of.value.expr.clone()]), ..plain },
+        };
+        BoundTotal { input, of, synced }
+    }
+}
+
+impl BoundGroup {
+    pub(super) fn values(&self) -> impl Iterator<Item = &Bound> {
+        self.by.iter().chain(&self.order).chain(self.totals.iter().map(|it| &it.of)).map(|it| &it.value)
+    }
+
+    /// Makes a bucket's parameters those of a [`GroupMember`](crate::GroupMember).
+    pub(super) fn append_to<'t>(&'t self, text: &mut String, row: &Row, bytes: &mut Vec<u8>) -> Result<(), Failed<'t>> {
+        let check = |value: &'t Bound, outcome: Result<(), Failure>, bytes: &[u8]| {
+            outcome.and(if bytes.len() > MAX_BYTES { Err(TOO_LONG) } else { Ok(()) }).map_err(|why| (value, why))
+        };
+        let push_all = |all: &'t [Sorted], bytes: &mut Vec<u8>| {
+            all.iter().try_for_each(|Sorted { value, sorting, direction }| {
+                check(value, sorting.push(bytes, &value.eval(row)?, *direction), bytes)
+            })
+        };
+        bytes.clear();
+        push_all(&self.by, bytes)?;
+        let group_end = bytes.len();
+        push_all(&self.order, bytes)?;
+        for BoundTotal { input, of, synced } in &self.totals {
+            let (how, synced) = ((*input, of.sorting, of.direction), || synced.eval(row).map_err(|(_, why)| why));
+            check(&of.value, push_input(bytes, how, &of.value.eval(row)?, synced), bytes)?;
+        }
+        for part in [&bytes[..group_end], &bytes[group_end..]] {
+            text.push(SEPARATOR);
+            let digits = part.iter().flat_map(|byte| [byte >> 4, byte & 15]);
+            text.extend(digits.map(|digit| char::from(b"0123456789abcdef"[usize::from(digit)])));
+        }
+        Ok(())
+    }
+}
