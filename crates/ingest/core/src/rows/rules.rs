@@ -395,6 +395,8 @@ impl Layer {
 pub fn views(table: &Table, star: impl Fn(&str) -> Star) -> Vec<View<'_>> {
     let types =
         table.columns.iter().enumerate().map(|(nth, it)| (&it.class, table.nuance(nth))).collect_vec();
+    // A table is also bound with no columns, to learn which ones queries name.
+    let key = table.identity.key().filter(|_| !table.columns.is_empty()).unwrap_or_default().to_vec();
     let views = table.names().enumerate().map(|(nth, name)| {
         let inherited = nth.checked_sub(1).and_then(|ancestor| table.alias_columns.get(ancestor));
         let columns = table.columns.iter().map(|Column { name, class, .. }| match inherited {
@@ -408,7 +410,7 @@ pub fn views(table: &Table, star: impl Fn(&str) -> Star) -> Vec<View<'_>> {
             table: &name.name,
             columns: columns.collect(),
             types: types.clone(),
-            key: table.identity.key().unwrap_or_default().to_vec(),
+            key: key.clone(),
             has_synced_keys: false,
             named_by: match nth {
                 _ if !table.is_public_an_alias || name.schema != UNQUALIFIED => NamedBy::Any,

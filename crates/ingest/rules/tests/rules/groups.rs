@@ -31,7 +31,7 @@ fn table() -> SourceTable {
         nuance: Nuance::None,
         is_nullable: true,
     });
-    SourceTable { schema: "public".into(), name: "t".into(), key: vec!["id".into()], columns: columns.into() }
+    SourceTable { tag: None, schema: "public".into(), name: "t".into(), key: vec!["id".into()], columns: columns.into() }
 }
 
 /// The first error's message and fix.

@@ -188,7 +188,7 @@ fn each_table_has_the_types_of_its_own_sources() {
         };
         let columns =
             [("id", ColumnType::Integer), ("who", ColumnType::Text), ("a", class)].map(column).into();
-        SourceTable { tag: Some(tag.into()), schema: "public".into(), name: name.into(), columns }
+        SourceTable { tag: Some(tag.into()), key: Vec::new(), schema: "public".into(), name: name.into(), columns }
     };
     let plan = compile(&[MINE], json!({}), &usual()).unwrap();
     let is_refused = |third: SourceTable| {
@@ -250,5 +250,15 @@ fn same_shard_gives_the_union_of_each_shards_answer() {
                 != expected;
         }
         assert!(has_rows && would_mix, "the rows tell nothing of {query}");
+    }
+}
+
+#[test]
+fn rows_are_ranked_and_counted_only_within_one_source() {
+    for query in ["SELECT * FROM t ORDER BY a LIMIT 5", "SELECT a AS id, count(*) FROM t GROUP BY a"] {
+        assert!(compile(&[query], json!({}), &usual()).unwrap_err().contains("divided among shards"));
+        assert!(compile(&[&query.replace("FROM t", "FROM @t")], json!({}), &usual()).is_ok());
+        let before_shards = compile(&[query], json!({}), &layout("s1")).unwrap();
+        assert!(before_shards.layout_errors(&layout("s1 s2"))[0].message.contains("divided among shards"));
     }
 }
