@@ -184,9 +184,10 @@ const FILL: &str = "INSERT INTO posts (id, channel, at, cents, body) SELECT n, 1
 async fn a_change_costs_only_the_rows_that_enter_leave_or_are_edited() {
     let last = &cases(50)[..1];
     let rig = Rig::start_unsealed(&format!("{TABLES} {FILL}(1, 3000) n"), &config(last)).await;
-    for (change, most_ops) in [
+    for (change, ops) in [
         (format!("{FILL}(3001, 3001) n"), 2),
-        (format!("{FILL}(4000, 9000) n"), 100),
+        // The commit's first row is shown at once, and hidden again.
+        (format!("{FILL}(4000, 9000) n"), 102),
         ("UPDATE posts SET body = 'edited' WHERE id IN (7, 9000)".into(), 1),
         ("UPDATE posts SET at = at + interval '1 day' WHERE id = 8990".into(), 1),
         ("DELETE FROM posts WHERE id < 2000".into(), 0),
@@ -196,8 +197,7 @@ async fn a_change_costs_only_the_rows_that_enter_leave_or_are_edited() {
         let before = rig.ops();
         rig.sql(&change);
         assert_right(&rig, last).await;
-        // One more is the write checkpoint's.
-        assert!(rig.ops() - before <= most_ops + 1, "{change}: {} ops", rig.ops() - before);
+        assert_eq!(rig.ops() - before, ops, "{change}");
     }
 }
 
@@ -214,7 +214,7 @@ async fn a_new_leader_finishes_refilling_a_group_and_no_checkpoint_shows_a_part_
     assert!((6000..10_000).contains(&(rig.ops() - before)));
     rig.lead();
     assert_right(&rig, last).await;
-    assert_eq!(rig.ops() - before, 10_001);
+    assert_eq!(rig.ops() - before, 10_000);
 }
 
 #[tokio::test]
