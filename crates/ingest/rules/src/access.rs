@@ -143,7 +143,9 @@ fn is_within(narrower: &Selection, wider: &Selection) -> bool {
                     (Keeps::Totals(few), Keeps::Totals(many)) => few.iter().all(|it| many.contains(it)),
                     _ => false,
                 };
-                keeps_no_more && ours.by == theirs.by && narrower.filters.iter().all(|it| wider.filters.contains(it))
+                keeps_no_more
+                    && ours.by == theirs.by
+                    && narrower.filters.iter().all(|it| wider.filters.contains(it))
             }
         }
 }

@@ -201,7 +201,13 @@ impl Selection {
         let members = if let Shape::Object { members, .. } = &self.shape { &members[..] } else { &[] };
         let named =
             members.iter().filter_map(|it| if let Member::Named(_, value) = it { Some(value) } else { None });
-        self.expansions.iter().chain(&self.filters).chain(&self.keys).chain(self.results()).chain(named).chain(self.grouping.iter().flat_map(Grouping::values))
+        self.expansions
+            .iter()
+            .chain(&self.filters)
+            .chain(&self.keys)
+            .chain(self.results())
+            .chain(named)
+            .chain(self.grouping.iter().flat_map(Grouping::values))
     }
 
     pub fn shares_a_table_with(&self, other: &Self) -> bool {

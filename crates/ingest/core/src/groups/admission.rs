@@ -48,7 +48,9 @@ impl Admission<'_> {
                 drafts.push(draft);
                 continue;
             };
-            if draft.period.contains(self.clock) && self.join(&draft, member, &mut joining)? == Some(Standing::Shown) {
+            if draft.period.contains(self.clock)
+                && self.join(&draft, member, &mut joining)? == Some(Standing::Shown)
+            {
                 drafts.push(Draft { parameters: member.parameters, ..draft });
                 continue;
             }
@@ -67,7 +69,9 @@ impl Admission<'_> {
         let plan = self.joins.query(definition, draft.query).group.as_ref().expect("its query has groups");
         let key = match plan {
             GroupPlan::First(_) => Key::group(self.seed, definition, &[member.group]),
-            GroupPlan::Totals(_) => Key::group(self.seed, definition, &[member.group, draft.object_id, draft.data]),
+            GroupPlan::Totals(_) => {
+                Key::group(self.seed, definition, &[member.group, draft.object_id, draft.data])
+            }
         };
         if joining.memberships.len() == MAX_GROUPS {
             joining.failures.push((TOO_MANY_GROUPS, definition));
@@ -81,7 +85,9 @@ impl Admission<'_> {
             None => {
                 let group = Group::load(key, self.read)?.unwrap_or_else(|| match plan {
                     GroupPlan::First(limit) => Group::ranked(key, definition, *limit),
-                    GroupPlan::Totals(_) => Group::counted(key, definition, [member.parameters, draft.object_id, draft.data]),
+                    GroupPlan::Totals(_) => {
+                        Group::counted(key, definition, [member.parameters, draft.object_id, draft.data])
+                    }
                 });
                 let standing = match plan {
                     GroupPlan::Totals(_) => Standing::Counted,

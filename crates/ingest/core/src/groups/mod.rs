@@ -86,12 +86,18 @@ impl Group {
         }
         let (definition, pages) = (reader.varint32()?, Pages::new(key, reader.varint()?));
         let kind = match reader.u8()? {
-            RANKED => Kind::Ranked { limit: reader.varint32()?, shown: Tree::decode(reader)?, hidden: Tree::decode(reader)? },
+            RANKED => Kind::Ranked {
+                limit: reader.varint32()?,
+                shown: Tree::decode(reader)?,
+                hidden: Tree::decode(reader)?,
+            },
             COUNTED => Kind::Counted {
                 members: reader.varint()?,
                 row: [reader.str()?, reader.str()?, reader.str()?].map(String::from),
                 totals: Totals::decode(reader)?,
-                candidates: (0..reader.varint()?).map(|_| Tree::decode(reader)).collect::<std::result::Result<_, _>>()?,
+                candidates: (0..reader.varint()?)
+                    .map(|_| Tree::decode(reader))
+                    .collect::<std::result::Result<_, _>>()?,
             },
             _ => return Err(Malformed("a group is of an unknown kind").into()),
         };
@@ -159,22 +165,29 @@ impl Group {
     /// Whether its trees have the member where its record says.
     pub fn has(&mut self, row: Key, member: &Membership, read: Read) -> Result<bool> {
         let mut has_all = true;
-        self.edit(row, member, |tree, entry, pages| tree.contains(entry, pages, read).map(|has| has_all &= has))?;
+        self.edit(row, member, |tree, entry, pages| {
+            tree.contains(entry, pages, read).map(|has| has_all &= has)
+        })?;
         Ok(has_all)
     }
 
     /// Visits each of a member's entries, with the tree that it belongs in.
-    fn edit(&mut self, row: Key, member: &Membership, mut visit: impl FnMut(&mut Tree, &[u8], &mut Pages) -> Result) -> Result {
+    fn edit(
+        &mut self,
+        row: Key,
+        member: &Membership,
+        mut visit: impl FnMut(&mut Tree, &[u8], &mut Pages) -> Result,
+    ) -> Result {
         match (&mut self.kind, member.standing) {
-            (Kind::Ranked { shown: tree, .. }, Standing::Shown) | (Kind::Ranked { hidden: tree, .. }, Standing::Hidden) => {
+            (Kind::Ranked { shown: tree, .. }, Standing::Shown)
+            | (Kind::Ranked { hidden: tree, .. }, Standing::Hidden) => {
                 visit(tree, &entry(&member.values, row), &mut self.pages)
             }
-            (Kind::Counted { candidates, .. }, Standing::Counted) => {
-                Totals::candidates(&member.values).try_for_each(|(nth, candidate)| {
+            (Kind::Counted { candidates, .. }, Standing::Counted) => Totals::candidates(&member.values)
+                .try_for_each(|(nth, candidate)| {
                     candidates.resize_with(candidates.len().max(nth + 1), Tree::default);
                     visit(&mut candidates[nth], &entry(candidate, row), &mut self.pages)
-                })
-            }
+                }),
             _ => Err(OF_ANOTHER_KIND.into()),
         }
     }
@@ -197,7 +210,9 @@ impl Group {
     pub fn next_turn(&self, read: Read) -> Result<Option<Turn>> {
         let Kind::Ranked { limit, shown, hidden } = &self.kind else { return Ok(None) };
         let (found, from, to) = match shown.len().cmp(&u64::from(*limit)) {
-            std::cmp::Ordering::Greater => (shown.last(&self.pages, read)?, Standing::Shown, Standing::Hidden),
+            std::cmp::Ordering::Greater => {
+                (shown.last(&self.pages, read)?, Standing::Shown, Standing::Hidden)
+            }
             room => {
                 let mut next = hidden.first(&self.pages, read)?;
                 if room.is_eq() && next.is_some() && shown.last(&self.pages, read)? < next {

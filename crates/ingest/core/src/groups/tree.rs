@@ -76,7 +76,11 @@ impl Pages {
         }
         let (middle, number) = (&all[all.len() / 2], self.next_number());
         let (item, start) = (encode_item(middle.key, Some(number)), middle.span.start);
-        let first = if height == 0 { page[middle.span.clone()].to_vec() } else { encode_item(&[], Some(middle.child)) };
+        let first = if height == 0 {
+            page[middle.span.clone()].to_vec()
+        } else {
+            encode_item(&[], Some(middle.child))
+        };
         self.put(number, [&first, &page[middle.span.end..]].concat());
         page.truncate(start);
         Ok(Some(item))
@@ -115,7 +119,9 @@ fn encode_item(key: &[u8], child: Option<u64>) -> Vec<u8> {
 
 /// The last item whose key is not above the entry.
 fn floor<'p>(page: &'p [u8], height: u8, entry: &[u8]) -> Result<Option<Item<'p>>> {
-    items(page, height).take_while(|it| !it.as_ref().is_ok_and(|it| it.key > entry)).try_fold(None, |_, it| it.map(Some))
+    items(page, height)
+        .take_while(|it| !it.as_ref().is_ok_and(|it| it.key > entry))
+        .try_fold(None, |_, it| it.map(Some))
 }
 
 impl Tree {
@@ -273,7 +279,11 @@ mod tests {
             let outcome = act(&mut self.tree, &mut pages, &read).unwrap();
             self.count = pages.count;
             for (key, page) in pages.written {
-                _ = if page.is_empty() { self.pages.get_mut().remove(&key) } else { self.pages.get_mut().insert(key, page) };
+                _ = if page.is_empty() {
+                    self.pages.get_mut().remove(&key)
+                } else {
+                    self.pages.get_mut().insert(key, page)
+                };
             }
             outcome
         }
@@ -281,8 +291,11 @@ mod tests {
 
     #[test]
     fn a_tree_is_a_sorted_set_and_keeps_nothing_of_an_entry_that_has_gone() {
-        let (mut random, mut stored, mut model) = (StdRng::seed_from_u64(1), Stored::default(), BTreeSet::new());
-        let entry = |number: u32| format!("<{number:05}>{}", "x".repeat([0, 30, 300][number as usize % 3])).into_bytes();
+        let (mut random, mut stored, mut model) =
+            (StdRng::seed_from_u64(1), Stored::default(), BTreeSet::new());
+        let entry = |number: u32| {
+            format!("<{number:05}>{}", "x".repeat([0, 30, 300][number as usize % 3])).into_bytes()
+        };
         for step in 0..30_000 {
             let wanted = entry(random.random_range(0..1500));
             let adds = random.random_bool([0.9, 0.5, 0.0][step / 10_000]);
@@ -295,8 +308,12 @@ mod tests {
                 let mut pages = stored.pages.get_mut().values().chain([&stored.tree.root]);
                 assert!(step % 20 > 0 || !pages.any(|page| page.windows(7).any(|it| it == &wanted[..7])));
             }
-            let ends = stored.with(|tree, pages, read| Ok([tree.first(pages, read)?, tree.last(pages, read)?]));
-            assert_eq!((ends, stored.tree.len()), ([model.first().cloned(), model.last().cloned()], model.len() as u64));
+            let ends =
+                stored.with(|tree, pages, read| Ok([tree.first(pages, read)?, tree.last(pages, read)?]));
+            assert_eq!(
+                (ends, stored.tree.len()),
+                ([model.first().cloned(), model.last().cloned()], model.len() as u64)
+            );
         }
         model.iter().for_each(|entry| stored.with(|tree, pages, read| tree.remove(entry, pages, read)));
         assert_eq!((stored.pages.get_mut().len(), stored.tree.root.len()), (0, 0));

@@ -15,7 +15,11 @@ use crate::Refusal;
 pub struct GroupedRows([Option<Groups>; 2]);
 
 impl GroupedRows {
-    pub async fn read(comparison: &Comparison<'_>, tables: &[&Table], memory_bytes: usize) -> Result<Self, Refusal> {
+    pub async fn read(
+        comparison: &Comparison<'_>,
+        tables: &[&Table],
+        memory_bytes: usize,
+    ) -> Result<Self, Refusal> {
         let (mut all, mut wanted) = (Self([None, None]), BTreeSet::new());
         for &(side, plan, _) in &comparison.plans {
             all.0[side as usize] = Some(Groups::new(plan));
@@ -48,12 +52,23 @@ impl GroupedRows {
 
     /// Counts the totals that have one table and id as one row, whichever side has them.
     pub fn add_totals(&self, comparison: &Comparison, tally: &mut Tally) {
-        let sides = comparison.plans.iter().filter_map(|&(side, plan, _)| Some((side, plan, self.0[side as usize].as_ref()?)));
-        let rows = sides.flat_map(|(side, plan, groups)| groups.totals().map(move |(output, data)| (side, plan, output, data)));
-        let rows = rows.sorted_by_key(|(_, _, output, _)| (output.object_type, output.object_id)).collect_vec();
-        for same in rows.chunk_by(|a, b| (a.2.object_type, a.2.object_id) == (b.2.object_type, b.2.object_id)) {
+        let sides = comparison
+            .plans
+            .iter()
+            .filter_map(|&(side, plan, _)| Some((side, plan, self.0[side as usize].as_ref()?)));
+        let rows = sides.flat_map(|(side, plan, groups)| {
+            groups.totals().map(move |(output, data)| (side, plan, output, data))
+        });
+        let rows =
+            rows.sorted_by_key(|(_, _, output, _)| (output.object_type, output.object_id)).collect_vec();
+        for same in rows.chunk_by(|a, b| (a.2.object_type, a.2.object_id) == (b.2.object_type, b.2.object_id))
+        {
             for (side, plan, output, data) in same {
-                tally.add_output(*side, plan.definitions()[output.definition].fingerprint, Output { data, ..*output });
+                tally.add_output(
+                    *side,
+                    plan.definitions()[output.definition].fingerprint,
+                    Output { data, ..*output },
+                );
             }
             tally.end_row();
         }

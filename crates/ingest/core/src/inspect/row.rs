@@ -126,12 +126,21 @@ impl Inspector {
     }
 
     /// The groups among whose first rows this one is, according to the row index.
-    async fn groups_that_show(&self, state: &State, parts: &[(TableId, &Description)], key: &[String]) -> Result<Vec<Key>, Refusal> {
+    async fn groups_that_show(
+        &self,
+        state: &State,
+        parts: &[(TableId, &Description)],
+        key: &[String],
+    ) -> Result<Vec<Key>, Refusal> {
         let (identity, mut groups) = (key.iter().map(|value| Some(value.as_str())).collect_vec(), Vec::new());
         for (id, _) in parts {
             let record = Key::record(*id, state.seed, &identity);
-            let marks = self.read(move |index| Ok(Marks::decode(RowRecord::decode(&index.get(record)?)?.marks)?)).await?;
-            groups.extend(marks.memberships.iter().filter(|it| it.standing == Standing::Shown).map(|it| it.group));
+            let marks = self
+                .read(move |index| Ok(Marks::decode(RowRecord::decode(&index.get(record)?)?.marks)?))
+                .await?;
+            groups.extend(
+                marks.memberships.iter().filter(|it| it.standing == Standing::Shown).map(|it| it.group),
+            );
         }
         Ok(groups)
     }
@@ -162,10 +171,12 @@ impl Inspector {
                 _ => given.clone(),
             });
             let printed = printed.collect_vec();
-            let (shown, active) = (self.groups_that_show(state, parts, &printed).await?, state.configs.active_definitions());
+            let (shown, active) =
+                (self.groups_that_show(state, parts, &printed).await?, state.configs.active_definitions());
             let group_of = |definition: usize, member: GroupMember| {
                 let prefix = &catalog.prefixes[&plan.definitions()[definition].fingerprint];
-                let (&id, _) = active.iter().find(|(_, it)| *it == prefix).expect("it is an active definition");
+                let (&id, _) =
+                    active.iter().find(|(_, it)| *it == prefix).expect("it is an active definition");
                 Key::group(state.seed, id, &[member.group])
             };
             let (mut buckets, mut rejections, mut unplaced) = (Vec::<String>::new(), Vec::new(), Vec::new());
@@ -177,7 +188,9 @@ impl Inspector {
                     let why = member.and_then(|member| match own.group_plan()? {
                         GroupPlan::First(_) if shown.contains(&group_of(definition, member)) => None,
                         GroupPlan::First(1) => Some("it is not the first row of its group".to_owned()),
-                        GroupPlan::First(limit) => Some(format!("it is not among the first {limit} rows of its group")),
+                        GroupPlan::First(limit) => {
+                            Some(format!("it is not among the first {limit} rows of its group"))
+                        }
                         GroupPlan::Totals(form) => Some(format!(
                             "it is only counted, in the row {} of `{}`",
                             output.object_id, form.object_type

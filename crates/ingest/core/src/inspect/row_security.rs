@@ -104,7 +104,8 @@ pub async fn compare_with_row_security(
 
         let note = |(given, _): &mut (Vec<Given>, &mut SecurityReport), _, definition, output: Output| {
             // A row that is counted, or may come to be among the first of its group, is as good as given.
-            let parameters = bucketsync_rules::GroupMember::of(output.parameters).map_or(output.parameters, |it| it.parameters);
+            let parameters = bucketsync_rules::GroupMember::of(output.parameters)
+                .map_or(output.parameters, |it| it.parameters);
             let readers = readers[Side::New as usize].get(&definition).and_then(|it| it.get(parameters));
             let readers = readers.map_or(0, |it| it & !STRANGER);
             if readers != 0 {

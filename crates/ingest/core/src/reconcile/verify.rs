@@ -234,7 +234,8 @@ impl Verification {
         // A wrong draft would show only once its parent has moved.
         let unsound = writer.unsound_groups(rules, key, &marks)?;
         let is_stale = |id| {
-            unsound.contains(&id) || placed.marks.hash_of(id).is_some_and(|hash| marks.hash_of(id) != Some(hash))
+            unsound.contains(&id)
+                || placed.marks.hash_of(id).is_some_and(|hash| marks.hash_of(id) != Some(hash))
         };
         if differing == self.pass.report.rows_differing {
             let stale =
@@ -251,8 +252,19 @@ impl Verification {
     }
 
     /// A row that is ranked or counted, and should not be, may be in no bucket. Its group is wrong all the same.
-    pub(super) fn compare_groups(&mut self, id: TableId, table: &TableName, rules: &Rules, stored: &Marks, wanted: &Marks) {
-        let extra = stored.drafted.iter().map(|it| it.0).filter(|&it| wanted.hash_of(it).is_none() && rules.joins().is_grouped(it));
+    pub(super) fn compare_groups(
+        &mut self,
+        id: TableId,
+        table: &TableName,
+        rules: &Rules,
+        stored: &Marks,
+        wanted: &Marks,
+    ) {
+        let extra = stored
+            .drafted
+            .iter()
+            .map(|it| it.0)
+            .filter(|&it| wanted.hash_of(it).is_none() && rules.joins().is_grouped(it));
         self.report(id, table, extra.map(|it| (DifferenceKind::Extra, somewhere_in(it))), None);
     }
 

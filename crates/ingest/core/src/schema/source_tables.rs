@@ -13,7 +13,9 @@ pub fn source_tables<'a>(tables: impl IntoIterator<Item = &'a Table>) -> Vec<Sou
             .enumerate()
             .map(|(nth, column)| source_column(column, table.nuance(nth), key.contains(&nth)));
         let columns: Vec<_> = columns.collect();
-        let key = Vec::from_iter(table.identity.key().into_iter().flatten().map(|&it| table.columns[it].name.clone()));
+        let key = Vec::from_iter(
+            table.identity.key().into_iter().flatten().map(|&it| table.columns[it].name.clone()),
+        );
         table.names().map(move |name| SourceTable {
             tag: None,
             schema: name.schema.clone(),

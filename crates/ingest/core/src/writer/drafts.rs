@@ -196,7 +196,16 @@ impl SourceWriter<'_> {
             omission.definitions.push(definition);
             omission.is_crowded |= why == CROWDED;
         }
-        Ok(PlacedRow { plain, placement, earlier, marks, drafts: kept, omission, untouched, new_groups: joining.new_groups })
+        Ok(PlacedRow {
+            plain,
+            placement,
+            earlier,
+            marks,
+            drafts: kept,
+            omission,
+            untouched,
+            new_groups: joining.new_groups,
+        })
     }
 
     pub(super) fn place_and_write<'a>(
@@ -249,7 +258,8 @@ impl SourceWriter<'_> {
             results: take(results),
             closes: take(closes),
         };
-        let groups = self.regroup(key, &row.earlier.memberships, &row.marks.memberships, take(&mut row.new_groups))?;
+        let groups =
+            self.regroup(key, &row.earlier.memberships, &row.marks.memberships, take(&mut row.new_groups))?;
         row.marks.marks = self.move_marks(rules, &row.earlier.marks, wanted, take(links))?;
         let changes_served_group = self.write_groups(rules, groups);
         if let Some(records) = self.intake().earlier_records.upgrade() {

@@ -35,9 +35,9 @@ impl SourceWriter<'_> {
                     group.remove(row, was, read)?;
                     group
                 }
-                EitherOrBoth::Right(is) => {
-                    new_groups.swap_remove(new_groups.iter().position(|it| it.key() == is.group).expect("it has been read"))
-                }
+                EitherOrBoth::Right(is) => new_groups.swap_remove(
+                    new_groups.iter().position(|it| it.key() == is.group).expect("it has been read"),
+                ),
             };
             pair.right().map_or(Ok(()), |is| group.add(row, is, read))?;
             changed.push(group);
@@ -94,9 +94,11 @@ impl SourceWriter<'_> {
         let (bytes, mut outputs) = (self.get(key)?, Outputs::default());
         if let Some(group) = &group
             && let query = rules.joins().query(group.definition, 0)
-            && let (Some(GroupPlan::Totals(form)), Some(target)) = (&query.group, rules.target(group.definition))
+            && let (Some(GroupPlan::Totals(form)), Some(target)) =
+                (&query.group, rules.target(group.definition))
         {
-            let (parameters, object_id, data) = group.totals_row(form, &|key| self.overlay.get(key.into()))?;
+            let (parameters, object_id, data) =
+                group.totals_row(form, &|key| self.overlay.get(key.into()))?;
             let output = bucketsync_rules::Output {
                 definition: 0,
                 query: 0,
@@ -110,14 +112,17 @@ impl SourceWriter<'_> {
             outputs.push(key, "", target, output);
         }
         let all = 0..outputs.count();
-        let new = NewRow { is_conditional: outputs.are_conditional(all.clone()), copies: 1, ..NewRow::none() };
+        let new =
+            NewRow { is_conditional: outputs.are_conditional(all.clone()), copies: 1, ..NewRow::none() };
         self.write(rules, "", key, &RowRecord::decode(&bytes)?, new.with_outputs(outputs.get(all)))?;
         self.count_placed_marks(1);
         Ok(())
     }
 
     /// As far as the log has applied them.
-    pub fn records_of_totals(&self) -> impl Iterator<Item = std::result::Result<(Key, Value), IndexError>> + use<> {
+    pub fn records_of_totals(
+        &self,
+    ) -> impl Iterator<Item = std::result::Result<(Key, Value), IndexError>> + use<> {
         self.overlay.index().records(TableId::TOTALS)
     }
 
@@ -129,7 +134,10 @@ impl SourceWriter<'_> {
             if !rules.target(group.definition).is_some_and(|it| it.is_active) {
                 continue;
             }
-            if !group.has(row, member, read)? || group.next_turn(read)?.is_some() || !self.has_sent_totals(rules, &group)? {
+            if !group.has(row, member, read)?
+                || group.next_turn(read)?.is_some()
+                || !self.has_sent_totals(rules, &group)?
+            {
                 unsound.push(group.definition);
             }
         }
@@ -139,10 +147,13 @@ impl SourceWriter<'_> {
     fn has_sent_totals(&self, rules: &Rules, group: &Group) -> Result<bool> {
         let query = rules.joins().query(group.definition, 0);
         let Some(GroupPlan::Totals(form)) = &query.group else { return Ok(true) };
-        let (key, (_, object_id, data)) = (group.key().totals(), group.totals_row(form, &|key| self.overlay.get(key.into()))?);
+        let (key, (_, object_id, data)) =
+            (group.key().totals(), group.totals_row(form, &|key| self.overlay.get(key.into()))?);
         let (bytes, mut subkey) = (self.get(key)?, String::new());
         key.write_subkey(0, &mut Vec::new(), &mut subkey);
-        let row = bucketsync_model::Row { object_type: &form.object_type, object_id, subkey: &subkey, data: &data };
-        Ok(!bytes.is_empty() && RowRecord::decode(&bytes)?.outputs.iter().all(|it| it.put.digest == row.digest()))
+        let row =
+            bucketsync_model::Row { object_type: &form.object_type, object_id, subkey: &subkey, data: &data };
+        Ok(!bytes.is_empty()
+            && RowRecord::decode(&bytes)?.outputs.iter().all(|it| it.put.digest == row.digest()))
     }
 }

@@ -68,13 +68,24 @@ fn cases(limit: u32) -> Vec<Case> {
 }
 
 fn config(cases: &[Case]) -> String {
-    let stream = |(name, query, ..): &Case| format!("  {name}: {{accept_potentially_dangerous_queries: true, query: {}}}\n", Value::from(&**query));
-    format!("config: {{edition: 3}}\nstreams:\n  stamps: {{query: SELECT * FROM stamps}}\n{}", cases.iter().map(stream).join(""))
+    let stream = |(name, query, ..): &Case| {
+        format!(
+            "  {name}: {{accept_potentially_dangerous_queries: true, query: {}}}\n",
+            Value::from(&**query)
+        )
+    };
+    format!(
+        "config: {{edition: 3}}\nstreams:\n  stamps: {{query: SELECT * FROM stamps}}\n{}",
+        cases.iter().map(stream).join("")
+    )
 }
 
 /// SQL for a case's rows, as [`served`] writes them.
 fn answer((_, _, columns, sql): &Case) -> String {
-    let line = format!("concat_ws(' ', p, {})", columns.iter().map(|it| format!("coalesce({it}::text, 'null')")).join(", "));
+    let line = format!(
+        "concat_ws(' ', p, {})",
+        columns.iter().map(|it| format!("coalesce({it}::text, 'null')")).join(", ")
+    );
     format!("(SELECT coalesce(string_agg({line}, ',' ORDER BY {line} COLLATE \"C\"), '') FROM ({sql}) q)")
 }
 
@@ -97,32 +108,60 @@ async fn assert_right(rig: &Rig, cases: &[Case]) {
 
 /// The posts with these ids. Half are in one channel, and many are tied in each column.
 fn insert(first: i32, last: i32, salt: u32) -> String {
-    let pick = |nth: u32, choices: &str| format!("(ARRAY[{choices}])[1 + abs(hashint4(n * 31 + {salt} * 7 + {nth})) % {}]", choices.split(',').count());
+    let pick = |nth: u32, choices: &str| {
+        format!(
+            "(ARRAY[{choices}])[1 + abs(hashint4(n * 31 + {salt} * 7 + {nth})) % {}]",
+            choices.split(',').count()
+        )
+    };
     let columns = [
         pick(0, "0, 0, 0, 0, 0, 0, 1, 1, 2, 3, 8, NULL"),
-        format!("{}::timestamptz + n % 7 * interval '0.25 s'", pick(1, "'2024-03-01', '2024-03-01', '2023-01-01', '0044-03-15 BC', '12000-01-01', '-infinity', 'infinity', NULL")),
+        format!(
+            "{}::timestamptz + n % 7 * interval '0.25 s'",
+            pick(
+                1,
+                "'2024-03-01', '2024-03-01', '2023-01-01', '0044-03-15 BC', '12000-01-01', '-infinity', 'infinity', NULL"
+            )
+        ),
         pick(2, "1, 5, 5, -7, 2000000000, NULL"),
         pick(3, "0.1, 0.2, -3, 10, 9999999999.99, NULL"),
-        format!("CASE WHEN n % 97 = 0 THEN 'NaN' ELSE {} END", pick(4, "0.1, 0.10, 9, 10, -10.5, 123456789012345678901234567890.5, NULL")),
+        format!(
+            "CASE WHEN n % 97 = 0 THEN 'NaN' ELSE {} END",
+            pick(4, "0.1, 0.10, 9, 10, -10.5, 123456789012345678901234567890.5, NULL")
+        ),
         pick(5, "0::float8, '-0', 1e-9, -2.5, 'Infinity', 'NaN', NULL"),
         pick(6, "'a', 'B', 'ab', 'é', '', NULL"),
         format!("md5({})::uuid", pick(7, "'a', 'b', 'c', NULL")),
     ];
-    format!("INSERT INTO posts SELECT n, {}, '{salt}' FROM generate_series({first}, {last}) n ON CONFLICT DO NOTHING;", columns.join(", "))
+    format!(
+        "INSERT INTO posts SELECT n, {}, '{salt}' FROM generate_series({first}, {last}) n ON CONFLICT DO NOTHING;",
+        columns.join(", ")
+    )
 }
 
 fn statement(random: &mut StdRng) -> String {
-    let (id, other, channel) = (random.random_range(-100..300), random.random_range(0..300), random.random_range(0..5));
-    let some = [format!("id = {id}"), format!("id BETWEEN {id} AND {id} + 30"), format!("channel = {channel} AND id % 3 = {other} % 3")];
+    let (id, other, channel) =
+        (random.random_range(-100..300), random.random_range(0..300), random.random_range(0..5));
+    let some = [
+        format!("id = {id}"),
+        format!("id BETWEEN {id} AND {id} + 30"),
+        format!("channel = {channel} AND id % 3 = {other} % 3"),
+    ];
     let some = some.choose(random).unwrap();
     match random.random_range(0..100) {
         0..35 => insert(id, id + [0, 0, 5, 60].choose(random).unwrap(), other),
         35..45 => format!("DELETE FROM posts WHERE {some};"),
-        45..55 => format!("DELETE FROM posts WHERE id IN (SELECT id FROM posts WHERE channel = {channel} ORDER BY at DESC, id LIMIT {other} % 9);"),
+        45..55 => format!(
+            "DELETE FROM posts WHERE id IN (SELECT id FROM posts WHERE channel = {channel} ORDER BY at DESC, id LIMIT {other} % 9);"
+        ),
         55..65 => format!("UPDATE posts SET channel = {channel} WHERE {some};"),
         65..75 => format!("UPDATE posts SET body = '{other}' WHERE {some};"),
-        75..85 => format!("UPDATE posts SET at = at + interval '{id} days', cents = -cents, rate = rate + 1, price = -price WHERE {some};"),
-        85..90 => format!("UPDATE posts SET id = {other} WHERE id = {id} AND NOT EXISTS (SELECT FROM posts WHERE id = {other});"),
+        75..85 => format!(
+            "UPDATE posts SET at = at + interval '{id} days', cents = -cents, rate = rate + 1, price = -price WHERE {some};"
+        ),
+        85..90 => format!(
+            "UPDATE posts SET id = {other} WHERE id = {id} AND NOT EXISTS (SELECT FROM posts WHERE id = {other});"
+        ),
         90..97 => format!("UPDATE channels SET owner = 'user' || {other} % 3 WHERE id = {channel};"),
         97..99 => format!("DELETE FROM posts WHERE channel = {channel};"),
         _ => "TRUNCATE posts;".into(),
@@ -136,8 +175,11 @@ async fn every_checkpoint_is_what_postgres_answers_under_random_changes_and_uphe
     println!("GROUPS_SEED={seed}");
     let (mut random, all) = (StdRng::seed_from_u64(seed), cases(5));
     let answers = all.iter().map(|it| format!("('{}', {})", it.0, answer(it))).join(", ");
-    let stamp = format!("INSERT INTO stamps VALUES {answers} ON CONFLICT (id) DO UPDATE SET answer = excluded.answer;");
-    let mut rig = Rig::start_unsealed(&format!("{TABLES} {} {stamp}", insert(-100, 300, 0)), &config(&all)).await;
+    let stamp = format!(
+        "INSERT INTO stamps VALUES {answers} ON CONFLICT (id) DO UPDATE SET answer = excluded.answer;"
+    );
+    let mut rig =
+        Rig::start_unsealed(&format!("{TABLES} {} {stamp}", insert(-100, 300, 0)), &config(&all)).await;
     let judged = all.clone();
     rig.at_every_checkpoint(move |published| {
         for (_, stamp) in published.served("stamps") {
@@ -168,7 +210,13 @@ async fn every_checkpoint_is_what_postgres_answers_under_random_changes_and_uphe
                 "SELECT pg_terminate_backend(active_pid), pg_sleep(0.01), pg_drop_replication_slot(slot_name)
                  FROM pg_replication_slots WHERE slot_type = 'logical' AND NOT temporary",
             ),
-            3 | 4 => _ = rig.begin_deploy(&config(&all.iter().filter(|_| random.random_ratio(3, 4)).cloned().collect_vec())).await,
+            3 | 4 => {
+                _ = rig
+                    .begin_deploy(&config(
+                        &all.iter().filter(|_| random.random_ratio(3, 4)).cloned().collect_vec(),
+                    ))
+                    .await
+            }
             _ => assert_eq!(rig.verify(false).await.differences, []),
         }
     }
@@ -224,7 +272,8 @@ async fn verify_finds_rows_that_are_only_ranked_or_counted_and_a_repair_is_one_c
     for case in [last, totals].map(|it| [it]) {
         let rig = Rig::start_unsealed(&format!("{TABLES} {FILL}(1, 300) n"), &config(&case)).await;
         // Postgres does not stream the changes of a table that its catalog calls unlogged.
-        let persistence = |kind| format!("UPDATE pg_class SET relpersistence = '{kind}' WHERE relname = 'posts';");
+        let persistence =
+            |kind| format!("UPDATE pg_class SET relpersistence = '{kind}' WHERE relname = 'posts';");
         let unseen = "UPDATE posts SET at = now(), cents = 9 WHERE id = 1; UPDATE posts SET channel = NULL WHERE id = 2; DELETE FROM posts WHERE id = 3;";
         let before = rig.sql(&format!("SELECT {}", answer(&case[0])));
         rig.sql(&format!("BEGIN; {} {unseen} {} COMMIT", persistence('u'), persistence('p')));
@@ -241,7 +290,9 @@ async fn nothing_is_left_of_groups_that_are_emptied_or_retired() {
     let all = cases(5);
     let rig = Rig::start_unsealed(&format!("{TABLES} {}", insert(1, 2000, 0)), &config(&all)).await;
     let first = Key::from_bits(7 << 120);
-    let entries = || rig.disks.index.range(first..=*Key::ALL.end()).chain(rig.disks.index.records(TableId::TOTALS)).count();
+    let entries = || {
+        rig.disks.index.range(first..=*Key::ALL.end()).chain(rig.disks.index.records(TableId::TOTALS)).count()
+    };
     assert!(entries() > 100);
     rig.sql("DELETE FROM posts");
     assert_right(&rig, &all).await;
@@ -261,8 +312,20 @@ async fn a_row_that_leaves_a_window_of_time_leaves_its_group() {
     let recent = "at > now() - interval '1 hour'";
     let of = |name, query, columns, sql: &str| (name, query, columns, sql.to_owned());
     let all: [Case; 2] = [
-        of("first", format!("SELECT id FROM posts WHERE {ONE} AND {recent} ORDER BY at LIMIT 1"), &["id"][..], "SELECT 1 AS p, 3 AS id"),
-        of("counts", format!("SELECT channel AS id, count(*) FROM posts AS counts WHERE {ONE} AND {recent} GROUP BY channel"), &["count"], "SELECT 1 AS p, 2 AS count"),
+        of(
+            "first",
+            format!("SELECT id FROM posts WHERE {ONE} AND {recent} ORDER BY at LIMIT 1"),
+            &["id"][..],
+            "SELECT 1 AS p, 3 AS id",
+        ),
+        of(
+            "counts",
+            format!(
+                "SELECT channel AS id, count(*) FROM posts AS counts WHERE {ONE} AND {recent} GROUP BY channel"
+            ),
+            &["count"],
+            "SELECT 1 AS p, 2 AS count",
+        ),
     ];
     let rig = Rig::start_unsealed(TABLES, &config(&all)).await;
     rig.sql("INSERT INTO posts (id, channel, at) SELECT n, 1, now() - interval '1 hour' + (ARRAY[1, 2, 999, 1000])[n] * interval '1 s' FROM generate_series(1, 4) n");
@@ -272,13 +335,18 @@ async fn a_row_that_leaves_a_window_of_time_leaves_its_group() {
 
 #[tokio::test]
 async fn a_migration_repairs_the_order_or_holds_the_readers_if_it_cannot_be_kept() {
-    let page = |sql: &str| -> [Case; 1] { [("page", format!("SELECT id FROM posts WHERE {ONE} ORDER BY cents LIMIT 3"), &["id"], sql.into())] };
+    let page = |sql: &str| -> [Case; 1] {
+        [("page", format!("SELECT id FROM posts WHERE {ONE} ORDER BY cents LIMIT 3"), &["id"], sql.into())]
+    };
     let first = page("SELECT channel AS p, id FROM posts ORDER BY cents, id LIMIT 3");
     let rig = Rig::start_unsealed(&format!("{TABLES} {FILL}(1, 300) n"), &config(&first)).await;
     for change in ["TYPE text COLLATE \"C\"", "TYPE numeric USING -cents::numeric"] {
         rig.sql(&format!("ALTER TABLE posts ALTER cents {change}; UPDATE posts SET body = '' WHERE id = 7"));
         let wanted = rig.sql(&format!("SELECT {}", answer(&first[0])));
-        rig.until("the repair", async || (served(&rig.disks.model.lock().published, &first[0]) == wanted).then_some(())).await;
+        rig.until("the repair", async || {
+            (served(&rig.disks.model.lock().published, &first[0]) == wanted).then_some(())
+        })
+        .await;
     }
     rig.sql("ALTER TABLE posts ALTER cents TYPE interval USING cents * interval '1 s'; UPDATE posts SET body = '' WHERE id = 8");
     rig.has_problem("order cannot be followed exactly").await;

@@ -157,8 +157,13 @@ async fn a_row_passes_at_just_the_times_at_which_it_passes_in_postgres() {
         type_name: format!("{class:?}"),
         is_nullable: true,
     });
-    let tables =
-        [SourceTable { tag: None, key: Vec::new(), schema: "public".into(), name: "t".into(), columns: described.collect() }];
+    let tables = [SourceTable {
+        tag: None,
+        key: Vec::new(),
+        schema: "public".into(),
+        name: "t".into(),
+        columns: described.collect(),
+    }];
 
     for condition in CONDITIONS.trim().lines() {
         let query = format!("SELECT id FROM t WHERE {condition}");

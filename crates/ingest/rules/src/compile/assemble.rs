@@ -328,7 +328,10 @@ impl<'a> Builder<'a> {
             // A hold may take a joined bucket away whole, so it has no other rows.
             // Nor has one whose rows are grouped, so that editing another query leaves it alone.
             let apart = selection.grouping.is_some().then(|| canonical.clone());
-            groups.entry((reached_by, selection.hops.is_empty(), apart)).or_default().insert(canonical, selection);
+            groups
+                .entry((reached_by, selection.hops.is_empty(), apart))
+                .or_default()
+                .insert(canonical, selection);
         }
         for ((reached_by, ..), selections) in groups {
             let reached_by =

@@ -58,21 +58,28 @@ impl Lowerer<'_, '_, '_> {
             return Err(problem(message, "remove the others"));
         }
         let count = draft.values.len();
-        select.projection.extend(draft.values.into_iter().map(|expr| ast::SelectItem::ExprWithAlias { expr, alias: "_".into() }));
+        select.projection.extend(
+            draft.values.into_iter().map(|expr| ast::SelectItem::ExprWithAlias { expr, alias: "_".into() }),
+        );
         let has_join = select.from.len() != 1 || !select.from[0].joins.is_empty();
         *query.body = ast::SetExpr::Select(select);
         let (mut items, condition) = self.query(&query)?;
         let values = items.split_off(items.len() - count);
 
         let table = match &condition {
-            Condition::All(parts) if let (false, Some(&Condition::Present(id, _))) = (has_join, parts.first()) => {
+            Condition::All(parts)
+                if let (false, Some(&Condition::Present(id, _))) = (has_join, parts.first()) =>
+            {
                 self.sources.table(id).map(|table| (id, table))
             }
             _ => None,
         };
         let Some((id, table)) = table else {
             let fix = "name one table in FROM, and reach the others with `IN (SELECT …)` or `EXISTS`";
-            return Err(problem("rows are ranked and counted in one table, since a join could repeat them", fix));
+            return Err(problem(
+                "rows are ranked and counted in one table, since a join could repeat them",
+                fix,
+            ));
         };
         if table.pattern.is_wildcard() {
             let fix = "give each table a query of its own";
@@ -83,9 +90,15 @@ impl Lowerer<'_, '_, '_> {
             ItemKind::AllOf(_) => unreachable!("it was added as a value"),
         };
         for (nth, item) in values.iter().enumerate() {
-            if value(&nth).any_leaf(|term| !matches!(term, Term::Field(of, _) if *of == id)) || value(&nth).reads_clock() {
+            if value(&nth).any_leaf(|term| !matches!(term, Term::Field(of, _) if *of == id))
+                || value(&nth).reads_clock()
+            {
                 let message = "rows can be grouped, sorted and counted only by their own columns";
-                return Err(Problem::new(item.span.clone(), message, "compare with parameters and `now()` in WHERE"));
+                return Err(Problem::new(
+                    item.span.clone(),
+                    message,
+                    "compare with parameters and `now()` in WHERE",
+                ));
             }
         }
         let grouping = Grouping { by: draft.by, keeps }.map(|it| it.map_leaves(&mut |nth| value(nth)));
@@ -101,7 +114,9 @@ impl Lowerer<'_, '_, '_> {
         if let Some(test) = select.qualify.take() {
             return Ok((self.qualify(&test, draft)?, self.sql.span(&test)));
         }
-        if let Some(ast::Distinct::On(values)) = select.distinct.take_if(|it| matches!(it, ast::Distinct::On(_))) {
+        if let Some(ast::Distinct::On(values)) =
+            select.distinct.take_if(|it| matches!(it, ast::Distinct::On(_)))
+        {
             for value in &values {
                 draft.group_by(self.output_or_column(value, select)?);
             }
@@ -116,7 +131,8 @@ impl Lowerer<'_, '_, '_> {
             if query.order_by.is_none() || !limit_by.is_empty() {
                 return Err(self.problem(limit, "LIMIT needs an order", "write `ORDER BY at DESC LIMIT 50`"));
             }
-            let keeps = Keeps::First { limit: self.limit(limit, 0)?, order: self.order_of(query, select, draft)? };
+            let keeps =
+                Keeps::First { limit: self.limit(limit, 0)?, order: self.order_of(query, select, draft)? };
             return Ok((keeps, self.sql.span(limit)));
         }
         self.totals(select, draft)
@@ -147,7 +163,8 @@ impl Lowerer<'_, '_, '_> {
 
     /// The constant, less `less`.
     fn limit(&self, value: &ast::Expr, less: u32) -> Checked<u32> {
-        let limit = number(value).and_then(|it| it.checked_sub(less)).filter(|it| (1..=MAX_KEPT_ROWS).contains(it));
+        let limit =
+            number(value).and_then(|it| it.checked_sub(less)).filter(|it| (1..=MAX_KEPT_ROWS).contains(it));
         limit.ok_or_else(|| {
             let fix = "write a number; for several sizes, give each a stream";
             self.problem(value, "the number of rows must be a constant from 1 to 1,000,000", fix)
@@ -155,17 +172,28 @@ impl Lowerer<'_, '_, '_> {
     }
 
     /// Takes the query's `ORDER BY`, if it has one.
-    fn order_of(&self, query: &mut ast::Query, select: &ast::Select, draft: &mut Draft) -> Checked<Vec<OrderBy<usize>>> {
+    fn order_of(
+        &self,
+        query: &mut ast::Query,
+        select: &ast::Select,
+        draft: &mut Draft,
+    ) -> Checked<Vec<OrderBy<usize>>> {
         match query.order_by.take() {
             None => Ok(Vec::new()),
-            Some(ast::OrderBy { kind: ast::OrderByKind::Expressions(all), interpolate: None }) => {
-                all.iter().map(|it| self.order_by(it, self.output_or_column(&it.expr, select)?, draft)).collect()
-            }
+            Some(ast::OrderBy { kind: ast::OrderByKind::Expressions(all), interpolate: None }) => all
+                .iter()
+                .map(|it| self.order_by(it, self.output_or_column(&it.expr, select)?, draft))
+                .collect(),
             Some(other) => Err(self.problem(&other, "this order is not supported", "list the columns")),
         }
     }
 
-    fn order_by(&self, written: &ast::OrderByExpr, value: ast::Expr, draft: &mut Draft) -> Checked<OrderBy<usize>> {
+    fn order_by(
+        &self,
+        written: &ast::OrderByExpr,
+        value: ast::Expr,
+        draft: &mut Draft,
+    ) -> Checked<OrderBy<usize>> {
         let is_descending = match (&written.options.sort, &written.with_fill) {
             (None | Some(ast::OrderBySort::Asc), None) => false,
             (Some(ast::OrderBySort::Desc), None) => true,
@@ -190,17 +218,21 @@ impl Lowerer<'_, '_, '_> {
         let Some(position) = number(value) else { return Ok(value.clone()) };
         let mut selected = select.projection.iter().map_while(selected_value);
         let found = position.checked_sub(1).and_then(|nth| selected.nth(nth as usize));
-        found.cloned().ok_or_else(|| self.problem(value, "no value has this position before a `*`", "name the column"))
+        found
+            .cloned()
+            .ok_or_else(|| self.problem(value, "no value has this position before a `*`", "name the column"))
     }
 
     /// Leaves each total's argument in its place in the `SELECT` list, or 1 for a count, since those have the types of the totals.
     fn totals(&self, select: &mut ast::Select, draft: &mut Draft) -> Checked<(Keeps<usize>, Span)> {
-        let clause = std::mem::replace(&mut select.group_by, ast::GroupByExpr::Expressions(Vec::new(), Vec::new()));
+        let clause =
+            std::mem::replace(&mut select.group_by, ast::GroupByExpr::Expressions(Vec::new(), Vec::new()));
         let (ast::GroupByExpr::Expressions(by, modifiers), span) = (&clause, self.sql.span(&clause)) else {
             return Err(self.problem(&clause, "GROUP BY ALL is not supported", "list the columns"));
         };
         if by.is_empty() || !modifiers.is_empty() {
-            let fix = "group by what WHERE compares, as in `SELECT owner AS id, count(*) AS n … GROUP BY owner`";
+            let fix =
+                "group by what WHERE compares, as in `SELECT owner AS id, count(*) AS n … GROUP BY owner`";
             return Err(Problem::new(span, "totals need a plain GROUP BY", fix));
         }
         for value in by {
@@ -211,11 +243,20 @@ impl Lowerer<'_, '_, '_> {
             let Some((aggregate, call)) = selected_value(item).and_then(as_aggregate) else { continue };
             let one = || ast::Expr::value(ast::Value::Number("1".into(), false));
             let argument = match (plain_call(call).filter(|_| call.over.is_none()), aggregate) {
-                (Some((_, [ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(value))])), _) => value.clone(),
-                (Some((_, [ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Wildcard)])), Aggregate::Count) => one(),
+                (Some((_, [ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(value))])), _) => {
+                    value.clone()
+                }
+                (
+                    Some((_, [ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Wildcard)])),
+                    Aggregate::Count,
+                ) => one(),
                 _ => {
                     let fix = "write `count(*)` or `sum(value)`; for some of the rows, `count(CASE WHEN … THEN 1 END)`";
-                    return Err(self.problem(call, "a total takes one value, with no DISTINCT, FILTER or OVER", fix));
+                    return Err(self.problem(
+                        call,
+                        "a total takes one value, with no DISTINCT, FILTER or OVER",
+                        fix,
+                    ));
                 }
             };
             let alias = match &*item {
@@ -227,7 +268,11 @@ impl Lowerer<'_, '_, '_> {
             *item = ast::SelectItem::ExprWithAlias { expr, alias };
         }
         if totals.len() > MAX_TOTALS {
-            return Err(Problem::new(span, "a query can have 32 totals at most", "divide them among several queries"));
+            return Err(Problem::new(
+                span,
+                "a query can have 32 totals at most",
+                "divide them among several queries",
+            ));
         }
         Ok((Keeps::Totals(totals), span))
     }
@@ -268,13 +313,20 @@ fn plain_call(call: &ast::Function) -> Option<(String, &[ast::FunctionArg])> {
             within_group,
             filter: None,
             null_treatment: None,
-            args: ast::FunctionArguments::List(ast::FunctionArgumentList { duplicate_treatment: None, args, clauses }),
+            args:
+                ast::FunctionArguments::List(ast::FunctionArgumentList {
+                    duplicate_treatment: None,
+                    args,
+                    clauses,
+                }),
         } if within_group.is_empty() && clauses.is_empty() => Some((name_of(call)?, args)),
         _ => None,
     }
 }
 
 fn number(value: &ast::Expr) -> Option<u32> {
-    let ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. }) = value else { return None };
+    let ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. }) = value else {
+        return None;
+    };
     digits.parse().ok()
 }

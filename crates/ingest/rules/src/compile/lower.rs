@@ -82,7 +82,8 @@ pub fn lower<'a>(sql: &'a Sql, context: Context<'a>, report: &mut Report) -> Che
         (lowerer.sources, lowerer.notes, lowerer.refusals) = Default::default();
         lowered = lowerer.outermost_query()?;
     }
-    let (Context { language, dialect, logic, options, .. }, (items, condition, grouping)) = (context, lowered);
+    let (Context { language, dialect, logic, options, .. }, (items, condition, grouping)) =
+        (context, lowered);
     let query = Query {
         dialect,
         logic,
@@ -126,7 +127,8 @@ pub struct Lowerer<'a, 'r, 't> {
     pub is_under_not: bool,
 }
 
-const ONLY_OUTERMOST: &str = "only the outermost SELECT of a stream's query can keep the first rows or the totals of each group";
+const ONLY_OUTERMOST: &str =
+    "only the outermost SELECT of a stream's query can keep the first rows or the totals of each group";
 
 impl Lowerer<'_, '_, '_> {
     pub fn problem(
@@ -191,7 +193,11 @@ impl Lowerer<'_, '_, '_> {
         let other =
             !locks.is_empty() || for_clause.is_some() || settings.is_some() || format_clause.is_some();
         self.forbid([
-            (self.at(order_by.as_ref()), "ORDER BY", "remove it, and sort on the device; to sync only the first rows, add LIMIT"),
+            (
+                self.at(order_by.as_ref()),
+                "ORDER BY",
+                "remove it, and sort on the device; to sync only the first rows, add LIMIT",
+            ),
             (self.at(limit_clause.as_ref()), "LIMIT or OFFSET", ONLY_OUTERMOST),
             (self.at(fetch.as_ref()), "FETCH", "write LIMIT"),
             (
@@ -240,7 +246,7 @@ impl Lowerer<'_, '_, '_> {
             (self.at(Some(group_by).filter(|_| grouped)), "GROUP BY", ONLY_OUTERMOST),
             (self.at(having.as_ref()), "HAVING", "use WHERE, or filter the totals on the device"),
             (whole(matches!(distinct, Some(ast::Distinct::On(_)))), "DISTINCT ON", ONLY_OUTERMOST),
-(self.at(qualify.as_ref()), "QUALIFY", ONLY_OUTERMOST),
+            (self.at(qualify.as_ref()), "QUALIFY", ONLY_OUTERMOST),
             (whole(other.contains(&true)), "a clause of this query", "use only SELECT, FROM, JOIN and WHERE"),
         ])?;
 

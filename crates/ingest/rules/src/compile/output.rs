@@ -81,6 +81,9 @@ impl Output {
         });
         let rename = query.sources.table(self.table).and_then(|table| table.alias.clone());
         let grouping = query.grouping.as_ref().map(|it| it.grouping.map(|value| part.on_row(value)));
-        Selection { grouping, ..part.selection(Shape::Object { rename, members: members.collect() }, &query.sources) }
+        Selection {
+            grouping,
+            ..part.selection(Shape::Object { rename, members: members.collect() }, &query.sources)
+        }
     }
 }

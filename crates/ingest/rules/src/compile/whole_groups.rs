@@ -41,7 +41,8 @@ pub fn check(query: &Query, part: &Part, first: &mut Option<Picked>) -> Checked<
     let filters = part.filters.iter().filter(|it| !grouping.decides(it)).cloned().collect();
     let picked = Picked { filters, ties, expansions: part.expansions.clone() };
     if first.as_ref().is_some_and(|first| *first != picked) {
-        let fix = "give each side of the OR a query of its own, or add the columns that it reads to the group";
+        let fix =
+            "give each side of the OR a query of its own, or add the columns that it reads to the group";
         return Err(Problem::new(span.clone(), "the sides of an OR pick different rows of one group", fix));
     }
     *first = Some(picked);
@@ -55,7 +56,10 @@ fn check_row_of_totals(query: &Query, part: &Part) -> Checked<()> {
     for item in &query.items {
         let problem = |message: &str, fix: &str| Err(Problem::new(item.span.clone(), message, fix));
         let ItemKind::Value { name, value, .. } = &item.kind else {
-            return problem("a group has no one value for each column", "select what it is grouped by, and totals");
+            return problem(
+                "a group has no one value for each column",
+                "select what it is grouped by, and totals",
+            );
         };
         let is_total = grouping.totals().iter().any(|it| it.name == *name);
         if !names.insert(name) {
@@ -68,7 +72,9 @@ fn check_row_of_totals(query: &Query, part: &Part) -> Checked<()> {
         }
     }
     let is_single = |value: &Scalar| {
-        part.keys.iter().any(|key| key.row == *value && !key.other.value.any_leaf(|term| term.source().is_some()))
+        part.keys
+            .iter()
+            .any(|key| key.row == *value && !key.other.value.any_leaf(|term| term.source().is_some()))
     };
     let is_in_id = |value: &Scalar| id.is_some_and(|id| id.any_part(&|it| it == value));
     if id.is_none() || !grouping.by.iter().map(without_hex).all(|it| is_in_id(it) || is_single(it)) {

@@ -33,10 +33,12 @@ impl Groups {
 
     /// Returns false, and does nothing, if the output is no member of a group.
     pub fn add(&mut self, output: &Output) -> bool {
-        let (Some(member), Some(plan)) = (GroupMember::of(output.parameters), &self.plans[output.definition]) else {
+        let (Some(member), Some(plan)) = (GroupMember::of(output.parameters), &self.plans[output.definition])
+        else {
             return false;
         };
-        let row = matches!(plan, GroupPlan::Totals(_)).then(|| [output.object_id, output.data].map(String::from));
+        let row =
+            matches!(plan, GroupPlan::Totals(_)).then(|| [output.object_id, output.data].map(String::from));
         let (values, row_bytes) = (member.values(), 256 + output.parameters.len() + output.data.len());
         let group = self.groups.entry((output.definition, member.group.into(), row)).or_insert_with(|| {
             self.bytes += row_bytes;
@@ -74,7 +76,9 @@ impl Groups {
     /// Each group's row of totals, before any join. Its data is given apart.
     pub fn totals(&self) -> impl Iterator<Item = (Output<'_>, String)> {
         self.groups.iter().filter_map(|((definition, _, row), group)| {
-            let (Some(GroupPlan::Totals(form)), Some([id, data])) = (&self.plans[*definition], row) else { return None };
+            let (Some(GroupPlan::Totals(form)), Some([id, data])) = (&self.plans[*definition], row) else {
+                return None;
+            };
             let data = group.totals.row(form, data, &group.least).expect("rules have written it");
             Some((group.output(*definition, [&form.object_type, id, ""]), data))
         })
@@ -83,7 +87,10 @@ impl Groups {
     /// Gives each row that the groups come to, before any join.
     pub fn finish(&self, mut sink: impl FnMut(Output<'_>)) {
         for ((definition, ..), group) in &self.groups {
-            group.first.iter().for_each(|(_, row)| sink(group.output(*definition, row.each_ref().map(String::as_str))));
+            group
+                .first
+                .iter()
+                .for_each(|(_, row)| sink(group.output(*definition, row.each_ref().map(String::as_str))));
         }
         self.totals().for_each(|(output, data)| sink(Output { data: &data, ..output }));
     }
@@ -92,6 +99,15 @@ impl Groups {
 impl Group {
     fn output<'a>(&'a self, definition: usize, [object_type, object_id, data]: [&'a str; 3]) -> Output<'a> {
         let (parameters, query, discriminator) = (&*self.parameters, 0, 0);
-        Output { definition, query, parameters, object_type, object_id, discriminator, data, is_joined: false }
+        Output {
+            definition,
+            query,
+            parameters,
+            object_type,
+            object_id,
+            discriminator,
+            data,
+            is_joined: false,
+        }
     }
 }

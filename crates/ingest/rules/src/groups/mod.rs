@@ -112,9 +112,12 @@ impl<Leaf> Grouping<Leaf> {
             is_descending,
             nulls_first,
         };
-        let total = |it: &Total<_>| Total { name: it.name.clone(), aggregate: it.aggregate, value: map(&it.value) };
+        let total =
+            |it: &Total<_>| Total { name: it.name.clone(), aggregate: it.aggregate, value: map(&it.value) };
         let keeps = match &self.keeps {
-            Keeps::First { limit, order } => Keeps::First { limit: *limit, order: order.iter().map(by).collect() },
+            Keeps::First { limit, order } => {
+                Keeps::First { limit: *limit, order: order.iter().map(by).collect() }
+            }
             Keeps::Totals(totals) => Keeps::Totals(totals.iter().map(total).collect()),
         };
         Grouping { by: self.by.iter().map(&map).collect(), keeps }
@@ -176,7 +179,9 @@ pub struct TotalsRow {
 
 impl Selection {
     pub(crate) fn group_plan(&self) -> Option<GroupPlan> {
-        let (grouping, Shape::Object { rename, .. }) = (self.grouping.as_ref()?, &self.shape) else { return None };
+        let (grouping, Shape::Object { rename, .. }) = (self.grouping.as_ref()?, &self.shape) else {
+            return None;
+        };
         let key = |total: &Total<_>| {
             let mut key = String::new();
             push_string(&mut key, &total.name);

@@ -80,7 +80,11 @@ impl Sorting {
                 Self::Time => push_far_time(out, text)?,
                 Self::Uuid => {
                     out.push(class::TEXT);
-                    out.extend(uuid::Uuid::try_parse(text).or(Err("text that is no UUID is sorted as one"))?.as_bytes());
+                    out.extend(
+                        uuid::Uuid::try_parse(text)
+                            .or(Err("text that is no UUID is sorted as one"))?
+                            .as_bytes(),
+                    );
                 }
                 Self::Plain | Self::Field => push_bytes(out, class::TEXT, text.as_bytes()),
             },
@@ -127,13 +131,14 @@ impl Sorting {
 /// Whether it has a year of four digits in our era, or is a time of day. Its digits then sort as it does, even if MySQL has let it name a day that does not exist.
 fn is_ordinary_time(text: &str) -> bool {
     let digits = text.bytes().take_while(u8::is_ascii_digit).count();
-    matches!((digits, text.as_bytes().get(digits)), (4, Some(b'-')) | (2, Some(b':'))) && !text.ends_with("BC")
+    matches!((digits, text.as_bytes().get(digits)), (4, Some(b'-')) | (2, Some(b':')))
+        && !text.ends_with("BC")
 }
 
 fn push_far_time(out: &mut Vec<u8>, text: &str) -> Result<(), Failure> {
     let micros = Time::parse(text).or(Err("text that is no time is sorted as one"))?.micros;
     out.push(if micros < 0 { class::FAR_PAST } else { class::FAR_FUTURE });
-    out.extend((i128::from(micros).cast_unsigned() ^ 1 << 127).to_be_bytes());
+    out.extend((micros.cast_unsigned() ^ 1 << 127).to_be_bytes());
     Ok(())
 }
 
@@ -191,11 +196,18 @@ mod tests {
 
     #[test]
     fn values_sort_as_in_the_source() {
-        let reals = [f64::NEG_INFINITY, -1e300, -1.5, -1e-7, 0.0, 5e-324, 0.3, 0.1 + 0.2, 1e21, f64::INFINITY];
+        let reals =
+            [f64::NEG_INFINITY, -1e300, -1.5, -1e-7, 0.0, 5e-324, 0.3, 0.1 + 0.2, 1e21, f64::INFINITY];
         assert_rising(Sorting::Plain, &[&reals.map(Value::Real)[..], &[Value::NAN]].concat());
-        assert_rising(Sorting::Field, &[Value::NAN, Value::Integer(i64::MIN), Value::Real(0.5), Value::Text("".into())]);
+        assert_rising(
+            Sorting::Field,
+            &[Value::NAN, Value::Integer(i64::MIN), Value::Real(0.5), Value::Text("".into())],
+        );
         assert_rising(Sorting::Plain, &texts(["", "\0", "\0\0", "A", "a", "a\0", "a\u{1}", "ab", "é"]));
-        assert_rising(Sorting::Numeric, &texts(["-Infinity", "-10", "-9.5", "0.00", "0.01", "9", "10", "Infinity", "NaN"]));
+        assert_rising(
+            Sorting::Numeric,
+            &texts(["-Infinity", "-10", "-9.5", "0.00", "0.01", "9", "10", "Infinity", "NaN"]),
+        );
         assert_rising(Sorting::Time, &texts(["00:00:00", "00:00:00.5", "09:59:00", "10:00:00", "24:00:00"]));
         let far = |text| FarTime { text, synced: "" }.value();
         let ordinary = texts([
@@ -206,7 +218,10 @@ mod tests {
             "2024-03-01 00:00:00.5Z",
             "2024-03-01 00:00:01Z",
         ]);
-        let (before, after) = ([far("-infinity"), far("0044-03-15 BC"), far("0001-01-01 BC")], [far("12000-01-01"), far("infinity")]);
+        let (before, after) = (
+            [far("-infinity"), far("0044-03-15 BC"), far("0001-01-01 BC")],
+            [far("12000-01-01"), far("infinity")],
+        );
         assert_rising(Sorting::Time, &[&before[..], &ordinary, &after].concat());
     }
 

@@ -74,7 +74,10 @@ pub fn push_input<'v>(
                 // MongoDB sums the numbers, and passes over the rest.
                 Sorting::Field if !is_number => put_bytes(out, &[]),
                 _ if text.len() > MAX_DIGITS => return Err("a number has over 1,000 digits"),
-                _ if matches!(value, Value::Integer(_)) || NOT_FINITE.contains(&&*text) || parse(&text).is_ok() => {
+                _ if matches!(value, Value::Integer(_))
+                    || NOT_FINITE.contains(&&*text)
+                    || parse(&text).is_ok() =>
+                {
                     put_bytes(out, text.as_bytes())
                 }
                 _ => return Err("text that is no number is used as one"),
@@ -149,7 +152,8 @@ impl Totals {
     /// A member's candidates for each `min` and `max`, each after the number of its total.
     pub fn candidates(values: &[u8]) -> impl Iterator<Item = (usize, &[u8])> {
         let all = inputs(values).map_while(Result::ok).enumerate();
-        all.filter(|(_, (input, bytes))| *input == Input::EXTREME && !bytes.is_empty()).map(|(nth, it)| (nth, it.1))
+        all.filter(|(_, (input, bytes))| *input == Input::EXTREME && !bytes.is_empty())
+            .map(|(nth, it)| (nth, it.1))
     }
 
     /// The JSON of the row of totals. `data` is that of any member, and `least` has each total's least candidate, if it has one.
@@ -159,7 +163,9 @@ impl Totals {
             row.extend([if row.len() > 1 { "," } else { "" }, key]);
             match (total.input, least.get(nth).and_then(Option::as_deref)) {
                 (Input::COUNT, _) => row.push_str(itoa::Buffer::new().format(total.count)),
-                (_, Some(candidate)) => row.push_str(json_of(candidate).ok_or(Malformed("a total has no value"))?),
+                (_, Some(candidate)) => {
+                    row.push_str(json_of(candidate).ok_or(Malformed("a total has no value"))?)
+                }
                 (input, None) if input == Input::EXTREME || total.count == 0 => row.push_str("null"),
                 _ => total.push_sum(&mut row),
             }

@@ -24,17 +24,22 @@ pub fn check_equality(of: &Type, options: ValueOptions) -> Result<(), Misfit> {
         Sql::Numeric(None) => Err(("can spell one number in several ways", "write `CAST(… AS numeric)`")),
         Sql::Untyped(_) => Err((IS_UNTYPED, "write `CAST(… AS text)`")),
         _ if is_ordered_by_value(of) => check_digits(of, options),
-        _ => Err(("has a type whose values cannot be compared here", "to group by its text, write `hex(CAST(… AS text))`")),
+        _ => Err((
+            "has a type whose values cannot be compared here",
+            "to group by its text, write `hex(CAST(… AS text))`",
+        )),
     }
 }
 
 /// For a value that rows are put in order by.
 pub fn check_order(of: &Type, options: ValueOptions) -> Result<(), Misfit> {
     match of.sql {
-        Sql::Text | Sql::Untyped(Origin::Field) if of.text.sorts_by_language || !is_equal_by_bytes(of) => Err((
-            "sorts by a collation that cannot be followed exactly",
-            "to sort by its bytes, put it in `hex(…)`; or sort by a number, a time or a UUID",
-        )),
+        Sql::Text | Sql::Untyped(Origin::Field) if of.text.sorts_by_language || !is_equal_by_bytes(of) => {
+            Err((
+                "sorts by a collation that cannot be followed exactly",
+                "to sort by its bytes, put it in `hex(…)`; or sort by a number, a time or a UUID",
+            ))
+        }
         Sql::Text | Sql::Blob => Ok(()),
         Sql::Enum(_) => Err((
             "sorts by the order of its labels, which can change",
@@ -57,7 +62,9 @@ pub fn check_total(aggregate: Aggregate, of: &Type, options: ValueOptions) -> Re
         (Aggregate::Sum, Sql::Numeric(_) | Sql::Untyped(Origin::Field)) => Ok(()),
         (Aggregate::Sum, sql) if sql.is_number() => Ok(()),
         (Aggregate::Sum, _) => Err(("is no number", "write `sum(CAST(… AS numeric))`")),
-        _ if of.sql == Sql::Blob || of.is_bits => Err(("is a blob, which is not synced", "put it in `hex(…)`")),
+        _ if of.sql == Sql::Blob || of.is_bits => {
+            Err(("is a blob, which is not synced", "put it in `hex(…)`"))
+        }
         // A time that has lost digits is still the least or the greatest, as tablets get it.
         _ => check_order(of, options).or_else(|misfit| if misfit == IS_CUT { Ok(()) } else { Err(misfit) }),
     }
@@ -70,7 +77,10 @@ fn is_equal_by_bytes(of: &Type) -> bool {
 fn is_ordered_by_value(of: &Type) -> bool {
     use Sql::*;
     of.sql.is_number()
-        || matches!(of.sql, Unknown | Null | Quoted | Numeric(_) | Uuid | Date | Time | Timestamp { .. } | Moment)
+        || matches!(
+            of.sql,
+            Unknown | Null | Quoted | Numeric(_) | Uuid | Date | Time | Timestamp { .. } | Moment
+        )
 }
 
 fn check_digits(of: &Type, options: ValueOptions) -> Result<(), Misfit> {

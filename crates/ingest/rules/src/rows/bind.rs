@@ -197,9 +197,12 @@ impl<'a> Binder<'a> {
                 BoundShape::Tuple(values.iter().chain(&notes).map(|value| self.condition(value)).collect())
             }
             // A row that is counted is not sent, and so has no type.
-            Shape::Object { members, .. } if let Some(grouping) = self.selection.grouping.as_ref().filter(|it| it.has_totals()) => {
+            Shape::Object { members, .. }
+                if let Some(grouping) = self.selection.grouping.as_ref().filter(|it| it.has_totals()) =>
+            {
                 let is_total = |it: &&Member| matches!(it, Member::Named(name, _) if grouping.totals().iter().any(|it| it.name == *name));
-                let object = self.object("", &Vec::from_iter(members.iter().filter(|it| !is_total(it)).cloned()));
+                let object =
+                    self.object("", &Vec::from_iter(members.iter().filter(|it| !is_total(it)).cloned()));
                 BoundShape::Object(self.into.objects.insert_full(object).0)
             }
             Shape::Object { rename, members } => {
@@ -222,7 +225,9 @@ impl<'a> Binder<'a> {
             denies: self.selection.denies,
             is_collated: !notes.is_empty(),
             required,
-            is_joined: !self.selection.hops.is_empty() || self.selection.role.is_some() || self.selection.grouping.is_some(),
+            is_joined: !self.selection.hops.is_empty()
+                || self.selection.role.is_some()
+                || self.selection.grouping.is_some(),
             group: self.group(),
             seal: self.selection.seal.clone().filter(|_| self.selection.hops.is_empty()),
             shared: Vec::new(),

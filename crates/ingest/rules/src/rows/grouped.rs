@@ -41,7 +41,8 @@ impl Binder<'_> {
         let mut order = Vec::from_iter(grouping.order().iter().map(|it| {
             // Postgres takes NULL for the greatest value, and the others for the least.
             let usual = it.is_descending == (self.tester.database == Database::Postgres);
-            let direction = Direction { is_descending: it.is_descending, nulls_first: it.nulls_first.unwrap_or(usual) };
+            let direction =
+                Direction { is_descending: it.is_descending, nulls_first: it.nulls_first.unwrap_or(usual) };
             self.sorted(&it.value, direction)
         }));
         if let Keeps::First { .. } = grouping.keeps {
@@ -67,7 +68,11 @@ impl Binder<'_> {
 
     fn sorted(&mut self, value: &Expr<Field>, direction: Direction) -> Sorted {
         let plain = self.expr(value).expr;
-        Sorted { sorting: Sorting::of(&self.tester.type_of_value(&plain)), value: self.condition(value), direction }
+        Sorted {
+            sorting: Sorting::of(&self.tester.type_of_value(&plain)),
+            value: self.condition(value),
+            direction,
+        }
     }
 
     fn total(&mut self, Total { aggregate, value, .. }: &Total<Field>) -> BoundTotal {
@@ -88,9 +93,16 @@ impl BoundGroup {
     }
 
     /// Makes a bucket's parameters those of a [`GroupMember`](crate::GroupMember).
-    pub(super) fn append_to<'t>(&'t self, text: &mut String, row: &Row, bytes: &mut Vec<u8>) -> Result<(), Failed<'t>> {
+    pub(super) fn append_to<'t>(
+        &'t self,
+        text: &mut String,
+        row: &Row,
+        bytes: &mut Vec<u8>,
+    ) -> Result<(), Failed<'t>> {
         let check = |value: &'t Bound, outcome: Result<(), Failure>, bytes: &[u8]| {
-            outcome.and(if bytes.len() > MAX_BYTES { Err(TOO_LONG) } else { Ok(()) }).map_err(|why| (value, why))
+            outcome
+                .and(if bytes.len() > MAX_BYTES { Err(TOO_LONG) } else { Ok(()) })
+                .map_err(|why| (value, why))
         };
         let push_all = |all: &'t [Sorted], bytes: &mut Vec<u8>| {
             all.iter().try_for_each(|Sorted { value, sorting, direction }| {
@@ -102,7 +114,8 @@ impl BoundGroup {
         let group_end = bytes.len();
         push_all(&self.order, bytes)?;
         for BoundTotal { input, of, synced } in &self.totals {
-            let (how, synced) = ((*input, of.sorting, of.direction), || synced.eval(row).map_err(|(_, why)| why));
+            let (how, synced) =
+                ((*input, of.sorting, of.direction), || synced.eval(row).map_err(|(_, why)| why));
             check(&of.value, push_input(bytes, how, &of.value.eval(row)?, synced), bytes)?;
         }
         for part in [&bytes[..group_end], &bytes[group_end..]] {

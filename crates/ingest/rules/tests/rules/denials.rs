@@ -91,8 +91,13 @@ fn a_comparison_that_can_miss_is_an_error_in_a_denial() {
         type_name: "integer".into(),
         is_nullable: false,
     };
-    let blocks =
-        SourceTable { tag: None, key: Vec::new(), schema: "public".into(), name: "blocks".into(), columns: vec![who] };
+    let blocks = SourceTable {
+        tag: None,
+        key: Vec::new(),
+        schema: "public".into(),
+        name: "blocks".into(),
+        columns: vec![who],
+    };
     let plan = compile(&unless("who = auth.user_id()"));
     let faults = plan.faults(&[blocks]);
     assert!(faults.len() == 1 && plan.definitions()[faults[0].definition].denies(), "{faults:?}");

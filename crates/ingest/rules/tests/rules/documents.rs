@@ -39,8 +39,10 @@ fn review(config: &str) -> Vec<(Severity, String)> {
         type_name,
         is_nullable: false,
     }];
-    let (plan, tables) =
-        (compile(config), [SourceTable { tag: None, key: Vec::new(), schema: "public".into(), name: "t".into(), columns }]);
+    let (plan, tables) = (
+        compile(config),
+        [SourceTable { tag: None, key: Vec::new(), schema: "public".into(), name: "t".into(), columns }],
+    );
     let found = plan.review(&tables);
     assert_eq!(plan.faults(&tables).len(), found.iter().filter(|it| it.severity == Severity::Error).count());
     found.into_iter().map(|it| (it.severity, it.message.split('`').rev().nth(1).unwrap().into())).collect()
@@ -321,8 +323,13 @@ fn a_stored_query_that_is_wrong_on_any_source_is_held() {
         type_name: "d".into(),
         is_nullable: false,
     };
-    let documents =
-        [SourceTable { tag: None, key: Vec::new(), schema: "public".into(), name: "t".into(), columns: vec![column] }];
+    let documents = [SourceTable {
+        tag: None,
+        key: Vec::new(),
+        schema: "public".into(),
+        name: "t".into(),
+        columns: vec![column],
+    }];
     let config = stream("SELECT id FROM t WHERE meta -> 'state' != 'private'");
     let catalog = Catalog { config, language_revision: Revision::Current as u32, ..Catalog::default() };
     assert_eq!(Plan::compile_stored(&catalog).unwrap().faults(&documents).len(), 1);

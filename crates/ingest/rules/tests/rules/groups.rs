@@ -2,7 +2,8 @@
 
 use bucketsync_model::Value;
 use bucketsync_rules::{
-    ClientType, Collation, ColumnType, Folding, Groups, Nuance, Plan, Schema, Scratch, Severity, SourceColumn, SourceTable, Star, View,
+    ClientType, Collation, ColumnType, Folding, Groups, Nuance, Plan, Schema, Scratch, Severity,
+    SourceColumn, SourceTable, Star, View,
 };
 
 use crate::world::{compile, definition, stream};
@@ -31,17 +32,28 @@ fn table() -> SourceTable {
         nuance: Nuance::None,
         is_nullable: true,
     });
-    SourceTable { tag: None, schema: "public".into(), name: "t".into(), key: vec!["id".into()], columns: columns.into() }
+    SourceTable {
+        tag: None,
+        schema: "public".into(),
+        name: "t".into(),
+        key: vec!["id".into()],
+        columns: columns.into(),
+    }
 }
 
 /// The first error's message and fix.
 fn error(config: &str, table: SourceTable) -> Option<String> {
     let found = Plan::compile(config).map_or_else(|errors| errors.0, |plan| plan.review(&[table]));
-    found.into_iter().find(|it| it.severity == Severity::Error).map(|it| format!("{}: {}", it.message, it.fix))
+    found
+        .into_iter()
+        .find(|it| it.severity == Severity::Error)
+        .map(|it| format!("{}: {}", it.message, it.fix))
 }
 
 fn last(filter: &str, by: &str) -> String {
-    format!("SELECT * FROM t WHERE {filter} QUALIFY row_number() OVER (PARTITION BY {by} ORDER BY at DESC) <= 5")
+    format!(
+        "SELECT * FROM t WHERE {filter} QUALIFY row_number() OVER (PARTITION BY {by} ORDER BY at DESC) <= 5"
+    )
 }
 
 fn page(order: &str) -> String {
@@ -65,7 +77,10 @@ fn what_can_be_kept_exactly_is_accepted() {
         page("who, hex(name) DESC NULLS FIRST, ratio, price, at, CAST(doc ->> 'n' AS numeric)"),
         "SELECT * FROM t WHERE auth.user_id() IN doc ORDER BY at LIMIT 1000000".into(),
         "SELECT DISTINCT ON (a) * FROM t".into(),
-        totals("a AS id, count(*), count(doc) AS docs, sum(price), sum(CAST(ratio AS numeric)) AS r, max(at), min(who)", "1"),
+        totals(
+            "a AS id, count(*), count(doc) AS docs, sum(price), sum(CAST(ratio AS numeric)) AS r, max(at), min(who)",
+            "1",
+        ),
         totals("a || '.' || name AS id, a + 1 AS next", "a, name"),
         "SELECT 'mine' AS id, count(*) FROM t WHERE who = auth.user_id() GROUP BY who".into(),
     ] {
@@ -78,7 +93,10 @@ fn the_rest_is_refused_with_what_to_write() {
     for (query, words) in [
         (last(MINE, "n"), "PARTITION BY \"a\""),
         (format!("SELECT * FROM t WHERE {MINE} ORDER BY at LIMIT 5"), "PARTITION BY \"a\""),
-        ("SELECT * FROM t WHERE a IN subscription.parameter('all') ORDER BY at LIMIT 5".into(), "several of a user's buckets"),
+        (
+            "SELECT * FROM t WHERE a IN subscription.parameter('all') ORDER BY at LIMIT 5".into(),
+            "several of a user's buckets",
+        ),
         (last("n NOT IN (SELECT a FROM u WHERE who = auth.user_id())", "a"), "several of a user's buckets"),
         (last(&format!("{MINE} OR n > 0 AND auth.parameter('admin')"), "a"), "sides of an OR"),
         (last("who = auth.user_id() OR name = auth.user_id()", "a"), "sides of an OR"),
@@ -94,7 +112,12 @@ fn the_rest_is_refused_with_what_to_write() {
         (last(MINE, "a, price"), "AS numeric"),
         (last(MINE, "a, doc ->> 'k'"), "AS text"),
         (last("true", "a").replace("FROM t", "FROM \"t%\""), "several tables"),
-        (last("true", "t.a").replace("* FROM t", "t.* FROM t JOIN u ON u.a = t.a").replace("at DESC", "t.at"), "a join could repeat"),
+        (
+            last("true", "t.a")
+                .replace("* FROM t", "t.* FROM t JOIN u ON u.a = t.a")
+                .replace("at DESC", "t.at"),
+            "a join could repeat",
+        ),
         (last("true", "a").replace("FROM t", "FROM (SELECT * FROM t) q"), "a join could repeat"),
         (page("at") + " OFFSET 5", "OFFSET"),
         (page("name"), "hex(…)"),
@@ -103,7 +126,10 @@ fn the_rest_is_refused_with_what_to_write() {
         (page("at > now()"), "own columns"),
         (page("abs(n - auth.parameter('n'))"), "own columns"),
         (page("3"), "no value has this position"),
-        (format!("SELECT * FROM t WHERE a IN ({})", page("at").replace('*', "a")), "ORDER BY is not supported"),
+        (
+            format!("SELECT * FROM t WHERE a IN ({})", page("at").replace('*', "a")),
+            "ORDER BY is not supported",
+        ),
         ("SELECT *, row_number() OVER (ORDER BY at) AS place FROM t".into(), "QUALIFY"),
         ("SELECT 1 AS id, count(*) FROM t".into(), "GROUP BY owner"),
         (totals("a AS id, sum(ratio)", "a"), "sum(CAST(… AS numeric))"),
@@ -123,22 +149,33 @@ fn the_rest_is_refused_with_what_to_write() {
         let found = error(&stream(&query), table()).unwrap_or_default();
         assert!(found.contains(words), "{query}: {found}");
     }
-    let refused = |config: &str, table, words| assert!(error(config, table).unwrap().contains(words), "{config}");
-    refused(&definition("SELECT 1 AS a", "SELECT * FROM t WHERE a = bucket.a GROUP BY a"), table(), "a stream's query");
+    let refused =
+        |config: &str, table, words| assert!(error(config, table).unwrap().contains(words), "{config}");
+    refused(
+        &definition("SELECT 1 AS a", "SELECT * FROM t WHERE a = bucket.a GROUP BY a"),
+        table(),
+        "a stream's query",
+    );
     refused(&stream(&page("at")), SourceTable { key: Vec::new(), ..table() }, "primary key");
-    let cut = format!("config: {{edition: 3, timestamp_max_precision: seconds}}\nstreams: {{s: {{query: '{}'}}}}", page("at"));
+    let cut = format!(
+        "config: {{edition: 3, timestamp_max_precision: seconds}}\nstreams: {{s: {{query: '{}'}}}}",
+        page("at")
+    );
     refused(&cut, table(), "timestamp_max_precision: microseconds");
     let mut folded = table();
-    folded.columns[3].nuance = Nuance::Collated(Collation { folding: Folding::CaseAndAccents, ..Default::default() });
+    folded.columns[3].nuance =
+        Nuance::Collated(Collation { folding: Folding::CaseAndAccents, ..Default::default() });
     refused(&stream(&last(MINE, "a, who")), folded, "different texts are equal");
 }
 
 /// What a query keeps of rows that have an `id` and an `n`, in no order.
 fn kept(query: &str, nuance: Nuance, rows: &[(i64, Option<i64>)]) -> Vec<String> {
     let plan = compile(&stream(query));
-    let (columns, types) = (vec![("id", Star::Always), ("n", Star::Always)], vec![(&ColumnType::BigInteger, nuance); 2]);
+    let (columns, types) =
+        (vec![("id", Star::Always), ("n", Star::Always)], vec![(&ColumnType::BigInteger, nuance); 2]);
     let view = View { schema: "public", table: "t", columns, types, key: vec![0], ..View::default() };
-    let (bound, mut groups, mut kept) = (plan.bind_views(&[view], &[], &[], [0]), Groups::new(&plan), Vec::new());
+    let (bound, mut groups, mut kept) =
+        (plan.bind_views(&[view], &[], &[], [0]), Groups::new(&plan), Vec::new());
     for &(id, n) in rows {
         let row = [Value::Integer(id), n.map_or(Value::Null, Value::Integer)];
         bound.evaluate(&row, &mut Scratch::default(), |output| assert!(groups.add(&output))).unwrap();
@@ -151,20 +188,29 @@ fn kept(query: &str, nuance: Nuance, rows: &[(i64, Option<i64>)]) -> Vec<String>
 #[test]
 fn ties_go_by_the_key_and_null_sorts_as_in_the_source() {
     let rows = [(10, Some(1)), (9, Some(1)), (-3, Some(1)), (4, None)];
-    let first = |order: &str, nuance| kept(&format!("SELECT id FROM t ORDER BY {order} LIMIT 2"), nuance, &rows).concat();
+    let first = |order: &str, nuance| {
+        kept(&format!("SELECT id FROM t ORDER BY {order} LIMIT 2"), nuance, &rows).concat()
+    };
     assert_eq!(first("n", Nuance::None), r#"{"id":-3}{"id":9}"#);
     assert_eq!(first("n DESC", Nuance::None), r#"{"id":-3}{"id":4}"#);
     assert_eq!(first("n", Nuance::DividesExactly), r#"{"id":-3}{"id":4}"#);
     assert_eq!(first("n NULLS LAST, 1 DESC", Nuance::DividesExactly), r#"{"id":10}{"id":9}"#);
     // A bare name is that of the selected value.
-    assert_eq!(kept("SELECT id, -id AS n FROM t ORDER BY n LIMIT 1", Nuance::None, &rows), [r#"{"id":10,"n":-10}"#]);
+    assert_eq!(
+        kept("SELECT id, -id AS n FROM t ORDER BY n LIMIT 1", Nuance::None, &rows),
+        [r#"{"id":10,"n":-10}"#]
+    );
 }
 
 #[test]
 fn a_sum_keeps_every_digit_and_null_is_a_group() {
     let rows = [(1, Some(i64::MAX)), (3, Some(i64::MAX)), (2, None)];
     assert_eq!(
-        kept("SELECT id % 2 AS id, count(*), count(n) AS known, sum(n), min(n) FROM t GROUP BY id % 2", Nuance::None, &rows),
+        kept(
+            "SELECT id % 2 AS id, count(*), count(n) AS known, sum(n), min(n) FROM t GROUP BY id % 2",
+            Nuance::None,
+            &rows
+        ),
         [
             r#"{"id":0,"count":1,"known":0,"sum":null,"min":null}"#,
             r#"{"id":1,"count":2,"known":2,"sum":"18446744073709551614","min":9223372036854775807}"#
@@ -175,9 +221,19 @@ fn a_sum_keeps_every_digit_and_null_is_a_group() {
 
 #[test]
 fn a_clients_schema_has_the_types_of_the_totals() {
-    let plan = compile(&stream("SELECT a AS id, count(name), sum(n), sum(price) AS price, max(ratio) FROM t AS sums GROUP BY a"));
-    let columns = [("count", ClientType::Integer), ("sum", ClientType::Integer), ("price", ClientType::Text), ("max", ClientType::Real)];
-    assert_eq!(plan.synced_columns(0, &[table()]), [("sums".to_owned(), columns.map(|(name, of)| (name.to_owned(), of)).into())]);
+    let plan = compile(&stream(
+        "SELECT a AS id, count(name), sum(n), sum(price) AS price, max(ratio) FROM t AS sums GROUP BY a",
+    ));
+    let columns = [
+        ("count", ClientType::Integer),
+        ("sum", ClientType::Integer),
+        ("price", ClientType::Text),
+        ("max", ClientType::Real),
+    ];
+    assert_eq!(
+        plan.synced_columns(0, &[table()]),
+        [("sums".to_owned(), columns.map(|(name, of)| (name.to_owned(), of)).into())]
+    );
 }
 
 #[test]

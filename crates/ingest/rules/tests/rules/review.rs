@@ -29,7 +29,13 @@ fn findings(config: &str) -> Vec<Diagnostic> {
         column("level", ColumnType::Enum(vec!["low".into(), "high".into()])),
     ]);
     let columns = vec![column("url", ColumnType::Text)];
-    tables.push(SourceTable { tag: None, key: Vec::new(), schema: "public".into(), name: "links".into(), columns });
+    tables.push(SourceTable {
+        tag: None,
+        key: Vec::new(),
+        schema: "public".into(),
+        name: "links".into(),
+        columns,
+    });
     Plan::compile(config)
         .map_or_else(|errors| errors.0, |plan| [plan.warnings(), &plan.review(&tables)].concat())
 }

@@ -19,8 +19,13 @@ fn warnings(queries: &[&str]) -> String {
         type_name: "text".into(),
         is_nullable: false,
     });
-    let staff =
-        SourceTable { tag: None, key: Vec::new(), schema: "public".into(), name: "staff".into(), columns: columns.into() };
+    let staff = SourceTable {
+        tag: None,
+        key: Vec::new(),
+        schema: "public".into(),
+        name: "staff".into(),
+        columns: columns.into(),
+    };
     plan.warnings().iter().chain(&plan.review(&[staff])).filter(|it| it.message.contains("loses")).join("\n")
 }
 

@@ -188,7 +188,13 @@ fn each_table_has_the_types_of_its_own_sources() {
         };
         let columns =
             [("id", ColumnType::Integer), ("who", ColumnType::Text), ("a", class)].map(column).into();
-        SourceTable { tag: Some(tag.into()), key: Vec::new(), schema: "public".into(), name: name.into(), columns }
+        SourceTable {
+            tag: Some(tag.into()),
+            key: Vec::new(),
+            schema: "public".into(),
+            name: name.into(),
+            columns,
+        }
     };
     let plan = compile(&[MINE], json!({}), &usual()).unwrap();
     let is_refused = |third: SourceTable| {

@@ -135,11 +135,13 @@ impl Builder<'_> {
         parameters: &[Scalar],
     ) -> Checked<()> {
         match &query.grouping {
-            Some(grouped) if halves.iter().any(|(it, _)| self.ending(it, parameters).is_some()) => Err(Problem::new(
-                grouped.span.clone(),
-                "rows that each expire by their own column cannot be ranked or counted",
-                "let the membership or the share expire instead, or use a window such as `at > now() - interval '30 days'`",
-            )),
+            Some(grouped) if halves.iter().any(|(it, _)| self.ending(it, parameters).is_some()) => {
+                Err(Problem::new(
+                    grouped.span.clone(),
+                    "rows that each expire by their own column cannot be ranked or counted",
+                    "let the membership or the share expire instead, or use a window such as `at > now() - interval '30 days'`",
+                ))
+            }
             _ => Ok(()),
         }
     }

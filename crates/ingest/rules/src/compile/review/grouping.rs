@@ -29,7 +29,8 @@ pub fn check(query: &Query, typing: &Typing, report: &mut Report) {
     }
     let source = query.condition.first_required(&|id| query.sources.table(id).is_some());
     for table in source.into_iter().flat_map(|id| typing.tables(id)).filter(|it| it.key.is_empty()) {
-        let message = format!("{}.{} has no key, so its rows cannot be ranked or counted", table.schema, table.name);
+        let message =
+            format!("{}.{} has no key, so its rows cannot be ranked or counted", table.schema, table.name);
         report.error(Problem::new(span.clone(), message, "give the table a primary key"));
     }
 }

@@ -79,10 +79,12 @@ impl Plan {
                 report.error(Problem::new(link.table.place.bytes.clone(), message, DEPLOY_AGAIN));
             }
         }
-        let grouped = self.definitions.iter().flat_map(|it| &it.selections).filter(|it| it.grouping.is_some());
+        let grouped =
+            self.definitions.iter().flat_map(|it| &it.selections).filter(|it| it.grouping.is_some());
         for table in grouped.map(|it| &it.table).filter(|it| layout.is_sharded(&it.tag.name)) {
             let message = "this table is divided among shards, so its rows cannot be ranked or counted";
-            let fix = "sync its rows with a plain query, or keep the table in one source with a tag of its own";
+            let fix =
+                "sync its rows with a plain query, or keep the table in one source with a tag of its own";
             report.error(Problem::new(table.place.bytes.clone(), message, fix));
         }
         if let Some(problem) = find_circle(&self.depend(&ways, &layout), &layout) {

@@ -73,7 +73,8 @@ pub fn schema() -> Vec<SourceTable> {
     let columns: Vec<_> = [describe("id", ColumnType::Integer, false)].into_iter().chain(others).collect();
     TABLES
         .map(|name| SourceTable {
-            tag: None, key: Vec::new(),
+            tag: None,
+            key: Vec::new(),
             schema: "public".into(),
             name: name.into(),
             columns: columns.clone(),
