@@ -71,7 +71,7 @@ A table is compared with the source if its bound expressions have an operator th
 
 docs/types.md lists it. The two large kinds were chosen, and the random comparison counts them:
 
-- **Selected values keep PowerSync's operators.** Converting them would change synced values that apps rely on, such as `CAST(2.7 AS integer)`. Conditions of a `CASE`, `nullif` and comparisons of text follow the table, since those can be masks.
+- **Selected values keep PowerSync's operators.** Converting them would change synced values that apps rely on, such as `CAST(2.7 AS integer)`. Conditions of a `CASE`, `nullif` and comparisons of text follow the table, since those can be masks. [That was later reversed](selected-values-follow-the-source.md).
 - **An equality that grants is exact.** It can miss rows, and gets a warning. Refusing `citext = claim` or `member = column` would hold configs that are right for all of their data.
 
 The binder does not know whether a denial lies within another. An order between two types counts as true for a denial's row, which is safe only under an odd number of denials, so under an even number the review asks for a cast.

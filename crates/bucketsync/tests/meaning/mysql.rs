@@ -18,10 +18,9 @@ const EVERYDAY: &str =
     wide IN (SELECT serial FROM t AS o WHERE o.id < 2)";
 
 /// Queries are written as for Postgres.
-const SPELLINGS: [(&str, &str); 5] = [
+const SPELLINGS: [(&str, &str); 4] = [
     ("AS integer", "AS signed"),
     ("AS text", "AS char"),
-    ("length(", "char_length("),
     ("json_extract(", "json_value("),
     (" IS NOT DISTINCT FROM ", " <=> "),
 ];
@@ -54,7 +53,7 @@ async fn forms_that_mix_types_are_served_as_in_the_source_or_refused_on_mysql() 
          lower(text_bin) != due; coalesce(doc, tags) = meta; coalesce(stamp, '2024-03-02') > '2024-03-02'; rtrim(coalesce(text_old, tiny)) > 'b';
          NOT (nullif(at, exact) > '2024-11-30'); starts IN ('-01:00:00', meta);
          (text_bin || flag) != 'a1'; (coalesce(wide, text_latin) % 2) = 0; coalesce(text_cs, false) < '';
-         starts IN ('100:00:00', stamp); length(coalesce(level, price)) > 2;
+         starts IN ('100:00:00', stamp); char_length(coalesce(level, price)) > 2;
          wide BETWEEN (0 - dual_) AND serial; n / '2' < 1; (n - '1') % 0.7 = 0; coalesce(serial, '1') + 1 > wide;
          CAST(coalesce(price, '1') AS integer) = 1; coalesce(text_cs, 0) != 'a'",
     ) {

@@ -112,7 +112,7 @@ async fn members_and_constants_are_read_as_postgres_reads_them() {
 #[tokio::test]
 async fn only_ascii_has_a_case_under_the_collation_c() {
     assert_cases_agree(
-        "lower(a) != b; lower(a) = b; upper(a) != b; lower(words) != b; a ILIKE b; lower(a) != 'Éa'; id != 3 AND a NOT ILIKE 'É%';
+        "lower(a) != b; lower(a) = b; upper(a) != b; lower(words) != b; a ILIKE b; lower(a) != 'Éa'; a NOT ILIKE 'é%'; lower(a) != 'éa'; lower(a) NOT LIKE 'É%';
          lower(a) != lower(CASE WHEN id > 0 THEN a ELSE b END);
          id != 2 AND NOT EXISTS (SELECT 1 FROM t AS o WHERE o.id = 1 AND lower(o.a) = t.b)",
     )

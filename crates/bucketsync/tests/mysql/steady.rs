@@ -109,7 +109,7 @@ async fn deploys_end_under_steady_minimal_rows_on_mysql() {
     let (mut device, mut last) = (Device::new(), 4);
     let edited = RULES.replace("* FROM slots", "*, n AS v FROM slots");
     let regrouped =
-        edited.replace("* FROM counter", "*, n AS v FROM counter WHERE id = length(auth.user_id()) - 3");
+        edited.replace("* FROM counter", "*, n AS v FROM counter WHERE id = char_length(auth.user_id()) - 3");
     for (rules, rows_with_v) in [(RULES, 0), (&edited, 4), (&regrouped, 5)] {
         let deploy = async {
             // On a busy machine, the command may stop waiting first.

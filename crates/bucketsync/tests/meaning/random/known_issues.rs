@@ -14,8 +14,6 @@ use crate::service::{Edition, Request, Service};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Issue {
-    /// A selected value that is no id and no mask is computed as PowerSync Service computes it.
-    SelectedValue,
     /// On MySQL, an equality of text that grants rows compares bytes, whatever the collation.
     GrantByBytes,
     /// An equality that grants by a claim or another row misses a value that is spelt otherwise, such as 7.00 for 7.
@@ -84,7 +82,6 @@ async fn on_mysql(forms: &str) {
         mysql.sql(&format!("SET NAMES utf8mb4, sql_mode = ''; {}", table(kind, value))).unwrap();
         let connection = Conn::from_url(format!("{}?prefer_socket=false", mysql.sync_url())).await.unwrap();
         let (query, exact) = spellings(text);
-        // Only `LENGTH` in capitals reaches MySQL as it is written.
         found.push(difference(crate::mysql::copy(&mysql).await, connection, &query, exact).await);
     }
     assert_still_differ(forms, &found);
@@ -116,19 +113,6 @@ fn assert_still_differ(forms: &str, found: &[String]) {
     let changed = lines(forms).into_iter().zip(found).filter(|(line, found)| line[3] != *found);
     let changed = changed.map(|(line, found)| format!("{}: now `{found}`", line[2])).join("\n");
     assert!(changed.is_empty(), "these no longer differ as listed; delete any that is fixed:\n{changed}");
-}
-
-#[tokio::test]
-async fn known_issue_a_selected_value_is_computed_as_powersync_does() {
-    on_postgres(r#"float8 | 2.7 | SELECT id, a::integer AS v FROM t | value of row 1 is 2, and in the source 3
-        numeric | 7.0 | SELECT id, a = 7 AS v FROM t | value of row 1 is 0, and in the source t
-        citext | 'BOB' | SELECT id, replace(a, 'bob', '***') AS v FROM t | value of row 1 is "BOB", and in the source ***"#).await;
-}
-
-#[tokio::test]
-#[ignore = "needs MySQL"]
-async fn known_issue_a_selected_quotient_drops_its_fraction_on_mysql() {
-    on_mysql("int | 7 | SELECT id, a / 2 AS v FROM t | value of row 1 is 3, and in the source 3.5000").await;
 }
 
 #[tokio::test]
@@ -176,16 +160,9 @@ async fn known_issue_json_extract_unquotes_on_mysql() {
 #[tokio::test]
 async fn known_issue_rare_forms_differ() {
     on_postgres(
-        r#"int | 0 | 0.1 + 0.2 != 0.3 | extra 1
-        numeric | 9.99 | a::real = 9.99 | extra 1
-        text COLLATE "C" | 'É' | a ILIKE 'é' | extra 1
-        char(4) | 'ab' | a ILIKE 'ab' | extra 1
-        float8 | 'Infinity' | a - a IS NULL | extra 1
-        bigint | 9007199254740992 | a::float8::numeric = a::numeric | extra 1
-        json | '{"k": 7.0}' | a ->> 'k' = auth.parameter('n') | extra 1
+        r#"json | '{"k": 7.0}' | a ->> 'k' = auth.parameter('n') | extra 1
         jsonb | '{"k": 1}' | a ->> 'k' = auth.parameter('yes') | extra 1
-        jsonb | '["x"]' | a ->> '0' IS NULL | missing 1
-        boolean | true | SELECT id || a::text AS id FROM t | extra 11"#,
+        jsonb | '["x"]' | a ->> '0' IS NULL | missing 1"#,
     )
     .await;
 }
@@ -194,17 +171,8 @@ async fn known_issue_rare_forms_differ() {
 #[ignore = "needs MySQL"]
 async fn known_issue_rare_forms_differ_on_mysql() {
     on_mysql(
-        r#"varchar(9) | 'É' | LENGTH(a) != 2 | extra 1
-        int | 7 | hex(a) != '7' | extra 1
-        int | 0 | 1 / 2 = 0 | extra 1
-        json | '{"k": true}' | a ->> '$.k' = true | extra 1
-        json | '{"k": "a "}' | a ->> '$.k' != 'a' | extra 1
-        varchar(9) | 'x' | NOT EXISTS (SELECT 1 FROM t AS o WHERE auth.user_id() IN (o.a, 'ANN')) | extra 1
-        date | '2024-03-04' | CAST(a AS date) + 2 < '2025-01-01' | extra 1
-        date NOT NULL | '0000-00-00' | a IS NULL OR id = 2 | extra 1
-        datetime | '2024-03-02' | a = coalesce(auth.parameter('none'), '2024-03-02') | missing 1
-        time | '09:30' | a IN ('09:30:00', NULL) | extra 1
-        datetime(6) | '2024-03-04 12:00:00.000123' | a > '2024-03-04 12:00:00' | missing 1"#,
+        r#"json | '{"k": true}' | a ->> '$.k' = true | extra 1
+        json | '{"k": "a "}' | a ->> '$.k' != 'a' | extra 1"#,
     )
     .await;
 }

@@ -7,6 +7,7 @@
 //! | `MEANING_TRY` | Conditions to judge in place of the drawn ones, separated by `;`. On Postgres and MySQL only. |
 //! | `MEANING_LOG` | A folder that gets every query with its verdict |
 
+mod forms;
 mod known_issues;
 pub mod mongodb;
 pub mod mysql;

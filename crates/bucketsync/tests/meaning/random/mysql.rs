@@ -18,8 +18,8 @@ const FAMILIES: &[Family] = &[
         values: "0; 1; 2; -3; 7; 9; 100; 0.1; 0.2; 0.3; 2.5; 5; 0.7",
         constants: "0; 1; 2; 7; 2.5; 0.1; 1e2; '1'; '2.5'; 2147483647",
         forms: ARITHMETIC,
-        measures: "CAST(A AS integer); CAST(A AS real); length(CAST(A AS text))",
-        borrowed: "T.id; T.n; T.big; T.done; (T.stats ->> '$.n'); json_extract(T.stats, '$.n'); CAST(T.stats ->> '$.i' AS integer); length(T.plain)",
+        measures: "CAST(A AS integer); CAST(A AS real); char_length(CAST(A AS text)); CAST(A AS float); char_length(hex(A)); (A + 0.1 * 3); (A * (1 / 2))",
+        borrowed: "T.id; T.n; T.big; T.done; (T.stats ->> '$.n'); json_extract(T.stats, '$.n'); CAST(T.stats ->> '$.i' AS integer); char_length(T.plain)",
         lists: "list",
         elements: "T.n; T.big; 1; 7",
         claims: "0; 1; 2; 7; -3; 2.5; 100",
@@ -50,7 +50,7 @@ const FAMILIES: &[Family] = &[
         values: "'a'; 'A'; 'ab'; 'AB'; 'ab '; 'b'; 'Bb'; ''; 'á'; 'Á'; 'abab'; '7'; '07'; '1'; 'true'",
         constants: r#"'a'; 'ab'; '7'; '1'; '1.0'; 'true'; 'null'; '"a"'; 'a%'; '_b'; 'low'; '{"k": 1}'; '2024-03-04'"#,
         forms: OF_TEXT,
-        measures: "length(A); position('b' IN A)",
+        measures: "length(A); char_length(A); char_length(A); position('b' IN A)",
         borrowed: "(T.doc ->> '$.n'); (T.meta ->> '$.n'); (T.doc ->> '$.n.k'); (T.doc ->> '$.n[0]'); CAST(T.id AS text); CAST(T.n AS text);
             CAST(T.price AS text); CAST(T.day AS text); CAST(T.at AS text); CAST(T.dual_ AS text); T.level",
         lists: "names",
@@ -75,7 +75,7 @@ const FAMILIES: &[Family] = &[
         columns: "level enum('low', 'high'); peak enum('high', 'low')",
         values: "'low'; 'high'; 'LOW'",
         forms: "lower(A)",
-        measures: "(A + 0); length(A)",
+        measures: "(A + 0); char_length(A)",
         claims: r#""low"; "high""#,
         is_printed: true,
         as_bytes: AS_BYTES,
@@ -112,7 +112,7 @@ const DIALECT: Dialect = Dialect {
     everyday_tests: "done; NOT done; done = true; done = 0; done IS NOT TRUE; flag; NOT flag; flag = 0; coalesce(done, false); n = 1; n != 1; n > 2;
         n <= big; n IN (1, 2); n NOT IN (1, 2); n BETWEEN 1 AND 7; n % 2 = 0; (n & 2) != 0; n + 1 > tiny; ifnull(n, 0) < 2; dual_ > 0.25;
         price > 2; price + rate <= 0.3; plain = '7'; plain != '7'; plain IN ('7', '1'); plain NOT IN ('7', '1'); plain <> '';
-        bytes = 'a'; bytes LIKE 'a%'; length(plain) > 1; plain IS NULL; at IS NULL; at IS NOT NULL; doc IS NOT NULL;
+        bytes = 'a'; bytes LIKE 'a%'; char_length(plain) > 1; plain IS NULL; at IS NULL; at IS NOT NULL; doc IS NOT NULL;
         level = 'low'; level != 'low'; level IN ('low', 'high'); day >= '2024-03-04'; day < due; day = '2024-03-04';
         stamp >= '2024-03-04'; at < '2024-11-30'; stamp > seen; doc ->> '$.n' = 'a'; CASE WHEN done THEN n ELSE big END > 1",
     everyday_queries: "plain != 'ab'; text_old NOT IN ('a', 'ab'); plain NOT LIKE 'a%'; bytes = auth.user_id(); n = auth.parameter('org');
@@ -126,16 +126,14 @@ const DIALECT: Dialect = Dialect {
         SELECT t.id FROM t JOIN t AS o ON o.id = t.n WHERE o.big = auth.parameter('org');
         SELECT id, CASE WHEN done THEN NULL ELSE plain END AS v FROM t; SELECT id, CASE WHEN plain = 'a' THEN n END AS v FROM t;
         SELECT id, price AS v FROM t; SELECT id, wide AS v FROM t; SELECT id, serial AS v FROM t; SELECT id, plain || ' ' || owner AS v FROM t;
+        SELECT id, 'T-' || id AS v FROM t; SELECT id, CAST(id AS text) AS v FROM t; SELECT id, CASE WHEN done THEN 0 ELSE price END AS v FROM t;
+        SELECT id, price * n AS v FROM t; SELECT id, CAST(n AS real) / 2 AS v FROM t; SELECT id, CAST(flag AS integer) AS v FROM t;
         SELECT id || '.' || owner AS id FROM t; SELECT id, coalesce(plain, 'none') AS v FROM t; SELECT id, n * big AS v FROM t",
 };
 
 /// Queries are written as for Postgres. These are MySQL's words for the same.
-const SPELLINGS: [(&str, &str); 4] = [
-    ("AS integer", "AS signed"),
-    ("AS text", "AS char"),
-    ("length(", "char_length("),
-    (" IS NOT DISTINCT FROM ", " <=> "),
-];
+const SPELLINGS: [(&str, &str); 3] =
+    [("AS integer", "AS signed"), ("AS text", "AS char"), (" IS NOT DISTINCT FROM ", " <=> ")];
 
 /// The statements that make a table with a column of every type.
 pub fn table() -> String {

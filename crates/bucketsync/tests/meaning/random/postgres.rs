@@ -15,7 +15,7 @@ const FAMILIES: &[Family] = &[
         values: "0; 1; 2; -3; 7; 9; 100; 0.1; 0.2; 0.3; 2.5; 5.0; 5; 0.7",
         constants: "0; 1; 2; 7; 2.5; 0.1; 1e2; '1'; '2.5'; 2147483647",
         forms: ARITHMETIC,
-        measures: "A::integer; A::numeric; A::float8; (A::numeric / 4); A::bigint; A::real; length(A::text)",
+        measures: "A::integer; A::numeric; A::float8; (A::numeric / 4); A::bigint; A::real; length(A::text); (A + 0.1 * 3); (A * (1 / 2))",
         borrowed: "T.id; T.n; T.big; (T.stats ->> 'n')::numeric; (T.stats ->> 'n')::float8; (T.stats ->> 'i')::int; length(T.words)",
         lists: "list; amounts",
         claims: "0; 1; 2; 7; -3; 2.5; 100",
@@ -150,6 +150,8 @@ const DIALECT: Dialect = Dialect {
         SELECT t.id FROM t JOIN t AS o ON o.id = t.n WHERE o.owner = auth.user_id();
         SELECT id, CASE WHEN flag THEN NULL ELSE plain END AS v FROM t; SELECT id, CASE WHEN level = 'low' THEN n END AS v FROM t;
         SELECT id, doc ->> 'absent' AS v FROM t; SELECT id, price AS v FROM t; SELECT id, plain || ' ' || short AS v FROM t;
+        SELECT id, 'T-' || id AS v FROM t; SELECT id, id::text AS v FROM t; SELECT id, CASE WHEN flag THEN 0 ELSE price END AS v FROM t;
+        SELECT id, price * n AS v FROM t; SELECT id, double::integer AS v FROM t; SELECT id || '.' || coalesce(due, '2024-03-02') AS id FROM t WHERE due < '2030-01-01' AND due > '2020-01-01';
         SELECT id || '.' || owner AS id FROM t; SELECT id, coalesce(plain, 'none') AS v FROM t; SELECT id, n * big AS v FROM t"#,
 };
 

@@ -246,10 +246,7 @@ impl Draw {
             _ => Edition::Three,
         };
         let forms = self.dialect.known.iter().filter(|(_, form)| shape != 0 && sql.ours.contains(form));
-        let mut known = forms.map(|(issue, _)| (*issue, Reach::Anything)).collect_vec();
-        if sql.ours.contains(" AS v ") && !sql.ours.contains("id, CASE WHEN") || shape > 17 {
-            known.insert(0, (Issue::SelectedValue, Reach::Values));
-        }
+        let known = forms.map(|(issue, _)| (*issue, Reach::Anything)).collect_vec();
         Case {
             request: Request { query: sql.ours, edition, claims: std::mem::take(&mut self.claims) },
             question: Question { exact: sql.exact, least: self.if_lacking.map(|it| (it, sql.least)) },

@@ -52,8 +52,6 @@ pub struct Question<Query> {
 
 /// How far a known issue can make a query differ.
 pub enum Reach<Query> {
-    /// The rows are right, but their values need not be.
-    Values,
     /// The tablet gets the answer to this question.
     Answer(Question<Query>),
     Anything,
@@ -161,7 +159,6 @@ pub async fn verdict<S: Source>(
     }
     for (issue, reach) in case.known.iter().filter(|_| verdict == Verdict::Differs) {
         let is_reached = match reach {
-            Reach::Values => detail.starts_with("value"),
             Reach::Answer(question) => !matches!(
                 compare(case, &served, question, source).await.0,
                 Verdict::Differs | Verdict::Unanswered
@@ -224,6 +221,10 @@ fn is_same(ours: &Json, theirs: Option<&str>) -> bool {
     match (theirs, text.parse::<i128>(), theirs.parse::<i128>()) {
         _ if ours.is_null() => false,
         _ if text == theirs => true,
+        // Tablets get an object or an array without the source's spaces.
+        _ if text.starts_with(['{', '[']) => {
+            theirs.parse::<Json>().is_ok_and(|it| text.parse().ok() == Some(it))
+        }
         ("t" | "true", ..) if ours.is_number() => text == "1",
         ("f" | "false", ..) if ours.is_number() => text == "0",
         (_, Ok(_), Ok(_)) => false,

@@ -6,7 +6,7 @@ use sqlparser::ast;
 use super::dialect::Dialect;
 use super::logic::{Logic, may_be_null};
 use super::lower::{Language, Lowerer};
-use super::query::{Form, Scalar, Term, Test};
+use super::query::{Form, Scalar, Term};
 use super::report::{Checked, Problem, Span, suggest};
 use super::scalar::{UNPLACED, refuse};
 use crate::expr::{Expr, Function};
@@ -123,6 +123,7 @@ impl Lowerer<'_, '_, '_> {
         };
 
         let aliases = [
+            ("char_length", Function::Length, 1..=1),
             ("ifnull", Function::Coalesce, 2..=2),
             ("iif", Function::Case, 2..=3),
             ("json_extract", self.json_value(), 2..=2),
@@ -152,10 +153,12 @@ impl Lowerer<'_, '_, '_> {
         }
         check_constants(name, &arguments)?;
         if name == "json_extract" {
-            let (value, span) = (self.build(function, arguments)?, self.sql.span(call));
-            self.report.spend(value.weight(), &span)?;
-            self.notes.push((Form::JsonExtract, Test { value: value.clone(), span }));
+            let value = self.build(function, arguments)?;
+            self.note_at(Form::JsonExtract, &value, self.sql.span(call))?;
             return Ok(value);
+        }
+        if name == "length" {
+            self.note_at(Form::Length, &arguments[0], self.sql.span(call))?;
         }
         if function.may_keep_null()
             && self.context.logic == Logic::Source

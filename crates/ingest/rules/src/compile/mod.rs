@@ -26,6 +26,7 @@ mod buckets;
 mod calls;
 mod condition;
 mod config;
+mod constants;
 mod cut;
 mod deadlines;
 mod denials;

@@ -98,6 +98,23 @@ pub enum Form {
     JsonExtract,
     /// Its two comparisons.
     Between,
+    /// The operand of `length`, which has become what `char_length` does.
+    Length,
+    /// A `LIKE` of the two operands of an `ILIKE`, before they were put in lower case.
+    Ilike,
+    /// The operand of a cast to `real`, or to `float`. Both have become a cast to `double precision`.
+    CastToReal,
+    CastToFloat,
+    /// `+` or `-` within or beside a standard cast to a time, which counts days as Postgres's `::` does.
+    SumOfDates,
+    /// A constant that was worked out in reals, and would be another in decimal.
+    InexactConstant,
+    /// A constant quotient of integers that had a fraction.
+    CutQuotient,
+    /// A constant whose letters beyond ASCII have changed case.
+    CaseOfConstant,
+    /// A list that a request's value is looked for in. It has become one equality for each item.
+    ListForRequest,
 }
 
 impl Query {

@@ -9,10 +9,10 @@ use super::dialect::Dialect;
 use super::grammar::needs_parentheses;
 use super::logic::{Connectives, Logic, keeps_null};
 use super::lower::{Context, Language, Lowerer};
-use super::query::{Form, Scalar, Test};
+use super::query::{Form, Scalar, Term, Test};
 use super::report::{Checked, Problem, Span};
 use super::review::nulls;
-use super::{sql, time};
+use super::{constants, sql, time};
 use crate::expr::{Expr, Function, json};
 
 /// Evaluation recurses this deep on its caller's stack.
@@ -114,6 +114,9 @@ impl Lowerer<'_, '_, '_> {
         let call = Expr::Call(function, arguments);
         if is_constant {
             let folded = Expr::literal(call.eval(&|_| Ok(Value::Null)).map_err(fails)?);
+            if let Some(form) = constants::departure(&call, &folded) {
+                self.note_at(form, &folded, self.sql.whole())?;
+            }
             return self.copied(folded, span);
         }
         Ok(call)
@@ -191,7 +194,7 @@ impl Lowerer<'_, '_, '_> {
                 return self.build(Function::Subtract, [Expr::integer(0), operand]);
             }
             Sql::Cast {
-                kind: ast::CastKind::Cast | ast::CastKind::DoubleColon,
+                kind: kind @ (ast::CastKind::Cast | ast::CastKind::DoubleColon),
                 expr,
                 data_type,
                 format: None,
@@ -210,6 +213,16 @@ impl Lowerer<'_, '_, '_> {
                         "as a number, this text is 0",
                         fix,
                     ))?;
+                }
+                match (data_type, &value) {
+                    (ast::DataType::Real, _) => self.note(Form::CastToReal, &value, expr)?,
+                    (ast::DataType::Float(_), _) => self.note(Form::CastToFloat, &value, expr)?,
+                    (_, Expr::Call(Function::Add | Function::Subtract, _))
+                        if function.gives_time() && *kind == ast::CastKind::Cast =>
+                    {
+                        self.note(Form::SumOfDates, &value, expr)?
+                    }
+                    _ => {}
                 }
                 return self.build(function, [value]);
             }
@@ -248,7 +261,12 @@ impl Lowerer<'_, '_, '_> {
             | Sql::ILike { negated, any: false, expr: text, pattern, escape_char } => {
                 let mut arguments = self.all([&**text, pattern])?;
                 if matches!(expr, Sql::ILike { .. }) {
-                    let lowered = arguments.into_iter().map(|text| self.build(Function::Lower, [text]));
+                    self.note(Form::Ilike, &Expr::Call(Function::Like, arguments.clone()), expr)?;
+                    // The note above stands for both sides, so a constant gets none of its own.
+                    let lowered = arguments.into_iter().map(|text| match text.as_literal() {
+                        Some(Value::Text(constant)) => Ok(Expr::text(&constant.to_lowercase())),
+                        _ => self.build(Function::Lower, [text]),
+                    });
                     arguments = lowered.collect::<Checked<_>>()?;
                 }
                 arguments
@@ -265,7 +283,12 @@ impl Lowerer<'_, '_, '_> {
                         self.report.differs(&self.sql.span(&**expr), there, "write `=` or `!=`");
                     }
                     items.insert(0, needle);
+                    let is_requested = items[0].any_leaf(|it| matches!(it, Term::Document(_)));
+                    let has_a_column = items[1..].iter().any(|it| it.as_literal().is_none());
                     let found = self.build(Function::InList, items)?;
+                    if is_requested && has_a_column {
+                        self.note(Form::ListForRequest, &found, expr)?;
+                    }
                     return self.opposite_if(*negated, found);
                 }
                 (self.in_json(needle, items.pop().unwrap_or(Expr::text("[]")), *negated)?, *negated)
@@ -359,7 +382,10 @@ impl Lowerer<'_, '_, '_> {
 
     /// Keeps for the review what the lowered expression no longer shows.
     pub fn note(&mut self, form: Form, operand: &Scalar, expr: &ast::Expr) -> Checked<()> {
-        let span = self.sql.span(expr);
+        self.note_at(form, operand, self.sql.span(expr))
+    }
+
+    pub fn note_at(&mut self, form: Form, operand: &Scalar, span: Span) -> Checked<()> {
         self.report.spend(operand.weight(), &span)?;
         self.notes.push((form, Test { value: operand.clone(), span }));
         Ok(())
@@ -486,6 +512,11 @@ impl Lowerer<'_, '_, '_> {
         if function == Function::Concat && (is_boolean(left) || is_boolean(right)) {
             self.note(Form::AppendedBoolean, &value, whole)?;
         }
+        if matches!(value, Expr::Call(Function::TimeAdd | Function::TimeSubtract, _))
+            && ![left, right].into_iter().any(is_cast_as_in_postgres)
+        {
+            self.note(Form::SumOfDates, &value, whole)?;
+        }
         Ok(value)
     }
 
@@ -522,6 +553,16 @@ fn searches_an_array(expr: &ast::Expr) -> bool {
         },
         ast::Expr::BinaryOp { op: Operator::PGOverlap, .. } => true,
         _ => false,
+    }
+}
+
+fn is_cast_as_in_postgres(expr: &ast::Expr) -> bool {
+    match expr {
+        ast::Expr::Nested(inner) => is_cast_as_in_postgres(inner),
+        ast::Expr::BinaryOp { left, right, .. } => {
+            [left, right].into_iter().any(|it| is_cast_as_in_postgres(it))
+        }
+        _ => matches!(expr, ast::Expr::Cast { kind: ast::CastKind::DoubleColon, .. }),
     }
 }
 

@@ -93,6 +93,15 @@ pub fn round(value: &Value) -> Outcome<'static> {
     number.with_scale_round(0, RoundingMode::HalfUp).to_i64().map(Value::Integer).ok_or(OVERFLOW)
 }
 
+/// The number that has the first `count` digits of a real.
+pub fn significant(real: f64, count: i64) -> Outcome<'static> {
+    if !real.is_finite() {
+        return Ok(Value::Real(real));
+    }
+    let digits = format!("{real:.*e}", count.clamp(1, 17) as usize - 1);
+    digits.parse().map(value).or(Err(TOO_LONG))
+}
+
 pub fn abs(WideNumber(digits): WideNumber) -> Value<'static> {
     WideNumber::stand_in(digits.trim_start_matches('-')).unwrap_or_default()
 }

@@ -9,7 +9,7 @@ use bucketsync_model::{FarTime, Value, WideNumber};
 use super::json::{self, Extract};
 use super::scalar::{self, boolean, compare, is_true};
 use super::{ABSENT, Clock, Expr, Failure, Function, Literal, Outcome};
-use super::{collation, decimal, document, far, geometry, text, time, untyped};
+use super::{collation, decimal, document, far, geometry, sent, text, time, untyped};
 
 impl<Leaf> Expr<Leaf> {
     #[inline]
@@ -228,6 +228,7 @@ fn apply<'a>(function: Function, a: Value<'a>, b: Option<Value<'a>>, c: Option<V
         | F::CastReal
         | F::CastNumeric
         | F::Single
+        | F::Significant
             if a == Value::NAN || *second == Value::NAN =>
         {
             Value::NAN
@@ -258,6 +259,9 @@ fn apply<'a>(function: Function, a: Value<'a>, b: Option<Value<'a>>, c: Option<V
         F::RoundToEven => Value::Integer(
             scalar::exact_integer(scalar::as_real(&a).round_ties_even()).ok_or(decimal::OVERFLOW)?,
         ),
+        F::Significant => decimal::significant(scalar::as_real(&a), scalar::as_integer(second))?,
+        F::HexOfNumber => text::hex_of_number(&a, is_true(second)),
+        F::Sent => sent::sent(a, scalar::as_integer(second)),
         F::Single => Value::Real((scalar::as_real(&a) as f32).into()),
         F::Unsigned => match &a {
             Value::Integer(integer) => scalar::unsigned(&integer.to_be_bytes()),

@@ -106,6 +106,12 @@ functions! {
     /// The nearest integer to an exact number, and to a real.
     Round = "round", Syntax;
     RoundToEven = "round_to_even", Syntax;
+    /// A real and a count: the exact number that has that many of its digits.
+    Significant = "significant", Syntax;
+    /// A number, and whether it is an exact one: that number in base 16, as MySQL writes it.
+    HexOfNumber = "hex_of_number", Syntax;
+    /// A computed value and its [kind](super::Sending): that value as tablets get it.
+    Sent = "sent", Syntax;
     /// A real of 32 bits, with all of its digits.
     Single = "single", Syntax;
     /// The number that a blob's bits spell.
@@ -301,6 +307,13 @@ impl Function {
         matches!(self, CastText | Concat | Upper | Lower | Substring | Replace | Trim | Ltrim | Rtrim)
     }
 
+    /// Whether it has SQLite's meaning or one of its own on every source. In a selected value it reads a column as tablets get it.
+    pub fn reads_synced_values(self) -> bool {
+        use Function::*;
+        matches!(self, Hex | Base64 | Typeof | Datetime | Unixepoch | CastBlob | UuidBlob)
+            || matches!(self, JsonKeys | JsonValid | StX | StY | StAsText | StAsGeoJson)
+    }
+
     /// Whether it readies its argument for `IN`, `&&` or `json_each`.
     pub fn prepares_an_array(self) -> bool {
         matches!(self, Self::JsonArray | Self::JsonOfNumber | Self::LegacyJsonNulls | Self::JsonEntries)
@@ -318,7 +331,7 @@ impl Function {
     pub fn knows_stand_ins(self) -> bool {
         use Function::*;
         self.knows_far_times()
-            || matches!(self, Abs | Number | NumberIfSpelt | Collated | Unsigned | DateMicros)
+            || matches!(self, Sent | Abs | Number | NumberIfSpelt | Collated | Unsigned | DateMicros)
             || matches!(self, BitAnd | BitOr | ShiftLeft | ShiftRight)
     }
 
@@ -326,6 +339,7 @@ impl Function {
     pub fn is_chosen_by_type(self) -> bool {
         use Function::*;
         matches!(self, ExactAdd | ExactSubtract | ExactMultiply | ExactDivide | ExactRemainder)
+            || matches!(self, Significant | HexOfNumber | Sent)
             || matches!(self, Round | RoundToEven | Single | Unsigned | Utf8 | DaysBetween)
             || matches!(self, IfComparable | Number | NumberIfSpelt | IsSet | TestedField | WholeField)
             || matches!(self, Collated | CollatedLike | AsciiLower | AsciiUpper | DateMicros | Loosely)

@@ -15,6 +15,7 @@ mod geometry;
 mod interval;
 pub mod json;
 mod scalar;
+mod sent;
 mod stake;
 mod text;
 mod time;
@@ -31,6 +32,7 @@ pub use document::ABSENT;
 pub use function::{Function, Notation};
 pub use interval::Interval;
 pub use scalar::{as_integer, as_real, as_text, compare, exact_integer, is_true, read};
+pub use sent::Sending;
 pub use stake::Stake;
 pub use untyped::{other_spellings, spelt_number};
 

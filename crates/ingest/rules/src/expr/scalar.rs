@@ -151,7 +151,7 @@ pub fn as_numeric(value: Value) -> Value<'static> {
     }
 }
 
-/// Integers that overflow are worked out again as reals.
+/// Integers that overflow are worked out again as reals. Infinity less infinity is NaN, as in the sources.
 pub fn arithmetic(
     a: &Value,
     b: &Value,
@@ -162,7 +162,9 @@ pub fn arithmetic(
         (Value::Integer(a), Value::Integer(b)) if let Some(result) = on_integers(a, b) => {
             Value::Integer(result)
         }
-        (a, b) => real(on_reals(as_real(&a), as_real(&b))),
+        (a, b) => {
+            Some(on_reals(as_real(&a), as_real(&b))).filter(|it| !it.is_nan()).map_or(Value::NAN, Value::Real)
+        }
     }
 }
 

@@ -10,8 +10,6 @@ pub enum Stake {
     True,
     False,
     Either,
-    /// It is only synced.
-    Neither,
 }
 
 impl Stake {
@@ -38,7 +36,6 @@ impl Stake {
             (F::Case, _) if nth.is_multiple_of(2) && nth + 1 < arguments.len() => Self::Either,
             (F::Case, _) => self,
             _ if function.wraps_a_comparison() => self,
-            _ if self == Self::Neither => self,
             _ => Self::Either,
         }
     }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use base64::Engine;
 use bucketsync_model::Value;
 
-use super::scalar::as_text;
+use super::scalar::{as_real, as_text};
 use super::{Failure, Outcome};
 
 /// Nested calls of `replace` or `hex` would otherwise grow text exponentially.
@@ -46,6 +46,17 @@ fn slice(text: Cow<'_, str>, range: Range<usize>) -> Value<'_> {
 
 pub fn hex(value: Value) -> Value<'static> {
     Value::Text(hex::encode_upper(bytes(value)).into())
+}
+
+/// MySQL rounds the number, and reads its 64 bits as unsigned. One that does not fit has them all set.
+pub fn hex_of_number(value: &Value, is_exact: bool) -> Value<'static> {
+    let whole = match value {
+        Value::Integer(integer) => i128::from(*integer),
+        Value::Real(real) if !is_exact => real.round_ties_even() as i128,
+        _ => of(value.borrowed()).parse().unwrap_or_else(|_| as_real(value).round() as i128),
+    };
+    let fits = (i64::MIN.into()..=u64::MAX.into()).contains(&whole);
+    Value::Text(format!("{:X}", if fits { whole as u64 } else { u64::MAX }).into())
 }
 
 pub fn base64(value: Value) -> Value<'static> {

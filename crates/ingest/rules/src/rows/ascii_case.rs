@@ -1,7 +1,5 @@
 //! Under Postgres's collation C, `lower` and `upper` change only the letters of ASCII.
 
-use bucketsync_model::Value;
-
 use super::tested::Tester;
 use super::{BoundSelection, BoundShape, Cell};
 use crate::Nuance;
@@ -23,15 +21,14 @@ impl Tester<'_> {
     }
 
     fn heed_ascii_case(&self, function: F, sides: &mut [Expr<Cell>]) {
-        for (case, convert) in CASES.into_iter().zip([str::to_lowercase, str::to_uppercase]) {
-            // The compiler has made 'é' of the 'É' in `name NOT ILIKE 'É'`, and an 'É' must still match that.
-            let is_folded = |it: &Expr<Cell>| matches!(it.as_literal(), Some(Value::Text(text)) if !text.is_ascii() && convert(text) == *text);
-            // `ILIKE` has one collation for both sides.
-            let is_other = |it: &_| function == F::Like && self.has_ascii_case(it) == Some(false);
-            if !sides.iter().any(|it| it.any_part(&is_folded) || is_other(it)) {
-                sides.iter_mut().for_each(|it| self.keep_to_ascii(it, case));
-            }
+        // `ILIKE` has one collation for both sides.
+        if function != F::Like || sides.iter().all(|it| self.has_ascii_case(it) != Some(false)) {
+            sides.iter_mut().for_each(|it| self.keep_to_ascii_in_both_cases(it));
         }
+    }
+
+    pub(super) fn keep_to_ascii_in_both_cases(&self, value: &mut Expr<Cell>) {
+        CASES.into_iter().for_each(|case| self.keep_to_ascii(value, case));
     }
 
     /// Gives it to the keys and results, as far as their partners have it too. A denial misses no partner in either case.

@@ -4,7 +4,7 @@ use bucketsync_model::Value;
 
 use super::{Bound, BoundShape, BoundTable, Cell, View};
 use crate::encode::read_tuple;
-use crate::expr::{Expr, Function as F, as_text, is_true};
+use crate::expr::{Expr, Function as F, as_real, as_text, is_true};
 use crate::{ColumnType, Nuance};
 
 impl BoundTable {
@@ -146,7 +146,15 @@ fn is_new_in_the_table(expr: &Expr<Cell>) -> bool {
             matches!(side.as_literal(), Some(Value::Text(text)) if text.contains(':') || uuid::Uuid::try_parse(text).is_ok())
         }
     };
+    // Infinity less infinity was NULL, and so was infinity times 0.
+    let may_give_nan = |it: &Expr<Cell>| it.as_literal().map(as_real).is_none_or(|it| !it.is_normal());
+    let is_beyond_ascii =
+        |it: &Expr<Cell>| matches!(it.as_literal(), Some(Value::Text(it)) if !it.is_ascii());
     matches!(function, F::Loosely | F::NumberIfSpelt | F::DateMicros | F::Number | F::ExactRemainder)
+        || matches!(function, F::Sent | F::Significant | F::HexOfNumber)
+        || matches!(function, F::Add | F::Subtract | F::Multiply | F::Divide)
+            && arguments.iter().all(may_give_nan)
+        || (expr.calls(F::AsciiLower) || expr.calls(F::AsciiUpper)) && expr.any_part(&is_beyond_ascii)
         || function.extraction().is_some() && arguments.len() > 2
         || matches!((function, &arguments[..]), (F::Is, [Expr::Call(F::Nullif | F::Case, _), _]))
         || matches!(function, F::Case | F::Coalesce) && arguments.iter().any(is_converted)

@@ -10,6 +10,7 @@ mod grouped;
 mod inspect;
 mod loops;
 mod run;
+mod selected;
 mod tested;
 
 use std::collections::BTreeSet;

@@ -1,13 +1,11 @@
 //! Gives whatever decides a row, a key, an id or a mask the meaning that it has in the source, by the [table of types](crate::typing).
-//!
-//! Any other selected value keeps SQLite's operators, which give tablets what PowerSync Service gives them.
 
 use super::{Bound, Cell};
 use crate::expr::{Expr, Function as F, Stake};
 use crate::typing::{Database, Leaves, Place, Sql, Type};
 use crate::{Collation, ColumnType, Nuance, ValueOptions};
 
-type Typed<'e, 't> = crate::typing::Typed<'e, 't, Cell>;
+pub(super) type Typed<'e, 't> = crate::typing::Typed<'e, 't, Cell>;
 
 pub struct Tester<'a> {
     /// As [`View::types`](super::View::types).
@@ -40,7 +38,7 @@ impl<'a> Leaves<'a, Cell> for Tester<'a> {
     }
 }
 
-fn tested(cell: &Cell) -> Cell {
+pub(super) fn tested(cell: &Cell) -> Cell {
     if let Cell::Column(index) = *cell { Cell::Tested(index) } else { *cell }
 }
 
@@ -79,62 +77,12 @@ impl<'a> Tester<'a> {
         of.text.collation.filter(|_| of.sql != Sql::Set).unwrap_or_default()
     }
 
-    fn lowered(&self, value: &Typed) -> Expr<Cell> {
+    pub(super) fn lowered(&self, value: &Typed) -> Expr<Cell> {
         self.heeding_ascii_case(value.lowered(Stake::Either, &tested))
     }
 
-    fn lowered_condition(&self, value: &Typed, stake: Stake) -> Expr<Cell> {
+    pub(super) fn lowered_condition(&self, value: &Typed, stake: Stake) -> Expr<Cell> {
         self.heeding_ascii_case(value.lowered_condition(stake, &tested))
-    }
-
-    /// A selected value. The conditions of a `CASE` may be masks, so they see columns as a `WHERE` does. So do functions of time,
-    /// comparisons that do not go by the synced text, and whatever takes bits for a number, as in `pay * (1 - hidden)`.
-    pub(super) fn synced(&self, value: &Expr<Cell>) -> Expr<Cell> {
-        self.selected(&Typed::new(value, self))
-    }
-
-    fn selected(&self, value: &Typed) -> Expr<Cell> {
-        let Some(function) = value.function() else { return value.expr.clone() };
-        if function.is_of_time() || value.counts_days() {
-            return Expr::Call(F::AsSynced, vec![self.lowered(value)]);
-        }
-        if value.compares_otherwise() && function != F::Nullif {
-            return self.lowered(value);
-        }
-        let count = value.arguments.len();
-        let takes_numbers =
-            function.compares() || function.gives_number() || function.tests_argument(0, count);
-        let arguments = value.arguments.iter().enumerate().map(|(nth, argument)| match function {
-            F::Case if function.tests_argument(nth, count) => self.lowered_condition(argument, Stake::Either),
-            F::Case | F::Nullif | F::Length | F::Instr => self.selected(argument),
-            // Text has room for all of a number's digits.
-            _ if function.makes_text() && is_wide_column(argument) => self.lowered(argument),
-            _ if takes_numbers && argument.of.is_bits => self.lowered(argument),
-            _ if takes_numbers => self.with_real_decimals(self.selected(argument)),
-            _ => self.selected(argument),
-        });
-        let mut arguments = Vec::from_iter(arguments);
-        if value.compares_otherwise() {
-            let is_hidden = Expr::Call(F::Is, vec![self.lowered(value), Expr::NULL]);
-            return Expr::Call(F::Case, vec![is_hidden, Expr::NULL, arguments.remove(0)]);
-        }
-        Expr::Call(function, arguments)
-    }
-
-    /// For an operand of a selected value. MySQL's decimals are synced as text if a real would lose a digit.
-    fn with_real_decimals(&self, value: Expr<Cell>) -> Expr<Cell> {
-        match value {
-            Expr::Leaf(cell @ Cell::Column(index))
-                if matches!(self.types.get(index), Some((ColumnType::Float, Nuance::Scale(_)))) =>
-            {
-                Expr::Call(F::CastReal, vec![Expr::Leaf(cell)])
-            }
-            // These pass an argument on. Their conditions read other cells.
-            Expr::Call(function @ (F::Case | F::Coalesce | F::Nullif), arguments) => {
-                Expr::Call(function, arguments.into_iter().map(|it| self.with_real_decimals(it)).collect())
-            }
-            other => other,
-        }
     }
 
     /// Has a [selected](Self::synced) id keep what tells it from the others.

@@ -12,6 +12,8 @@ pub enum Purpose {
     Condition,
     /// It tells a row from the others.
     Id,
+    /// Tablets get it.
+    Selected,
     Value,
 }
 
@@ -20,7 +22,6 @@ impl Flaw {
     pub fn gives_more(&self, stake: Stake) -> bool {
         match (self.harm, stake) {
             (Harm::Fails, _) => true,
-            (_, Stake::Neither) => false,
             (Harm::Misses | Harm::IsStricter, Stake::True) => false,
             _ => true,
         }
@@ -34,15 +35,21 @@ impl<'e, 't, Leaf> Typed<'e, 't, Leaf> {
             visit(self, &flaw, stake);
         }
         let &Expr::Call(function, ref operands) = self.expr else { return };
+        // `hex` is how a blob is synced, so there it encodes whatever tablets would get.
+        let may_respell = purpose == Purpose::Id || (purpose, function) == (Purpose::Selected, F::Hex);
         if let Some(flaw) =
-            self.entry.flaw.as_ref().filter(|it| (it.harm, purpose) != (Harm::OtherSpelling, Purpose::Id))
+            self.entry.flaw.as_ref().filter(|it| !may_respell || it.harm != Harm::OtherSpelling)
         {
             visit(self, flaw, stake);
+        }
+        if let (Purpose::Selected, F::CastText, Sql::TimestampText) = (purpose, function, self.of.sql) {
+            let what = "of which the source makes other text than queries do";
+            let fix = "leave the cast out, since tablets get a time as text";
+            visit(self, &Flaw::of(&self.arguments[0].of, Harm::OtherSpelling, what, fix), stake);
         }
         // A flaw is stated for `=`, `<` or `>`, and the other operators are their opposites.
         let of_pairs = match function {
             F::NotEqual | F::GreaterOrEqual | F::LessOrEqual => stake.opposite(),
-            // Even in a selected value, it may be a mask.
             F::Nullif => Stake::Either,
             _ => stake,
         };
@@ -52,6 +59,7 @@ impl<'e, 't, Leaf> Typed<'e, 't, Leaf> {
             let purpose = match purpose {
                 _ if function.tests_argument(nth, operands.len()) => Purpose::Condition,
                 Purpose::Id if !function.compares() => Purpose::Id,
+                Purpose::Selected if matches!(function, F::Case | F::Coalesce | F::Nullif) => purpose,
                 _ => Purpose::Value,
             };
             if purpose == Purpose::Condition && stake != Stake::True && self.is_bare_flag_on_a_node(argument)

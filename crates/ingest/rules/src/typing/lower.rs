@@ -73,17 +73,33 @@ impl<Leaf: Clone + PartialEq> Typed<'_, '_, Leaf> {
         })
     }
 
-    /// Whether it is a comparison that the source does not make by the synced values.
-    pub fn compares_otherwise(&self) -> bool {
-        let is_other =
-            |it: &Pair| matches!(it.method, Method::Collated(_)) || it.reads.contains(&Read::MemberText);
-        let has_a_date =
-            || self.arguments.iter().filter_map(Self::constant_text).any(|it| Time::parse(it).is_ok());
-        let is_of_fields = |it: &Pair| {
-            matches!(it.method, Method::Fields(_)) && (self.function() == Some(F::Nullif) || has_a_date())
-        };
-        self.entry.pairs.iter().any(|it| is_other(it) || is_of_fields(it))
-            || self.is_read_otherwise_than_as_synced()
+    /// Whether it makes a new value. Any other call passes an operand on, or reads it as tablets get it.
+    pub fn computes_a_value(&self) -> bool {
+        self.function().is_some_and(|it| {
+            let tests = it.compares() && it != F::Nullif || it != F::Case && it.tests_argument(0, 1);
+            tests || it.gives_number() || it.makes_text() || self.entry.operator == Some(F::HexOfNumber)
+        })
+    }
+
+    /// Such another call, with these operands in the form that tablets get.
+    pub fn passing_on(&self, operands: Vec<Expr<Leaf>>) -> Expr<Leaf> {
+        let function = self.function().expect("it is a call");
+        let converted = operands.into_iter().enumerate().map(|(nth, it)| match self.entry.reads.get(nth) {
+            // An exact number has its value as text too, and a real of 32 bits gains digits beside a wider one.
+            Some(how @ (Read::Respelt(_) | Read::Through([F::Single]))) => read(how, it),
+            _ => it,
+        });
+        let operands = converted.chain(self.entry.appends.map(Expr::integer));
+        Expr::Call(self.entry.operator.unwrap_or(function), operands.collect())
+    }
+
+    /// Whether the source's value can differ from the one that SQLite's operator gives for the values that tablets get.
+    pub fn has_another_operator(&self) -> bool {
+        let is_converted =
+            |it: &Read| !matches!(it, Read::AsIs | Read::Through([F::NonFinite, ..] | [F::Number]));
+        self.entry.operator.is_some()
+            || self.entry.appends.is_some()
+            || self.entry.reads.iter().any(is_converted)
     }
 
     /// Whether it is a comparison that surely has other results for the values that tablets get.

@@ -99,7 +99,7 @@ fn ordinary_queries_and_the_suggested_fixes_get_no_finding() {
         "rank IN (SELECT id FROM u WHERE owner = auth.user_id())",
         "s IN (SELECT s FROM u WHERE owner = auth.user_id() AND s IS NOT NULL)",
         "auth.user_id() IN tags OR n = auth.parameter('n')",
-        "CAST(price AS real) > 100",
+        "CAST(price AS double precision) > 100",
         "CAST(n AS text) = auth.user_id()",
         "lower(mail) = lower(auth.parameter('email'))",
         "big = CAST(auth.parameter('org') AS integer)",
@@ -253,7 +253,7 @@ fn a_comparison_that_can_give_more_rows_than_in_postgres_is_refused() {
         "SELECT * FROM u WHERE n IN (SELECT a.n FROM t AS a JOIN t AS b ON a.id = b.n WHERE a.at < b.at)";
     assert_eq!([1, 3].map(|edition| verdict(&config(edition, two_times))), [Some(Error), None]);
     assert_eq!(verdict(&stream("SELECT id, iif(nick = 'private', NULL, s) AS s FROM t")), Some(Error));
-    assert_eq!(verdict(&stream("SELECT id, nick != 'a' AS other FROM t")), Some(Warning));
+    assert_eq!(verdict(&stream("SELECT id, nick != 'a' AS other FROM t")), Some(Error));
 }
 
 #[test]
@@ -266,7 +266,7 @@ fn what_the_table_of_types_lacks_is_refused_with_what_to_write() {
         (r#"doc ->> 'access' NOT IN (SELECT s FROM u)"#, "cast the member"),
         ("doc ->> 'k' IN (SELECT o.doc ->> 'k' FROM t AS o)", "CAST(… AS text)"),
         ("doc ->> 'name' < 'm'", "hex(…)"),
-        ("CAST(flag AS text) != s", "compare the value itself"),
+        ("CAST(flag AS text) != s", "CAST(flag AS integer)"),
         ("coalesce(n, s) != 'a'", "cast each choice"),
         ("big != coalesce(nullif(doc ->> 'n', ''), 14411518807585587202)", "digits in quotes"),
         (

@@ -86,12 +86,13 @@ pub fn check_expression(
     span: &Span,
     report: &mut Report,
 ) {
-    Walk { query, span, report }.visit(typed, role, is_optional);
+    Walk { query, span, report, is_selected: role == Role::Value }.visit(typed, role, is_optional);
 }
 
 struct Walk<'a, 'r> {
     query: &'a Query,
     span: &'a Span,
+    is_selected: bool,
     report: &'a mut Report<'r>,
 }
 
@@ -123,6 +124,10 @@ impl Walk<'_, '_> {
             let there =
                 "it compares the two sides as it syncs them, and here they are compared as in the source";
             self.report.differs(self.span, there, "check that these rows are meant to sync");
+        }
+        if self.is_selected && typed.has_another_operator() {
+            let there = "it computes this as SQLite does, and here it has the source's value";
+            self.report.differs(self.span, there, CHECK);
         }
         let is_lazy = matches!(typed.function(), Some(F::And | F::Or | F::Coalesce | F::Case))
             || self.query.logic == Logic::Source && matches!(typed.function(), Some(F::SqlAnd | F::SqlOr));
@@ -196,7 +201,7 @@ fn with_javascript(typed: &Typed, role: Role) -> Option<Difference> {
             ("it rounds a negative fraction down, and not towards zero", CHECK)
         }
         F::CastNumeric if first.of.may_be(TEXT | BLOB) && role != Role::Compared => {
-            ("it casts text such as '5.0' to a real, and not to an integer", "cast to real")
+            ("it casts text such as '5.0' to a real, and not to an integer", "cast to `double precision`")
         }
         F::Substring if first.of.may_be(BLOB) => ("it takes a blob for text", "use `hex` first"),
         F::Substring
@@ -215,7 +220,7 @@ fn with_javascript(typed: &Typed, role: Role) -> Option<Difference> {
         F::Add | F::Subtract | F::Multiply
             if arguments.iter().any(|it| it.of.is_wide) && typed.of.may_be(INTEGER) =>
         {
-            ("a result that overflows 64 bits stays an integer", "cast one side to real")
+            ("a result that overflows 64 bits stays an integer", "cast one side to `double precision`")
         }
         F::Equal | F::NotEqual | F::Less | F::LessOrEqual | F::Greater | F::GreaterOrEqual | F::InList
             if arguments.iter().filter(|it| it.of.may_be(BLOB)).count() > 1 =>
@@ -375,7 +380,7 @@ fn with_either(typed: &Typed, role: Role, query: &Query) -> Option<Difference> {
         {
             (
                 "it takes numbers from requests and arrays for reals, so 3 / 2 is 1.5",
-                "cast to integer or real first",
+                "cast to integer or `double precision` first",
             )
         }
         F::Typeof if has_a_double => ("it takes numbers from requests and arrays for reals", CHECK),

@@ -16,7 +16,7 @@ pub struct Judge<'a, 'r> {
 impl Judge<'_, '_> {
     pub fn check(&mut self, value: &Typed, purpose: Purpose, stake: Stake, span: &Span) {
         value.flaws(purpose, stake, &mut |_, flaw, stake| self.record(flaw, stake, span));
-        if stake != Stake::Neither && purpose != Purpose::Id {
+        if purpose != Purpose::Id {
             self.check_appended_booleans(value, span);
         }
     }

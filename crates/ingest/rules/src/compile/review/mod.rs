@@ -19,6 +19,7 @@ mod synced;
 mod ties;
 mod types;
 mod wildcards;
+mod written;
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
@@ -167,12 +168,8 @@ fn review_query<'q, 't>(
     query.refusals.iter().for_each(|problem| report.error(problem.clone()));
     // One side of an OR is a branch of its own here, which the other's failure does not reach.
     let has_branches = branches.len() > 1;
-    let mut review = |typed: &Typed, role, stake, is_optional, span| {
-        let purpose = match (role, stake) {
-            (Role::Condition, _) => Purpose::Condition,
-            (Role::Value, Stake::Either) => Purpose::Id,
-            _ => Purpose::Value,
-        };
+    let mut review = |typed: &Typed, role, purpose, is_optional, span| {
+        let stake = if purpose == Purpose::Condition { Stake::True } else { Stake::Either };
         Judge { query, report }.check(typed, purpose, stake, span);
         if role != Role::Value {
             differences::check_claims(typed.expr, (role == Role::Condition).then_some(stake), span, report);
@@ -180,11 +177,11 @@ fn review_query<'q, 't>(
         differences::check_expression(typed, role, is_optional, query, span, report);
     };
     for test in branches.iter().flat_map(|branch| &branch.tests) {
-        review(&typing.of(&test.value), Role::Condition, Stake::True, has_branches, &test.span);
+        review(&typing.of(&test.value), Role::Condition, Purpose::Condition, has_branches, &test.span);
     }
     for source in &query.sources.0 {
         if let Source::Each { array, span, .. } = source {
-            review(&typing.of(array), Role::Searched, Stake::Either, has_branches, span);
+            review(&typing.of(array), Role::Searched, Purpose::Value, has_branches, span);
         }
     }
     let mut selected = Vec::new();
@@ -194,9 +191,11 @@ fn review_query<'q, 't>(
         precedes_a_star |= matches!(item.kind, ItemKind::AllOf(_)) && query.dialect.is_edition_3();
         if let ItemKind::Value { name, value, .. } = &item.kind {
             let typed = typing.of(value);
-            let role = if query.language == Language::Parameters { Role::Compared } else { Role::Value };
-            let stake = if role == Role::Compared || name == "id" { Stake::Either } else { Stake::Neither };
-            review(&typed, role, stake, !later_names.insert(name) || precedes_a_star, &item.span);
+            let (role, purpose) = match query.language {
+                Language::Parameters => (Role::Compared, Purpose::Value),
+                _ => (Role::Value, if name == "id" { Purpose::Id } else { Purpose::Selected }),
+            };
+            review(&typed, role, purpose, !later_names.insert(name) || precedes_a_star, &item.span);
             selected.push((name.as_str(), typed.of.selected()));
         }
     }
@@ -204,6 +203,7 @@ fn review_query<'q, 't>(
         review_inner(query, &inner, typing, report);
     }
     Judge { query, report }.check_betweens(typing);
+    written::check(split, typing, report);
     if query.language != Language::Parameters {
         columns::check(query, typing, report);
     }

@@ -95,6 +95,12 @@ impl<'t, 'p> Typing<'t, 'p> {
         self.tables[source].iter().copied().filter(|it| !it.has_documents())
     }
 
+    /// That of the query's tables, if any of them is known.
+    pub fn database(&self) -> Option<Database> {
+        let columns = self.tables.iter().flatten().flat_map(|it| &it.columns);
+        columns.map(|it| Database::of([(&it.class, it.nuance)])).max()
+    }
+
     pub fn of<'e>(&self, expr: &'e Scalar) -> Typed<'e, 't> {
         Typed::new(expr, self)
     }

@@ -107,7 +107,7 @@ fn beside_a_constant<'t>(
         Json(_) if !(common.is_of_mysql() && common.column.is_some()) => common.sql,
         Enum(labels) if labels.iter().any(|it| it == text) => common.sql,
         Enum(_) => Text,
-        Uuid if respelt_uuid(text).is_none() => Uuid,
+        Uuid => Uuid,
         Padded(length) if length == Some(text.chars().count()) => common.sql,
         Padded(_) if !text.ends_with(' ') => Padded(None),
         Numeric(Some(scale)) if is_written_with_scale(text, scale) => common.sql,
@@ -127,6 +127,7 @@ fn conversion(common: &Type, choice: &Operand, options: ValueOptions) -> Read {
         (Real, Single) => WIDENED,
         // A constant is a real wherever it is needed as one.
         (Real | Single, Integer | Decimal | Numeric(_)) if choice.constant.is_none() => AS_REAL,
+        (Uuid, Quoted) => choice.text().and_then(respelt_uuid).map_or(Read::AsIs, Read::Respelt),
         // A constant of the first or the last year also stands for an infinity.
         (_, Quoted) if choice.text().is_some_and(|it| it.starts_with("9999") || it.starts_with("0000")) => {
             Read::AsIs

@@ -60,7 +60,17 @@ pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>], options: ValueOption
         (F::Nullif, _) => first.of,
         _ => Type::new(Sql::Boolean, 0),
     };
-    Entry { pairs, ..Entry::of_type(gives) }
+    let is_time_of_day = first.of.is_of_mysql() && matches!(first.of.sql, Sql::Time | Sql::Other);
+    let flaw = (function == F::InList && is_time_of_day && operands.iter().any(|it| it.of.sql == Sql::Null))
+        .then(|| {
+            Flaw::of(
+                &first.of,
+                Harm::Strays,
+                "which MySQL does not find in a list with NULL",
+                "leave the NULL out",
+            )
+        });
+    Entry { pairs, flaw, ..Entry::of_type(gives) }
 }
 
 /// What is wrong with a value as a condition. An untyped one is a flag, which is set unless it plainly is not.
@@ -155,6 +165,8 @@ impl Sides<'_, '_, '_> {
             (Untyped(Claim | Parameter), Untyped(Claim | Parameter) | Quoted) => EXACT,
 
             _ if a.sql.is_number() && b.sql.is_number() => self.numbers(),
+            // Whether the source rounds the claim to 32 bits depends on how it is asked.
+            (Single, Untyped(Claim | Parameter)) if is_equality => None,
             (_, Untyped(Claim)) if a.sql.is_number() && b.is_subject => self.misses(advice::SUBJECT),
             (_, Untyped(Claim | Parameter)) if a.sql.is_number() => EXACT,
             (Numeric(Some(ours)), Numeric(Some(theirs))) if is_equality && ours == theirs => EXACT,
@@ -429,9 +441,8 @@ impl Sides<'_, '_, '_> {
                     if written == constant { Read::AsIs } else { Read::Respelt(written.into()) },
                 )?;
                 // The digits that are cut off can put a value above the constant.
-                let harm = if how == Comparison::Above { Harm::Misses } else { Harm::Strays };
                 let flaw = (is_cut(&a) && how != Comparison::Below)
-                    .then(|| Flaw::of(&a, harm, advice::CUT.0, advice::CUT.1));
+                    .then(|| Flaw::of(&a, Harm::Strays, advice::CUT.0, advice::CUT.1));
                 Some(Pair { flaw, ..pair })
             }
             (Date, Date) | (Time, Time) => EXACT,
@@ -445,6 +456,15 @@ impl Sides<'_, '_, '_> {
             (Timestamp { .. }, _) if a.sql == b.sql => reading(unzoned.clone(), unzoned),
             (Timestamp { .. }, Date) if how == Comparison::Below => EXACT,
             (Timestamp { .. }, Date | Timestamp { .. }) => reading(as_instant.clone(), as_instant),
+            // A constant that stands in for a claim is compared as text too.
+            (Timestamp { .. }, Untyped(_))
+                if (self.b.choices.iter().filter_map(Operand::text)).any(|it| {
+                    how == Comparison::Equality
+                        && spelling::as_written(it, &a, options).as_deref() != Some(it)
+                }) =>
+            {
+                None
+            }
             (Date | Time | Timestamp { .. }, Untyped(Origin::Parameter)) if how.is_order() => EXACT,
             (Date | Time | Timestamp { .. }, Untyped(Origin::Claim | Origin::Parameter)) => {
                 self.is_stricter(Harm::IsStricter, (advice::TIME_AS_TEXT, advice::for_time(a.sql)), None)

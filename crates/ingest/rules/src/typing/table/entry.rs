@@ -64,9 +64,9 @@ pub enum Harm {
     IsStricter,
     /// A test may also be true where it is false in the source.
     Strays,
-    /// A function may give another value. That is PowerSync's value, so it may be synced.
+    /// A function may give another value.
     OtherValue,
-    /// A function may spell a value otherwise. That still tells values apart, so it may also be an id.
+    /// A function may spell a value otherwise. That still tells values apart, so it may be an id.
     OtherSpelling,
     /// It would fail on every row.
     Fails,
@@ -92,7 +92,7 @@ pub struct Flaw {
 
 impl Flaw {
     /// `what` follows the name and the type of the operand that is to blame. `COLUMN` in `fix` stands for that operand.
-    pub(super) fn of(operand: &Type, harm: Harm, what: &str, fix: &str) -> Self {
+    pub fn of(operand: &Type, harm: Harm, what: &str, fix: &str) -> Self {
         let (message, name) = match operand.column {
             Some(column) => {
                 (format!("`{}` has the type {}, {what}", column.name, column.type_name), &*column.name)

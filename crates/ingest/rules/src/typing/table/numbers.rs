@@ -18,6 +18,10 @@ pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>]) -> Option<Entry<'t>>
     if operands.iter().any(|it| it.of.sql == Sql::Null) {
         return Some(Entry::giving(Sql::Null));
     }
+    // MySQL computes with a label's place in its list.
+    if operands.iter().flat_map(Operand::values).any(|it| matches!(it.of.sql, Sql::Enum(_))) {
+        return None;
+    }
     match (function, operands) {
         (F::BitAnd | F::BitOr | F::ShiftLeft | F::ShiftRight, [_, _]) => {
             on_bits(function, operands, database)
@@ -162,6 +166,11 @@ fn of_one<'t>(function: F, value: &Operand<'_, 't>) -> Option<Entry<'t>> {
                 .reading([unless_on_a_node(NON_FINITE)])
         }
         (F::CastReal, _) => entry(Real),
+        // Postgres keeps only the digits that every such real has.
+        (F::CastNumeric, Single | Real) if value.of.database == Database::Postgres => {
+            let digits = if sql == Single { f32::DIGITS } else { f64::DIGITS };
+            entry(Decimal).by(F::Significant).appending(digits.into())
+        }
         (F::CastNumeric, Single | Real) => Entry::giving(Decimal),
         (F::CastNumeric, _) if is_on_a_node => entry(if sql == Number { Number } else { Decimal }),
         (F::CastNumeric, _) => entry(Decimal).by(F::ExactAdd).appending(0),

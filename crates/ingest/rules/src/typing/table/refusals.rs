@@ -17,14 +17,14 @@ pub fn on_a_node(operands: &[Operand], reads: &[Read]) -> Flaw {
     let blamed = converted.or_else(|| operands.iter().position(|it| it.of.sql != Sql::Integer));
     let of = &operands[blamed.unwrap_or(0)].of;
     let fix = match of.sql {
-        Sql::Untyped(_) => "cast it first, as in `CAST(… AS text)` or `CAST(… AS real)`",
-        Sql::Numeric(_) => "write `CAST(… AS numeric)` on both sides, or cast both to real",
+        Sql::Untyped(_) => "cast it first, as in `CAST(… AS text)` or `CAST(… AS double precision)`",
+        Sql::Numeric(_) => "write `CAST(… AS numeric)` on both sides, or cast both to `double precision`",
         Sql::Date | Sql::Timestamp { .. } => {
             "give it its type, as in `COLUMN::date` or `COLUMN::timestamptz`, or use `unixepoch(COLUMN)`"
         }
         Sql::Padded(_) | Sql::Text => "write `rtrim(COLUMN)`, or put both sides in `hex(…)`",
         Sql::Blob => "write `hex(COLUMN)`",
-        _ => "cast both sides to real, or compute it within one table",
+        _ => "cast both sides to `double precision`, or compute it within one table",
     };
     let what = "which has the source's meaning here only beside values of its own row";
     Flaw::of(of, Harm::OtherValue, what, fix)
@@ -97,6 +97,9 @@ pub fn for_function(function: F, operands: &[Operand]) -> Flaw {
                 if computes { find(&|it| !is_numeric(it)) } else { find(&|it| as_text(&it.of).is_none()) };
             let of = misfit.unwrap_or(operands[0].of);
             let fix = match of.sql {
+                Sql::Json(_) | Sql::Set | Sql::Array(_) if function == F::CastText => {
+                    "to sync it, leave the cast out; to test it, use `->>` or IN"
+                }
                 Sql::Json(_) => "read one member, using `->>`",
                 Sql::Set | Sql::Array(_) => "look for an element, using IN",
                 Sql::Blob => "write `hex(COLUMN)`",
@@ -159,6 +162,9 @@ pub fn for_comparison(how: Comparison, a: &Operand, b: &Operand, options: ValueO
         (Sql::Numeric(_), _) => ("which queries see as text, so it equals no number", AS_NUMERIC),
         _ if a.of.sql.is_number() && b.of.sql.is_number() => {
             return plain(("MySQL reads this constant as a year from 1970 to 2069", "write all four digits"));
+        }
+        (Sql::Single, Sql::Untyped(_)) => {
+            ("which has fewer digits than a request's number", "write `CAST(COLUMN AS double precision)`")
         }
         _ if a.of.sql.is_number() => (
             "which queries see as a number, and never convert to compare it with text",

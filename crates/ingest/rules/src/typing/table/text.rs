@@ -12,6 +12,21 @@ pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>]) -> Option<Entry<'t>>
     let first = &operands[0];
     let is_text = matches!(first.of.sql, Sql::Null | Sql::Text | Sql::Untyped(_));
     match (function, first.of.sql) {
+        (F::Hex, sql) if first.of.is_of_mysql() && sql.is_number() && !first.of.is_bits => {
+            Some(Entry::giving(Sql::Text).by(F::HexOfNumber).appending((sql == Sql::Decimal).into()))
+        }
+        (F::Hex, sql)
+            if first.of.is_of_mysql()
+                && (first.of.is_bits || sql.is_time() && sql != Sql::Date || first.of.is_json()) =>
+        {
+            let what = "of which MySQL's `hex` makes other digits than queries do";
+            let fix =
+                if first.of.is_bits { "write `CAST(COLUMN AS integer)`" } else { "use the value itself" };
+            Some(Entry {
+                flaw: Some(Flaw::of(&first.of, Harm::OtherSpelling, what, fix)),
+                ..Entry::giving(Sql::Text)
+            })
+        }
         // No source has these with this meaning. They read a value as tablets get it.
         (F::Hex | F::Base64 | F::Typeof, _) => Some(Entry::giving(Sql::Text)),
         (F::StX | F::StY, _) => Some(Entry::giving(Sql::Real)),
@@ -76,6 +91,7 @@ pub fn as_text(of: &Type) -> Option<Read> {
             Read::AsIs
         }
         Sql::Date => Read::AsIs,
+        Sql::Boolean if of.is_of_mysql() => Read::AsIs,
         Sql::Padded(_) => Read::Through(&[F::Rtrim]),
         Sql::Untyped(Origin::Member) => Read::MemberText,
         Sql::Untyped(_) => Read::AsIs,
@@ -103,6 +119,13 @@ fn of_texts<'t>(function: F, texts: &[Operand<'_, 't>]) -> Option<Entry<'t>> {
         Some(of) if of.is_quoted => {
             Some(Flaw::of(&of, Harm::OtherSpelling, advice::QUOTED.0, advice::QUOTED.1))
         }
+        // A time's or a real's text depends on the session, so an id may have the one that tablets get. A boolean's does not.
+        Some(of) if of.sql == Sql::Boolean && of.database == Database::Postgres => Some(Flaw::of(
+            &of,
+            Harm::OtherValue,
+            "of which the source makes other text than queries do",
+            "for 1 and 0, write `CAST(COLUMN AS integer)`; for words, `CASE WHEN COLUMN THEN 'true' ELSE 'false' END`",
+        )),
         Some(of) if of.sql.is_number() || of.sql.is_time() || matches!(of.sql, Sql::Mixed | Sql::Time) => {
             Some(Flaw::of(
                 &of,
@@ -111,9 +134,9 @@ fn of_texts<'t>(function: F, texts: &[Operand<'_, 't>]) -> Option<Entry<'t>> {
                 match of.sql {
                     Sql::Mixed => "cast each of the choices to text",
                     sql if sql.is_time() => {
-                        "compare the time itself, or a part such as `substring(COLUMN, 1, 10)`"
+                        "use the time itself, or a part such as `substring(COLUMN, 1, 10)`"
                     }
-                    _ => "compare the value itself, or cast it to integer first",
+                    _ => "use the value itself, or cast it to integer first",
                 },
             ))
         }

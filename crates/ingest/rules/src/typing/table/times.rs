@@ -98,7 +98,7 @@ fn ambiguity(function: F, operands: &[Operand]) -> Option<Flaw> {
     (function == F::CompareTimes && drops_a_time_of_day(operands)).then(|| {
         Flaw::new(
             Harm::OtherValue,
-            "beside a date, the source reads this constant's time of day otherwise",
+            "beside a date or a time with no zone, the source reads this constant's time of day otherwise",
             "write a date, or `timestamp '…'`",
         )
     })
@@ -114,7 +114,12 @@ fn drops_a_time_of_day(operands: &[Operand]) -> bool {
     // Beside a cast to `date`, a constant has been cast too. MySQL would keep its time of day.
     let is_cut =
         |it: &Operand| it.function == Some(F::CastDate) && it.cast_from.as_deref().is_some_and(has_a_clock);
+    // Beside a timestamp with no zone, Postgres drops a constant's.
+    let micros = |time: Result<Time, _>| time.ok().map(|it| it.micros);
+    let has_an_offset =
+        |it: &Operand| it.text().is_some_and(|it| micros(Time::parse(it)) != micros(Time::parse_local(it)));
     values().any(|it| it.of.sql == Sql::Date) && values().any(has_a_clock)
+        || values().any(|it| it.of.sql == Sql::Timestamp { is_zoned: false }) && values().any(has_an_offset)
         || values().any(|it| it.of.is_of_mysql()) && values().any(is_cut)
 }
 

@@ -1,0 +1,127 @@
+//! Forms that the draws reach rarely or never. Each must give what the source does, or be refused with the right advice.
+
+use bucketsync_testkit::{MySql, Postgres};
+use itertools::Itertools;
+use mysql_async::Conn;
+use mysql_async::prelude::Queryable;
+
+use super::verdict::{Case, Question, Source, Verdict, verdict};
+use crate::copied::Copied;
+use crate::postgres::{TYPES, copy_table};
+use crate::service::{Edition, Request, Service};
+
+/// Each line is a column's type, its value, a query, and either `same` or some words of the refusal's advice.
+fn lines(forms: &str) -> Vec<[&str; 4]> {
+    forms.lines().map(|line| line.trim().split(" | ").collect_array().expect(line)).collect()
+}
+
+fn table(kind: &str, value: &str) -> String {
+    format!(
+        "DROP TABLE IF EXISTS t; CREATE TABLE t (id int PRIMARY KEY, a {kind}); INSERT INTO t VALUES (1, {value})"
+    )
+}
+
+/// Says what came instead of what is `expected`.
+async fn surprise(
+    copied: Copied,
+    mut source: impl Source<Query = String>,
+    text: &str,
+    expected: &str,
+) -> Option<String> {
+    let query =
+        if text.starts_with("SELECT") { text.into() } else { format!("SELECT id FROM t WHERE {text}") };
+    let exact = query.clone();
+    let claims = [("sub".into(), "ann".into()), ("n".into(), 7.into())].into_iter().collect();
+    let request = Request { query, edition: Edition::Three, claims };
+    let served = Service::new(&copied).serve(&request);
+    let case =
+        Case { request, question: Question { exact, least: None }, known: Vec::new(), is_everyday: false };
+    let (verdict, detail) = verdict(&case, Ok(served), &mut source).await;
+    let is_expected = match expected {
+        "same" => matches!(verdict, Verdict::Equal | Verdict::EqualAndEmpty),
+        advice => verdict == Verdict::Refused && detail.contains(advice),
+    };
+    (!is_expected).then(|| format!("{text}: {verdict:?} {detail}"))
+}
+
+#[tokio::test]
+async fn a_rare_form_or_a_selected_value_is_as_in_postgres_or_is_refused() {
+    let forms = r#"float8 | 2.7 | SELECT id, a::integer AS v FROM t | same
+        numeric | 2.5 | SELECT id, a::integer AS v FROM t | same
+        numeric | 7.0 | SELECT id, a::numeric = 7 AS v FROM t | same
+        numeric | 7.0 | SELECT id, a = 7 AS v FROM t | AS numeric
+        numeric | 20000000000000000001 | SELECT id, a + 1 AS v FROM t | same
+        numeric | 'NaN' | SELECT id, a + 1 AS v FROM t | same
+        int | 7 | SELECT id, a::numeric / 3 AS v FROM t | same
+        money | 20 | SELECT id, a::numeric AS v FROM t | compute it in a column
+        citext | 'BOB' | SELECT id, replace(a, 'bob', '***') AS v FROM t | lower(a)
+        citext | 'BOB' | SELECT id, replace(lower(a), 'bob', '***') AS v FROM t | same
+        char(4) | 'ab' | SELECT id, a || '.' AS v FROM t | same
+        text COLLATE "C" | 'ÉA' | SELECT id, lower(a) AS v FROM t | same
+        date | 'infinity' | SELECT id, a::text AS v FROM t | same
+        timestamptz | now() | SELECT id, a::text AS v FROM t | leave the cast out
+        uuid | NULL | SELECT id, coalesce(a, 'B0EEBC999C0B4EF8BB6D6BB9BD380A11') AS v FROM t | same
+        float8 | 2.7 | SELECT a::integer AS id FROM t | same
+        boolean | true | SELECT id || a::text AS id FROM t | AS integer
+        int | 0 | SELECT id, CAST(2.7 AS integer) AS v FROM t | write its value
+        int | 0 | 0.1 + 0.2 != 0.3 | write its value
+        int | 1 | a < 0.5 * 60 + 7 / 2 | same
+        numeric | 9.99 | a::real = 9.99 | double precision
+        numeric | 9.99 | a::double precision = 9.99 | same
+        real | 7 | a IN (auth.parameter('n'), 0.1) | double precision
+        text COLLATE "C" | 'É' | a ILIKE 'é' | same
+        text COLLATE "C" | 'É' | a ILIKE 'É' | lower(…) LIKE
+        text COLLATE "C" | 'É' | lower(a) = lower('É') | the case that is meant
+        char(4) | 'ab' | a ILIKE 'ab' | rtrim
+        char(4) | 'ab' | rtrim(a) ILIKE 'ab' | same
+        float8 | 'Infinity' | a - a IS NULL | same
+        bigint | 9007199254740992 | a::float8::numeric = a::numeric | same
+        timestamp | '2024-03-04 12:00' | nullif(a, '2024-03-04'::date) = '2024-03-04 14:00:00+02' | compare it with"#;
+    let (postgres, mut surprises) = (Postgres::start().unwrap(), Vec::new());
+    postgres.sql(TYPES).unwrap();
+    for [kind, value, text, expected] in lines(forms) {
+        postgres.sql(&table(kind, value)).unwrap();
+        surprises.extend(
+            surprise(copy_table(&postgres).await, postgres.client().await.unwrap(), text, expected).await,
+        );
+    }
+    assert!(surprises.is_empty(), "{}", surprises.join("\n"));
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_rare_form_or_a_selected_value_is_as_in_the_source_or_is_refused_on_mysql() {
+    let forms = r#"int | 7 | SELECT id, a / 2 AS v FROM t | CAST(a AS real) / b
+        int | 7 | SELECT id, CAST(a AS real) / 2 AS v FROM t | same
+        decimal(10,2) | 2.7 | SELECT id, CAST(a AS integer) AS v FROM t | same
+        bigint unsigned | 14411518807585587201 | SELECT id, a + 1 AS v FROM t | same
+        date | '0000-00-00' | SELECT id, a IS NULL AS v FROM t | same
+        varchar(9) | 'É' | length(a) != 2 | char_length
+        varchar(9) | 'É' | char_length(a) = 1 | same
+        blob | 'É' | length(a) = 2 | same
+        int | 7 | hex(a) != '7' | same
+        int | -255 | SELECT id, hex(a) AS v FROM t | same
+        double | 254.5 | SELECT id, hex(a) AS v FROM t | same
+        decimal(5,1) | 254.5 | SELECT id, hex(a) AS v FROM t | same
+        bit(1) | 0 | hex(a) = '00' | AS integer
+        double | 9.99 | CAST(a AS float) = 9.99 | double precision
+        int | 0 | 1 / 2 = 0 | write its value
+        varchar(9) | 'x' | NOT EXISTS (SELECT 1 FROM t AS o WHERE auth.user_id() IN (o.a, 'ANN')) | joined by OR
+        date | '2024-03-04' | CAST(a AS date) + 2 < '2025-01-01' | interval '2 days'
+        date | '2024-03-31' | CAST(a + 2 AS date) IS NULL | interval '2 days'
+        date NOT NULL | '0000-00-00' | a IS NULL OR id = 2 | '0000-00-00'
+        date NOT NULL | '0000-00-00' | a = '0000-00-00' OR id = 2 | same
+        date NOT NULL | '0000-00-00' | a IS NULL AND id = 1 | same
+        datetime | '2024-03-02' | a = coalesce(auth.parameter('none'), '2024-03-02') | unixepoch
+        time | '09:30' | a IN ('09:30:00', NULL) | leave the NULL out
+        datetime(6) | '2024-03-04 12:00:00.000123' | a > '2024-03-04 12:00:00' | timestamp_max_precision"#;
+    let (mysql, mut surprises) = (MySql::start().unwrap(), Vec::new());
+    for [kind, value, text, expected] in lines(forms) {
+        mysql.sql(&format!("SET NAMES utf8mb4, sql_mode = ''; {}", table(kind, value))).unwrap();
+        let mut connection =
+            Conn::from_url(format!("{}?prefer_socket=false", mysql.sync_url())).await.unwrap();
+        connection.query_drop("SET NAMES utf8mb4, sql_mode = ''").await.unwrap();
+        surprises.extend(surprise(crate::mysql::copy(&mysql).await, connection, text, expected).await);
+    }
+    assert!(surprises.is_empty(), "{}", surprises.join("\n"));
+}
