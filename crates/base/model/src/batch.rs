@@ -59,6 +59,9 @@ pub struct OpenSource {
     pub source: u32,
     /// Whether the same commit was open before this batch.
     pub continues: bool,
+    /// Whether buckets that it has not written may be wrong too, so that all count as written.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub touches_all: bool,
     /// Which of the batch's ops belong to it, as ranges of positions from 0, each without its end.
     pub ops: Vec<(u32, u32)>,
 }

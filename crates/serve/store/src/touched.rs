@@ -20,7 +20,7 @@ const MAX_NAMES: usize = 1 << 19;
 /// What one source has written since it opened. It errs only by holding too much, which makes a tablet wait.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct TouchedSet {
-    /// The log does not say how the commit began, as if the source was the only one then.
+    /// The log says so, or it does not say how the commit began, since the source was the only one then.
     has_all: bool,
     /// By prefix. `None` stands for all of a definition's buckets.
     names: BTreeMap<String, Option<Hashes>>,
@@ -154,14 +154,16 @@ impl Openings {
             opening.is_open &= touches.iter().any(|(it, _)| it.source == opening.source && it.continues);
         }
         self.all.retain(|it| it.is_open || it.is_published);
-        for (&OpenSource { source, continues, .. }, names) in touches {
+        for (&OpenSource { source, continues, touches_all, .. }, names) in touches {
             let known = self.all.iter().position(|it| it.is_open && it.source == source);
             let at = known.unwrap_or_else(|| {
                 let set = TouchedSet { has_all: continues, ..TouchedSet::default() }.into();
                 self.all.push(Opening { source, set, is_open: true, is_published: false });
                 self.all.len() - 1
             });
-            self.all[at].set.0.write().add(&names);
+            let mut set = self.all[at].set.0.write();
+            set.has_all |= touches_all;
+            set.add(&names);
         }
     }
 
