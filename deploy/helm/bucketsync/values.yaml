@@ -19,6 +19,8 @@ config: |
   replication:
     connections:
       - uri: !file source-uri
+      # For several sources, give each an id, and a key in the Secret. See docs/several-sources.md.
+      # - { id: billing, tag: billing, uri: !file billing-uri }
   client_auth:
     audience: [bucketsync]
     jwks:

@@ -57,7 +57,7 @@ impl Generate {
                 Some(path) => SyncFile::read(&path)?,
                 None => SyncFile::named_by(&config).context("the service config names no sync config")?,
             };
-            ClientSchema::read(&*sources::open(&config, None), &file.compile()?).await?
+            ClientSchema::read(&*sources::open(&config, None), &file.compile(&config.layout())?).await?
         } else {
             remote.connect()?.get("client-schema", &()).await?
         };

@@ -160,8 +160,8 @@ impl SyncFile {
         config.sync_config.clone().map(|file| Self { origin: file.origin, text: file.text })
     }
 
-    fn compile(&self) -> Result<Plan> {
-        Plan::check(&self.text).map_err(|errors| {
+    fn compile(&self, layout: &bucketsync_model::Layout) -> Result<Plan> {
+        Plan::check_for(&self.text, layout).map_err(|errors| {
             anyhow!("the sync config is invalid\n{}", errors.render(&self.text, &self.origin, false))
         })
     }

@@ -70,6 +70,29 @@ tests: [{{name: it, user: ada, sees: {{notes: [{{id: 1, body: a}}, {{id: 2, body
 }
 
 #[test]
+fn a_test_keeps_the_tables_of_several_sources_apart() {
+    let config = r#"{config: {edition: 3}, sources: {same_shard: true}, streams: {s: {auto_subscribe: true, query:
+        'SELECT * FROM jobs WHERE site IN (SELECT id FROM sites WHERE crew IN
+            (SELECT crew FROM "directory.public".sites WHERE who = auth.user_id()))'}}}"#;
+    let test = |last: &str| {
+        let file = format!(
+            "sources: {{d: [directory], s1: [default], s2: [default]}}
+rows:
+  d/sites: [{{who: ada, crew: north}}]
+  s1/sites: [{{id: 7, crew: north}}]
+  s2/sites: [{{id: 7, crew: south, who: ada}}]
+  s1/jobs: [{{id: 1, site: 7}}]
+  {last}: [{{id: 2, site: 7}}]
+tests: [{{name: it, user: ada, sees: {{jobs: [1]}}, never_sees: {{jobs: [2]}}}}]"
+        );
+        run(&folder(&[("sync-config.yaml", config), ("t.yaml", &file)]), &["test", "t.yaml"])
+    };
+    assert_has(&success(test("s2/jobs")), "1 passed");
+    assert_has(&failure(test("s1/public.jobs")), "+ jobs 2 is sent");
+    assert_has(&failure(test("jobs")), "write `jobs` as ID/TABLE");
+}
+
+#[test]
 fn a_test_sees_claims_subscriptions_its_own_rows_and_the_time() {
     for keys in [
         "sees_only: {jobs: [{id: 1, tags: [a], urgent: true}]}",

@@ -72,9 +72,18 @@ impl Node {
         let row = Row { object_type: "t", object_id: id, subkey: id, data };
         batch.push(bucket, Change::Put { replaces: None }, &row, row.digest());
         self.open.retain(|it| *it != source);
-        let others = self.open.iter().map(|&source| OpenSource { source, continues: true, touches_all: false, ops: Vec::new() });
-        let own =
-            (commit != Ends).then(|| OpenSource { source, continues: commit == GoesOn, touches_all: false, ops: vec![(0, 1)] });
+        let others = self.open.iter().map(|&source| OpenSource {
+            source,
+            continues: true,
+            touches_all: false,
+            ops: Vec::new(),
+        });
+        let own = (commit != Ends).then(|| OpenSource {
+            source,
+            continues: commit == GoesOn,
+            touches_all: false,
+            ops: vec![(0, 1)],
+        });
         batch.event(Event::Open(others.chain(own).collect()));
         self.open.extend((commit != Ends).then_some(source));
         self.publish(batch);

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use bucketsync_model::Layout;
 use bucketsync_rules::JsonObject;
 use serde::Deserialize;
 use serde_json::Value;
@@ -21,6 +22,9 @@ pub struct TestFile {
     #[serde(default = "usual_sync_config")]
     pub sync_config: PathBuf,
     pub now: Option<Spanned<String>>,
+    /// Each source's tags by its id, if there are several.
+    #[serde(default)]
+    sources: BTreeMap<String, Vec<String>>,
     #[serde(default)]
     pub types: Types,
     #[serde(default)]
@@ -71,6 +75,26 @@ impl TestFile {
         let file: Self = serde_saphyr::from_str_with_options(text, options)?;
         ensure!(!file.tests.is_empty(), "`tests` is empty");
         Ok(file)
+    }
+
+    pub fn layout(&self) -> Layout {
+        Layout::new(&self.sources)
+    }
+
+    /// The position of the source that has a table of `rows` or `types`, and the rest of its name. With several, it starts with `ID/`.
+    pub fn source_of<'t>(&self, table: &'t str) -> Result<(usize, &'t str)> {
+        if self.sources.is_empty() {
+            return Ok((0, table));
+        }
+        let found = table
+            .split_once('/')
+            .and_then(|(id, rest)| Some((self.sources.keys().position(|it| it == id)?, rest)));
+        found.with_context(|| format!("write `{table}` as ID/TABLE, with an id from `sources`"))
+    }
+
+    /// A table's own name, with no source or schema.
+    pub fn bare_name<'t>(&self, table: &'t str) -> &'t str {
+        super::tables::schema_and_name(self.source_of(table).map_or(table, |it| it.1)).1
     }
 }
 

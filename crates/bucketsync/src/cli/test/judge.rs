@@ -19,7 +19,7 @@ struct Known {
 }
 
 /// A wrong name would let a test that forbids something pass.
-pub fn check_table_names(plan: &Plan, file: &TestFile) -> Result<()> {
+pub fn check_table_names(plan: &Plan, parts: &[Plan], file: &TestFile) -> Result<()> {
     let cases = || file.tests.iter().map(|it| &it.value);
     let forbidden = BTreeMap::from_iter(cases().flat_map(|case| {
         let columns = case.never_sees_columns.iter().map(|(table, it)| (table.as_str(), at(it)));
@@ -37,8 +37,10 @@ pub fn check_table_names(plan: &Plan, file: &TestFile) -> Result<()> {
     }
     let forbids_all = cases().any(|it| it.sees_only.is_some());
     for (table, rows) in file.rows.iter().chain(cases().flat_map(|it| &it.rows)) {
-        let (schema, name) = schema_and_name(table);
-        let is_read = plan.definitions().iter().flat_map(|it| &it.tables).any(|it| it.matches(schema, name));
+        let (source, rest) = file.source_of(table)?;
+        let (schema, name) = schema_and_name(rest);
+        let is_read =
+            parts[source].definitions().iter().flat_map(|it| &it.tables).any(|it| it.matches(schema, name));
         if let Some(row) = rows.first().filter(|_| !is_read && !forbidden.contains_key(name)) {
             ensure!(
                 forbids_all && row.value.contains_key("id"),
@@ -176,7 +178,7 @@ fn entries(
 
 impl Known {
     fn of(table: &str, file: &TestFile, case: &Case, fixture: &Fixture) -> Self {
-        let given = file.rows.iter().chain(&case.rows).filter(|(name, _)| schema_and_name(name).1 == table);
+        let given = file.rows.iter().chain(&case.rows).filter(|(name, _)| file.bare_name(name) == table);
         let given = given.flat_map(|(_, rows)| rows).map(|row| &row.value);
         let made = || fixture.all_rows().filter(|row| row.table == table);
         Self {

@@ -76,14 +76,17 @@ impl Test {
     fn run_file(&self, path: &Path) -> Result<Vec<Outcome>> {
         let file = TestFile::parse(&bucketsync_config::read_text(path)?)?;
         let named = path.parent().unwrap_or(path).join(&file.sync_config);
-        let plan = SyncFile::read(self.sync_config.as_ref().unwrap_or(&named))?.compile()?;
-        let plan = plan.unjoined().unwrap_or(plan);
-        judge::check_table_names(&plan, &file)?;
-        let shared = fixture(&plan, &file, None)?;
+        let (config, layout) = (SyncFile::read(self.sync_config.as_ref().unwrap_or(&named))?, file.layout());
+        let compile = || config.compile(&layout).map(|plan| plan.unjoined().unwrap_or(plan));
+        let parts =
+            (0..layout.sources.len().max(1)).map(|nth| compile().map(|it| it.of_source(&layout, nth)));
+        let (plan, parts) = (compile()?, parts.collect::<Result<Vec<_>>>()?);
+        judge::check_table_names(&plan, &parts, &file)?;
+        let shared = fixture(&parts, &file, None)?;
         let outcomes = file.tests.iter().map(|test| {
             let case = &test.value;
             let own =
-                (case.now.is_some() || !case.rows.is_empty()).then(|| fixture(&plan, &file, Some(case)));
+                (case.now.is_some() || !case.rows.is_empty()).then(|| fixture(&parts, &file, Some(case)));
             let own = own.transpose().with_context(|| at(test))?;
             let differences = judge::differences(&plan, &file, test, own.as_ref().unwrap_or(&shared))?;
             Ok(Outcome { name: case.name.clone(), line: test.referenced.line(), differences })
@@ -92,7 +95,8 @@ impl Test {
     }
 }
 
-fn fixture<'p>(plan: &'p Plan, file: &TestFile, case: Option<&Case>) -> Result<Fixture<'p>> {
+/// `parts` are the sync config as each source applies it.
+fn fixture<'p>(parts: &'p [Plan], file: &TestFile, case: Option<&Case>) -> Result<Fixture<'p>> {
     let now = match case.and_then(|it| it.now.as_ref()).or(file.now.as_ref()) {
         Some(now) => {
             let time = now.value.parse::<jiff::Timestamp>();
@@ -102,8 +106,17 @@ fn fixture<'p>(plan: &'p Plan, file: &TestFile, case: Option<&Case>) -> Result<F
         }
         None => jiff::Timestamp::now(),
     };
-    let tables = tables::build(&file.types, file.rows.iter().chain(case.iter().flat_map(|it| &it.rows)))?;
-    Fixture::new(plan, &tables, now.as_microsecond()).map_err(anyhow::Error::msg)
+    let types: Vec<_> =
+        file.types.iter().map(|(table, it)| file.source_of(table).map(|at| (at, it))).try_collect()?;
+    let rows = file.rows.iter().chain(case.iter().flat_map(|it| &it.rows));
+    let rows: Vec<_> = rows.map(|(table, it)| file.source_of(table).map(|at| (at, it))).try_collect()?;
+    let of_source = |(nth, part)| {
+        let types = types.iter().filter(|(at, _)| at.0 == nth).map(|(at, it)| (at.1, *it)).collect_vec();
+        let rows = rows.iter().filter(|(at, _)| at.0 == nth).map(|(at, it)| (at.1, *it));
+        Fixture::new(part, &tables::build(&types, rows)?, now.as_microsecond()).map_err(anyhow::Error::msg)
+    };
+    let all: Vec<_> = parts.iter().enumerate().map(of_source).try_collect()?;
+    Ok(all.into_iter().reduce(Fixture::merge).expect("there is a source"))
 }
 
 impl Outcome {

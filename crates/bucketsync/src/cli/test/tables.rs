@@ -1,6 +1,6 @@
 //! Turns a test file's rows into typed columns, and the text that Postgres would send for them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
 use bucketsync_ingest::FixtureTable;
@@ -12,7 +12,7 @@ use jiff::{Timestamp, tz::TimeZone};
 use serde_json::Value;
 use serde_saphyr::Spanned;
 
-use super::file::{Types, at, text_of};
+use super::file::{at, text_of};
 
 const TYPES: [(&str, Type); 12] = [
     ("boolean", Type::Bool),
@@ -34,8 +34,8 @@ pub fn schema_and_name(table: &str) -> (&str, &str) {
 }
 
 pub fn build<'r>(
-    types: &Types,
-    rows: impl Iterator<Item = (&'r String, &'r Vec<Spanned<JsonObject>>)>,
+    types: &[(&str, &BTreeMap<String, Spanned<String>>)],
+    rows: impl Iterator<Item = (&'r str, &'r Vec<Spanned<JsonObject>>)>,
 ) -> Result<Vec<FixtureTable>> {
     let tables =
         rows.flat_map(|(table, rows)| rows.iter().map(|row| (schema_and_name(table), row))).into_group_map();

@@ -100,6 +100,17 @@ impl<'p> Fixture<'p> {
         Ok(Self { plan, now, buckets })
     }
 
+    /// Adds the rows of another source, whose plan is [a part](Plan::of_source) of the same one.
+    #[must_use]
+    pub fn merge(mut self, other: Self) -> Self {
+        for (ours, theirs) in self.buckets.iter_mut().zip(other.buckets) {
+            theirs
+                .into_iter()
+                .for_each(|(parameters, rows)| ours.entry(parameters).or_default().extend(rows));
+        }
+        self
+    }
+
     /// Every copy that is in some bucket, whether or not anybody reads it.
     pub fn all_rows(&self) -> impl Iterator<Item = &FixtureRow> {
         let data =
