@@ -104,22 +104,6 @@ impl Joins {
     }
 }
 
-/// The prefixes of the held definitions: those whose buckets, at this checkpoint, may not be a state that the source
-/// had. No tablet is sent anything of a checkpoint at which it would read one, as data or as a lookup.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Holds(pub BTreeSet<String>);
-
-impl Holds {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    /// Whether this bucket, or this prefix, is held.
-    pub fn covers(&self, bucket: &str) -> bool {
-        !self.is_empty() && self.0.contains(bucket_prefix(bucket))
-    }
-}
-
 /// Whether the bucket holds the cluster's own records, and belongs to no sync config. Its name may have user and client ids.
 #[inline]
 pub fn is_internal_bucket(name: &str) -> bool {

@@ -6,6 +6,7 @@ mod catalog;
 pub mod codec;
 mod document;
 pub mod filter;
+mod holds;
 mod id;
 mod layout;
 mod op;
@@ -18,8 +19,9 @@ mod write_checkpoint;
 
 pub use ancestry::{ANCESTRY_BUCKET, Ancestry, AncestryEntry, Branch, Replay, fenced_incarnation};
 pub use batch::{Batch, BatchBuilder, Event, OpenSource};
-pub use catalog::{Catalog, Fingerprint, Fit, Holds, Joins, Seals, bucket_prefix, is_internal_bucket};
+pub use catalog::{Catalog, Fingerprint, Fit, Joins, Seals, bucket_prefix, is_internal_bucket};
 pub use document::Document;
+pub use holds::{BucketPattern, Holds};
 pub use id::{Era, OpId, WireId};
 pub use layout::{DEFAULT_TAG, Layout, TaggedSource};
 pub use op::{Change, Op, Replaced, Row, WireOp};

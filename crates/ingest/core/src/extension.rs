@@ -21,7 +21,7 @@ pub use crate::source::{SilentHosts, SourceClient, SourceConnection};
 pub use crate::state::State;
 pub use crate::stop::{Result, Stop};
 pub use crate::table::{
-    Changeover, CopyReason, Description, Evolution, Lineage, NewLabels, OwnForm, PresumedKey, Rename,
-    SyncedTable,
+    Changeover, CopyReason, Description, Evolution, Lineage, NewLabels, OwnForm, PresumedKey, Readers,
+    Rename, SyncedTable,
 };
 pub use crate::writer::SourceWriter;

@@ -236,8 +236,8 @@ impl<'a> CatalogJudge<'a> {
         match judged {
             Ok(Upkeep { check, extends_pending, attached, outdates_copy, may_have_differed }) => {
                 if may_have_differed && self.position < self.publication.as_of {
-                    let readers = self.rules.readers(tracked.names()).map(|reader| reader.id);
-                    state.hold_until(self.publication.as_of, readers);
+                    state.hold_until(self.publication.as_of, tracked.readers.clone());
+                    state.hold_until(self.publication.as_of, self.rules.buckets_fed_by(tracked));
                 }
                 if extends_pending {
                     tracked.require(CopyReason::Extend, "a column was added");

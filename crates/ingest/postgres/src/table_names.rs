@@ -67,7 +67,7 @@ impl KnownNames {
         for tracked in away.chain(state.tables.values()) {
             let Some(table) = described(tracked) else { continue };
             for (former, _) in &table.renamed {
-                known.readers.extend(tracked.readers.iter().map(|id| (former.clone(), *id)));
+                known.readers.extend(tracked.readers.ids().map(|id| (former.clone(), id)));
             }
             known.former.extend(table.renamed.iter().map(|(former, _)| former.clone()));
             let renamed = table

@@ -8,7 +8,7 @@
 
 use std::collections::BTreeSet;
 
-use bucketsync_ingest::extension::{DefinitionId, Rules, Tables, TransientHold};
+use bucketsync_ingest::extension::{Readers, Rules, SyncedTable, Tables, TransientHold};
 use bucketsync_postgres_api::{Publication, Table, TableName};
 use bucketsync_rules::TablePattern;
 
@@ -22,20 +22,22 @@ pub fn hold(
     now: &Publication,
 ) -> Option<TransientHold> {
     // `INHERIT` leaves no mark that a description shows.
-    let mut exposed: BTreeSet<_> = rules.readers(now.parents.iter()).map(|reader| reader.id).collect();
+    let mut exposed: Readers = rules.readers(now.parents.iter()).map(|reader| reader.id).collect();
     if earlier.is_none_or(|earlier| has_moved_a_table(tables, earlier, now)) {
         exposed.extend(open_definitions(tables, rules, now));
     }
     let unsettled = now.tables.iter().filter(|table| now.unsettled.contains(&table.oid));
-    let mut unsettled = rules.readers(unsettled.flat_map(Table::names)).map(|reader| reader.id).peekable();
-    let end = if unsettled.peek().is_some() { TransientHold::UNSETTLED } else { now.as_of };
+    let described = |it: &Table| SyncedTable::new(it.name.clone(), Some(crate::description(it.clone())));
+    let unsettled: Readers = unsettled.flat_map(|it| rules.buckets_fed_by(&described(it))).collect();
+    let end = if unsettled.is_empty() { now.as_of } else { TransientHold::UNSETTLED };
     exposed.extend(unsettled);
     let Some(TransientHold { until, definitions }) = held else {
         return (!exposed.is_empty()).then_some(TransientHold { until: end, definitions: exposed });
     };
     // After a failover, the description may be at a lower position.
     let until = if exposed.is_empty() { now.as_of.min(*until) } else { end };
-    Some(TransientHold { until, definitions: &exposed | definitions })
+    exposed.extend(definitions.clone());
+    Some(TransientHold { until, definitions: exposed })
 }
 
 /// Whether a definition would read a table that is created now.
@@ -60,7 +62,7 @@ fn has_moved_a_table(tables: &Tables, earlier: &Publication, now: &Publication) 
 
 /// The definitions that another table could have joined. They have a wildcard, or name a table that is partitioned or
 /// missing, or whose row in the catalog has been written.
-fn open_definitions(tables: &Tables, rules: &Rules, now: &Publication) -> Vec<DefinitionId> {
+fn open_definitions(tables: &Tables, rules: &Rules, now: &Publication) -> Readers {
     let version = |table: &Table| (table.oid, table.version);
     let known: BTreeSet<_> = tables.values().filter_map(crate::described).map(version).collect();
     let untouched = now.tables.iter().filter(|it| !it.is_partitioned() && known.contains(&version(it)));

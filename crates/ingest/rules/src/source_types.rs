@@ -30,7 +30,7 @@ pub struct SourceTable {
     pub key: Vec<String>,
 }
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct SourceColumn {
     pub name: String,
     pub class: ColumnType,

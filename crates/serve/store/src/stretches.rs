@@ -31,7 +31,7 @@ pub struct EarlierCheckpoint {
     /// The last checkpoint with the same config and holds, and its floor.
     pub last: (OpId, WriteFloor),
     pub catalog: Arc<Catalog>,
-    /// The prefixes that were held then, or have been dropped since.
+    /// The buckets that were held then, or have been dropped since.
     pub unreadable: Holds,
 }
 
@@ -80,7 +80,7 @@ impl Stretches {
     /// In order, the last checkpoint before each hold that still lasts.
     pub fn before_holds(&self) -> Vec<OpId> {
         let held = self.0.last().into_iter().flat_map(|it| &it.unreadable.0);
-        let before = held.filter_map(|prefix| self.0.iter().rfind(|it| !it.unreadable.covers(prefix)));
+        let before = held.filter_map(|item| self.0.iter().rfind(|it| !it.unreadable.includes(item)));
         let before = BTreeSet::from_iter(before.map(|it| it.last.0));
         before.into_iter().take(MAX_OVERLAPPING_HOLDS).collect()
     }

@@ -151,10 +151,11 @@ impl Expiry<'_> {
             (&mut *self, Ok(true));
         let reached = grants.querier().reach(&grants.rules().plan, hub.limits, |definition, key, visit| {
             if matches!(is_read, Ok(true)) {
-                let rows = past.rows(hub, view, *checkpoint, grants.rules().bucket_name(definition, key));
+                let name = grants.rules().bucket_name(definition, key);
+                let is_readable = !unreadable.covers(&name);
+                let rows = past.rows(hub, view, *checkpoint, name);
                 rows.iter().flatten().copied().flatten().for_each(|row| visit(row));
-                is_read =
-                    rows.map(|it| it.is_some() && !unreadable.covers(grants.rules().prefix(definition)));
+                is_read = rows.map(|it| it.is_some() && is_readable);
             }
         });
         Ok(if is_read? { Some(self.by_name(reached?)) } else { None })

@@ -73,7 +73,7 @@ impl Candidate {
 
     fn question(&self, state: &State) -> Question {
         let Takeover { heir, predecessor } = self.takeover;
-        let is_read = |it: &SyncedTable| it.readers.iter().any(|id| [heir, predecessor].contains(id));
+        let is_read = |it: &SyncedTable| it.readers.contains(heir) || it.readers.contains(predecessor);
         let tables =
             state.sources.iter().flat_map(|it| it.tables.with_parked()).filter(|(_, table)| is_read(table));
         let (edited, unedited) =

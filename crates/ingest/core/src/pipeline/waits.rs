@@ -5,11 +5,11 @@
 
 use std::collections::BTreeMap;
 
+use bucketsync_model::BucketPattern;
 use bucketsync_row_index::TableId;
 use itertools::Itertools;
 use tokio::time::Instant;
 
-use crate::config::deployed::definition_name;
 use crate::index::record::DefinitionId;
 use crate::shared_status::{PATIENCE, SharedStatus};
 use crate::state::{Hold, PublishGate};
@@ -18,10 +18,10 @@ use crate::{Phase, ProblemKind};
 
 const DEFINITIONS_NAMED: usize = 5;
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 enum Subject {
-    /// A definition is held, perhaps for one reason after another.
-    Definition(DefinitionId),
+    /// Some buckets are held, perhaps for one reason after another.
+    Buckets((DefinitionId, BucketPattern)),
     /// Nothing is published, though the source is in reach.
     Checkpoint,
 }
@@ -68,17 +68,16 @@ impl Waits {
         let holds = holds.collect_vec();
         let stall = describe_stall(publish_gate);
 
-        let held =
-            holds.iter().flat_map(|(_, definitions, _)| *definitions).map(|&id| Subject::Definition(id));
+        let held = holds.iter().flat_map(|(_, readers, _)| readers.iter()).cloned().map(Subject::Buckets);
         self.time(writer.now.instant, held.chain(stall.map(|_| Subject::Checkpoint)));
         let is_overdue = |subject| self.deadlines[&subject] <= writer.now.instant;
 
         let failed = holds.iter().find(|(.., failure)| failure.is_some());
         let overdue =
-            holds.iter().find(|(_, held, _)| held.iter().any(|&id| is_overdue(Subject::Definition(id))));
+            holds.iter().find(|(_, held, _)| held.iter().cloned().map(Subject::Buckets).any(is_overdue));
         let hold_problem = failed.or(overdue).map(|(hold, definitions, failure)| {
-            let names = definitions.iter().map(|id| definition_name(&writer.state().configs.definitions[id]));
-            let names = names.unique().take(DEFINITIONS_NAMED).map(|name| format!("`{name}`")).join(", ");
+            let names = definitions.ids().map(|id| writer.state().describe(id, definitions));
+            let names = names.unique().take(DEFINITIONS_NAMED).join(", ");
             let readers = if names.is_empty() { names } else { format!(" that read {names}") };
             format!(
                 "tablets{readers} wait while {}. {}",
@@ -111,8 +110,11 @@ impl Waits {
     fn time(&mut self, now: Instant, subjects: impl Iterator<Item = Subject>) {
         let fresh = if std::mem::take(&mut self.are_inherited) { now } else { now + PATIENCE };
         // Every session begins by waiting for the catalog.
-        let fresh = |subject| if subject == Subject::Checkpoint { now + PATIENCE } else { fresh };
-        let deadline = |subject| (subject, self.deadlines.get(&subject).copied().unwrap_or(fresh(subject)));
+        let deadline = |subject| {
+            let fresh = if subject == Subject::Checkpoint { now + PATIENCE } else { fresh };
+            let deadline = self.deadlines.get(&subject).copied().unwrap_or(fresh);
+            (subject, deadline)
+        };
         self.deadlines = subjects.map(deadline).collect();
     }
 

@@ -509,6 +509,6 @@ fn is_only_filed_again(writer: &SourceWriter, id: TableId) -> bool {
     state.tables.get(&id).is_some_and(|table| {
         table.urgency() == Some(CopyReason::Extend)
             && table.needs_whole_copy()
-            && table.readers.iter().any(|reader| active.contains_key(reader))
+            && table.readers.ids().any(|reader| active.contains_key(&reader))
     })
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use bucketsync_model::{Catalog, Layout, WRITE_CHECKPOINT_PREFIX};
+use bucketsync_model::{BucketPattern, Catalog, Layout, WRITE_CHECKPOINT_PREFIX};
 use bucketsync_rules::{
     BoundTable, Definition, Fault, NamedBy, Plan, Remedy, SourceTable, Star, TablePattern, View,
 };
@@ -17,7 +17,7 @@ use crate::rows::joins::Joins;
 use crate::rows::outputs::Target;
 use crate::rows::overlaps::{Order, Overlaps};
 use crate::schema::UNQUALIFIED;
-use crate::table::{CopyReason, Evolution, SyncedTable};
+use crate::table::{CopyReason, Evolution, Readers, SyncedTable};
 
 /// Write checkpoints are stored as the outputs of a definition that is always there.
 pub const WRITE_CHECKPOINTS: DefinitionId = 0;
@@ -246,6 +246,26 @@ impl Rules {
         self.layers().flat_map(move |(layer, _)| {
             layer.readers.of(names.clone()).into_iter().flat_map(|definition| &layer.targets[definition])
         })
+    }
+
+    /// The buckets that a table can feed, as it is described now. One with no description can feed any of its readers'.
+    pub fn buckets_fed_by(&self, table: &SyncedTable) -> Readers {
+        let mut fed = Readers::default();
+        for (layer, _) in self.layers() {
+            for index in layer.readers.of(table.names()) {
+                let (Some(target), definition) = (&layer.targets[index], &layer.plan.definitions()[index])
+                else {
+                    continue;
+                };
+                let described = table.description.as_ref().filter(|_| definition.is_keyed_by_table_names());
+                let patterns = described.map_or([BucketPattern::ALL].into(), |it| {
+                    let bound = layer.plan.bind_views(&views(it, |_| Star::Never), &[], &[], [index]);
+                    bound.bucket_patterns(index, definition)
+                });
+                fed.extend(patterns.into_iter().map(|pattern| (target.id, pattern)));
+            }
+        }
+        fed
     }
 
     /// Whether the pending config cannot become active until this table has been copied.

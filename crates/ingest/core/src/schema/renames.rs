@@ -88,22 +88,18 @@ pub(super) fn followers<'t>(tables: &'t Tables, rules: &Rules) -> BTreeSet<(&'t 
 }
 
 /// The active definitions that read a table by `*` and whose `id` has been renamed, each with the reason to hold it.
-pub(super) fn without_id(tables: &Tables, rules: &Rules) -> Vec<(DefinitionId, String)> {
-    let mut found = Vec::new();
-    for table in tables.values() {
-        let rename = table.evolution.renames.iter().find(|it| it.from == "id");
-        let Some((rename, description)) = rename.zip(table.description.as_ref()) else { continue };
-        let why = format!(
-            "column id of {} is now {to}. Fix: rename it back, or deploy a sync config that selects `{to} AS id`",
-            table.name,
-            to = rename.to
-        );
-        let unsound = rules
-            .bind_each(description, &table.evolution)
-            .filter(|(it, bound)| it.is_active && !bound.is_sound());
-        found.extend(unsound.map(|(target, _)| (target.id, why.clone())));
-    }
-    found
+pub(super) fn without_id(table: &SyncedTable, rules: &Rules) -> Vec<(DefinitionId, String)> {
+    let rename = table.evolution.renames.iter().find(|it| it.from == "id");
+    let Some((rename, description)) = rename.zip(table.description.as_ref()) else { return Vec::new() };
+    let why = format!(
+        "column id of {} is now {to}. Fix: rename it back, or deploy a sync config that selects `{to} AS id`",
+        table.name,
+        to = rename.to
+    );
+    let unsound = rules
+        .bind_each(description, &table.evolution)
+        .filter(|(it, bound)| it.is_active && !bound.is_sound());
+    unsound.map(|(target, _)| (target.id, why.clone())).collect()
 }
 
 /// The active definitions that read a doubted column, each with the reason to hold it.

@@ -20,7 +20,7 @@ use crate::index::record::DefinitionId;
 use crate::rows::rules::Rules;
 use crate::schema::tables::Tables;
 use crate::stop::Result;
-use crate::table::{Changeover, CopyReason, Description, Rename, SyncedTable};
+use crate::table::{Changeover, CopyReason, Description, Readers, Rename, SyncedTable};
 
 const MISSING_TABLES_NAMED: usize = 100;
 
@@ -141,12 +141,13 @@ impl Review<'_> {
                 .unwrap_or_else(|| state.served_before.identities.renames_in(description, self.database));
             outcome.changed.push(id);
         }
+        let fed = self.add_readers(tables);
         self.limit_stars(state, tables, &known, &mut outcome);
         self.follow_columns(state, tables, &names, &were_held, &mut outcome);
         self.hold_faulty_definitions(state, tables, &mut outcome);
         self.judge.finish(state, tables);
         self.check_earlier_meanings(tables, &mut outcome);
-        tables.iter_mut().for_each(|(_, tracked)| self.note_readers(tracked));
+        drop_former_readers(state, tables, fed);
         if !outcome.changed.is_empty() {
             tables.outdate_layouts();
         }
@@ -224,16 +225,20 @@ impl Review<'_> {
             state.abandoned_renames = known.filter(|(root, _)| self.is_dormant(state, root)).collect();
         }
         let followers = renames::followers(tables, self.rules);
+        let by_name = LazyCell::new(|| tables.values().into_group_map_by(|it| &it.name));
         for Unresolved { definition, subject, finding } in names {
             if let (Subject::Column(table), Some(target)) = (subject, self.rules.active_target(*definition))
                 && !followers.contains(&(table, target.id))
             {
-                state.hold(target.id, finding.to_string());
+                state.hold(target.id, finding.to_string(), by_name.get(table).into_iter().flatten().copied());
             }
         }
-        let doubted = tables.values().flat_map(|it| renames::in_doubt(it, self.rules));
-        for (id, why) in doubted.chain(renames::without_id(tables, self.rules)) {
-            state.hold(id, why);
+        drop(by_name);
+        for table in tables.values() {
+            let doubted = renames::in_doubt(table, self.rules).into_iter();
+            doubted
+                .chain(renames::without_id(table, self.rules))
+                .for_each(|(id, why)| state.hold(id, why, [table]));
         }
         let is_released = |id| were_held.contains_key(&id) && !state.unresolved.contains_key(&id);
         let mut lacking = BTreeMap::new();
@@ -258,7 +263,9 @@ impl Review<'_> {
 
     fn hold_faulty_definitions(&self, state: &mut SchemaState, tables: &mut Tables, outcome: &mut Outcome) {
         let faults::Verdict { held, affected } = faults::review(tables, self.rules, self.schema);
-        held.into_iter().for_each(|(id, why)| state.hold(id, why));
+        for (id, why, culprits) in held {
+            state.hold(id, why, culprits.iter().map(|it| &tables[it]));
+        }
         outcome.changed.extend(&affected);
         outcome.outdated.extend(affected);
     }
@@ -310,6 +317,9 @@ impl Review<'_> {
             return held;
         }
         let (followed, survives) = (followed_names(state, tables), self.judge.survivors(state, tables));
+        let by_name = LazyCell::new(|| {
+            tables.with_parked().flat_map(|(_, it)| it.names().map(move |name| (name, it))).into_group_map()
+        });
         for Unresolved { definition, subject, finding } in names {
             let Some(target) = self.rules.active_target(*definition) else { continue };
             let was_lost = |name| {
@@ -347,8 +357,14 @@ impl Review<'_> {
             // A denial must not take rows that are out of reach for absent.
             let denies = self.rules.active_plan().is_some_and(|it| it.definitions()[*definition].denies());
             if denies || !lost.is_empty() {
-                let first = || UnresolvedDefinition { why, tables: BTreeSet::new() };
-                held.entry(target.id).or_insert_with(first).tables.extend(lost.into_iter().cloned());
+                let hold = held.entry(target.id).or_insert_with(|| UnresolvedDefinition::new(why));
+                if denies {
+                    hold.cover(target.id, []);
+                }
+                for name in lost {
+                    hold.cover(target.id, by_name.get(name).into_iter().flatten().copied());
+                    hold.tables.insert(name.clone());
+                }
             }
         }
         held
@@ -363,12 +379,12 @@ impl Review<'_> {
         wanted: &BTreeMap<&TableName, &Description>,
         outcome: &mut Outcome,
     ) {
-        let is_active = |id: &&DefinitionId| self.rules.target(**id).is_some_and(|target| target.is_active);
+        let is_active = |id: DefinitionId| self.rules.target(id).is_some_and(|target| target.is_active);
         let is_parked = |table: &SyncedTable| {
-            let mut readers = table.readers.iter().filter(is_active).peekable();
+            let mut readers = table.readers.iter().filter(|(id, _)| is_active(*id)).peekable();
             !wanted.contains_key(&table.name)
                 && readers.peek().is_some()
-                && readers.all(|id| state.unresolved.contains_key(id))
+                && readers.all(|(id, pattern)| state.holds(*id, pattern))
         };
         for id in tables.unpark(|table| !is_parked(table)) {
             let table = tables.edit(id);
@@ -380,11 +396,27 @@ impl Review<'_> {
         outcome.outdated.extend(parked);
     }
 
-    fn note_readers(&self, tracked: &mut SyncedTable) {
-        if tracked.urgency().is_none() {
-            tracked.readers.clear();
-        }
-        tracked.readers.extend(Vec::from_iter(self.rules.readers(tracked.names()).map(|reader| reader.id)));
+    /// Adds to each table's readers the buckets that it can feed now, and returns those.
+    fn add_readers(&self, tables: &mut Tables) -> BTreeMap<TableId, Readers> {
+        let add = |(id, tracked): (TableId, &mut SyncedTable)| {
+            let mut fed = self.rules.buckets_fed_by(tracked);
+            // A table that has left gets no new rows, so its buckets are those that are known.
+            if tracked.description.is_none() {
+                fed.retain(|reader| !tracked.readers.contains(reader));
+            }
+            tracked.readers.extend(fed.clone());
+            (id, fed)
+        };
+        tables.iter_mut().map(add).collect()
+    }
+}
+
+/// A table that needs no copy has rows only in the buckets that it feeds now, and in definitions that are not kept up.
+fn drop_former_readers(state: &SchemaState, tables: &mut Tables, mut fed: BTreeMap<TableId, Readers>) {
+    for (id, tracked) in tables.iter_mut().filter(|(_, it)| it.urgency().is_none()) {
+        let Some(fed) = fed.remove(&id) else { continue };
+        tracked.readers.retain(|reader| state.is_unresolved(reader) && fed.contains(reader));
+        tracked.readers.extend(fed);
     }
 }
 

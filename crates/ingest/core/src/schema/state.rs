@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bucketsync_model::BucketPattern;
 use bucketsync_source_api::{ObjectId, Position, TableName};
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +13,7 @@ use crate::config::deployed::Takeover;
 use crate::identity::Database;
 use crate::index::record::DefinitionId;
 use crate::schema::tables::Tables;
-use crate::table::{Lineage, Rename};
+use crate::table::{Lineage, Readers, Rename, SyncedTable};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SchemaState {
@@ -49,13 +50,36 @@ pub struct UnresolvedDefinition {
     pub(super) why: String,
     /// The tables that it has lost.
     pub(super) tables: BTreeSet<TableName>,
+    /// Which of its buckets are held. Releases before 0.5 always held them all.
+    #[serde(default = "all_buckets", skip_serializing_if = "is_all_buckets")]
+    buckets: BTreeSet<BucketPattern>,
+}
+
+fn all_buckets() -> BTreeSet<BucketPattern> {
+    [BucketPattern::ALL].into()
+}
+
+fn is_all_buckets(buckets: &BTreeSet<BucketPattern>) -> bool {
+    buckets.first().is_some_and(BucketPattern::is_all)
+}
+
+impl UnresolvedDefinition {
+    pub(super) fn new(why: String) -> Self {
+        Self { why, tables: BTreeSet::new(), buckets: BTreeSet::new() }
+    }
+
+    /// Also holds what these tables feed of the definition. If that is not known, it holds all of its buckets.
+    pub(super) fn cover<'a>(&mut self, id: DefinitionId, tables: impl IntoIterator<Item = &'a SyncedTable>) {
+        let fed = BTreeSet::from_iter(tables.into_iter().flat_map(|it| it.readers.patterns(id)).cloned());
+        self.buckets.extend(if fed.is_empty() { all_buckets() } else { fed });
+    }
 }
 
 /// Definitions that are held until the stream has passed DDL which may have given them other rows for a while.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TransientHold {
     pub until: Position,
-    pub definitions: BTreeSet<DefinitionId>,
+    pub definitions: Readers,
 }
 
 impl TransientHold {
@@ -113,14 +137,24 @@ impl SchemaState {
         self.unresolved.get(&id).filter(|it| !it.tables.is_empty()).map(|it| &*it.why)
     }
 
-    /// The definitions that are held while a name in them does not resolve, each with the cause and the fix.
-    pub fn unresolved(&self) -> impl Iterator<Item = (DefinitionId, &str)> {
-        self.unresolved.iter().map(|(&id, it)| (id, it.why.as_str()))
+    /// The buckets that are held while a name in their definition does not resolve, with the cause and the fix.
+    pub fn unresolved(&self) -> impl Iterator<Item = (DefinitionId, &BTreeSet<BucketPattern>, &str)> {
+        self.unresolved.iter().map(|(&id, it)| (id, &it.buckets, it.why.as_str()))
     }
 
-    /// Holds a definition until the next review, unless it has a reason to be held already.
-    pub(super) fn hold(&mut self, id: DefinitionId, why: String) {
-        self.unresolved.entry(id).or_insert(UnresolvedDefinition { why, tables: BTreeSet::new() });
+    /// Holds what these tables feed of a definition until the next review. A definition keeps its first reason.
+    pub(super) fn hold<'a>(
+        &mut self,
+        id: DefinitionId,
+        why: String,
+        tables: impl IntoIterator<Item = &'a SyncedTable>,
+    ) {
+        self.unresolved.entry(id).or_insert_with(|| UnresolvedDefinition::new(why)).cover(id, tables);
+    }
+
+    /// Whether all these buckets are among the [unresolved](Self::unresolved).
+    pub(super) fn holds(&self, id: DefinitionId, pattern: &BucketPattern) -> bool {
+        self.unresolved.get(&id).is_some_and(|it| is_all_buckets(&it.buckets) || it.buckets.contains(pattern))
     }
 
     pub fn is_unresolved(&self, id: DefinitionId) -> bool {
@@ -132,8 +166,9 @@ impl SchemaState {
     }
 
     /// Adds to the transient hold.
-    pub fn hold_until(&mut self, until: Position, readers: impl Iterator<Item = DefinitionId>) {
-        let hold = self.transient_hold.get_or_insert(TransientHold { until, definitions: BTreeSet::new() });
+    pub fn hold_until(&mut self, until: Position, readers: Readers) {
+        let hold =
+            self.transient_hold.get_or_insert(TransientHold { until, definitions: Readers::default() });
         hold.until = hold.until.max(until);
         hold.definitions.extend(readers);
     }
@@ -146,8 +181,8 @@ impl SchemaState {
     /// A definition that takes over another's buckets brings its transient hold with it.
     pub fn note_takeovers(&mut self, takeovers: &[Takeover]) {
         if let Some(TransientHold { definitions, .. }) = &mut self.transient_hold {
-            let held = takeovers.iter().filter(|it| definitions.contains(&it.heir)).map(|it| it.predecessor);
-            definitions.extend(Vec::from_iter(held));
+            let held = takeovers.iter().filter(|it| definitions.contains(it.heir)).map(|it| it.predecessor);
+            definitions.extend(Readers::from_iter(held));
         }
     }
 

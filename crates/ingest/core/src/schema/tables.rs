@@ -94,7 +94,7 @@ impl Tables {
     ) -> Result<TableId> {
         let id = self.last_table.next().ok_or_else(|| Stop::Blocked("table numbers have run out".into()))?;
         let mut table = SyncedTable::new(name, description);
-        table.readers = rules.readers(table.names()).map(|reader| reader.id).collect();
+        table.readers = rules.buckets_fed_by(&table);
         match rules.urgency_of_fault(&table) {
             CopyReason::Repair => table.require(CopyReason::Repair, "it has just come within reach"),
             _ => table.require(CopyReason::Extend, "a new sync config reads it"),
@@ -142,7 +142,7 @@ impl Tables {
     pub fn follow_rules(&mut self, earlier: &Rules, rules: &Rules) {
         self.outdate_layouts();
         self.untidy.extend(self.parked.keys());
-        self.parked.retain(|_, table| table.readers.iter().any(|&id| rules.target(id).is_some()));
+        self.parked.retain(|_, table| table.readers.ids().any(|id| rules.target(id).is_some()));
         self.followed.retain(|&id, table| {
             // One that may be wrong can have rows in buckets that its present names do not explain.
             let is_read =
@@ -180,7 +180,7 @@ impl Tables {
 
     /// The definitions whose rows are not kept up, because a column or a table that they name is out of reach.
     pub fn lapsed_definitions(&self, rules: &Rules) -> BTreeSet<DefinitionId> {
-        let mut lapsed: BTreeSet<_> = self.parked().flat_map(|table| table.readers.iter().copied()).collect();
+        let mut lapsed: BTreeSet<_> = self.parked().flat_map(|table| table.readers.ids()).collect();
         for table in self.followed.values() {
             let Some(description) = &table.description else { continue };
             lapsed.extend(

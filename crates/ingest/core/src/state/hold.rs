@@ -1,17 +1,20 @@
 //! Why tablets that read a definition get no new checkpoint.
 //!
-//! A hold freezes every table on those tablets, so it is only for rows that may be wrong. Each
+//! A hold freezes every table on those tablets, so it is only for the buckets that may be wrong. Each
 //! cause is stored by the part that raises it. This is the one place that lists them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bucketsync_row_index::TableId;
+use itertools::Itertools;
 
 use super::State;
 use crate::config::deployed::definition_name;
 use crate::index::record::DefinitionId;
-use crate::table::CopyReason;
+use crate::table::{CopyReason, Readers};
 use crate::{Problem, ProblemKind};
+
+const PATTERNS_NAMED: usize = 5;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Hold {
@@ -31,8 +34,8 @@ pub enum Hold {
     Clocks,
 }
 
-/// Each hold, with the active definitions that it holds.
-pub type Held = BTreeMap<Hold, BTreeSet<DefinitionId>>;
+/// Each hold, with the buckets of active definitions that it holds.
+pub type Held = BTreeMap<Hold, Readers>;
 
 impl Hold {
     /// Ends each problem that names a hold.
@@ -66,36 +69,59 @@ impl Hold {
 impl State {
     pub fn held(&self) -> Held {
         let (active, mut held) = (self.configs.active_definitions(), Held::new());
-        let mut hold = |hold, definitions: &mut dyn Iterator<Item = &DefinitionId>| {
-            held.entry(hold).or_default().extend(definitions.filter(|id| active.contains_key(id)));
+        let mut hold = |hold, mut readers: Readers| {
+            readers.retain(|id| active.contains_key(&id));
+            held.entry(hold).or_default().extend(readers);
         };
-        for (id, why) in &self.suspended {
-            hold(Hold::Suspended { why: why.clone() }, &mut [id].into_iter());
+        for (&id, why) in &self.suspended {
+            hold(Hold::Suspended { why: why.clone() }, Readers::from_iter([id]));
         }
         for source in self.sources.iter() {
-            for (id, why) in source.schema.unresolved().filter(|(id, _)| !self.suspended.contains_key(id)) {
-                hold(Hold::Unresolved { why: why.to_owned() }, &mut [&id].into_iter());
+            for (id, patterns, why) in
+                source.schema.unresolved().filter(|it| !self.suspended.contains_key(&it.0))
+            {
+                hold(
+                    Hold::Unresolved { why: why.to_owned() },
+                    patterns.iter().map(|it| (id, it.clone())).collect(),
+                );
             }
             for (&id, table) in source.tables.iter() {
                 let Some(need) = table.most_urgent().filter(|need| need.urgency == CopyReason::Repair) else {
                     continue;
                 };
                 let why = format!("{} is being copied, because {}", table.name, need.reason);
-                hold(Hold::Repair { table: id, why }, &mut table.readers.iter());
+                hold(Hold::Repair { table: id, why }, table.readers.clone());
             }
             if let Some(transient) = source.schema.transient_hold() {
                 let why = if transient.is_unsettled() { Hold::Unsettled } else { Hold::Transient };
-                hold(why, &mut transient.definitions.iter());
+                hold(why, transient.definitions.clone());
             }
             if !source.schema.unrecorded_masks.is_empty() {
-                hold(Hold::UnrecordedMask, &mut source.schema.unrecorded_masks.iter());
+                hold(Hold::UnrecordedMask, source.schema.unrecorded_masks.iter().copied().collect());
             }
             if !source.held_for_clocks.is_empty() {
-                hold(Hold::Clocks, &mut source.held_for_clocks.iter());
+                hold(Hold::Clocks, source.held_for_clocks.iter().copied().collect());
             }
         }
-        let spread = |(hold, ids)| (hold, self.configs.with_dependents(self.configs.active.as_ref(), ids));
-        held.into_iter().map(spread).collect()
+        for readers in held.values_mut() {
+            let all = self.configs.with_dependents(self.configs.active.as_ref(), readers.ids().collect());
+            // A definition that has joins has no patterns, so each dependent is held whole.
+            readers.extend(Readers::from_iter(all.into_iter().filter(|id| !readers.contains(*id))));
+        }
+        held
+    }
+
+    /// Names some of a definition's buckets for people, as in "`jobs` for "birch"".
+    pub fn describe(&self, id: DefinitionId, readers: &Readers) -> String {
+        let name = definition_name(&self.configs.definitions[&id]);
+        if readers.patterns(id).any(|it| it.is_all()) {
+            return format!("`{name}`");
+        }
+        let named = readers.patterns(id).take(PATTERNS_NAMED).map(|it| it.values()).join(" or ");
+        match readers.patterns(id).skip(PATTERNS_NAMED).count() {
+            0 => format!("`{name}` for {named}"),
+            more => format!("`{name}` for {named} or {more} more"),
+        }
     }
 
     /// Whether a definition is held until an operator acts.
@@ -107,11 +133,11 @@ impl State {
     pub fn hold_problems(&self) -> Vec<Problem> {
         let mut problems = Vec::new();
         for (hold, definitions) in self.held().into_iter().filter(|(hold, _)| hold.needs_operator()) {
-            problems.extend(definitions.iter().map(|id| {
-                let name = definition_name(&self.configs.definitions[id]);
+            problems.extend(definitions.ids().map(|id| {
+                let name = self.describe(id, &definitions);
                 Problem::new(
                     ProblemKind::HeldDefinition,
-                    format!("tablets that read `{name}` wait: {}. {}", hold.why(), Hold::REVOCATIONS_WAIT),
+                    format!("tablets that read {name} wait: {}. {}", hold.why(), Hold::REVOCATIONS_WAIT),
                 )
             }));
         }

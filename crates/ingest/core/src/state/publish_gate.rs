@@ -6,15 +6,18 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use bucketsync_model::Holds;
+use bucketsync_model::{BucketPattern, Holds};
 use tokio::time::Instant;
 
 use super::State;
 use super::hold::{Held, Hold};
-use crate::table::CopyReason;
+use crate::index::record::DefinitionId;
+use crate::table::{CopyReason, Readers};
 
 /// A fetch takes milliseconds, and one under steady writes about half a second.
 const FETCH_PATIENCE: Duration = Duration::from_secs(2);
+/// A definition with more tenants held at once is held whole. Each change of the holds lists them all, at about 40 bytes each.
+const MOST_PATTERNS: usize = 2000;
 
 /// May the open entry publish, and if not why?
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,9 +62,21 @@ impl State {
     /// Whether a repair is under way that has, or began with, every definition.
     pub fn repairs_all(&self, held: &Held) -> bool {
         let repairs = held.iter().filter(|(hold, _)| matches!(hold, Hold::Repair { .. }));
-        let repaired: BTreeSet<_> = repairs.flat_map(|(_, definitions)| definitions).collect();
-        !repaired.is_empty()
-            && (self.is_in_full_repair || repaired.len() == self.configs.active_definitions().len())
+        let repaired = repairs.flat_map(|(_, readers)| readers.iter());
+        let mut ids = BTreeSet::from_iter(repaired.clone().map(|(id, _)| *id));
+        if ids.is_empty() || self.is_in_full_repair {
+            return !ids.is_empty();
+        }
+        // A definition that is held tenant by tenant counts only if no tenant's table is left to serve.
+        let whole = BTreeSet::from_iter(repaired.filter(|(_, it)| it.is_all()).map(|(id, _)| *id));
+        let tables = self.sources.iter().flat_map(|it| it.tables.values());
+        for id in tables.filter(|it| it.urgency() < Some(CopyReason::Repair)).flat_map(|it| it.readers.ids())
+        {
+            if !whole.contains(&id) {
+                ids.remove(&id);
+            }
+        }
+        !ids.is_empty() && ids.len() == self.configs.active_definitions().len()
     }
 
     /// Whether a checkpoint would begin to hold a definition only for rows that are to be fetched by key.
@@ -75,13 +90,17 @@ impl State {
         self.begins_hold(held, |hold| matches!(hold, Hold::Suspended { .. }))
     }
 
-    /// Whether a hold of this kind has a definition that the last checkpoint did not hold.
+    /// Whether a hold of this kind has buckets that the last checkpoint did not hold.
     fn begins_hold(&self, held: &Held, is_of_kind: impl Fn(&Hold) -> bool) -> bool {
-        let mut definitions = held.iter().filter(|(hold, _)| is_of_kind(hold)).flat_map(|(_, ids)| ids);
-        definitions.any(|id| !self.holds.covers(&self.configs.definitions[id]))
+        let mut buckets = held.iter().filter(|(hold, _)| is_of_kind(hold)).flat_map(|(_, it)| it.iter());
+        buckets.any(|(id, pattern)| !self.holds.includes(&self.hold_item(*id, pattern)))
     }
 
-    /// The prefixes that a checkpoint must hold, or why this state allows none. `held` is [`State::held`].
+    fn hold_item(&self, id: DefinitionId, pattern: &BucketPattern) -> String {
+        format!("{}{pattern}", self.configs.definitions[&id])
+    }
+
+    /// The buckets that a checkpoint must hold, or why this state allows none. `held` is [`State::held`].
     pub fn holds_to_publish(&self, held: &Held) -> Result<Holds, PublishGate> {
         if let Some(&xid) = self.sources.iter().find_map(|it| it.schema.unseen().first()) {
             return Err(PublishGate::AwaitVisibility(xid));
@@ -93,6 +112,13 @@ impl State {
         } else if self.identity.recorded.awaits_config() {
             return Err(PublishGate::AwaitConfig);
         }
-        Ok(Holds(held.values().flatten().map(|id| self.configs.definitions[id].clone()).collect()))
+        let (all, mut holds) = (Readers::from_iter(held.values().cloned().flatten()), Holds::default());
+        for id in all.ids() {
+            match all.patterns(id).any(BucketPattern::is_all) || all.patterns(id).count() > MOST_PATTERNS {
+                true => holds.0.extend([self.hold_item(id, &BucketPattern::ALL)]),
+                false => holds.0.extend(all.patterns(id).map(|it| self.hold_item(id, it))),
+            }
+        }
+        Ok(holds)
     }
 }

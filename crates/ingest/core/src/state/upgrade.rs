@@ -2,7 +2,6 @@
 //!
 //! No step rewrites a bucket. Where rows may be wrong, their table is compared with the source, so tablets get only what differs.
 
-use std::collections::BTreeSet;
 use std::mem::{replace, take};
 
 use bucketsync_rules::TablePattern;
@@ -98,7 +97,7 @@ fn upgrade_table(table: &mut SyncedTable, rules: &Rules) {
     // Release 0.1 noted no readers. A table that may be wrong can have rows in any bucket.
     if table.readers.is_empty() {
         table.readers = match table.urgency() {
-            Some(_) => BTreeSet::from_iter(rules.targets().map(|it| it.id)),
+            Some(_) => rules.targets().map(|it| it.id).collect(),
             None => rules.readers(table.names()).map(|it| it.id).collect(),
         };
     }
@@ -144,6 +143,8 @@ fn columns_with_stand_ins(table: &Table) -> Vec<usize> {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use bucketsync_rules::Plan;
     use rand::SeedableRng;
     use rand::rngs::StdRng;
@@ -183,10 +184,11 @@ mod tests {
 
     #[test]
     fn a_table_with_no_readers_on_record_holds_every_definition_if_it_may_be_wrong() {
-        assert_eq!(upgraded(json!({"readers": null})).readers, [1].into());
+        let readers = |fields| BTreeSet::from_iter(upgraded(fields).readers.ids());
+        assert_eq!(readers(json!({"readers": null})), [1].into());
         let need = json!({"urgency": "Repair", "reason": "why"});
-        assert!(upgraded(json!({"need": need})).readers.is_superset(&[1, 2].into()));
-        assert_eq!(upgraded(json!({"need": need, "readers": [1]})).readers, [1].into());
+        assert!(readers(json!({"need": need})).is_superset(&[1, 2].into()));
+        assert_eq!(readers(json!({"need": need, "readers": [1]})), [1].into());
     }
 
     #[test]

@@ -2,16 +2,17 @@
 
 mod description;
 mod evolution;
+mod readers;
 
 use std::collections::BTreeSet;
 
 use bucketsync_model::codec::Malformed;
 use bucketsync_source_api::{ObjectId, RowScope, TableName};
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 pub use self::description::{Description, OwnForm};
 pub use self::evolution::{Evolution, Lineage, NewLabels, Rename};
-use crate::index::record::DefinitionId;
+pub use self::readers::Readers;
 
 /// A source table that a config reads.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -31,9 +32,9 @@ pub struct SyncedTable {
     /// Whether its rows have been filed by the table of types. Release 0.4.1 had none.
     #[serde(default, skip_serializing_if = "is_default")]
     pub follows_type_table: bool,
-    /// The definitions that read it or, while it has a need, may still hold rows of it.
-    #[serde(default, deserialize_with = "empty_if_null")]
-    pub readers: BTreeSet<DefinitionId>,
+    /// The buckets that it can feed and, while it has a need, those that may still hold rows of it.
+    #[serde(default)]
+    pub readers: Readers,
     #[serde(default, skip_serializing_if = "is_default")]
     pub evolution: Evolution,
     /// While this is set, no copy of the table starts.
@@ -109,7 +110,7 @@ impl SyncedTable {
             keeps_every_value: false,
             heeds_types: true,
             follows_type_table: true,
-            readers: BTreeSet::new(),
+            readers: Readers::default(),
             evolution: Evolution::default(),
             changeover: None,
             presumed_key: None,
@@ -193,8 +194,4 @@ impl SyncedTable {
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
-}
-
-fn empty_if_null<'de, D: Deserializer<'de>>(stored: D) -> Result<BTreeSet<DefinitionId>, D::Error> {
-    Option::deserialize(stored).map(Option::unwrap_or_default)
 }

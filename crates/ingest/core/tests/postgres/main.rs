@@ -42,6 +42,7 @@ mod silent_ddl;
 mod standbys;
 mod support;
 mod takeovers;
+mod tenants;
 mod time;
 mod time_expressions;
 mod verify;

@@ -9,6 +9,7 @@ mod bind_document;
 mod grouped;
 mod inspect;
 mod loops;
+mod patterns;
 mod run;
 mod selected;
 mod tested;
