@@ -6,7 +6,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bucketsync_cluster::{Cluster, Failure, Leader};
-use bucketsync_ingest::{Deposed, Handle, Log, Options, Refusal, Reply, Request, config_hash, run_here};
+use bucketsync_ingest::{
+    Deposed, Handle, Log, NamedSource, Options, Refusal, Reply, Request, config_hash, run_here,
+};
 use bucketsync_model::fenced_incarnation;
 use bucketsync_sim_disk::SimDisk;
 use bucketsync_witness::LocalIngest;
@@ -151,7 +153,9 @@ impl Workload {
             };
             let (handle, term) = run_here(bucketsync_ingest::Surroundings {
                 options,
-                source: self.around.postgres.source(Client { node: self.node, purpose: Purpose::Ingest }),
+                sources: NamedSource::only(
+                    self.around.postgres.source(Client { node: self.node, purpose: Purpose::Ingest }),
+                ),
                 log: Arc::new(ChainedLog {
                     workload: self.clone(),
                     leader: leader.clone(),

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bucketsync_ingest::{
-    DeployReply, Handle, Host, Options, Refusal, Reply, Request, Source, Status, Surroundings, System,
-    VerifyReport,
+    DeployReply, Handle, Host, NamedSource, Options, Refusal, Reply, Request, Source, Status, Surroundings,
+    System, VerifyReport,
 };
 use bucketsync_model::WriteRequest;
 use bucketsync_testkit::wait_for;
@@ -54,7 +54,8 @@ impl Leader {
         let (log, thread) = MemoryLog::start(self.disks.clone(), self.terms, self.incarnation);
         let (cancel, options, index) =
             (CancellationToken::new(), self.options.clone(), self.disks.index.clone());
-        let surroundings = Surroundings { options, source, log, index, host: self.host.clone() };
+        let surroundings =
+            Surroundings { options, sources: NamedSource::only(source), log, index, host: self.host.clone() };
         let (handle, ended) = bucketsync_ingest::run(surroundings, cancel.clone());
         let ingest = tokio::spawn(async { ended.await.unwrap() });
         self.term = Some(Term { handle, cancel, ingest, log: thread });

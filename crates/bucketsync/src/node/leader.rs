@@ -8,7 +8,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bucketsync_cluster::{Cluster, Entry, Leader, MAX_ENTRY_BYTES};
 use bucketsync_ingest::{
-    Deposed, Handle, Log, Options, Refusal, Reply, Request, Source, Surroundings, System, config_hash,
+    Deposed, Handle, Log, NamedSource, Options, Refusal, Reply, Request, Source, Surroundings, System,
+    config_hash,
 };
 use bucketsync_witness::LocalIngest;
 use bytes::Bytes;
@@ -125,7 +126,7 @@ async fn ingest_each_term(node: &Node, stop: &CancellationToken) -> Result<()> {
         let index = node.machine.index.clone();
         let surroundings = Surroundings {
             options: Options { largest_entry_bytes: MAX_ENTRY_BYTES, ..settings::ingest(&node.config) },
-            source,
+            sources: NamedSource::only(source),
             log,
             index,
             host: Arc::new(System),

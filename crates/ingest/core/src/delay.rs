@@ -10,6 +10,7 @@ pub enum Delay {
     Snapshot,
     Log,
     SourceQuery,
+    OtherSource,
     Changes,
 }
 
@@ -22,6 +23,7 @@ impl fmt::Display for Delay {
             Self::Snapshot => "the source takes a snapshot, or sends rows that were asked for by key",
             Self::Log => "the log commits earlier changes; look at the voters' CPU, disks and network",
             Self::SourceQuery => "the source answers a query about its catalog or our record",
+            Self::OtherSource => "its commits wait for another source",
             Self::Changes => {
                 "the source's changes are read; it may be decoding a backlog or a large transaction"
             }

@@ -7,7 +7,9 @@ pub use crate::identity::{
     Timeline,
 };
 pub use crate::index::record::{DefinitionId, RowRecord};
-pub use crate::pipeline::{Declared, Probe, Reading, SchemaTracker, review, stored_table, track_vanished};
+pub use crate::pipeline::{
+    Declared, Known, Probe, Reading, SchemaTracker, review, stored_table, track_vanished,
+};
 pub use crate::reconcile::{Copies, watch_transient_objects};
 pub use crate::recorder::{SourceFacts, assume_loss};
 pub use crate::rows::layout::Layout;
@@ -18,7 +20,6 @@ pub use crate::schema::tables::Tables;
 pub use crate::schema::{Excluded, Judge, SchemaState, SeenRenames, SourceSchema, TransientHold};
 pub use crate::shared_status::{Retention, SharedStatus};
 pub use crate::source::{SilentHosts, SourceClient, SourceConnection};
-pub use crate::state::State;
 pub use crate::stop::{Result, Stop};
 pub use crate::table::{
     Changeover, CopyReason, Description, Evolution, Lineage, NewLabels, OwnForm, PresumedKey, Readers,

@@ -7,7 +7,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
 use crate::api::request::Responder;
-use crate::driver::{Driver, Surroundings};
+use crate::driver::{Surroundings, run_term};
 use crate::inspect::Inspector;
 use crate::shared_status::SharedStatus;
 use crate::stop::Stop;
@@ -55,11 +55,11 @@ pub fn run_here(
 ) -> (Handle, impl Future<Output = Result<(), IndexError>> + Send + 'static) {
     let status = Arc::new(SharedStatus::new(surroundings.log.term()));
     let (requests, inbox) = mpsc::channel(QUEUED_REQUESTS);
-    let Surroundings { source, index, options, .. } = &surroundings;
-    let inspector = Arc::new(Inspector::new(source.clone(), index.clone(), options.dry_run_bytes));
+    let Surroundings { sources, index, options, .. } = &surroundings;
+    let inspector = Arc::new(Inspector::new(sources[0].source.clone(), index.clone(), options.dry_run_bytes));
     let handle = Handle { requests, status: status.clone(), inspector };
     (handle, async {
-        match Driver::run(surroundings, status, inbox).await {
+        match run_term(surroundings, status, inbox).await {
             Err(Stop::Index(error)) => Err(error),
             _ => Ok(()),
         }

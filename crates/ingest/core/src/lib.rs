@@ -68,12 +68,12 @@ pub use api::refusal::Refusal;
 pub use api::request::{
     DefinitionTotal, DeployReply, Difference, DifferenceKind, Reply, Request, RevokeRequest, VerifyReport,
 };
-pub use api::status::{Accepted, CopyStatus, Counters, DeployStatus, Phase, Status};
+pub use api::status::{Accepted, CopyStatus, Counters, DeployStatus, Phase, SourceStatus, Status};
 pub use bucketsync_row_index::{IndexError, RowIndex};
 pub use config::deployed::config_hash;
 pub use config::history::{ConfigHistory, ConfigVersion};
 pub use connector::connector;
-pub use driver::{Host, Source, Surroundings, System, release_record};
+pub use driver::{Host, NamedSource, Source, Surroundings, System, release_record};
 pub use handle::{Handle, run, run_here};
 pub use index::known_puts::KnownPuts;
 pub use inspect::{

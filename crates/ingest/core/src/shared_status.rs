@@ -1,5 +1,6 @@
 //! What [`Status`] shows, as the pipeline and the driver's tasks keep it up.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bucketsync_model::SourceTime;
@@ -10,7 +11,7 @@ use tokio::time::Instant;
 use crate::api::sources::Sources;
 use crate::delay::Delay;
 use crate::index::progress::Progress;
-use crate::{Counters, Problem, Status};
+use crate::{Counters, Problem, SourceStatus, Status};
 
 /// A wait that should end by itself is overdue after this long.
 pub const PATIENCE: Duration = Duration::from_secs(10);
@@ -29,6 +30,10 @@ struct Figures {
     findings: Vec<String>,
     blockers: Vec<String>,
     unconfirmed: Vec<String>,
+    roster: Vec<String>,
+    waits_for: Vec<String>,
+    /// In the cluster's figures, if there are several sources: each one's id and tags, and its own figures.
+    sources: Vec<(String, Vec<String>, Arc<SharedStatus>)>,
 }
 
 /// What a source keeps of its log for our sake, if its positions are bytes.
@@ -47,7 +52,30 @@ impl SharedStatus {
         Self(Mutex::new(Figures { status: Status { term, ..Status::default() }, ..Figures::default() }))
     }
 
+    /// Gives each of several sources figures of its own. An only source keeps them in the cluster's.
+    pub fn divide(self: &Arc<Self>, sources: &Sources<(String, Vec<String>)>) -> Sources<Arc<Self>> {
+        let mut figures = self.0.lock();
+        figures.sources.clear();
+        if !sources.are_several() {
+            return Sources::new(self.clone());
+        }
+        sources.map(|(id, tags)| {
+            let own = Arc::new(Self::new(figures.status.term));
+            figures.sources.push((id.clone(), tags.clone(), own.clone()));
+            own
+        })
+    }
+
     pub fn status(&self) -> Status {
+        let (mut status, sources) = (self.own_status(), self.0.lock().sources.clone());
+        for (id, tags, figures) in sources {
+            let (own, waits_for) = (figures.own_status(), figures.0.lock().waits_for.clone());
+            add_source(&mut status, SourceStatus { id, tags, waits_for, ..SourceStatus::default() }, own);
+        }
+        status
+    }
+
+    fn own_status(&self) -> Status {
         let figures = self.0.lock();
         let status = figures.status.clone();
         let is_late =
@@ -57,7 +85,8 @@ impl SharedStatus {
         Status {
             source_time: source_time.filter(|(_, age)| *age < LATE).map(|(time, age)| time.after(age, age)),
             late_because: delay.filter(is_late).map(|(delay, _)| delay.to_string()),
-            warnings: [&figures.findings[..], &figures.blockers, &figures.unconfirmed].concat(),
+            warnings: [&figures.findings[..], &figures.blockers, &figures.unconfirmed, &figures.roster]
+                .concat(),
             lag_bytes: figures.source_lsn.map(|lsn| lsn.saturating_sub(figures.status.committed_lsn)),
             staleness_ms: figures.fresh_as_of.map(|then| then.elapsed().as_millis() as u64),
             ..status
@@ -69,9 +98,17 @@ impl SharedStatus {
     }
 
     pub fn committed(&self, progress: &Progress, positions: &Sources<Position>, counters: Counters) {
-        let status = &mut self.0.lock().status;
+        let Figures { status, sources, .. } = &mut *self.0.lock();
         (status.checkpoint, status.committed_lsn, status.counters) =
-            (progress.checkpoint, positions.only().0, counters);
+            (progress.checkpoint, positions.first().0, counters);
+        for ((.., own), position) in sources.iter().zip(positions.iter()) {
+            own.update(|status| status.committed_lsn = position.0);
+        }
+    }
+
+    /// Replaces the ids of the sources that this one has long been waiting for.
+    pub fn waits_for(&self, sources: Vec<String>) {
+        self.0.lock().waits_for = sources;
     }
 
     /// `None` while something else says why nothing is published.
@@ -118,6 +155,11 @@ impl SharedStatus {
         replace(&mut self.0.lock().unconfirmed, Vec::from_iter(warning));
     }
 
+    /// Replaces what the service config asks of the sources and does not get, and logs what is new.
+    pub fn roster(&self, refusals: Vec<String>) {
+        replace(&mut self.0.lock().roster, refusals);
+    }
+
     /// Replaces the problems, and logs those that are new.
     pub fn problems(&self, problems: Vec<Problem>) {
         let shown = &mut self.0.lock().status.problems;
@@ -127,6 +169,37 @@ impl SharedStatus {
         }
         *shown = problems;
     }
+}
+
+/// Adds a source's `own` figures to the cluster's, and lists them under its name.
+fn add_source(cluster: &mut Status, named: SourceStatus, own: Status) {
+    let name = |text: &String| format!("source `{}`: {text}", named.id);
+    if cluster.sources.is_empty() {
+        (cluster.slot, cluster.accepted) = (own.slot.clone(), own.accepted);
+        (cluster.staleness_ms, cluster.heartbeat_latency_ms) = (Some(0), Some(0.0));
+    }
+    cluster.warnings.extend(own.warnings.iter().map(name));
+    cluster.late_because = cluster.late_because.take().or(own.late_because.as_ref().map(name));
+    cluster.copy = cluster.copy.take().or(own.copy.clone());
+    cluster.lag_bytes = cluster.lag_bytes.max(own.lag_bytes);
+    cluster.retained_wal_bytes = cluster.retained_wal_bytes.max(own.retained_wal_bytes);
+    cluster.safe_wal_bytes = cluster.safe_wal_bytes.into_iter().chain(own.safe_wal_bytes).min();
+    cluster.staleness_ms = cluster.staleness_ms.zip(own.staleness_ms).map(|(a, b)| a.max(b));
+    cluster.heartbeat_latency_ms =
+        cluster.heartbeat_latency_ms.zip(own.heartbeat_latency_ms).map(|(a, b)| a.max(b));
+    cluster.sources.push(SourceStatus {
+        phase: own.phase,
+        stopped_because: own.stopped_because,
+        slot: own.slot,
+        copy: own.copy,
+        committed_lsn: own.committed_lsn,
+        lag_bytes: own.lag_bytes,
+        retained_wal_bytes: own.retained_wal_bytes,
+        safe_wal_bytes: own.safe_wal_bytes,
+        heartbeat_latency_ms: own.heartbeat_latency_ms,
+        staleness_ms: own.staleness_ms,
+        ..named
+    });
 }
 
 fn replace(shown: &mut Vec<String>, warnings: Vec<String>) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bucketsync_ingest::extension::record::LastSlot;
 use bucketsync_ingest::extension::{
-    Database, Driver, Result, Settings, SharedStatus, SlotOrigin, SourceFacts, State, Stop, Timeline, record,
+    Database, Driver, Known, Result, Settings, SharedStatus, SlotOrigin, SourceFacts, Stop, Timeline, record,
 };
 use bucketsync_model::Era;
 use bucketsync_postgres_api::{
@@ -41,21 +41,15 @@ struct Past {
 
 pub async fn connect(source: &dyn Source, driver: &mut Driver) -> Result<(Arc<dyn Connection>, Changes)> {
     let status = driver.status.clone();
-    let (history, rank) = (driver.pipeline.history(), driver.connection_rank());
+    let (known, rank) = (driver.known(), driver.connection_rank());
+    let Known { history, ref recorded, .. } = known;
     let slot = source.slot_name(history)?;
     status.update(|status| status.slot = Some(slot));
-    let (prefixed, identity) = (source.slot_name(0)?, &driver.pipeline.state().identity);
-    let has_new_prefix = identity.recorded.settings.as_ref().is_some_and(|then| then.slot != prefixed);
+    let prefixed = source.slot_name(0)?;
+    let has_new_prefix = recorded.settings.as_ref().is_some_and(|then| then.slot != prefixed);
     // Old disks, which may be from before a change of prefix, only come in by a cold start.
-    let may_have_lost_prefix = driver.pipeline.is_cold_start() && !has_new_prefix;
-    let read_to = driver
-        .pipeline
-        .state()
-        .sources
-        .first()
-        .slot
-        .filter(|_| may_have_lost_prefix)
-        .map(|_| driver.pipeline.resume_point().0.position);
+    let may_have_lost_prefix = known.is_cold_start && !has_new_prefix;
+    let read_to = known.slot.filter(|_| may_have_lost_prefix).map(|_| known.progress.position);
     let reach = async {
         source.prepare();
         let connection = source.connect(history).await?;
@@ -82,14 +76,14 @@ pub async fn connect(source: &dyn Source, driver: &mut Driver) -> Result<(Arc<dy
         newest?;
         Ok::<_, Stop>((subscribed?, publication?, traces?, connection))
     };
-    let ((mut subscription, server), publication, traces, connection) = driver.serve_during(reach).await??;
+    let ((mut subscription, server), publication, traces, connection) = driver.serve_during(reach).await?;
     // A restart keeps our slot. A base backup has none, nor has a standby or what `pg_upgrade` makes.
-    let (last_slot, identity) = (record::last_slot(&traces.record)?, &driver.pipeline.state().identity);
+    let last_slot = record::last_slot(&traces.record)?;
     // Old disks know nothing of a later failover or prefix, which would otherwise explain the missing slot.
-    let logged = identity.recorded.reservations.as_ref();
+    let logged = recorded.reservations.as_ref();
     let later = record::reservations(&traces.record)?
         .filter(|it| it.history == history && logged.is_some_and(|logged| it.serial > logged.serial));
-    let missing = match (driver.pipeline.state().sources.first().slot, last_slot) {
+    let missing = match (known.slot, last_slot) {
         (Some(_), Some(LastSlot::Made { history: maker })) if maker == history && later.is_some() => {
             later.filter(|_| traces.slot.is_none()).and_then(|it| it.origin.database.timeline())
         }
@@ -98,7 +92,7 @@ pub async fn connect(source: &dyn Source, driver: &mut Driver) -> Result<(Arc<dy
         (None, Some(LastSlot::Made { history: maker })) => {
             // A successor writes its reservations before it drops that slot.
             match record::reservations(&traces.record)?.filter(|it| it.history == maker && maker != history) {
-                Some(last) if !driver.serve_during(connection.has_slot(maker)).await?? => {
+                Some(last) if !driver.serve_during(connection.has_slot(maker)).await? => {
                     last.origin.database.timeline()
                 }
                 _ => None,
@@ -107,52 +101,51 @@ pub async fn connect(source: &dyn Source, driver: &mut Driver) -> Result<(Arc<dy
     };
     let seems_restored = match missing {
         Some(Timeline { system_id, timeline }) if system_id == server.wal_id.system_id => {
-            !driver.serve_during(subscription.is_promoted_from(WalId { system_id, timeline })).await??
+            !driver.serve_during(subscription.is_promoted_from(WalId { system_id, timeline })).await?
         }
         _ => false,
     };
-    let (identity, last_change) = (&driver.pipeline.state().identity, driver.pipeline.last_change().clone());
+    // Checkpoints go on while a source is connected to, and can publish its last changes.
+    let last_change = driver.known().last_change;
     let search = Search {
         connection: &*connection,
         rank,
         server,
         slot: traces.slot.as_ref(),
-        accepted_start_us: identity.recorded.reservations.as_ref().map(|it| it.server_started_us),
-        expects_slot: driver.pipeline.state().sources.first().slot.is_some()
-            && !has_new_prefix
-            && last_slot != Some(LastSlot::TornDown),
+        accepted_start_us: recorded.reservations.as_ref().map(|it| it.server_started_us),
+        expects_slot: known.slot.is_some() && !has_new_prefix && last_slot != Some(LastSlot::TornDown),
     };
-    let (presence, mut subscription) = driver.serve_during(search.find(&last_change, subscription)).await??;
+    let (presence, mut subscription) = driver.serve_during(search.find(&last_change, subscription)).await?;
     take_up(source, driver, &connection, server, &publication, traces, Past { seems_restored, presence })
         .await?;
 
-    if driver.pipeline.state().sources.first().slot.is_none() {
+    if driver.known().slot.is_none() {
         let clear = async {
             connection.drop_slot(history).await?;
             connection.slot().await
         };
-        if driver.serve_during(clear).await??.is_some_and(|slot| slot.lost) {
-            driver.pipeline.rename_slot(server.database);
+        if driver.serve_during(clear).await?.is_some_and(|slot| slot.lost) {
+            driver.decide(|it| it.rename_slot(server.database));
             return Err(Stop::Blocked(format!(
                 "slot {} belongs to another database, so ours gets a new name",
                 source.slot_name(history)?
             )));
         }
         let create = reporting_blockers(&*connection, &status, subscription.create_slot());
-        let position = driver.serve_during(create).await??;
+        let position = driver.serve_during(create).await?;
         let origin = SlotOrigin { timeline: identity::timeline(server.wal_id), publication: publication.oid };
-        driver.pipeline.note_start(position, Some(origin), None);
-        driver.acknowledgements.begin_session(position);
+        driver.decide(|it| it.note_start(position, Some(origin), None));
+        driver.acknowledged = Some(position);
     }
-    let Timeline { system_id, timeline } = check_origin(driver.pipeline.state(), &publication)?.timeline;
-    let (progress, control) = (driver.pipeline.resume_point().0, Control(connection.clone()));
+    let Timeline { system_id, timeline } = check_origin(driver.known().slot, &publication)?.timeline;
+    let (progress, control) = (driver.known().progress, Control(connection.clone()));
     driver.record_slot(&control, last_slot).await?;
     let continuity = subscription.continuity(WalId { system_id, timeline }, progress.position);
-    if let Continuity::Broken(why) = driver.serve_during(continuity).await?? {
+    if let Continuity::Broken(why) = driver.serve_during(continuity).await? {
         return Err(driver.note_rollback(&control, &why).await?);
     }
-    driver.pipeline.note_timeline(identity::timeline(server.wal_id));
-    match driver.serve_during(subscription.resume(progress.position, progress.last_commit)).await?? {
+    driver.decide(|it| it.note_timeline(identity::timeline(server.wal_id)));
+    match driver.serve_during(subscription.resume(progress.position, progress.last_commit)).await? {
         Resumed::Stream(stream) => Ok((connection, Changes(stream))),
         Resumed::Diverged(why) => Err(driver.note_rollback(&control, &why).await?),
     }
@@ -169,11 +162,11 @@ async fn take_up(
     Past { seems_restored, presence }: Past,
 ) -> Result {
     let mut found = Found { server, publication: publication.oid, has_upgraded_tables: false };
-    if let Some(earlier) = tables_before_upgrade(driver.pipeline.state(), server) {
+    if let Some(earlier) = tables_before_upgrade(driver, server) {
         let is_wanted = |name: &_, _| earlier.contains_key(name);
-        let now = driver.serve_during(connection.describe(&is_wanted)).await??;
+        let now = driver.serve_during(connection.describe(&is_wanted)).await?;
         let kept = now.tables.iter().filter(|table| earlier.get(&table.name) == Some(&table.oid));
-        let last = driver.pipeline.resume_point().0.last_commit.map(|it| it.id);
+        let last = driver.known().progress.last_commit.map(|it| it.id);
         let is_later = |made: Option<u32>| {
             made.zip(last).is_none_or(|(made, last)| made.wrapping_sub(last) < UNSEEN_TRANSACTIONS)
         };
@@ -195,15 +188,16 @@ async fn take_up(
         reservations,
         era_mark: era_mark.map(Era),
     };
-    driver.acknowledgements.begin_session(facts.acknowledged.unwrap_or_default());
-    let origin = driver.pipeline.judge_source(&facts, &presence, |evidence| match later_prefix {
+    driver.acknowledged = Some(facts.acknowledged.unwrap_or_default());
+    let judge = |evidence: &_| match later_prefix {
         Some(prefix) => Err(format!(
             "the cluster has gone on under the `slot_name_prefix` '{prefix}', so what is kept under this one is out of date"
         )),
         None => identity::judge(&found, evidence),
-    });
+    };
+    let origin = driver.decide(|it| it.judge_source(&facts, &presence, judge));
     // Every other host is an old primary beside a standby that has been promoted, so that one stays the one to adopt.
-    let read_from = driver.pipeline.state().sources.first().slot.map(|it| it.timeline);
+    let read_from = driver.known().slot.map(|it| it.timeline);
     let is_promoted = read_from
         .is_some_and(|it| it.system_id == server.wal_id.system_id && it.timeline < server.wal_id.timeline);
     if origin.is_err() && !is_promoted {
@@ -215,32 +209,31 @@ async fn take_up(
     if era_mark.is_some() {
         connection.drop_era_marks().await?;
     }
-    let history = driver.pipeline.history();
+    let history = driver.known().history;
     let earlier =
         facts.reservations.filter(|it| it.history != history && it.origin.database == origin.database);
     if let Some(replaced) = earlier {
         connection.drop_slot(replaced.history).await?;
     }
-    driver.pipeline.ensure_config_is_current()
+    driver.decide(|it| it.ensure_config_is_current())
 }
 
 /// If this server is of a later version than the last, the OID that each followed table had there.
-fn tables_before_upgrade(state: &State, server: Server) -> Option<BTreeMap<TableName, ObjectId>> {
-    let last = state.identity.recorded.reservations.as_ref()?.origin.database;
-    let tables = state
-        .sources
-        .first()
-        .tables
-        .values()
-        .filter_map(crate::described)
-        .map(|it| (it.present(&it.name).clone(), it.oid));
-    matches!(last, Database::Numbered { major_version, .. } if server.major_version > major_version)
-        .then(|| tables.collect())
+fn tables_before_upgrade(driver: &Driver, server: Server) -> Option<BTreeMap<TableName, ObjectId>> {
+    let last = driver.known().recorded.reservations?.origin.database;
+    matches!(last, Database::Numbered { major_version, .. } if server.major_version > major_version).then(
+        || {
+            driver.decide(|it| {
+                let tables = it.tables().values().filter_map(crate::described);
+                tables.map(|it| (it.present(&it.name).clone(), it.oid)).collect()
+            })
+        },
+    )
 }
 
 /// Fails unless our slot was made for this publication. One that is older than it fails, or skips changes.
-pub fn check_origin(state: &State, publication: &Publication) -> Result<SlotOrigin> {
-    let origin = state.sources.first().slot.filter(|origin| origin.publication == publication.oid);
+pub fn check_origin(slot: Option<SlotOrigin>, publication: &Publication) -> Result<SlotOrigin> {
+    let origin = slot.filter(|origin| origin.publication == publication.oid);
     origin.ok_or_else(|| Stop::Gap(format!("publication {} was dropped and created again", publication.name)))
 }
 

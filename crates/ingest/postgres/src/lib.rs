@@ -81,7 +81,7 @@ impl Source for Postgres {
 
     async fn follow(&self, driver: &mut Driver) -> Result<Following, Stop> {
         let (connection, stream) = connect::connect(&*self.0, driver).await?;
-        let (control, history) = (Control(connection.clone()), driver.pipeline.history());
+        let (control, history) = (Control(connection.clone()), driver.known().history);
         Ok(Following {
             connection: Arc::new(Connection { source: self.0.clone(), control, history }),
             session: Arc::new(SlotSession { connection, rank: driver.connection_rank() }),

@@ -279,7 +279,7 @@ impl Probes {
         publication: Publication,
         pasts: &Pasts,
     ) -> Result<SourceSchema> {
-        check_origin(writer.state(), &publication)?;
+        check_origin(writer.source().slot, &publication)?;
         self.older_writers.update(&publication);
         let judge = CatalogJudge {
             rules,

@@ -51,7 +51,7 @@ impl KnownNames {
         known.parked = state.tables.parked().filter_map(described).map(|it| it.oid).collect();
         known.seen = state.schema.seen_renames.clone();
         let recorded = &state.schema.served_before.identities;
-        let database = writer.state().identity.recorded.reservations.as_ref().map(|it| it.origin.database);
+        let database = writer.recorded().reservations.as_ref().map(|it| it.origin.database);
         for (oid, name, present) in recorded.tables.iter().filter(|(_, name, _)| !settled.contains(name)) {
             match database.is_some_and(|it| recorded.hold_in(it)) {
                 true => {

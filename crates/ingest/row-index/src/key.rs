@@ -18,6 +18,7 @@ use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 const ROW_BITS: u32 = 96;
 const ROW_MASK: u128 = (1 << ROW_BITS) - 1;
 const HASHED: u128 = 1 << (ROW_BITS - 1);
+const SOURCE: u128 = 1 << 16;
 const TABLE: u128 = 1 << 32;
 const CONFIG: u128 = 1 << 64;
 const RECORD: u128 = 1 << 120;
@@ -85,6 +86,16 @@ impl Key {
     /// The records of every table.
     pub const RECORDS: RangeInclusive<Self> = Self(RECORD)..=Self(KEPT - 1);
     pub const ALL: RangeInclusive<Self> = Self(0)..=Self(u128::MAX);
+
+    /// How far the log has got in the source with this number. The first source's is part of the cluster's progress.
+    pub fn progress_of(source: u32) -> Self {
+        if source == 0 { Self::PROGRESS } else { Self(SOURCE | u128::from(source) << 1) }
+    }
+
+    /// As [`Key::CHANGED_LINKS`], for the source with this number.
+    pub fn changed_links_of(source: u32) -> Self {
+        if source == 0 { Self::CHANGED_LINKS } else { Self::progress_of(source).next() }
+    }
 
     pub const fn config(version: u64) -> Self {
         Self(CONFIG | version as u128)

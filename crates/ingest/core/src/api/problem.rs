@@ -25,10 +25,13 @@ pub struct Problem {
     pub message: String,
     /// How many definitions, tables or rows it stands for.
     pub count: u64,
+    /// The id of the source that reported it, unless that is the first.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source: Option<String>,
 }
 
 impl Problem {
     pub fn new(kind: ProblemKind, message: impl Into<String>) -> Self {
-        Self { kind, message: message.into(), count: 1 }
+        Self { kind, message: message.into(), count: 1, source: None }
     }
 }

@@ -2,13 +2,17 @@
 
 use std::ops::{Index, IndexMut};
 
-/// A source's place among those of the cluster.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// A source's place among those of the cluster, for one term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SourceId(usize);
 
 impl SourceId {
     /// The source that the cluster was made with. It keeps the cluster's record.
     pub const FIRST: Self = Self(0);
+
+    pub fn nth(self) -> usize {
+        self.0
+    }
 }
 
 /// One value for each source. There is always a first.
@@ -29,19 +33,23 @@ impl<T> Sources<T> {
         &mut self[SourceId::FIRST]
     }
 
-    /// For work that is right only while a cluster has one source.
-    pub fn only(&self) -> &T {
-        &self[self.only_id()]
+    pub fn are_several(&self) -> bool {
+        self.0.len() > 1
     }
 
-    pub fn only_mut(&mut self) -> &mut T {
-        let id = self.only_id();
-        &mut self[id]
+    pub fn push(&mut self, value: T) {
+        self.0.push(value);
     }
 
-    pub fn only_id(&self) -> SourceId {
-        assert_eq!(self.0.len(), 1, "this step knows only one source");
-        SourceId::FIRST
+    /// The first stays in any case.
+    pub fn retain(&mut self, mut is_kept: impl FnMut(&T) -> bool) {
+        let mut is_first = true;
+        self.0.retain(|value| std::mem::take(&mut is_first) || is_kept(value));
+    }
+
+    /// The ids of all but the first.
+    pub fn other_ids(&self) -> impl Iterator<Item = SourceId> + use<T> {
+        self.ids().skip(1)
     }
 
     pub fn ids(&self) -> impl Iterator<Item = SourceId> + use<T> {
@@ -58,6 +66,14 @@ impl<T> Sources<T> {
 
     pub fn map<U>(&self, convert: impl FnMut(&T) -> U) -> Sources<U> {
         Sources(self.iter().map(convert).collect())
+    }
+
+    pub fn map_ids<U>(&self, make: impl FnMut(SourceId) -> U) -> Sources<U> {
+        Sources(self.ids().map(make).collect())
+    }
+
+    pub fn try_map_ids<U, E>(&self, make: impl FnMut(SourceId) -> Result<U, E>) -> Result<Sources<U>, E> {
+        self.ids().map(make).collect::<Result<_, _>>().map(Sources)
     }
 }
 

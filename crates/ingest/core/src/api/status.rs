@@ -62,9 +62,32 @@ pub struct Status {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub source_time: Option<SourceTime>,
     pub counters: Counters,
+    /// Each source's own figures, if there are several. Those above then sum them up: the slot and the position are the first
+    /// source's, and each other figure is the worst.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sources: Vec<SourceStatus>,
     /// The database that the last connection was allowed to read.
     #[serde(skip)]
     pub accepted: Option<Accepted>,
+}
+
+/// One of several sources. Its fields mean what those of [`Status`] do.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SourceStatus {
+    pub id: String,
+    pub tags: Vec<String>,
+    pub phase: Phase,
+    pub stopped_because: Option<String>,
+    /// The sources whose markers its commits have been waiting for, once that has taken long.
+    pub waits_for: Vec<String>,
+    pub slot: Option<String>,
+    pub copy: Option<CopyStatus>,
+    pub committed_lsn: u64,
+    pub lag_bytes: Option<u64>,
+    pub retained_wal_bytes: Option<u64>,
+    pub safe_wal_bytes: Option<u64>,
+    pub heartbeat_latency_ms: Option<f64>,
+    pub staleness_ms: Option<u64>,
 }
 
 /// One run of one database, which the leader takes for its source.

@@ -19,7 +19,7 @@ use self::names::DefaultSchema;
 use self::tracker::StreamTracker;
 use crate::driver::{Driver, Following, Session, Source, record};
 use crate::identity::{ABANDONED, Database, Evidence};
-use crate::pipeline::Probe;
+use crate::pipeline::{Known, Probe};
 use crate::recorder::SourceFacts;
 use crate::schema::SourceSchema;
 use crate::source::{SourceClient, SourceConnection};
@@ -79,26 +79,28 @@ impl SourceClient for AnySource {
 #[async_trait]
 impl Source for AnySource {
     async fn follow(&self, driver: &mut Driver) -> stop::Result<Following> {
-        let connected = Arc::new(driver.serve_during(self.open()).await??);
+        let connected = Arc::new(driver.serve_during(self.open()).await?);
         let connection = &*connected.connection;
         take_up(driver, &connected).await?;
-        if driver.pipeline.resume_point().1.is_none() {
-            let (position, cursor) = driver.serve_during(connection.start()).await??;
-            driver.pipeline.note_start(position, None, Some(cursor));
+        if driver.known().cursor.is_none() {
+            let (position, cursor) = driver.serve_during(connection.start()).await?;
+            driver.decide(|it| it.note_start(position, None, Some(cursor)));
         }
-        connected.want(driver.pipeline.rules().wanted());
-        let (progress, cursor) = driver.pipeline.resume_point();
-        let tables =
-            driver.pipeline.state().sources.first().tables.with_parked().flat_map(|(_, it)| &it.description);
+        let tables = driver.decide(|it| {
+            connected.want(it.rules().wanted());
+            let tables = it.tables().with_parked().flat_map(|(_, it)| &it.description);
+            tables.map(|it| Table { aliases: Vec::new(), decoder: None, ..it.0.clone() }).collect()
+        });
+        let Known { progress, cursor, .. } = driver.known();
         let from = Resume {
             position: progress.position,
             cursor: cursor.expect("the stream has been started").to_string(),
             unfinished: progress.transaction.and(progress.last_commit),
-            tables: tables.map(|it| Table { aliases: Vec::new(), decoder: None, ..it.0.clone() }).collect(),
+            tables,
             wanted: connected.wanted.subscribe(),
             scratch: driver.index.directory().into(),
         };
-        match driver.serve_during(connection.resume(from)).await?? {
+        match driver.serve_during(connection.resume(from)).await? {
             Resumed::Stream(stream) => {
                 let tracker =
                     StreamTracker::new(self.default_schema.clone(), driver.catalog_interval, Instant::now());
@@ -116,12 +118,11 @@ impl Source for AnySource {
 }
 
 /// Checks that this is our source, and takes it up.
-async fn take_up(driver: &mut Driver, connected: &Connected) -> stop::Result {
-    let (connection, known) =
-        (&*connected.connection, driver.pipeline.state().identity.recorded.database_name.clone());
-    let cursor = driver.pipeline.resume_point().1.map(ToString::to_string);
-    let servers = driver.pipeline.state().sources.first().servers.clone();
-    let standing = driver.serve_during(connection.standing(cursor.as_deref(), &servers)).await??;
+async fn take_up(driver: &Driver, connected: &Connected) -> stop::Result {
+    let (connection, Known { recorded, cursor, servers, last_change, .. }) =
+        (&*connected.connection, driver.known());
+    let (known, cursor) = (recorded.database_name, cursor.as_ref().map(ToString::to_string));
+    let standing = driver.serve_during(connection.standing(cursor.as_deref(), &servers)).await?;
     let seems_restored = standing.as_ref().is_some_and(|it| it.seems_restored);
     let (server, objection) = standing.map(|it| (it.server, it.objection)).unzip();
     let read = async {
@@ -131,10 +132,10 @@ async fn take_up(driver: &mut Driver, connected: &Connected) -> stop::Result {
             record::read(connection)
         )
     };
-    let (Identity { database: name, run }, instance, record) = driver.serve_during(read).await??;
-    let published = driver.pipeline.last_change().published.as_ref().and_then(|it| it.cursor.clone());
+    let (Identity { database: name, run }, instance, record) = driver.serve_during(read).await?;
+    let published = last_change.published.and_then(|it| it.cursor);
     let presence = match published.filter(|_| known.as_ref() == Some(&name)) {
-        Some(cursor) => driver.serve_during(connection.find(&cursor.to_string())).await??,
+        Some(cursor) => driver.serve_during(connection.find(&cursor.to_string())).await?,
         None => Presence::Present,
     };
     let keeps_record = connection.keeps_record();
@@ -152,25 +153,29 @@ async fn take_up(driver: &mut Driver, connected: &Connected) -> stop::Result {
         acknowledged: None,
         reservations: match keeps_record {
             true => record::reservations(&record)?,
-            false => driver.pipeline.state().identity.recorded.promised.clone(),
+            false => recorded.promised,
         },
         era_mark: None,
     };
-    let origin = driver.pipeline.judge_source(&facts, &presence, |evidence| {
-        let epoch = judge(facts.database, evidence)?;
-        objection.flatten().map_or(Ok(epoch), Err)
+    let origin = driver.decide(|it| {
+        it.judge_source(&facts, &presence, |evidence| {
+            let epoch = judge(facts.database, evidence)?;
+            objection.flatten().map_or(Ok(epoch), Err)
+        })
     })?;
     driver.take_up(connection, &record, &facts, origin).await?;
-    if !driver.pipeline.state().identity.recorded.lost_stretches.is_empty()
+    if !driver.known().recorded.lost_stretches.is_empty()
         && let Some(content) = connection.kept_marker().await?
     {
-        driver.pipeline.note_kept_marker(&content);
+        driver.decide(|it| it.note_kept_marker(&content));
     }
-    server.into_iter().for_each(|server| driver.pipeline.note_server(server));
+    if let Some(server) = server {
+        driver.decide(|it| it.note_server(server));
+    }
     if let Some(restart) = cursor.and_then(|it| connection.restart_since(&it)) {
-        driver.pipeline.note_restart(restart);
+        driver.decide(|it| it.note_restart(restart));
     }
-    driver.pipeline.ensure_config_is_current()
+    driver.decide(|it| it.ensure_config_is_current())
 }
 
 /// Returns the epoch in which to read a database, or why it needs an operator's word.

@@ -7,11 +7,13 @@
 //! | --- | --- |
 //! | `takeover` | Which edited definitions keep the buckets of those that they replace |
 //! | `rebuild` | When a definition that is built again switches to its new buckets |
+//! | `source_rules` | Each source's part of the rules, and whom it waits for |
 //! | `standby` | How long a replaced config is kept up for a rollback |
 //! | `unchecked` | Whether a deploy that came while the source was away is undone |
 //! | `upgrade` | What to do about a stored config whose meaning has changed |
 
 mod rebuild;
+mod source_rules;
 mod standby;
 mod takeover;
 mod unchecked;
@@ -24,23 +26,26 @@ use std::time::Duration;
 use bucketsync_model::{Catalog, Event};
 use bucketsync_row_index::TableId;
 use bucketsync_rules::Plan;
+use bucketsync_source_api::Wanted;
 use rand::rngs::StdRng;
 use tokio::time::Instant;
 
+use self::source_rules::SourceRules;
 use self::takeover::Takeovers;
 use crate::api::request::Responder;
+use crate::api::sources::{SourceId, Sources};
 use crate::config::deployed::Configs;
 use crate::config::files::{Offer, is_same_text, spellings};
 use crate::recorder::Recorder;
 use crate::rows::definition_diff::{Count, DefinitionDiff};
-use crate::rows::rules::{ReaderIndex, Rules};
-use crate::schema::SourceSchema;
+use crate::rows::rules::{ReaderIndex, Rules, wanted_by};
+use crate::schema::{Schemas, SourceSchema};
 use crate::shared_status::SharedStatus;
 use crate::state::{SourceState, State};
 use crate::stop::{self, Stop};
 use crate::table::{CopyReason, SyncedTable};
 use crate::validate::admission::{self, IfMissing, admit};
-use crate::writer::{Intake, Writer};
+use crate::writer::{Intake, SourceWriter, Writer};
 use crate::{DeployReply, DeployStatus, Options, Refusal, Reply, Request, config_hash};
 
 /// Gives every node time to move its tablets to the new config before the old buckets go.
@@ -53,9 +58,15 @@ const UNCHECKED: &str = "the leader is not reading the source, so it checks this
 pub struct Proposal {
     pub request: Request,
     pub responder: Responder,
+    /// The descriptions of its tables, by the sources that have given one so far.
+    pub schemas: Vec<Arc<SourceSchema>>,
 }
 
 impl Proposal {
+    pub fn new(request: Request, responder: Responder) -> Self {
+        Self { request, responder, schemas: Vec::new() }
+    }
+
     pub fn config(&self) -> &str {
         match &self.request {
             Request::Deploy { config }
@@ -69,8 +80,11 @@ impl Proposal {
 pub struct Deploys {
     /// The stored configs, compiled. They are replaced whenever the configs change.
     rules: Arc<Rules>,
-    /// The description that the tables were last reviewed against, while there is a session.
-    schema: Option<Arc<SourceSchema>>,
+    of_sources: SourceRules,
+    /// The description that each source's tables were last reviewed against, while it has a session.
+    reviews: Sources<Option<Arc<SourceSchema>>>,
+    /// What configs are judged by: a description from every source, or none.
+    schema: Option<Schemas>,
     incarnation: u64,
     standby_time: Duration,
     seals_names: bool,
@@ -107,10 +121,15 @@ impl Deploys {
     ) -> Self {
         let configs = &writer.state().configs;
         status.update(|status| status.config_version = configs.active.as_ref().map_or(0, |it| it.version));
-        let rules = Rules::compile(configs);
+        let (rules, broken_config) = match Rules::compile(configs) {
+            Ok(rules) => (Arc::new(rules), None),
+            Err(why) => (Arc::default(), Some(why)),
+        };
         let mut deploys = Self {
-            broken_config: rules.as_ref().err().cloned(),
-            rules: Arc::new(rules.unwrap_or_default()),
+            broken_config,
+            of_sources: SourceRules::compile(writer.state(), &rules),
+            rules,
+            reviews: writer.intakes.map(|_| None),
             schema: None,
             incarnation,
             standby_time: options.standby_time,
@@ -126,7 +145,7 @@ impl Deploys {
             standby_lost_a_name: false,
             reviewed: (Arc::default(), writer.now.instant),
         };
-        writer.use_rules(deploys.rules.clone());
+        writer.use_rules(&deploys.of_sources.rules);
         if deploys.broken_config.is_none() {
             deploys.show(writer.state(), None);
             deploys.hold_changed_definitions(writer);
@@ -134,8 +153,31 @@ impl Deploys {
         deploys
     }
 
-    pub fn rules(&self) -> &Arc<Rules> {
-        &self.rules
+    /// The rules with only this source's tables.
+    pub fn rules_of(&self, id: SourceId) -> &Arc<Rules> {
+        &self.of_sources.rules[id]
+    }
+
+    /// The other sources whose lookups grant or deny this one's rows.
+    pub fn dependencies(&self, id: SourceId) -> &BTreeSet<SourceId> {
+        &self.of_sources.dependencies[id]
+    }
+
+    /// Rows that were written before the pending config came may have overtaken its revocations. So it becomes active only once the
+    /// log has all that each of these sources had committed by this moment.
+    pub fn awaited_sources(&self) -> impl Iterator<Item = (SourceId, Instant)> {
+        let dependencies =
+            self.of_sources.dependencies.iter().filter(|_| self.rules.pending_plan().is_some());
+        dependencies.flatten().map(|&id| (id, self.reviewed.1))
+    }
+
+    pub fn schema_of(&self, id: SourceId) -> Option<Arc<SourceSchema>> {
+        self.reviews[id].clone()
+    }
+
+    /// The tables that a source has to describe for a proposal.
+    pub fn wanted_by(&self, _state: &State, proposal: &Proposal, _id: SourceId) -> Wanted {
+        Plan::compile(proposal.config()).map(|plan| wanted_by(plan.definitions())).unwrap_or_default()
     }
 
     /// The diff that [`Self::tend`] has asked for.
@@ -165,13 +207,25 @@ impl Deploys {
         self.takeovers.accept_count(count);
     }
 
-    pub fn end_session(&mut self) {
-        self.schema = None;
-        self.takeovers.end_session();
+    pub fn end_session(&mut self, id: SourceId) {
+        (self.reviews[id], self.schema) = (None, None);
+        if id == SourceId::FIRST {
+            self.takeovers.end_session();
+        }
     }
 
-    /// The tables have been reviewed against this description, under the present rules.
-    pub fn note_review(&mut self, writer: &mut Writer, schema: Arc<SourceSchema>) {
+    /// A source's tables have been reviewed against this description, under the present rules.
+    pub fn note_review(&mut self, writer: &mut SourceWriter, schema: Arc<SourceSchema>) {
+        self.reviews[writer.id] = Some(schema);
+        let all = self.reviews.try_map_ids(|id| self.reviews[id].clone().ok_or(()));
+        match all.ok().filter(|_| writer.are_all_reviewed()) {
+            Some(all) => self.note_reviews(writer, Schemas(all)),
+            None => self.takeovers.note_review(writer, &self.rules),
+        }
+    }
+
+    /// Every source's tables have been reviewed under the present rules.
+    fn note_reviews(&mut self, writer: &mut Writer, schema: Schemas) {
         let find_obstacle = |plan| match writer.state().configs.is_sealing() {
             true => self.obstacle_to_sealing(writer.state(), plan),
             false => admission::find_obstacle(&writer.state().configs, Some(&schema), plan),
@@ -187,7 +241,9 @@ impl Deploys {
             self.checked_for_seals = None;
         }
         self.takeovers.note_review(writer, &self.rules);
-        self.standby_lost_a_name = standby::has_lost_a_name(writer.state(), &self.rules, &schema);
+        self.standby_lost_a_name = schema.0.ids().any(|id| {
+            standby::has_lost_a_name(&writer.state().sources[id], self.rules_of(id), &schema.0[id])
+        });
         self.schema = Some(schema);
         self.better_plan = self.better_plan.take().or_else(|| self.plan_to_refit(writer));
         if !Arc::ptr_eq(&self.reviewed.0, &self.rules) {
@@ -196,12 +252,13 @@ impl Deploys {
     }
 
     /// Takes the next step, if it can. The tables must have been reviewed under the present rules. `failures` are
-    /// the tables whose copies fail.
+    /// the tables whose copies fail. `is_in_order` once the [awaited sources](Self::awaited_sources) have come through.
     pub fn tend(
         &mut self,
         writer: &mut Writer,
         recorder: &mut Recorder,
         failures: &[(TableId, &str)],
+        is_in_order: bool,
     ) -> stop::Result {
         assert!(Arc::ptr_eq(&self.reviewed.0, &self.rules), "the tables were reviewed under other rules");
         self.finish_switch(writer);
@@ -226,12 +283,12 @@ impl Deploys {
         }
         if let Some(catalog) = rebuild::finish(writer, rules, rng) {
             self.announce(writer, catalog.version);
-            writer.event(Event::Activate(catalog));
+            writer.activate(catalog);
             self.recompile(writer);
             return Ok(());
         }
         let schema = self.schema.as_ref().expect("the tables have been reviewed");
-        let is_activating = self.takeovers.tend(writer, schema, self.obstacle.is_some());
+        let is_activating = self.takeovers.tend(writer, schema, self.obstacle.is_some()) && is_in_order;
         if recorder.record_configs(writer, is_activating)? && is_activating {
             self.activate(writer);
             return Ok(());
@@ -304,7 +361,8 @@ impl Deploys {
         active
             .filter(|(_, it)| !is_kept(it.fingerprint))
             .find_map(|(nth, _)| {
-                state.sources.only().schema.hold_for_lost_table(self.rules.active_target(nth)?.id)
+                let id = self.rules.active_target(nth)?.id;
+                state.sources.iter().find_map(|it| it.schema.hold_for_lost_table(id))
             })
             .map(Into::into)
     }
@@ -318,7 +376,7 @@ impl Deploys {
         let catalog = writer.state_mut().configs.activate(&takeovers, now_ms, deadline);
         let catalog = catalog.expect("a config is pending");
         self.switch = Some((catalog.version, repaired));
-        writer.event(Event::Activate(catalog));
+        writer.activate(catalog);
         self.finish_switch(writer);
         self.recompile(writer);
         self.hold_changed_definitions(writer);
@@ -342,7 +400,10 @@ impl Deploys {
         }
     }
 
-    pub fn propose(&mut self, writer: &mut Writer, Proposal { request, responder }: Proposal) {
+    pub fn propose(&mut self, writer: &mut Writer, Proposal { request, responder, schemas }: Proposal) {
+        // A later review may have left out the tables that only this config reads.
+        let described = self.reviews.try_map_ids(|id| schemas.get(id.nth()).cloned().ok_or(())).ok();
+        let reviewed = std::mem::replace(&mut self.schema, described.map(Schemas));
         match request {
             Request::Deploy { config } => self.deploy(writer, &config, IfMissing::Refuse, responder),
             Request::DeployBeforeMigration { config } => {
@@ -354,6 +415,7 @@ impl Deploys {
             }
             other => unreachable!("{other:?} brings no config"),
         }
+        self.schema = reviewed;
     }
 
     fn deploy(&mut self, writer: &mut Writer, config: &str, if_missing: IfMissing, responder: Responder) {
@@ -416,7 +478,8 @@ impl Deploys {
         if_missing: IfMissing,
     ) -> Result<DeployReply, Refusal> {
         let plan = self.seal(writer, self.fit(plan));
-        let mut warnings = admit((writer.state(), &self.rules), self.schema.as_deref(), &plan, if_missing)?;
+        let mut warnings =
+            admit((writer.state(), &self.of_sources.rules), self.schema.as_ref(), &plan, if_missing)?;
         if let Some(newest) = writer.state().configs.newest()
             && is_same_text(&newest.config, config)
             && newest.language_revision == plan.revision() as u32
@@ -517,10 +580,13 @@ impl Deploys {
     fn recompile(&mut self, writer: &mut Writer) {
         let state = writer.state_mut();
         let rules = Rules::compile(&state.configs).expect("the configs have compiled in this process");
-        let earlier = std::mem::replace(&mut self.rules, Arc::new(rules));
+        self.rules = Arc::new(rules);
+        let earlier = std::mem::replace(&mut self.of_sources, SourceRules::compile(state, &self.rules));
         state.suspended.retain(|&id, _| self.rules.target(id).is_some());
-        state.sources.iter_mut().for_each(|it| it.tables.follow_rules(&earlier, &self.rules));
-        writer.use_rules(self.rules.clone());
+        for id in state.sources.ids() {
+            state.sources[id].tables.follow_rules(&earlier.rules[id], self.rules_of(id));
+        }
+        writer.use_rules(&self.of_sources.rules);
     }
 }
 

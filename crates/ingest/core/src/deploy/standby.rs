@@ -15,7 +15,7 @@ use super::{rebuild, upgrade};
 use crate::rows::rules::{Rules, reads};
 use crate::schema::SourceSchema;
 use crate::schema::names::unresolved;
-use crate::state::State;
+use crate::state::SourceState;
 use crate::writer::Writer;
 
 /// The time until which the active config stays on standby if it is replaced now, or `None` if it would not.
@@ -47,8 +47,8 @@ pub fn make_way_for(writer: &mut Writer, rules: &Rules, plan: &Plan) -> Vec<usiz
 }
 
 /// Whether the source, as last described, lacks a table or column that a standby reads and the active config does not.
-pub fn has_lost_a_name(state: &State, rules: &Rules, schema: &SourceSchema) -> bool {
-    let lapsed = rules.standby_plans().next().map(|_| state.sources.only().tables.lapsed_definitions(rules));
+pub fn has_lost_a_name(source: &SourceState, rules: &Rules, schema: &SourceSchema) -> bool {
+    let lapsed = rules.standby_plans().next().map(|_| source.tables.lapsed_definitions(rules));
     let has_lapsed = |id| lapsed.as_ref().is_some_and(|lapsed| lapsed.contains(id));
     rules.standby_definitions().any(|(.., target)| has_lapsed(&target.id))
         || rules.standby_plans().any(|plan| {

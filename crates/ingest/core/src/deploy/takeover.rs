@@ -19,7 +19,7 @@ use itertools::Itertools;
 use crate::config::deployed::{Configs, Takeover};
 use crate::rows::definition_diff::{Count, DefinitionDiff, MAX_EDITED_ROWS, Question, Watch};
 use crate::rows::rules::Rules;
-use crate::schema::SourceSchema;
+use crate::schema::Schemas;
 use crate::state::State;
 use crate::table::{CopyReason, SyncedTable};
 use crate::writer::Writer;
@@ -63,11 +63,13 @@ impl Candidate {
         MAX_EDITED_ROWS << u32::from(self.is_rollback)
     }
 
-    fn is_possible(&self, state: &State, schema: &SourceSchema) -> bool {
+    fn is_possible(&self, state: &State, schema: &Schemas) -> bool {
         let predecessor = self.takeover.predecessor;
-        let differing = self.differing.iter().flat_map(|id| state.table(*id)).filter(|it| self.edits(it));
-        let edited = differing.flat_map(|it| &it.description);
-        let rows = edited.flat_map(|table| schema.estimated_rows.get(&table.id));
+        let rows = state.sources.iter().zip(schema.0.iter()).flat_map(|(source, schema)| {
+            let differing =
+                self.differing.iter().flat_map(|id| source.tables.get(id)).filter(|it| self.edits(it));
+            differing.flat_map(|it| &it.description).flat_map(|table| schema.estimated_rows.get(&table.id))
+        });
         rows.sum::<u64>() <= self.max_edited_rows() && !state.suspended.contains_key(&predecessor)
     }
 
@@ -102,7 +104,7 @@ impl Takeovers {
     }
 
     /// Returns whether there is a pending config, and it is ready to become active.
-    pub fn tend(&mut self, writer: &mut Writer, schema: &SourceSchema, has_obstacle: bool) -> bool {
+    pub fn tend(&mut self, writer: &mut Writer, schema: &Schemas, has_obstacle: bool) -> bool {
         // A migration may take any time to come, and `verify` waits for every table that is due to be copied.
         if has_obstacle || writer.state().configs.pending.is_none() {
             self.postponed.clear();

@@ -39,7 +39,7 @@ impl Deploys {
             state.configs.active.as_ref().filter(|_| is_pending && !state.identity.recorded.awaits_config());
         let Some((active, plan)) = active.zip(self.rules.pending_plan()) else { return false };
         let if_missing = if may_wait { IfMissing::Wait } else { IfMissing::Refuse };
-        let Err(why) = admit((state, &self.rules), self.schema.as_deref(), plan, if_missing) else {
+        let Err(why) = admit((state, &self.of_sources.rules), self.schema.as_ref(), plan, if_missing) else {
             return false;
         };
         tracing::warn!(version, "a sync config was not deployed: {why}");

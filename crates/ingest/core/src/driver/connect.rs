@@ -3,8 +3,9 @@
 use bucketsync_source_api::{ControlRecord, ControlStore, ReaderLock};
 
 use super::{Driver, record};
+use crate::api::sources::SourceId;
 use crate::identity::{Origin, Reservations};
-use crate::recorder::SourceFacts;
+use crate::recorder::{OWNER_FIELD, SourceFacts};
 use crate::stop::{Result, Stop};
 
 /// A leader also has to be able to end its own earlier connection, which the source may not know is dead. So
@@ -13,50 +14,82 @@ const ATTEMPTS_PER_TERM: u64 = 1_000_000;
 
 impl Driver {
     pub fn connection_rank(&self) -> u64 {
-        self.term * ATTEMPTS_PER_TERM + self.pipeline.reconnects().min(ATTEMPTS_PER_TERM - 2)
+        self.shared.term * ATTEMPTS_PER_TERM
+            + self.shared.pipeline.lock().reconnects().min(ATTEMPTS_PER_TERM - 2)
     }
 
-    /// Locks a source that [has been judged](crate::pipeline::Pipeline::judge_source) ours, and moves past all that the log may have lost.
+    /// Locks a source that [has been judged](crate::pipeline::Connecting::judge_source) ours, and moves past all that the log may have lost.
     pub async fn take_up(
-        &mut self,
+        &self,
         control: &dyn ControlStore,
         record: &ControlRecord,
         facts: &SourceFacts,
         origin: Origin,
     ) -> Result {
-        self.lock(control, record).await?;
-        self.claim = record::Claim::new(self.claim.incarnation).into();
-        let mut plan = self.pipeline.plan_recovery(facts, origin)?;
+        if self.id != SourceId::FIRST {
+            return self.join(control, record, facts, origin).await;
+        }
+        let held = self.lock(control, record::is_owner(record, self.claim.incarnation)?).await?;
+        held.inspect_err(|_| self.decide(|it| it.note_claim_taken()))?;
+        self.decide(|it| it.note_claim_held());
+        let mut plan = self.decide(|it| it.plan_recovery(facts, origin))?;
         self.commit().await?;
         let latest;
         (plan.reservations, latest) = self
             .reserve(control, Some(record.clone()), facts.reservations.as_ref(), plan.reservations)
             .await?;
-        self.pipeline.succeed(plan);
+        self.decide(|it| it.succeed(plan));
 
         let ceiling = record::write_ceiling(&latest)?;
-        if let Some(wanted) = self.pipeline.take_up_write_ceiling(ceiling)? {
+        if let Some(wanted) = self.decide(|it| it.take_up_write_ceiling(ceiling))? {
             let raised = record::raise_write_ceiling(control, &self.claim, wanted).await?;
-            self.pipeline.note_write_ceiling(raised);
+            self.decide(|it| it.note_write_ceiling(raised));
         }
-        self.pipeline.note_chosen_ceiling(record::chosen_ceiling(&latest)?);
-        self.pipeline.take_up_schema(record::schema(record)?);
-        self.pipeline.take_up_revocations(record::revocations(record)?)
+        self.decide(|it| {
+            it.note_chosen_ceiling(record::chosen_ceiling(&latest)?);
+            it.take_up_schema(record::schema(record)?);
+            it.take_up_revocations(record::revocations(record)?)
+        })
+    }
+
+    /// As [`Self::take_up`], for a source other than the first. Its record names no owner, since the first source's does.
+    async fn join(
+        &self,
+        control: &dyn ControlStore,
+        record: &ControlRecord,
+        facts: &SourceFacts,
+        origin: Origin,
+    ) -> Result {
+        let found = facts.reservations.as_ref();
+        let (marks, is_owner) =
+            (self.decide(|it| it.plan_join(facts, origin))?, self.decide(|it| it.is_proven_owner()));
+        if record.fields.contains_key(OWNER_FIELD) {
+            // A shard that was split from the first source has brought that one's record along.
+            if !(is_owner && self.decide(|it| it.is_copy_of_first(found))) {
+                return Err(Stop::Blocked(
+                    "its record says that it is the first source of a cluster. Tear that cluster down, or give this \
+                     connection another slot_name_prefix"
+                        .into(),
+                ));
+            }
+            control.update_record(record, OWNER_FIELD, serde_json::Value::Null).await?;
+        }
+        self.lock(control, is_owner).await??;
+        let (marks, _) = self.reserve(control, None, found, marks).await?;
+        self.decide(|it| it.join(marks));
+        let schema = record::schema(record)?;
+        Ok(self.decide(|it| it.take_up_schema(schema)))
     }
 
     /// Has the record say that our slot exists, so that even empty disks can miss it.
-    pub async fn record_slot(
-        &mut self,
-        control: &dyn ControlStore,
-        found: Option<record::LastSlot>,
-    ) -> Result {
-        let made = record::LastSlot::Made { history: self.pipeline.history() };
+    pub async fn record_slot(&self, control: &dyn ControlStore, found: Option<record::LastSlot>) -> Result {
+        let made = record::LastSlot::Made { history: self.known().history };
         if found == Some(made) { Ok(()) } else { record::write_last_slot(control, &self.claim, made).await }
     }
 
     /// Returns the reservations as they were written, and the record that they were written to.
     async fn reserve(
-        &mut self,
+        &self,
         control: &dyn ControlStore,
         known: Option<ControlRecord>,
         expected: Option<&Reservations>,
@@ -65,37 +98,30 @@ impl Driver {
         if control.keeps_record() {
             return record::replace_reservations(control, &self.claim, known, expected, marks).await;
         }
-        let marks = self.pipeline.promise(marks);
+        let marks = self.decide(|it| it.promise(marks));
         self.commit().await.map(|()| (marks, ControlRecord::default()))
     }
 
-    /// Keeps two leaders from reading one source.
-    async fn lock(&mut self, control: &dyn ControlStore, record: &ControlRecord) -> Result {
+    /// Keeps two leaders from reading one source. The inner error says that another cluster has the lock.
+    async fn lock(&self, control: &dyn ControlStore, is_owner: bool) -> Result<Result> {
         let (incarnation, rank) = (self.claim.incarnation, self.connection_rank());
-        let is_owner = record::is_owner(record, incarnation)?;
-        match self.serve_during(control.lock(incarnation, rank, is_owner)).await?? {
-            ReaderLock::Held => {
-                self.pipeline.note_claim_held();
-                Ok(())
-            }
+        match self.serve_during(control.lock(incarnation, rank, is_owner)).await? {
+            ReaderLock::Held => Ok(Ok(())),
             ReaderLock::Busy => {
                 Err(Stop::Blocked("another leader of this cluster is reading the source".into()))
             }
-            ReaderLock::Taken(reader) => {
-                self.pipeline.note_claim_taken();
-                Err(Stop::Blocked(format!(
-                    "another cluster is reading this database: {reader}. If these nodes belong to it, empty them and \
-                     correct --peers; if both are wanted on Postgres, give each its own slot_name_prefix"
-                )))
-            }
+            ReaderLock::Taken(reader) => Ok(Err(Stop::Blocked(format!(
+                "another cluster is reading this database: {reader}. If these nodes belong to it, empty them and \
+                 correct --peers; if both are wanted on Postgres, give each its own slot_name_prefix"
+            )))),
         }
     }
 
     /// The source lacks something that the log has read from it, though no change that tablets have.
-    pub async fn note_rollback(&mut self, control: &dyn ControlStore, why: &str) -> Result<Stop> {
-        if let Some((logged, marks)) = self.pipeline.plan_doubt() {
+    pub async fn note_rollback(&self, control: &dyn ControlStore, why: &str) -> Result<Stop> {
+        if let Some((logged, marks)) = self.decide(|it| it.plan_doubt()) {
             let (marks, _) = self.reserve(control, None, Some(&logged), marks).await?;
-            self.pipeline.note_doubt(marks);
+            self.decide(|it| it.note_doubt(marks));
         }
         Ok(Stop::Gap(format!("the source does not continue what we have read: {why}")))
     }

@@ -7,6 +7,7 @@ use bucketsync_source_api::{ChangeStream, Event, Tuple};
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
+use tokio::time::Instant;
 
 use super::host::{Host, blocking};
 use super::read_ahead::Unread;
@@ -15,14 +16,16 @@ use crate::stop::{Result, Stop};
 
 /// A few milliseconds of work, and about a megabyte once prepared.
 pub const CHUNK_MESSAGES: usize = 1024;
+/// With several sources, a commit enters the log only once all of it is in hand, or this much.
+const GATHERED_BYTES: usize = 8 << 20;
 
-/// A chunk, and its room in the queue. That holds one full chunk, or as many small ones as make one, so that all which
+/// A chunk with the time by which it had come from the source, and its room in the queue. That holds one full chunk, or as many small ones as make one, so that all which
 /// arrive during a step of a copy can be applied before the next.
-pub type Queued = (Result<Changes>, OwnedSemaphorePermit);
+pub type Queued = (Result<(Changes, Instant)>, OwnedSemaphorePermit);
 
 /// An error comes last, in its place in the stream.
 pub async fn run(
-    stream: Box<dyn ChangeStream>,
+    chunks: Chunks,
     host: Arc<dyn Host>,
     preparer: Preparer,
     layouts: watch::Receiver<Arc<Layouts>>,
@@ -30,47 +33,55 @@ pub async fn run(
     workers: usize,
     out: mpsc::UnboundedSender<Queued>,
 ) {
-    let chunks = futures::stream::try_unfold(
-        (Chunks { stream, arrived: VecDeque::new(), is_within: false }, unread),
-        |(mut chunks, mut unread)| async {
-            let chunk = chunks.next().await?;
-            if unread.borrow().has_committed() {
-                _ = unread.wait_for(|unread| !unread.has_committed()).await;
-            }
-            Ok::<_, Stop>(Some((chunk, (chunks, unread))))
-        },
-    );
-    let prepared = chunks.map_ok(move |messages| {
+    let chunks = futures::stream::try_unfold((chunks, unread), |(mut chunks, mut unread)| async {
+        let chunk = (chunks.next().await?, Instant::now());
+        if unread.borrow().has_committed() {
+            _ = unread.wait_for(|unread| !unread.has_committed()).await;
+        }
+        Ok::<_, Stop>(Some((chunk, (chunks, unread))))
+    });
+    let prepared = chunks.map_ok(move |(messages, arrived)| {
         let (preparer, layouts) = (preparer.clone(), layouts.clone());
         blocking(&*host, move || {
             let layouts = layouts.borrow().clone();
-            Ok(preparer.changes(messages, layouts))
+            Ok((preparer.changes(messages, layouts), arrived))
         })
     });
     let mut prepared = prepared.map(|work| async { work?.await }).buffered(workers).boxed();
     let room = Arc::new(Semaphore::new(CHUNK_MESSAGES));
     while let Some(changes) = prepared.next().await
-        && let Ok(permit) = room.clone().acquire_many_owned(changes.as_ref().map_or(1, weight)).await
+        && let Ok(permit) =
+            room.clone().acquire_many_owned(changes.as_ref().map_or(1, |it| weight(&it.0))).await
         && out.send((changes, permit)).is_ok()
     {}
 }
 
 /// A kilobyte counts as much as a message.
 fn weight(changes: &Changes) -> u32 {
-    let rows = changes.messages.iter().filter_map(|(message, _)| RowMessage::of(message));
-    let tuples = rows.flat_map(|row| row.new.into_iter().chain(row.old.map(|old| old.tuple())));
-    let bytes = changes.outputs.bytes() + tuples.map(Tuple::byte_len).sum::<usize>();
+    let bytes = changes.outputs.bytes() + changes.messages.iter().map(|(it, _)| row_bytes(it)).sum::<usize>();
     changes.messages.len().max(bytes >> 10).clamp(1, CHUNK_MESSAGES) as u32
 }
 
-struct Chunks {
+fn row_bytes(event: &Event) -> usize {
+    let tuples = RowMessage::of(event).into_iter();
+    let tuples = tuples.flat_map(|row| row.new.into_iter().chain(row.old.map(|old| old.tuple())));
+    tuples.map(Tuple::byte_len).sum()
+}
+
+pub struct Chunks {
     stream: Box<dyn ChangeStream>,
     arrived: VecDeque<Event>,
     /// Whether the last chunk ended within a transaction.
     is_within: bool,
+    /// Whether a transaction's first chunk waits for the rest, so that a source which fails seldom leaves a part of one in the log.
+    gathers: bool,
 }
 
 impl Chunks {
+    pub fn new(stream: Box<dyn ChangeStream>, gathers: bool) -> Self {
+        Self { stream, arrived: VecDeque::new(), is_within: false, gathers }
+    }
+
     /// A chunk ends between transactions, where a checkpoint can go, or else has no commit in it at all. The
     /// rest of an unfinished transaction is sure to follow, so waiting for one more batch delays nothing.
     async fn next(&mut self) -> bucketsync_source_api::Result<Vec<Event>> {
@@ -86,10 +97,25 @@ impl Chunks {
         {
             self.arrived.extend(self.stream.next().await?);
         }
+        if self.gathers && !self.is_within {
+            self.gather().await?;
+        }
         let last_end = self.within().take(CHUNK_MESSAGES).positions(|is_within| !is_within).last();
         self.is_within = last_end.is_none();
         let len = last_end.map_or(self.arrived.len().min(CHUNK_MESSAGES), |last| last + 1);
         Ok(self.arrived.drain(..len).collect())
+    }
+
+    async fn gather(&mut self) -> bucketsync_source_api::Result<()> {
+        let (mut is_whole, mut bytes) =
+            (self.arrived.is_empty() || !self.within().all(|is_within| is_within), 0);
+        while !is_whole && bytes < GATHERED_BYTES {
+            let events = self.stream.next().await?;
+            is_whole = events.iter().any(Event::ends_transaction);
+            bytes += events.iter().map(|it| size_of::<Event>() + row_bytes(it)).sum::<usize>();
+            self.arrived.extend(events);
+        }
+        Ok(())
     }
 
     /// For each event that has arrived, whether the stream is within a transaction after it.

@@ -31,6 +31,17 @@ use crate::stop::{Result, Stop};
 
 const KEYS_PER_SCAN: usize = 2048;
 const SPARE_LIFETIME: Duration = Duration::from_secs(5);
+/// How long a session that has failed goes on with a commit that it has in hand.
+const LAST_COMMIT_PATIENCE: Duration = Duration::from_secs(2);
+
+/// What the pipeline can take from a source just now.
+#[derive(Clone, Copy)]
+pub struct Wants {
+    pub changes: bool,
+    pub rows: bool,
+    /// Whether the log has a part of one of its commits.
+    pub is_open: bool,
+}
 
 /// What a session has from its term.
 pub struct LinkContext {
@@ -42,6 +53,8 @@ pub struct LinkContext {
     pub copy_memory: crate::CopyMemory,
     pub preparer: Preparer,
     pub status: Arc<SharedStatus>,
+    /// Whether the cluster has other sources, whose tablets would wait for a commit that this one leaves unfinished.
+    pub has_peers: bool,
 }
 
 pub struct SourceLink {
@@ -68,6 +81,8 @@ pub struct SourceLink {
     /// The connections of the last reconciliation, and when it ended.
     spare: Option<(Box<dyn Snapshotter>, Instant)>,
     scan: Option<BoxStream<'static, Result<Vec<Key>>>>,
+    /// What ends the session once the commit in hand has been applied, or else at this time.
+    failure: Option<(Stop, Instant)>,
 }
 
 impl SourceLink {
@@ -96,6 +111,7 @@ impl SourceLink {
             steps,
             spare: None,
             scan: None,
+            failure: None,
         };
         link.follow(async { Ok(stream) });
         let (source, rules, status) =
@@ -112,7 +128,7 @@ impl SourceLink {
         let (host, preparer, layouts) =
             (self.context.host.clone(), self.context.preparer.clone(), self.layouts.subscribe());
         let (workers, acknowledger) = (self.context.workers, self.acknowledger.clone());
-        let key_columns = self.key_columns.subscribe();
+        let (key_columns, gathers) = (self.key_columns.subscribe(), self.context.has_peers);
         let feed = async move {
             let mut stream = stream.await?;
             acknowledger.get_or_init(|| stream.acknowledger());
@@ -120,14 +136,35 @@ impl SourceLink {
             let read_ahead =
                 |it| read_ahead::run(it, host.clone(), preparer.index.clone(), key_columns, report);
             let read_ahead = OptionFuture::from(stream.previews().map(read_ahead));
-            tokio::join!(feed::run(stream, host, preparer, layouts, unread, workers, prepared), read_ahead);
+            let chunks = feed::Chunks::new(stream, gathers);
+            tokio::join!(feed::run(chunks, host, preparer, layouts, unread, workers, prepared), read_ahead);
             Ok(None)
         };
         self.feed.replace(self.calls.spawn(feed)).inspect(AbortHandle::abort);
     }
 
     /// Cancel-safe.
-    pub async fn next(&mut self, wants_changes: bool, wants_rows: bool) -> Result<SourceEvent> {
+    pub async fn next(&mut self, wants: Wants) -> Result<SourceEvent> {
+        if self.failure.is_none() {
+            match self.next_event(wants.changes, wants.rows).await {
+                Err(stop @ Stop::Source(_)) if wants.is_open && self.context.has_peers => {
+                    self.failure = Some((stop, Instant::now() + LAST_COMMIT_PATIENCE));
+                }
+                outcome => return outcome,
+            }
+        }
+        if let Some(&(_, deadline)) = self.failure.as_ref().filter(|_| wants.is_open) {
+            tokio::select! {
+                queued = self.changes.recv(), if wants.changes => if let Some((Ok((changes, arrived)), _)) = queued {
+                    return Ok(SourceEvent::Changes(changes, arrived));
+                },
+                () = tokio::time::sleep_until(deadline) => {}
+            }
+        }
+        Err(self.failure.take().expect("the session has failed").0)
+    }
+
+    async fn next_event(&mut self, wants_changes: bool, wants_rows: bool) -> Result<SourceEvent> {
         self.spare.take_if(|(_, since)| since.elapsed() >= SPARE_LIFETIME);
         if let Some(event) = self.next_for_stream(wants_changes)? {
             return Ok(event);
@@ -135,7 +172,9 @@ impl SourceLink {
         loop {
             let scanned = OptionFuture::from(self.scan.as_mut().map(StreamExt::next));
             tokio::select! {
-                Some((changes, _)) = self.changes.recv(), if wants_changes => return changes.map(SourceEvent::Changes),
+                Some((changes, _)) = self.changes.recv(), if wants_changes => {
+                    return changes.map(|(changes, arrived)| SourceEvent::Changes(changes, arrived));
+                }
                 Some((reconciliation, step)) = self.steps.recv(), if wants_rows => {
                     self.stream_credit = feed::CHUNK_MESSAGES;
                     return Ok(SourceEvent::Reconciliation(reconciliation, step));
@@ -163,7 +202,7 @@ impl SourceLink {
         }
         if wants_changes && let Ok((changes, room)) = self.changes.try_recv() {
             self.stream_credit = self.stream_credit.saturating_sub(room.num_permits());
-            return Ok(Some(SourceEvent::Changes(changes?)));
+            return changes.map(|(changes, arrived)| Some(SourceEvent::Changes(changes, arrived)));
         }
         self.calls.try_join_next().map_or(Ok(None), outcome_of_call)
     }

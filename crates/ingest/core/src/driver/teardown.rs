@@ -7,50 +7,74 @@ use std::sync::Arc;
 
 use bucketsync_source_api::{ControlRecord, Error, ReaderLock};
 
-use super::{Driver, record};
+use super::{Driver, Source, record};
 use crate::api::request::Responder;
+use crate::api::sources::{SourceId, Sources};
 use crate::source::{SourceClient, SourceConnection};
 use crate::stop::{Result, Stop};
 use crate::{Refusal, Reply};
 
 impl Driver {
-    /// Replication goes on unless the slot has been dropped.
-    pub(super) async fn tear_down(&mut self, responder: Responder) -> Result {
-        let refusal = |what: &str, stop: Stop| Refusal::Unavailable(format!("{what}: {stop}"));
-        let (connection, dropped_slots) = match self.drop_slot(&responder).await {
-            Ok(dropped) => dropped,
-            Err(stop) => return Ok(_ = responder.send(Err(refusal("nothing was torn down", stop)))),
-        };
-        self.pipeline.note_teardown();
+    /// Replication goes on unless a slot has been dropped. None is until every source has been locked.
+    pub(super) async fn tear_down(
+        &self,
+        responder: Responder,
+        sources: &Sources<Option<Arc<dyn Source>>>,
+    ) -> Result {
+        let mut locked = Vec::new();
+        for id in sources.ids() {
+            match self.lock_to_leave(id, sources[id].as_deref(), &responder).await {
+                Ok(connection) => locked.push((id, connection)),
+                Err(stop) => return Ok(_ = responder.send(Err(refusal(false, stop)))),
+            }
+        }
+        let mut dropped_slots = Vec::new();
+        for (id, connection) in &locked {
+            match connection.drop_slots().await {
+                Ok(slots) => dropped_slots.extend(slots),
+                Err(error) => {
+                    return Ok(_ = responder.send(Err(refusal(*id != SourceId::FIRST, error.into()))));
+                }
+            }
+            self.decide_for(*id, |it| it.note_teardown());
+        }
         self.commit().await?;
-        self.status.retention(None);
-        self.status.update(|status| status.slot = None);
-        let history = self.pipeline.history();
-        let outcome = record::release(connection.control(), Some(history))
-            .await
-            .map(|()| Reply::TornDown { dropped_slots });
-        let unfinished = |stop| refusal("replication has stopped, but `teardown` must be run again", stop);
-        Ok(_ = responder.send(outcome.map_err(unfinished)))
+        for (id, connection) in &locked {
+            let history = self.decide_for(*id, |it| it.known().history);
+            if let Err(stop) = record::release(connection.control(), Some(history)).await {
+                return Ok(_ = responder.send(Err(refusal(true, stop))));
+            }
+        }
+        Ok(_ = responder.send(Ok(Reply::TornDown { dropped_slots })))
     }
 
-    /// Returns the connection that has the lock, and the names of what was dropped.
-    async fn drop_slot(&mut self, responder: &Responder) -> Result<(Arc<dyn SourceConnection>, Vec<String>)> {
-        let history = self.pipeline.history();
-        let connection = self.source.connect(history).await?;
+    /// Returns the connection that has the lock.
+    async fn lock_to_leave(
+        &self,
+        id: SourceId,
+        source: Option<&dyn Source>,
+        responder: &Responder,
+    ) -> Result<Arc<dyn SourceConnection>> {
+        let source =
+            source.ok_or_else(|| Stop::Blocked("the leader's service.yaml lacks a source".into()))?;
+        let connection = source.connect(self.decide_for(id, |it| it.known().history)).await?;
         // A cluster on copies of our disks has our slot's name too.
         let is_owner = record::is_owner(&record::read(connection.control()).await?, self.claim.incarnation)?;
         match connection.control().lock(self.claim.incarnation, self.connection_rank(), is_owner).await? {
-            ReaderLock::Held if responder.is_closed() => {
-                return Err(Stop::Blocked("it took too long".into()));
-            }
-            ReaderLock::Held => {}
+            ReaderLock::Held if responder.is_closed() => Err(Stop::Blocked("it took too long".into())),
+            ReaderLock::Held => Ok(connection),
             ReaderLock::Busy | ReaderLock::Taken(_) => {
-                return Err(Stop::Blocked("another leader is reading the source".into()));
+                Err(Stop::Blocked("another leader is reading the source".into()))
             }
         }
-        let dropped = connection.drop_slots().await?;
-        Ok((connection, dropped))
     }
+}
+
+fn refusal(has_begun: bool, stop: Stop) -> Refusal {
+    Refusal::Unavailable(match has_begun {
+        true => format!("replication has stopped, but `teardown` must be run again: {stop}"),
+        false => format!("nothing was torn down: {stop}"),
+    })
 }
 
 /// Takes the owner out of the record, for a cluster that has stopped. A record that cannot be read is removed.

@@ -47,16 +47,19 @@ pub struct Transaction {
     pub tables_done: Option<u64>,
 }
 
-/// A progress as it is stored, beside the cursor of its position and the place of the last change.
+/// A progress as it is stored, beside the cursor of its position and the place of the last change. The cluster's is stored
+/// with the first source's.
 #[derive(Serialize)]
 struct Stored<'a> {
     #[serde(flatten)]
-    progress: &'a Progress,
+    progress: Option<&'a Progress>,
     #[serde(flatten)]
     source: &'a SourceProgress,
     #[serde(skip_serializing_if = "Option::is_none")]
     cursor: Option<&'a Cursor>,
     last_change: &'a LastChange,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    is_settled: bool,
 }
 
 /// What is stored beside the progress.
@@ -65,30 +68,35 @@ pub struct Places {
     pub cursor: Option<Cursor>,
     /// Releases before 0.5 stored none.
     pub last_change: Option<LastChange>,
+    /// As [`Intake::is_settled`](crate::writer::Intake::is_settled). It is stored only if there are several sources.
+    #[serde(default)]
+    pub is_settled: bool,
 }
 
 impl Places {
-    pub fn load(index: &RowIndex) -> Result<Self, IndexError> {
-        Ok(load(index, Key::PROGRESS)?.unwrap_or_default())
+    /// `None` for a source of which no entry has stored anything.
+    pub fn load(index: &RowIndex, source_number: u32) -> Result<Option<Self>, IndexError> {
+        load(index, Key::progress_of(source_number))
     }
 }
 
 impl SourceProgress {
-    pub fn load(index: &RowIndex) -> Result<Self, IndexError> {
-        Ok(load(index, Key::PROGRESS)?.unwrap_or_default())
+    pub fn load(index: &RowIndex, source_number: u32) -> Result<Self, IndexError> {
+        Ok(load(index, Key::progress_of(source_number))?.unwrap_or_default())
+    }
+
+    pub fn encode(
+        &self,
+        progress: Option<&Progress>,
+        cursor: Option<&Cursor>,
+        last_change: &LastChange,
+        is_settled: bool,
+    ) -> Vec<u8> {
+        encode(&Stored { progress, source: self, cursor, last_change, is_settled })
     }
 }
 
 impl Progress {
-    pub fn encode(
-        &self,
-        source: &SourceProgress,
-        cursor: Option<&Cursor>,
-        last_change: &LastChange,
-    ) -> Vec<u8> {
-        encode(&Stored { progress: self, source, cursor, last_change })
-    }
-
     pub fn load(index: &RowIndex) -> Result<Self, IndexError> {
         Ok(load(index, Key::PROGRESS)?.unwrap_or(Self {
             last_id: Era::FIRST.start(),

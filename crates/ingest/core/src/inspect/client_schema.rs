@@ -74,7 +74,7 @@ impl Inspector {
     pub async fn client_schema(&self) -> Result<ClientSchema, Refusal> {
         let state = self.state().await?;
         let tables =
-            state.sources.only().tables.values().filter_map(|tracked| tracked.description.as_deref());
+            state.sources.first().tables.values().filter_map(|tracked| tracked.description.as_deref());
         let (plan, _) = active_plan(&state)?;
         if !tables.clone().any(|it| it.has_documents) {
             return Ok(ClientSchema::of(&plan, tables));

@@ -92,7 +92,7 @@ impl Inspector {
 
     /// What `now()` is in the log.
     async fn now(&self) -> Result<i64, Refusal> {
-        Ok(self.read(SourceProgress::load).await?.clock)
+        Ok(self.read(|index| SourceProgress::load(index, 0)).await?.clock)
     }
 
     /// Gives the stored `tables` in a form that can be read from it.
@@ -113,7 +113,8 @@ impl Inspector {
 
     async fn state(&self) -> Result<State, Refusal> {
         let form = self.source.own_form();
-        Ok(self.read(move |index| State::load(index, form)).await?.unwrap_or_default())
+        let state = self.read(move |index| State::load(index, form)).await?.unwrap_or_default();
+        if state.sources.are_several() { Err(Refusal::needs_one_source("this command")) } else { Ok(state) }
     }
 }
 

@@ -90,7 +90,7 @@ impl Inspector {
         }
         let (_turn, readers) = (self.reading_row.lock().await, ReaderIndex::new(&plan));
         let tables =
-            state.sources.only().tables.values().filter_map(|tracked| tracked.description.as_deref());
+            state.sources.first().tables.values().filter_map(|tracked| tracked.description.as_deref());
         let (snapshot, tables) = self.snapshot(state, tables).await?;
         while !missed.is_empty() {
             for (lookup, keys) in missed.into_iter().into_group_map() {

@@ -4,6 +4,7 @@
 //! follows the sample, which is thinned until it fits. Then the tables whose rows would go anywhere else are read once, and counted.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use bucketsync_model::{Fingerprint, Value};
 use bucketsync_rules::{Asker, Limits, Output, Plan, Role, Schema, Scratch, StarLimit};
@@ -21,9 +22,10 @@ use super::regrouping::Regrouping;
 use super::tally::{Preview, Tally};
 use super::{ClientSchema, Inspector, Queries};
 use crate::Refusal;
+use crate::api::sources::Sources;
 use crate::rows::rules::{ReaderIndex, Rules, wanted_by};
-use crate::schema::SourceSchema;
 use crate::schema::source_tables::source_tables;
+use crate::schema::{Schemas, SourceSchema};
 use crate::state::State;
 use crate::validate::admission::{self, IfMissing};
 
@@ -70,7 +72,7 @@ struct Pass {
 /// The configs that are compared, the active one first if there is one.
 pub(super) struct Comparison<'a> {
     pub plans: Sides<'a>,
-    pub schema: SourceSchema,
+    pub schema: Arc<SourceSchema>,
     pub snapshot: Box<dyn Snapshot>,
     pub now: i64,
     /// By table, for the renamed columns that the active config follows.
@@ -98,12 +100,15 @@ impl Inspector {
         let connection = self.source.connect(state.identity.history).await?;
         let schema =
             connection.describe(&wanted_by(old.iter().chain([&new]).flat_map(Plan::definitions))).await?;
-        let new = schema.fitted(admission::replan(&state.configs, &schema, &new).unwrap_or(new));
+        let schema = Arc::new(schema);
+        let schemas = Schemas(Sources::new(schema.clone()));
+        let new = schemas.fitted(admission::replan(&state.configs, &schemas, &new).unwrap_or(new));
         // Its names go to nobody, so any key will do.
         let new = state.configs.seal(new, &mut <rand::rngs::StdRng as rand::SeedableRng>::seed_from_u64(0));
         let if_missing = if request.before_migration { IfMissing::Wait } else { IfMissing::Refuse };
         let rules = Rules::compile(&state.configs).map_err(Refusal::Unavailable)?;
-        let warnings = admission::admit((&state, &rules), Some(&schema), &new, if_missing)?;
+        let warnings =
+            admission::admit((&state, &Sources::new(rules.into())), Some(&schemas), &new, if_missing)?;
 
         let (old_unjoined, new_unjoined) = (old.as_ref().and_then(Plan::unjoined), new.unjoined());
         let mut joined = old_unjoined.as_ref().or(new_unjoined.as_ref()).map(|_| sides(old.as_ref(), &new));
@@ -113,7 +118,7 @@ impl Inspector {
         let plans = sides(old, new);
 
         let snapshot = connection.snapshotter().await?.snapshot(WhenAwaited::GiveUp).await?;
-        let renamed = state.sources.only().tables.values().filter(|it| !it.evolution.renames.is_empty());
+        let renamed = state.sources.first().tables.values().filter(|it| !it.evolution.renames.is_empty());
         let evolutions =
             renamed.filter_map(|it| Some((it.description.as_ref()?.id, &it.evolution))).collect();
         let mut comparison = Comparison { plans, schema, snapshot, now: self.now().await?, evolutions };
@@ -153,7 +158,7 @@ impl Inspector {
         let mut preview = tally.finish(&request, refused, new_columns, warnings);
         // The rows that the active config has of a renamed table were not read.
         let mut renamed =
-            state.sources.only().tables.values().flat_map(|it| &it.description).flat_map(|it| it.renamed());
+            state.sources.first().tables.values().flat_map(|it| &it.description).flat_map(|it| it.renamed());
         let active = || comparison.plans.iter().filter(|(side, ..)| *side == Side::Old);
         preview.takes_rows_away |= renamed
             .any(|(former, _)| active().any(|(.., readers)| !readers.of([former].into_iter()).is_empty()));
@@ -179,12 +184,12 @@ fn out_of_memory(bytes: usize) -> Refusal {
 fn star_limits(state: &State, comparison: &Comparison) -> Result<Vec<StarLimit>, Refusal> {
     let Some(reservations) = &state.identity.recorded.reservations else { return Ok(Vec::new()) };
     let served =
-        (&state.sources.only().tables, &Rules::compile(&state.configs).map_err(Refusal::Unavailable)?);
+        (&state.sources.first().tables, &Rules::compile(&state.configs).map_err(Refusal::Unavailable)?);
     let definitions = comparison.plans.iter().flat_map(|(_, plan, _)| plan.definitions());
-    let limits = state.sources.only().schema.masks.clone().limits(
+    let limits = state.sources.first().schema.masks.clone().limits(
         definitions,
         served,
-        &crate::schema::masks::described_names(&state.sources.only().tables),
+        &crate::schema::masks::described_names(&state.sources.first().tables),
         &comparison.schema,
         reservations.origin.database,
     );

@@ -241,7 +241,7 @@ type Parts<'a> = Vec<(TableId, &'a Description)>;
 fn find_table<'a>(state: &'a State, table: &str) -> Result<(&'a TableName, Parts<'a>), Refusal> {
     let is_meant =
         |name: &&TableName| name.to_string() == table || (name.schema == UNQUALIFIED && name.name == table);
-    let found = state.sources.only().tables.iter().filter_map(|(&id, tracked)| {
+    let found = state.sources.first().tables.iter().filter_map(|(&id, tracked)| {
         Some((tracked.names().find(is_meant)?, (id, tracked.description.as_ref()?)))
     });
     let (names, parts): (Vec<_>, Vec<_>) = found.unzip();

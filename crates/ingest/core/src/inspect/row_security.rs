@@ -54,8 +54,13 @@ pub async fn compare_with_row_security(
     let schema = describe(&*connection, &plan).await?;
     let plan = &schema.fitted(plan);
     let snapshot = connection.snapshotter().await?.snapshot(WhenAwaited::GiveUp).await?;
-    let comparison =
-        Comparison { plans: sides(None, plan), schema, snapshot, now, evolutions: Default::default() };
+    let comparison = Comparison {
+        plans: sides(None, plan),
+        schema: schema.into(),
+        snapshot,
+        now,
+        evolutions: Default::default(),
+    };
     let limits = Limits { buckets: MAX_PARENTS, lookup_results: MAX_PARENTS };
     let request = PreviewRequest {
         config: String::new(),

@@ -2,15 +2,15 @@
 
 use std::sync::Arc;
 
-use bucketsync_rules::Plan;
 use bucketsync_source_api::Wanted;
 use tokio::time::Instant;
 
 use super::event::SourceAction;
 use super::tracker::{Probe, SchemaTracker};
+use crate::api::sources::SourceId;
 use crate::deploy::Proposal;
 use crate::reconcile::Copies;
-use crate::rows::rules::{Rules, wanted_by};
+use crate::rows::rules::Rules;
 use crate::schema::{Judge, Review, SourceSchema};
 use crate::stop::Result;
 use crate::writer::SourceWriter;
@@ -50,12 +50,11 @@ impl CatalogWatch {
     }
 
     /// The proposal comes back from [`Self::accept`], or else from [`Self::into_proposals`].
-    pub fn describe_for(&mut self, proposal: Proposal) {
+    pub fn describe_for(&mut self, proposal: Proposal, wanted: Wanted) {
         if self.proposals.len() >= QUEUED_PROPOSALS {
             _ = proposal.responder.send(Err(Refusal::busy()));
         } else {
-            let wanted = Plan::compile(proposal.config()).map(|plan| wanted_by(plan.definitions()));
-            self.proposals.push((proposal, wanted.unwrap_or_default()));
+            self.proposals.push((proposal, wanted));
         }
     }
 
@@ -112,14 +111,16 @@ pub fn review(
     schema: &SourceSchema,
     judge: &dyn Judge,
 ) -> Result {
-    let state = writer.state_mut();
-    let database = state.identity.recorded.logged_reservations().origin.database;
-    state.upgrade_masks(rules, database);
+    let database = writer.recorded().logged_reservations().origin.database;
+    if writer.id == SourceId::FIRST {
+        writer.state_mut().upgrade_masks(rules, database);
+    }
     let source = writer.source_mut();
     let outcome = Review { rules, schema, database, judge }.apply(&mut source.schema, &mut source.tables)?;
     writer.report(ProblemKind::MissingTable, outcome.missing_tables);
     outcome.outdated.into_iter().for_each(|id| copies.abandon_reconciliation_with(writer, id));
     outcome.grown.into_iter().for_each(|id| copies.note_new_partition(writer, id));
-    writer.intake_mut().is_reviewed = true;
+    let intake = writer.intake_mut();
+    (intake.is_reviewed, intake.was_reviewed) = (true, false);
     Ok(())
 }

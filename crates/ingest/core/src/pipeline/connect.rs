@@ -1,62 +1,110 @@
-//! What the pipeline decides between sessions, in the order in which the driver asks while it connects to the first source, which
-//! keeps the cluster's record.
+//! What the pipeline decides between a source's sessions, in the order in which the driver asks while it connects.
+//!
+//! The first source keeps the cluster's record: its op ids, its deploys and its revocations. Any other has a record too, which
+//! serves only to recognize it. So the others are read only once the first has shown that this cluster is the owner.
 
 use bucketsync_source_api::{Cursor, ObjectId, Position, Presence, Restart};
 
 use super::Pipeline;
-use super::source::abandon_slot;
+use super::source::{SourcePipeline, abandon_slot};
+use crate::ProblemKind;
 use crate::api::sources::SourceId;
-use crate::clock::Now;
-use crate::identity::{Evidence, LastChange, Origin, RecoveryPlan, Reservations, SlotOrigin, Timeline};
-use crate::index::overlay::EntryNumber;
+use crate::identity::{
+    Evidence, LastChange, Origin, Recorded, RecoveryPlan, Reservations, SlotOrigin, Timeline,
+};
 use crate::index::progress::SourceProgress;
-use crate::recorder::{SchemaRecord, SourceFacts, ensure_config_is_current, promise};
+use crate::recorder::{SchemaRecord, SourceFacts, await_operator, ensure_config_is_current, promise};
 use crate::rows::rules::Rules;
 use crate::schema::masks::MaskedColumn;
-use crate::state::State;
-use crate::stop::Result;
+use crate::schema::tables::Tables;
+use crate::stop::{Result, Stop};
 use crate::table::CopyReason;
 use crate::write_checkpoints::ChosenCeiling;
+use crate::writer::SourceWriter;
 
 const REMEMBERED_SERVERS: usize = 100;
 
-impl Pipeline {
+/// What the log knows of a source at one moment. Only that source's own connect changes it.
+pub struct Known {
     /// Names our slot in the source.
-    pub fn history(&self) -> u64 {
-        self.writer.state().identity.history
+    pub history: u64,
+    pub recorded: Recorded,
+    pub slot: Option<SlotOrigin>,
+    pub servers: Vec<String>,
+    /// Where the stream has to resume.
+    pub progress: SourceProgress,
+    pub cursor: Option<Cursor>,
+    pub last_change: LastChange,
+    /// Whether no leader has taken up the source since the voters last started together.
+    pub is_cold_start: bool,
+}
+
+/// The pipeline, as it is lent to the code that connects to one source.
+pub struct Connecting<'p> {
+    pipeline: &'p mut Pipeline,
+    id: SourceId,
+}
+
+impl Pipeline {
+    pub fn connecting(&mut self, id: SourceId) -> Connecting<'_> {
+        Connecting { pipeline: self, id }
+    }
+}
+
+impl Connecting<'_> {
+    fn writer(&mut self) -> SourceWriter<'_> {
+        self.pipeline.writer.of(self.id)
     }
 
-    /// How many attempts to connect have failed or ended in this term.
-    pub fn reconnects(&self) -> u64 {
-        self.writer.counters.reconnects
+    fn source(&mut self) -> &mut SourcePipeline {
+        &mut self.pipeline.sources[self.id]
     }
 
-    /// Goes on from the count of an earlier pipeline of this term, since it ranks connections.
-    pub fn resume_reconnects(&mut self, reconnects: u64) {
-        self.writer.counters.reconnects = reconnects;
+    pub fn known(&self) -> Known {
+        let (state, intake) = (self.pipeline.writer.state(), &self.pipeline.writer.intakes[self.id]);
+        let (source, recorded) = (&state.sources[self.id], state.recorded(self.id));
+        let incarnation = self.pipeline.cluster.recorder.incarnation();
+        Known {
+            history: state.history(self.id),
+            recorded: recorded.clone(),
+            slot: source.slot,
+            servers: source.servers.clone(),
+            progress: intake.progress,
+            cursor: intake.cursor.clone(),
+            last_change: intake.last_change.clone(),
+            is_cold_start: recorded.reservations.as_ref().is_none_or(|it| it.incarnation != incarnation),
+        }
     }
 
-    /// Gives the calls below the time, since none of them is an event.
-    pub fn set_time(&mut self, now: Now) {
-        self.writer.now = now;
+    pub fn rules(&self) -> &Rules {
+        self.pipeline.cluster.deploys.rules_of(self.id)
     }
 
-    /// Returns the entry with whose commit all that has been decided so far is on record.
-    pub fn seal(&mut self) -> EntryNumber {
-        self.writer.seal()
+    pub fn tables(&self) -> &Tables {
+        &self.pipeline.writer.state().sources[self.id].tables
+    }
+
+    /// Whether there is a config to connect for, and the source may be read. Fails if an operator has to act first.
+    pub fn is_ready(&self) -> Result<bool> {
+        match self.id {
+            SourceId::FIRST => self.pipeline.is_ready_to_connect(),
+            _ => Ok(self.pipeline.is_owner),
+        }
     }
 
     /// Where the server stands in our history. Fails if it is not known to be our source, or lacks the
-    /// [last published change](Self::last_change), of which it has shown `presence`.
+    /// [last published change](Known::last_change), of which it has shown `presence`.
     pub fn judge_source(
         &mut self,
         facts: &SourceFacts,
         presence: &Presence,
         judge: impl FnOnce(&Evidence) -> Result<u64, String>,
     ) -> Result<Origin> {
-        let (last_change, mut is_missed) = (self.writer.intakes.first().last_change.clone(), false);
-        let is_cold_start = self.is_cold_start();
-        let origin = self.cluster.recorder.judge_source(&mut self.writer, facts, |evidence| {
+        self.ensure_is_no_twin(facts)?;
+        let (Known { last_change, is_cold_start, .. }, mut is_missed) = (self.known(), false);
+        let (writer, vetting) =
+            (&mut self.pipeline.writer.of(self.id), &mut self.pipeline.sources[self.id].vetting);
+        let origin = vetting.judge_source(writer, facts, |evidence| {
             let epoch = judge(evidence)?;
             // These disks are old, and a later leader has accepted this very server. A higher epoch alone does not show that: a
             // backup from a branch that was given up can have one too.
@@ -67,169 +115,210 @@ impl Pipeline {
             objection.map_or(Ok(epoch), Err)
         });
         // The problem that is reported, or withdrawn, makes the entry that stores this.
-        let is_adopted = self.cluster.recorder.has_adopted(facts.database);
+        let (is_adopted, intake) = (vetting.has_adopted(facts.database), writer.intake_mut());
         match (&origin, presence) {
-            (Err(_), _) => self.writer.intakes.first_mut().last_change.was_missed |= is_missed,
+            (Err(_), _) => intake.last_change.was_missed |= is_missed,
             (Ok(_), Presence::Present | Presence::Unknown) if !is_adopted => {
-                self.writer.intakes.first_mut().last_change.was_missed = false
+                intake.last_change.was_missed = false
             }
-            (Ok(_), _) => self.writer.intakes.first_mut().last_change = LastChange::default(),
+            (Ok(_), _) => intake.last_change = LastChange::default(),
         }
         let accepted = crate::Accepted { instance: facts.instance.clone(), is_adopted };
-        self.status.update(|status| status.accepted = origin.is_ok().then_some(accepted));
+        intake.status.update(|status| status.accepted = origin.is_ok().then_some(accepted));
         origin
     }
 
-    /// We have the right to read the source. After a cold start, nodes serve once the stream has caught up.
+    /// No operator's word can make one database two sources.
+    fn ensure_is_no_twin(&mut self, facts: &SourceFacts) -> Result {
+        let Pipeline { sources, writer, .. } = &mut *self.pipeline;
+        let is_twin =
+            |&id: &SourceId| id != self.id && sources[id].vetting.instance.as_ref() == Some(&facts.instance);
+        let Some(twin) = sources.ids().find(is_twin) else { return Ok(()) };
+        let problem = format!(
+            "{} is the database of source `{}`. List each database once in service.yaml, with several tags if it needs them",
+            facts.address,
+            writer.state().sources[twin].name
+        );
+        Err(await_operator(&mut writer.of(self.id), problem))
+    }
+
+    /// We have the right to read the first source. After a cold start, nodes serve once every stream has caught up.
     pub fn note_claim_held(&mut self) {
-        self.status.update(|status| status.accepted.iter_mut().for_each(|it| it.is_adopted = false));
-        if !self.cluster.recorder.is_serving(&self.writer) {
-            self.sources.first_mut().markers.await_catch_up();
+        let Pipeline { writer, cluster, meeting, .. } = &mut *self.pipeline;
+        let status = &writer.intakes.first().status;
+        status.update(|status| status.accepted.iter_mut().for_each(|it| it.is_adopted = false));
+        if !cluster.recorder.is_serving(writer) {
+            meeting.await_catch_up();
         }
     }
 
-    /// Another cluster reads the source, so our nodes must stop serving.
+    /// Another cluster reads the first source, so our nodes must stop serving.
     pub fn note_claim_taken(&mut self) {
-        self.cluster.recorder.stop_serving(&mut self.writer);
+        self.pipeline.cluster.recorder.stop_serving(&mut self.pipeline.writer);
     }
 
     /// The log must commit what this writes, and then the source the plan's reservations, before [`Self::succeed`].
     pub fn plan_recovery(&mut self, facts: &SourceFacts, origin: Origin) -> Result<RecoveryPlan> {
-        self.cluster.recorder.plan_recovery(&mut self.writer, facts, origin)
+        self.pipeline.cluster.recorder.plan_recovery(&mut self.pipeline.writer, facts, origin)
     }
 
     /// Moves past all that the log may have lost.
     pub fn succeed(&mut self, recovery: RecoveryPlan) {
-        let (state, now) = (self.writer.state_mut(), recovery.reservations.origin);
-        if let Some(then) =
-            state.identity.recorded.reservations.as_ref().filter(|it| it.origin.epoch != now.epoch)
+        let origin = recovery.reservations.origin;
+        let earlier = self.note_move(origin);
+        self.pipeline.cluster.recorder.succeed(&mut self.pipeline.writer, recovery);
+        self.note_taken_up(earlier, origin);
+    }
+
+    /// Whether the first source shows at this moment that this cluster is the owner, so that it may take the others from any reader.
+    pub fn is_proven_owner(&self) -> bool {
+        self.pipeline.sources.first().session.is_some()
+    }
+
+    /// Whether the record that has been found in another source is a copy of the first source's.
+    pub fn is_copy_of_first(&self, found: Option<&Reservations>) -> bool {
+        found.is_some_and(|it| it.history == self.pipeline.writer.state().identity.history)
+    }
+
+    /// The reservations that a source other than the first must have before [`Self::join`].
+    pub fn plan_join(&mut self, facts: &SourceFacts, origin: Origin) -> Result<Reservations> {
+        let incarnation = self.pipeline.cluster.recorder.incarnation();
+        if facts.reservations.as_ref().is_some_and(|it| it.incarnation != incarnation)
+            && !self.is_proven_owner()
         {
-            let source = state.sources.first_mut();
-            source.schema.note_break(&mut source.tables, then.origin.database, now.database);
+            return Err(Stop::Blocked(
+                "another start of the cluster has read it, and only the first source can tell which is the later".into(),
+            ));
         }
-        if let Some(reason) = self.cluster.recorder.succeed(&mut self.writer, recovery) {
-            abandon_slot(&mut self.writer.of(SourceId::FIRST), self.cluster.deploys.rules(), reason);
+        let (state, id) = (self.pipeline.writer.state(), self.id);
+        let copies = state.recorded(id).reservations.iter().chain(&facts.reservations);
+        Ok(Reservations {
+            serial: copies.map(|it| it.serial).max().unwrap_or(0),
+            history: state.history(id),
+            origin,
+            server_started_us: facts.run.unwrap_or(0),
+            ..state.identity.recorded.logged_reservations().clone()
+        })
+    }
+
+    /// As [`Self::succeed`], for a source other than the first.
+    pub fn join(&mut self, reservations: Reservations) {
+        let origin = reservations.origin;
+        let earlier = self.note_move(origin);
+        self.writer().recorded_mut().reservations = Some(reservations);
+        self.note_taken_up(earlier, origin);
+    }
+
+    /// Returns the origin that the log has had so far.
+    fn note_move(&mut self, now: Origin) -> Option<Origin> {
+        let mut writer = self.writer();
+        let earlier = writer.recorded().reservations.as_ref().map(|it| it.origin);
+        if let Some(then) = earlier.filter(|it| it.epoch != now.epoch) {
+            let source = writer.source_mut();
+            source.schema.note_break(&mut source.tables, then.database, now.database);
+        }
+        earlier
+    }
+
+    fn note_taken_up(&mut self, earlier: Option<Origin>, origin: Origin) {
+        let Pipeline { writer, cluster, sources, .. } = &mut *self.pipeline;
+        let writer = &mut writer.of(self.id);
+        if let Some(reason) = sources[self.id].vetting.note_taken_up(writer, earlier, origin) {
+            abandon_slot(writer, cluster.deploys.rules_of(self.id), reason);
         }
     }
 
     /// Takes the record's ceiling of write checkpoints. Returns a higher one if the record must have that first.
     pub fn take_up_write_ceiling(&mut self, found: u64) -> Result<Option<u64>> {
-        self.cluster.write_checkpoints.take_up(
-            &self.writer,
-            found,
-            self.cluster.recorder.is_serving(&self.writer),
-        )
+        let Pipeline { writer, cluster, .. } = &mut *self.pipeline;
+        cluster.write_checkpoints.take_up(writer, found, cluster.recorder.is_serving(writer))
     }
 
     pub fn note_chosen_ceiling(&mut self, recorded: ChosenCeiling) {
-        self.cluster
-            .write_checkpoints
-            .chosen
-            .note_recorded(recorded)
-            .for_each(|pending| self.sources.first_mut().markers.await_write(pending));
+        let Pipeline { sources, cluster, .. } = &mut *self.pipeline;
+        let released = cluster.write_checkpoints.chosen.note_recorded(recorded);
+        released.for_each(|pending| sources.first_mut().markers.await_write(pending));
     }
 
     pub fn note_write_ceiling(&mut self, ceiling: u64) {
-        self.cluster.write_checkpoints.note_raised(ceiling);
+        self.pipeline.cluster.write_checkpoints.note_raised(ceiling);
     }
 
     pub fn take_up_schema(&mut self, recorded: (SchemaRecord, Vec<MaskedColumn>)) {
-        self.sources.first_mut().schema.take_up(&mut self.writer.of(SourceId::FIRST), recorded);
+        self.pipeline.sources[self.id].schema.take_up(&mut self.pipeline.writer.of(self.id), recorded);
     }
 
     pub fn take_up_revocations(&mut self, recorded: bucketsync_model::Revocations) -> Result {
-        self.cluster.revoker.take_up(&mut self.writer, recorded)
+        self.pipeline.cluster.revoker.take_up(&mut self.pipeline.writer, recorded)
     }
 
     pub fn note_kept_marker(&mut self, content: &[u8]) {
-        super::markers::note_kept(&mut self.writer.of(SourceId::FIRST), content);
+        super::markers::note_kept(&mut self.writer(), content);
     }
 
-    /// Fails while the source's record names a deploy that the log has lost.
+    /// Fails while the cluster's record names a deploy that the log has lost. Otherwise nothing is wrong with the source's identity.
     pub fn ensure_config_is_current(&mut self) -> Result {
-        ensure_config_is_current(&mut self.writer)
+        match self.id {
+            SourceId::FIRST => ensure_config_is_current(&mut self.pipeline.writer),
+            _ => Ok(self.writer().report(ProblemKind::SourceIdentity, None)),
+        }
     }
 
     /// The slot is gone, and no other is to be made.
     pub fn note_teardown(&mut self) {
-        self.writer.state_mut().identity.torn_down = Some(self.cluster.recorder.incarnation());
-        abandon_slot(
-            &mut self.writer.of(SourceId::FIRST),
-            self.cluster.deploys.rules(),
-            "replication was torn down",
-        );
-        self.writer.intakes.first_mut().last_change = LastChange::default();
+        let Pipeline { writer, cluster, .. } = &mut *self.pipeline;
+        let writer = &mut writer.of(self.id);
+        writer.state_mut().identity.torn_down = Some(cluster.recorder.incarnation());
+        abandon_slot(writer, cluster.deploys.rules_of(self.id), "replication was torn down");
+        writer.intake_mut().last_change = LastChange::default();
+        writer.intake().status.retention(None);
+        writer.intake().status.update(|status| status.slot = None);
     }
 
     /// The name of our slot is taken by another database's, so the history that names it goes on under a new number.
     pub fn rename_slot(&mut self, database: ObjectId) {
-        let history = &mut self.writer.state_mut().identity.history;
+        let history = self.pipeline.writer.state_mut().history_mut(self.id);
         *history = xxhash_rust::xxh3::xxh3_64_with_seed(&database.to_le_bytes(), *history);
-    }
-
-    /// Whether no leader has taken up the source since the voters last started together.
-    pub fn is_cold_start(&self) -> bool {
-        let logged = self.state().identity.recorded.reservations.as_ref();
-        logged.is_none_or(|logged| logged.incarnation != self.cluster.recorder.incarnation())
-    }
-
-    pub fn rules(&self) -> &Rules {
-        self.cluster.deploys.rules()
-    }
-
-    pub fn state(&self) -> &State {
-        self.writer.state()
-    }
-
-    pub fn last_change(&self) -> &LastChange {
-        &self.writer.intakes.first().last_change
-    }
-
-    /// Where the stream has to resume.
-    pub fn resume_point(&self) -> (SourceProgress, Option<&Cursor>) {
-        let intake = self.writer.intakes.first();
-        (intake.progress, intake.cursor.as_ref())
     }
 
     /// The stream starts afresh here: from a new slot, or from a cursor.
     pub fn note_start(&mut self, position: Position, slot: Option<SlotOrigin>, cursor: Option<Cursor>) {
-        self.cluster.recorder.note_new_slot(&mut self.writer);
-        self.writer.state_mut().sources.first_mut().slot = slot;
-        let intake = self.writer.intakes.first_mut();
+        // No lost log can have had commits of a source that has just been added.
+        if self.id == SourceId::FIRST || !self.source().vetting.is_newcomer {
+            self.pipeline.cluster.recorder.note_new_slot(&mut self.pipeline.writer);
+        }
+        let mut writer = self.writer();
+        writer.source_mut().slot = slot;
+        let intake = writer.intake_mut();
         (intake.progress.position, intake.cursor) = (position, cursor);
     }
 
     /// This server of the source is read from now on.
     pub fn note_server(&mut self, server: String) {
-        if self.state().sources.first().servers.last() != Some(&server) {
-            // A replica may have skipped a transaction, which leaves no other sign.
-            if !self.state().sources.first().servers.is_empty() {
-                for (_, table) in self
-                    .writer
-                    .state_mut()
-                    .sources
-                    .first_mut()
-                    .tables
-                    .iter_mut()
-                    .filter(|(_, it)| it.need.is_none())
-                {
-                    table.require(CopyReason::Check, "another server of the source is being read");
-                }
-            }
-            let servers = &mut self.writer.state_mut().sources.first_mut().servers;
-            servers.retain(|it| *it != server);
-            servers.push(server);
-            servers.drain(..servers.len().saturating_sub(REMEMBERED_SERVERS));
+        let mut writer = self.writer();
+        if writer.source().servers.last() == Some(&server) {
+            return;
         }
+        let source = writer.source_mut();
+        // A replica may have skipped a transaction, which leaves no other sign.
+        if !source.servers.is_empty() {
+            let reason = "another server of the source is being read";
+            source.tables.require(CopyReason::Check, reason, |table| table.need.is_none());
+        }
+        let servers = &mut source.servers;
+        servers.retain(|it| *it != server);
+        servers.push(server);
+        servers.drain(..servers.len().saturating_sub(REMEMBERED_SERVERS));
     }
 
     /// Has every table compared. That is in the log no later than the first cursor of the server's new run.
     pub fn note_restart(&mut self, restart: Restart) {
-        for (_, table) in self.writer.state_mut().sources.first_mut().tables.iter_mut() {
+        let Pipeline { writer, cluster, .. } = &mut *self.pipeline;
+        for (_, table) in writer.state_mut().sources[self.id].tables.iter_mut() {
             match restart {
                 Restart::Durable => table.require(CopyReason::Check, "the source has restarted"),
                 Restart::Lossy => table.require(
-                    self.cluster.deploys.rules().urgency_of_fault(table),
+                    cluster.deploys.rules_of(self.id).urgency_of_fault(table),
                     "the source has restarted, and its settings let a crash lose commits",
                 ),
             }
@@ -238,28 +327,34 @@ impl Pipeline {
 
     /// This timeline is proven to continue the one that the log was read from.
     pub fn note_timeline(&mut self, timeline: Timeline) {
-        if let Some(origin) = self.state().sources.first().slot.filter(|origin| origin.timeline != timeline) {
-            self.writer.state_mut().sources.first_mut().slot = Some(SlotOrigin { timeline, ..origin });
+        let mut writer = self.writer();
+        if let Some(origin) = writer.source().slot.filter(|origin| origin.timeline != timeline) {
+            writer.source_mut().slot = Some(SlotOrigin { timeline, ..origin });
         }
     }
 
     /// For a source that keeps no record: logs what would have been written there, and returns that.
     pub fn promise(&mut self, marks: Reservations) -> Reservations {
-        promise(&mut self.writer, marks)
+        promise(&mut self.writer(), marks)
     }
 
     /// The stream is known to continue the log, or starts from a new slot.
     pub fn note_continuity(&mut self) {
-        self.cluster.recorder.note_continuity(&mut self.writer);
+        let Pipeline { writer, cluster, sources, .. } = &mut *self.pipeline;
+        if self.id == SourceId::FIRST {
+            cluster.recorder.note_continuity(writer);
+        }
+        sources[self.id].vetting.remember_address(&mut writer.of(self.id));
     }
 
-    /// The source has been rolled back. If its ceiling may have been too, returns the reservations that the source has, and
+    /// The source has been rolled back. If the ceiling of op ids may have been too, returns the reservations that the source has, and
     /// those that it must have before [`Self::note_doubt`].
     pub fn plan_doubt(&self) -> Option<(Reservations, Reservations)> {
-        self.cluster.recorder.plan_doubt(&self.writer)
+        let Pipeline { writer, cluster, .. } = &*self.pipeline;
+        cluster.recorder.plan_doubt(writer).filter(|_| self.id == SourceId::FIRST)
     }
 
     pub fn note_doubt(&mut self, marks: Reservations) {
-        self.cluster.recorder.note_doubt(&mut self.writer, marks);
+        self.pipeline.cluster.recorder.note_doubt(&mut self.pipeline.writer, marks);
     }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bucketsync_row_index::Key;
 use bucketsync_source_api::{CommitId, Confirmation, ObjectId, Position, Wanted};
+use tokio::time::Instant;
 
 use super::tracker::{Probe, SchemaTracker};
 use crate::Request;
@@ -36,8 +37,9 @@ pub enum Event {
 pub enum SourceEvent {
     /// The stream has been proven to continue the log. The events below come only from here until the session ends.
     Connected(Box<dyn SchemaTracker>),
-    /// The next part of the stream, if the pipeline [wants it](super::Pipeline::wants_changes).
-    Changes(Changes),
+    /// The next part of the stream, if the pipeline [wants it](super::Pipeline::wants_changes), and when it had come from the
+    /// source.
+    Changes(Changes, Instant),
     /// The next step of a reconciliation's reader. It comes only if the pipeline [wants
     /// rows](super::Pipeline::wants_rows).
     Reconciliation(ReconciliationId, Step),

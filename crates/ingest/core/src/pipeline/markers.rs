@@ -101,6 +101,21 @@ pub struct Markers {
     waiting: VecDeque<(u64, Waiter)>,
     /// Write checkpoints wait here first.
     primary: PrimaryCheck,
+    /// When the last marker to have come through in this session was sent, and its number in any session.
+    passed: (Option<Instant>, u64),
+    complete_as_of: Option<Instant>,
+    /// Others wait for a marker that is sent after this moment.
+    awaited: Option<Instant>,
+    /// Why the last check of the primary confirmed nothing, until that has been passed on.
+    doubt: Option<String>,
+}
+
+/// What has come of a marker in the stream.
+pub enum Passage {
+    /// It must be offered again, once a number has been reserved.
+    Later,
+    /// With the number of the last marker of this term that has come through.
+    Passed(u64),
 }
 
 impl Markers {
@@ -119,6 +134,10 @@ impl Markers {
             has_unmarked: false,
             waiting: VecDeque::new(),
             primary: PrimaryCheck::default(),
+            passed: (None, 0),
+            complete_as_of: None,
+            awaited: None,
+            doubt: None,
         }
     }
 
@@ -126,6 +145,33 @@ impl Markers {
     pub fn request(&mut self) -> u64 {
         self.is_wanted = true;
         self.last + 1
+    }
+
+    /// The writer has all that the source had committed before this moment. A marker that was sent then has come through, and the
+    /// server was then still the primary. A marker on an old primary would say nothing of the commits on its successor.
+    pub fn complete_as_of(&self) -> Option<Instant> {
+        self.complete_as_of
+    }
+
+    /// Has [`Self::complete_as_of`] pass this moment soon.
+    pub fn complete_after(&mut self, moment: Instant) {
+        if self.complete_as_of <= Some(moment) {
+            self.awaited = self.awaited.max(Some(moment));
+            self.primary.confirm_after(moment);
+        }
+    }
+
+    fn note_completeness(&mut self) {
+        self.complete_as_of = self.complete_as_of.max(self.passed.0.min(self.primary.confirmed()));
+    }
+
+    /// Whether a marker of this term has come through.
+    pub fn has_passed_one(&self) -> bool {
+        self.passed.1 > 0
+    }
+
+    pub fn take_doubt(&mut self) -> Option<String> {
+        self.doubt.take()
     }
 
     /// Has the log name this incarnation as current, once it holds all that the source has committed so far.
@@ -149,7 +195,9 @@ impl Markers {
     }
 
     pub fn note_checked(&mut self, confirmation: Confirmation, spacing: Duration) {
-        let answered = self.primary.finish(spacing).into_iter();
+        let answered = self.primary.finish(matches!(confirmation, Confirmation::Given), spacing).into_iter();
+        self.note_completeness();
+        self.doubt = None;
         match confirmation {
             Confirmation::Given => {
                 self.status.unconfirmed(None);
@@ -158,6 +206,7 @@ impl Markers {
             Confirmation::Withheld(why) => {
                 self.status.unconfirmed(Some(&why));
                 answered.for_each(|pending| pending.refuse(&why));
+                self.doubt = Some(why);
             }
         }
     }
@@ -181,6 +230,9 @@ impl Markers {
     ) -> Option<impl Iterator<Item = SourceAction> + use<>> {
         let (now, committed) = (writer.now.instant, writer.committed_id());
         self.is_wanted |= self.named < id_to_mark && id_to_mark <= committed;
+        // A marker carries its time in whole microseconds.
+        let is_later = |moment| self.sent_at >= Some(moment + Duration::from_micros(2));
+        self.is_wanted |= self.awaited.is_some_and(|moment| !is_later(moment));
         self.has_unmarked = self.marked != writer.trail_mark();
         self.next_due(now).filter(|&due| due <= now)?;
         (self.last, self.sent_at, self.is_sending, self.is_wanted) = (self.last + 1, Some(now), true, false);
@@ -194,10 +246,10 @@ impl Markers {
         Some(keep.into_iter().chain([SourceAction::SendMarker(content)]))
     }
 
-    /// The source has committed the last marker. Returns the op id that it names.
-    pub fn note_sent(&mut self) -> OpId {
+    /// The source has committed the last marker. Returns its number, and the op id that it names.
+    pub fn note_sent(&mut self) -> (u64, OpId) {
         self.is_sending = false;
-        self.named
+        (self.last, self.named)
     }
 
     pub fn end_session(&mut self) {
@@ -209,12 +261,12 @@ impl Markers {
             }
         }
         self.primary.end_session(confirmed);
+        (self.passed.0, self.doubt) = (None, None);
         self.status.unconfirmed(None);
         (self.sent_at, self.is_sending, self.named, self.marked) = (None, false, OpId::ZERO, None);
     }
 
-    /// Does what was waiting for this marker, as part of its transaction. Returns false if it must be offered again,
-    /// once a number has been reserved.
+    /// Does what was waiting for this marker, as part of its transaction.
     pub fn pass(
         &mut self,
         writer: &mut SourceWriter,
@@ -223,9 +275,9 @@ impl Markers {
         write_checkpoints: &mut WriteCheckpoints,
         copies: &mut Copies,
         content: &[u8],
-    ) -> Result<bool> {
+    ) -> Result<Passage> {
         let Some(Content { nonce, number, sent, committed, trail }) = Content::decode(content) else {
-            return Ok(true);
+            return Ok(Passage::Passed(self.passed.1));
         };
         if let Some((history, id)) = committed {
             recorder.note_marker(writer, history, id);
@@ -234,7 +286,7 @@ impl Markers {
             writer.compare_trail(incarnation, mark);
         }
         let Some(sent) = self.started.checked_add(sent).filter(|_| nonce == self.nonce) else {
-            return Ok(true);
+            return Ok(Passage::Passed(self.passed.1));
         };
         super::time::check_clocks(writer, rules, writer.now.instant - sent);
         let due = || self.waiting.iter().take_while(|(first, _)| *first <= number).map(|(_, waiter)| waiter);
@@ -247,7 +299,9 @@ impl Markers {
             true => write_checkpoints.advance_floor(writer, is_serving)?,
             false => Some(write_checkpoints.floor(writer)?),
         };
-        let Some(floor) = floor else { return Ok(false) };
+        let Some(floor) = floor else { return Ok(Passage::Later) };
+        self.passed = (self.passed.0.max(Some(sent)), self.passed.1.max(number));
+        self.note_completeness();
         copies.note_marker_passed(number);
         if catches_up {
             recorder.start_serving(writer);
@@ -259,15 +313,15 @@ impl Markers {
                 _ = writer.pace();
             }
         }
-        if !self.is_crowded(writer) {
+        if !self.is_crowded(writer, 0) {
             let status = self.status.clone();
             writer.when_published(move |_| status.heartbeat(sent));
         }
-        Ok(true)
+        Ok(Passage::Passed(self.passed.1))
     }
 
-    /// Whether further write checkpoints have to be refused.
-    pub fn is_crowded(&self, writer: &SourceWriter) -> bool {
-        self.waiting.len() + self.primary.waiting() + writer.waiters() >= MAX_WAITING
+    /// Whether further write checkpoints have to be refused, given how many wait `elsewhere`.
+    pub fn is_crowded(&self, writer: &SourceWriter, elsewhere: usize) -> bool {
+        elsewhere + self.waiting.len() + self.primary.waiting() + writer.waiters() >= MAX_WAITING
     }
 }

@@ -14,12 +14,14 @@
 //! | [`Recorder`] | The first source's copy of our reservations, and the eras and ids reserved in it |
 //! | [`Revoker`] | That source's copy of the revocations |
 //! | [`WriteCheckpoints`] | Clients' write checkpoints, their quotas and their numbers |
+//! | [`Meeting`] | The requests that wait for every source |
 //! | [`Waits`] | How long tablets have waited, and what `status` says of it |
 //!
 //! Each source has a [`SourcePipeline`], whose parts are lent a [`SourceWriter`](crate::writer::SourceWriter):
 //!
 //! | Part | Owns |
 //! | --- | --- |
+//! | `Vetting` | Whether a server is this source |
 //! | [`Markers`] | The requests that wait for the stream to catch up |
 //! | [`Copies`] | Comparing tables with snapshots |
 //! | `SchemaRecorder` | The source's copy of its schema's past |
@@ -28,20 +30,25 @@
 //! | `IndexGc` | Clearing retired definitions out of the row index |
 //!
 //! The last three live as long as a *session*, which is one connection to the source. It may end between any two
-//! changes, and the source's progress says where the next one resumes.
+//! changes, and the source's progress says where the next one resumes. Several sources take `turns` at the writer, in an `order` that
+//! lets no row overtake a revocation.
 
 mod catalog;
 mod connect;
 mod event;
 mod markers;
+mod meeting;
+mod order;
 mod primary;
 mod readings;
+mod report;
 mod requests;
 mod row;
 mod source;
 mod stream;
 mod time;
 mod tracker;
+mod turns;
 mod waits;
 
 use std::sync::Arc;
@@ -52,8 +59,10 @@ use rand::rngs::StdRng;
 use tokio::time::Instant;
 
 pub use self::catalog::review;
+pub use self::connect::{Connecting, Known};
 pub use self::event::{Action, Event, SourceAction, SourceEvent};
 use self::markers::Markers;
+use self::meeting::Meeting;
 pub use self::readings::{stored_table, track_vanished};
 use self::source::SourcePipeline;
 pub use self::tracker::{Declared, Probe, Reading, SchemaTracker};
@@ -62,21 +71,31 @@ use crate::api::request::Responder;
 use crate::api::sources::{SourceId, Sources};
 use crate::clock::Now;
 use crate::deploy::Deploys;
+use crate::index::overlay::EntryNumber;
 use crate::reconcile::Copies;
-use crate::recorder::Recorder;
+use crate::recorder::{Recorder, Vetting};
 use crate::revocations::Revoker;
 use crate::shared_status::SharedStatus;
+use crate::source::SourceClient;
+use crate::state::Listed;
 use crate::stop::{Result, Stop};
-use crate::table::OwnForm;
 use crate::write_checkpoints::WriteCheckpoints;
 use crate::writer::Writer;
 use crate::{Options, Phase, RowIndex};
+
+/// A source whose session must end, and why. What stops the whole cluster counts as the first source's.
+pub type Failure = (SourceId, Stop);
 
 pub struct Pipeline {
     status: Arc<SharedStatus>,
     writer: Writer,
     cluster: ClusterParts,
     sources: Sources<SourcePipeline>,
+    /// Whether the first source has shown in this term that this cluster is its owner, and has said nothing else since.
+    is_owner: bool,
+    /// The source that goes first, of those that are not open.
+    turn: usize,
+    meeting: Meeting,
     waits: Waits,
     teardown: Option<Responder>,
 }
@@ -90,34 +109,89 @@ struct ClusterParts {
 }
 
 impl Pipeline {
+    /// `connections` are those of this node's service config, in their order.
     pub fn open(
         options: &Options,
         index: Arc<RowIndex>,
         status: Arc<SharedStatus>,
         incarnation: u64,
-        (address, form): (String, Option<&'static dyn OwnForm>),
+        (listed, connections): (&[Listed], &[&dyn SourceClient]),
         mut rng: StdRng,
         now: Now,
     ) -> Result<Self> {
-        let mut writer = Writer::open(&index, form, status.clone(), options, &mut rng, now)?;
-        let markers = Markers::new(rng.random(), options.heartbeat_interval, status.clone(), now.instant);
-        let sources =
-            Sources::new(SourcePipeline::new(index, markers, Copies::new(options.copy_connections)));
+        // Only Postgres has a form of its own, and no other source's tables look like that.
+        let form = connections.iter().find_map(|it| it.own_form());
+        let mut writer = Writer::open(&index, (listed, form), status.clone(), options, &mut rng, now)?;
+        let sources = writer.intakes.map_ids(|id| {
+            let own_status = writer.intakes[id].status.clone();
+            let markers = Markers::new(rng.random(), options.heartbeat_interval, own_status, now.instant);
+            let connection = writer.state().place_in(listed, id);
+            let vetting = Vetting::new(connection.map_or(String::new(), |nth| connections[nth].address()));
+            let copies = Copies::new(options.copy_connections);
+            SourcePipeline::new(index.clone(), connection, vetting, markers, copies)
+        });
         let cluster = ClusterParts {
-            recorder: Recorder::new(incarnation, bucketsync_model::Branch(rng.random()), address, options),
+            recorder: Recorder::new(incarnation, bucketsync_model::Branch(rng.random()), options),
             deploys: Deploys::open(&mut writer, incarnation, options, status.clone(), rng),
             revoker: Revoker::default(),
             write_checkpoints: WriteCheckpoints::new(options.clients_per_user),
         };
-        Ok(Self { waits: Waits::open(&writer), status, writer, cluster, sources, teardown: None })
+        let (waits, meeting) = (Waits::open(&writer), Meeting::default());
+        Ok(Self {
+            status,
+            writer,
+            cluster,
+            sources,
+            is_owner: false,
+            turn: 0,
+            meeting,
+            waits,
+            teardown: None,
+        })
     }
 
-    /// Takes one event, and does all that it calls for. After an error the caller must [end the
+    /// For each source, its place among the connections unless they lack it, and its own part of `status`.
+    pub fn connections(&self) -> Sources<(Option<usize>, Arc<SharedStatus>)> {
+        self.sources.map_ids(|id| (self.sources[id].connection, self.writer.intakes[id].status.clone()))
+    }
+
+    /// Takes one event, and does all that it calls for. After a failure the caller must [end the
     /// session](Self::end_session). It must take the actions either way.
-    pub fn handle(&mut self, now: Now, event: Event) -> Result {
+    pub fn handle(&mut self, now: Now, event: Event) -> Result<(), Failure> {
         self.writer.now = now;
-        self.accept(event)?;
+        let id = if let Event::Source(id, _) = event { id } else { SourceId::FIRST };
+        self.accept(event).map_err(|stop| (id, stop))?;
         self.advance()
+    }
+
+    /// Gives the time to the calls that are no events.
+    pub fn set_time(&mut self, now: Now) {
+        self.writer.now = now;
+    }
+
+    /// Returns the entry with whose commit all that has been decided so far is on record.
+    pub fn seal(&mut self) -> EntryNumber {
+        self.writer.seal()
+    }
+
+    /// How many attempts to connect have failed or ended in this term.
+    pub fn reconnects(&self) -> u64 {
+        self.writer.counters.reconnects
+    }
+
+    /// Goes on from the count of an earlier pipeline of this term, since it ranks connections.
+    pub fn resume_reconnects(&mut self, reconnects: u64) {
+        self.writer.counters.reconnects = reconnects;
+    }
+
+    /// Whether the sources other than the first may be read.
+    pub fn is_owner(&self) -> bool {
+        self.is_owner
+    }
+
+    /// Whether the log has a part of one of this source's transactions.
+    pub fn is_open(&self, id: SourceId) -> bool {
+        self.writer.intakes[id].progress.transaction.is_some()
     }
 
     pub fn take_actions(&mut self) -> Vec<Action> {
@@ -131,7 +205,7 @@ impl Pipeline {
     /// When there is next something to do, if nothing else happens.
     pub fn alarm(&self) -> Option<Instant> {
         let now = self.writer.now.instant;
-        let waits = self.waits.alarm(now).filter(|_| self.has_sessions());
+        let waits = self.waits.alarm(now).filter(|_| self.has_session());
         self.sources.iter().map(|it| it.alarm(now)).chain([waits, self.writer.alarm()]).flatten().min()
     }
 
@@ -147,7 +221,7 @@ impl Pipeline {
     }
 
     /// Whether there is a config to connect for. Fails if an operator has to act first.
-    pub fn is_ready_to_connect(&self) -> Result<bool> {
+    fn is_ready_to_connect(&self) -> Result<bool> {
         if self.is_torn_down() {
             return Err(Stop::TornDown);
         }
@@ -164,18 +238,28 @@ impl Pipeline {
     pub fn end_session(&mut self, id: SourceId, stop: &Stop) -> Option<Responder> {
         let (is_torn_down, writer, cluster) = (self.is_torn_down(), &mut self.writer, &mut self.cluster);
         writer.counters.reconnects += u64::from(!is_torn_down);
-        self.status.update(|status| {
-            status.counters.reconnects = writer.counters.reconnects;
-            (status.phase, status.stopped_because, status.copy) =
-                (Phase::Stopped, Some(stop.to_string()), None);
-        });
-        self.status.delay(None, writer.now.instant);
-        let proposals = self.sources[id].end_session(&mut writer.of(id), cluster.deploys.rules(), stop);
+        let show = |status: &SharedStatus, why: String| {
+            status.update(|status| {
+                (status.phase, status.stopped_because, status.copy) = (Phase::Stopped, Some(why), None)
+            });
+        };
+        self.status.update(|status| status.counters.reconnects = writer.counters.reconnects);
+        let (writer, had_session) = (&mut writer.of(id), self.sources[id].session.is_some());
+        show(&writer.intake().status, stop.to_string());
+        writer.intake().status.delay(None, writer.now.instant);
+        writer.intake().status.waits_for(Vec::new());
+        let proposals = self.sources[id].end_session(writer, cluster.deploys.rules_of(id), stop);
         if id == SourceId::FIRST {
             cluster.recorder.end_session();
+            self.is_owner &= !matches!(stop, Stop::Blocked(_) | Stop::TornDown);
         }
-        self.waits.end_session();
-        cluster.deploys.end_session();
+        if (id == SourceId::FIRST && !self.is_owner) || self.sources.iter().all(|it| it.session.is_none()) {
+            if id == SourceId::FIRST || had_session && self.is_owner {
+                show(&self.status, writer.naming(stop.to_string()));
+            }
+            self.waits.end_session();
+        }
+        cluster.deploys.end_session(id);
         proposals.into_iter().for_each(|proposal| cluster.deploys.propose(writer, proposal));
         self.teardown.take()
     }
@@ -184,8 +268,8 @@ impl Pipeline {
         self.writer.state().identity.torn_down == Some(self.cluster.recorder.incarnation())
     }
 
-    fn has_sessions(&self) -> bool {
-        self.sources.iter().all(|it| it.session.is_some())
+    fn has_session(&self) -> bool {
+        self.sources.iter().any(|it| it.session.is_some())
     }
 
     fn accept(&mut self, event: Event) -> Result {
@@ -198,19 +282,23 @@ impl Pipeline {
                 }
             }
             Event::Source(id, event) => {
-                self.sources[id].accept(&mut self.writer.of(id), &mut self.cluster, event)?
+                self.is_owner |= id == SourceId::FIRST && matches!(event, SourceEvent::Connected(_));
+                for proposal in self.sources[id].accept(&mut self.writer.of(id), &mut self.cluster, event)? {
+                    self.describe_for(proposal);
+                }
             }
         }
         Ok(())
     }
 
     /// Does all that the state now calls for.
-    fn advance(&mut self) -> Result {
-        if self.has_sessions() {
+    fn advance(&mut self) -> Result<(), Failure> {
+        if self.has_session() {
             self.advance_sessions()?;
             self.track_full_repair();
             self.show_status();
         }
+        self.meeting.tend(&self.writer, &mut self.sources);
         self.writer.seal_if_due();
         // A checkpoint's marker is committed while the log commits the checkpoint.
         for id in self.sources.ids() {
@@ -220,34 +308,58 @@ impl Pipeline {
     }
 
     /// No row is read between a change of rules and the review of the tables.
-    fn advance_sessions(&mut self) -> Result {
+    fn advance_sessions(&mut self) -> Result<(), Failure> {
         let Self { writer, cluster, sources, .. } = self;
-        let now = writer.now.instant;
-        sources.ids().for_each(|id| sources[id].record_schema(&mut writer.of(id), cluster.deploys.rules()));
-        let record = &mut sources.first_mut().actions;
-        record.extend(cluster.write_checkpoints.chosen.take_raise().map(SourceAction::RaiseChosenCeiling));
-        record.extend(cluster.revoker.take_write(writer)?.map(SourceAction::WriteRevocations));
-        sources.iter_mut().for_each(|it| it.follow_rules(cluster.deploys.rules(), now));
-        tend_eras(&mut cluster.recorder, writer, sources)?;
-        sources.ids().try_for_each(|id| sources[id].copies.tend(&mut writer.of(id)))?;
-        if writer.are_all_reviewed() {
-            let failures = sources.iter().flat_map(|it| it.copies.failures()).collect_vec();
-            cluster.deploys.tend(writer, &mut cluster.recorder, &failures)?;
-            let record = &mut sources.first_mut().actions;
-            record.extend(cluster.deploys.take_diff().map(SourceAction::DiffDefinitions));
-            record.extend(cluster.recorder.take_write().map(SourceAction::WriteReservations));
-            sources.iter_mut().for_each(|it| it.follow_rules(cluster.deploys.rules(), now));
+        sources
+            .ids()
+            .for_each(|id| sources[id].record_schema(&mut writer.of(id), cluster.deploys.rules_of(id)));
+        if let SourcePipeline { session: Some(_), actions, .. } = sources.first_mut() {
+            actions
+                .extend(cluster.write_checkpoints.chosen.take_raise().map(SourceAction::RaiseChosenCeiling));
+            let revocations = cluster.revoker.take_write(writer).map_err(of_cluster)?;
+            actions.extend(revocations.map(SourceAction::WriteRevocations));
         }
-        for id in sources.ids() {
-            if writer.intakes[id].is_reviewed {
-                sources[id].read(&mut writer.of(id), cluster)?;
-                let raise = cluster.write_checkpoints.take_raise();
-                sources.first_mut().actions.extend(raise.map(SourceAction::RaiseWriteCeiling));
-                // What the stream has just done may call for a copy, or for more ids.
-                tend_eras(&mut cluster.recorder, writer, sources)?;
-                sources[id].start_copies(&mut writer.of(id), cluster);
+        self.follow_rules();
+        self.tend_eras()?;
+        for id in self.sources.ids() {
+            if let SourcePipeline { session: Some(_), copies, .. } = &mut self.sources[id] {
+                copies.tend(&mut self.writer.of(id)).map_err(|stop| (id, stop))?;
             }
-            sources[id].tend(&mut writer.of(id), cluster.deploys.rules())?;
+        }
+        if self.writer.are_all_reviewed() {
+            self.tend_deploys().map_err(of_cluster)?;
+            self.follow_rules();
+        }
+        self.take_turns()
+    }
+
+    fn follow_rules(&mut self) {
+        for id in self.sources.ids() {
+            self.sources[id].follow_rules(self.cluster.deploys.rules_of(id), self.writer.now.instant);
+        }
+    }
+
+    /// Every source must have been reviewed.
+    fn tend_deploys(&mut self) -> Result {
+        let Self { writer, cluster, sources, .. } = self;
+        let mut is_in_order = true;
+        for (id, moment) in cluster.deploys.awaited_sources() {
+            sources[id].markers.complete_after(moment);
+            is_in_order &= sources[id].markers.complete_as_of() > Some(moment);
+        }
+        let failures = sources.iter().flat_map(|it| it.copies.failures()).collect_vec();
+        cluster.deploys.tend(writer, &mut cluster.recorder, &failures, is_in_order)?;
+        let record = &mut sources.first_mut().actions;
+        record.extend(cluster.deploys.take_diff().map(SourceAction::DiffDefinitions));
+        record.extend(cluster.recorder.take_write().map(SourceAction::WriteReservations));
+        Ok(())
+    }
+
+    /// While the first source is away, the others go on with the ids that it has reserved.
+    fn tend_eras(&mut self) -> Result<(), Failure> {
+        if let SourcePipeline { session: Some(_), actions, .. } = self.sources.first_mut() {
+            self.cluster.recorder.tend_eras(&mut self.writer).map_err(of_cluster)?;
+            actions.extend(self.cluster.recorder.take_write().map(SourceAction::WriteReservations));
         }
         Ok(())
     }
@@ -261,27 +373,8 @@ impl Pipeline {
             self.writer.state_mut().is_in_full_repair = is_full;
         }
     }
-
-    fn show_status(&mut self) {
-        let (id, deploys) = (self.sources.only_id(), &self.cluster.deploys);
-        let (writer, SourcePipeline { copies, session, .. }) = (&mut self.writer.of(id), &self.sources[id]);
-        let failures = copies.failures().collect_vec();
-        let stalled_rebuild = deploys.stalled_rebuild(writer.state(), &failures);
-        let invisible = session.as_ref().and_then(|session| session.stream.tracker.stalled_at());
-        self.waits.show(writer, &self.status, &failures, stalled_rebuild, invisible);
-        let delay = session.as_ref().and_then(|session| session.stream.delay(writer, copies));
-        self.status.delay(delay, writer.now.instant);
-        let leftovers = writer.state().leftovers(writer.all_tables_in_need().next().is_some());
-        self.status.update(|status| {
-            status.copy = copies.status(writer.now.instant);
-            status.leftovers = leftovers.or(copies.leftovers()).map(String::from);
-        });
-        deploys.show_progress(writer.state(), failures.first().map(|&(_, failure)| failure));
-    }
 }
 
-fn tend_eras(recorder: &mut Recorder, writer: &mut Writer, sources: &mut Sources<SourcePipeline>) -> Result {
-    recorder.tend_eras(writer)?;
-    sources.first_mut().actions.extend(recorder.take_write().map(SourceAction::WriteReservations));
-    Ok(())
+fn of_cluster(stop: Stop) -> Failure {
+    (SourceId::FIRST, stop)
 }

@@ -24,6 +24,10 @@ pub struct PrimaryCheck {
     began: Option<Instant>,
     /// When the source may next be asked on behalf of requests.
     rested: Option<Instant>,
+    /// The server was the primary at this moment, by this session's checks.
+    confirmed: Option<Instant>,
+    /// Other sources wait until it is confirmed after this moment.
+    awaited: Option<Instant>,
 }
 
 impl PrimaryCheck {
@@ -31,12 +35,24 @@ impl PrimaryCheck {
         self.waiting.push_back(pending);
     }
 
+    pub fn confirm_after(&mut self, moment: Instant) {
+        self.awaited = self.awaited.max(Some(moment));
+    }
+
+    pub fn confirmed(&self) -> Option<Instant> {
+        self.confirmed
+    }
+
+    fn is_awaited(&self) -> bool {
+        self.awaited.is_some() && self.confirmed <= self.awaited
+    }
+
     pub fn waiting(&self) -> usize {
         self.waiting.len()
     }
 
     pub fn alarm(&self, now: Instant) -> Option<Instant> {
-        let due = match self.waiting.is_empty() {
+        let due = match self.waiting.is_empty() && !self.is_awaited() {
             true => self.began.unwrap_or(now) + INTERVAL,
             false => self.rested.unwrap_or(now),
         };
@@ -54,10 +70,13 @@ impl PrimaryCheck {
     }
 
     /// Returns the requests that the check has answered. `spacing` is the source's least time from one check to the next.
-    pub fn finish(&mut self, spacing: Duration) -> Vec<Pending> {
+    pub fn finish(&mut self, is_confirmed: bool, spacing: Duration) -> Vec<Pending> {
         let covered = self.covered.take().expect("a check is under way");
-        if covered > 0 {
+        if covered > 0 || self.is_awaited() {
             self.rested = self.began.map(|began| began + spacing);
+        }
+        if is_confirmed {
+            self.confirmed = self.began;
         }
         self.waiting.drain(..covered).collect()
     }

@@ -2,6 +2,7 @@
 
 use super::Pipeline;
 use crate::api::request::Responder;
+use crate::api::sources::SourceId;
 use crate::deploy::Proposal;
 use crate::stop::{Result, Stop};
 use crate::{Refusal, Reply, Request};
@@ -9,7 +10,8 @@ use crate::{Refusal, Reply, Request};
 impl Pipeline {
     /// Carries a request out, or queues it.
     pub(super) fn serve(&mut self, request: Request, responder: Responder) -> Result {
-        let (id, cluster) = (self.sources.only_id(), &mut self.cluster);
+        let (id, cluster) = (SourceId::FIRST, &mut self.cluster);
+        let are_several = self.sources.are_several();
         let (writer, source) = (&mut self.writer.of(id), &mut self.sources[id]);
         match (request, &source.outage) {
             (
@@ -28,17 +30,10 @@ impl Pipeline {
                 | Request::DeployBeforeMigration { .. }
                 | Request::OfferConfig { .. }),
                 _,
-            ) => {
-                let proposal = Proposal { request, responder };
-                match &mut source.session {
-                    // It is judged by the catalog as it is now, since a migration may have run just before.
-                    Some(session) => session.catalog.describe_for(proposal),
-                    None => cluster.deploys.propose(writer, proposal),
-                }
-            }
-            (Request::Adopt, _) => cluster.recorder.adopt_source(responder),
+            ) => self.describe_for(Proposal::new(request, responder)),
+            (Request::Adopt, _) => self.adopt(responder),
             (Request::ConfirmSettings, _) => {
-                cluster.recorder.confirm_settings();
+                self.sources.iter_mut().for_each(|it| it.vetting.confirm_settings());
                 _ = responder.send(Ok(Reply::Noted));
             }
             (Request::Revoke(request), _) => cluster.revoker.order(writer, request, responder)?,
@@ -46,30 +41,71 @@ impl Pipeline {
                 self.teardown = Some(responder);
                 return Err(Stop::TornDown);
             }
-            (_, Some(outage)) => _ = responder.send(Err(Refusal::Unavailable(outage.clone()))),
+            (_, Some(outage)) => _ = responder.send(Err(Refusal::Unavailable(writer.naming(outage)))),
             _ if writer.state().configs.newest().is_none() => {
                 _ = responder.send(Err(Refusal::Unavailable(
                     "no sync config has been deployed; run `bucketsync deploy` first".into(),
                 )))
             }
-            (Request::WriteCheckpoint { .. }, _) if source.markers.is_crowded(writer) => {
+            (Request::WriteCheckpoint { .. }, _)
+                if source.markers.is_crowded(writer, self.meeting.waiting()) =>
+            {
                 _ = responder.send(Err(Refusal::busy()))
             }
             (Request::WriteCheckpoint { user_id, client_id, request }, _) => {
                 let admitted =
                     cluster.write_checkpoints.admit(writer, user_id, &client_id, request, responder)?;
-                admitted.into_iter().for_each(|pending| source.markers.await_write(pending));
+                match admitted {
+                    Some(pending) if are_several && pending.confirms_write() => {
+                        self.meeting.await_write(pending, writer.now.instant)
+                    }
+                    Some(pending) => source.markers.await_write(pending),
+                    None => {}
+                }
             }
             (Request::Rebuild { prefixes }, _) => cluster.deploys.rebuild(writer, &prefixes, responder),
             (Request::RecordRevocations, _) => cluster.revoker.await_record(responder),
             (Request::OpenEra, _) => {
-                source.copies.note_era_requested();
+                self.sources.iter_mut().for_each(|it| it.copies.note_era_requested());
                 cluster.recorder.request_era(responder)
+            }
+            (Request::Verify { .. }, _) if are_several => {
+                _ = responder.send(Err(Refusal::needs_one_source("`verify`")))
             }
             (Request::Verify { repair }, _) => {
                 source.copies.request_verification(repair, responder, writer.now.instant)
             }
         }
         Ok(())
+    }
+
+    /// A config is judged by the catalogs as they are now, since a migration may have run just before. So the proposal goes from one
+    /// source to the next. If one is away, the config is checked later.
+    pub(super) fn describe_for(&mut self, proposal: Proposal) {
+        let (Self { writer, cluster, sources, .. }, described) = (self, proposal.schemas.len());
+        if let Some(missing) = sources.ids().find(|&id| sources[id].connection.is_none()) {
+            let name = &writer.state().sources[missing].name;
+            let why = format!("a deploy needs every source, and the leader's service.yaml lacks `{name}`");
+            _ = proposal.responder.send(Err(Refusal::Unavailable(why)));
+            return;
+        }
+        let next = sources.ids().nth(described).filter(|_| sources.iter().all(|it| it.session.is_some()));
+        match next.and_then(|id| Some((id, sources[id].session.as_mut()?))) {
+            Some((id, session)) => {
+                let wanted = cluster.deploys.wanted_by(writer.state(), &proposal, id);
+                session.catalog.describe_for(proposal, wanted)
+            }
+            None => cluster.deploys.propose(writer, proposal),
+        }
+    }
+
+    /// An operator's word counts for one database, so it must be clear which.
+    fn adopt(&mut self, responder: Responder) {
+        let refused = Vec::from_iter(self.sources.ids().filter(|&id| self.sources[id].vetting.has_refused()));
+        match refused[..] {
+            [] => self.sources.first_mut().vetting.adopt_source(responder),
+            [id] => self.sources[id].vetting.adopt_source(responder),
+            _ => _ = responder.send(Err(Refusal::needs_one_source("`adopt` of several refused databases"))),
+        }
     }
 }

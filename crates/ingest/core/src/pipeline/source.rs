@@ -8,14 +8,15 @@ use tokio::time::Instant;
 use super::catalog::CatalogWatch;
 use super::event::{SourceAction, SourceEvent};
 use super::markers::Markers;
+use super::order::Clearance;
 use super::stream::StreamReader;
 use super::{ClusterParts, time};
 use crate::RowIndex;
 use crate::deploy::Proposal;
 use crate::index::overlay::EntryNumber;
 use crate::index_gc::IndexGc;
-use crate::reconcile::Copies;
-use crate::recorder::SchemaRecorder;
+use crate::reconcile::{Copies, Step};
+use crate::recorder::{SchemaRecorder, Vetting};
 use crate::rows::keys::KeyColumns;
 use crate::rows::rules::Rules;
 use crate::stop::{Result, Stop};
@@ -25,6 +26,9 @@ use crate::writer::SourceWriter;
 const DECODING_ATTEMPTS: u32 = 3;
 
 pub struct SourcePipeline {
+    /// Its place among the connections of this node's service config, unless they lack it.
+    pub connection: Option<usize>,
+    pub vetting: Vetting,
     pub markers: Markers,
     pub copies: Copies,
     pub schema: SchemaRecorder,
@@ -43,21 +47,33 @@ pub struct StreamParts {
     rules: Option<Arc<Rules>>,
     /// The last entry from before it, whose position may be of another slot.
     began_after: EntryNumber,
+    /// When the stream last brought something.
+    pub heard_at: Instant,
     pub catalog: CatalogWatch,
     pub stream: StreamReader,
     pub index_gc: IndexGc,
 }
 
 impl SourcePipeline {
-    pub fn new(index: Arc<RowIndex>, markers: Markers, copies: Copies) -> Self {
+    pub fn new(
+        index: Arc<RowIndex>,
+        connection: Option<usize>,
+        vetting: Vetting,
+        markers: Markers,
+        copies: Copies,
+    ) -> Self {
         let (schema, session, outage, actions, undecodable) = Default::default();
-        Self { markers, copies, schema, session, outage, actions, index, undecodable }
+        Self { connection, vetting, markers, copies, schema, session, outage, actions, index, undecodable }
     }
 
     pub fn alarm(&self, now: Instant) -> Option<Instant> {
         let session = self.session.as_ref()?;
         let catalog = session.catalog.alarm(&*session.stream.tracker);
         [catalog, self.markers.alarm(now), self.copies.alarm(now)].into_iter().flatten().min()
+    }
+
+    pub fn has_changes_in_hand(&self) -> bool {
+        self.session.as_ref().is_some_and(|session| !session.stream.wants_changes())
     }
 
     /// The log has committed this entry, in which the source was at this position.
@@ -70,9 +86,12 @@ impl SourcePipeline {
     /// Returns the proposals that were waiting for the session's catalog.
     pub fn end_session(&mut self, writer: &mut SourceWriter, rules: &Rules, stop: &Stop) -> Vec<Proposal> {
         let reason = stop.to_string();
-        writer.intake_mut().is_reviewed = false;
+        writer.intake_mut().await_review();
         if self.outage.as_ref() != Some(&reason) {
-            tracing::warn!(reason, "no checkpoints can be published");
+            match writer.state().sources.are_several() {
+                true => tracing::warn!(source = writer.source().name, reason, "a source is not being read"),
+                false => tracing::warn!(reason, "no checkpoints can be published"),
+            }
         }
         self.copies.end_session(&reason);
         self.markers.end_session();
@@ -88,36 +107,48 @@ impl SourcePipeline {
         self.session.take().into_iter().flat_map(|session| session.catalog.into_proposals()).collect()
     }
 
+    /// Returns the proposals whose tables this source has now described.
     pub(super) fn accept(
         &mut self,
         writer: &mut SourceWriter,
         cluster: &mut ClusterParts,
         event: SourceEvent,
-    ) -> Result {
+    ) -> Result<Vec<Proposal>> {
+        let now = writer.now.instant;
         let (markers, copies, deploys) = (&mut self.markers, &mut self.copies, &mut cluster.deploys);
         match (event, &mut self.session) {
             (SourceEvent::Connected(tracker), session) => {
                 let catalog = CatalogWatch::default();
                 let (stream, index_gc) = (StreamReader::new(self.index.clone(), tracker), IndexGc::default());
-                *session =
-                    Some(StreamParts { rules: None, began_after: writer.seal(), catalog, stream, index_gc });
+                *session = Some(StreamParts {
+                    rules: None,
+                    began_after: writer.seal(),
+                    heard_at: now,
+                    catalog,
+                    stream,
+                    index_gc,
+                });
                 self.outage = None;
             }
             (_, None) => unreachable!("other events come only during a session"),
-            (SourceEvent::Changes(changes), Some(session)) => {
+            (SourceEvent::Changes(changes, arrived), Some(session)) => {
                 writer.note_arrival();
                 writer.warm(changes.keys());
-                session.stream.offer(changes);
+                session.stream.offer(changes, arrived);
+                session.heard_at = now;
             }
-            (SourceEvent::Reconciliation(reconciliation, step), _) => {
+            (SourceEvent::Reconciliation(reconciliation, step), Some(session)) => {
+                if let Step::Snapshot { .. } | Step::Renewed { .. } = step {
+                    session.stream.order.note_snapshot(now);
+                }
                 copies.take_step(writer, reconciliation, step)?
             }
             (SourceEvent::Scanned(keys), Some(session)) => session.index_gc.accept(writer, keys),
             (SourceEvent::Catalog(answer), Some(session)) => {
-                let (schema, proposals) =
+                let (schema, mut proposals) =
                     session.catalog.accept(&mut *session.stream.tracker, writer, copies, answer)?;
                 if let Some(schema) = schema {
-                    session.stream.note_review(deploys.rules());
+                    session.stream.note_review(deploys.rules_of(writer.id));
                     deploys.note_review(writer, schema);
                     self.schema.note_review();
                     self.actions.push(SourceAction::UseKeyColumns(key_columns(writer).into()));
@@ -126,10 +157,15 @@ impl SourcePipeline {
                         markers.request();
                     }
                 }
-                proposals.into_iter().for_each(|proposal| deploys.propose(writer, proposal));
+                proposals.iter_mut().for_each(|it| it.schemas.extend(deploys.schema_of(writer.id)));
+                return Ok(proposals);
             }
             (SourceEvent::Counted(count), _) => deploys.accept_count(count),
-            (SourceEvent::MarkerSent, _) => copies.note_marked(markers.note_sent()),
+            (SourceEvent::MarkerSent, Some(session)) => {
+                let (number, named) = markers.note_sent();
+                session.stream.note_marker_committed(number, now);
+                copies.note_marked(named)
+            }
             (SourceEvent::PrimaryChecked { confirmation, spacing }, _) => {
                 markers.note_checked(confirmation, spacing)
             }
@@ -147,7 +183,7 @@ impl SourcePipeline {
                 return Err(session.stream.skip_transaction(writer, copies, tables));
             }
         }
-        Ok(())
+        Ok(Vec::new())
     }
 
     pub fn record_schema(&mut self, writer: &mut SourceWriter, rules: &Rules) {
@@ -168,27 +204,34 @@ impl SourcePipeline {
         }
     }
 
-    /// Applies as much of the stream as it may. The tables must have been reviewed under the present rules.
-    pub(super) fn read(&mut self, writer: &mut SourceWriter, cluster: &mut ClusterParts) -> Result {
-        let Self { session: Some(session), markers, copies, actions, .. } = self else { return Ok(()) };
+    /// Applies as much of the stream as it may. The tables must have been reviewed under the present rules. Returns the moment that
+    /// the `clearance` has to pass, if something waits for that.
+    pub(super) fn read(
+        &mut self,
+        writer: &mut SourceWriter,
+        cluster: &mut ClusterParts,
+        clearance: Clearance,
+        may_begin: bool,
+    ) -> Result<Option<Instant>> {
+        let Self { session: Some(session), markers, copies, actions, .. } = self else { return Ok(None) };
         let ClusterParts { recorder, write_checkpoints, deploys, .. } = cluster;
-        actions.extend(
-            session.index_gc.tend(writer, deploys.rules()).map(|scan| SourceAction::Scan(Some(scan))),
-        );
+        let (rules, stream) = (deploys.rules_of(writer.id), &mut session.stream);
+        actions.extend(session.index_gc.tend(writer, rules).map(|scan| SourceAction::Scan(Some(scan))));
+        (stream.order.clearance, stream.order.awaited, stream.may_begin) = (clearance, None, may_begin);
         let pass_marker = |writer: &mut SourceWriter, copies: &mut _, content: &_| {
-            markers.pass(writer, deploys.rules(), recorder, write_checkpoints, copies, content)
+            markers.pass(writer, rules, recorder, write_checkpoints, copies, content)
         };
-        session.stream.read(writer, copies, &mut session.catalog, pass_marker, actions)?;
+        stream.read(writer, copies, &mut session.catalog, pass_marker, actions)?;
         writer.place_unserved_rows()?;
         if writer.source().schema.transient_hold().is_some_and(|it| it.until <= writer.progress().position) {
             writer.source_mut().schema.end_transient_hold();
         }
-        Ok(())
+        Ok(stream.order.awaited)
     }
 
     /// The tables must have been reviewed under the present rules.
     pub(super) fn start_copies(&mut self, writer: &mut SourceWriter, cluster: &ClusterParts) {
-        if !time::is_awaited(writer, cluster.deploys.rules()) {
+        if !time::is_awaited(writer, cluster.deploys.rules_of(writer.id)) {
             self.actions.extend(self.copies.take_outrun_tables(writer).map(SourceAction::CompleteRows));
             let started = self.copies.start_reconciliations(writer, cluster.deploys.postponed_tables());
             self.actions.extend(started.into_iter().map(SourceAction::StartReconciliation));

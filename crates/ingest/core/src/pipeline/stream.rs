@@ -6,10 +6,13 @@ use std::time::Duration;
 use bucketsync_row_index::TableId;
 use bucketsync_source_api::{CommitId, Error, Event, ObjectId, Position, TableName};
 use foldhash::HashSet;
+use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::catalog::CatalogWatch;
 use super::event::SourceAction;
+use super::markers::Passage;
+use super::order::{Clearance, Order};
 use super::readings::{Readings, stored_table};
 use super::row::RowWriter;
 use super::tracker::{Reading, SchemaTracker};
@@ -39,10 +42,15 @@ const SLOW_LOG: Duration = Duration::from_secs(1);
 
 pub struct StreamReader {
     pub tracker: Box<dyn SchemaTracker>,
+    pub order: Order,
+    /// False while it has to leave a moment for a checkpoint, between other sources' commits.
+    pub may_begin: bool,
     index: Arc<RowIndex>,
     rows: RowWriter,
     /// A chunk, and how far it has been applied.
     unread: Option<(Changes, usize)>,
+    /// When the last chunk had come from the source.
+    arrived: Option<Instant>,
     /// The tables of that chunk whose layout its worker lacked, and the one that has just been found to be such.
     unprepared: HashSet<ObjectId>,
     newly_unprepared: Option<(ObjectId, Arc<Layout>)>,
@@ -74,9 +82,12 @@ impl StreamReader {
         let (rows, readings) = Default::default();
         Self {
             tracker,
+            order: Order::default(),
+            may_begin: true,
             index,
             rows,
             unread: None,
+            arrived: None,
             unprepared: HashSet::default(),
             newly_unprepared: None,
             changes_seen: None,
@@ -97,9 +108,17 @@ impl StreamReader {
         self.unread.is_none()
     }
 
-    pub fn offer(&mut self, changes: Changes) {
+    pub fn offer(&mut self, changes: Changes, arrived: Instant) {
+        self.arrived = Some(arrived);
         assert!(self.unread.replace((changes, 0)).is_none(), "changes came before they were wanted");
         self.unprepared.clear();
+    }
+
+    /// Only a stream that brings the same changes each time is known to have its markers exactly among its commits.
+    pub fn note_marker_committed(&mut self, number: u64, now: Instant) {
+        if self.tracker.repeats_exactly() && self.order.clearance != Clearance::Free {
+            self.order.note_marker_committed(number, now);
+        }
     }
 
     /// What the next checkpoint waits for, unless that is something other than the stream.
@@ -108,6 +127,7 @@ impl StreamReader {
         is_publishing.then(|| match writer.progress().transaction {
             _ if writer.log_wait() >= SLOW_LOG => Delay::Log,
             Some(it) if it.changes_done >= LARGE_TRANSACTION => Delay::LargeTransaction(it.changes_done),
+            _ if self.order.awaited.is_some() || !self.may_begin => Delay::OtherSource,
             _ if copies.holds_stream() => Delay::Snapshot,
             _ if !writer.has_room() => Delay::Log,
             _ if self.unread.is_some() => Delay::SourceQuery,
@@ -115,14 +135,13 @@ impl StreamReader {
         })
     }
 
-    /// Applies as much as it may. `pass_marker` gets the content of each of our markers, and returns false to have it
-    /// offered again later.
+    /// Applies as much as it may. `pass_marker` gets the content of each of our markers.
     pub fn read(
         &mut self,
         writer: &mut SourceWriter,
         copies: &mut Copies,
         catalog: &mut CatalogWatch,
-        mut pass_marker: impl FnMut(&mut SourceWriter, &mut Copies, &[u8]) -> Result<bool>,
+        mut pass_marker: impl FnMut(&mut SourceWriter, &mut Copies, &[u8]) -> Result<Passage>,
         actions: &mut Vec<SourceAction>,
     ) -> Result {
         if copies.has_unfinished_step() || !writer.has_room() || self.undeliverable.is_some() {
@@ -141,6 +160,9 @@ impl StreamReader {
             while let Some(((message, prepared), rest)) = messages[next..].split_first_mut() {
                 let outcome = match &*message {
                     _ if !writer.place_before_reading()? || !writer.pace() => Outcome::Later,
+                    _ if !self.is_its_turn(writer, message, rest.iter().map(|(event, _)| event)) => {
+                        Outcome::Later
+                    }
                     &Event::Begin(begun) => {
                         writer.note_waypoint(begun.position);
                         match copies.arrive_at(writer, begun.position.min(self.tracker.replicated()))?
@@ -159,7 +181,13 @@ impl StreamReader {
                             writer.progress_mut().last_commit = Some(marker);
                             super::time::reach(writer, self.rows.rules(), *time);
                         }
-                        if pass_marker(writer, copies, content)? { Outcome::Applied } else { Outcome::Later }
+                        match pass_marker(writer, copies, content)? {
+                            Passage::Later => Outcome::Later,
+                            Passage::Passed(number) => {
+                                self.order.note_marker_passed(number);
+                                Outcome::Applied
+                            }
+                        }
                     }
                     Event::Insert { .. }
                     | Event::Fetched { .. }
@@ -199,12 +227,49 @@ impl StreamReader {
                     }
                 }
             }
+            writer.intake_mut().has_had_large_commit |= self.unread.is_none() && self.changes_seen.is_some();
             actions.extend(self.readings.take_new_layouts().map(SourceAction::UseLayouts));
         }
-        if writer.place_before_reading()? && self.unread.is_none() {
+        if writer.place_before_reading()? && self.unread.is_none() && self.order.allows_snapshots() {
             copies.arrive_at(writer, writer.progress().position.min(self.tracker.replicated()))?;
         }
         Ok(())
+    }
+
+    /// Whether the other sources let this message be applied now. A commit that has been begun is not held up, since nothing is
+    /// published until it ends.
+    fn is_its_turn<'a>(
+        &mut self,
+        writer: &SourceWriter,
+        message: &Event,
+        mut rest: impl Iterator<Item = &'a Event>,
+    ) -> bool {
+        if self.order.clearance == Clearance::Free && self.may_begin {
+            return true;
+        }
+        let (arrived, is_open) =
+            (self.arrived.expect("a chunk has come"), writer.progress().transaction.is_some());
+        // A heartbeat writes no row, unless it is the time that lets one in.
+        let reads_clock = || self.rows.rules().plans().any(|plan| plan.reads_clock());
+        match message {
+            // It was read from its table after its commit.
+            Event::Fetched { .. } => self.order.allows(arrived),
+            Event::Begin(_) if is_open => self.order.allows_snapshots(),
+            Event::Begin(_) => {
+                let is_heartbeat = matches!(
+                    (rest.next(), rest.next()),
+                    (Some(Event::Marker { .. }), Some(Event::Commit { .. }))
+                );
+                let is_harmless = is_heartbeat && !reads_clock();
+                (is_heartbeat || self.may_begin)
+                    && self.order.allows_snapshots()
+                    && (is_harmless || self.order.allows_commit(arrived))
+            }
+            Event::Marker { .. } | Event::Time(_) if !is_open && reads_clock() => {
+                self.order.allows_commit(arrived)
+            }
+            _ => true,
+        }
     }
 
     /// Reads a table's records all at once, where each would wait for the disk or the archive in turn. A new stream's

@@ -3,51 +3,25 @@
 mod branches;
 mod eras;
 mod schema;
+mod vetting;
 
-use bucketsync_model::{AncestryEntry, Branch, Era, Event, OpId, fenced_incarnation};
-use bucketsync_source_api::{ObjectId, Position};
+use bucketsync_model::{AncestryEntry, Branch, Event, OpId, fenced_incarnation};
 
 use self::branches::Branches;
 pub use self::branches::assume_loss;
 use self::eras::{Eras, ensure_ids_are_left};
 pub use self::schema::{SchemaRecord, SchemaRecorder};
+pub use self::vetting::{SourceFacts, Vetting, await_operator};
 use crate::api::request::Responder;
-use crate::identity::{
-    ConfigMark, Database, Evidence, Origin, RecoveryPlan, Reservations, Settings, SlotOrigin, Successor,
-};
+use crate::api::sources::SourceId;
+use crate::identity::{ConfigMark, Origin, RecoveryPlan, Reservations, Successor};
 use crate::index::overlay::EntryNumber;
-use crate::stop::{Result, Stop};
-use crate::writer::Writer;
-use crate::{Options, ProblemKind, Refusal, Reply};
+use crate::stop::Result;
+use crate::writer::{SourceWriter, Writer};
+use crate::{Options, ProblemKind};
 
 /// The cluster's field of the record.
 pub const OWNER_FIELD: &str = "owner";
-const ADDRESSES_REMEMBERED: usize = 16;
-
-/// What a new connection has found.
-pub struct SourceFacts {
-    pub database: Database,
-    /// What a connector calls it.
-    pub name: Option<String>,
-    /// As [`Identity::run`](bucketsync_source_api::Identity::run).
-    pub run: Option<u64>,
-    /// As [`SourceConnection::instance`](crate::SourceConnection::instance).
-    pub instance: String,
-    pub publication: ObjectId,
-    pub keeps_record: bool,
-    /// Of the host that has answered.
-    pub address: String,
-    pub settings: Option<Settings>,
-    /// True for a source that needs none.
-    pub has_our_slot: bool,
-    /// Whether it lacks something that a restart keeps, and a backup does not.
-    pub seems_restored: bool,
-    /// How far our slot has been acknowledged.
-    pub acknowledged: Option<Position>,
-    /// The reservations in the source's record, which may be of another history than ours.
-    pub reservations: Option<Reservations>,
-    pub era_mark: Option<Era>,
-}
 
 /// Asks the driver to replace the source's copy of the reservations, if that is as `expected`.
 pub struct ReservationWrite {
@@ -58,18 +32,6 @@ pub struct ReservationWrite {
 /// What one term knows about the record, beyond the replicated state.
 pub struct Recorder {
     incarnation: u64,
-    /// All the hosts in the settings, and the one that last answered.
-    hosts: String,
-    address: String,
-    /// Whether the last two connections were to different databases, and both were refused.
-    has_rival_refusals: bool,
-    /// The database that was last refused, and the one that an operator has since adopted.
-    refused: Option<Database>,
-    adopted: Option<Database>,
-    /// This node's, once it has connected, and whether most voters have the same.
-    settings: Option<Settings>,
-    are_settings_confirmed: bool,
-    database_name: Option<String>,
     is_new_term: bool,
     /// The version of the newest config, and whether it was active, when the record last described it.
     recorded_config: Option<(u64, bool)>,
@@ -87,17 +49,9 @@ pub struct Recorder {
 
 impl Recorder {
     /// `branch` must be random.
-    pub fn new(incarnation: u64, branch: Branch, address: String, options: &Options) -> Self {
+    pub fn new(incarnation: u64, branch: Branch, options: &Options) -> Self {
         Self {
             incarnation,
-            hosts: address.clone(),
-            address,
-            has_rival_refusals: false,
-            refused: None,
-            adopted: None,
-            settings: None,
-            are_settings_confirmed: false,
-            database_name: None,
             is_new_term: true,
             recorded_config: None,
             next_config: None,
@@ -161,80 +115,6 @@ impl Recorder {
         }
     }
 
-    pub fn has_adopted(&self, database: Database) -> bool {
-        self.adopted == Some(database)
-    }
-
-    /// Where the server stands in our history, unless it needs an operator's word. `judge` gives its epoch, or why it does.
-    pub fn judge_source(
-        &mut self,
-        writer: &mut Writer,
-        facts: &SourceFacts,
-        judge: impl FnOnce(&Evidence) -> Result<u64, String>,
-    ) -> Result<Origin> {
-        let (&SourceFacts { database, publication, has_our_slot, .. }, found) =
-            (facts, facts.reservations.as_ref());
-        let state = writer.state();
-        self.keeps_record = facts.keeps_record;
-        let earlier_address = std::mem::replace(&mut self.address, facts.address.clone());
-        self.has_rival_refusals = self.refused.is_some() && earlier_address != self.address;
-        let (logged, address) = (state.identity.recorded.reservations.as_ref(), self.address.clone());
-        let ours = found.filter(|found| found.history == state.identity.history);
-        // Release 0.1 stored only this much.
-        let inferred = state.sources.first().slot.map(|SlotOrigin { timeline, publication }| {
-            let (oid, major_version) = match database {
-                Database::Numbered { oid, major_version, .. } => (oid, major_version),
-                Database::Named { .. } => (0, 0),
-            };
-            Origin { database: Database::Numbered { timeline, oid, major_version }, publication, epoch: 0 }
-        });
-        let known = logged.map(|logged| logged.origin).or(inferred);
-        let earlier = state
-            .identity
-            .recorded
-            .settings
-            .as_ref()
-            .zip(facts.settings.as_ref())
-            .filter(|(then, now)| then != now);
-        (self.settings, self.database_name) = (facts.settings.clone(), facts.name.clone());
-        if earlier.is_some() && !self.are_settings_confirmed && self.adopted != Some(database) {
-            self.refused = Some(database);
-            let problem = "the leader's `slot_name_prefix` or `publication` is not the one that tablets are synced by. \
-                 Correct its service.yaml, or give most voters the same";
-            return Err(await_operator(writer, problem.into()));
-        }
-        // What is under another prefix has not been kept up, even if it was once ours.
-        let is_same_prefix = earlier.is_none_or(|(then, now)| then.slot == now.slot);
-        let verdict = known.map_or(Ok(0), |origin| {
-            let addresses = &state.identity.recorded.addresses;
-            judge(&Evidence {
-                known: origin,
-                position: state.sources.first().slot.map(|_| writer.intakes.first().progress.position),
-                is_known_address: addresses.is_empty() || addresses.contains(&address),
-                is_known_list: addresses.is_empty() || addresses.contains(&self.hosts),
-                has_our_slot: has_our_slot && is_same_prefix,
-                recorded: ours.filter(|_| is_same_prefix).map(|ours| ours.origin),
-                is_record_current: ours.map(|it| it.serial) >= Some(logged.map_or(0, |it| it.serial)),
-            })
-        });
-        let highest = known.into_iter().chain(ours.map(|ours| ours.origin)).map(|origin| origin.epoch).max();
-        self.refused = verdict.is_err().then_some(database);
-        let epoch = match verdict {
-            Ok(epoch) => epoch.max(highest.unwrap_or(0)),
-            Err(_) if self.adopted == Some(database) => highest.unwrap_or(0) + 1,
-            Err(why) => {
-                return Err(await_operator(
-                    writer,
-                    format!(
-                        "{address} is not the database that tablets are synced from: {why}. Correct the source in \
-                     service.yaml, or run `bucketsync adopt --yes` to make tablets follow this one"
-                    ),
-                ));
-            }
-        };
-        Ok(Origin { database, publication, epoch })
-    }
-
     /// The log must commit what this writes, and then the source the plan's reservations, before [`Self::succeed`].
     pub fn plan_recovery(
         &mut self,
@@ -242,6 +122,7 @@ impl Recorder {
         facts: &SourceFacts,
         origin: Origin,
     ) -> Result<RecoveryPlan> {
+        self.keeps_record = facts.keeps_record;
         let state = writer.state();
         let logged = state.identity.recorded.reservations.as_ref();
         let leader = Successor {
@@ -297,17 +178,14 @@ impl Recorder {
         Ok(recovery)
     }
 
-    /// Moves past all that the log may have lost. Returns why the slot cannot be used, if it cannot, which must go into the
-    /// same entry.
-    #[must_use]
+    /// Moves past all that the log may have lost, and logs the plan's reservations.
     pub fn succeed(
         &mut self,
         writer: &mut Writer,
         RecoveryPlan { reservations, next_id, eras_paid_ms, doubted_after, is_founding, .. }: RecoveryPlan,
-    ) -> Option<&'static str> {
-        let (origin, logged) = (reservations.origin, writer.state().identity.recorded.reservations.as_ref());
+    ) {
+        let logged = writer.state().identity.recorded.reservations.as_ref();
         let is_cold_start = logged.is_none_or(|logged| logged.incarnation != self.incarnation);
-        let has_moved = logged.is_none_or(|logged| logged.origin.epoch != origin.epoch);
         let lost = logged.map(|logged| logged.incarnation).zip(writer.progress.trail);
         // The log's copy says that all of this was done, so none of it may go into a later entry.
         let last_id = writer.progress.last_id;
@@ -327,10 +205,6 @@ impl Recorder {
         state.configs.files.note_earlier(&reservations.files);
         state.identity.era_opened_ms = reservations.era_opened_ms;
         state.identity.recorded.log_reservations(reservations);
-        state.identity.recorded.database_name = self.database_name.clone();
-        let earlier = std::mem::replace(&mut state.identity.recorded.settings, self.settings.clone());
-        let has_new_prefix =
-            earlier.zip(self.settings.as_ref()).is_some_and(|(then, now)| then.slot != now.slot);
         (state.identity.eras_paid_ms, state.identity.recorded.early_deploy) = (eras_paid_ms, None);
         state.identity.recorded.is_unproven =
             (state.identity.recorded.is_unproven || is_cold_start) && doubted_after.is_none();
@@ -344,39 +218,12 @@ impl Recorder {
         if let Some(after) = doubted_after {
             self.branches.doubt(writer, after);
         }
-        if has_moved {
-            self.remember_address(writer);
-        }
-        let system_id = origin.database.id().0;
-        let is_upgraded =
-            writer.state().sources.first().slot.is_some_and(|it| it.timeline.system_id != system_id);
-        match self.adopted.take() == Some(origin.database) {
-            true => Some("an operator adopted another database"),
-            false if has_new_prefix => Some("the slot prefix was changed"),
-            false => is_upgraded.then_some("Postgres was upgraded"),
-        }
     }
 
     /// The stream is known to continue the log, or starts from a new slot.
     pub fn note_continuity(&mut self, writer: &mut Writer) {
         if writer.state().identity.recorded.is_unproven {
             writer.state_mut().identity.recorded.is_unproven = false;
-        }
-        self.remember_address(writer);
-    }
-
-    fn remember_address(&self, writer: &mut Writer) {
-        let started_us = writer.state().identity.recorded.logged_reservations().server_started_us;
-        if writer.state().identity.recorded.addressed_start_us != started_us {
-            let recorded = &mut writer.state_mut().identity.recorded;
-            (recorded.addresses, recorded.addressed_start_us) = (Vec::new(), started_us);
-        }
-        for address in [&self.hosts, &self.address] {
-            if !writer.state().identity.recorded.addresses.contains(address) {
-                let addresses = &mut writer.state_mut().identity.recorded.addresses;
-                addresses.push(address.clone());
-                addresses.drain(..addresses.len().saturating_sub(ADDRESSES_REMEMBERED));
-            }
         }
     }
 
@@ -392,24 +239,6 @@ impl Recorder {
         let recorded = &mut writer.state_mut().identity.recorded;
         (recorded.reservations, recorded.is_unproven) = (Some(marks), false);
         self.branches.doubt(writer, OpId::ZERO);
-    }
-
-    /// Takes an operator's word for the database that was last refused, and for no other.
-    pub fn adopt_source(&mut self, responder: Responder) {
-        if self.has_rival_refusals && self.refused.is_some() {
-            let why = "the leader refuses several of the hosts in `uri`; stop the others, or list only the one to adopt";
-            _ = responder.send(Err(Refusal::Invalid(why.into())));
-            return;
-        }
-        self.adopted = self.refused;
-        let nothing =
-            || Refusal::Invalid("the leader has refused no database, so there is none to adopt".into());
-        let reply = self.adopted.map(|_| Reply::Adopted { address: self.address.clone() });
-        _ = responder.send(reply.ok_or_else(nothing));
-    }
-
-    pub fn confirm_settings(&mut self) {
-        self.are_settings_confirmed = true;
     }
 
     pub fn request_era(&mut self, responder: Responder) {
@@ -479,7 +308,7 @@ impl Recorder {
         if self.keeps_record {
             self.unsent = Some(ReservationWrite { expected: before, marks }.into());
         } else {
-            promise(writer, marks);
+            promise(&mut writer.of(SourceId::FIRST), marks);
             self.promised_in = Some(writer.seal());
         }
         self.is_writing = true;
@@ -505,9 +334,9 @@ impl Recorder {
 }
 
 /// Logs what would have been written to the source, and returns that.
-pub fn promise(writer: &mut Writer, marks: Reservations) -> Reservations {
+pub fn promise(writer: &mut SourceWriter, marks: Reservations) -> Reservations {
     let marks = Reservations { serial: marks.serial + 1, ..marks };
-    writer.state_mut().identity.recorded.promised.insert(marks).clone()
+    writer.recorded_mut().promised.insert(marks).clone()
 }
 
 /// Logs all that follows from a mark. Once that is committed, the mark may be written to the source.
@@ -522,6 +351,7 @@ fn account_for(writer: &mut Writer, mark: ConfigMark, required: Option<ConfigMar
 }
 
 pub fn ensure_config_is_current(writer: &mut Writer) -> Result {
+    let writer = &mut writer.of(SourceId::FIRST);
     let state = writer.state();
     match state.identity.recorded.required_config.filter(|required| !required.is_of(state.configs.newest())) {
         Some(required) if required.hash == ConfigMark::UNKNOWN_HASH => Err(await_operator(
@@ -546,9 +376,4 @@ pub fn ensure_config_is_current(writer: &mut Writer) -> Result {
             Ok(())
         }
     }
-}
-
-fn await_operator(writer: &mut Writer, problem: String) -> Stop {
-    writer.report(ProblemKind::SourceIdentity, [problem.clone()]);
-    Stop::Blocked(problem)
 }

@@ -54,7 +54,7 @@ impl SchemaRecorder {
         }
         // Until then, no review has had the definitions that the recorded tables may hold.
         let has_config = rules.active_plan().is_some() && !writer.state().identity.recorded.awaits_config();
-        let (SourceState { schema, tables, .. }, identity) = (writer.source(), &writer.state().identity);
+        let SourceState { schema, tables, .. } = writer.source();
         let wanted = SchemaRecord {
             pins: schema.masks.pins().to_vec(),
             tables: if has_config {
@@ -62,7 +62,7 @@ impl SchemaRecorder {
                     schema,
                     tables,
                     rules,
-                    identity.recorded.logged_reservations().origin.database,
+                    writer.recorded().logged_reservations().origin.database,
                 )
             } else {
                 self.recorded.tables.clone()

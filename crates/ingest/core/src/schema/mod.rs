@@ -18,5 +18,5 @@ pub mod tables;
 
 pub use review::{Judge, Review};
 pub use served::ServedTables;
-pub use source::{Excluded, SourceSchema, UNQUALIFIED};
+pub use source::{Excluded, Schemas, SourceSchema, UNQUALIFIED};
 pub use state::{SchemaState, SeenRenames, TransientHold};

@@ -1,12 +1,14 @@
 //! The source's tables at one moment, as reviews, deploys and checks need them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bucketsync_model::Fit;
 use bucketsync_rules::{Plan, TablePattern};
 use bucketsync_source_api::{Absence, ObjectId, Table, TableName};
 
 use super::source_tables::source_tables;
+use crate::api::sources::Sources;
 use crate::table::Description;
 
 /// What the rules make the schema of a table that a query names without one.
@@ -38,6 +40,20 @@ pub struct SourceSchema {
     pub wildcards_match_excluded: bool,
     /// What to do about a table that does not exist.
     pub missing_table_fix: &'static str,
+}
+
+/// A description from each source.
+pub struct Schemas(pub Sources<Arc<SourceSchema>>);
+
+impl Schemas {
+    pub fn best_fit(&self, plan: &Plan) -> Fit {
+        self.0.first().best_fit(plan)
+    }
+
+    pub fn fitted(&self, plan: Plan) -> Plan {
+        let fit = self.best_fit(&plan);
+        plan.fitted(fit)
+    }
 }
 
 /// A relation that holds rows, and whose changes do not arrive as its own.

@@ -22,10 +22,24 @@ pub struct Tables {
     #[serde(default)]
     parked: BTreeMap<TableId, SyncedTable>,
     last_table: TableId,
+    /// Absent until the cluster has had several sources.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    table_share: Option<Share>,
     /// Tables whose records may still name definitions that are gone.
     untidy: BTreeSet<TableId>,
     #[serde(skip)]
     layout_version: u64,
+}
+
+/// The most sources that a cluster can have. Each then has 131,000 table ids.
+pub const MAX_SOURCES: u32 = 128;
+
+/// The table ids that one of several sources draws: those above `after` that leave its `number` when divided by [`MAX_SOURCES`].
+/// So a row's key tells its source, and equal keys on two shards get different subkeys. The first source also has all up to `after`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Share {
+    number: u32,
+    after: TableId,
 }
 
 impl Deref for Tables {
@@ -37,6 +51,29 @@ impl Deref for Tables {
 }
 
 impl Tables {
+    /// Has this source draw its own share of the ids above `used`, unless it has a share already.
+    pub fn take_share(&mut self, number: u32, used: TableId) {
+        if self.table_share.is_none() {
+            let after = TableId(used.0.next_multiple_of(MAX_SOURCES));
+            (self.table_share, self.last_table) = (Some(Share { number, after }), TableId(after.0 + number));
+        }
+    }
+
+    /// The source's number, which stays the same for as long as the cluster has the source. The first has 0.
+    pub fn source_number(&self) -> u32 {
+        self.table_share.map_or(0, |share| share.number)
+    }
+
+    pub fn last_id(&self) -> TableId {
+        self.last_table
+    }
+
+    /// Whether this source has drawn the id, or could.
+    pub fn owns(&self, id: TableId) -> bool {
+        self.table_share
+            .is_none_or(|Share { number, after }| number == if id <= after { 0 } else { id.0 % MAX_SOURCES })
+    }
+
     /// Adds the tables that were stored one by one.
     pub fn restore(
         &mut self,
@@ -92,7 +129,10 @@ impl Tables {
         description: Option<Description>,
         rules: &Rules,
     ) -> Result<TableId> {
-        let id = self.last_table.next().ok_or_else(|| Stop::Blocked("table numbers have run out".into()))?;
+        let skipped = self.table_share.map_or(0, |_| MAX_SOURCES - 1);
+        let id = TableId(self.last_table.0 + skipped)
+            .next()
+            .ok_or_else(|| Stop::Blocked("table numbers have run out".into()))?;
         let mut table = SyncedTable::new(name, description);
         table.readers = rules.buckets_fed_by(&table);
         match rules.urgency_of_fault(&table) {

@@ -23,9 +23,17 @@ impl State {
         } = self;
         let any = |applies: fn(&Tables, &SchemaState) -> bool| {
             sources.iter().any(
-                |SourceState { tables, schema, slot: _, servers: _, left_out: _, held_for_clocks: _ }| {
-                    applies(tables, schema)
-                },
+                |SourceState {
+                     tables,
+                     schema,
+                     name: _,
+                     tags: _,
+                     own_identity: _,
+                     slot: _,
+                     servers: _,
+                     left_out: _,
+                     held_for_clocks: _,
+                 }| { applies(tables, schema) },
             )
         };
         let is_held = !holds.is_empty()

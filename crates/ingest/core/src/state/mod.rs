@@ -6,6 +6,7 @@
 //! | File | Says |
 //! | --- | --- |
 //! | `source` | What belongs to one source, and not to the cluster |
+//! | `roster` | Which sources the cluster has |
 //! | `hold` | Which definitions are held, and why |
 //! | `publish_gate` | Whether a checkpoint may be published |
 //! | `leftovers` | Whether an erasure has to wait |
@@ -15,6 +16,7 @@
 mod hold;
 mod leftovers;
 mod publish_gate;
+mod roster;
 mod source;
 mod storage;
 mod table_storage;
@@ -27,6 +29,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::hold::{Held, Hold};
 pub use self::publish_gate::{FetchWait, PublishGate};
+pub use self::roster::Listed;
 pub use self::source::SourceState;
 pub use self::storage::{StateWriter, is_torn_down};
 pub use self::table_storage::ExtraEntries;
@@ -58,7 +61,7 @@ pub struct State {
     pub holds: Holds,
     #[serde(default)]
     pub reported: Vec<Problem>,
-    /// The fields of the only source are stored beside the cluster's.
+    /// The fields of the first source are stored beside the cluster's.
     #[serde(flatten, skip_deserializing, serialize_with = "storage::serialize_sources")]
     pub sources: Sources<SourceState>,
 }

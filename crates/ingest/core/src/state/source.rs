@@ -6,7 +6,8 @@ use bucketsync_row_index::TableId;
 use serde::{Deserialize, Serialize};
 
 use super::State;
-use crate::identity::SlotOrigin;
+use crate::api::sources::SourceId;
+use crate::identity::{Recorded, SlotOrigin};
 use crate::index::record::DefinitionId;
 use crate::rows::left_out::LeftOut;
 use crate::schema::SchemaState;
@@ -15,6 +16,14 @@ use crate::table::{CopyReason, SyncedTable};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SourceState {
+    /// Its id and its tags in the service config. They are empty until the cluster has had several sources.
+    #[serde(rename = "source_id", default, skip_serializing_if = "String::is_empty")]
+    pub name: String,
+    #[serde(rename = "source_tags", default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub tags: BTreeSet<String>,
+    /// Absent for the first source, which has the cluster's [identity](crate::identity::Identity).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub own_identity: Option<OwnIdentity>,
     /// What our slot was made for. It is `None` until the slot exists, while an unusable one is being replaced,
     /// and for a source that is resumed by a cursor.
     pub slot: Option<SlotOrigin>,
@@ -32,7 +41,39 @@ pub struct SourceState {
     pub left_out: LeftOut,
 }
 
+/// What tells a source other than the first from any other database.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct OwnIdentity {
+    /// Names its slot. Two sources may be on one server, where slots need different names.
+    pub history: u64,
+    /// Only the origin, the serial and the addresses count. Op ids and deploys are accounted for in the first source.
+    pub recorded: Recorded,
+}
+
 impl State {
+    /// Names a source's slot.
+    pub fn history(&self, id: SourceId) -> u64 {
+        self.sources[id].own_identity.as_ref().map_or(self.identity.history, |it| it.history)
+    }
+
+    pub fn history_mut(&mut self, id: SourceId) -> &mut u64 {
+        self.sources[id].own_identity.as_mut().map_or(&mut self.identity.history, |it| &mut it.history)
+    }
+
+    /// What the log knows of our record in a source.
+    pub fn recorded(&self, id: SourceId) -> &Recorded {
+        self.sources[id].own_identity.as_ref().map_or(&self.identity.recorded, |it| &it.recorded)
+    }
+
+    pub fn recorded_mut(&mut self, id: SourceId) -> &mut Recorded {
+        self.sources[id].own_identity.as_mut().map_or(&mut self.identity.recorded, |it| &mut it.recorded)
+    }
+
+    /// Seeds the keys of a source's links, so that a join at ingest never leaves its source.
+    pub fn link_seed(&self, id: SourceId) -> u64 {
+        self.seed.wrapping_add(self.sources[id].tables.source_number().into())
+    }
+
     /// The followed tables of every source.
     pub fn tables(&self) -> impl Iterator<Item = (TableId, &SyncedTable)> {
         self.sources.iter().flat_map(|source| source.tables.iter()).map(|(&id, table)| (id, table))

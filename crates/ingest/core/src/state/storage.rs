@@ -1,10 +1,11 @@
 //! How the [`State`] is kept in the row index.
 //!
 //! Its parts share one JSON object, with their fields side by side. Each table, and each config that was deployed, has
-//! a key of its own.
+//! a key of its own. Sources other than the first are a list in that object.
 
 use bucketsync_row_index::{Changes, Key};
-use serde::{Serialize, Serializer};
+use serde::{Deserialize, Serialize, Serializer};
+use serde_json::value::RawValue;
 
 use super::table_storage::{ExtraEntries, StoredTables};
 use super::{SourceState, State};
@@ -18,10 +19,13 @@ impl State {
     /// `None` if no entry has been applied.
     pub fn load(index: &RowIndex, form: Option<&'static dyn OwnForm>) -> Result<Option<Self>, IndexError> {
         let Some(mut state) = Self::load_without_tables(index)? else { return Ok(None) };
-        let tables = &mut state.sources.only_mut().tables;
-        tables.with_parked_mut().try_for_each(|(_, table)| table.read(form))?;
-        let [followed, parked] = StoredTables::load(index, form)?.into_tables();
-        tables.restore(followed, parked);
+        let mut stored = StoredTables::load(index, form)?.into_tables();
+        for SourceState { tables, .. } in state.sources.iter_mut() {
+            tables.with_parked_mut().try_for_each(|(_, table)| table.read(form))?;
+            let [followed, parked] =
+                stored.each_mut().map(|all| all.extract_if(.., |&id, _| tables.owns(id)).collect());
+            tables.restore(followed, parked);
+        }
         state.upgrade(&history::hashes(index)?);
         Ok(Some(state))
     }
@@ -33,13 +37,24 @@ impl State {
 
     /// Each part reads the object for itself, because `serde(flatten)` cannot read a map whose keys are numbers.
     fn decode(bytes: &[u8]) -> Result<Self, IndexError> {
-        let source = SourceState { tables: decode(bytes)?, schema: decode(bytes)?, ..decode(bytes)? };
-        Ok(Self {
-            identity: decode(bytes)?,
-            upgrades: decode(bytes)?,
-            sources: Sources::new(source),
-            ..decode(bytes)?
-        })
+        #[derive(Deserialize)]
+        struct Others {
+            #[serde(default)]
+            other_sources: Vec<Box<RawValue>>,
+        }
+        let source = |bytes| {
+            Ok::<_, IndexError>(SourceState {
+                tables: decode(bytes)?,
+                schema: decode(bytes)?,
+                ..decode(bytes)?
+            })
+        };
+        let Others { other_sources } = decode(bytes)?;
+        let mut sources = Sources::new(source(bytes)?);
+        for other in &other_sources {
+            sources.push(source(other.get().as_bytes())?);
+        }
+        Ok(Self { identity: decode(bytes)?, upgrades: decode(bytes)?, sources, ..decode(bytes)? })
     }
 }
 
@@ -47,7 +62,14 @@ pub(super) fn serialize_sources<S: Serializer>(
     sources: &Sources<SourceState>,
     to: S,
 ) -> Result<S::Ok, S::Error> {
-    sources.only().serialize(to)
+    #[derive(Serialize)]
+    struct Stored<'a> {
+        #[serde(flatten)]
+        first: &'a SourceState,
+        #[serde(skip_serializing_if = "Vec::is_empty")]
+        other_sources: Vec<&'a SourceState>,
+    }
+    Stored { first: sources.first(), other_sources: sources.iter().skip(1).collect() }.serialize(to)
 }
 
 /// Whether this incarnation was told to leave nothing in the source, by the entries that `index` has applied.
@@ -86,13 +108,14 @@ impl StateWriter {
         let parks_apart = object.len() > self.table_bytes_per_entry / 2;
         if parks_apart {
             let mut rest = state.clone();
-            rest.sources.only_mut().tables.clear_parked();
+            rest.sources.iter_mut().for_each(|it| it.tables.clear_parked());
             object = encode(&rest);
         }
         changes.put(Key::STATE, &object);
         self.history.write(&state.configs, changes);
-        let tables = &state.sources.only().tables;
-        let tables = tables.with_parked().map(|(id, table)| (id, table, !tables.contains_key(&id)));
+        let tables = state.sources.iter().flat_map(|SourceState { tables, .. }| {
+            tables.with_parked().map(|(id, table)| (id, table, !tables.contains_key(&id)))
+        });
         let tables = tables.filter(|(.., is_parked)| parks_apart || !is_parked);
         self.tables.write(tables, changes, self.table_bytes_per_entry)
     }

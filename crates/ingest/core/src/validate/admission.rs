@@ -1,6 +1,7 @@
 //! Whether a sync config may be deployed, and may become active, given the source's tables.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use bucketsync_model::{Catalog, Layout};
 use bucketsync_rules::Plan;
@@ -9,11 +10,12 @@ use itertools::Itertools;
 
 use crate::Refusal;
 use crate::api::finding::Finding;
+use crate::api::sources::Sources;
 use crate::config::deployed::{Configs, has_source_nulls};
 use crate::config::files::is_same_text;
 use crate::rows::rules::Rules;
-use crate::schema::SourceSchema;
 use crate::schema::names::{Subject, absent, unresolved};
+use crate::schema::{Schemas, SourceSchema};
 use crate::state::State;
 use crate::validate::check_plan;
 
@@ -108,7 +110,7 @@ fn unnamed_nulls(configs: &Configs, plan: &Plan) -> Option<Finding> {
 
 /// The plan to deploy instead, if this one finds a parent by columns that lack some of its table's key. Each child would be copied for
 /// every row that has them. A link that has buckets already stays.
-pub fn replan(configs: &Configs, schema: &SourceSchema, plan: &Plan) -> Option<Plan> {
+pub fn replan(configs: &Configs, schemas: &Schemas, plan: &Plan) -> Option<Plan> {
     plan.without_ambiguous_parents(&|link, pattern, columns| {
         let has_key = |table: &Table| {
             let key = table.identity.key().filter(|_| !table.is_key_presumed);
@@ -117,18 +119,18 @@ pub fn replan(configs: &Configs, schema: &SourceSchema, plan: &Plan) -> Option<P
         let is_read = |table: &&Table| table.names().any(|it| pattern.matches(&it.schema, &it.name));
         let mut known = configs.active.iter().chain(configs.standbys().map(|it| &it.catalog));
         !known.any(|it| it.prefixes.contains_key(&link.fingerprint))
-            && !schema.tables().filter(is_read).all(has_key)
+            && !schemas.0.iter().flat_map(|it| it.tables()).filter(is_read).all(has_key)
     })
 }
 
 /// Refuses a plan that may not be deployed, and otherwise gives its warnings.
 pub fn admit(
-    (state, rules): (&State, &Rules),
-    schema: Option<&SourceSchema>,
+    (state, rules): (&State, &Sources<Arc<Rules>>),
+    schemas: Option<&Schemas>,
     plan: &Plan,
     if_missing: IfMissing,
 ) -> Result<Vec<String>, Refusal> {
-    let Assessment { mut errors, missing, mut warnings } = assess(&state.configs, schema, plan);
+    let Assessment { mut errors, missing, mut warnings } = assess(&state.configs, schemas, plan);
     match if_missing {
         IfMissing::Refuse => errors.extend(missing),
         IfMissing::Wait => warnings.extend(missing),
@@ -136,9 +138,11 @@ pub fn admit(
     if !errors.is_empty() {
         return Err(Refusal::Invalid(errors.iter().join("\n")));
     }
-    if let Some((schema, recorded)) = schema.zip(state.identity.recorded.reservations.as_ref()) {
-        let source = state.sources.only();
-        source.schema.masks.admit(plan, (&source.tables, rules), schema, recorded.origin.database.id())?;
+    for (id, source) in state.sources.ids().zip(state.sources.iter()) {
+        if let Some((schemas, recorded)) = schemas.zip(state.recorded(id).reservations.as_ref()) {
+            let database = recorded.origin.database.id();
+            source.schema.masks.admit(plan, (&source.tables, &rules[id]), &schemas.0[id], database)?;
+        }
     }
     Ok(plan
         .warnings()
@@ -149,12 +153,12 @@ pub fn admit(
 }
 
 /// Why the pending config cannot become active even once its tables are copied.
-pub fn find_obstacle(configs: &Configs, schema: Option<&SourceSchema>, pending: &Plan) -> Option<String> {
+pub fn find_obstacle(configs: &Configs, schemas: Option<&Schemas>, pending: &Plan) -> Option<String> {
     // A config that was in service is built again whatever has become of the source, and what is wrong in it is held.
     if configs.is_resuming() || configs.is_sealing() {
         return None;
     }
-    let Assessment { mut errors, missing, .. } = assess(configs, schema, pending);
+    let Assessment { mut errors, missing, .. } = assess(configs, schemas, pending);
     // A cluster that starts afresh holds the definitions concerned, and serves the others.
     if !configs.is_starting() {
         errors.extend(missing);
@@ -163,10 +167,16 @@ pub fn find_obstacle(configs: &Configs, schema: Option<&SourceSchema>, pending: 
 }
 
 /// Finds little until the source's catalog has been read.
-fn assess(configs: &Configs, schema: Option<&SourceSchema>, plan: &Plan) -> Assessment {
+fn assess(configs: &Configs, schemas: Option<&Schemas>, plan: &Plan) -> Assessment {
     let mut assessment = Assessment::default();
     assessment.errors.extend(unnamed_nulls(configs, plan));
-    let Some(schema) = schema else { return assessment };
+    for schema in schemas.iter().flat_map(|it| it.0.iter()) {
+        assess_source(configs, schema, plan, &mut assessment);
+    }
+    assessment
+}
+
+fn assess_source(configs: &Configs, schema: &SourceSchema, plan: &Plan, assessment: &mut Assessment) {
     let active = configs.active.iter().flat_map(|it| it.prefixes.keys());
     let active: BTreeSet<_> = active.copied().collect();
     let kept = plan.definitions().iter().filter(|it| active.contains(&it.fingerprint)).count();
@@ -200,5 +210,4 @@ fn assess(configs: &Configs, schema: Option<&SourceSchema>, plan: &Plan) -> Asse
             _ => assessment.warnings.push(finding),
         }
     }
-    assessment
 }

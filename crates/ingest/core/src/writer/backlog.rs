@@ -74,8 +74,8 @@ impl Pass {
 }
 
 impl Backlog {
-    pub fn load(index: &RowIndex) -> Result<Self> {
-        let (bytes, mut links) = (index.get(Key::CHANGED_LINKS)?, Vec::new());
+    pub fn load(index: &RowIndex, key: Key) -> Result<Self> {
+        let (bytes, mut links) = (index.get(key)?, Vec::new());
         let mut reader = Reader(&bytes);
         while !reader.is_empty() {
             links.push(Key::read(&mut reader)?);
@@ -95,14 +95,14 @@ impl Backlog {
     }
 
     /// The list may name links that are done. So a long one, which 0.4.0 let grow to an entry's limit, is left until it has halved.
-    pub fn store(&mut self, changes: &mut Changes) {
+    pub fn store(&mut self, key: Key, changes: &mut Changes) {
         let count = self.waiting() + self.passes.iter().map(|it| it.links.len()).sum::<usize>();
         let is_due = std::mem::take(&mut self.has_unstored_links)
             || count <= MAX_WAITING_LINKS.max(self.stored_links / 2);
         if is_due && std::mem::replace(&mut self.stored_links, count) + count > 0 {
             let begun = self.passes.iter().rev().flat_map(|it| it.links.iter().rev());
             let links = begun.chain(&self.served).chain(&self.unserved);
-            changes.put(Key::CHANGED_LINKS, &Vec::from_iter(links.flat_map(|it| it.to_bytes())));
+            changes.put(key, &Vec::from_iter(links.flat_map(|it| it.to_bytes())));
         }
     }
 

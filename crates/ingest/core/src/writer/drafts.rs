@@ -162,7 +162,7 @@ impl SourceWriter<'_> {
         let placer = Placer {
             rules,
             read,
-            seed: self.state.seed,
+            seed: self.state.link_seed(self.id),
             clock,
             table,
             row: key,

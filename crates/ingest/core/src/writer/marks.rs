@@ -34,7 +34,8 @@ impl SourceWriter<'_> {
         let (row, bytes) = (wanted.row, self.get(wanted.row)?);
         let stored = RowRecord::decode(&bytes)?;
         let mut marks = Marks::decode(stored.marks)?;
-        marks.marks = self.move_marks(&self.rules.clone(), &marks.marks, wanted, Links::default())?;
+        marks.marks =
+            self.move_marks(&self.intake().rules.clone(), &marks.marks, wanted, Links::default())?;
         let marks = marks.encode();
         let stored = stored.shortened();
         self.replace(row, &stored, &RowRecord { marks: &marks, ..stored.clone() });

@@ -21,7 +21,7 @@ mod window;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use bucketsync_model::{AncestryEntry, BatchBuilder, Event, Holds, OpId, Revocations, SourceTime};
+use bucketsync_model::{AncestryEntry, BatchBuilder, Catalog, Event, Holds, OpId, Revocations};
 use bucketsync_row_index::{Changes, Key, ScratchSpace, TableId, Value};
 use bucketsync_source_api::Position;
 use rand::Rng;
@@ -42,7 +42,7 @@ use crate::index::progress::Progress;
 use crate::rows::definition_diff::Watch;
 use crate::rows::rules::Rules;
 use crate::shared_status::SharedStatus;
-use crate::state::{ExtraEntries, FetchWait, Held, PublishGate, State, StateWriter};
+use crate::state::{ExtraEntries, FetchWait, Held, Listed, PublishGate, State, StateWriter};
 use crate::stop::Result;
 use crate::table::{OwnForm, SyncedTable};
 use crate::{Counters, Options, Problem, ProblemKind, RowIndex};
@@ -78,8 +78,6 @@ pub struct Writer {
     sealed_bytes: usize,
     batch: BatchBuilder,
     overlay: Overlay,
-    /// By which the backlog is placed.
-    rules: Arc<Rules>,
     awaiting_commit: Vec<Waiter>,
     awaiting_checkpoint: Vec<Waiter>,
     /// Entries that the driver has yet to take.
@@ -102,9 +100,10 @@ struct Summary {
 }
 
 impl Writer {
+    /// `listed` has the connections of this node's service config.
     pub fn open(
         index: &Arc<RowIndex>,
-        form: Option<&'static dyn OwnForm>,
+        (listed, form): (&[Listed], Option<&'static dyn OwnForm>),
         status: Arc<SharedStatus>,
         options: &Options,
         rng: &mut StdRng,
@@ -112,21 +111,29 @@ impl Writer {
     ) -> Result<Self> {
         let (progress, state) = (Progress::load(index)?, State::load(index, form)?);
         let state_writer = StateWriter::open(index, form, options.table_bytes_per_entry)?;
-        let intake = Intake::load(index, state.as_ref().unwrap_or(&State::default()).sources.only())?;
-        let intakes = Sources::new(intake);
-        status.committed(&progress, &intakes.map(|it| it.progress.position), Counters::default());
-        status.problems(state.iter().flat_map(State::problems).collect());
         let begin = || Trail { sum: rng.random(), committed: OpId::ZERO };
         let trail = options.archive_wal_bytes.map(|_| progress.trail.unwrap_or_else(begin));
+        let (is_new, mut state) = (state.is_none(), state.unwrap_or_else(|| State::new(rng)));
+        let names =
+            |state: &State| state.sources.map(|it| (it.name.clone(), Vec::from_iter(it.tags.clone())));
+        let earlier = names(&state);
+        status.roster(state.enroll(listed));
+        let statuses = status.divide(&names(&state));
+        let intakes =
+            statuses.try_map_ids(|id| Intake::load(index, &state.sources[id], statuses[id].clone()))?;
+        status.committed(&progress, &intakes.map(|it| it.progress.position), Counters::default());
+        status.problems(state.problems());
+        // A replay takes several sources' commits in another order than the lost log did, so it proves nothing.
+        let trail = trail.filter(|_| !intakes.are_several());
         Ok(Self {
             progress: Progress { trail, ..progress },
             intakes,
             counters: Counters::default(),
             takeover_watch: Watch::default(),
             now,
-            state_changed: state.is_none() || state_writer.is_unsettled(),
+            state_changed: is_new || names(&state) != earlier || state_writer.is_unsettled(),
             state_writer,
-            state: state.unwrap_or_else(|| State::new(rng)),
+            state,
             summary: OnceLock::new(),
             fetch_wait: FetchWait::default(),
             sealed_progress: progress,
@@ -139,7 +146,6 @@ impl Writer {
             sealed_bytes: 0,
             batch: BatchBuilder::new(progress.last_id),
             overlay: Overlay::new(index.clone()),
-            rules: Arc::default(),
             awaiting_commit: Vec::new(),
             awaiting_checkpoint: Vec::new(),
             sealed: Vec::new(),
@@ -149,10 +155,6 @@ impl Writer {
             status,
             scratch: Default::default(),
         })
-    }
-
-    pub fn report_source_time(&self, time: SourceTime) {
-        self.status.source_time(time, self.now.instant);
     }
 
     pub fn state(&self) -> &State {
@@ -169,7 +171,7 @@ impl Writer {
     pub fn publish_gate(&self) -> PublishGate {
         match self.summary().holds {
             Err(publish_gate) => publish_gate,
-            Ok(_) if !self.are_all_reviewed() => PublishGate::AwaitCatalog,
+            Ok(_) if !self.are_all_settled() => PublishGate::AwaitCatalog,
             Ok(_) if self.summary().awaits_fetch && !self.fetch_wait.is_over => PublishGate::AwaitFetch,
             Ok(_) if self.intakes.iter().any(Intake::is_within_commit) => PublishGate::AwaitCommit,
             Ok(_) if !self.state.identity.recorded.has_reserved(self.next_id()) => PublishGate::AwaitIds,
@@ -204,13 +206,24 @@ impl Writer {
         self.intakes.iter().all(|it| it.is_reviewed)
     }
 
+    /// One must be in a session, since a leader takes up the record before it has any.
+    fn are_all_settled(&self) -> bool {
+        self.intakes.iter().all(Intake::is_settled) && self.intakes.iter().any(|it| it.is_reviewed)
+    }
+
     /// They must be the newest, since no op may name a retired definition. No row is read until its source has been reviewed under them.
-    pub fn use_rules(&mut self, rules: Arc<Rules>) {
-        self.rules = rules;
-        for intake in self.intakes.iter_mut() {
-            intake.is_reviewed = false;
+    pub fn use_rules(&mut self, rules: &Sources<Arc<Rules>>) {
+        for (intake, rules) in self.intakes.iter_mut().zip(rules.iter()) {
+            intake.rules = rules.clone();
+            intake.await_review();
             intake.backlog.serve_all();
         }
+    }
+
+    /// Serves by this catalog from the next checkpoint, which waits until every source has been reviewed under it.
+    pub fn activate(&mut self, catalog: Catalog) {
+        self.event(Event::Activate(catalog));
+        self.intakes.iter_mut().for_each(|it| (it.is_reviewed, it.was_reviewed) = (false, false));
     }
 
     fn summary(&self) -> &Summary {
@@ -228,10 +241,15 @@ impl Writer {
     /// Replaces the reported problems of one kind. They are shown once the next entry is committed, and under every
     /// later leader. A call that changes nothing appends nothing.
     pub fn report(&mut self, kind: ProblemKind, messages: impl IntoIterator<Item = String>) {
-        let problems: Vec<_> = messages.into_iter().map(|message| Problem::new(kind, message)).collect();
-        if self.state.reported.iter().filter(|problem| problem.kind == kind).ne(&problems) {
+        let problems = messages.into_iter().map(|message| Problem::new(kind, message)).collect();
+        self.replace_problems(kind, None, problems);
+    }
+
+    fn replace_problems(&mut self, kind: ProblemKind, source: Option<String>, problems: Vec<Problem>) {
+        let is_replaced = |problem: &Problem| problem.kind == kind && problem.source == source;
+        if self.state.reported.iter().filter(|it| is_replaced(it)).ne(&problems) {
             let reported = &mut self.state_mut().reported;
-            reported.retain(|problem| problem.kind != kind);
+            reported.retain(|it| !is_replaced(it));
             reported.extend(problems);
         }
     }
@@ -433,6 +451,7 @@ impl Writer {
         }
         if is_cleared {
             self.fetch_wait = FetchWait::default();
+            self.intakes.iter_mut().for_each(|it| it.has_had_large_commit = false);
         }
         let publishes = is_cleared && self.progress.unpublished;
         self.assert_sound(publishes);
@@ -454,13 +473,10 @@ impl Writer {
             self.last_significant = self.overlay.last_sealed() + 1;
         }
         let mut changes = self.overlay.seal(self.applied());
-        let intake = self.intakes.only_mut();
-        changes.put(
-            Key::PROGRESS,
-            &self.progress.encode(&intake.progress, intake.cursor.as_ref(), &intake.last_change),
-        );
-        intake.backlog.store(&mut changes);
-        intake.sealed_progress = intake.progress;
+        let has_peers = self.intakes.are_several();
+        for (intake, source) in self.intakes.iter_mut().zip(self.state.sources.iter()) {
+            intake.store(source.tables.source_number(), &self.progress, has_peers, &mut changes);
+        }
         let mut extra = ExtraEntries::default();
         let problems = std::mem::take(&mut self.state_changed).then(|| {
             extra = self.state_writer.write(&self.state, &mut changes);

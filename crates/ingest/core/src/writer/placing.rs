@@ -105,7 +105,12 @@ impl SourceWriter<'_> {
 
     /// A row stays in the pass until it is written, since a session may end at any error.
     fn place_found(&mut self, row: Key) -> Result {
-        let (links, pass) = (self.place_again(&self.rules.clone(), row)?, self.pass());
+        // The times at which rows are due are in one index, and each source has its own clock.
+        if !self.source().tables.owns(row.table()) {
+            self.pass().found.pop();
+            return Ok(());
+        }
+        let (links, pass) = (self.place_again(&self.intake().rules.clone(), row)?, self.pass());
         if links >= MANY_LINKS && pass.links.len() > 1 && pass.placed.len() < MOST_REMEMBERED_ROWS {
             pass.placed.insert(row);
         }

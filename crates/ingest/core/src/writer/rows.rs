@@ -203,7 +203,8 @@ mod tests {
     fn open(index: &Arc<RowIndex>) -> Writer {
         let now = Now { instant: tokio::time::Instant::now(), unix: Default::default() };
         let (status, mut rng) = (Arc::new(SharedStatus::new(1)), SeedableRng::seed_from_u64(1));
-        Writer::open(index, None, status, &Options::default(), &mut rng, now).unwrap()
+        let only = crate::state::Listed { id: "default", tags: &Default::default() };
+        Writer::open(index, (&[only], None), status, &Options::default(), &mut rng, now).unwrap()
     }
 
     fn put(writer: &mut Writer, data: &str) -> Result<bool> {

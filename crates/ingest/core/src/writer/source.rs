@@ -1,21 +1,24 @@
 //! The writer as one source sees it. Code that is lent a [`SourceWriter`] reads and changes that source's state, and no other's.
 
 use std::ops::{Deref, DerefMut};
-use std::sync::Weak;
+use std::sync::{Arc, Weak};
 
-use bucketsync_row_index::TableId;
+use bucketsync_model::SourceTime;
+use bucketsync_row_index::{Changes, Key, TableId};
 use bucketsync_source_api::{Cursor, Position};
 
 use super::backlog::Backlog;
 use super::marks::Move;
 use super::{EarlierRecords, Writer};
-use crate::RowIndex;
 use crate::api::sources::SourceId;
-use crate::identity::{LastChange, SourcePoint};
-use crate::index::progress::{Places, SourceProgress};
+use crate::identity::{LastChange, Recorded, SourcePoint};
+use crate::index::progress::{Places, Progress, SourceProgress};
+use crate::rows::rules::Rules;
+use crate::shared_status::SharedStatus;
 use crate::state::SourceState;
 use crate::stop::Result;
 use crate::table::{CopyReason, SyncedTable};
+use crate::{Problem, ProblemKind, RowIndex};
 
 /// What the writer has taken in from one source. Each entry stores the progress, the cursor, the last change and the backlog.
 pub struct Intake {
@@ -25,9 +28,18 @@ pub struct Intake {
     pub last_change: LastChange,
     /// Whether the tables have been reviewed against the catalog, in this session and under the present rules.
     pub is_reviewed: bool,
+    /// Whether they had been reviewed when the last session ended, or the rules last changed in a way that no tablet sees.
+    pub was_reviewed: bool,
+    /// Whether one of its commits has taken several turns at the writer, since the last checkpoint.
+    pub has_had_large_commit: bool,
+    pub status: Arc<SharedStatus>,
     /// The last time that the stream has given, in microseconds since 1970.
     pub source_clock: Option<i64>,
     pub(super) sealed_progress: SourceProgress,
+    /// What the row index has of it, for a source that is not stored by every entry.
+    stored: Vec<u8>,
+    /// By which the backlog is placed.
+    pub(super) rules: Arc<Rules>,
     pub(super) backlog: Backlog,
     /// Of the last row whose links did not fit one entry.
     pub(super) unmoved: Option<Move>,
@@ -35,22 +47,54 @@ pub struct Intake {
 }
 
 impl Intake {
-    pub(super) fn load(index: &RowIndex, state: &SourceState) -> Result<Self> {
-        let (progress, Places { cursor, last_change }) = (SourceProgress::load(index)?, Places::load(index)?);
+    pub(super) fn load(index: &RowIndex, state: &SourceState, status: Arc<SharedStatus>) -> Result<Self> {
+        let number = state.tables.source_number();
+        let (progress, places) = (SourceProgress::load(index, number)?, Places::load(index, number)?);
+        // The log has nothing of a source that has just been added.
+        let new = Places { is_settled: number > 0, ..Places::default() };
+        let Places { cursor, last_change, is_settled } = places.unwrap_or(new);
         let mut intake = Self {
             progress,
             cursor,
             last_change: LastChange::default(),
             is_reviewed: false,
+            was_reviewed: is_settled,
+            has_had_large_commit: false,
+            status,
+            stored: Vec::new(),
+            rules: Arc::default(),
             source_clock: None,
             sealed_progress: progress,
-            backlog: Backlog::load(index)?,
+            backlog: Backlog::load(index, Key::changed_links_of(number))?,
             unmoved: None,
             earlier_records: Weak::new(),
         };
         intake.last_change =
             last_change.unwrap_or_else(|| LastChange::presumed(intake.point(state, progress.position)));
         Ok(intake)
+    }
+
+    /// The first source's progress goes into every entry, with the `cluster`'s. Another's goes in when it has changed.
+    pub(super) fn store(&mut self, number: u32, cluster: &Progress, has_peers: bool, changes: &mut Changes) {
+        let (cluster, is_settled) = ((number == 0).then_some(cluster), has_peers && self.is_settled());
+        let bytes = self.progress.encode(cluster, self.cursor.as_ref(), &self.last_change, is_settled);
+        if cluster.is_some() || bytes != self.stored {
+            changes.put(Key::progress_of(number), &bytes);
+            self.stored = bytes;
+        }
+        self.backlog.store(Key::changed_links_of(number), changes);
+        self.sealed_progress = self.progress;
+    }
+
+    /// Whether what the log has of this source may be published without another look at its catalog. So the other sources' tablets
+    /// go on while this one is down.
+    pub fn is_settled(&self) -> bool {
+        self.is_reviewed || self.was_reviewed
+    }
+
+    /// No row may be read until the next review, though no DDL is suspected.
+    pub fn await_review(&mut self) {
+        (self.was_reviewed, self.is_reviewed) = (self.is_settled(), false);
     }
 
     /// `None` while the log has no place in the source.
@@ -66,7 +110,7 @@ impl Intake {
     }
 
     /// Whether the log has part of one of the source's transactions, or of the rows that one moves.
-    pub(super) fn is_within_commit(&self) -> bool {
+    pub fn is_within_commit(&self) -> bool {
         self.progress.transaction.is_some() || self.backlog.delays_checkpoint(self.progress.clock)
     }
 
@@ -97,7 +141,7 @@ impl Needs {
 /// It derefs to the [`Writer`], for all that belongs to the cluster.
 pub struct SourceWriter<'w> {
     writer: &'w mut Writer,
-    pub(super) id: SourceId,
+    pub id: SourceId,
 }
 
 impl Writer {
@@ -128,6 +172,39 @@ impl SourceWriter<'_> {
     /// The state goes into the next entry.
     pub fn source_mut(&mut self) -> &mut SourceState {
         &mut self.writer.state_mut().sources[self.id]
+    }
+
+    /// What the log knows of our record in this source.
+    pub fn recorded(&self) -> &Recorded {
+        self.state.recorded(self.id)
+    }
+
+    pub fn recorded_mut(&mut self) -> &mut Recorded {
+        self.writer.state_mut().recorded_mut(self.id)
+    }
+
+    /// The text, after the source's id if the cluster has several.
+    pub fn naming(&self, text: impl Into<String>) -> String {
+        match self.state.sources.are_several() {
+            true => format!("source `{}`: {}", self.source().name, text.into()),
+            false => text.into(),
+        }
+    }
+
+    /// As [`Writer::report`], for this source's problems.
+    pub fn report(&mut self, kind: ProblemKind, messages: impl IntoIterator<Item = String>) {
+        let source = (self.id != SourceId::FIRST).then(|| self.source().name.clone());
+        let problem =
+            |message| Problem { source: source.clone(), ..Problem::new(kind, self.naming(message)) };
+        let problems = messages.into_iter().map(problem).collect();
+        self.writer.replace_problems(kind, source, problems);
+    }
+
+    /// Nodes check their clocks against the first source's, or another's while that is away.
+    pub fn report_source_time(&self, time: SourceTime) {
+        if self.id == SourceId::FIRST || !self.intakes.first().is_reviewed {
+            self.status.source_time(time, self.now.instant);
+        }
     }
 
     pub fn intake(&self) -> &Intake {

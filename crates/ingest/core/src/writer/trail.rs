@@ -50,7 +50,7 @@ impl Writer {
         if publishes {
             self.trail_mark = Some(TrailMark {
                 checkpoint,
-                position: self.intakes.only().progress.position,
+                position: self.intakes.first().progress.position,
                 sum: trail.sum,
             });
         }

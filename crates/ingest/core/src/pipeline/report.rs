@@ -1,0 +1,91 @@
+//! Keeps `status` up to date with what the pipeline and each source wait for.
+
+use std::time::Duration;
+
+use itertools::Itertools;
+
+use super::Pipeline;
+use super::source::SourcePipeline;
+use crate::Phase;
+use crate::api::sources::SourceId;
+use crate::state::PublishGate;
+
+/// A wait for another source is shown once it has lasted this long.
+const LONG_WAIT: Duration = Duration::from_secs(2);
+
+impl Pipeline {
+    pub(super) fn show_status(&mut self) {
+        let Self { writer, cluster, sources, waits, status, .. } = self;
+        let (deploys, now) = (&cluster.deploys, writer.now.instant);
+        let failures = sources.iter().flat_map(|it| it.copies.failures()).collect_vec();
+        let stalled_rebuild = deploys.stalled_rebuild(writer.state(), &failures);
+        let invisible = sources.iter().find_map(|it| it.session.as_ref()?.stream.tracker.stalled_at());
+        waits.show(writer, status, &failures, stalled_rebuild, invisible);
+        for id in sources.ids() {
+            let (SourcePipeline { copies, session: Some(session), .. }, writer) =
+                (&sources[id], writer.of(id))
+            else {
+                continue;
+            };
+            writer.intake().status.delay(session.stream.delay(&writer, copies), now);
+            writer.intake().status.update(|status| status.copy = copies.status(now));
+        }
+        let leftovers = writer.state().leftovers(writer.all_tables_in_need().next().is_some());
+        let leftovers = leftovers.or_else(|| sources.iter().find_map(|it| it.copies.leftovers()));
+        status.update(|status| status.leftovers = leftovers.map(String::from));
+        deploys.show_progress(writer.state(), failures.first().map(|&(_, failure)| failure));
+        if sources.are_several() {
+            self.sources.ids().for_each(|id| self.show_source(id));
+            if let Some(why) = self.describe_stop() {
+                self.status.update(|status| status.stopped_because = Some(why));
+            }
+        }
+    }
+
+    fn name(&self, id: SourceId) -> &str {
+        &self.writer.state().sources[id].name
+    }
+
+    fn show_source(&self, id: SourceId) {
+        let (source, status) = (&self.sources[id], &self.writer.intakes[id].status);
+        let awaited = source.session.as_ref().and_then(|it| it.stream.order.awaited);
+        let awaited = awaited.filter(|&moment| moment + LONG_WAIT <= self.writer.now.instant);
+        let is_awaited = |other: &&SourceId| {
+            awaited.is_some() && self.sources[**other].markers.complete_as_of() <= awaited
+        };
+        let others = self.cluster.deploys.dependencies(id).iter().filter(is_awaited);
+        status.waits_for(others.map(|&other| self.name(other).to_owned()).collect());
+        if source.session.is_some() {
+            let is_copying = self.writer.state().sources[id].tables.under_repair().is_some();
+            let phase = if is_copying { Phase::Copying } else { Phase::Streaming };
+            status.update(|status| (status.phase, status.stopped_because) = (phase, None));
+        }
+    }
+
+    /// Why every tablet waits, if that is for a source which is away.
+    fn describe_stop(&self) -> Option<String> {
+        let (gate, state) = (self.writer.publish_gate(), self.writer.state());
+        self.sources.ids().find_map(|id| {
+            let (source, intake) = (&self.sources[id], &self.writer.intakes[id]);
+            let outage = source.outage.as_ref()?;
+            let cause = match gate {
+                _ if self.meeting.is_catching_up() && !source.markers.has_passed_one() => {
+                    "a cluster that starts must catch up with every source"
+                }
+                _ if state.configs.active.is_none() => "the first sync config needs every source",
+                PublishGate::AwaitCommit if intake.is_within_commit() => {
+                    "the log has a part of one of its commits"
+                }
+                PublishGate::AwaitCatalog if !intake.is_settled() => "its tables have to be checked again",
+                PublishGate::AwaitRepair if state.sources[id].tables.under_repair().is_some() => {
+                    "its tables have to be copied"
+                }
+                PublishGate::AwaitIds if id == SourceId::FIRST => {
+                    "the op ids that it has reserved are used up"
+                }
+                _ => return None,
+            };
+            Some(format!("every tablet waits for source `{}`, because {cause}: {outage}", self.name(id)))
+        })
+    }
+}

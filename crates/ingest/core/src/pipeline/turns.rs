@@ -1,0 +1,93 @@
+//! The sources' turns at the one writer.
+//!
+//! A source is *open* while the log has a part of one of its commits, and nothing is published meanwhile. So an open source goes first,
+//! and a checkpoint that is due is sealed between two turns.
+
+use std::time::Duration;
+
+use itertools::Itertools;
+use tokio::time::Instant;
+
+use super::event::SourceAction;
+use super::order::Clearance;
+use super::{Failure, Pipeline};
+use crate::api::sources::SourceId;
+
+/// An open source that has brought nothing for this long keeps no other from beginning a commit.
+const STALL: Duration = Duration::from_secs(1);
+
+impl Pipeline {
+    /// Lets each source apply what it has in hand.
+    pub(super) fn take_turns(&mut self) -> Result<(), Failure> {
+        if !self.sources.are_several() {
+            return self.take_turn(SourceId::FIRST);
+        }
+        loop {
+            let before = self.what_sources_wait_for();
+            let mut ids = self.sources.ids().collect_vec();
+            self.turn = (self.turn + 1) % ids.len();
+            ids.rotate_left(self.turn);
+            ids.sort_by_key(|&id| !self.writer.intakes[id].is_within_commit());
+            for id in ids {
+                if self.sources[id].has_changes_in_hand() {
+                    self.writer.seal_if_due();
+                }
+                self.take_turn(id)?;
+            }
+            if self.what_sources_wait_for() == before {
+                return Ok(());
+            }
+        }
+    }
+
+    /// For each source, how far its markers have come and whether it is open.
+    fn what_sources_wait_for(&self) -> Vec<(Option<Instant>, bool)> {
+        let both = self.sources.iter().zip(self.writer.intakes.iter());
+        both.map(|(source, intake)| (source.markers.complete_as_of(), intake.is_within_commit())).collect()
+    }
+
+    fn take_turn(&mut self, id: SourceId) -> Result<(), Failure> {
+        let (own, intake) = (|stop| (id, stop), &self.writer.intakes[id]);
+        if intake.is_reviewed {
+            let (clearance, may_begin) = (self.clearance(id), self.may_begin_commit(id));
+            let Self { writer, cluster, sources, .. } = self;
+            let awaited = sources[id].read(&mut writer.of(id), cluster, clearance, may_begin).map_err(own)?;
+            for (&other, moment) in cluster.deploys.dependencies(id).iter().cartesian_product(awaited) {
+                sources[other].markers.complete_after(moment);
+            }
+            if sources.first().session.is_some() {
+                let raise = cluster.write_checkpoints.take_raise();
+                sources.first_mut().actions.extend(raise.map(SourceAction::RaiseWriteCeiling));
+            }
+            // What the stream has just done may call for a copy, or for more ids.
+            self.tend_eras()?;
+            self.sources[id].start_copies(&mut self.writer.of(id), &self.cluster);
+        } else if intake.is_settled() && self.sources.are_several() && self.is_owner {
+            // The rows that its last commit has moved would keep a source that is down open.
+            if intake.progress.transaction.is_none() && self.writer.has_room() {
+                self.writer.of(id).place_served_rows().map_err(own)?;
+            }
+        }
+        self.sources[id].tend(&mut self.writer.of(id), self.cluster.deploys.rules_of(id)).map_err(own)
+    }
+
+    fn clearance(&self, id: SourceId) -> Clearance {
+        let dependencies = self.cluster.deploys.dependencies(id).iter();
+        let complete = dependencies.map(|&other| self.sources[other].markers.complete_as_of());
+        complete.min().map_or(Clearance::Free, Clearance::Before)
+    }
+
+    /// Large commits that overlap, one after another, would leave no moment for a checkpoint. The first source never waits, since the
+    /// others may depend on its markers.
+    fn may_begin_commit(&self, id: SourceId) -> bool {
+        let is_moving = |other: SourceId| {
+            let session = self.sources[other].session.as_ref();
+            session
+                .is_some_and(|it| !it.stream.wants_changes() || self.writer.now.instant < it.heard_at + STALL)
+        };
+        let is_open = |other: SourceId| self.writer.intakes[other].progress.transaction.is_some();
+        id == SourceId::FIRST
+            || !self.writer.intakes[id].has_had_large_commit
+            || !self.sources.ids().any(|other| other != id && is_open(other) && is_moving(other))
+    }
+}
