@@ -3,14 +3,24 @@
 use std::sync::Arc;
 
 use anyhow::{Result, anyhow, bail, ensure};
-use bucketsync_config::{Config, Postgres, Source as Settings};
+use bucketsync_config::{Config, Connection, Postgres, Source as Settings};
 use bucketsync_disk::NamelessFiles;
-use bucketsync_ingest::{Source, release_record};
+use bucketsync_ingest::{NamedSource, Source, release_record};
 use bucketsync_postgres::{self as postgres, Replication, Spooling};
 
 /// The first source.
 pub fn open(config: &Config, scratch: Option<&NamelessFiles>) -> Arc<dyn Source> {
     open_one(config.first_source(), scratch)
+}
+
+/// Every source, the first one first.
+pub fn open_all(config: &Config, scratch: Option<&NamelessFiles>) -> Vec<NamedSource> {
+    let open = |it: &Connection| NamedSource {
+        id: it.id.clone(),
+        tags: it.tags.clone(),
+        source: open_one(&it.source, scratch),
+    };
+    config.connections.iter().map(open).collect()
 }
 
 /// It does not connect. A leader gives `scratch` files, for open transactions.

@@ -219,12 +219,22 @@ fn once_for_all_nodes(own: &Report, nodes: &[Member], messages: fn(&Report) -> &
     names.into_iter().map(describe).collect()
 }
 
+fn describe_trouble(source: &ingest::SourceStatus) -> Option<String> {
+    let ingest::SourceStatus { id, stopped_because, waits_for, .. } = source;
+    let waiting = || {
+        format!("source `{id}` waits for `{}`, whose revocations must come first", waits_for.join("` and `"))
+    };
+    let stopped = stopped_because.as_ref().map(|why| format!("source `{id}` is not being read: {why}"));
+    stopped.or_else(|| (!waits_for.is_empty()).then(waiting))
+}
+
 fn problems(own: &Report, source: Option<&ingest::Status>, nodes: &[Member]) -> Vec<String> {
     let mut problems = Vec::new();
     match source {
         None => problems.push("no leader answers, so no change is being read from the source".into()),
         Some(source) => {
             problems.extend(source.stopped_because.iter().map(|why| format!("ingest has stopped: {why}")));
+            problems.extend(source.sources.iter().filter_map(describe_trouble));
             problems.extend(source.problems.iter().map(|problem| problem.message.clone()));
             let deploy_error = source.deploy.as_ref().and_then(|deploy| deploy.error.as_ref());
             problems.extend(deploy_error.map(|why| format!("the deploy is stuck: {why}")));

@@ -73,11 +73,25 @@ fn describe(status @ Status { own, problems, warnings, source, nodes, .. }: &Sta
 }
 
 fn describe_source(source: &ingest::Status) -> Vec<String> {
-    let (lag, held) = (known(source.lag_bytes, bytes), known(source.retained_wal_bytes, bytes));
-    let wal =
-        source.lag_bytes.or(source.retained_wal_bytes).map(|_| format!(", {lag} of WAL unread, {held} held"));
+    let wal = |lag: Option<u64>, held: Option<u64>| {
+        let text = format!(", {} of WAL unread, {} held", known(lag, bytes), known(held, bytes));
+        lag.or(held).map_or(String::new(), |_| text)
+    };
     let mut lines: Vec<_> = source.warnings.iter().map(|warning| format!("Warning     {warning}")).collect();
-    lines.push(format!("Source      {}{}", word(&source.phase), wal.unwrap_or_default()));
+    if source.sources.is_empty() {
+        lines.push(format!(
+            "Source      {}{}",
+            word(&source.phase),
+            wal(source.lag_bytes, source.retained_wal_bytes)
+        ));
+    }
+    lines.extend(source.sources.iter().map(|it| {
+        let phase = match it.waits_for.is_empty() {
+            true => word(&it.phase),
+            false => format!("waiting for {}", it.waits_for.join(" and ")),
+        };
+        format!("Source      {}: {phase}{}", it.id, wal(it.lag_bytes, it.retained_wal_bytes))
+    }));
     lines.extend(source.late_because.iter().map(|why| format!("Late        while {why}")));
     lines.extend(source.held_because.iter().map(|why| format!("Holding     its readers while {why}")));
     lines.extend(source.deploy.iter().map(|deploy| format!("Deploying   sync config {}", deploy.version)));

@@ -8,8 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bucketsync_cluster::{Cluster, Entry, Leader, MAX_ENTRY_BYTES};
 use bucketsync_ingest::{
-    Deposed, Handle, Log, NamedSource, Options, Refusal, Reply, Request, Source, Surroundings, System,
-    config_hash,
+    Deposed, Handle, Log, NamedSource, Options, Refusal, Reply, Request, Surroundings, System, config_hash,
 };
 use bucketsync_witness::LocalIngest;
 use bytes::Bytes;
@@ -119,14 +118,14 @@ pub async fn lead(node: &Arc<Node>, stop: &CancellationToken) -> Result<()> {
 async fn ingest_each_term(node: &Node, stop: &CancellationToken) -> Result<()> {
     loop {
         let next = stop.run_until_cancelled(await_lead(node)).await;
-        let Some((leader, source)) = next.flatten() else { return Ok(()) };
+        let Some((leader, sources)) = next.flatten() else { return Ok(()) };
 
         info!(term = leader.term(), "this node leads, and reads from the source");
         let (log, cancel) = (Arc::new(LeaderLog(leader.clone(), node.cluster.clone())), stop.child_token());
         let index = node.machine.index.clone();
         let surroundings = Surroundings {
             options: Options { largest_entry_bytes: MAX_ENTRY_BYTES, ..settings::ingest(&node.config) },
-            sources: NamedSource::only(source),
+            sources,
             log,
             index,
             host: Arc::new(System),
@@ -146,21 +145,21 @@ async fn ingest_each_term(node: &Node, stop: &CancellationToken) -> Result<()> {
 }
 
 /// It logs in to the source during each election, which takes about as many round trips.
-async fn await_lead(node: &Node) -> Option<(Leader, Arc<dyn Source>)> {
+async fn await_lead(node: &Node) -> Option<(Leader, Vec<NamedSource>)> {
     let (mut leadership, mut candidacy) = (node.cluster.leadership(), node.cluster.candidacy());
     loop {
-        let source = crate::sources::open(&node.config, Some(node.machine.index.nameless_files()));
+        let sources = crate::sources::open_all(&node.config, Some(node.machine.index.nameless_files()));
         let won = async {
             leadership.wait_for(|it| it.as_ref().is_some_and(|it| !it.is_ended())).await.ok()?.clone()
         };
         let lost = async {
             candidacy.wait_for(|&may_lead| may_lead).await.ok()?;
-            source.prepare();
+            sources[0].source.prepare();
             candidacy.wait_for(|&may_lead| !may_lead).await.ok().map(drop)
         };
         tokio::select! {
             biased;
-            leader = won => return Some((leader?, source)),
+            leader = won => return Some((leader?, sources)),
             outcome = lost => outcome?,
         }
     }

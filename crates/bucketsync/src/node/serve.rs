@@ -113,7 +113,6 @@ pub fn serve(options: ServeOptions, admin: &'static dyn Admin) -> Result<()> {
 
 /// Drops a sync config that does not compile, if the node is to start in spite of it.
 fn check_sync_config(config: &mut Config) -> Result<()> {
-    anyhow::ensure!(config.connections.len() == 1, "a node cannot read several connections yet; list one");
     let compiled =
         config.sync_config.as_ref().map(|file| (file, Plan::compile_for(&file.text, &config.layout())));
     if let Some((file, Err(errors))) = &compiled

@@ -1,6 +1,6 @@
 //! The part of a plan that concerns one of several sources.
 
-use bucketsync_model::{DEFAULT_TAG, Layout};
+use bucketsync_model::{Catalog, DEFAULT_TAG, Layout};
 
 use crate::{Plan, TablePattern};
 
@@ -25,6 +25,22 @@ impl Plan {
             }
         }
         layout
+    }
+
+    /// [`Self::of_source`] for each of the `current` sources.
+    pub fn of_each_source(&self, current: &Layout) -> Vec<Self> {
+        let catalog = Catalog {
+            config: self.queries.config().into(),
+            language_revision: self.revision as u32,
+            joins: self.joins(),
+            seals: self.seals.clone(),
+            fit: self.fit,
+            layout: self.layout.clone(),
+            ..Catalog::default()
+        };
+        let part =
+            |nth| Self::compile_stored(&catalog).expect("it has compiled once").of_source(current, nth);
+        (0..current.sources.len()).map(part).collect()
     }
 
     /// The plan as the `nth` source of `current` is to apply it. Definitions and their queries keep their indexes and fingerprints, but

@@ -176,8 +176,10 @@ impl Deploys {
     }
 
     /// The tables that a source has to describe for a proposal.
-    pub fn wanted_by(&self, _state: &State, proposal: &Proposal, _id: SourceId) -> Wanted {
-        Plan::compile(proposal.config()).map(|plan| wanted_by(plan.definitions())).unwrap_or_default()
+    pub fn wanted_by(&self, state: &State, proposal: &Proposal, id: SourceId) -> Wanted {
+        let layout = state.layout();
+        let plan = Plan::compile_for(proposal.config(), &layout);
+        plan.map(|plan| wanted_by(plan.of_source(&layout, id.nth()).definitions())).unwrap_or_default()
     }
 
     /// The diff that [`Self::tend`] has asked for.
@@ -219,7 +221,10 @@ impl Deploys {
         self.reviews[writer.id] = Some(schema);
         let all = self.reviews.try_map_ids(|id| self.reviews[id].clone().ok_or(()));
         match all.ok().filter(|_| writer.are_all_reviewed()) {
-            Some(all) => self.note_reviews(writer, Schemas(all)),
+            Some(each) => {
+                let layout = writer.state().layout();
+                self.note_reviews(writer, Schemas { each, layout })
+            }
             None => self.takeovers.note_review(writer, &self.rules),
         }
     }
@@ -241,8 +246,8 @@ impl Deploys {
             self.checked_for_seals = None;
         }
         self.takeovers.note_review(writer, &self.rules);
-        self.standby_lost_a_name = schema.0.ids().any(|id| {
-            standby::has_lost_a_name(&writer.state().sources[id], self.rules_of(id), &schema.0[id])
+        self.standby_lost_a_name = schema.each.ids().any(|id| {
+            standby::has_lost_a_name(&writer.state().sources[id], self.rules_of(id), &schema.each[id])
         });
         self.schema = Some(schema);
         self.better_plan = self.better_plan.take().or_else(|| self.plan_to_refit(writer));
@@ -403,7 +408,8 @@ impl Deploys {
     pub fn propose(&mut self, writer: &mut Writer, Proposal { request, responder, schemas }: Proposal) {
         // A later review may have left out the tables that only this config reads.
         let described = self.reviews.try_map_ids(|id| schemas.get(id.nth()).cloned().ok_or(())).ok();
-        let reviewed = std::mem::replace(&mut self.schema, described.map(Schemas));
+        let described = described.map(|each| Schemas { each, layout: writer.state().layout() });
+        let reviewed = std::mem::replace(&mut self.schema, described);
         match request {
             Request::Deploy { config } => self.deploy(writer, &config, IfMissing::Refuse, responder),
             Request::DeployBeforeMigration { config } => {
@@ -419,7 +425,7 @@ impl Deploys {
     }
 
     fn deploy(&mut self, writer: &mut Writer, config: &str, if_missing: IfMissing, responder: Responder) {
-        let plan = admission::compile(&writer.state().configs, config, &Default::default());
+        let plan = admission::compile(&writer.state().configs, config, &writer.state().layout());
         let outcome = plan.and_then(|plan| self.start_deploy(writer, config, plan, if_missing));
         if outcome.is_ok() {
             let (incarnation, state) = (self.incarnation, writer.state_mut());
@@ -455,7 +461,7 @@ impl Deploys {
             configs,
             config,
             lost.is_none_or(|it| it.has_source_nulls),
-            &Default::default(),
+            &writer.state().layout(),
         );
         let outcome = plan.and_then(|plan| self.start_deploy(writer, config, plan, IfMissing::Wait));
         let Configs { files, unchecked_deploys, .. } = &mut writer.state_mut().configs;
@@ -478,11 +484,13 @@ impl Deploys {
         if_missing: IfMissing,
     ) -> Result<DeployReply, Refusal> {
         let plan = self.seal(writer, self.fit(plan));
+        self.of_sources.admit(writer.state(), &self.rules, &plan)?;
         let mut warnings =
             admit((writer.state(), &self.of_sources.rules), self.schema.as_ref(), &plan, if_missing)?;
         if let Some(newest) = writer.state().configs.newest()
             && is_same_text(&newest.config, config)
             && newest.language_revision == plan.revision() as u32
+            && newest.layout == *plan.layout()
             && (newest.fit == plan.fit() || self.schema.is_none())
             && self.broken_config.is_none()
         {

@@ -3,22 +3,80 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use bucketsync_model::Layout;
+use bucketsync_rules::Plan;
+
+use crate::Refusal;
 use crate::api::sources::{SourceId, Sources};
 use crate::rows::rules::Rules;
 use crate::state::State;
 
+type Dependencies = Sources<BTreeSet<SourceId>>;
+
 pub struct SourceRules {
     pub rules: Sources<Arc<Rules>>,
     /// Under the active config or the pending one.
-    pub dependencies: Sources<BTreeSet<SourceId>>,
+    pub dependencies: Dependencies,
 }
 
 impl SourceRules {
-    /// `whole` has been compiled from the state's configs.
+    /// `whole` has been compiled from the state's configs, or else is empty.
     pub fn compile(state: &State, whole: &Arc<Rules>) -> Self {
-        Self {
-            rules: state.sources.map(|_| whole.clone()),
-            dependencies: state.sources.map(|_| BTreeSet::new()),
+        let layout = state.layout();
+        let part = |id: SourceId| match layout.is_single() {
+            true => whole.clone(),
+            false => Rules::compile_for(&state.configs, &layout, id.nth()).unwrap_or_default().into(),
+        };
+        Self { rules: state.sources.map_ids(part), dependencies: dependencies(state, &layout, whole.plans()) }
+    }
+
+    /// Refuses a plan that the sources could not change over to from the active one.
+    pub fn admit(&self, state: &State, whole: &Rules, plan: &Plan) -> Result<(), Refusal> {
+        let (layout, Some(active)) = (state.layout(), whole.active_plan()) else { return Ok(()) };
+        if layout.is_single() {
+            return Ok(());
+        }
+        if has_circle(dependencies(state, &layout, [active, plan].into_iter())) {
+            return Err(Refusal::Invalid(
+                "this config's grants between the sources go the other way than the active config's, so the sources would \
+                 wait for each other. Fix: first deploy a config that has neither, or that has them `unordered`"
+                    .into(),
+            ));
+        }
+        for ((source, rules), part) in
+            layout.sources.iter().zip(self.rules.iter()).zip(plan.of_each_source(&layout))
+        {
+            let served = rules.active_plan().into_iter().flat_map(Plan::definitions);
+            for earlier in served {
+                let kept = part.definitions().iter().find(|it| it.fingerprint == earlier.fingerprint);
+                if kept.is_some_and(|it| it.tables.len() < earlier.tables.len()) {
+                    return Err(Refusal::Invalid(format!(
+                        "`{}` has rows from source `{}`, which this config would no longer read for it. Fix: name that \
+                         source's tag in the query, or first deploy a config without the query",
+                        earlier.name, source.id
+                    )));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn dependencies<'p>(state: &State, layout: &Layout, plans: impl Iterator<Item = &'p Plan>) -> Dependencies {
+    let (mut all, ids) = (state.sources.map(|_| BTreeSet::new()), Vec::from_iter(state.sources.ids()));
+    for plan in plans.filter(|_| !layout.is_single()) {
+        for (own, others) in all.iter_mut().zip(plan.dependencies(layout)) {
+            own.extend(others.into_iter().map(|nth| ids[nth]));
         }
     }
+    all
+}
+
+/// Takes away the sources that wait for none, until no more go.
+fn has_circle(dependencies: Dependencies) -> bool {
+    let mut waiting = BTreeSet::from_iter(dependencies.ids());
+    while let Some(free) = waiting.iter().copied().find(|&id| dependencies[id].is_disjoint(&waiting)) {
+        waiting.remove(&free);
+    }
+    !waiting.is_empty()
 }

@@ -65,7 +65,7 @@ impl Candidate {
 
     fn is_possible(&self, state: &State, schema: &Schemas) -> bool {
         let predecessor = self.takeover.predecessor;
-        let rows = state.sources.iter().zip(schema.0.iter()).flat_map(|(source, schema)| {
+        let rows = state.sources.iter().zip(schema.each.iter()).flat_map(|(source, schema)| {
             let differing =
                 self.differing.iter().flat_map(|id| source.tables.get(id)).filter(|it| self.edits(it));
             differing.flat_map(|it| &it.description).flat_map(|table| schema.estimated_rows.get(&table.id))

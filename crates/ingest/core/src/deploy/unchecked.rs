@@ -45,7 +45,7 @@ impl Deploys {
         tracing::warn!(version, "a sync config was not deployed: {why}");
 
         let config = displaced.unwrap_or_else(|| active.config.clone());
-        let plan = compile_restored(&state.configs, &config, true, &Default::default());
+        let plan = compile_restored(&state.configs, &config, true, &state.layout());
         // The description does not cover its tables. It was admitted before, or is checked next.
         let schema = self.schema.take();
         let outcome = plan.and_then(|plan| self.start_deploy(writer, &config, plan, IfMissing::Wait));

@@ -78,7 +78,8 @@ impl Driver {
         let (marks, _) = self.reserve(control, None, found, marks).await?;
         self.decide(|it| it.join(marks));
         let schema = record::schema(record)?;
-        Ok(self.decide(|it| it.take_up_schema(schema)))
+        self.decide(|it| it.take_up_schema(schema));
+        Ok(())
     }
 
     /// Has the record say that our slot exists, so that even empty disks can miss it.

@@ -45,7 +45,8 @@ impl Driver {
                 return Ok(_ = responder.send(Err(refusal(true, stop))));
             }
         }
-        Ok(_ = responder.send(Ok(Reply::TornDown { dropped_slots })))
+        _ = responder.send(Ok(Reply::TornDown { dropped_slots }));
+        Ok(())
     }
 
     /// Returns the connection that has the lock.

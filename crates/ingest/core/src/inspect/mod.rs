@@ -70,9 +70,12 @@ impl Inspector {
 
     /// How many errors a check of the source finds with this node's login, for the active and the pending config.
     pub async fn source_errors(&self) -> Result<usize, Refusal> {
-        let configs = self.read(State::load_without_tables).await?.unwrap_or_default().configs;
+        let state = self.read(State::load_without_tables).await?.unwrap_or_default();
+        let (layout, configs) = (state.layout(), state.configs);
         let catalogs = configs.active.iter().chain(&configs.pending);
-        let plans = Vec::from_iter(catalogs.filter_map(|it| Plan::compile_stored(it).ok()));
+        let plans = Vec::from_iter(
+            catalogs.filter_map(|it| Some(Plan::compile_stored(it).ok()?.of_source(&layout, 0))),
+        );
         let mut errors = 0;
         for plan in &plans {
             let (found, _) = self.source.check(&wanted_by(plan.definitions()), Some(plan)).await?;

@@ -101,7 +101,7 @@ impl Inspector {
         let schema =
             connection.describe(&wanted_by(old.iter().chain([&new]).flat_map(Plan::definitions))).await?;
         let schema = Arc::new(schema);
-        let schemas = Schemas(Sources::new(schema.clone()));
+        let schemas = Schemas { each: Sources::new(schema.clone()), layout: state.layout() };
         let new = schemas.fitted(admission::replan(&state.configs, &schemas, &new).unwrap_or(new));
         // Its names go to nobody, so any key will do.
         let new = state.configs.seal(new, &mut <rand::rngs::StdRng as rand::SeedableRng>::seed_from_u64(0));

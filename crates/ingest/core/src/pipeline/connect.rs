@@ -258,10 +258,11 @@ impl Connecting<'_> {
 
     /// Fails while the cluster's record names a deploy that the log has lost. Otherwise nothing is wrong with the source's identity.
     pub fn ensure_config_is_current(&mut self) -> Result {
-        match self.id {
-            SourceId::FIRST => ensure_config_is_current(&mut self.pipeline.writer),
-            _ => Ok(self.writer().report(ProblemKind::SourceIdentity, None)),
+        if self.id == SourceId::FIRST {
+            return ensure_config_is_current(&mut self.pipeline.writer);
         }
+        self.writer().report(ProblemKind::SourceIdentity, None);
+        Ok(())
     }
 
     /// The slot is gone, and no other is to be made.

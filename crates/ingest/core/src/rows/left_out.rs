@@ -111,7 +111,7 @@ impl LeftOut {
                 0 => format!("rows of {table} are left out ({count}); `verify` names the first {ROWS_NAMED}"),
                 _ => format!("more rows of {table} are left out ({count})"),
             };
-            let unnamed = Problem { kind: ProblemKind::LeftOutRow, message, count };
+            let unnamed = Problem { count, ..Problem::new(ProblemKind::LeftOutRow, message) };
             let named = rows.named.values().map(|message| Problem::new(ProblemKind::LeftOutRow, message));
             named.chain((count > 0).then_some(unnamed))
         })

@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use bucketsync_model::Fit;
+use bucketsync_model::{Fit, Layout};
 use bucketsync_rules::{Plan, TablePattern};
 use bucketsync_source_api::{Absence, ObjectId, Table, TableName};
 
 use super::source_tables::source_tables;
-use crate::api::sources::Sources;
+use crate::api::sources::{SourceId, Sources};
 use crate::table::Description;
 
 /// What the rules make the schema of a table that a query names without one.
@@ -43,11 +43,26 @@ pub struct SourceSchema {
 }
 
 /// A description from each source.
-pub struct Schemas(pub Sources<Arc<SourceSchema>>);
+pub struct Schemas {
+    pub each: Sources<Arc<SourceSchema>>,
+    pub layout: Layout,
+}
 
 impl Schemas {
+    /// Asks something of each source's description, and its part of the plan.
+    pub fn ask<T>(
+        &self,
+        plan: &Plan,
+        mut ask: impl FnMut(SourceId, &SourceSchema, &Plan) -> T,
+    ) -> Sources<T> {
+        let parts = if self.layout.is_single() { Vec::new() } else { plan.of_each_source(&self.layout) };
+        self.each.map_ids(|id| ask(id, &self.each[id], parts.get(id.nth()).unwrap_or(plan)))
+    }
+
+    /// If the sources need different fits, the check of each refuses the queries that would be wrong on it.
     pub fn best_fit(&self, plan: &Plan) -> Fit {
-        self.0.first().best_fit(plan)
+        let fits = self.ask(plan, |_, schema, part| schema.best_fit(part));
+        fits.iter().copied().find(|fit| !fit.is_none()).unwrap_or_default()
     }
 
     pub fn fitted(&self, plan: Plan) -> Plan {

@@ -5,6 +5,8 @@
 
 use std::collections::BTreeSet;
 
+use bucketsync_model::{Layout, TaggedSource};
+use bucketsync_rules::{Plan, Severity};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::source::OwnIdentity;
@@ -18,7 +20,19 @@ pub struct Listed<'a> {
     pub tags: &'a BTreeSet<String>,
 }
 
+impl Listed<'_> {
+    fn tagged(&self) -> TaggedSource {
+        TaggedSource { id: self.id.into(), tags: self.tags.clone() }
+    }
+}
+
 impl State {
+    /// The sources' ids and tags. It lists none if there is only one source.
+    pub fn layout(&self) -> Layout {
+        let sources = self.sources.iter().filter(|_| self.sources.are_several());
+        Layout::new(sources.map(|it| (&it.name, &it.tags)))
+    }
+
     /// Adds the `listed` sources that are new. Returns what the config asks for and does not get, each with its fix.
     pub fn enroll(&mut self, listed: &[Listed]) -> Vec<String> {
         let (first, others) = listed.split_first().expect("a service config has a connection");
@@ -67,6 +81,15 @@ impl State {
         let number = (1..MAX_SOURCES)
             .find(is_free)
             .ok_or_else(|| refuse(&format!("a cluster has at most {MAX_SOURCES} sources")))?;
+        let mut layout = self.layout();
+        layout.sources.extend(layout.is_single().then(|| first.tagged()).into_iter().chain([new.tagged()]));
+        for catalog in self.configs.active.iter().chain(&self.configs.pending) {
+            let findings =
+                Plan::compile_stored(catalog).map_or(Vec::new(), |plan| plan.layout_errors(&layout));
+            if let Some(error) = findings.iter().find(|it| it.severity == Severity::Error) {
+                return Err(refuse(&format!("sync config {} does not fit it: {error}", catalog.version)));
+            }
+        }
         let used = self.sources.iter().map(|it| it.tables.last_id()).max().unwrap_or_default();
         if !self.sources.are_several() {
             let source = self.sources.first_mut();

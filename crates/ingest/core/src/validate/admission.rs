@@ -17,7 +17,7 @@ use crate::rows::rules::Rules;
 use crate::schema::names::{Subject, absent, unresolved};
 use crate::schema::{Schemas, SourceSchema};
 use crate::state::State;
-use crate::validate::check_plan;
+use crate::validate::{check_across, check_plan};
 
 /// The state holds up to four configs, and has to fit in an entry along with much else.
 pub const MAX_CONFIG_BYTES: usize = 1 << 20;
@@ -119,7 +119,7 @@ pub fn replan(configs: &Configs, schemas: &Schemas, plan: &Plan) -> Option<Plan>
         let is_read = |table: &&Table| table.names().any(|it| pattern.matches(&it.schema, &it.name));
         let mut known = configs.active.iter().chain(configs.standbys().map(|it| &it.catalog));
         !known.any(|it| it.prefixes.contains_key(&link.fingerprint))
-            && !schemas.0.iter().flat_map(|it| it.tables()).filter(is_read).all(has_key)
+            && !schemas.each.iter().flat_map(|it| it.tables()).filter(is_read).all(has_key)
     })
 }
 
@@ -138,11 +138,14 @@ pub fn admit(
     if !errors.is_empty() {
         return Err(Refusal::Invalid(errors.iter().join("\n")));
     }
-    for (id, source) in state.sources.ids().zip(state.sources.iter()) {
-        if let Some((schemas, recorded)) = schemas.zip(state.recorded(id).reservations.as_ref()) {
-            let database = recorded.origin.database.id();
-            source.schema.masks.admit(plan, (&source.tables, &rules[id]), &schemas.0[id], database)?;
-        }
+    let admit_masks = |id, schema: &SourceSchema, part: &Plan| {
+        let (source, Some(recorded)) = (&state.sources[id], &state.recorded(id).reservations) else {
+            return Ok(());
+        };
+        source.schema.masks.admit(part, (&source.tables, &rules[id]), schema, recorded.origin.database.id())
+    };
+    if let Some(schemas) = schemas {
+        schemas.ask(plan, admit_masks).iter().try_for_each(Clone::clone)?;
     }
     Ok(plan
         .warnings()
@@ -170,13 +173,30 @@ pub fn find_obstacle(configs: &Configs, schemas: Option<&Schemas>, pending: &Pla
 fn assess(configs: &Configs, schemas: Option<&Schemas>, plan: &Plan) -> Assessment {
     let mut assessment = Assessment::default();
     assessment.errors.extend(unnamed_nulls(configs, plan));
-    for schema in schemas.iter().flat_map(|it| it.0.iter()) {
-        assess_source(configs, schema, plan, &mut assessment);
+    let Some(schemas @ Schemas { each, layout }) = schemas else { return assessment };
+    schemas.ask(plan, |id, schema, part| {
+        let Assessment { errors, missing, warnings } = assess_source(configs, schema, part);
+        let name = |finding: Finding| match layout.sources.get(id.nth()) {
+            Some(source) => {
+                Finding { problem: format!("in source `{}`, {}", source.id, finding.problem), ..finding }
+            }
+            None => finding,
+        };
+        assessment.errors.extend(errors.into_iter().map(name));
+        assessment.missing.extend(missing.into_iter().map(name));
+        assessment.warnings.extend(warnings.into_iter().map(name));
+    });
+    for finding in check_across(plan, layout, &each.iter().map(|it| Some(&**it)).collect_vec()) {
+        match finding.severity {
+            Severity::Error => assessment.errors.push(finding),
+            _ => assessment.warnings.push(finding),
+        }
     }
     assessment
 }
 
-fn assess_source(configs: &Configs, schema: &SourceSchema, plan: &Plan, assessment: &mut Assessment) {
+fn assess_source(configs: &Configs, schema: &SourceSchema, plan: &Plan) -> Assessment {
+    let mut assessment = Assessment::default();
     let active = configs.active.iter().flat_map(|it| it.prefixes.keys());
     let active: BTreeSet<_> = active.copied().collect();
     let kept = plan.definitions().iter().filter(|it| active.contains(&it.fingerprint)).count();
@@ -210,4 +230,5 @@ fn assess_source(configs: &Configs, schema: &SourceSchema, plan: &Plan, assessme
             _ => assessment.warnings.push(finding),
         }
     }
+    assessment
 }
