@@ -62,7 +62,7 @@ impl SourceWriter<'_> {
 
     /// Writes one row towards settling a group. Returns whether it is settled.
     pub(super) fn settle(&mut self, key: Key) -> Result<bool> {
-        let (rules, read) = (self.rules.clone(), &|key: Key| self.overlay.get(key.into()));
+        let (rules, read) = (self.intake().rules.clone(), &|key: Key| self.overlay.get(key.into()));
         let group = Group::load(key, read)?.filter(|it| rules.joins().has(it.definition));
         match group {
             Some(group) if !group.has_totals() => match group.next_turn(read)? {
