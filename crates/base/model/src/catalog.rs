@@ -41,6 +41,9 @@ pub struct Catalog {
 pub struct Fit {
     /// Nodes change the case of ASCII alone, as under Postgres's collation C.
     pub has_ascii_case: bool,
+    /// Keys tell true from 1, as MongoDB does.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub has_booleans: bool,
 }
 
 impl Fit {

@@ -2,7 +2,9 @@
 //!
 //! The form lives only in memory, so it may change with any release.
 
-use crate::Value;
+use std::borrow::Cow;
+
+use crate::{Tag, Tagged, Value};
 
 const NULL: u8 = 0;
 const INTEGER: u8 = 1;
@@ -11,6 +13,8 @@ const TEXT: u8 = 3;
 const BLOB: u8 = 4;
 /// Added to the tag of a value that only conditions and keys read.
 const STAND_IN: u8 = 0x80;
+/// The bits from this one up to that flag have the number of any [`Tag`].
+const TAG_SHIFT: u8 = 3;
 
 /// Each field is its name and its contents, both after a length, with a tag between them.
 #[derive(Clone, Copy, Debug)]
@@ -22,9 +26,17 @@ impl<'a> Document<'a> {
         Self::push_as(bytes, name, value, 0);
     }
 
-    /// Appends what conditions and keys read in place of the field of this name, which must come next.
-    pub fn push_stand_in(bytes: &mut Vec<u8>, name: &str, value: &Value) {
-        Self::push_as(bytes, name, value, STAND_IN);
+    /// The same for a field that may have a tag. `stand_in` is what conditions and keys read in its place.
+    pub fn push_typed(
+        bytes: &mut Vec<u8>,
+        name: &str,
+        value: &Value,
+        stand_in: Option<&Value>,
+        tag: Option<Tag>,
+    ) {
+        let flag = tag.map_or(0, |it| (it as u8) << TAG_SHIFT);
+        stand_in.inspect(|it| Self::push_as(bytes, name, it, flag | STAND_IN));
+        Self::push_as(bytes, name, value, flag);
     }
 
     fn push_as(bytes: &mut Vec<u8>, name: &str, value: &Value, flag: u8) {
@@ -50,10 +62,23 @@ impl<'a> Document<'a> {
     }
 
     /// The same, or its stand-in.
-    pub fn tested(mut self, name: &str) -> Option<Value<'a>> {
+    pub fn tested(self, name: &str) -> Option<Value<'a>> {
+        Some(match self.first(name)? {
+            (Some(Tag::Nested), Value::Text(Cow::Borrowed(json))) => Value::Text(Tag::strip(json)),
+            (_, value) => value,
+        })
+    }
+
+    /// The same with its tag, if it has one.
+    pub fn typed(self, name: &str) -> Option<Value<'a>> {
+        let (tag, value) = self.first(name)?;
+        Some(tag.into_iter().fold(value, |value, tag| Tagged::put(tag, value)))
+    }
+
+    fn first(mut self, name: &str) -> Option<(Option<Tag>, Value<'a>)> {
         let (_, tag, contents) =
             std::iter::from_fn(|| self.take_field()).find(|it| it.0 == name.as_bytes())?;
-        value(tag & !STAND_IN, contents)
+        Some((Tag::numbered((tag & !STAND_IN) >> TAG_SHIFT), value(tag, contents)?))
     }
 
     pub fn fields(mut self) -> impl Iterator<Item = (&'a str, Value<'a>)> {
@@ -72,7 +97,7 @@ impl<'a> Document<'a> {
 }
 
 fn value(tag: u8, contents: &[u8]) -> Option<Value<'_>> {
-    Some(match tag {
+    Some(match tag & ((1 << TAG_SHIFT) - 1) {
         INTEGER => Value::Integer(i64::from_le_bytes(*contents.first_chunk()?)),
         REAL => Value::Real(f64::from_le_bytes(*contents.first_chunk()?)),
         TEXT => Value::Text(str::from_utf8(contents).ok()?.into()),

@@ -13,6 +13,7 @@ mod op;
 mod period;
 mod revocation;
 mod sum;
+mod tagged;
 mod time;
 mod value;
 mod write_checkpoint;
@@ -28,6 +29,7 @@ pub use op::{Change, Op, Replaced, Row, WireOp};
 pub use period::Period;
 pub use revocation::{Revocation, Revocations, Standing};
 pub use sum::{Checksum, Digest};
+pub use tagged::{Tag, Tagged};
 pub use time::{SourceTime, unix_micros};
 pub use value::{FarTime, Subtyped, Value, WideNumber};
 pub use write_checkpoint::{

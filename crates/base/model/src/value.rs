@@ -108,6 +108,10 @@ impl Value<'_> {
     /// converts to the greatest integer or real.
     pub const NAN: Value<'static> = Value::Blob(Cow::Borrowed(b"9999999999999999999e999 NaN"));
 
+    /// What conditions and keys read for MongoDB's least and greatest values.
+    pub const MIN_KEY: Value<'static> = Value::Blob(Cow::Borrowed(b"\0MinKey"));
+    pub const MAX_KEY: Value<'static> = Value::Blob(Cow::Borrowed(b"\0MaxKey"));
+
     pub fn into_owned(self) -> Value<'static> {
         match self {
             Self::Null => Value::Null,

@@ -3,7 +3,7 @@
 //! These forms are stored and sent to tablets. Changing one changes the contents of buckets, and so calls for
 //! a new `selection::SEMANTICS`.
 
-use bucketsync_model::{FarTime, Value, WideNumber};
+use bucketsync_model::{FarTime, Tag, Tagged, Value, WideNumber};
 
 use crate::expr::{Failure, as_real, exact_integer, json};
 
@@ -21,6 +21,11 @@ pub fn push_value(out: &mut String, value: &Value) {
         Value::Integer(integer) => out.push_str(itoa::Buffer::new().format(*integer)),
         Value::Real(real) => push_real(out, *real),
         Value::Text(text) => push_string(out, text),
+        _ if let Some(Tagged { tag, text }) = Tagged::of(value) => match tag {
+            Tag::Boolean => out.push_str(if text == "1" { "true" } else { "false" }),
+            Tag::Nested => push_string(out, &Tag::strip_to_booleans(text)),
+            _ => push_string(out, text),
+        },
         Value::Blob(blob) => out.extend([r#"{"hex":""#, &hex::encode(blob), r#""}"#]),
     }
 }
@@ -73,6 +78,9 @@ pub fn read_tuple(text: &str) -> Result<Vec<Value<'_>>, Failure> {
     json::children(text, |_, child| {
         values.push(match child.strip_prefix(r#"{"hex":""#).and_then(|rest| rest.strip_suffix(r#""}"#)) {
             Some(digits) => hex::decode(digits).map(|blob| Value::Blob(blob.into())).or(Err(json::MALFORMED)),
+            None if matches!(child, "true" | "false") => {
+                json::to_value(child).map(|it| Tagged::put(Tag::Boolean, it))
+            }
             None => json::to_value(child),
         });
     })?;

@@ -15,7 +15,12 @@ impl Plan {
 
     /// The fit for a deploy now, whichever it has. `has_ascii_case` is true if the database's default collation is C.
     pub fn best_fit(&self, tables: &[SourceTable], has_ascii_case: bool) -> Fit {
-        Fit { has_ascii_case: has_ascii_case && self.nodes_should_keep_to_ascii(tables) }
+        Fit {
+            has_ascii_case: has_ascii_case && self.nodes_should_keep_to_ascii(tables),
+            has_booleans: !tables.is_empty()
+                && tables.iter().all(SourceTable::has_documents)
+                && self.definitions.iter().any(|it| it.may_match_booleans()),
+        }
     }
 
     #[must_use]
@@ -23,6 +28,9 @@ impl Plan {
         assert!(self.fit.is_none(), "a plan is fitted once");
         if fit.has_ascii_case {
             self.keep_nodes_to_ascii();
+        }
+        if fit.has_booleans {
+            self.keep_booleans_on_nodes();
         }
         Self { fit, ..self }
     }

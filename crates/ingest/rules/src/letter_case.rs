@@ -10,7 +10,7 @@ use bucketsync_model::Value;
 use crate::expr::{Expr, Function};
 use crate::plan::{Denial, Route, Slot, Step, Stream};
 use crate::selection::Field;
-use crate::{Definition, Diagnostic, Fault, Nuance, Plan, Severity, SourceTable};
+use crate::{Definition, Diagnostic, Fault, Plan, Severity, SourceTable};
 
 pub const CASES: [Function; 2] = [Function::Lower, Function::Upper];
 
@@ -85,7 +85,7 @@ impl Plan {
             let read = tables.iter().filter(|table| definition.tables.iter().any(|it| it.reads(table)));
             let others = read
                 .flat_map(|it| &it.columns)
-                .filter(|it| it.class.is_collatable() && it.nuance != Nuance::AsciiCase);
+                .filter(|it| it.class.is_collatable() && !it.nuance.has_ascii_case());
             let others = Vec::from_iter(others.map(|it| Field::Column(it.name.clone())));
             definition
                 .matched()
@@ -115,8 +115,7 @@ impl Plan {
                 inexact.flat_map(|(nth, it)| it.selections.iter().map(move |it| (nth, it)))
             {
                 let read = tables.iter().filter(|it| selection.table.reads(it));
-                let mut of_ascii =
-                    read.flat_map(|it| &it.columns).filter(|it| it.nuance == Nuance::AsciiCase);
+                let mut of_ascii = read.flat_map(|it| &it.columns).filter(|it| it.nuance.has_ascii_case());
                 let matched =
                     || selection.keys.iter().chain(selection.results()).chain(&selection.expansions);
                 let Some(column) = of_ascii.find(|column| {

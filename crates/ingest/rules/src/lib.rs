@@ -29,6 +29,7 @@
 
 mod accepted;
 mod access;
+mod booleans;
 mod compile;
 mod diagnostic;
 mod documents;

@@ -18,6 +18,8 @@ use crate::{Diagnostic, Diagnostics, SourceTable, TablePattern, ValueOptions};
 #[derive(Debug)]
 pub struct Plan {
     pub(crate) dialect: Dialect,
+    /// Whether a JSON null among the elements of an array is NULL, with or without `fixed_json_extract`.
+    pub(crate) keeps_json_nulls: bool,
     pub(crate) revision: Revision,
     pub(crate) options: ValueOptions,
     pub(crate) warnings: Vec<Diagnostic>,
@@ -104,7 +106,8 @@ impl Plan {
 
     /// The errors and warnings that only the columns' types reveal. None repeats one of [`Plan::warnings`].
     pub fn review(&self, tables: &[SourceTable]) -> Vec<Diagnostic> {
-        let mut found = Vec::from_iter(self.clock_faults().into_iter().map(|it| it.error));
+        let faults = self.clock_faults().into_iter().chain(self.spelling_faults(tables));
+        let mut found = Vec::from_iter(faults.map(|it| it.error));
         found.dedup();
         if tables.iter().any(SourceTable::has_documents) {
             found.extend(self.review_for_documents(tables));

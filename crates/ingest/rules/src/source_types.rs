@@ -109,8 +109,17 @@ pub enum Nuance {
     Collated(Collation),
     /// Text in which only the letters of ASCII have a case.
     AsciiCase,
+    /// Postgres's `jsonb`, in which a scalar is its own first and last element.
+    BinaryJson { has_ascii_case: bool },
     /// An array of collated texts, which the source does not keep as JSON.
     Set(Collation),
+}
+
+impl Nuance {
+    /// Whether only the letters of ASCII have a case in the column's text.
+    pub fn has_ascii_case(self) -> bool {
+        matches!(self, Self::AsciiCase | Self::BinaryJson { has_ascii_case: true })
+    }
 }
 
 /// What an equality of text ignores.

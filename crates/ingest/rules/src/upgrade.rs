@@ -5,10 +5,10 @@ use std::collections::BTreeSet;
 use bucketsync_model::Catalog;
 
 use crate::compile::{Dialect, Joining, Reading, compile_in_part};
-use crate::expr::Expr;
+use crate::expr::{Expr, Function};
 use crate::plan::{Grant, Slot, Step, Stream};
 use crate::selection::{Field, Member, Shape};
-use crate::{Definition, Nuance, Plan, Revision, Severity, SourceTable};
+use crate::{Definition, Plan, Revision, Severity, SourceTable};
 
 /// A stored config, beside its current reading.
 #[derive(Debug)]
@@ -155,12 +155,25 @@ impl Plan {
         let mut members = definition.selections.iter().flat_map(|selection| members(&selection.shape));
         let extracts_json =
             members.any(|member| matches!(member, Member::Named(_, value) if value.extracts_json()));
+        let values = || definition.selections.iter().flat_map(|it| it.values());
         let read = || tables.iter().filter(|table| definition.tables.iter().any(|it| it.reads(table)));
         extracts_json && self.dialect.respells_numbers() != earlier.dialect.respells_numbers()
             || self.hides_private_columns() != earlier.hides_private_columns()
                 && definition.column_that_star_decides(tables).is_some()
+            || (read().any(SourceTable::has_documents) || values().any(Expr::extracts_json))
+                && self.marks(definition) != earlier.marks(definition)
+            || self.keeps_json_nulls != earlier.keeps_json_nulls
+                && values().any(|it| it.calls(Function::LegacyJsonNulls))
+            || self.fit.has_booleans != earlier.fit.has_booleans && definition.may_match_booleans()
             || self.changes_case_otherwise(definition, earlier, definition)
-                && read().flat_map(|it| &it.columns).any(|it| it.nuance == Nuance::AsciiCase)
+                && read().flat_map(|it| &it.columns).any(|it| it.nuance.has_ascii_case())
+    }
+
+    /// How this plan's definition with that fingerprint has marked its constants. The fingerprint does not show that.
+    fn marks(&self, definition: &Definition) -> BTreeSet<(String, Vec<bool>)> {
+        let own = self.definitions.iter().filter(|it| it.fingerprint == definition.fingerprint);
+        let values = own.flat_map(|it| &it.selections).flat_map(|it| it.values());
+        values.map(|it| (it.to_string(), it.marks())).collect()
     }
 }
 

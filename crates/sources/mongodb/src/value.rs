@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::fmt::Write;
 
 use bigdecimal::BigDecimal;
-use bucketsync_model::{Document, FarTime, Subtyped, Value, WideNumber};
+use bucketsync_model::{Document, FarTime, Subtyped, Tag, Tagged, Value, WideNumber};
 use bucketsync_source_api::{Collation, Folding, Nuance, RowDecoder, ValueOptions};
 use mongodb::bson::error::Result;
 use mongodb::bson::raw::{RawBinaryRef, RawElement};
@@ -35,12 +35,15 @@ impl RowDecoder for Decoder {
             for element in RawDocument::from_bytes(bytes)?.iter_elements() {
                 let element = element?;
                 with_value(&element, |bson| {
-                    let (name, mut json) = (element.key().as_str(), Json::new(options, false));
-                    let synced = json.value(bson)?;
-                    if json.has_stand_in {
-                        Document::push_stand_in(&mut fields, name, &Json::new(options, true).value(bson)?);
-                    }
-                    Document::push(&mut fields, name, &synced);
+                    let mut json = Json::new(options, true);
+                    let (tested, tag) = json.value(bson)?;
+                    let synced = match &tested {
+                        _ if json.has_stand_in => Some(Json::new(options, false).value(bson)?.0),
+                        Value::Text(text) if json.has_tags => Some(Value::Text(Tag::strip(text))),
+                        _ => None,
+                    };
+                    let (value, stand_in) = synced.as_ref().map_or((&tested, None), |it| (it, Some(&tested)));
+                    Document::push_typed(&mut fields, element.key().as_str(), value, stand_in, tag);
                     Ok(())
                 })?;
             }
@@ -90,11 +93,12 @@ fn scalar(bson: RawBsonRef, options: ValueOptions) -> Option<Value> {
 fn stand_in(bson: RawBsonRef, synced: &Value) -> Option<Value<'static>> {
     use RawBsonRef as B;
     match (bson, synced) {
-        (B::MinKey, _) => Some(Value::Blob(b"\0MinKey".into())),
-        (B::MaxKey, _) => Some(Value::Blob(b"\0MaxKey".into())),
+        (B::MinKey, _) => Some(Value::MIN_KEY),
+        (B::MaxKey, _) => Some(Value::MAX_KEY),
         (B::Binary(binary), Value::Blob(bytes)) => {
             let subtype = binary.subtype.into();
-            (subtype != 0 || Subtyped::of(synced).is_some()).then(|| Subtyped { subtype, bytes }.value())
+            let is_ambiguous = Subtyped::of(synced).is_some() || Tagged::of(synced).is_some();
+            (subtype != 0 || is_ambiguous).then(|| Subtyped { subtype, bytes }.value())
         }
         (B::Timestamp(time), Value::Real(_)) => WideNumber::stand_in(&Time::from(time).0.to_string()),
         (B::Decimal128(_), Value::Text(text)) => {
@@ -108,6 +112,19 @@ fn stand_in(bson: RawBsonRef, synced: &Value) -> Option<Value<'static>> {
             let (year, is_bc) = (year.parse::<u32>().ok()?, text.starts_with('-'));
             let text = format!("{:04}-{rest}{}", year + u32::from(is_bc), if is_bc { " BC" } else { "" });
             Some(FarTime { text: &text, synced: "" }.value())
+        }
+        _ => None,
+    }
+}
+
+/// That of a scalar which is synced as a value of another type.
+fn tag(bson: RawBsonRef) -> Option<Tag> {
+    match bson {
+        RawBsonRef::Boolean(_) => Some(Tag::Boolean),
+        RawBsonRef::ObjectId(_) => Some(Tag::ObjectId),
+        RawBsonRef::DateTime(_) => Some(Tag::Date),
+        RawBsonRef::Binary(it) if it.subtype == BinarySubtype::Uuid && it.bytes.len() == 16 => {
+            Some(Tag::Uuid)
         }
         _ => None,
     }
@@ -148,21 +165,23 @@ struct Json {
     depth: usize,
     /// Whether it is for conditions and keys, and not for tablets.
     is_tested: bool,
-    /// Whether that makes a difference to what it has been given.
+    /// Whether that makes a difference to what it has been given, apart from tags.
     has_stand_in: bool,
+    has_tags: bool,
 }
 
 impl Json {
     fn new(options: ValueOptions, is_tested: bool) -> Self {
-        Self { text: String::new(), options, depth: 0, is_tested, has_stand_in: false }
+        Self { text: String::new(), options, depth: 0, is_tested, has_stand_in: false, has_tags: false }
     }
 
     /// Of a whole field.
-    fn value<'a>(&mut self, bson: RawBsonRef<'a>) -> Result<Value<'a>> {
-        match self.scalar(bson) {
-            Some(scalar) => Ok(scalar),
-            None => self.push(bson).map(|()| Value::Text(std::mem::take(&mut self.text).into())),
+    fn value<'a>(&mut self, bson: RawBsonRef<'a>) -> Result<(Value<'a>, Option<Tag>)> {
+        if let Some(scalar) = self.scalar(bson) {
+            return Ok((scalar, tag(bson)));
         }
+        self.push(bson)?;
+        Ok((Value::Text(std::mem::take(&mut self.text).into()), Some(Tag::Nested)))
     }
 
     fn scalar<'a>(&mut self, bson: RawBsonRef<'a>) -> Option<Value<'a>> {
@@ -173,6 +192,19 @@ impl Json {
     }
 
     fn push(&mut self, bson: RawBsonRef) -> Result<()> {
+        let Some(tag) = tag(bson).filter(|_| self.is_tested) else { return self.push_bare(bson) };
+        let start = self.text.len();
+        self.push_bare(bson)?;
+        // A far date's stand-in shows its type already.
+        if !self.text.ends_with('}') {
+            self.text.insert_str(start, tag.opening());
+            self.text.push('}');
+            self.has_tags = true;
+        }
+        Ok(())
+    }
+
+    fn push_bare(&mut self, bson: RawBsonRef) -> Result<()> {
         use RawBsonRef as B;
         match bson {
             B::Boolean(flag) if self.options.fixed_booleans_in_json => self.display(flag),
@@ -202,11 +234,11 @@ impl Json {
                 Value::Integer(integer) => self.text.push_str(itoa::Buffer::new().format(integer)),
                 Value::Text(text) => self.member("", &text),
                 Value::Null => self.text.push_str("null"),
-                other if self.is_tested => self.push_tested(&other),
-                _ => {
+                other if self.is_tested => {
                     self.has_stand_in = true;
-                    self.text.push_str("null");
+                    self.push_tested(&other);
                 }
+                _ => self.text.push_str("null"),
             },
         }
         Ok(())
@@ -243,10 +275,7 @@ impl Json {
                 match child {
                     _ if is_array => self.text.push_str(separator),
                     RawBsonRef::Undefined => return Ok(()),
-                    RawBsonRef::Binary(binary) if !self.is_tested && uuid(binary).is_none() => {
-                        self.has_stand_in = true;
-                        return Ok(());
-                    }
+                    RawBsonRef::Binary(binary) if !self.is_tested && uuid(binary).is_none() => return Ok(()),
                     _ => {
                         self.member(separator, element.key().as_str());
                         self.text.push(':');

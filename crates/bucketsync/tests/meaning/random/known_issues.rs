@@ -18,12 +18,6 @@ pub enum Issue {
     GrantByBytes,
     /// An equality that grants by a claim or another row misses a value that is spelt otherwise, such as 7.00 for 7.
     GrantBySpelling,
-    /// On MongoDB, a boolean is a number, an ObjectId or a UUID is a text, and binaries, subdocuments and arrays have no order.
-    TypesAsSynced,
-    /// Element 0 of a JSON scalar is that scalar in the source.
-    ElementOfScalar,
-    /// MySQL's `json_extract` gives JSON, and ours gives a value, as `->>` does.
-    JsonExtract,
     /// Rare forms, of which `rare_forms.txt` lists those that the default seeds draw.
     RareForm,
 }
@@ -63,7 +57,7 @@ fn table(kind: &str, value: &str) -> String {
 }
 
 /// Each line of `forms` is a type, a value, a query and its difference, separated by ` | `. Every one must still differ just so.
-async fn on_postgres(forms: &str) {
+pub async fn on_postgres(forms: &str) {
     let (postgres, mut found) = (Postgres::start().unwrap(), Vec::new());
     postgres.sql(TYPES).unwrap();
     for [kind, value, text, _] in lines(forms) {
@@ -76,7 +70,7 @@ async fn on_postgres(forms: &str) {
     assert_still_differ(forms, &found);
 }
 
-async fn on_mysql(forms: &str) {
+pub async fn on_mysql(forms: &str) {
     let (mysql, mut found) = (MySql::start().unwrap(), Vec::new());
     for [kind, value, text, _] in lines(forms) {
         mysql.sql(&format!("SET NAMES utf8mb4, sql_mode = ''; {}", table(kind, value))).unwrap();
@@ -88,7 +82,7 @@ async fn on_mysql(forms: &str) {
 }
 
 /// Each line has the field `a` and the same query as a filter, both in extended JSON, in place of a type and a value.
-async fn on_mongodb(forms: &str) {
+pub async fn on_mongodb(forms: &str) {
     let (server, mut found) = (MongoDb::start().await.unwrap(), Vec::new());
     let database = server.database().await.unwrap();
     let parse = |text| serde_json::from_str::<Bson>(text).unwrap();
@@ -110,7 +104,10 @@ fn lines(forms: &str) -> Vec<[&str; 4]> {
 }
 
 fn assert_still_differ(forms: &str, found: &[String]) {
-    let changed = lines(forms).into_iter().zip(found).filter(|(line, found)| line[3] != *found);
+    let changed = lines(forms)
+        .into_iter()
+        .zip(found)
+        .filter(|(line, found)| line[3].trim_start_matches("none") != *found);
     let changed = changed.map(|(line, found)| format!("{}: now `{found}`", line[2])).join("\n");
     assert!(changed.is_empty(), "these no longer differ as listed; delete any that is fixed:\n{changed}");
 }
@@ -136,54 +133,17 @@ async fn known_issue_a_grant_ignores_the_collation_on_mysql() {
 }
 
 #[tokio::test]
-#[ignore = "needs MongoDB"]
-async fn known_issue_values_compare_as_they_are_synced_on_mongodb() {
-    on_mongodb(
-        r#"true | {"a": 1} | a = 1 | extra 1
-        {"$oid": "65f0000000000000000000a1"} | {"a": {"$lt": "b"}} | a < 'b' | extra 1
-        {"k": 1} | {"$expr": {"$gte": ["$a", "$a"]}} | a >= a | missing 1"#,
-    )
-    .await;
-}
-
-#[tokio::test]
-async fn known_issue_a_json_scalar_has_no_first_element() {
-    on_postgres("jsonb | '7' | a ->> 0 IS NULL | extra 1").await;
-}
-
-#[tokio::test]
-#[ignore = "needs MySQL"]
-async fn known_issue_json_extract_unquotes_on_mysql() {
-    on_mysql(r#"json | '{"k": "7"}' | json_extract(a, '$.k') != 7 | missing 1"#).await;
-}
-
-#[tokio::test]
 async fn known_issue_rare_forms_differ() {
     on_postgres(
         r#"json | '{"k": 7.0}' | a ->> 'k' = auth.parameter('n') | extra 1
-        jsonb | '{"k": 1}' | a ->> 'k' = auth.parameter('yes') | extra 1
-        jsonb | '["x"]' | a ->> '0' IS NULL | missing 1"#,
+        jsonb | '{"k": 1}' | a ->> 'k' = auth.parameter('yes') | extra 1"#,
     )
     .await;
 }
 
-#[tokio::test]
-#[ignore = "needs MySQL"]
-async fn known_issue_rare_forms_differ_on_mysql() {
-    on_mysql(
-        r#"json | '{"k": true}' | a ->> '$.k' = true | extra 1
-        json | '{"k": "a "}' | a ->> '$.k' != 'a' | extra 1"#,
-    )
-    .await;
-}
-
+/// Keys and lookups' results keep no type but a boolean's, so that an app may store an id as a string in one collection.
 #[tokio::test]
 #[ignore = "needs MongoDB"]
-async fn known_issue_rare_forms_differ_on_mongodb() {
-    on_mongodb(r#"{"$oid": "65f0000000000000000000a1"} | {"a": {"$ne": {"$oid": "65F0000000000000000000A1"}}} | a != '65F0000000000000000000A1' | extra 1
-        {"k": true} | {"a.k": {"$ne": "true"}} | a ->> 'k' != 'true' | missing 1
-        {"$numberDecimal": "9.99"} | {"a": {"$regex": "^9"}} | a LIKE '9%' | extra 1
-        "b" | {"a": {"$gt": "2024-03-06T12:00:00Z"}} | a > '2024-03-06T12:00:00Z' | missing 1
-        {"$date": "2024-03-06T00:00:00Z"} | {"a": {"$lte": "ann"}} | _id IN (SELECT o._id FROM t AS o WHERE o.a <= auth.user_id()) | extra 1
-        "b" | {"$expr": "$a"} | a | missing 1"#).await;
+async fn known_issue_a_string_matches_the_id_that_it_spells_in_another_document() {
+    on_mongodb(r#"["65f0000000000000000000a1", {"$oid": "65f0000000000000000000a1"}] | {"$expr": {"$eq": [{"$first": "$a"}, {"$last": "$a"}]}} | a ->> 0 IN (SELECT o.a ->> 1 FROM t AS o) | extra 1"#).await;
 }

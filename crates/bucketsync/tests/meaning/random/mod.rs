@@ -13,6 +13,7 @@ pub mod mongodb;
 pub mod mysql;
 pub mod postgres;
 mod sql;
+mod types_of_values;
 mod verdict;
 
 use std::env;

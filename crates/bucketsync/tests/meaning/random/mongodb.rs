@@ -14,8 +14,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use serde_json::{Value as Json, json};
 
-use super::known_issues::Issue;
-use super::verdict::{Case, Excuse, Question, Reach, Rows, Source, Tally, Verdict};
+use super::verdict::{Case, Excuse, Question, Rows, Source, Tally, Verdict};
 use super::{ROWS, WORKERS, draws, seeds};
 use crate::items;
 use crate::mongodb::copy;
@@ -24,7 +23,6 @@ use crate::service::{Edition, Request, Service};
 const OPERATORS: [(&str, &str); 6] =
     [("=", "$eq"), ("!=", "$ne"), ("<", "$lt"), ("<=", "$lte"), (">", "$gt"), (">=", "$gte")];
 const KINDS: &str = "number; number; text; text; flag; date; date; oid; key; nested; mixed; mixed";
-const SYNCED: &str = "synced";
 const OID: &str = "070707070707070707070707";
 /// 2024-03-06, at midnight and at noon.
 const MIDNIGHT: i64 = 1_709_683_200_000;
@@ -170,26 +168,10 @@ fn truth(test: Bson) -> Bson {
     bson!({"$cond": [test, 1, 0]})
 }
 
-/// A value as queries see it, where that is a value of another type.
-fn as_synced(value: Bson) -> Bson {
-    match value {
-        Bson::Boolean(flag) => i32::from(flag).into(),
-        Bson::ObjectId(id) => id.to_hex().into(),
-        Bson::Binary(it) if it.subtype == BinarySubtype::Uuid => it.to_uuid().unwrap().to_string().into(),
-        Bson::Array(items) => items.into_iter().map(as_synced).collect(),
-        Bson::Document(fields) => {
-            Document::from_iter(fields.into_iter().map(|(name, it)| (name, as_synced(it)))).into()
-        }
-        _ => value,
-    }
-}
-
 /// A collection's name, and a pipeline for it.
 pub type Aggregation = (&'static str, Vec<Document>);
 
 struct Draw {
-    /// With one seed, a draw for [`SYNCED`] has the same documents and queries as that for `t`, with each value [`as_synced`].
-    collection: &'static str,
     random: StdRng,
     documents: Vec<Document>,
     claims: JsonObject,
@@ -200,7 +182,7 @@ struct Draw {
 }
 
 impl Draw {
-    fn new(collection: &'static str, seed: u64) -> Self {
+    fn new(seed: u64) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
         let documents = (0..ROWS as i32).map(|id| {
             let mut document = doc! {"_id": id};
@@ -222,15 +204,10 @@ impl Draw {
                 bson!([ObjectId::parse_str(OID).unwrap()]),
             ];
             document.insert("list", lists.choose(&mut random));
-            if collection == SYNCED {
-                as_synced(document.into()).as_document().unwrap().clone()
-            } else {
-                document
-            }
+            document
         });
         let documents = documents.collect();
         Self {
-            collection,
             random,
             documents,
             claims: JsonObject::new(),
@@ -253,7 +230,7 @@ impl Draw {
             _ => self.subquery(true),
         };
         let holds = |truth: &Bson| bson!({"$eq": [truth, 1]});
-        let collection = self.collection;
+        let collection = "t";
         let filter = |truth| {
             (collection, vec![doc! {"$match": {"$expr": holds(truth)}}, doc! {"$project": {"_id": 1}}])
         };
@@ -353,16 +330,7 @@ impl Draw {
 
     fn constant(&mut self, kind: &str) -> Operand {
         let value = constants(kind).choose(&mut self.random).unwrap().clone();
-        self.literal(value.to_string().replace('"', "'"), &value)
-    }
-
-    fn literal(&self, sql: String, value: &Json) -> Operand {
-        let constant = Operand::constant(sql, value);
-        if self.collection == SYNCED {
-            Operand { value: as_synced(constant.value), ..constant }
-        } else {
-            constant
-        }
+        Operand::constant(value.to_string().replace('"', "'"), &value)
     }
 
     /// As in a `find`, no value is less or greater than NaN or than a value of another type.
@@ -387,13 +355,7 @@ impl Draw {
             with_operands(bson!({"$cond": [{"$eq": [class("$$a"), class("$$b")]}, &compared, otherwise]}))
         };
         self.excuse.get_or_insert(Excuse::Unordered);
-        let (unsure, mut least) = (i32::from(!grants), ordered(i32::from(!grants)));
-        if self.collection == SYNCED {
-            let has_no_order =
-                bson!({"$in": [{"$type": &left.value}, ["binData", "object", "array", "minKey", "maxKey"]]});
-            least = bson!({"$cond": [has_no_order, unsure, least]});
-        }
-        Condition { sql, exact: ordered(0), least }
+        Condition { sql, exact: ordered(0), least: ordered(i32::from(!grants)) }
     }
 
     fn operator(&mut self, kind: &str) -> (&'static str, &'static str) {
@@ -447,7 +409,7 @@ impl Draw {
         let of = if self.one_in(4) { "mixed" } else { kind };
         let value =
             constants(of).choose(&mut self.random).cloned().filter(|_| !self.one_in(10)).unwrap_or_default();
-        let claim = self.literal(format!("auth.parameter('{name}')"), &value);
+        let claim = Operand::constant(format!("auth.parameter('{name}')"), &value);
         let is_spelt_otherwise = DATES[1..].iter().any(|it| value == it.0);
         self.has_null_claim |= value.is_null();
         self.claims.insert(name, value);
@@ -511,7 +473,7 @@ impl Draw {
 
 /// Documents with a field of every type.
 pub fn documents() -> Vec<Document> {
-    Draw::new("t", 1).documents
+    Draw::new(1).documents
 }
 
 impl Source for Database {
@@ -541,17 +503,10 @@ async fn a_query_gives_the_documents_that_the_source_gives_or_is_refused_on_mong
     let (server, mut tally) = (MongoDb::start().await.unwrap(), Tally::default());
     let database = server.database().await.unwrap();
     for seed in seeds() {
-        let [mut draw, mut synced] = ["t", SYNCED].map(|name| Draw::new(name, seed));
-        for draw in [&draw, &synced] {
-            let collection = database.collection::<Document>(draw.collection);
-            collection.drop().await.unwrap();
-            collection.insert_many(&draw.documents).await.unwrap();
-        }
-        let case = |_| {
-            let known = vec![(Issue::TypesAsSynced, Reach::Answer(synced.case().question))];
-            Case { known, ..draw.case() }
-        };
-        let (copied, cases) = (copy(&server).await, (0..draws()).map(case).collect_vec());
+        let (mut draw, collection) = (Draw::new(seed), database.collection::<Document>("t"));
+        collection.drop().await.unwrap();
+        collection.insert_many(&draw.documents).await.unwrap();
+        let (copied, cases) = (copy(&server).await, (0..draws()).map(|_| draw.case()).collect_vec());
         tally.judge(seed, &Service::new(&copied), &mut vec![database.clone(); WORKERS], &cases).await;
     }
     tally.finish("mongodb");

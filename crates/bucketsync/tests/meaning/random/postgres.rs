@@ -2,7 +2,6 @@ use bucketsync_testkit::Postgres;
 use futures::future::try_join_all;
 use tokio_postgres::{Client, SimpleQueryMessage};
 
-use super::known_issues::Issue;
 use super::sql::{ARITHMETIC, Dialect, Draw, FAMILY, Family, OF_TEXT};
 use super::verdict::{Rows, Source, Tally};
 use super::{WORKERS, seeds};
@@ -121,7 +120,7 @@ const DIALECT: Dialect = Dialect {
     tests: "A ILIKE 'A%'; A NOT ILIKE B",
     json: "A::jsonb",
     respelt: "code; mail; nick; exact; price; owed; amounts; wide; ->>",
-    known: &[(Issue::ElementOfScalar, "->> 0)"), (Issue::ElementOfScalar, "-> 0)")],
+    known: &[],
     everyday_tests: "flag; NOT flag; flag = true; flag = false; flag IS NOT TRUE; flag != other; coalesce(flag, false); n = 1; n != 1; n > 2; n <= big;
         n IN (1, 2); n NOT IN (1, 2); n BETWEEN 1 AND 7; n % 2 = 0; (n & 2) != 0; n + 1 > small; coalesce(n, 0) < 2; double > 0.25;
         price::numeric > 2; price + exact <= 0.3; plain = 'a'; plain != 'a'; plain <> ''; plain IN ('a', 'b'); plain NOT IN ('a', 'b');

@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use serde_json::{Value as Json, json};
 
 use super::known_issues::Issue;
-use super::verdict::{Case, Excuse, Question, Reach, Verdict};
+use super::verdict::{Case, Excuse, Question, Verdict};
 use super::{ROWS, draws};
 use crate::items;
 use crate::service::{Edition, Request};
@@ -246,7 +246,7 @@ impl Draw {
             _ => Edition::Three,
         };
         let forms = self.dialect.known.iter().filter(|(_, form)| shape != 0 && sql.ours.contains(form));
-        let known = forms.map(|(issue, _)| (*issue, Reach::Anything)).collect_vec();
+        let known = forms.map(|(issue, _)| *issue).collect_vec();
         Case {
             request: Request { query: sql.ours, edition, claims: std::mem::take(&mut self.claims) },
             question: Question { exact: sql.exact, least: self.if_lacking.map(|it| (it, sql.least)) },

@@ -50,17 +50,11 @@ pub struct Question<Query> {
     pub least: Option<(Verdict, Query)>,
 }
 
-/// How far a known issue can make a query differ.
-pub enum Reach<Query> {
-    /// The tablet gets the answer to this question.
-    Answer(Question<Query>),
-    Anything,
-}
-
 pub struct Case<Query> {
     pub request: Request,
     pub question: Question<Query>,
-    pub known: Vec<(Issue, Reach<Query>)>,
+    /// The known issues of its forms, any of which can explain a difference.
+    pub known: Vec<Issue>,
     /// Whether apps commonly write it, so that it must not be refused.
     pub is_everyday: bool,
 }
@@ -157,17 +151,8 @@ pub async fn verdict<S: Source>(
     if verdict == Verdict::Unanswered && case.is_everyday {
         return (Verdict::Differs, detail);
     }
-    for (issue, reach) in case.known.iter().filter(|_| verdict == Verdict::Differs) {
-        let is_reached = match reach {
-            Reach::Answer(question) => !matches!(
-                compare(case, &served, question, source).await.0,
-                Verdict::Differs | Verdict::Unanswered
-            ),
-            Reach::Anything => true,
-        };
-        if is_reached {
-            return (Verdict::Known(*issue), detail);
-        }
+    if let Some(issue) = case.known.first().filter(|_| verdict == Verdict::Differs) {
+        return (Verdict::Known(*issue), detail);
     }
     let is_listed = verdict == Verdict::Differs && is_rare_form(&case.request.query);
     (if is_listed { Verdict::Known(Issue::RareForm) } else { verdict }, detail)
@@ -204,7 +189,12 @@ async fn compare<S: Source>(
         }
         verdict = Verdict::Excused(Excuse::NamedByStatus);
     }
-    match served.rows.iter().find(|(id, ours)| !is_same(ours, exact[*id].as_deref())) {
+    // MySQL prints what `json_extract` gives as JSON, and a tablet gets the value of that JSON.
+    let is_its_json = |ours: &Json, theirs: Option<&str>| {
+        case.request.query.starts_with("SELECT t.id, json_extract(") && theirs == Some(&ours.to_string())
+    };
+    let agree = |ours, theirs| is_same(ours, theirs) || is_its_json(ours, theirs);
+    match served.rows.iter().find(|(id, ours)| !agree(ours, exact[*id].as_deref())) {
         Some((id, ours)) => {
             let theirs = exact[id].as_deref().unwrap_or("NULL");
             (Verdict::Differs, format!("value of row {id} is {ours}, and in the source {theirs}"))

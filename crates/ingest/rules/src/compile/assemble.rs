@@ -16,6 +16,7 @@ use super::buckets::{bucket_parameters, data_selection};
 use super::config::{Body, Config, Entry, NamedQueries};
 use super::cut::Part;
 use super::denials::untie_from_output;
+use super::logic::Logic;
 use super::lower::{Context, Language, lower};
 use super::order::bridge;
 use super::output::Output;
@@ -101,6 +102,7 @@ fn attempt(
         queries,
         ambiguous_keys: config.ambiguous_keys.clone(),
         dialect: config.dialect,
+        keeps_json_nulls: config.logic == Logic::Source,
         options: config.options,
         warnings: Vec::new(),
         definitions,
@@ -183,7 +185,10 @@ impl Registry for Builder<'_> {
         self.define(&name, DefinitionKind::Lookup, [(selection.canonical(), selection)].into())
     }
 
-    fn input(&mut self, input: Input) -> Slot {
+    fn input(&mut self, mut input: Input) -> Slot {
+        if self.config.logic == Logic::Source {
+            input.value = input.value.keeping_json_nulls(true);
+        }
         if input.value.any_leaf(|document| *document == Document::Subscription) {
             return Slot::Subscription(self.subscription_inputs.insert_full(input).0);
         }

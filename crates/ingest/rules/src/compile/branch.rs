@@ -200,8 +200,8 @@ impl Splitter<'_, '_> {
             known => is_true(known) == outcome.is_true,
         };
         let mut value = match value {
-            Expr::Literal(Literal(constant)) if passes(constant) => return Ok(vec![Branch::default()]),
-            Expr::Literal(Literal(Value::Null)) if self.logic == Logic::Sqlite => value.clone(),
+            Expr::Literal(Literal(constant, ..)) if passes(constant) => return Ok(vec![Branch::default()]),
+            Expr::Literal(Literal(Value::Null, ..)) if self.logic == Logic::Sqlite => value.clone(),
             Expr::Call(not @ (Function::Not | Function::SqlNot), operand) if self.logic.splits_at(*not) => {
                 return self.test(&operand[0], span, outcome.under(*not));
             }

@@ -9,7 +9,7 @@ use super::lower::{Language, Lowerer};
 use super::query::{Form, Scalar, Term};
 use super::report::{Checked, Problem, Span, suggest};
 use super::scalar::{UNPLACED, refuse};
-use crate::expr::{Expr, Function};
+use crate::expr::{Expr, Function, Literal};
 use crate::plan::Document;
 use crate::selection::Field;
 
@@ -153,6 +153,10 @@ impl Lowerer<'_, '_, '_> {
         }
         check_constants(name, &arguments)?;
         if name == "json_extract" {
+            let mut arguments = arguments;
+            if let Expr::Literal(Literal(Value::Text(_), is_marked)) = &mut arguments[1] {
+                *is_marked = true;
+            }
             let value = self.build(function, arguments)?;
             self.note_at(Form::JsonExtract, &value, self.sql.span(call))?;
             return Ok(value);

@@ -60,7 +60,7 @@ impl Logic {
         let count = arguments.len();
         // An OR of one operand marks a test of times.
         let is_connective = matches!(function, F::SqlAnd | F::SqlOr) && count > 1;
-        // There a request's 'null' matches nothing but that text, which is not worth a deploy that must name `nulls`.
+        // There a request's 'null' would match nothing but that text, which is not worth a deploy that must name `nulls`. Its input keeps the null.
         let only_looks_up = is_condition && matches!(function, F::Equal | F::InList | F::InJson)
             || matches!(function, F::JsonArray | F::LegacyJsonNulls | F::JsonEntries)
             || function.extraction().is_some();

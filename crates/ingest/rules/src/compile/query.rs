@@ -96,6 +96,8 @@ pub enum Form {
     AppendedBoolean,
     /// A call of `json_extract`, which has become `->>`.
     JsonExtract,
+    /// A comparison whose meaning can depend on the [marks](Expr::marks) of its constants.
+    Markable,
     /// Its two comparisons.
     Between,
     /// The operand of `length`, which has become what `char_length` does.

@@ -86,7 +86,11 @@ impl Lowerer<'_, '_, '_> {
                 } else if elements.contains(&Value::Null) {
                     self.warn_of_a_constant_null();
                 }
-                let elements = elements.into_iter().map(Expr::literal);
+                let has_booleans = json::has_booleans(array);
+                let elements = elements.into_iter().map(|it| match it {
+                    Value::Integer(flag @ (0 | 1)) if has_booleans => Expr::boolean(flag == 1),
+                    other => Expr::literal(other),
+                });
                 return self.call(
                     Function::InList,
                     arguments[..1].iter().cloned().chain(elements).collect(),
@@ -118,6 +122,12 @@ impl Lowerer<'_, '_, '_> {
                 self.note_at(form, &folded, self.sql.whole())?;
             }
             return self.copied(folded, span);
+        }
+        let has_a_number =
+            call.any_part(&|it| matches!(it.as_literal(), Some(Value::Integer(_) | Value::Real(_))));
+        if function.compares() && has_a_number && !call.marks().is_empty() {
+            let span = if *span == UNPLACED { self.sql.whole() } else { span.clone() };
+            self.notes.push((Form::Markable, Test { value: call.clone(), span }));
         }
         Ok(call)
     }
@@ -177,6 +187,9 @@ impl Lowerer<'_, '_, '_> {
         let (mut value, negated) = match expr {
             Sql::Nested(inner) | Sql::UnaryOp { op: ast::UnaryOperator::Plus, expr: inner } => {
                 return self.scalar(inner);
+            }
+            Sql::Value(value) if let ast::Value::Boolean(flag) = value.value => {
+                return self.copied(Expr::boolean(flag), &UNPLACED);
             }
             Sql::Value(value) => return self.copied(Expr::literal(literal(&value.value, "")?), &UNPLACED),
             Sql::Identifier(name) => return self.column(None, &sql::name(name), self.sql.span(expr)),
@@ -577,7 +590,6 @@ fn is_plain_value(value: &Scalar) -> bool {
 fn literal(value: &ast::Value, sign: &str) -> Checked<Value<'static>> {
     Ok(match value {
         ast::Value::Null => Value::Null,
-        ast::Value::Boolean(flag) => Value::Integer((*flag).into()),
         ast::Value::Number(digits, false) => {
             let number = format!("{sign}{digits}");
             let parsed = number.parse().map(Value::Integer).or_else(|_| number.parse().map(Value::Real));

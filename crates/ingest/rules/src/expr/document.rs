@@ -22,8 +22,10 @@ pub fn read<'a>(function: Function, document: Value<'a>, name: &Value) -> Value<
     match (function, found) {
         (_, None) => Value::Null,
         (Function::HasField, Some(_)) => Value::Integer(1),
-        (Function::TestedField, Some(Value::Real(real))) if real.is_nan() => Value::NAN,
-        (Function::TestedField, Some(value)) => value,
+        (Function::TestedField | Function::TypedField, Some(Value::Real(real))) if real.is_nan() => {
+            Value::NAN
+        }
+        (Function::TestedField | Function::TypedField, Some(value)) => value,
         (_, Some(value)) => as_synced(value),
     }
 }
@@ -36,6 +38,7 @@ fn find<'a>(function: Function, document: Document<'a>, name: &str) -> Option<Va
     };
     match function {
         Function::TestedField => document.tested(name),
+        Function::TypedField => document.typed(name),
         Function::WholeField => document.tested(name).filter(has_blob).or_else(|| document.get(name)),
         _ => document.get(name),
     }

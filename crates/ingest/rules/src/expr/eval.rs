@@ -4,12 +4,12 @@
 
 use std::cmp::Ordering;
 
-use bucketsync_model::{FarTime, Value, WideNumber};
+use bucketsync_model::{FarTime, Tag, Tagged, Value, WideNumber};
 
 use super::json::{self, Extract};
 use super::scalar::{self, boolean, compare, is_true};
 use super::{ABSENT, Clock, Expr, Failure, Function, Literal, Outcome};
-use super::{collation, decimal, document, far, geometry, sent, text, time, untyped};
+use super::{bson, collation, decimal, document, far, geometry, sent, text, time, untyped};
 
 impl<Leaf> Expr<Leaf> {
     #[inline]
@@ -25,7 +25,7 @@ impl<Leaf> Expr<Leaf> {
         read: &impl Fn(&'a Leaf) -> Outcome<'a>,
     ) -> Outcome<'a> {
         match self {
-            Self::Literal(Literal(value)) => Ok(value.borrowed()),
+            Self::Literal(Literal(value, ..)) => Ok(value.borrowed()),
             Self::Leaf(leaf) => read(leaf),
             Self::Call(function, arguments) => call(*function, arguments, clock, read),
         }
@@ -45,7 +45,7 @@ fn call<'a, Leaf>(
             let decisive = function == Function::Or;
             let mut result = Ok(boolean(!decisive));
             for value in values {
-                if matches!(value, Err(ABSENT)) {
+                if matches!(value, Err(ABSENT | bson::MISTAKEN)) {
                     result = value;
                 } else if is_true(&value?) == decisive {
                     return Ok(boolean(decisive));
@@ -58,7 +58,7 @@ fn call<'a, Leaf>(
             let mut result = Ok(boolean(!decisive));
             for value in values {
                 match value {
-                    Err(ABSENT) => result = Err(ABSENT),
+                    Err(ABSENT | bson::MISTAKEN) => result = value,
                     Ok(Value::Null) => result = result.and(Ok(Value::Null)),
                     Ok(value) if is_true(&value) != decisive => {}
                     value => return value.map(|_| boolean(decisive)),
@@ -66,9 +66,46 @@ fn call<'a, Leaf>(
             }
             result
         }
-        Function::Field | Function::TestedField | Function::WholeField | Function::HasField => Ok(
-            document::read(function, arguments[0].eval_at(clock, read)?, &arguments[1].eval_at(clock, read)?),
-        ),
+        Function::Field
+        | Function::TestedField
+        | Function::TypedField
+        | Function::WholeField
+        | Function::HasField => Ok(document::read(
+            function,
+            arguments[0].eval_at(clock, read)?,
+            &arguments[1].eval_at(clock, read)?,
+        )),
+        Function::TypedMember => {
+            let Expr::Call(inner, operands) = &arguments[0] else { unreachable!("it wraps an extraction") };
+            if inner.prepares_an_array() {
+                return bson::prepared(&operands[0].eval_at(clock, read)?, |it| {
+                    apply(*inner, it, None, None)
+                });
+            }
+            match (operands[0].eval_at(clock, read)?, operands[1].eval_at(clock, read)?) {
+                (Value::Null, _) | (_, Value::Null) => Ok(Value::Null),
+                (parent, selector) => {
+                    bson::member(&parent, &selector, inner.extraction().expect("it extracts"))
+                }
+            }
+        }
+        Function::Tagged => {
+            let tag = arguments[1].as_literal().and_then(|it| Tag::numbered(scalar::as_integer(it) as u8));
+            Ok(Tagged::put(tag.expect("it is a tag's number"), arguments[0].eval_at(clock, read)?))
+        }
+        Function::TaggedByShape => arguments[0].eval_at(clock, read).map(bson::by_shape),
+        Function::Untagged => arguments[0].eval_at(clock, read).map(Tagged::remove),
+        Function::ByBsonTypes => {
+            let Expr::Call(test, sides) = &arguments[0] else { unreachable!("it wraps a comparison") };
+            let sides = [sides[0].eval_at(clock, read)?, sides[1].eval_at(clock, read)?];
+            let [code, unordered] =
+                [2, 3].map(|nth| arguments[nth].as_literal().filter(|it| **it != Value::Null));
+            bson::test(*test, sides, code, || arguments[1].eval_at(clock, read), unordered)
+        }
+        Function::BsonTruth => match arguments[0].eval_at(clock, read)? {
+            Value::Null => Ok(Value::Null),
+            value => bson::truth(&value),
+        },
         Function::Present => match arguments[0].eval_at(clock, read)? {
             Value::Null if arguments[1].eval_at(clock, read)? == Value::Null => Err(ABSENT),
             value => Ok(value),
@@ -90,7 +127,8 @@ fn call<'a, Leaf>(
         Function::Numerically | Function::IfComparable => {
             let Expr::Call(order, sides) = &arguments[0] else { unreachable!("it wraps a comparison") };
             let code = sides.get(2).and_then(Expr::as_literal).map(Value::borrowed);
-            let sides = match (sides[0].eval_at(clock, read)?, sides[1].eval_at(clock, read)?) {
+            let side = |nth: usize| sides[nth].eval_at(clock, read).map(Tagged::remove);
+            let sides = match (side(0)?, side(1)?) {
                 (a, b) if function == Function::IfComparable => {
                     if untyped::are_comparable(&a, &b) {
                         Ok((a, b))
@@ -121,7 +159,10 @@ fn call<'a, Leaf>(
         }
         Function::Loosely => {
             let Expr::Call(test, sides) = &arguments[0] else { unreachable!("it wraps a comparison") };
-            let sides = sides.iter().map(|it| it.eval_at(clock, read)).collect::<Result<Vec<_>, _>>()?;
+            let sides = sides
+                .iter()
+                .map(|it| it.eval_at(clock, read).map(Tagged::remove))
+                .collect::<Result<Vec<_>, _>>()?;
             let is_untyped = [1, 2].map(|nth| arguments[nth].as_literal().is_some_and(is_true));
             match (untyped::test_loosely(*test, sides, is_untyped, arguments.len() > 3)?, arguments.get(3)) {
                 (None, Some(otherwise)) => otherwise.eval_at(clock, read),
@@ -177,7 +218,11 @@ fn call<'a, Leaf>(
             super::clock::call(function, arguments, clock, &|expr, clock| expr.eval_at(clock, read))
         }
         _ => {
-            let read = |value| if function.knows_stand_ins() { value } else { far::as_text(value) };
+            let read = |value| match function {
+                Function::Nullif => value,
+                _ if function.knows_stand_ins() => Tagged::remove(value),
+                _ => far::as_text(value),
+            };
             let mut next = || values.next().transpose().map(|value| value.map(read));
             apply(function, next()?.unwrap_or_default(), next()?, next()?).and_then(text::within_limit)
         }

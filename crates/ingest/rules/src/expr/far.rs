@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use bucketsync_model::{FarTime, Subtyped, Value, WideNumber};
+use bucketsync_model::{FarTime, Subtyped, Tagged, Value, WideNumber};
 
 use super::calendar::Time;
 
@@ -19,9 +19,10 @@ pub fn compare(far: FarTime, other: &Value) -> Ordering {
     micros(far.text).cmp(&micros(text)).then_with(|| far.text.cmp(text))
 }
 
-/// The text of a far time or a wide number, or a binary's bare bytes. Any other value stays as it is.
+/// The text of a far time or a wide number, a binary's bare bytes, or a value without its tag. Any other value stays as it is.
 #[inline]
 pub fn as_text(value: Value<'_>) -> Value<'_> {
+    let value = Tagged::remove(value);
     if let Some(binary) = Subtyped::of(&value) {
         return Value::Blob(binary.bytes.to_vec().into());
     }

@@ -141,6 +141,19 @@ functions! {
     Field = "field", Syntax;
     TestedField = "tested_field", Syntax;
     HasField = "has_field", Syntax;
+    /// That field with its [tag](bucketsync_model::Tag), and the same for its argument, which extracts from such a value or prepares it as an array.
+    TypedField = "typed_field", Syntax;
+    TypedMember = "typed_member", Syntax;
+    /// A value and the number of the tag to put on it.
+    Tagged = "tagged", Syntax;
+    /// A value with the tag that its spelling suggests, and a value without its tag.
+    TaggedByShape = "tagged_by_shape", Syntax;
+    Untagged = "untagged", Syntax;
+    /// A test of two values with their tags, the same test without them, a collation's code, and the result for values that have no order.
+    /// Either of the last two may be NULL.
+    ByBsonTypes = "by_bson_types", Syntax;
+    /// A value with its tag, as a condition.
+    BsonTruth = "bson_truth", Syntax;
     /// Its first argument. It fails as [`ABSENT`](super::ABSENT) if both are NULL.
     Present = "present", Syntax;
     NullIfAbsent = "null_if_absent", Syntax;
@@ -231,7 +244,7 @@ impl Function {
             Self::LegacyJsonValue => (false, true),
             _ => return None,
         };
-        Some(Extract { as_json, legacy, respells: false, as_written: false, is_of_mysql: false })
+        Some(Extract { as_json, legacy, ..Extract::default() })
     }
 
     /// `->` for `->>`, and the reverse.
@@ -261,9 +274,12 @@ impl Function {
             || matches!(self, Self::InList | Self::InJson | Self::Overlaps | Self::Like | Self::Nullif)
     }
 
-    /// Whether its first argument is a comparison, of which it only changes the meaning.
+    /// Whether its first argument is a comparison or an extraction, of which it only changes the meaning.
     pub fn wraps_a_comparison(self) -> bool {
-        matches!(self, Self::Numerically | Self::IfComparable | Self::Loosely)
+        matches!(
+            self,
+            Self::Numerically | Self::IfComparable | Self::Loosely | Self::ByBsonTypes | Self::TypedMember
+        )
     }
 
     /// Whether only the truth of this argument matters, of `count` in all.
@@ -341,6 +357,7 @@ impl Function {
         matches!(self, ExactAdd | ExactSubtract | ExactMultiply | ExactDivide | ExactRemainder)
             || matches!(self, Significant | HexOfNumber | Sent)
             || matches!(self, Round | RoundToEven | Single | Unsigned | Utf8 | DaysBetween)
+            || matches!(self, ByBsonTypes | BsonTruth)
             || matches!(self, IfComparable | Number | NumberIfSpelt | IsSet | TestedField | WholeField)
             || matches!(self, Collated | CollatedLike | AsciiLower | AsciiUpper | DateMicros | Loosely)
     }

@@ -6,7 +6,7 @@ use std::collections::{HashMap, HashSet};
 use std::fmt;
 use std::ops::Range;
 
-use bucketsync_model::{Value, WideNumber};
+use bucketsync_model::{Tag, Tagged, Value, WideNumber};
 use indexmap::IndexMap;
 use serde::de::{IgnoredAny, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
@@ -152,9 +152,10 @@ pub fn elements<'a>(value: &'a Value) -> Result<Vec<Value<'a>>, Failure> {
 
 /// Visits the [`elements`] one at a time. A value of each takes many times the memory of its text.
 pub fn each_element<'a>(value: &'a Value, mut visit: impl FnMut(Value<'a>)) -> Result<(), Failure> {
-    let json = match value {
+    let (json, to_value): (&str, fn(&str) -> Outcome) = match value {
         Value::Null => return Ok(()),
-        Value::Text(json) => json,
+        Value::Text(json) => (json, to_value),
+        _ if let Some(Tagged { tag: Tag::Nested, text }) = Tagged::of(value) => (text, super::bson::of_json),
         _ => return Err(NOT_AN_ARRAY),
     };
     let mut outcome = Ok(());
@@ -212,6 +213,13 @@ pub fn nulls_as_text(value: Value<'_>) -> Outcome<'_> {
     Ok(if copied == 0 { value } else { Value::Text((quoted + &json[copied..]).into()) })
 }
 
+/// Whether true or false is among the [`elements`].
+pub fn has_booleans(array: &Value) -> bool {
+    let mut is_found = false;
+    _ = children(&text::of(array.borrowed()), |_, child| is_found |= matches!(child, "true" | "false"));
+    is_found
+}
+
 pub fn require_array(value: Value<'_>) -> Outcome<'_> {
     if matches!(&value, Value::Text(json) if opens_with(json, '[')) { Ok(value) } else { Err(NOT_AN_ARRAY) }
 }
@@ -237,7 +245,7 @@ pub fn keys(json: &str) -> Outcome<'static> {
     }
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Extract {
     /// `->` rather than `->>`.
     pub as_json: bool,
@@ -249,16 +257,37 @@ pub struct Extract {
     pub as_written: bool,
     /// As in MySQL, `->>` gives the text 'null' for a JSON null, and `[0]` of what is no array is that value.
     pub is_of_mysql: bool,
+    /// As in `jsonb`, the elements 0 and -1 of a scalar are that scalar.
+    pub is_of_jsonb: bool,
+    /// As in Postgres, a key that spells a number is no index.
+    pub is_key_only: bool,
+    /// `->>` gives NULL for a JSON null, even if it is `legacy`.
+    pub keeps_null: bool,
+    /// `->>` gives true and false with their tag.
+    pub keeps_boolean: bool,
 }
 
 impl Extract {
     pub const AS_WRITTEN: i64 = 1;
     pub const OF_MYSQL: i64 = 2;
+    pub const OF_JSONB: i64 = 4;
+    pub const KEY_ONLY: i64 = 8;
+    pub const KEEPS_NULL: i64 = 16;
+    pub const KEEPS_BOOLEAN: i64 = 32;
 
     /// With the flags above, which an extraction may have as its third argument.
     pub fn with(self, flags: Option<&Value>) -> Self {
         let flags = flags.map_or(0, super::as_integer);
-        Self { as_written: flags & Self::AS_WRITTEN != 0, is_of_mysql: flags & Self::OF_MYSQL != 0, ..self }
+        let has = |flag| flags & flag != 0;
+        Self {
+            as_written: has(Self::AS_WRITTEN),
+            is_of_mysql: has(Self::OF_MYSQL),
+            is_of_jsonb: has(Self::OF_JSONB),
+            is_key_only: has(Self::KEY_ONLY),
+            keeps_null: has(Self::KEEPS_NULL),
+            keeps_boolean: has(Self::KEEPS_BOOLEAN),
+            ..self
+        }
     }
 }
 
@@ -315,12 +344,14 @@ fn extract_from<'a>(
 ) -> Outcome<'a> {
     let mut found = Some(json);
     let mut descend = |step| {
-        if !(how.is_of_mysql
-            && matches!(step, Step::Index(0))
-            && found.is_some_and(|it| !opens_with(it, '[')))
-        {
-            found = found.map(|parent| child(parent, step)).transpose()?.flatten();
-        }
+        let Some(parent) = found else { return Ok(()) };
+        let is_array = opens_with(parent, '[');
+        found = match step {
+            Step::Index(0) if how.is_of_mysql && !is_array => found,
+            Step::Index(0 | -1) if how.is_of_jsonb && !is_array && !opens_with(parent, '{') => found,
+            Step::Key(_) if is_array && (how.is_key_only || how.is_of_mysql) => None,
+            _ => child(parent, step)?,
+        };
         Ok(())
     };
     let name = text::of(selector.borrowed());
@@ -333,7 +364,7 @@ fn extract_from<'a>(
     }
     match found.map(str::trim_ascii) {
         None => Ok(Value::Null),
-        Some("null") if how.as_json == how.legacy && !how.is_of_mysql => Ok(Value::Null),
+        Some("null") if how.keeps_null || how.as_json == how.legacy && !how.is_of_mysql => Ok(Value::Null),
         Some(found) if how.as_written && (how.as_json || !found.starts_with('"')) => {
             Ok(Value::Text(found.into()))
         }
@@ -342,6 +373,9 @@ fn extract_from<'a>(
             respell(&mut respelt, found, MAX_RESPELT_DEPTH).map(|()| Value::Text(respelt.into()))
         }
         Some(found) if how.as_json || found == "null" => Ok(Value::Text(minify(found))),
+        Some(found @ ("true" | "false")) if how.keeps_boolean => {
+            to_value(found).map(|it| Tagged::put(Tag::Boolean, it))
+        }
         Some(found) => to_value(found),
     }
 }

@@ -3,6 +3,7 @@
 //! What a leaf stands for changes as a query is compiled, so the tree is generic over it. The compiler bounds
 //! the depth of every tree, and so everything here may recurse.
 
+mod bson;
 mod calendar;
 mod clock;
 mod collation;
@@ -48,9 +49,24 @@ pub enum Expr<Leaf> {
     Call(Function, Vec<Self>),
 }
 
-/// A constant. It is never NaN, so it equals itself.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Literal(pub Value<'static>);
+/// A constant, and whether it is marked. It is never NaN, so it equals itself.
+///
+/// A marked 1 or 0 was written as true or false, and a marked path is that of a `json_extract`. Only some sources heed those spellings, so
+/// a mark changes neither equality nor the canonical form, and no fingerprint depends on it.
+#[derive(Clone, Debug)]
+pub struct Literal(pub Value<'static>, pub bool);
+
+impl Literal {
+    pub fn is_boolean(&self) -> bool {
+        self.1 && matches!(self.0, Value::Integer(_))
+    }
+}
+
+impl PartialEq for Literal {
+    fn eq(&self, other: &Self) -> bool {
+        self.0 == other.0
+    }
+}
 
 impl Eq for Literal {}
 
@@ -61,10 +77,14 @@ impl Hash for Literal {
 }
 
 impl<Leaf> Expr<Leaf> {
-    pub const NULL: Self = Self::Literal(Literal(Value::Null));
+    pub const NULL: Self = Self::Literal(Literal(Value::Null, false));
 
     pub fn literal(value: Value) -> Self {
-        Self::Literal(Literal(value.into_owned()))
+        Self::Literal(Literal(value.into_owned(), false))
+    }
+
+    pub fn boolean(flag: bool) -> Self {
+        Self::Literal(Literal(Value::Integer(flag.into()), true))
     }
 
     pub fn text(text: &str) -> Self {
@@ -77,7 +97,7 @@ impl<Leaf> Expr<Leaf> {
 
     pub fn as_literal(&self) -> Option<&Value<'static>> {
         match self {
-            Self::Literal(Literal(value)) => Some(value),
+            Self::Literal(Literal(value, ..)) => Some(value),
             _ => None,
         }
     }
@@ -98,6 +118,21 @@ impl<Leaf> Expr<Leaf> {
 
     pub fn any_part(&self, test: &impl Fn(&Self) -> bool) -> bool {
         test(self) || matches!(self, Self::Call(_, arguments) if arguments.iter().any(|it| it.any_part(test)))
+    }
+
+    /// Whether it is a member that the query reads by `json_extract`, which has become `->>`.
+    pub fn is_json_extract(&self) -> bool {
+        matches!(self, Self::Call(function, sides) if function.extraction().is_some() && matches!(sides[1], Self::Literal(Literal(_, true))))
+    }
+
+    /// For each constant that can have a [mark](Literal), whether it has one.
+    pub fn marks(&self) -> Vec<bool> {
+        match self {
+            Self::Literal(Literal(Value::Integer(0 | 1), is_boolean)) => vec![*is_boolean],
+            Self::Literal(Literal(Value::Text(path), is_marked)) if path.starts_with('$') => vec![*is_marked],
+            Self::Call(_, arguments) => arguments.iter().flat_map(Self::marks).collect(),
+            _ => Vec::new(),
+        }
     }
 
     pub fn calls(&self, function: Function) -> bool {
@@ -123,8 +158,34 @@ impl<Leaf> Expr<Leaf> {
     /// Wraps each extraction from JSON in [`Function::Respelt`].
     pub fn respelt(self) -> Self {
         let Self::Call(function, arguments) = self else { return self };
+        // That is only tested.
+        if function == Function::TypedMember {
+            return Self::Call(function, arguments);
+        }
         let call = Self::Call(function, arguments.into_iter().map(Self::respelt).collect());
         if function.extraction().is_some() { Self::Call(Function::Respelt, vec![call]) } else { call }
+    }
+
+    /// Has a JSON null be NULL where it would be the text 'null' without `fixed_json_extract`. The compiler leaves those places as
+    /// they are, since a fingerprint or the meaning of a config that names no `nulls` would change with them.
+    pub fn keeping_json_nulls(self, in_extractions: bool) -> Self {
+        let Self::Call(function, arguments) = self else { return self };
+        let mut arguments =
+            Vec::from_iter(arguments.into_iter().map(|it| it.keeping_json_nulls(in_extractions)));
+        match function {
+            // Its argument has lost the call that it wrapped.
+            Function::TypedMember if !matches!(&arguments[0], Self::Call(it, _) if it.extraction().is_some() || it.prepares_an_array()) =>
+            {
+                return arguments.remove(0);
+            }
+            Function::LegacyJsonNulls => return arguments.remove(0),
+            Function::LegacyJsonValue if in_extractions => {
+                let flags = arguments.split_off(2).first().and_then(Self::as_literal).map_or(0, as_integer);
+                arguments.push(Self::integer(flags | json::Extract::KEEPS_NULL));
+            }
+            _ => {}
+        }
+        Self::Call(function, arguments)
     }
 
     pub fn extracts_json(&self) -> bool {
@@ -135,8 +196,8 @@ impl<Leaf> Expr<Leaf> {
     /// A measure of the memory that it takes: its nodes, and one more for each 32 bytes of text.
     pub fn weight(&self) -> usize {
         match self {
-            Self::Literal(Literal(Value::Text(text))) => 1 + text.len() / 32,
-            Self::Literal(Literal(Value::Blob(blob))) => 1 + blob.len() / 32,
+            Self::Literal(Literal(Value::Text(text), ..)) => 1 + text.len() / 32,
+            Self::Literal(Literal(Value::Blob(blob), ..)) => 1 + blob.len() / 32,
             Self::Call(_, arguments) => 1 + arguments.iter().map(Self::weight).sum::<usize>(),
             _ => 1,
         }
@@ -154,17 +215,23 @@ impl<Leaf> Expr<Leaf> {
 impl<Leaf: fmt::Display> fmt::Display for Expr<Leaf> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Literal(Literal(Value::Text(text))) => write!(f, "'{}'", text.replace('\'', "''")),
-            Self::Literal(Literal(value)) => {
+            Self::Literal(Literal(Value::Text(text), ..)) => write!(f, "'{}'", text.replace('\'', "''")),
+            Self::Literal(Literal(value, ..)) => {
                 let mut json = String::new();
                 crate::encode::push_value(&mut json, value);
                 f.write_str(&json)
             }
             Self::Leaf(leaf) => leaf.fmt(f),
             // These are only on routes and in bound queries, which have no fingerprint.
-            Self::Call(Function::Numerically | Function::Loosely | Function::IsSet, comparison) => {
-                comparison[0].fmt(f)
-            }
+            Self::Call(
+                Function::Numerically
+                | Function::Loosely
+                | Function::IsSet
+                | Function::ByBsonTypes
+                | Function::Tagged
+                | Function::TaggedByShape,
+                comparison,
+            ) => comparison[0].fmt(f),
             Self::Call(Function::CompareTimes, parts)
                 if let Some(Value::Text(operator)) = parts[1].as_literal() =>
             {

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::cmp::Ordering;
 
-use bucketsync_model::{FarTime, Value, WideNumber};
+use bucketsync_model::{FarTime, Tagged, Value, WideNumber};
 
 use super::{Outcome, decimal, far};
 
@@ -56,6 +56,8 @@ pub fn compare(a: &Value, b: &Value) -> Option<Ordering> {
         (Integer(a), Real(b)) => Some((*a as f64).partial_cmp(b)?.then(i128::from(*a).cmp(&(*b as i128)))),
         (Real(_), Integer(_)) => compare(b, a).map(Ordering::reverse),
         (Text(a), Text(b)) => Some(a.cmp(b)),
+        _ if let Some(a) = Tagged::of(a) => compare(&a.untagged(), b),
+        _ if let Some(b) = Tagged::of(b) => compare(a, &b.untagged()),
         _ if WideNumber::of(a).is_some() => decimal::compare(a, b),
         _ if WideNumber::of(b).is_some() => decimal::compare(b, a).map(Ordering::reverse),
         _ if let Some(a) = FarTime::of(a) => Some(far::compare(a, b)),

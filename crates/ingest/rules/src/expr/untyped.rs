@@ -79,7 +79,11 @@ pub fn spelt_number(text: &str) -> Option<Value<'static>> {
     parse_exactly(text).ok().or_else(|| Some(Value::Integer(flag()? as i64)))
 }
 
-fn canonical_uuid(text: &str) -> Option<String> {
+pub fn canonical_object_id(text: &str) -> Option<String> {
+    (text.len() == 24 && text.bytes().all(|it| it.is_ascii_hexdigit())).then(|| text.to_ascii_lowercase())
+}
+
+pub fn canonical_uuid(text: &str) -> Option<String> {
     Some(uuid::Uuid::try_parse(text).ok()?.hyphenated().to_string())
 }
 
@@ -101,8 +105,7 @@ pub fn other_spellings(value: &Value) -> Vec<Value<'static>> {
     let text = |text: String| Value::Text(text.into());
     match value {
         Value::Text(own) => {
-            let is_object_id = own.len() == 24 && own.bytes().all(|it| it.is_ascii_hexdigit());
-            let id = canonical_uuid(own).or_else(|| is_object_id.then(|| own.to_ascii_lowercase()));
+            let id = canonical_uuid(own).or_else(|| canonical_object_id(own));
             let texts = id.into_iter().chain(as_dates(own)).filter(|it| it != own);
             spelt_number(own).into_iter().chain(texts.map(text)).collect()
         }

@@ -148,7 +148,7 @@ impl Search<'_> {
                 && (walk.reads_request(&denial.probe[nth])
                     || inner.reads_request(&denial.route.parameters[nth]))
         };
-        let respelt = respellings(&probe, is_requested);
+        let respelt = respellings(&probe, walk.plan.fit.has_booleans, is_requested);
         let found = respelt
             .iter()
             .filter_map(|it| results.find(&identity(it), it))

@@ -1,6 +1,6 @@
 //! One path along a grant's route, and the values that its steps have produced.
 
-use bucketsync_model::Value;
+use bucketsync_model::{Tag, Tagged, Value};
 
 use super::search::BucketRef;
 use super::{LimitError, LookupRow};
@@ -17,18 +17,33 @@ const MAX_RESPELLINGS: usize = 81;
 /// The lists that differ from `values` only in how the request's values are spelt.
 pub(super) fn respellings<'v>(
     values: &[Value<'v>],
+    has_booleans: bool,
     is_requested: impl Fn(usize) -> bool,
 ) -> Vec<Vec<Value<'v>>> {
     let mut all = vec![values.to_vec()];
     for (nth, value) in values.iter().enumerate().filter(|(nth, _)| is_requested(*nth)) {
         let count = all.len();
-        for other in other_spellings(value).into_iter().filter(|_| count < MAX_RESPELLINGS) {
+        for other in spellings(value, has_booleans).into_iter().filter(|_| count < MAX_RESPELLINGS) {
             let start = all.len();
             all.extend_from_within(..count);
             all[start..].iter_mut().for_each(|it| it[nth] = other.clone());
         }
     }
     all.split_off(1)
+}
+
+/// With `has_booleans`, keys tell true from 1, so each of those is another spelling of the other.
+fn spellings(value: &Value, has_booleans: bool) -> Vec<Value<'static>> {
+    if !has_booleans {
+        return other_spellings(value);
+    }
+    let plain = Tagged::remove(value.borrowed()).into_owned();
+    let mut all = other_spellings(&plain);
+    all.push(plain);
+    let flag = all.iter().find(|it| matches!(it, Value::Integer(0 | 1))).cloned();
+    all.extend(flag.map(|it| Tagged::put(Tag::Boolean, it)));
+    all.retain(|it| it != value);
+    all
 }
 
 /// The steps of a grant that are lookups, with their definitions.
@@ -161,8 +176,9 @@ impl Walk<'_> {
             return Vec::new();
         }
         let own = Vec::from_iter(values.iter().map(|it| self.eval(it, frame).unwrap_or_default()));
-        let keys =
-            respellings(&own, |nth| self.reads_request(&values[nth])).into_iter().filter_map(|values| {
+        let keys = respellings(&own, self.plan.fit.has_booleans, |nth| self.reads_request(&values[nth]))
+            .into_iter()
+            .filter_map(|values| {
                 let mut key = String::new();
                 push_keys::<()>(&mut key, values.into_iter().map(Ok)).ok()?.then_some(key)
             });

@@ -2,7 +2,6 @@
 
 use super::tested::Tester;
 use super::{BoundSelection, BoundShape, Cell};
-use crate::Nuance;
 use crate::expr::{Expr, Function as F};
 use crate::letter_case::{CASES, Partner, of_ascii};
 
@@ -87,7 +86,7 @@ impl Tester<'_> {
             Expr::Leaf(Cell::Element(nth)) => self.ascii_elements[*nth],
             Expr::Leaf(Cell::Column(index) | Cell::Tested(index)) => {
                 let (class, nuance) = *self.types.get(*index)?;
-                (nuance == Nuance::AsciiCase || class.is_collatable()).then_some(nuance == Nuance::AsciiCase)
+                (nuance.has_ascii_case() || class.is_collatable()).then_some(nuance.has_ascii_case())
             }
             Expr::Call(function, _) if function.gives_number() => None,
             Expr::Call(F::Case, arms) => {

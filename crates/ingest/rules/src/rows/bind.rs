@@ -2,6 +2,7 @@
 
 use std::cell::LazyCell;
 
+use bucketsync_model::{Tag, Tagged, Value};
 use indexmap::{IndexMap, IndexSet};
 
 use super::loops::level_of;
@@ -9,7 +10,7 @@ use super::tested::Tester;
 use super::{Bound, BoundSelection, BoundShape, BoundTable, Cell, Entry, Level, Object};
 use super::{HiddenColumn, MissingColumn, Remedy, Renamed, Star, View};
 use crate::encode::push_string;
-use crate::expr::{Expr, Function, Stake};
+use crate::expr::{Expr, Function, Literal, Stake};
 use crate::letter_case::{CASES, Partner};
 use crate::masks::find_masks;
 use crate::selection::{Field, Member, Selection, Shape};
@@ -68,11 +69,12 @@ impl Plan {
                         key: &view.key,
                         document: stars.iter().position(|star| *star == Star::Fields),
                         stars,
-                        tester: Tester::new(&view.types, self.options),
+                        tester: Tester::new(&view.types, self.options, self.keeps_json_nulls),
                         is_meant: view.named_by.admits(&selection.table),
                         renamed,
                         limits,
                         selection,
+                        has_booleans: self.fit.has_booleans,
                         respells: self.dialect.respells_numbers(),
                         into: &mut bound,
                     };
@@ -112,6 +114,8 @@ pub(super) struct Binder<'a> {
     renamed: &'a [Renamed<'a>],
     limits: &'a [StarLimit],
     pub selection: &'a Selection,
+    /// As in [`Fit`](bucketsync_model::Fit).
+    has_booleans: bool,
     pub respells: bool,
     /// The column that has all of a row's fields, if rows are documents.
     pub document: Option<usize>,
@@ -171,7 +175,7 @@ impl<'a> Binder<'a> {
             let array = self.expr(array).expr;
             self.tester.expand(&array);
         }
-        let expands = expansions.iter().map(|array| Some(self.condition(array))).chain([None]);
+        let expands = expansions.iter().map(|array| Some(self.array(array))).chain([None]);
         let mut levels: Vec<_> = expands.map(|expands| Level { filters: Vec::new(), expands }).collect();
         if !self.is_meant {
             levels[0].filters.push(Bound {
@@ -191,7 +195,14 @@ impl<'a> Binder<'a> {
             }
         }
         let (notes, required) = (self.collation_notes(), self.required_results());
-        let other_spellings = self.other_spellings(&notes);
+        let mut other_spellings = self.other_spellings(&notes);
+        // `WHERE bucket.admin` compares no field, so it holds for both true and 1.
+        for (nth, key) in keys.iter().enumerate().filter(|_| self.has_booleans) {
+            if let Expr::Literal(Literal(flag @ Value::Integer(0 | 1), is_boolean)) = key {
+                let other = if *is_boolean { flag.clone() } else { Tagged::put(Tag::Boolean, flag.clone()) };
+                other_spellings.push((nth, Expr::literal(other)));
+            }
+        }
         let shape = match shape {
             Shape::Tuple(values) => {
                 BoundShape::Tuple(values.iter().chain(&notes).map(|value| self.condition(value)).collect())
@@ -368,7 +379,14 @@ impl<'a> Binder<'a> {
 
     pub(super) fn condition(&mut self, expr: &Expr<Field>) -> Bound {
         let bound = self.deciding(expr);
-        Bound { expr: self.tester.key(&bound.expr), ..bound }
+        let expr =
+            if self.has_booleans { self.tester.typed_key(&bound.expr) } else { self.tester.key(&bound.expr) };
+        Bound { expr, ..bound }
+    }
+
+    fn array(&mut self, expr: &Expr<Field>) -> Bound {
+        let bound = self.deciding(expr);
+        Bound { expr: self.tester.array(&bound.expr), ..bound }
     }
 
     fn filter(&mut self, expr: &Expr<Field>, stake: Stake) -> Bound {

@@ -155,6 +155,7 @@ fn is_new_in_the_table(expr: &Expr<Cell>) -> bool {
         || matches!(function, F::Add | F::Subtract | F::Multiply | F::Divide)
             && arguments.iter().all(may_give_nan)
         || (expr.calls(F::AsciiLower) || expr.calls(F::AsciiUpper)) && expr.any_part(&is_beyond_ascii)
+        || matches!(function, F::ByBsonTypes | F::BsonTruth)
         || function.extraction().is_some() && arguments.len() > 2
         || matches!((function, &arguments[..]), (F::Is, [Expr::Call(F::Nullif | F::Case, _), _]))
         || matches!(function, F::Case | F::Coalesce) && arguments.iter().any(is_converted)

@@ -12,6 +12,7 @@ pub struct Tester<'a> {
     pub types: &'a [(&'a ColumnType, Nuance)],
     pub(super) database: Database,
     options: ValueOptions,
+    keeps_json_nulls: bool,
     /// For each array that the query expands.
     elements: Vec<Type<'a>>,
     /// The same for [`Self::has_ascii_case`].
@@ -43,9 +44,13 @@ pub(super) fn tested(cell: &Cell) -> Cell {
 }
 
 impl<'a> Tester<'a> {
-    pub(super) fn new(types: &'a [(&'a ColumnType, Nuance)], options: ValueOptions) -> Self {
+    pub(super) fn new(
+        types: &'a [(&'a ColumnType, Nuance)],
+        options: ValueOptions,
+        keeps_json_nulls: bool,
+    ) -> Self {
         let database = Database::of(types.iter().copied());
-        Self { types, database, options, elements: Vec::new(), ascii_elements: Vec::new() }
+        Self { types, database, options, keeps_json_nulls, elements: Vec::new(), ascii_elements: Vec::new() }
     }
 
     /// Notes the next array that the query expands.
@@ -63,6 +68,18 @@ impl<'a> Tester<'a> {
         self.lowered(&Typed::new(value, self))
     }
 
+    /// The same in a plan whose keys tell true from 1.
+    pub(super) fn typed_key(&self, value: &Expr<Cell>) -> Expr<Cell> {
+        Typed::new(value, self).as_typed_key(&tested).map_or_else(|| self.key(value), |it| self.finished(it))
+    }
+
+    /// An array that the query expands.
+    pub(super) fn array(&self, value: &Expr<Cell>) -> Expr<Cell> {
+        Typed::new(value, self)
+            .with_typed_elements(&tested)
+            .map_or_else(|| self.key(value), |it| self.finished(it))
+    }
+
     pub(super) fn condition(&self, value: &Expr<Cell>, stake: Stake) -> Expr<Cell> {
         self.lowered_condition(&Typed::new(value, self), stake)
     }
@@ -78,11 +95,19 @@ impl<'a> Tester<'a> {
     }
 
     pub(super) fn lowered(&self, value: &Typed) -> Expr<Cell> {
-        self.heeding_ascii_case(value.lowered(Stake::Either, &tested))
+        self.finished(value.lowered(Stake::Either, &tested))
     }
 
     pub(super) fn lowered_condition(&self, value: &Typed, stake: Stake) -> Expr<Cell> {
-        self.heeding_ascii_case(value.lowered_condition(stake, &tested))
+        self.finished(value.lowered_condition(stake, &tested))
+    }
+
+    fn finished(&self, lowered: Expr<Cell>) -> Expr<Cell> {
+        self.heeding_ascii_case(if self.keeps_json_nulls {
+            lowered.keeping_json_nulls(false)
+        } else {
+            lowered
+        })
     }
 
     /// Has a [selected](Self::synced) id keep what tells it from the others.

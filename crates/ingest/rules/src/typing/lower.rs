@@ -15,7 +15,11 @@ impl<Leaf: Clone + PartialEq> Typed<'_, '_, Leaf> {
         let (function, arguments) = match self.expr {
             Expr::Literal(_) => return self.expr.clone(),
             Expr::Leaf(leaf) if self.of.is_bits => return call(F::Unsigned, [Expr::Leaf(tested(leaf))]),
+            Expr::Leaf(leaf) if self.is_of_a_document() => {
+                return call(F::Untagged, [Expr::Leaf(tested(leaf))]);
+            }
             Expr::Leaf(leaf) => return Expr::Leaf(tested(leaf)),
+            Expr::Call(F::HasField, _) => return self.expr.clone(),
             Expr::Call(F::Field, field) => return Expr::Call(F::TestedField, field.clone()),
             Expr::Call(F::Hex | F::Base64, bits)
                 if self.arguments[0].of.is_bits && matches!(bits[0], Expr::Leaf(_)) =>
@@ -24,6 +28,9 @@ impl<Leaf: Clone + PartialEq> Typed<'_, '_, Leaf> {
             }
             Expr::Call(function, arguments) => (*function, arguments),
         };
+        if let Some(test) = self.comparison_by_bson_types(function, stake, tested) {
+            return test;
+        }
         let reads_as_synced = tests_synced_text(function, arguments);
         let lowered = self.arguments.iter().enumerate().map(|(nth, argument)| {
             let stake = stake.of_argument(function, arguments, nth);
@@ -36,7 +43,7 @@ impl<Leaf: Clone + PartialEq> Typed<'_, '_, Leaf> {
         });
         let mut lowered = Vec::from_iter(lowered);
         if function.compares() {
-            return self.comparison(function, lowered, stake);
+            return self.comparison(function, lowered, stake, tested);
         }
         match (function, self.entry.operator) {
             (F::Add, Some(F::TimeAdd)) if self.arguments[0].of.sql == Sql::Integer => lowered.reverse(),
@@ -52,6 +59,9 @@ impl<Leaf: Clone + PartialEq> Typed<'_, '_, Leaf> {
 
     /// The same for a value of which only the truth matters.
     pub fn lowered_condition(&self, stake: Stake, tested: &impl Fn(&Leaf) -> Leaf) -> Expr<Leaf> {
+        if let Some(truth) = self.bson_truth(tested) {
+            return truth;
+        }
         let value = self.lowered(stake, tested);
         // Text such as 'yes' would count as false.
         if stake != Stake::True && matches!(self.of.sql, Sql::Untyped(_)) {
@@ -110,7 +120,7 @@ impl<Leaf: Clone + PartialEq> Typed<'_, '_, Leaf> {
                 Read::MemberText => spells_a_number(other) || spells_a_number(&self.arguments[0]),
                 Read::Through(functions) => matches!(functions, [F::Lower | F::Rtrim | F::CastTimestamptz]),
                 Read::Exact | Read::Respelt(_) => true,
-                Read::AsIs | Read::WithoutZone => false,
+                Read::AsIs | Read::WithoutZone | Read::NoBoolean | Read::MemberJson => false,
             })
         })
     }
@@ -119,13 +129,20 @@ impl<Leaf: Clone + PartialEq> Typed<'_, '_, Leaf> {
         matches!(self.entry.operator, Some(F::DaysBetween | F::TimeAdd | F::TimeSubtract))
     }
 
-    fn comparison(&self, function: F, sides: Vec<Expr<Leaf>>, stake: Stake) -> Expr<Leaf> {
+    fn comparison(
+        &self,
+        function: F,
+        sides: Vec<Expr<Leaf>>,
+        stake: Stake,
+        tested: &impl Fn(&Leaf) -> Leaf,
+    ) -> Expr<Leaf> {
         let pairs = &self.entry.pairs;
         let test = |function, nth: usize, stake| {
             let Pair { reads, method, .. } = &pairs[nth - 1];
             let both = [read(&reads[0], sides[0].clone()), read(&reads[1], sides[nth].clone())];
             let escape = sides.get(2).filter(|_| function == F::Like).cloned();
-            compare(function, both.into_iter().chain(escape).collect(), *method, stake)
+            let untyped = compare(function, both.into_iter().chain(escape).collect(), *method, stake);
+            self.by_bson_types(function, nth, &untyped, stake, tested).unwrap_or(untyped)
         };
         match function {
             F::Is if sides[1] == Expr::NULL && stake == Stake::True && self.arguments[0].of.is_zero_null => {
@@ -144,12 +161,21 @@ impl<Leaf: Clone + PartialEq> Typed<'_, '_, Leaf> {
     }
 }
 
-fn read<Leaf>(read: &Read, value: Expr<Leaf>) -> Expr<Leaf> {
+fn read<Leaf: Clone>(read: &Read, value: Expr<Leaf>) -> Expr<Leaf> {
     match read {
         Read::AsIs => value,
         Read::Through(functions) => functions.iter().fold(value, |value, it| folded(call(*it, [value]))),
         Read::WithoutZone => call(F::Rtrim, [value, Expr::text("Z")]),
         Read::MemberText => member_text(value),
+        Read::MemberJson => match value {
+            Expr::Call(_, operands) => Expr::Call(F::JsonField, operands),
+            _ => unreachable!("it is an extraction"),
+        },
+        Read::NoBoolean => {
+            let text = member_text(value.clone());
+            let is_boolean = call(F::InList, [text.clone(), Expr::text("true"), Expr::text("false")]);
+            call(F::Case, [is_boolean, call(F::Number, [text]), value])
+        }
         Read::Exact => folded(call(F::ExactAdd, [value, Expr::integer(0)])),
         Read::Respelt(text) => Expr::text(text),
     }

@@ -12,6 +12,7 @@
 //!
 //! This module knows nothing of queries or plans. Its caller says what type each leaf has.
 
+mod bson;
 mod claims;
 mod flaws;
 mod lower;

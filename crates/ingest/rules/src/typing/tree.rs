@@ -14,7 +14,7 @@ pub trait Leaves<'t, Leaf> {
 
     fn options(&self) -> ValueOptions;
 
-    /// Whether the query wrote `json_extract` for this `->>`. Only refusals depend on that.
+    /// Whether the query wrote `json_extract` for this `->>`, whose path is computed and so has no mark. Only refusals depend on that.
     fn is_json_extract(&self, _member: &Expr<Leaf>) -> bool {
         false
     }
@@ -48,7 +48,7 @@ impl<'e, 't, Leaf> Typed<'e, 't, Leaf> {
         };
         if typed.of.is_of_mysql()
             && typed.of.sql == Sql::Untyped(Origin::Member)
-            && leaves.is_json_extract(expr)
+            && (expr.is_json_extract() || leaves.is_json_extract(expr))
         {
             typed.of.is_quoted = true;
         }
@@ -64,6 +64,8 @@ impl<'e, 't, Leaf> Typed<'e, 't, Leaf> {
         Operand {
             of: self.of,
             constant: self.expr.as_literal(),
+            is_boolean_constant: matches!(self.expr, Expr::Literal(it) if it.is_boolean()),
+            is_json_extract: self.expr.is_json_extract(),
             function: self.function(),
             choices: choices.into_iter().map(Self::operand).collect(),
             cast_from: matches!(self.function(), Some(F::CastTimestamptz | F::CastDate))
@@ -115,6 +117,9 @@ fn of_call<'t>(function: F, operands: &[Operand<'_, 't>], gives: Type<'t>) -> Ty
         has_many_digits: gives.has_many_digits
             || (passes_on || function == F::CastInteger) && any(|it| it.has_many_digits),
         is_quoted: matches!(function, F::Case | F::Coalesce | F::Nullif) && any(|it| it.is_quoted),
+        is_binary_json: matches!(gives.sql, Sql::Json(_))
+            && function != F::JsonEntries
+            && any(|it| it.is_binary_json),
         is_subject: false,
         is_zero_null: false,
         ..gives

@@ -136,7 +136,14 @@ impl Database {
             (&ColumnType::Document, _) => Self::MongoDb,
             (ColumnType::IsoTimestamp | ColumnType::FoldedText, _)
             | (ColumnType::Float, Nuance::Scale(_)) => Self::MySql,
-            (_, Nuance::None | Nuance::Scale(_) | Nuance::Single | Nuance::AsciiCase) => Self::Postgres,
+            (
+                _,
+                Nuance::None
+                | Nuance::Scale(_)
+                | Nuance::Single
+                | Nuance::AsciiCase
+                | Nuance::BinaryJson { .. },
+            ) => Self::Postgres,
             _ => Self::MySql,
         };
         columns.into_iter().map(of_column).max().unwrap_or_default()
@@ -231,6 +238,8 @@ pub struct Type<'t> {
     pub has_many_digits: bool,
     /// Whether it is what MySQL's `json_extract` gives. That is JSON there, so its text has a string's quotes.
     pub is_quoted: bool,
+    /// Whether it is Postgres's `jsonb`.
+    pub is_binary_json: bool,
     /// Whether it is MySQL's `BIT`, which conditions read as a number and tablets would get as a blob.
     pub is_bits: bool,
     /// Whether it is MySQL's date in a column that cannot be NULL, where the zero date passes `IS NULL`.
@@ -302,7 +311,7 @@ impl<'t> Type<'t> {
                 C::PaddedText(_) | C::Enum(_) => true,
                 // The text in these has the database's own collation.
                 C::Json | C::Array(_) | C::Other if database == Database::Postgres => {
-                    nuance != Nuance::AsciiCase
+                    !nuance.has_ascii_case()
                 }
                 _ => collation.is_some_and(|it| it.folding != Folding::None),
             },
@@ -314,6 +323,7 @@ impl<'t> Type<'t> {
             has_many_digits: matches!(class, C::BigInteger | C::Numeric)
                 || scale.is_some()
                 || nuance == Nuance::Bits,
+            is_binary_json: matches!(nuance, Nuance::BinaryJson { .. }),
             is_bits: nuance == Nuance::Bits,
             is_zero_null: nuance == Nuance::DigitDate { is_zero_null: true },
             ..Self::new(sql, kinds | NULL)

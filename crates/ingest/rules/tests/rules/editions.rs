@@ -75,13 +75,29 @@ fn the_rarer_forms_that_powersync_takes_give_its_rows() {
 }
 
 #[test]
-fn without_fixed_json_extract_a_null_element_is_text() {
+fn without_fixed_json_extract_a_null_element_is_text_only_with_powersyncs_nulls() {
     let config = definition(
         "SELECT value AS p FROM json_each(user_parameters.a)",
         "SELECT * FROM t WHERE id = bucket.p",
     );
-    let world = World::of(&config, json!({}));
-    assert_eq!(world.parameters(&json!({"parameters": {"a": [1, null]}})), [r#"["null"]"#, "[1]"]);
+    let parameters =
+        |config: &str| World::of(config, json!({})).parameters(&json!({"parameters": {"a": [1, null]}}));
+    assert_eq!(parameters(&with_nulls("powersync", &config)), [r#"["null"]"#, "[1]"]);
+    assert_eq!(parameters(&config), ["[1]"]);
+}
+
+#[test]
+fn without_fixed_json_extract_a_json_null_matches_no_text_and_no_other_null() {
+    for test in ["owner = auth.parameter('a')", "auth.parameter('b') IN tags", "auth.parameter('a') IN tags"]
+    {
+        let query = format!("SELECT id FROM t WHERE {test}");
+        let config = json!({"config": {"edition": 3, "fixed_json_extract": false}, "streams": {"s": {"auto_subscribe": true, "query": query}}}).to_string();
+        let count = |config: &str| {
+            let world = World::of(config, json!({"t": [{"id": 1, "owner": "null", "tags": "[null]"}]}));
+            world.rows(&json!({"claims": {"sub": "ann", "a": null, "b": "null"}})).len()
+        };
+        assert_eq!([count(&with_nulls("powersync", &config)), count(&config)], [1, 0], "{test}");
+    }
 }
 
 #[test]

@@ -71,6 +71,9 @@ impl RowDecoder for Table {
     fn nuance(&self, column: usize) -> Nuance {
         let Column { base_type_name, type_name, has_ascii_case, ty, .. } = &self.columns[column];
         let name = base_type_name.as_ref().unwrap_or(type_name);
+        if name == "jsonb" {
+            return Nuance::BinaryJson { has_ascii_case: *has_ascii_case };
+        }
         // The catalog says so of any domain.
         if *has_ascii_case
             && !matches!(class_of(ty, name, None), ColumnType::Float | ColumnType::Numeric | ColumnType::Date)

@@ -22,6 +22,7 @@ impl Plan {
     /// Every error of the review, whichever revision of the language the plan was deployed with.
     pub fn faults(&self, tables: &[SourceTable]) -> Vec<Fault> {
         let (mut faults, mut report) = (self.clock_faults(), Report::new(&self.queries.config));
+        faults.extend(self.spelling_faults(tables));
         let all = Vec::from_iter(tables);
         if tables.iter().any(SourceTable::has_documents) {
             faults.extend(self.document_faults(tables));

@@ -15,6 +15,7 @@ pub(super) mod nulls;
 mod parameters;
 mod rivals;
 mod sources;
+mod spellings;
 mod synced;
 mod ties;
 mod types;

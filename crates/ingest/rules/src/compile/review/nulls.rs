@@ -98,7 +98,8 @@ impl Walk<'_> {
         let is_alike = self.query.dialect == Dialect::Sqlite
             && !function.may_keep_null()
             && !matches!(arguments.last(), Some(Expr::Call(F::IfNotFound, _)));
-        !is_alike && keeps_null(*function, arguments) && may_be_null(value, &is_present)
+        *function == F::LegacyJsonNulls
+            || !is_alike && keeps_null(*function, arguments) && may_be_null(value, &is_present)
             || arguments.iter().any(|it| self.keeps_a_null(it, &present))
     }
 
@@ -147,10 +148,11 @@ impl Plan {
         }
         let report = Report::new(config);
         let depends = |own: &&Split| {
-            others
-                .iter()
-                .find(|it| it.query.span == own.query.span)
-                .is_none_or(|it| values(it) != values(own))
+            values(own).1.iter().any(|it| it.calls(F::LegacyJsonNulls))
+                || others
+                    .iter()
+                    .find(|it| it.query.span == own.query.span)
+                    .is_none_or(|it| values(it) != values(own))
         };
         self.queries.entries.iter().flatten().filter(depends).map(|it| report.place(&it.query.span)).collect()
     }

@@ -27,14 +27,18 @@ pub struct Typing<'t, 'p> {
     parameters: &'p BTreeMap<&'p str, Type<'t>>,
     not_null: HashSet<Term>,
     options: ValueOptions,
-    /// The members that the query reads by `json_extract`.
+    /// The members that the query reads by `json_extract` with a computed path.
     extracted: Rc<HashSet<Scalar>>,
 }
 
 impl<'t, 'p> Typing<'t, 'p> {
     pub fn new(query: &Query, all: &[&'t SourceTable], parameters: &'p BTreeMap<&'p str, Type<'t>>) -> Self {
         let (not_null, options) = (HashSet::new(), query.options);
-        let extracted = query.notes.iter().filter(|(form, _)| *form == Form::JsonExtract);
+        let extracted = query
+            .notes
+            .iter()
+            .filter(|(form, _)| *form == Form::JsonExtract)
+            .filter(|(_, it)| !it.value.is_json_extract());
         let extracted = Rc::new(extracted.map(|(_, it)| it.value.clone()).collect());
         let mut typing =
             Self { tables: Vec::new(), elements: Vec::new(), parameters, not_null, options, extracted };
@@ -76,7 +80,7 @@ impl<'t, 'p> Typing<'t, 'p> {
         for test in &branch.tests {
             if let Expr::Call(Function::Not | Function::SqlNot, negated) = &test.value
                 && let Expr::Call(Function::Is, sides) = &negated[0]
-                && let [Expr::Leaf(term), Expr::Literal(Literal(Value::Null))] = &sides[..]
+                && let [Expr::Leaf(term), Expr::Literal(Literal(Value::Null, ..))] = &sides[..]
             {
                 typing.not_null.insert(term.clone());
             }

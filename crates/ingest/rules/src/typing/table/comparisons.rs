@@ -6,7 +6,7 @@ use super::entry::{Comparison, Entry, Flaw, Harm, Method, Operand, Pair, Read, T
 use super::numbers::{AS_REAL, WIDENED, has_lost_digits};
 use super::text::as_text;
 use super::{refusals, spelling, times};
-use crate::expr::{Function as F, as_real, spelt_number};
+use crate::expr::{Function as F, as_real, is_true, spelt_number};
 use crate::source_types::{Collation, SourceColumn, ValueOptions};
 
 const UNPADDED: Read = Read::Through(&[F::Rtrim]);
@@ -341,15 +341,38 @@ impl Sides<'_, '_, '_> {
         use Sql::*;
         let (a, b, is_equality) = (self.a.of, self.b.of, self.how == Comparison::Equality);
         let is_text = matches!(b.sql, Quoted | Text) || is_equality && matches!(b.sql, Uuid | Enum(_));
+        let is_of_mysql = a.is_of_mysql() && !a.is_requested;
         let spelt = |needs_a_number| Method::Spelt { needs_a_number };
         let keeps_its_type = |harm| self.is_stricter(harm, advice::KEEPS_ITS_TYPE, Some(Tie::Member));
         match (a.sql, b.sql, self.is_on_a_node) {
-            // JSON and its text agree on a word, and a number is taken for one.
+            // JSON equals only a constant of its own type.
+            (.., false)
+                if a.is_quoted
+                    && self.a.is_json_extract
+                    && is_equality
+                    && b.sql.is_number()
+                    && let Some(constant) = self.b.constant =>
+            {
+                match self.b.is_boolean_constant {
+                    true => reading(Read::MemberJson, Read::Respelt(is_true(constant).to_string())),
+                    false => reading(Read::NoBoolean, Read::AsIs),
+                }
+            }
+            // JSON and its text agree only on a word.
             _ if a.is_quoted
-                && !b.sql.is_number()
-                && !(is_equality && self.b.text().is_none_or(spelling::is_a_word)) =>
+                && (b.sql.is_number() || !(is_equality && self.b.text().is_none_or(spelling::is_a_word))) =>
             {
                 None
+            }
+            // MySQL reads the text 'true' as 0, which is false.
+            (Untyped(Member), ..)
+                if is_of_mysql && (b.sql == Boolean && b.column.is_none() || self.b.is_boolean_constant) =>
+            {
+                let what = "whose text MySQL reads as a number, so 'true' counts as false";
+                Some(Pair {
+                    flaw: Some(Flaw::of(&a, Harm::Strays, what, "write `… = 'true'` or `… = 'false'`")),
+                    ..Pair::default()
+                })
             }
             // A node reads a claim as whatever it meets.
             (_, Untyped(Claim | Parameter), _) => EXACT,
@@ -366,7 +389,10 @@ impl Sides<'_, '_, '_> {
 
             // MySQL takes text that spells no number for 0.
             _ if b.sql.is_number() => Some(Pair {
-                reads: [Read::AsIs, if b.sql == Single { WIDENED } else { Read::AsIs }],
+                reads: [
+                    if is_of_mysql && a.sql == Untyped(Member) { Read::NoBoolean } else { Read::AsIs },
+                    if b.sql == Single { WIDENED } else { Read::AsIs },
+                ],
                 method: spelt(a.is_of_mysql() && b.sql != Boolean),
                 flaw: None,
             }),
@@ -380,7 +406,14 @@ impl Sides<'_, '_, '_> {
             }
             (Untyped(Member), ..) if is_text => {
                 let pair = self.texts().filter(|it| it.reads[0] == Read::AsIs)?;
-                Some(Pair { reads: [Read::MemberText, Read::AsIs], ..pair })
+                // What `->>` gives has the collation `utf8mb4_bin`, which pads.
+                let pads = is_of_mysql && !a.is_quoted && is_equality && b.sql == Quoted;
+                let method = if pads {
+                    Method::Collated(Collation { ignores_padding: true, ..Collation::default() })
+                } else {
+                    pair.method
+                };
+                Some(Pair { reads: [Read::MemberText, Read::AsIs], method, ..pair })
             }
             _ => None,
         }
@@ -393,15 +426,15 @@ impl Sides<'_, '_, '_> {
         let is_scalar = b.sql.is_number() || matches!(b.sql, Sql::Quoted | Sql::Text | Sql::Untyped(_));
         match self.is_on_a_node {
             _ if !is_scalar => None,
-            // The same words would match true and 7 on the other sources, where `->>` gives text.
+            // The same words would match 7 on the other sources, where `->>` gives text. Beside a boolean, 'true' fails the document.
             _ if is_member
-                && self.how == Comparison::Equality
-                && matches!(self.b.text(), Some("true" | "false"))
-                && !self.is_on_a_node =>
+                && self
+                    .b
+                    .text()
+                    .filter(|it| !matches!(*it, "true" | "false"))
+                    .and_then(spelt_number)
+                    .is_some() =>
             {
-                by(Method::Spelt { needs_a_number: false })
-            }
-            _ if is_member && self.b.text().and_then(spelt_number).is_some() => {
                 self.misses(advice::IS_NO_TEXT)
             }
             false => by(Method::Fields(a.text.with(b.text).collation.unwrap_or_default())),

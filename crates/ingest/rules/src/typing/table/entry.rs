@@ -11,6 +11,10 @@ use crate::source_types::Collation;
 pub struct Operand<'e, 't> {
     pub of: Type<'t>,
     pub constant: Option<&'e Value<'static>>,
+    /// Whether that was written as true or false.
+    pub is_boolean_constant: bool,
+    /// As [`Expr::is_json_extract`](crate::expr::Expr::is_json_extract).
+    pub is_json_extract: bool,
     /// The function that gives it, unless it is a leaf or a constant.
     pub function: Option<F>,
     /// The values that it chooses among, if it is a `CASE`, a `coalesce` or a `nullif`.
@@ -34,7 +38,15 @@ impl<'e> Operand<'e, '_> {
     }
 
     pub(super) fn element(&self) -> Self {
-        Self { of: self.of.element(), constant: None, function: None, choices: Vec::new(), cast_from: None }
+        Self {
+            of: self.of.element(),
+            constant: None,
+            is_boolean_constant: false,
+            is_json_extract: false,
+            function: None,
+            choices: Vec::new(),
+            cast_from: None,
+        }
     }
 }
 
@@ -47,6 +59,10 @@ pub enum Read {
     Through(&'static [F]),
     /// A JSON member, as the text that the source's `->>` gives.
     MemberText,
+    /// A member of MySQL's JSON beside a number. It fails for true and false, both of which MySQL would read as 0.
+    NoBoolean,
+    /// What `json_extract` gives in MySQL, as JSON.
+    MemberJson,
     /// Postgres's `numeric`, as a number with all of its digits.
     Exact,
     /// A timestamp with no `Z` at its end.

@@ -2,7 +2,7 @@
 
 use bucketsync_model::Value;
 
-use super::super::types::{Origin, Sql, Type};
+use super::super::types::{Database, Origin, Sql, Type};
 use super::entry::{Entry, Flaw, Harm, Operand};
 use crate::expr::Function as F;
 use crate::expr::json::Extract;
@@ -43,5 +43,14 @@ pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>]) -> Option<Entry<'t>>
             "test each member by its name; for a key with a `*`, put it in double quotes",
         )
     });
-    selects.then(|| Entry { flaw, appends: path.map(|_| Extract::OF_MYSQL), ..within(sql) })
+    // Only a selector for which it can matter gets the flag, so that an upgrade checks no other table.
+    let may_be_an_end = selector.of.sql == Sql::Integer
+        && selector.constant.is_none_or(|it| matches!(it, Value::Integer(0 | -1)));
+    let is_of_postgres = json.of.sql == Sql::Json(Origin::Member) && json.of.database == Database::Postgres;
+    let appends = match selector.text() {
+        _ if path.is_some() => Some(Extract::OF_MYSQL),
+        Some(key) if is_of_postgres && key.parse::<u32>().is_ok() => Some(Extract::KEY_ONLY),
+        _ => (json.of.is_binary_json && may_be_an_end).then_some(Extract::OF_JSONB),
+    };
+    selects.then(|| Entry { flaw, appends, ..within(sql) })
 }

@@ -27,6 +27,10 @@ pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>]) -> Option<Entry<'t>>
                 ..Entry::giving(Sql::Text)
             })
         }
+        (F::Hex, _) if first.of.is_quoted => Some(Entry {
+            flaw: Some(Flaw::of(&first.of, Harm::OtherSpelling, advice::QUOTED.0, advice::QUOTED.1)),
+            ..Entry::giving(Sql::Text)
+        }),
         // No source has these with this meaning. They read a value as tablets get it.
         (F::Hex | F::Base64 | F::Typeof, _) => Some(Entry::giving(Sql::Text)),
         (F::StX | F::StY, _) => Some(Entry::giving(Sql::Real)),
