@@ -29,6 +29,7 @@ const READER: u128 = 5 << 120;
 const DUE: u128 = 6 << 120;
 const GROUP: u128 = 7 << 120;
 const PAGE: u128 = 8 << 120;
+const DELETED: u128 = 15 << 120;
 const WITHIN_KIND: u128 = (1 << 120) - 1;
 const ROW_HASH: u128 = u64::MAX as u128;
 /// A subkey only has to tell apart rows with the same bucket, type and id.
@@ -85,6 +86,8 @@ impl Key {
     pub const CONFIGS: RangeInclusive<Self> = Self::config(0)..=Self::config(u64::MAX);
     /// The records of every table.
     pub const RECORDS: RangeInclusive<Self> = Self(RECORD)..=Self(KEPT - 1);
+    /// Each [`Key::deleted`].
+    pub const DELETED: RangeInclusive<Self> = Self(DELETED)..=Self(DELETED | WITHIN_KIND);
     pub const ALL: RangeInclusive<Self> = Self(0)..=Self(u128::MAX);
 
     /// How far the log has got in the source with this number. The first source's is part of the cluster's progress.
@@ -126,6 +129,16 @@ impl Key {
     /// Where the outputs of this record's row are kept, if they may have to be placed again.
     pub fn drafts(self) -> Self {
         Self(self.0 & WITHIN_KIND | DRAFTS)
+    }
+
+    /// Where this record's row is noted, from its delete until the end of that transaction.
+    pub fn deleted(self) -> Self {
+        Self(self.0 & WITHIN_KIND | DELETED)
+    }
+
+    /// Reverses [`Key::deleted`].
+    pub fn undeleted(self) -> Self {
+        Self(self.0 & WITHIN_KIND | RECORD)
     }
 
     /// Where the rows are listed that a definition files under this key.
@@ -194,7 +207,7 @@ impl Key {
     }
 
     pub(crate) fn is_ordered(self) -> bool {
-        (READER..=DUE | WITHIN_KIND).contains(&self.0)
+        (READER..=DUE | WITHIN_KIND).contains(&self.0) || Self::DELETED.contains(&self)
     }
 
     pub fn next(self) -> Self {

@@ -33,6 +33,9 @@ pub struct SourceProgress {
     /// The source's time by which rows are placed, in microseconds since 1970. Raising it has those placed again that are then due.
     #[serde(default)]
     pub clock: i64,
+    /// Whether the row index has notes of deleted rows, which are removed when their transaction has ended.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_noted_deletes: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,6 +7,7 @@ use bucketsync_rules::Scratch;
 
 use crate::index::record::RowRecord;
 use crate::reconcile::{Copies, Write, ask_for_presumed_key};
+use crate::recorder::assume_loss;
 use crate::rows::layout::{Fields, Layout};
 use crate::rows::outputs::Outputs;
 use crate::rows::prepare::{PreparedChange, PreparedRow, RowMessage};
@@ -35,9 +36,9 @@ impl RowWriter {
         &self.rules
     }
 
-    /// Removes a row whatever its count, as `TRUNCATE` does.
-    pub fn remove(&self, writer: &mut SourceWriter, table: &str, key: Key, stored: &RowRecord) -> Result {
-        writer.remove(&self.rules, table, key, stored).map(drop)
+    /// Deletes a row whatever its count, as `TRUNCATE` does.
+    pub fn delete(&self, writer: &mut SourceWriter, table: &str, key: Key, stored: &[u8]) -> Result {
+        writer.delete(&self.rules, table, key, stored)
     }
 
     /// `prepared` is what a worker made of the change, with the outputs that it points into.
@@ -135,6 +136,8 @@ impl RowWriter {
             let stored = RowRecord::decode(&bytes)?;
             if stored.copies > 1 && !layout.has_key() {
                 writer.replace(key, &stored, &RowRecord { copies: stored.copies - 1, ..stored.clone() });
+            } else if row.new.is_none() {
+                writer.delete(rules, table, key, &bytes)?;
             } else {
                 writer.remove(rules, table, key, &stored)?;
             }
@@ -144,7 +147,12 @@ impl RowWriter {
             copies.touch(key, Write::Put);
             let bytes = writer.get(probe)?;
             let stored = RowRecord::decode(&bytes)?;
-            let copies = if layout.has_key() { 1 } else { stored.copies.saturating_add(1) };
+            let is_back = !bytes.is_empty() && writer.is_deleted(key)?;
+            // A lost log may have ended a transaction after the delete, and so superseded the row.
+            if is_back && writer.may_be_replay() {
+                assume_loss(writer);
+            }
+            let copies = if layout.has_key() || is_back { 1 } else { stored.copies.saturating_add(1) };
             let mut new = evaluated.row(outputs, copies);
             // A lost log may have superseded the row in those definitions too, so their repair has to put it again.
             if !new.lapsed.is_empty() && writer.may_be_replay() {

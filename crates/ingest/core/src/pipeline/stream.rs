@@ -20,7 +20,6 @@ use crate::RowIndex;
 use crate::delay::Delay;
 use crate::index::overlay::Probe;
 use crate::index::progress::{SourceProgress, Transaction};
-use crate::index::record::RowRecord;
 use crate::reconcile::Copies;
 use crate::recorder::assume_loss;
 use crate::rows::layout::Layout;
@@ -486,9 +485,12 @@ impl StreamReader {
                     return Ok(Outcome::Later);
                 }
                 let (key, stored) = entry?;
+                if writer.is_deleted(key)? {
+                    continue;
+                }
                 // Making room may have placed the row again.
                 let stored = writer.get(Probe::found(key, stored, applied))?;
-                self.rows.remove(writer, &name, key, &RowRecord::decode(&stored)?)?;
+                self.rows.delete(writer, &name, key, &stored)?;
                 self.rows_truncated += 1;
             }
         }

@@ -8,6 +8,7 @@
 //! [`SourceWriter`], which adds the state and the progress of one source.
 
 mod backlog;
+mod deletes;
 mod drafts;
 mod earlier_records;
 mod groups;
@@ -444,6 +445,7 @@ impl Writer {
     }
 
     fn send(&mut self) {
+        self.intakes.iter_mut().for_each(|it| it.note_deletes(&mut self.overlay));
         let is_cleared = self.publish_gate() == PublishGate::Publish;
         if let Some(holds) = self.new_holds().filter(|_| is_cleared).cloned() {
             self.state_mut().holds = holds.clone();

@@ -41,7 +41,7 @@ impl SourceWriter<'_> {
 
     /// Places all that a checkpoint waits for. Returns false if it has run out of room.
     pub fn place_served_rows(&mut self) -> Result<bool> {
-        self.work_off(Urgency::Served)
+        Ok(self.finish_deletes()? && self.work_off(Urgency::Served)?)
     }
 
     pub fn place_unserved_rows(&mut self) -> Result<bool> {

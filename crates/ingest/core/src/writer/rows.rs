@@ -24,6 +24,7 @@ impl SourceWriter<'_> {
         stored: &RowRecord<'a>,
         new: NewRow<'a, impl Iterator<Item = Output<'a>>>,
     ) -> Result<bool> {
+        self.forget_delete(key)?;
         if new.is_conditional || !stored.marks.is_empty() {
             return self.place_and_write(rules, table, key, stored, new);
         }

@@ -8,6 +8,7 @@ use bucketsync_row_index::{Changes, Key, TableId};
 use bucketsync_source_api::{Cursor, Position};
 
 use super::backlog::Backlog;
+use super::deletes::Deletes;
 use super::marks::Move;
 use super::{EarlierRecords, Writer};
 use crate::api::sources::SourceId;
@@ -41,6 +42,7 @@ pub struct Intake {
     /// By which the backlog is placed.
     pub(super) rules: Arc<Rules>,
     pub(super) backlog: Backlog,
+    pub(super) deletes: Deletes,
     /// Of the last row whose links did not fit one entry.
     pub(super) unmoved: Option<Move>,
     pub(super) earlier_records: Weak<EarlierRecords>,
@@ -68,6 +70,7 @@ impl Intake {
             backlog: Backlog::load(index, Key::changed_links_of(number))?,
             unmoved: None,
             earlier_records: Weak::new(),
+            deletes: Deletes::default(),
         };
         intake.last_change =
             last_change.unwrap_or_else(|| LastChange::presumed(intake.point(state, progress.position)));
@@ -111,7 +114,9 @@ impl Intake {
 
     /// Whether the log has part of one of the source's transactions, or of the rows that one moves.
     pub fn is_within_commit(&self) -> bool {
-        self.progress.transaction.is_some() || self.backlog.delays_checkpoint(self.progress.clock)
+        self.progress.transaction.is_some()
+            || self.has_deletes()
+            || self.backlog.delays_checkpoint(self.progress.clock)
     }
 
     /// Whether the definitions that are served to nobody have all their rows in place.

@@ -32,6 +32,7 @@ mod random;
 mod random_copies;
 mod random_masks;
 mod random_migrations;
+mod reloads;
 mod renames;
 mod replays;
 mod restarts;

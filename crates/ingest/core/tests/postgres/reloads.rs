@@ -1,0 +1,81 @@
+//! A table that is emptied and filled again in one transaction costs tablets only the rows that differ.
+
+use bucketsync_row_index::Key;
+
+use crate::support::{BY_LIST, ITEMS, ITEMS_BY_LIST, Rig, insert_items};
+
+/// Of every 100 rows, it changes one and drops one. It adds one in all.
+fn reload(empty: &str, rows: u32) -> String {
+    format!(
+        "BEGIN; CREATE TEMP TABLE next AS SELECT * FROM items; {empty};
+         INSERT INTO items SELECT id, list, body || CASE WHEN id % 100 = 1 THEN '!' ELSE '' END FROM next WHERE id % 100 <> 2;
+         {} COMMIT",
+        insert_items(rows + 1, rows + 1)
+    )
+}
+
+/// How many rows have got a new PUT since the checkpoint.
+fn put_since(rig: &Rig, checkpoint: bucketsync_model::OpId) -> usize {
+    let published = &rig.disks.model.lock().published;
+    published
+        .put_by
+        .iter()
+        .filter(|([bucket, ..], id)| bucket.starts_with("by_list") && **id > checkpoint)
+        .count()
+}
+
+#[tokio::test]
+async fn a_reload_puts_only_the_rows_that_differ() {
+    let keyless =
+        "CREATE TABLE items (id int, list text, body text); ALTER TABLE items REPLICA IDENTITY FULL;";
+    let cases = [
+        (ITEMS, "DELETE FROM items", 100),
+        (ITEMS, "DELETE FROM items", 60_000),
+        (ITEMS, "TRUNCATE items", 100),
+        (ITEMS, "TRUNCATE items", 60_000),
+        (keyless, "DELETE FROM items", 10_000),
+        (keyless, "TRUNCATE items", 10_000),
+    ];
+    for (table, empty, rows) in cases {
+        let rig = Rig::start(&format!("{table} {}", insert_items(1, rows)), BY_LIST).await;
+        let before = rig.disks.model.lock().published.checkpoint;
+        rig.sql(&reload(empty, rows));
+        rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+        assert_eq!(put_since(&rig, before), rows as usize / 100 + 1, "{table} {empty} of {rows}");
+        // A row with no key that had been counted twice would outlive this.
+        rig.sql("DELETE FROM items WHERE id < 50");
+        rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+    }
+}
+
+#[tokio::test]
+async fn any_leader_can_finish_a_reload_and_no_checkpoint_has_part_of_it() {
+    const ROWS: u32 = 40_000;
+    let mut rig = Rig::start(&format!("{ITEMS} {}", insert_items(1, ROWS)), BY_LIST).await;
+    let before = rig.disks.model.lock().published.checkpoint;
+    rig.at_every_checkpoint(|it| assert!([40_000, 19_601].contains(&it.served("by_list").count())));
+    let index = rig.disks.index.clone();
+    let notes = move || index.range(Key::DELETED).count();
+    // Each leader ends with its first entry that notes a deleted row, brings one back or removes one.
+    let depose_at_next_step = |rig: &Rig| {
+        let (notes, earlier) = (notes.clone(), notes());
+        rig.depose_when(move |_| notes() != earlier);
+    };
+    depose_at_next_step(&rig);
+    rig.sql(
+        &reload("DELETE FROM items; DELETE FROM next WHERE id > 20000", ROWS)
+            .replace("<> 2", "NOT IN (2, 3)"),
+    );
+    rig.deposed().await;
+    let mut terms = 1;
+    while notes() > 0 {
+        depose_at_next_step(&rig);
+        rig.lead();
+        rig.deposed().await;
+        terms += 1;
+    }
+    assert!(terms >= 4, "only {terms} leaders took part");
+    rig.lead();
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+    assert_eq!(put_since(&rig, before), 201);
+}
