@@ -3,6 +3,34 @@
 
 use std::fmt;
 
+use bucketsync_row_index::TableId;
+
+/// A table is named once it has had this many more of the latest changes than all the others.
+const LEAST_LEAD: u32 = 500;
+/// So that the next job's table soon takes its place.
+const MOST_LEAD: u32 = 5000;
+
+/// Finds the table that most of the stream's latest changes were to, by Boyer and Moore's majority vote.
+#[derive(Default)]
+pub struct BusiestTable {
+    candidate: TableId,
+    lead: u32,
+}
+
+impl BusiestTable {
+    pub fn note_change(&mut self, table: TableId) {
+        match self.lead {
+            0 => *self = Self { candidate: table, lead: 1 },
+            lead if self.candidate == table => self.lead = MOST_LEAD.min(lead + 1),
+            _ => self.lead -= 1,
+        }
+    }
+
+    pub fn get(&self) -> Option<TableId> {
+        (self.lead >= LEAST_LEAD).then_some(self.candidate)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Delay {
     /// With the number of its changes that have been applied.

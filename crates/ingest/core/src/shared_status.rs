@@ -25,6 +25,8 @@ struct Figures {
     fresh_as_of: Option<Instant>,
     /// With the time since which there has been one, of any kind.
     delay: Option<(Delay, Instant)>,
+    /// The table that a bulk job is changing meanwhile.
+    busiest_table: Option<String>,
     source_lsn: Option<u64>,
     source_time: Option<(SourceTime, Instant)>,
     findings: Vec<String>,
@@ -84,7 +86,10 @@ impl SharedStatus {
         let source_time = figures.source_time.map(|(time, then)| (time, then.elapsed()));
         Status {
             source_time: source_time.filter(|(_, age)| *age < LATE).map(|(time, age)| time.after(age, age)),
-            late_because: delay.filter(is_late).map(|(delay, _)| delay.to_string()),
+            late_because: delay.filter(is_late).map(|(delay, _)| match &figures.busiest_table {
+                Some(table) => format!("{delay}; most of the latest changes are to {table}"),
+                None => delay.to_string(),
+            }),
             warnings: [&figures.findings[..], &figures.blockers, &figures.unconfirmed, &figures.roster]
                 .concat(),
             lag_bytes: figures.source_lsn.map(|lsn| lsn.saturating_sub(figures.status.committed_lsn)),
@@ -112,9 +117,10 @@ impl SharedStatus {
     }
 
     /// `None` while something else says why nothing is published.
-    pub fn delay(&self, delay: Option<Delay>, now: Instant) {
-        let shown = &mut self.0.lock().delay;
-        *shown = delay.zip(Some(shown.map_or(now, |(_, since)| since)));
+    pub fn delay(&self, delay: Option<Delay>, busiest_table: Option<String>, now: Instant) {
+        let mut figures = self.0.lock();
+        figures.delay = delay.zip(Some(figures.delay.map_or(now, |(_, since)| since)));
+        figures.busiest_table = busiest_table;
     }
 
     /// A marker that was sent at this time has been published.

@@ -246,7 +246,7 @@ impl Pipeline {
         self.status.update(|status| status.counters.reconnects = writer.counters.reconnects);
         let (writer, had_session) = (&mut writer.of(id), self.sources[id].session.is_some());
         show(&writer.intake().status, stop.to_string());
-        writer.intake().status.delay(None, writer.now.instant);
+        writer.intake().status.delay(None, None, writer.now.instant);
         writer.intake().status.waits_for(Vec::new());
         let proposals = self.sources[id].end_session(writer, cluster.deploys.rules_of(id), stop);
         if id == SourceId::FIRST {

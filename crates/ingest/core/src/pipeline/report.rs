@@ -27,7 +27,11 @@ impl Pipeline {
             else {
                 continue;
             };
-            writer.intake().status.delay(session.stream.delay(&writer, copies), now);
+            writer.intake().status.delay(
+                session.stream.delay(&writer, copies),
+                session.stream.busiest_table(&writer),
+                now,
+            );
             writer.intake().status.update(|status| status.copy = copies.status(now));
         }
         let leftovers = writer.state().leftovers(writer.all_tables_in_need().next().is_some());

@@ -17,7 +17,7 @@ use super::readings::{Readings, stored_table};
 use super::row::RowWriter;
 use super::tracker::{Reading, SchemaTracker};
 use crate::RowIndex;
-use crate::delay::Delay;
+use crate::delay::{BusiestTable, Delay};
 use crate::index::overlay::Probe;
 use crate::index::progress::{SourceProgress, Transaction};
 use crate::reconcile::Copies;
@@ -38,6 +38,8 @@ const TRUNCATED_AT_ONCE: usize = 50_000;
 const LARGE_TRANSACTION: u64 = 10_000;
 /// It names the log, whatever else is going on, once an entry has taken this long.
 const SLOW_LOG: Duration = Duration::from_secs(1);
+/// A chunk that is smaller than this shows that no backlog is left.
+const CAUGHT_UP_MESSAGES: usize = 64;
 
 pub struct StreamReader {
     pub tracker: Box<dyn SchemaTracker>,
@@ -65,6 +67,7 @@ pub struct StreamReader {
     /// Why the source cannot finish the current transaction, once it has said so.
     undeliverable: Option<String>,
     readings: Readings,
+    busiest: BusiestTable,
 }
 
 #[derive(PartialEq)]
@@ -95,6 +98,7 @@ impl StreamReader {
             rows_truncated: 0,
             undeliverable: None,
             readings,
+            busiest: BusiestTable::default(),
         }
     }
 
@@ -109,6 +113,9 @@ impl StreamReader {
 
     pub fn offer(&mut self, changes: Changes, arrived: Instant) {
         self.arrived = Some(arrived);
+        if self.changes_seen.is_none() && changes.messages.len() < CAUGHT_UP_MESSAGES {
+            self.busiest = BusiestTable::default();
+        }
         assert!(self.unread.replace((changes, 0)).is_none(), "changes came before they were wanted");
         self.unprepared.clear();
     }
@@ -132,6 +139,11 @@ impl StreamReader {
             _ if self.unread.is_some() => Delay::SourceQuery,
             _ => Delay::Changes,
         })
+    }
+
+    /// The table that a large transaction or a backlog is mostly about.
+    pub fn busiest_table(&self, writer: &SourceWriter) -> Option<String> {
+        Some(writer.source().tables.get(&self.busiest.get()?)?.name.to_string())
     }
 
     /// Applies as much as it may. `pass_marker` gets the content of each of our markers.
@@ -422,6 +434,7 @@ impl StreamReader {
                         Some(id)
                     }
                     Reading::Follow(layout) => {
+                        self.busiest.note_change(layout.table);
                         let is_current = layouts.get(&row.table).is_some_and(|it| Arc::ptr_eq(it, &layout));
                         if !is_current && self.unprepared.insert(row.table) {
                             self.newly_unprepared = Some((row.table, layout.clone()));

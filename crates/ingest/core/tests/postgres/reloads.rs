@@ -79,3 +79,14 @@ async fn any_leader_can_finish_a_reload_and_no_checkpoint_has_part_of_it() {
     rig.assert_serves("by_list", ITEMS_BY_LIST).await;
     assert_eq!(put_since(&rig, before), 201);
 }
+
+#[tokio::test]
+async fn status_names_the_table_of_a_job_that_makes_checkpoints_late() {
+    let rig = Rig::start(ITEMS, BY_LIST).await;
+    rig.stall_when(|model| model.unpublished_ops() > 0);
+    rig.sql(&insert_items(1, 100_000));
+    let names_it = |why: &String| why.ends_with("most of the latest changes are to public.items");
+    rig.status_until("the job", |status| status.late_because.iter().any(names_it)).await;
+    rig.unstall();
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+}
