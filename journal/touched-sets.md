@@ -45,3 +45,17 @@ A shard that commits back to back frees a bucket and touches it again within mil
 Such a session is then like a slow one that had aimed there. **A trap:** the write checkpoint must be read only once the checkpoint has been chosen. It is never taken back, so a read at the newest would have been carried by the earlier one.
 
 The end of a commit wakes only the sessions that wait, from a list. Waking all, as the end of a hold does, would cost a visit to every session for each large commit.
+
+## The writer
+
+A checkpoint with a part of a commit is published only once every open commit is 100 ms old, and only if another source has news. So ordinary commits never cause one, and no session tests a name.
+
+An untouched bucket is right only if it was right when the commit began. That fails if a row then lacked a value that was still to be fetched: the commit could delete that row, which ends the wait with no op. It also
+fails if rows move outside any transaction, and if a config is activated meanwhile. In those cases the entry says that everything is touched, and nothing is published until the commit ends, as with one source.
+
+**A wrong guess.** The first run of the test with real processes showed half of a commit. Its script had run as three transactions.
+
+## Not built: keeping a shard open during a repair
+
+A repair of one shard's table still holds the definition, for the readers of every shard. Keeping the shard open instead would let untouched tablets go on. But a row that the repair has yet to reach touches nothing, so no write
+checkpoint could pass that shard until the repair ends, even for tablets that read other definitions. The set would also have to begin at the shard's last published checkpoint, and not at a commit.

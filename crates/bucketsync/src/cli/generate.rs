@@ -57,7 +57,12 @@ impl Generate {
                 Some(path) => SyncFile::read(&path)?,
                 None => SyncFile::named_by(&config).context("the service config names no sync config")?,
             };
-            ClientSchema::read(&*sources::open(&config, None), &file.compile(&config.layout())?).await?
+            let (layout, mut parts) = (config.layout(), Vec::new());
+            for (nth, connection) in config.connections.iter().enumerate() {
+                let plan = file.compile(&layout)?.of_source(&layout, nth);
+                parts.push(ClientSchema::read(&*sources::open_one(&connection.source, None), &plan).await?);
+            }
+            ClientSchema::merged(parts)
         } else {
             remote.connect()?.get("client-schema", &()).await?
         };

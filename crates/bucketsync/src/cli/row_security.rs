@@ -47,6 +47,10 @@ pub struct RowSecurity {
 impl RowSecurity {
     /// Gives what it found in the sync config, and a summary.
     pub async fn check(&self, config: &Config, plan: &Plan) -> Result<(Vec<Diagnostic>, String)> {
+        anyhow::ensure!(
+            config.connections.len() == 1,
+            "--against-rls cannot compare several sources, since policies see only their own"
+        );
         let postgres = config.first_source().postgres().context("only Postgres has row-level security")?;
         let (role, users) = (&self.role, self.users(postgres, plan).await?);
         let now = jiff::Timestamp::now().as_microsecond();

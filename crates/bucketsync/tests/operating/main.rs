@@ -25,6 +25,7 @@ mod no_majority;
 mod nulls;
 mod old_disks;
 mod open_files;
+mod open_sources;
 mod released_data;
 mod reports;
 mod restricted;

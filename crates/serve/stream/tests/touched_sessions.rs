@@ -1,6 +1,6 @@
 //! While one source is inside a commit, the others' checkpoints reach only the tablets for which they are whole.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bucketsync_model::{
@@ -11,6 +11,7 @@ use bucketsync_rules::Plan;
 use bucketsync_store::Store;
 use bucketsync_stream::{Allowance, Error, Hub, Progress, Session};
 use bucketsync_wire::{Body, Encoding, Format};
+use rand::prelude::*;
 use serde_json::{Value, json};
 
 const CONFIG: &str = "config: {edition: 3}
@@ -255,4 +256,86 @@ fn a_freeing_checkpoint_is_not_served_if_another_source_was_inside_a_commit_ther
     assert_eq!(shown(&mut tablets), ["ab", "waits"]);
     node.insert(1, "e", Ends);
     assert_eq!(shown(&mut tablets), ["abcde", "abcdexy"]);
+}
+
+/// The directory, which is source 0, grants orgs. Two shards insert rows into any org, in commits that overlap.
+#[test]
+fn every_checkpoint_that_a_tablet_completes_has_whole_commits() {
+    const USERS: [&str; 3] = ["u0", "u1", "u2"];
+    let (mut served_earlier, mut served_past_a_commit) = (0, 0);
+    for seed in 0..60 {
+        let (mut rng, mut node) = (StdRng::seed_from_u64(seed), Node::new());
+        // One user has so many tablets that the lookup is shared.
+        let users = [0, 1].into_iter().chain([2; 10]);
+        let mut tablets = Vec::from_iter(users.map(|user| (user, node.connect(USERS[user]), None)));
+        // For each source, its commits. Each write is an org, and a user or a row's id.
+        let mut commits: [Vec<Vec<(u32, String)>>; 3] = Default::default();
+        for step in 0..=60 {
+            let is_last = step == 60;
+            let sources = if is_last { node.open.clone() } else { vec![rng.random_range(0..3)] };
+            for source in sources {
+                let (org, own) = (rng.random_range(10..18), &mut commits[source as usize]);
+                let is_open = node.open.contains(&source);
+                own.extend((!is_open).then(Vec::new));
+                let commit = if is_last || rng.random_bool(0.4) {
+                    Ends
+                } else if is_open {
+                    GoesOn
+                } else {
+                    Begins
+                };
+                let what = if source == 0 {
+                    USERS[rng.random_range(0..3)].into()
+                } else {
+                    format!("{step:02}{source}")
+                };
+                match source {
+                    0 => node.write(
+                        0,
+                        &format!("members[\"{what}\"]"),
+                        &step.to_string(),
+                        &format!("[{org}]"),
+                        commit,
+                    ),
+                    _ => node.write(source, &format!("t[{org}]"), &what, "{}", commit),
+                }
+                own.last_mut().unwrap().push((org, what));
+            }
+            if rng.random_bool(0.05) {
+                node.hub.store().flush().unwrap();
+            }
+            for (user, tablet, last) in tablets.iter_mut().filter(|_| is_last || rng.random_bool(0.3)) {
+                let is_due = tablet.is_woken() || last.is_none();
+                if is_due && tablet.sync().is_some() {
+                    assert!(std::mem::replace(last, tablet.session.completed()) < *last, "seed {seed}");
+                    served_earlier += usize::from(*last < Some(node.last_id));
+                    served_past_a_commit += usize::from(!node.open.is_empty());
+                }
+                let rows_after = |counts: [usize; 3]| {
+                    let writes = |source: usize| commits[source][..counts[source]].iter().flatten();
+                    let is_granted = |org| writes(0).any(|it| it.0 == org && it.1 == USERS[*user]);
+                    BTreeSet::from_iter(
+                        writes(1).chain(writes(2)).filter(|it| is_granted(it.0)).map(|it| &it.1),
+                    )
+                };
+                let whole =
+                    [0, 1, 2].map(|it| commits[it].len() - usize::from(node.open.contains(&(it as u32))));
+                let shown = BTreeSet::from_iter(&tablet.rows);
+                // Of a shard, it has every commit up to the last that it shows a row of.
+                let had = |it: usize| {
+                    commits[it]
+                        .iter()
+                        .rposition(|it| it.iter().any(|it| shown.contains(&it.1)))
+                        .map_or(0, |it| it + 1)
+                };
+                let is_exact = (0..=whole[0]).any(|grants| rows_after([grants, had(1), had(2)]) == shown);
+                assert!(
+                    is_exact && had(1) <= whole[1] && had(2) <= whole[2],
+                    "seed {seed}, step {step}: {shown:?}"
+                );
+                assert!(!is_last || shown == rows_after(whole), "seed {seed}: a tablet was left waiting");
+            }
+        }
+    }
+    assert!(served_earlier > 100 && served_past_a_commit > 1000, "{served_earlier}, {served_past_a_commit}");
 }

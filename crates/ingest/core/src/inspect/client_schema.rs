@@ -34,6 +34,28 @@ impl ClientSchema {
         Ok(Self::of(plan, &tables))
     }
 
+    /// From those of several sources, each of which was read under [its part](Plan::of_source) of one plan.
+    pub fn merged(parts: Vec<Self>) -> Self {
+        let mut all = Self::default();
+        let mut known = BTreeMap::new();
+        for Self { tables, streams } in parts {
+            tables.into_iter().for_each(|(name, columns)| all.add(name, columns));
+            for (stream, parameters) in streams {
+                let merged = all.streams.entry(stream.clone()).or_default();
+                for (name, found) in parameters {
+                    // A source has `Any` for a parameter that meets none of its columns.
+                    let agreed = merged.entry(name.clone()).or_insert(found);
+                    if found != ParameterType::Any {
+                        let so_far = known.entry((stream.clone(), name)).or_insert(found);
+                        *so_far = if *so_far == found { found } else { ParameterType::Any };
+                        *agreed = *so_far;
+                    }
+                }
+            }
+        }
+        all
+    }
+
     pub(super) fn of<'a>(plan: &Plan, tables: impl IntoIterator<Item = &'a Table>) -> Self {
         let tables = Vec::from_iter(tables);
         let streams = plan.stream_parameters(&source_tables(tables.iter().copied()));

@@ -66,7 +66,7 @@ impl Pipeline {
         }
     }
 
-    /// Why every tablet waits, if that is for a source which is away.
+    /// Why tablets wait, if that is for a source which is away.
     fn describe_stop(&self) -> Option<String> {
         let (gate, state) = (self.writer.publish_gate(), self.writer.state());
         self.sources.ids().find_map(|id| {
@@ -89,7 +89,11 @@ impl Pipeline {
                 }
                 _ => return None,
             };
-            Some(format!("every tablet waits for source `{}`, because {cause}: {outage}", self.name(id)))
+            let who = match self.writer.partial_checkpoints_from() {
+                Some(_) if !self.meeting.is_catching_up() => "each tablet that reads what it last wrote",
+                _ => "every tablet",
+            };
+            Some(format!("{who} waits for source `{}`, because {cause}: {outage}", self.name(id)))
         })
     }
 }

@@ -165,7 +165,7 @@ impl StreamReader {
             let Changes { messages, outputs, layouts } = &mut changes;
             // Short transactions must not wait for their checkpoint until a long one is over.
             let is_long = !messages.last().is_some_and(|(last, _)| last.ends_transaction());
-            if next == 0 && is_long && writer.publish_gate() == PublishGate::Publish {
+            if next == 0 && is_long && writer.may_publish() {
                 writer.seal();
             }
             while let Some(((message, prepared), rest)) = messages[next..].split_first_mut() {
@@ -247,8 +247,8 @@ impl StreamReader {
         Ok(())
     }
 
-    /// Whether the other sources let this message be applied now. A commit that has been begun is not held up, since nothing is
-    /// published until it ends.
+    /// Whether the other sources let this message be applied now. A commit that has been begun is not held up, since no tablet
+    /// sees any of it until it ends.
     fn is_its_turn<'a>(
         &mut self,
         writer: &SourceWriter,
@@ -304,6 +304,7 @@ impl StreamReader {
     }
 
     fn begin(&mut self, writer: &mut SourceWriter, copies: &mut Copies, begun: CommitId) -> Result<Outcome> {
+        writer.note_begin();
         let progress = writer.progress_mut();
         let fresh = Transaction { position: begun.position, changes_done: 0, tables_done: Some(0) };
         if !self.tracker.repeats_exactly()

@@ -1,6 +1,6 @@
 //! The sources' turns at the one writer.
 //!
-//! A source is *open* while the log has a part of one of its commits, and nothing is published meanwhile. So an open source goes first,
+//! A source is *open* while the log has a part of one of its commits, and tablets wait meanwhile. So an open source goes first,
 //! and a checkpoint that is due is sealed between two turns.
 
 use std::time::Duration;

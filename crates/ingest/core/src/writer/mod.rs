@@ -1,7 +1,7 @@
 //! Numbers ops, and cuts them into log entries.
 //!
 //! An entry holds ops together with the index changes, progress and state that go with them, so the log may end
-//! at any entry and a new leader can carry on. An entry publishes only with [`PublishGate::Publish`], and it then says
+//! at any entry and a new leader can carry on. An entry publishes only with [`PublishGate::Publish`], or [past a long commit](touches), and it then says
 //! which definitions are held. The source is acknowledged only once an entry is committed.
 //!
 //! The [`Writer`] has what is the cluster's: the op ids, the open entry and the publish gate. Rows are written through a
@@ -16,6 +16,7 @@ mod marks;
 mod placing;
 mod rows;
 mod source;
+mod touches;
 mod trail;
 mod window;
 
@@ -32,6 +33,7 @@ use tokio::time::Instant;
 pub use self::earlier_records::EarlierRecords;
 use self::source::Needs;
 pub use self::source::{Intake, SourceWriter};
+use self::touches::{Opening, Touches};
 use self::window::{InFlight, Waiter, Window};
 use crate::api::log::Sealed;
 use crate::api::sources::Sources;
@@ -78,6 +80,7 @@ pub struct Writer {
     /// The size of the last batch that was sealed.
     sealed_bytes: usize,
     batch: BatchBuilder,
+    touches: Touches,
     overlay: Overlay,
     awaiting_commit: Vec<Waiter>,
     awaiting_checkpoint: Vec<Waiter>,
@@ -120,8 +123,9 @@ impl Writer {
         let earlier = names(&state);
         status.roster(state.enroll(listed));
         let statuses = status.divide(&names(&state));
-        let intakes =
+        let mut intakes =
             statuses.try_map_ids(|id| Intake::load(index, &state.sources[id], statuses[id].clone()))?;
+        intakes.iter_mut().for_each(|it| it.opening = Opening::inherited(it, now.instant));
         status.committed(&progress, &intakes.map(|it| it.progress.position), Counters::default());
         status.problems(state.problems());
         // A replay takes several sources' commits in another order than the lost log did, so it proves nothing.
@@ -146,6 +150,7 @@ impl Writer {
             busy_interval: options.busy_checkpoint_interval,
             sealed_bytes: 0,
             batch: BatchBuilder::new(progress.last_id),
+            touches: Touches::default(),
             overlay: Overlay::new(index.clone()),
             awaiting_commit: Vec::new(),
             awaiting_checkpoint: Vec::new(),
@@ -270,6 +275,7 @@ impl Writer {
     }
 
     pub fn event(&mut self, event: Event) {
+        self.note_event(&event);
         self.batch.event(event);
         self.progress.unpublished = true;
     }
@@ -414,8 +420,10 @@ impl Writer {
             );
         }
         let has_moved = self.intakes.iter().any(|it| it.progress != it.sealed_progress);
-        (has_moved || self.progress != self.sealed_progress || self.overlay.open_bytes() > 0)
-            .then(|| self.sealed_at + QUIET_INTERVAL)
+        let quiet = (has_moved || self.progress != self.sealed_progress || self.overlay.open_bytes() > 0)
+            .then(|| self.sealed_at + QUIET_INTERVAL);
+        let partial = self.partial_checkpoint_due().map(|due| due.max(self.sealed_at + self.busy_interval));
+        quiet.into_iter().chain(partial).min()
     }
 
     /// The holds that the next checkpoint must announce, if they are not those of the last.
@@ -424,7 +432,7 @@ impl Writer {
     }
 
     /// Of the entry that is about to be sealed.
-    fn assert_sound(&self, publishes: bool) {
+    fn assert_sound(&self, is_whole_checkpoint: bool) {
         let (progress, sealed) = (&self.progress, &self.sealed_progress);
         assert!(
             progress.last_id >= sealed.last_id,
@@ -439,24 +447,27 @@ impl Writer {
                     progress.position <= transaction.position,
                     "{progress:?} is past a commit that it lacks a part of"
                 );
-                assert!(!publishes, "a checkpoint would hold a part of a transaction");
+                assert!(!is_whole_checkpoint, "a checkpoint would hold a part of a transaction");
             }
         }
     }
 
     fn send(&mut self) {
         self.intakes.iter_mut().for_each(|it| it.note_deletes(&mut self.overlay));
-        let is_cleared = self.publish_gate() == PublishGate::Publish;
+        let (is_cleared, is_whole) = (self.may_publish(), self.publish_gate() == PublishGate::Publish);
         if let Some(holds) = self.new_holds().filter(|_| is_cleared).cloned() {
             self.state_mut().holds = holds.clone();
             self.event(Event::Hold(holds));
         }
         if is_cleared {
             self.fetch_wait = FetchWait::default();
+        }
+        if is_whole {
             self.intakes.iter_mut().for_each(|it| it.has_had_large_commit = false);
         }
         let publishes = is_cleared && self.progress.unpublished;
-        self.assert_sound(publishes);
+        self.assert_sound(publishes && is_whole);
+        self.announce_openings(is_cleared);
         self.extend_trail(publishes);
         let batch = std::mem::replace(&mut self.batch, BatchBuilder::new(OpId::ZERO));
         self.counters.ops += u64::from(batch.op_count());
@@ -467,7 +478,8 @@ impl Writer {
         self.batch.reserve(shared.len().min(ENTRY_BYTES) * 5 / 4);
         self.progress.last_id = last_id;
         if publishes {
-            (self.progress.checkpoint, self.progress.unpublished) = (last_id, false);
+            // Tablets wait for the checkpoint that ends an open commit, even if no further op comes.
+            (self.progress.checkpoint, self.progress.unpublished) = (last_id, !is_whole);
             self.intakes.iter_mut().for_each(|it| it.last_change.note_checkpoint());
         }
 

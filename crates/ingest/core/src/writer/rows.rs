@@ -160,6 +160,7 @@ impl SourceWriter<'_> {
     fn push_put<'a>(&mut self, old: Option<Live<'a>>, output: Output<'a>) -> Live<'a> {
         let Output { place, bucket, row, digest, .. } = output;
         let id = self.batch.push(bucket, Change::Put { replaces: old.map(|old| old.put) }, &row, digest);
+        self.note_op();
         // The record's own names are the same, and need not be parsed again.
         let (place, born) = old.map_or((place, id), |old| (old.place, old.born));
         Live { place, put: Replaced { id, digest, size: row.size() }, born }
@@ -179,6 +180,7 @@ impl SourceWriter<'_> {
             data: "",
         };
         batch.push(bucket, Change::Remove { replaces: *put, born: *born }, &row, row.digest());
+        self.note_op();
     }
 }
 

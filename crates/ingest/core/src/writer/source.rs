@@ -37,6 +37,8 @@ pub struct Intake {
     /// The last time that the stream has given, in microseconds since 1970.
     pub source_clock: Option<i64>,
     pub(super) sealed_progress: SourceProgress,
+    /// Only if there are several sources.
+    pub(super) opening: Option<super::Opening>,
     /// What the row index has of it, for a source that is not stored by every entry.
     stored: Vec<u8>,
     /// By which the backlog is placed.
@@ -67,6 +69,7 @@ impl Intake {
             rules: Arc::default(),
             source_clock: None,
             sealed_progress: progress,
+            opening: None,
             backlog: Backlog::load(index, Key::changed_links_of(number))?,
             unmoved: None,
             earlier_records: Weak::new(),

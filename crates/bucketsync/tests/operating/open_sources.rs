@@ -1,0 +1,110 @@
+//! One shard is inside a commit, and the others' tablets go on. And the commands that read every source with no node.
+
+use std::process::Command;
+use std::time::Duration;
+
+use bucketsync_testkit::{Cluster, ClusterBuilder, Node, Postgres, Proxy, Source};
+use serde_json::{Value, json};
+
+use crate::support::*;
+
+const CONFIG: &str = r#"
+config: {edition: 3}
+streams:
+  jobs:
+    auto_subscribe: true
+    query: SELECT * FROM jobs WHERE crew IN (SELECT crew FROM "directory.public".members WHERE user_id = auth.user_id())
+  notices: {query: 'SELECT * FROM "directory.public".notices WHERE id = subscription.parameter(''id'')'}
+"#;
+
+/// It has only the jobs of one crew.
+fn shard(crew: &str) -> Postgres {
+    let shard = postgres();
+    shard.sql(&format!("DROP TABLE members, notices; DELETE FROM jobs WHERE crew != '{crew}'")).unwrap();
+    shard
+}
+
+fn with_shards(directory: &Postgres, north: Value, south: Value) -> ClusterBuilder {
+    let mut all = [directory.connection(), north, south];
+    all.iter_mut().zip(["directory", "north", "south"]).for_each(|(it, id)| it["id"] = id.into());
+    all[0]["tag"] = "directory".into();
+    Cluster::builder(BINARY, directory, CONFIG)
+        .configure(|it| it["replication"] = json!({"connections": all}))
+}
+
+async fn within(what: &str, work: impl Future<Output = ()>) {
+    tokio::time::timeout(Duration::from_secs(120), work).await.expect(what);
+}
+
+/// Reads until a checkpoint has this title, and fails at one in which the first and the last job of the south differ.
+async fn read_until(device: &mut Device, node: &Node, job: &str, title: &str) {
+    let mut connection = device.connect(&node.url()).await.expect("the node refused the tablet");
+    while device.titles("jobs").get(job).is_none_or(|it| it != title) {
+        device.complete(&mut connection).await.expect("the node ended the stream");
+        let titles = device.titles("jobs");
+        assert_eq!(titles.get("1"), titles.get("399"), "a checkpoint has half of a commit");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_shard_that_is_lost_inside_a_commit_stops_only_its_own_readers_under_any_leader() {
+    let (directory, north, south) = (postgres(), shard("north"), shard("south"));
+    south.sql("UPDATE jobs SET title = 'old'").unwrap();
+    let proxy = Proxy::start(([127, 0, 0, 1], south.port()).into()).await.unwrap();
+    proxy.stall_after(Some(20 << 20));
+    let mut through_proxy = south.connection();
+    through_proxy["port"] = proxy.address().port().into();
+    let cluster = with_shards(&directory, north.connection(), through_proxy).start().await.unwrap();
+    let (mut ada, mut bo) = (Device::new(&cluster), Device::with_token(cluster.token("bo")));
+    let leader = cluster.leader().await.unwrap();
+    let other = cluster.nodes().iter().find(|it| it.index() != leader.index()).unwrap();
+    read_until(&mut bo, other, "1", "old").await;
+
+    let large = "BEGIN; UPDATE jobs SET title = 'new' WHERE id = 1;
+        INSERT INTO jobs SELECT n, 'west', repeat(md5(n::text), 30) FROM generate_series(1000, 31000) n;
+        UPDATE jobs SET title = 'new' WHERE id = 399; COMMIT";
+    south.sql(large).unwrap();
+    let is_inside = async {
+        while other.metric("bucketsync_applied_ops_total").await.unwrap() < 2000.0 {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    within("the commit never began", is_inside).await;
+    proxy.refuse(true);
+
+    for title in ["first leader", "second leader"] {
+        north.sql(&format!("UPDATE jobs SET title = '{title}' WHERE id = 2")).unwrap();
+        within(title, read_until(&mut ada, other, "2", title)).await;
+        let mut fresh = Device::with_token(cluster.token("bo"));
+        let waits = tokio::time::timeout(Duration::from_secs(1), read_until(&mut fresh, other, "1", "new"));
+        assert!(waits.await.is_err());
+        if leader.is_up() {
+            leader.kill();
+        }
+    }
+    proxy.stall_after(None);
+    proxy.refuse(false);
+    within("the commit never ended", read_until(&mut bo, other, "1", "new")).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn validate_and_generate_read_every_source() {
+    let (directory, north, south) = (postgres(), shard("north"), shard("south"));
+    let cluster = with_shards(&directory, north.connection(), south.connection()).voters(1).build().unwrap();
+    let run = |args: &[&str]| {
+        Command::new(BINARY).args(args).arg("--config").arg(cluster.config_path()).output().unwrap()
+    };
+    south.sql("ALTER TABLE jobs ADD due date").unwrap();
+    assert!(run(&["validate"]).status.success());
+    let schema: Value = serde_json::from_slice(&run(&["generate", "schema", "--json"]).stdout).unwrap();
+    assert_eq!(schema["tables"]["jobs"], json!([["crew", "text"], ["title", "text"], ["due", "text"]]));
+    assert_eq!(schema["tables"]["notices"], json!([["title", "text"]]));
+    assert_eq!(schema["streams"]["notices"]["id"], "number");
+    assert_has(&failure(run(&["validate", "--against-rls"])), "cannot compare several sources");
+
+    // Each source is right by itself.
+    south.sql("ALTER TABLE jobs ALTER crew TYPE int USING 1").unwrap();
+    assert_has(&failure(run(&["validate"])), "crew");
+    south.sql("DROP TABLE jobs").unwrap();
+    assert_has(&failure(run(&["validate"])), "in source south, public.jobs does not exist");
+}
