@@ -41,3 +41,8 @@ A collection whose queries compare a field is checked once against the source. T
 ## What the comparison gives now
 
 On the default seeds, 2 of 16,000 queries on MongoDB differ. Both lack one row under two denials, and did before. With tags within one document alone, and keys as they were, 209 differed.
+
+On the new seeds 9100 to 9107, 6 of 32,000 differed, where the earlier rate would give about 550. Four came from a wrong guess: a plan was fitted only if one of its keys could be a boolean, but
+a claim's `true` must miss the key `qty % 4` too. The other two divide a `Decimal128` of 20 digits, which goes through a real. 1,161 queries lacked a document that `status` names, as the draws mix types on purpose.
+
+Three nodes of 0.4.1 were upgraded by hand with `a = 1`, `a = auth.parameter('yes')` and an ObjectId against the subject. The tablet had MongoDB's rows after each, and after a deploy that changed only `1` to `true`.

@@ -19,7 +19,10 @@ impl Plan {
             has_ascii_case: has_ascii_case && self.nodes_should_keep_to_ascii(tables),
             has_booleans: !tables.is_empty()
                 && tables.iter().all(SourceTable::has_documents)
-                && self.definitions.iter().any(|it| it.may_match_booleans()),
+                && self
+                    .definitions
+                    .iter()
+                    .any(|it| it.selections.iter().any(|it| !it.keys.is_empty() || !it.results().is_empty())),
         }
     }
 

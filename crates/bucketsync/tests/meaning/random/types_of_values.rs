@@ -15,6 +15,7 @@ async fn values_compare_by_their_bson_types_on_mongodb() {
         true | {"a": true} | a = auth.parameter('yes') | none
         true | {"a": true} | (a = true) = auth.parameter('yes') | none
         1 | {"a": true} | a = auth.parameter('yes') | none
+        0 | {"_id": 0} | a + 1 = auth.parameter('yes') | none
         [1] | {"a": true} | auth.parameter('yes') IN a | none
         [true] | {"a": true} | auth.parameter('yes') IN a | none
         [1] | {"a": true} | a && '[true]' | none
