@@ -49,7 +49,7 @@ async fn a_rare_form_or_a_selected_value_is_as_in_postgres_or_is_refused() {
     let forms = r#"float8 | 2.7 | SELECT id, a::integer AS v FROM t | same
         numeric | 2.5 | SELECT id, a::integer AS v FROM t | same
         numeric | 7.0 | SELECT id, a::numeric = 7 AS v FROM t | same
-        numeric | 7.0 | SELECT id, a = 7 AS v FROM t | AS numeric
+        numeric | 7.0 | SELECT id, a = 7 AS v FROM t | same
         numeric | 20000000000000000001 | SELECT id, a + 1 AS v FROM t | same
         numeric | 'NaN' | SELECT id, a + 1 AS v FROM t | same
         int | 7 | SELECT id, a::numeric / 3 AS v FROM t | same

@@ -14,10 +14,8 @@ use crate::service::{Edition, Request, Service};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Issue {
-    /// On MySQL, an equality of text that grants rows compares bytes, whatever the collation.
+    /// On MySQL, an equality of text that grants rows by a claim or another row compares bytes, whatever the collation.
     GrantByBytes,
-    /// An equality that grants by a claim or another row misses a value that is spelt otherwise, such as 7.00 for 7.
-    GrantBySpelling,
     /// Rare forms, of which `rare_forms.txt` lists those that the default seeds draw.
     RareForm,
 }
@@ -113,11 +111,12 @@ fn assert_still_differ(forms: &str, found: &[String]) {
 }
 
 #[tokio::test]
-async fn known_issue_a_grant_misses_another_spelling() {
+async fn a_grant_that_would_miss_another_spelling_is_refused() {
     on_postgres(
-        r#"numeric(10,2) | 7 | a = auth.parameter('n') | missing 1
-        citext | 'Ann' | a = auth.user_id() | missing 1
-        jsonb | '{"k": 1}' | id::text IN (SELECT o.a ->> 'k' FROM t AS o) | missing 1"#,
+        r#"numeric(10,2) | 7 | a = auth.parameter('n') | none
+        citext | 'Ann' | a = auth.user_id() | none
+        char(5) | 'ann' | a = auth.user_id() | none
+        jsonb | '{"k": 1}' | id::text IN (SELECT o.a ->> 'k' FROM t AS o) | none"#,
     )
     .await;
 }
@@ -127,7 +126,7 @@ async fn known_issue_a_grant_misses_another_spelling() {
 async fn known_issue_a_grant_ignores_the_collation_on_mysql() {
     on_mysql(
         "varchar(9) | 'Ann' | a = auth.user_id() | missing 1
-        varchar(9) | 'Ann' | a = 'ann' | missing 1",
+        varchar(9) | 'Ann' | a = 'ann' | none",
     )
     .await;
 }

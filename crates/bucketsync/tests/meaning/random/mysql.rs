@@ -106,7 +106,6 @@ const DIALECT: Dialect = Dialect {
     membership: "(B != CAST('[]' AS json) AND A MEMBER OF (B))",
     tests: "ifnull(A, B) = C; ifnull(A, B) != C",
     json: "CAST(A AS json)",
-    respelt: "->>; json_extract",
     known: &[],
     everyday_tests: "done; NOT done; done = true; done = 0; done IS NOT TRUE; flag; NOT flag; flag = 0; coalesce(done, false); n = 1; n != 1; n > 2;
         n <= big; n IN (1, 2); n NOT IN (1, 2); n BETWEEN 1 AND 7; n % 2 = 0; (n & 2) != 0; n + 1 > tiny; ifnull(n, 0) < 2; dual_ > 0.25;

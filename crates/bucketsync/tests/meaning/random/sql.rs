@@ -63,8 +63,6 @@ pub struct Dialect {
     pub tests: &'static str,
     /// Makes JSON of the text `A`.
     pub json: &'static str,
-    /// Parts of the names of values that have several spellings, of which a grant by another row or a claim matches only one.
-    pub respelt: &'static str,
     /// Forms that make any query with them a known issue.
     pub known: &'static [(Issue, &'static str)],
     /// Conditions on one row that apps commonly write. They must be served, alone and in any combination.
@@ -356,7 +354,7 @@ impl Draw {
         }
         let first = self.value(family, table, depth);
         let others = [depth.min(1), 0].map(|depth| self.operand(family, table, depth));
-        self.compared(family, place.grants, &Sql::same(text), [&first, &others[0], &others[1]])
+        Sql::same(text).with(&[&first, &others[0], &others[1]])
     }
 
     fn membership(&mut self, family: &Family, table: &str, element: &Sql) -> Sql {
@@ -370,31 +368,14 @@ impl Draw {
         .with(&[element, &list])
     }
 
-    /// Applies the test. Collated text must also pass it by its bytes before the tablet is sure of a row.
-    fn compared(&mut self, family: &Family, grants: bool, test: &Sql, operands: [&Sql; 3]) -> Sql {
+    /// Applies a test that reads a claim or another row. Collated text must also pass it by its bytes before the tablet is sure of a row.
+    fn matched(&mut self, family: &Family, grants: bool, test: &Sql, operands: [&Sql; 3]) -> Sql {
         let mut sql = test.with(&operands);
         if let Some(as_bytes) = family.as_bytes {
             let by_bytes = test.with(&[&form(as_bytes, &[operands[0]]), operands[1], operands[2]]);
             sql.least =
                 format!("(({}) {} ({}))", sql.least, if grants { "AND" } else { "OR" }, by_bytes.least);
             self.if_lacking.get_or_insert(Verdict::Known(Issue::GrantByBytes));
-        }
-        sql
-    }
-
-    /// The same for a test that reads a claim or another row.
-    fn matched(&mut self, family: &Family, grants: bool, test: &Sql, operands: [&Sql; 3]) -> Sql {
-        let sql = self.compared(family, grants, test, operands);
-        self.unless_respelt(grants, sql, &operands[..2])
-    }
-
-    fn unless_respelt(&mut self, grants: bool, mut sql: Sql, operands: &[&Sql]) -> Sql {
-        let is_respelt = |it: &&Sql| {
-            !it.ours.contains("auth.")
-                && items(self.dialect.respelt).iter().any(|name| it.ours.contains(name))
-        };
-        if grants && operands.iter().any(is_respelt) {
-            (sql.least, self.if_lacking) = ("false".into(), Some(Verdict::Known(Issue::GrantBySpelling)));
         }
         sql
     }
@@ -408,12 +389,7 @@ impl Draw {
         let mut sql = match self.random.random_range(0..8) {
             0 if !family.lists.is_empty() => {
                 let claim = self.claim(family);
-                let sql = self.membership(family, place.table, &claim);
-                self.unless_respelt(
-                    place.grants,
-                    sql.clone(),
-                    &[&Sql::same(sql.ours.rsplit(place.table).next().unwrap())],
-                )
+                self.membership(family, place.table, &claim)
             }
             1 => {
                 let elements =

@@ -149,6 +149,7 @@ impl Search<'_> {
                     || inner.reads_request(&denial.route.parameters[nth]))
         };
         let respelt = respellings(&probe, walk.plan.fit.has_booleans, is_requested);
+        let Some(respelt) = self.certain(respelt) else { return Ok(Verdict::InDoubt) };
         let found = respelt
             .iter()
             .filter_map(|it| results.find(&identity(it), it))

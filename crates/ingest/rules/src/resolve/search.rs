@@ -195,7 +195,7 @@ impl<'a> Search<'a> {
             }
             Some(Step::Lookup { definition, key }) => {
                 self.weigh(walk, key, outer)?;
-                for retyped in walk.retyped_keys(key, outer) {
+                for retyped in self.certain(walk.retyped_keys(key, outer)).unwrap_or_default() {
                     self.look_again(walk, step, (&(*definition, retyped.clone()), &retyped), outer)?;
                 }
                 let Some(key) = self.certain(walk.key(key, outer)).flatten() else { return Ok(()) };

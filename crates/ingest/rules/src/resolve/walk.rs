@@ -11,25 +11,28 @@ use crate::notes::LACKS_A_FIELD;
 use crate::plan::{Grant, Route, Slot, Step};
 use crate::querier::{InputValue, Instance};
 
-/// All spellings of four claims.
-const MAX_RESPELLINGS: usize = 81;
+/// All spellings of six claims, in one denial.
+const MAX_RESPELLINGS: usize = 729;
 
-/// The lists that differ from `values` only in how the request's values are spelt.
+/// The lists that differ from `values` only in how the request's values are spelt. With too many, it fails, and the denial holds.
 pub(super) fn respellings<'v>(
     values: &[Value<'v>],
     has_booleans: bool,
     is_requested: impl Fn(usize) -> bool,
-) -> Vec<Vec<Value<'v>>> {
+) -> Result<Vec<Vec<Value<'v>>>, Failure> {
     let mut all = vec![values.to_vec()];
     for (nth, value) in values.iter().enumerate().filter(|(nth, _)| is_requested(*nth)) {
         let count = all.len();
-        for other in spellings(value, has_booleans).into_iter().filter(|_| count < MAX_RESPELLINGS) {
+        for other in spellings(value, has_booleans) {
             let start = all.len();
+            if start + count > MAX_RESPELLINGS {
+                return Err("a denial's claims have too many spellings");
+            }
             all.extend_from_within(..count);
             all[start..].iter_mut().for_each(|it| it[nth] = other.clone());
         }
     }
-    all.split_off(1)
+    Ok(all.split_off(1))
 }
 
 /// With `has_booleans`, keys tell true from 1, so each of those is another spelling of the other.
@@ -171,18 +174,22 @@ impl Walk<'_> {
     }
 
     /// The other keys that a denial's values stand for, since an issuer or a client may send 7 for "7", or the reverse.
-    pub(super) fn retyped_keys(&self, values: &[Expr<Slot>], frame: Option<&Frame>) -> Vec<String> {
+    pub(super) fn retyped_keys(
+        &self,
+        values: &[Expr<Slot>],
+        frame: Option<&Frame>,
+    ) -> Result<Vec<String>, Failure> {
         if !self.is_negated || !values.iter().any(|it| self.reads_request(it)) {
-            return Vec::new();
+            return Ok(Vec::new());
         }
         let own = Vec::from_iter(values.iter().map(|it| self.eval(it, frame).unwrap_or_default()));
-        let keys = respellings(&own, self.plan.fit.has_booleans, |nth| self.reads_request(&values[nth]))
+        let keys = respellings(&own, self.plan.fit.has_booleans, |nth| self.reads_request(&values[nth]))?
             .into_iter()
             .filter_map(|values| {
                 let mut key = String::new();
                 push_keys::<()>(&mut key, values.into_iter().map(Ok)).ok()?.then_some(key)
             });
-        keys.collect()
+        Ok(keys.collect())
     }
 
     pub(super) fn reads_request(&self, value: &Expr<Slot>) -> bool {

@@ -18,13 +18,9 @@ pub enum Purpose {
 }
 
 impl Flaw {
-    /// Whether it can give out a row or a value, where this outcome of its call does.
-    pub fn gives_more(&self, stake: Stake) -> bool {
-        match (self.harm, stake) {
-            (Harm::Fails, _) => true,
-            (Harm::Misses | Harm::IsStricter, Stake::True) => false,
-            _ => true,
-        }
+    /// Whether a query may not have it, where this outcome of its call gives out a row or a value.
+    pub fn is_refused(&self, stake: Stake) -> bool {
+        (self.harm, stake) != (Harm::IsStricter, Stake::True)
     }
 }
 

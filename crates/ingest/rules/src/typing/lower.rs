@@ -193,7 +193,7 @@ fn compare<Leaf: Clone>(function: F, sides: Vec<Expr<Leaf>>, method: Method, sta
         Method::Spelt { needs_a_number } if !grants => {
             loosely(Expr::Call(function, sides), [true; 2], safe().filter(|_| needs_a_number))
         }
-        Method::Collated(collation) if !grants => collated(function, sides, collation),
+        Method::Collated(collation) => collated(function, sides, collation),
         Method::Fields(collation) => {
             let as_dates =
                 as_instants(&sides, is_order).filter(|_| function.is_comparison()).map(|instants| {
@@ -204,7 +204,6 @@ fn compare<Leaf: Clone>(function: F, sides: Vec<Expr<Leaf>>, method: Method, sta
                 });
             let otherwise = match is_order {
                 true => guarded(F::IfComparable, with_code(sides, collation), safe()),
-                false if grants => Expr::Call(function, sides),
                 false => collated(function, sides, collation),
             };
             as_dates

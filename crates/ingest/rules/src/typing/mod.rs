@@ -24,6 +24,6 @@ mod types;
 pub use claims::heeding_claims;
 pub use flaws::Purpose;
 pub use lower::as_synced;
-pub use table::{Flaw, Harm, Tie};
+pub use table::{Flaw, Tie};
 pub use tree::{Leaves, Typed};
 pub use types::{BLOB, Database, INTEGER, NULL, NUMBER, Origin, Place, REAL, Sql, TEXT, Type};

@@ -56,11 +56,9 @@ fn assert_found(config: &str, severity: Severity, words: &str) {
 }
 
 #[test]
-fn a_comparison_that_the_type_defeats_is_refused_or_warned_of() {
+fn a_comparison_that_the_type_defeats_is_refused() {
     for (filter, severity, words) in [
-        ("price > 100", Error, "does not sort as a number"),
-        ("price BETWEEN 1 AND 2", Error, "does not sort as a number"),
-        ("price IN (1, 2)", Error, "equals no number"),
+        ("price > CAST(n AS double precision)", Error, "does not sort as a number"),
         ("n IN (SELECT price FROM u WHERE owner = auth.user_id())", Error, "equals no number"),
         ("n = '1'", Error, "see as a number"),
         ("flag = 'true'", Error, "see as a number"),
@@ -78,10 +76,10 @@ fn a_comparison_that_the_type_defeats_is_refused_or_warned_of() {
         ("uid = 'A0EEBC99'", Error, "never equals"),
         ("tags = '{a}'", Error, "see as JSON"),
         ("1 IN tags", Error, "see as text"),
-        ("mail = auth.parameter('email')", Warning, "case-sensitively"),
-        ("code = auth.parameter('code')", Warning, "spaces that pad it"),
-        ("n = auth.user_id()", Warning, "subject"),
-        ("price = auth.parameter('price')", Warning, "same digits"),
+        ("mail = auth.parameter('email')", Error, "case-sensitively"),
+        ("code = auth.parameter('code')", Error, "spaces that pad it"),
+        ("n = auth.user_id()", Error, "subject"),
+        ("price = auth.parameter('price')", Error, "same digits"),
     ] {
         assert_found(&stream(&format!("SELECT * FROM t WHERE {filter}")), severity, words);
     }
@@ -219,7 +217,7 @@ fn a_comparison_that_can_give_more_rows_than_in_postgres_is_refused() {
     for (filter, expected) in [
         ("mail != s", Some(Error)),
         ("NOT EXISTS (SELECT 1 FROM t AS o WHERE o.mail = t.mail)", Some(Error)),
-        ("mail IN (SELECT o.mail FROM t AS o)", Some(Warning)),
+        ("mail IN (SELECT o.mail FROM t AS o)", Some(Error)),
         ("lower(mail) != 'banned'", None),
         ("mail != '' AND mail NOT LIKE '%+%'", None),
         ("nick != '1'", Some(Error)),
@@ -236,7 +234,7 @@ fn a_comparison_that_can_give_more_rows_than_in_postgres_is_refused() {
         ("CAST(flag AS text) != 'true'", Some(Error)),
         ("n::numeric / 4 <= 1 AND price / cost < 0.5 AND day - day <= 7 AND day + n > '2024-03-06'", None),
         ("coalesce(price, n) > 100", None),
-        ("coalesce(price, n) > cost", Some(Error)),
+        ("coalesce(price, n) > cost AND price > 100 AND price IN (1, 2)", None),
         ("during::numeric < 1000", Some(Error)),
         ("unixepoch(at + during) < 5", Some(Error)),
         ("NOT bin", Some(Error)),

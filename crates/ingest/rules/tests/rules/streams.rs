@@ -297,6 +297,21 @@ fn a_claim_of_another_type_does_not_pass_a_test_that_shuts_it_out() {
 }
 
 #[test]
+fn a_denial_by_many_claims_of_another_type_holds() {
+    for count in [5, 6, 9] {
+        let tests = Vec::from_iter((0..count).map(|n| format!("bans.c{n} = auth.parameter('c{n}')")));
+        let query = format!(
+            "SELECT * FROM items WHERE NOT EXISTS (SELECT 1 FROM bans WHERE {})",
+            tests.join(" AND ")
+        );
+        let all = |value: Json| Json::from_iter((0..count).map(|n| (format!("c{n}"), value.clone())));
+        let world = World::of(&stream(&query), json!({"items": [{"id": "a"}], "bans": [all(json!("true"))]}));
+        assert_eq!(world.ids(&json!({"claims": all(json!(true))})), "", "{count} claims");
+        assert_eq!(world.ids(&json!({"claims": all(json!("other"))})), "a", "{count} claims");
+    }
+}
+
+#[test]
 fn a_claim_that_is_text_is_ordered_as_the_number_that_it_spells() {
     for condition in [
         "auth.parameter('level') >= 3",

@@ -1,12 +1,12 @@
-//! Reports what the [table of types](crate::typing) finds in a query. A flaw that can give out a row or a value is an error,
-//! and one that can only miss rows gets a warning.
+//! Reports what the [table of types](crate::typing) finds in a query. Each flaw is an error, unless it is an equality that is
+//! meant to be exact where it grants rows.
 
 use super::super::branch::Branch;
 use super::super::query::{Form, Query, Test};
 use super::super::report::{Problem, Report, Span};
 use super::types::{Sql, Typed, Typing};
 use crate::expr::{Function, Stake};
-use crate::typing::{Flaw, Harm, Origin, Place, Purpose, Tie};
+use crate::typing::{Flaw, Origin, Place, Purpose, Tie};
 
 pub struct Judge<'a, 'r> {
     pub query: &'a Query,
@@ -64,11 +64,8 @@ impl Judge<'_, '_> {
     }
 
     fn record(&mut self, flaw: &Flaw, stake: Stake, span: &Span) {
-        let problem = Problem::new(span.clone(), &flaw.message, &flaw.fix);
-        if flaw.gives_more(stake) {
-            self.report.error(problem);
-        } else if !matches!(flaw.harm, Harm::IsStricter | Harm::OtherValue | Harm::OtherSpelling) {
-            self.report.warn(problem);
+        if flaw.is_refused(stake) {
+            self.report.error(Problem::new(span.clone(), &flaw.message, &flaw.fix));
         }
     }
 }

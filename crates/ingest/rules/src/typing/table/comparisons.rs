@@ -38,15 +38,6 @@ pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>], options: ValueOption
             };
             operands[1..].iter().map(of_item).collect()
         }
-        // It guards a division, or hides a value.
-        F::Nullif
-            if matches!(
-                (first.of.sql, operands[1].of.sql),
-                (Sql::Numeric(_), Sql::Integer | Sql::Decimal)
-            ) && !is_on_a_node(operands) =>
-        {
-            vec![Pair { reads: [Read::Exact, Read::AsIs], ..Pair::default() }]
-        }
         _ => vec![pair(first, &operands[1], [false; 2])],
     };
     let gives = match (function, first.of.sql) {
@@ -70,6 +61,12 @@ pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>], options: ValueOption
                 "leave the NULL out",
             )
         });
+    // MySQL compares a whole list under one collation.
+    let of_list = operands.iter().fold(first.of.text, |rules, it| rules.with(it.of.text));
+    let flaw = flaw.or_else(|| {
+        (function == F::InList && operands.len() > 2 && of_list.has_two_collations)
+            .then(|| Flaw::of(&first.of, Harm::Strays, advice::TWO_COLLATIONS.0, advice::TWO_COLLATIONS.1))
+    });
     Entry { pairs, flaw, ..Entry::of_type(gives) }
 }
 
@@ -147,7 +144,7 @@ impl Sides<'_, '_, '_> {
         Some(Pair { flaw: Some(flaw), ..Pair::default() }).filter(|_| !self.how.is_order())
     }
 
-    /// The same, where the source would surely match more, so that it is worth a warning.
+    /// The same, where the source would surely match more, so that it is refused there too.
     fn misses(self, advice: Advice) -> Option<Pair> {
         self.is_stricter(Harm::Misses, advice, None)
     }
@@ -179,6 +176,7 @@ impl Sides<'_, '_, '_> {
             (Numeric(_), Quoted) if is_equality && spelling::is_a_decimal(constant) => {
                 reading(Read::Exact, Read::Exact)
             }
+            (Numeric(_), Integer | Decimal) if is_in_a_row => reading(Read::Exact, Read::AsIs),
             (Numeric(_), Untyped(Claim | Parameter)) => self.misses(advice::SAME_DIGITS),
 
             (Enum(labels), Quoted) if !labels.iter().any(|it| it == constant) => {
@@ -297,6 +295,7 @@ impl Sides<'_, '_, '_> {
                 reading(lower.clone(), lower)
                     .filter(|_| [self.a, self.b].into_iter().all(|it| is_caseless(it) && is_bare(it)))
             }
+            _ if rules.has_two_collations && !self.is_on_a_node => blamed.misses(advice::TWO_COLLATIONS),
             _ if rules.has_two_collations => {
                 blamed.is_stricter(Harm::IsStricter, advice::TWO_COLLATIONS, None)
             }
@@ -377,9 +376,7 @@ impl Sides<'_, '_, '_> {
             // A node reads a claim as whatever it meets.
             (_, Untyped(Claim | Parameter), _) => EXACT,
             (_, _, true) if b.sql.is_number() && b.is_requested && !is_equality => EXACT,
-            (_, _, true) if is_text && !b.text.is_exact() => {
-                self.is_stricter(Harm::IsStricter, advice::KEEPS_ITS_TYPE, None)
-            }
+            (_, _, true) if is_text && !b.text.is_exact() => self.misses(advice::KEEPS_ITS_TYPE),
             // An array's elements have their own types in the source too.
             (Untyped(Element), Untyped(Element | Member), true) => keeps_its_type(Harm::IsStricter),
             (Untyped(Element), _, true) if is_text || b.sql.is_number() => keeps_its_type(Harm::IsStricter),

@@ -76,7 +76,7 @@ pub enum Read {
 pub enum Harm {
     /// A test may be false where it is true in the source.
     Misses,
-    /// The same, for an equality that is meant to be exact where it grants rows. So there it needs no warning.
+    /// The same, for an equality that is meant to be exact where it grants rows. So there it is allowed.
     IsStricter,
     /// A test may also be true where it is false in the source.
     Strays,
@@ -209,7 +209,7 @@ pub enum Method {
     /// SQLite's operator.
     #[default]
     Plain,
-    /// An equality or a pattern under a collation. It stays exact where it grants, so that no user gets the rows of one with a like name.
+    /// An equality or a pattern under a collation. Both sides are of one row.
     Collated(Collation),
     /// An untyped value. Against a number, text counts as the number that it spells, except in an equality that grants.
     /// With `needs_a_number`, other text grants nothing.
