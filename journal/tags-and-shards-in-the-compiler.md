@@ -43,6 +43,9 @@ In the usual shape those are lookups, which no tablet downloads.
 Ingest then keeps one set of rules for each source, and knows nothing of tags. Each table is typed by its own source, since the review sees only that source's tables. A second review,
 of all sources' tables with their tags, finds ties across sources. Shards whose columns differ are reviewed one kind at a time, as a wildcard's tables already were.
 
+**A wrong guess** was that this is enough. The table of types was closed against one database at a time, and takes two timestamps for written alike. Postgres's has six digits after the second and MySQL's three, so a denial by
+one would have missed the other. Ties between two kinds of database now have a short list of their own.
+
 ## `same_shard`
 
 The compiler adds `a.shard() = b.shard()` to each branch, between its tables of one sharded tag, and ingest binds that to the source's id. Keys, lookups, denials and joins at ingest then need no change.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bucketsync_model::{Catalog, Layout};
-use bucketsync_rules::{ColumnType, Definition, Plan, Severity, SourceColumn, SourceTable};
+use bucketsync_rules::{ColumnType, Definition, Nuance, Plan, Severity, SourceColumn, SourceTable};
 use itertools::Itertools;
 use rand::prelude::*;
 use serde_json::{Value as Json, json};
@@ -176,26 +176,28 @@ fn a_source_that_is_added_is_read_only_if_the_active_plan_is_right_with_it() {
     assert_eq!(["a b", "a b:billing", "a:directory b"].map(reads), [[1, 1], [1, 0], [1, 0]]);
 }
 
+/// Its column `a` has this `class`. The nuance of its `id` tells the kind of database.
+fn table(tag: &str, name: &str, class: ColumnType, of_id: Nuance) -> SourceTable {
+    let column = |(name, class): (&str, ColumnType)| SourceColumn {
+        name: name.into(),
+        type_name: format!("{class:?}"),
+        class,
+        nuance: if name == "id" { of_id } else { Nuance::None },
+        is_nullable: false,
+    };
+    let columns = [("id", ColumnType::Integer), ("who", ColumnType::Text), ("a", class)].map(column).into();
+    SourceTable {
+        tag: Some(tag.into()),
+        key: Vec::new(),
+        schema: "public".into(),
+        name: name.into(),
+        columns,
+    }
+}
+
 #[test]
 fn each_table_has_the_types_of_its_own_sources() {
-    let table = |tag: &str, name: &str, class: ColumnType| {
-        let column = |(name, class): (&str, ColumnType)| SourceColumn {
-            name: name.into(),
-            type_name: format!("{class:?}"),
-            class,
-            nuance: Default::default(),
-            is_nullable: false,
-        };
-        let columns =
-            [("id", ColumnType::Integer), ("who", ColumnType::Text), ("a", class)].map(column).into();
-        SourceTable {
-            tag: Some(tag.into()),
-            key: Vec::new(),
-            schema: "public".into(),
-            name: name.into(),
-            columns,
-        }
-    };
+    let table = |tag, name, class| table(tag, name, class, Nuance::None);
     let plan = compile(&[MINE], json!({}), &usual()).unwrap();
     let is_refused = |third: SourceTable| {
         let tables = [
@@ -208,6 +210,22 @@ fn each_table_has_the_types_of_its_own_sources() {
     assert!(!is_refused(table("default", "members", ColumnType::Uuid)));
     assert!(!is_refused(table("default", "t", ColumnType::BigInteger)));
     assert!(is_refused(table("default", "t", ColumnType::Uuid)));
+}
+
+#[test]
+fn two_kinds_of_database_are_tied_only_by_values_that_both_write_alike() {
+    let plan = compile(&[&MINE.replace(" IN", " NOT IN")], json!({}), &usual()).unwrap();
+    let is_refused = |of_members: ColumnType, of_rows: ColumnType, is_mysql: bool| {
+        let id = if is_mysql { Nuance::DividesExactly } else { Nuance::None };
+        let tables =
+            [table("directory", "members", of_members, Nuance::None), table("default", "t", of_rows, id)];
+        plan.review(&tables).iter().any(|it| it.severity == Severity::Error)
+    };
+    assert!(!is_refused(ColumnType::Integer, ColumnType::BigInteger, true));
+    assert!(!is_refused(ColumnType::Date, ColumnType::Date, true));
+    assert!(!is_refused(ColumnType::Timestamp, ColumnType::Timestamp, false));
+    assert!(is_refused(ColumnType::Timestamp, ColumnType::IsoTimestamp, true));
+    assert!(is_refused(ColumnType::Time, ColumnType::Time, true));
 }
 
 /// Under `same_shard`, a user gets what the query gives on each shard by itself, beside the directory.

@@ -4,6 +4,7 @@
 //! It runs once with no tables, when a config is compiled, and again whenever the source's tables are at hand. Nothing
 //! is said of a column that is not known.
 
+mod across;
 mod clocks;
 mod columns;
 mod differences;
@@ -205,6 +206,7 @@ fn review_query<'q, 't>(
     }
     Judge { query, report }.check_betweens(typing);
     written::check(split, typing, report);
+    across::check(split, typing, report);
     if query.language != Language::Parameters {
         columns::check(query, typing, report);
     }

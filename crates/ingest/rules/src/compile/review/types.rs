@@ -105,6 +105,11 @@ impl<'t, 'p> Typing<'t, 'p> {
         columns.map(|it| Database::of([(&it.class, it.nuance)])).max()
     }
 
+    /// Whether the tables come from a review of several sources together.
+    pub fn has_several_sources(&self) -> bool {
+        self.tables.iter().flatten().any(|it| it.tag.is_some())
+    }
+
     pub fn of<'e>(&self, expr: &'e Scalar) -> Typed<'e, 't> {
         Typed::new(expr, self)
     }

@@ -1,0 +1,59 @@
+//! Refuses to compare values of two kinds of database, unless all kinds write them alike.
+//!
+//! The table of types says what one database makes of two of its own values. But Postgres and MySQL sync one moment, or one decimal, in
+//! different forms, so a grant on it would miss, and a denial would fail to deny.
+
+use super::super::report::{Problem, Report, Span};
+use super::Split;
+use super::types::{Sql, Type, Typed, Typing};
+use crate::typing::Origin;
+
+pub fn check(Split { query, branches }: &Split, typing: &Typing, report: &mut Report) {
+    // A table's kind is told from its columns, which could mislead within one source.
+    if !typing.has_several_sources() {
+        return;
+    }
+    let inner = branches.iter().flat_map(|it| it.inner(&query.sources)).map(|it| it.branch);
+    for test in branches.iter().chain(inner).flat_map(|it| &it.tests) {
+        visit(&typing.of(&test.value), &test.span, report);
+    }
+}
+
+/// Returns the type of each column and field that it reads.
+fn visit<'t>(typed: &Typed<'_, 't>, span: &Span, report: &mut Report) -> Vec<Type<'t>> {
+    if typed.arguments.is_empty() {
+        let is_stored = typed.of.column.is_some() || typed.of.sql == Sql::Untyped(Origin::Field);
+        return Vec::from_iter(is_stored.then_some(typed.of));
+    }
+    let read = Vec::from_iter(typed.arguments.iter().map(|it| visit(it, span, report)));
+    let stored = || typed.arguments.iter().zip(&read).filter(|(_, read)| !read.is_empty());
+    let mut all = read.concat();
+    all.sort_by_key(|it| it.database);
+    all.dedup_by_key(|it| it.database);
+    if all.len() > 1
+        && stored().nth(1).is_some()
+        && let Some((odd, _)) = stored().find(|(it, _)| !is_written_alike(it.of))
+    {
+        let message = format!(
+            "this compares {} with a value from another kind of database, which writes it otherwise",
+            odd.of.sql.noun()
+        );
+        report.error(Problem::new(
+            span.clone(),
+            message,
+            "tie the two tables by integers, text, UUIDs or dates",
+        ));
+    }
+    all
+}
+
+fn is_written_alike(of: Type) -> bool {
+    match of.sql {
+        Sql::Array(_) | Sql::Set => is_written_alike(of.element()),
+        Sql::Integer => !of.is_bits,
+        Sql::Boolean | Sql::Text | Sql::Uuid | Sql::Enum(_) | Sql::Date => true,
+        // These are judged by what they meet.
+        Sql::Untyped(_) | Sql::Json(_) | Sql::Unknown => true,
+        _ => false,
+    }
+}
