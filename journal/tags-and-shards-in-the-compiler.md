@@ -46,6 +46,9 @@ of all sources' tables with their tags, finds ties across sources. Shards whose 
 **A wrong guess** was that this is enough. The table of types was closed against one database at a time, and takes two timestamps for written alike. Postgres's has six digits after the second and MySQL's three, so a denial by
 one would have missed the other. Ties between two kinds of database now have a short list of their own.
 
+**Another** was that a deploy is the only time to look across sources. A migration of the directory from `integer` to `text` passed its own review, and the denial then missed. So each source's review also has the others' last
+descriptions, and keeps the errors whose causes lie on both sides. A source whose columns change has the others reviewed again, since that may end their holds.
+
 ## `same_shard`
 
 The compiler adds `a.shard() = b.shard()` to each branch, between its tables of one sharded tag, and ingest binds that to the source's id. Keys, lookups, denials and joins at ingest then need no change.

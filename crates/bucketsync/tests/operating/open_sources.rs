@@ -3,7 +3,7 @@
 use std::process::Command;
 use std::time::Duration;
 
-use bucketsync_testkit::{Cluster, ClusterBuilder, Node, Postgres, Proxy, Source};
+use bucketsync_testkit::{Cluster, ClusterBuilder, Node, Postgres, Proxy, Source, wait_for};
 use serde_json::{Value, json};
 
 use crate::support::*;
@@ -107,4 +107,37 @@ async fn validate_and_generate_read_every_source() {
     assert_has(&failure(run(&["validate"])), "crew");
     south.sql("DROP TABLE jobs").unwrap();
     assert_has(&failure(run(&["validate"])), "in source south, public.jobs does not exist");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_migration_that_breaks_a_tie_between_sources_holds_its_readers_until_both_sides_agree() {
+    let (directory, shard) = (postgres(), postgres());
+    directory.sql("CREATE TABLE blocks (id int PRIMARY KEY, who text, job int); INSERT INTO blocks VALUES (1, 'ada', 7)").unwrap();
+    shard
+        .sql("DELETE FROM jobs WHERE id > 2; ALTER TABLE jobs ADD site int; UPDATE jobs SET site = id + 5")
+        .unwrap();
+    let config = r#"{config: {edition: 3}, streams: {s: {auto_subscribe: true, query: 'SELECT * FROM jobs
+        WHERE site NOT IN (SELECT job FROM "directory.public".blocks WHERE who = auth.user_id())'}}}"#;
+    let mut all = [directory.connection(), shard.connection()];
+    (all[0]["id"], all[0]["tag"]) = ("directory".into(), "directory".into());
+    let builder = Cluster::builder(BINARY, &directory, config).voters(1);
+    let cluster =
+        builder.configure(|it| it["replication"] = json!({"connections": all})).start().await.unwrap();
+    let (node, mut ada) = (cluster.node(0), Device::new(&cluster));
+    let mut connection = ada.connect(&node.url()).await.unwrap();
+    let reads = async {
+        while ada.titles("jobs").get("1").is_none_or(|it| it != "last") {
+            ada.complete(&mut connection).await.unwrap();
+            assert!(!ada.titles("jobs").contains_key("2"), "the denial has missed");
+        }
+    };
+    let migrates = async {
+        directory.sql("ALTER TABLE blocks ALTER job TYPE text").unwrap();
+        let is_held = async || node.status().await.unwrap().to_string().contains("line 2").then_some(());
+        wait_for("a hold that names the query", is_held).await.unwrap();
+        shard
+            .sql("ALTER TABLE jobs ALTER site TYPE text; UPDATE jobs SET title = 'last' WHERE id = 1")
+            .unwrap();
+    };
+    within("the hold never ended", async { _ = tokio::join!(reads, migrates) }).await;
 }

@@ -48,7 +48,8 @@ impl TablePattern {
     }
 
     pub(crate) fn reads(&self, table: &SourceTable) -> bool {
-        table.tag.as_ref().is_none_or(|it| *it == self.tag.name) && self.matches(&table.schema, &table.name)
+        let has_tag = table.tag.as_ref().map_or(!self.tag.is_foreign, |it| *it == self.tag.name);
+        has_tag && fits(&self.schema, &table.schema) && fits(&self.table, &table.name)
     }
 
     pub(crate) fn overlaps(&self, other: &Self) -> bool {

@@ -1,7 +1,9 @@
 //! Reads of the source's catalog, and the deploys and copies that wait for one. The source's tracker says when they are due.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bucketsync_rules::SourceTable;
 use bucketsync_source_api::Wanted;
 use tokio::time::Instant;
 
@@ -11,9 +13,11 @@ use crate::api::sources::SourceId;
 use crate::deploy::Proposal;
 use crate::reconcile::Copies;
 use crate::rows::rules::Rules;
+use crate::schema::source_tables::source_tables;
 use crate::schema::{Judge, Review, SourceSchema};
+use crate::state::State;
 use crate::stop::Result;
-use crate::writer::SourceWriter;
+use crate::writer::{Intake, SourceWriter};
 use crate::{ProblemKind, Refusal};
 
 /// Every node of a large cluster may offer its file at once, and those that are refused ask again.
@@ -115,12 +119,41 @@ pub fn review(
     if writer.id == SourceId::FIRST {
         writer.state_mut().upgrade_masks(rules, database);
     }
+    let (others, before) = (tables_of_others(writer), described_for_others(writer.state(), writer.id));
     let source = writer.source_mut();
-    let outcome = Review { rules, schema, database, judge }.apply(&mut source.schema, &mut source.tables)?;
+    let review = Review { rules, schema, others: &others, database, judge };
+    let outcome = review.apply(&mut source.schema, &mut source.tables)?;
+    // A new type here can raise or end a fault in a query that ties these tables to another source's.
+    if !before.is_empty() && before != described_for_others(writer.state(), writer.id) {
+        writer.intakes.iter_mut().for_each(Intake::await_review);
+    }
     writer.report(ProblemKind::MissingTable, outcome.missing_tables);
     outcome.outdated.into_iter().for_each(|id| copies.abandon_reconciliation_with(writer, id));
     outcome.grown.into_iter().for_each(|id| copies.note_new_partition(writer, id));
     let intake = writer.intake_mut();
     (intake.is_reviewed, intake.was_reviewed) = (true, false);
     Ok(())
+}
+
+/// A source's tables as it last described them. There are none if it is the only source.
+fn described_for_others(state: &State, id: SourceId) -> Vec<SourceTable> {
+    let tables = state.sources[id].tables.values().filter(|_| state.sources.are_several());
+    source_tables(tables.filter_map(|it| it.description.as_deref()))
+}
+
+/// One of each kind, under each tag that the writer's source lacks.
+fn tables_of_others(writer: &SourceWriter) -> Vec<SourceTable> {
+    let (state, mut all) = (writer.state(), BTreeMap::<_, Vec<_>>::new());
+    for id in state.sources.ids() {
+        for tag in state.sources[id].tags.difference(&writer.source().tags) {
+            for table in described_for_others(state, id) {
+                let table = SourceTable { tag: Some(tag.clone()), ..table };
+                let kinds = all.entry((tag, table.schema.clone(), table.name.clone())).or_default();
+                if !kinds.contains(&table) {
+                    kinds.push(table);
+                }
+            }
+        }
+    }
+    all.into_values().flatten().collect()
 }

@@ -284,11 +284,18 @@ impl Rules {
         }
     }
 
-    /// What a deploy would refuse in each config. A definition is judged only by the config that it belongs to.
-    pub fn faults(&self, tables: &[SourceTable], has_ascii_case: bool) -> Vec<(&Target, Fault)> {
+    /// What a deploy would refuse in each config. A definition is judged only by the config that it belongs to. `others` are
+    /// the tables of the other sources.
+    pub fn faults(
+        &self,
+        tables: &[SourceTable],
+        others: &[SourceTable],
+        has_ascii_case: bool,
+    ) -> Vec<(&Target, Fault)> {
         let all = self.layers().flat_map(|(layer, _)| {
             let faults =
                 layer.plan.faults(tables).into_iter().chain(layer.plan.case_faults(tables, has_ascii_case));
+            let faults = faults.chain(layer.plan.faults_across(tables, others));
             faults.filter_map(|fault| Some((layer.targets[fault.definition].as_ref()?, fault)))
         });
         all.collect()

@@ -31,16 +31,21 @@ pub(super) struct Verdict {
     pub affected: Vec<TableId>,
 }
 
-pub(super) fn review(tables: &mut Tables, rules: &Rules, schema: &SourceSchema) -> Verdict {
+pub(super) fn review(
+    tables: &mut Tables,
+    rules: &Rules,
+    schema: &SourceSchema,
+    others: &[SourceTable],
+) -> Verdict {
     let (all, mut verdict) = (with_former_names(tables, schema), Verdict::default());
-    let faults = rules.faults(&all, schema.has_ascii_case);
+    let faults = rules.faults(&all, others, schema.has_ascii_case);
     let is_tenants = |target: &Target, fault: &Fault| {
         !fault.tables.is_empty()
             && fault.tables.iter().all(TablePattern::is_wildcard)
             && rules.definition(target.id).is_some_and(|(_, it)| it.is_keyed_by_table_names())
     };
     let tenants = Vec::from_iter(faults.iter().filter(|(target, fault)| is_tenants(target, fault)));
-    let odd_ones = odd_ones(&all, &tenants, |rest| rules.faults(rest, schema.has_ascii_case));
+    let odd_ones = odd_ones(&all, &tenants, |rest| rules.faults(rest, others, schema.has_ascii_case));
 
     let mut faulty_readers = BTreeMap::<_, BTreeSet<_>>::new();
     for (target, fault) in &faults {

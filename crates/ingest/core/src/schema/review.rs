@@ -27,6 +27,8 @@ const MISSING_TABLES_NAMED: usize = 100;
 pub struct Review<'a> {
     pub rules: &'a Rules,
     pub schema: &'a SourceSchema,
+    /// The other sources' tables, under the tags that this one lacks.
+    pub others: &'a [bucketsync_rules::SourceTable],
     pub database: Database,
     pub judge: &'a dyn Judge,
 }
@@ -262,7 +264,7 @@ impl Review<'_> {
     }
 
     fn hold_faulty_definitions(&self, state: &mut SchemaState, tables: &mut Tables, outcome: &mut Outcome) {
-        let faults::Verdict { held, affected } = faults::review(tables, self.rules, self.schema);
+        let faults::Verdict { held, affected } = faults::review(tables, self.rules, self.schema, self.others);
         for (id, why, culprits) in held {
             state.hold(id, why, culprits.iter().map(|it| &tables[it]));
         }

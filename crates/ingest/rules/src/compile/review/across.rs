@@ -3,19 +3,28 @@
 //! The table of types says what one database makes of two of its own values. But Postgres and MySQL sync one moment, or one decimal, in
 //! different forms, so a grant on it would miss, and a denial would fail to deny.
 
+use std::collections::HashSet;
+
 use super::super::report::{Problem, Report, Span};
 use super::Split;
 use super::types::{Sql, Type, Typed, Typing};
 use crate::typing::Origin;
 
 pub fn check(Split { query, branches }: &Split, typing: &Typing, report: &mut Report) {
-    // A table's kind is told from its columns, which could mislead within one source.
     if !typing.has_several_sources() {
         return;
     }
     let inner = branches.iter().flat_map(|it| it.inner(&query.sources)).map(|it| it.branch);
     for test in branches.iter().chain(inner).flat_map(|it| &it.tests) {
-        visit(&typing.of(&test.value), &test.span, report);
+        // A table's kind is told from its columns, which could mislead within one source.
+        let mut tags = HashSet::new();
+        test.value.visit_leaves(&mut |term| {
+            let table = term.source().and_then(|id| query.sources.table(query.sources.owner_of(id)));
+            tags.insert(table.map(|it| &it.pattern.tag.name));
+        });
+        if tags.len() > 1 {
+            visit(&typing.of(&test.value), &test.span, report);
+        }
     }
 }
 

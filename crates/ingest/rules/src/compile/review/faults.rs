@@ -21,19 +21,43 @@ pub struct Fault {
 impl Plan {
     /// Every error of the review, whichever revision of the language the plan was deployed with.
     pub fn faults(&self, tables: &[SourceTable]) -> Vec<Fault> {
-        let (mut faults, mut report) = (self.clock_faults(), Report::new(&self.queries.config));
+        let mut faults = self.clock_faults();
         faults.extend(self.spelling_faults(tables));
-        let all = Vec::from_iter(tables);
         if tables.iter().any(SourceTable::has_documents) {
             faults.extend(self.document_faults(tables));
         }
+        faults.extend(self.faults_of_queries(tables.iter().collect(), |_| true));
+        faults
+    }
+
+    /// For [one source's part](Plan::of_source): the errors that arise between its `own` tables and the tagged ones of `others`.
+    pub fn faults_across(&self, own: &[SourceTable], others: &[SourceTable]) -> Vec<Fault> {
+        if others.is_empty() {
+            return Vec::new();
+        }
+        let has_both = |causes: &[&TablePattern]| {
+            causes.iter().any(|it| it.tag.is_foreign) && causes.iter().any(|it| !it.tag.is_foreign)
+        };
+        self.faults_of_queries(own.iter().chain(others).collect(), has_both)
+    }
+
+    /// Those errors whose causes are wanted.
+    fn faults_of_queries(
+        &self,
+        all: Vec<&SourceTable>,
+        is_wanted: impl Fn(&[&TablePattern]) -> bool,
+    ) -> Vec<Fault> {
+        let (mut faults, mut report) = (Vec::new(), Report::new(&self.queries.config));
         for (entry, stream) in self.queries.entries.iter().zip(self.streams.values()) {
             let parameters = || entry.iter().filter(|it| it.query.language == Language::Parameters);
             for split in entry {
                 // A data query has the types of its parameters from the parameter queries.
                 let context = parameters().filter(|_| split.query.language == Language::Data);
                 let queries = Vec::from_iter(context.chain([split]));
-                for (problem, causes) in trace_errors(&queries, &all, &mut report) {
+                for (problem, causes) in trace_errors(&queries, &all, &mut report)
+                    .into_iter()
+                    .filter(|(_, causes)| is_wanted(causes))
+                {
                     let Problem { span, message, fix } = problem;
                     let error =
                         Diagnostic { severity: Severity::Error, message, fix, place: report.place(&span) };
