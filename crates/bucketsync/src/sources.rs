@@ -1,12 +1,16 @@
 //! The one place where the program tells the types of source apart. A new connector needs only an arm in [`open_one`].
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use bucketsync_config::{Config, Connection, Postgres, Source as Settings};
 use bucketsync_disk::NamelessFiles;
 use bucketsync_ingest::{NamedSource, Source, release_record};
 use bucketsync_postgres::{self as postgres, Replication, Spooling};
+
+/// How long a source that has been removed is given to drop its slot.
+const LEAVING_LIMIT: Duration = Duration::from_secs(10);
 
 /// The first source.
 pub fn open(config: &Config, scratch: Option<&NamelessFiles>) -> Arc<dyn Source> {
@@ -92,10 +96,37 @@ pub async fn advice(settings: &Settings) -> Option<(&'static str, &'static str)>
     ))
 }
 
+/// Drops the slot of a source that has been removed from the cluster. Returns its name, if there was one.
+pub async fn leave(config: &Config, id: &str, history: u64) -> Result<Vec<String>> {
+    let connection = config.connections.iter().skip(1).find(|it| it.id == id);
+    let source = open_one(
+        &connection.ok_or_else(|| anyhow!("this node's service.yaml does not list it"))?.source,
+        None,
+    );
+    let leave = async {
+        let dropped = source.connect(history).await?.drop_slots().await?;
+        release_record(&*source).await?;
+        Ok(dropped)
+    };
+    tokio::time::timeout(LEAVING_LIMIT, leave).await.map_err(|_| anyhow!("it does not answer"))?
+}
+
 /// For a cluster that has stopped. Returns the slots that it dropped.
 pub async fn tear_down(config: &Config, slot: Option<String>) -> Result<Vec<String>> {
-    let source = open(config, None);
-    if let Some(settings) = config.first_source().postgres() {
+    if let [only] = &config.connections[..] {
+        return tear_down_one(&only.source, slot).await;
+    }
+    ensure!(slot.is_none(), "with --slot, list only that slot's connection in the file");
+    let mut dropped = Vec::new();
+    for Connection { id, source, .. } in &config.connections {
+        dropped.extend(tear_down_one(source, None).await.with_context(|| format!("source `{id}`"))?);
+    }
+    Ok(dropped)
+}
+
+async fn tear_down_one(settings: &Settings, slot: Option<String>) -> Result<Vec<String>> {
+    let source = open_one(settings, None);
+    if let Some(settings) = settings.postgres() {
         return drop_idle_slot(settings, &*source, slot).await;
     }
     ensure!(slot.is_none(), "only Postgres has slots");

@@ -6,6 +6,7 @@ use std::fmt;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
+use bucketsync_ingest::SourceStatus;
 use bucketsync_server::{Histogram, Stats};
 use bucketsync_stream::StreamTraffic;
 use prometheus_client::collector::Collector;
@@ -21,6 +22,8 @@ struct Scrape {
     figures: Figures,
     server: Stats,
     traffic: Vec<StreamTraffic>,
+    /// On the leader, if there are several.
+    sources: Vec<SourceStatus>,
 }
 
 pub async fn get(State(node): Shared) -> impl IntoResponse {
@@ -29,6 +32,7 @@ pub async fn get(State(node): Shared) -> impl IntoResponse {
         figures: Figures::of(&node),
         server: node.server.stats(),
         traffic: node.hub.traffic(),
+        sources: node.ingest.local().map_or(Vec::new(), |ingest| ingest.status().sources),
     }));
     let mut body = String::new();
     text::encode(&mut body, &registry).expect("writing to a String cannot fail");
@@ -51,6 +55,7 @@ impl Collector for Scrape {
                     .encode_counter::<NoLabelSet, _, u64>(&value, None)?,
             }
         }
+        by_source(&mut out, &self.sources)?;
         let Stats { refused, ended, first_checkpoint, read_barrier, update_delay, .. } = &self.server;
         let by_reason = |counts: &BTreeMap<&'static str, u64>| counts.clone().into_iter();
         let help = "Client requests that were refused.";
@@ -88,10 +93,40 @@ fn counters<'a>(
 ) -> fmt::Result {
     let mut family = out.encode_descriptor(name, help, None, MetricType::Counter)?;
     counts.try_for_each(|(value, count)| {
-        // The encoder writes a label's value as it is, and a stream's name may be any text.
-        let value = value.replace('\\', r"\\").replace('"', r#"\""#).replace('\n', r"\n");
-        family.encode_family(&[(label, value)])?.encode_counter::<NoLabelSet, _, u64>(&count, None)
+        family.encode_family(&[(label, escaped(value))])?.encode_counter::<NoLabelSet, _, u64>(&count, None)
     })
+}
+
+/// The encoder writes a label's value as it is, and a name may be any text.
+fn escaped(value: &str) -> String {
+    value.replace('\\', r"\\").replace('"', r#"\""#).replace('\n', r"\n")
+}
+
+fn by_source(out: &mut DescriptorEncoder, sources: &[SourceStatus]) -> fmt::Result {
+    type Reading = fn(&SourceStatus) -> Option<f64>;
+    let gauges: [(&str, &str, Reading); 5] = [
+        ("stopped", "1 while this source is not being read.", |it| {
+            Some(u8::from(it.stopped_because.is_some()).into())
+        }),
+        ("waiting", "1 while its commits have long waited for another source.", |it| {
+            Some(u8::from(!it.waits_for.is_empty()).into())
+        }),
+        ("staleness_seconds", "The checkpoint has all that it had committed this long ago.", |it| {
+            Some(it.staleness_ms? as f64 / 1e3)
+        }),
+        ("lag_bytes", "WAL that it has written and the log does not hold yet.", |it| {
+            Some(it.lag_bytes? as f64)
+        }),
+        ("retained_wal_bytes", "WAL that it keeps for our slot.", |it| Some(it.retained_wal_bytes? as f64)),
+    ];
+    for (name, help, read) in gauges.into_iter().filter(|_| !sources.is_empty()) {
+        let name = format!("bucketsync_each_source_{name}");
+        let mut family = out.encode_descriptor(&name, help, None, MetricType::Gauge)?;
+        for (source, value) in sources.iter().filter_map(|it| Some((it, read(it)?))) {
+            family.encode_family(&[("source", escaped(&source.id))])?.encode_gauge(&value)?;
+        }
+    }
+    Ok(())
 }
 
 fn histogram(out: &mut DescriptorEncoder, name: &str, help: &str, histogram: &Histogram) -> fmt::Result {

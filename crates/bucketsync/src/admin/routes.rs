@@ -44,6 +44,7 @@ pub fn routes(node: Arc<Node>) -> Router {
         .route("/admin/reload", post(reload))
         .route("/admin/drain", post(drain))
         .route("/admin/adopt", post(adopt))
+        .route("/admin/sources/remove", post(remove_source))
         .route("/admin/teardown", post(teardown))
         .route_layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .route_layer(middleware::map_response(word_rejection))
@@ -217,9 +218,25 @@ async fn teardown(State(node): Shared) -> Answer<Vec<String>> {
     Ok(Json(dropped_slots))
 }
 
+/// Answers with the slots that were dropped, or with why the source's slot is left.
+async fn remove_source(State(node): Shared, Json(id): Json<String>) -> Answer<Result<Vec<String>, String>> {
+    let request = ingest::Request::RemoveSource { id: id.clone() };
+    let Reply::SourceRemoved { history } = node.ingest.request(request).await? else {
+        return Err(Refused::unexpected_reply());
+    };
+    info!(id, "an operator removed a source");
+    Ok(Json(crate::sources::leave(&node.config, &id, history).await.map_err(|error| error.to_string())))
+}
+
+#[derive(Deserialize)]
+struct AdoptQuery {
+    source: Option<String>,
+}
+
 /// Answers with the address of the database that was adopted.
-async fn adopt(State(node): Shared) -> Answer<String> {
-    let Reply::Adopted { address } = ask_ingest(&node, ingest::Request::Adopt).await? else {
+async fn adopt(State(node): Shared, Query(query): Query<AdoptQuery>) -> Answer<String> {
+    let request = query.source.map_or(ingest::Request::Adopt, |id| ingest::Request::AdoptSource { id });
+    let Reply::Adopted { address } = ask_ingest(&node, request).await? else {
         return Err(Refused::unexpected_reply());
     };
     info!(address, "an operator adopted another database");

@@ -1,10 +1,10 @@
-//! The commands that change a running cluster: `compact`, `voters`, `drain` and `teardown`.
+//! The commands that change a running cluster: `compact`, `voters`, `drain`, `sources` and `teardown`.
 
 use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
-use clap::Args;
+use clap::{Args, Subcommand};
 use tokio::time::sleep;
 
 use super::ConfigFile;
@@ -102,6 +102,35 @@ pub async fn drain(remote: Remote) -> Result<()> {
     remote.print(&serde_json::json!({ "tablets": tablets }), |_| {
         format!("The node let {tablets} tablets go, and stopped.")
     })
+}
+
+#[derive(Subcommand)]
+pub enum Sources {
+    /// Take a source's rows off every tablet, drop its slot, and forget it
+    Remove {
+        /// Its id in service.yaml
+        id: String,
+        /// Confirm. The id can never be used again
+        #[arg(long)]
+        yes: bool,
+        #[command(flatten)]
+        remote: Remote,
+    },
+}
+
+impl Sources {
+    pub async fn run(self) -> Result<()> {
+        let Self::Remove { id, yes, remote } = self;
+        ensure!(yes, "this takes every row of source `{id}` off the tablets; add --yes to go ahead");
+        let slots: Result<Vec<String>, String> = remote.connect()?.post("sources/remove", &id).await?;
+        remote.print(&slots, |slots| match slots {
+            Ok(_) => format!("Source `{id}` is removed. Take it out of service.yaml."),
+            Err(why) => format!(
+                "Source `{id}` is removed, but its slot is left, because {why}. If the database still runs, drop the slot \
+                 with `bucketsync teardown --yes --config FILE`, where the file lists only that connection."
+            ),
+        })
+    }
 }
 
 #[derive(Args)]

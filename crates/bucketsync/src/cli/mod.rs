@@ -78,6 +78,9 @@ pub enum Command {
     Drain(Remote),
     /// Make tablets follow a database that the cluster has refused as not its own
     Adopt(adopt::Adopt),
+    /// Remove one of several sources
+    #[command(subcommand)]
+    Sources(changes::Sources),
     /// Drop our replication slot, so that the source stops keeping WAL for us
     Teardown(changes::Teardown),
     /// Sign a client token for development, with a shared secret from service.yaml
@@ -109,6 +112,7 @@ impl Command {
             Self::Reload(remote) => block_on(changes::reload(remote)),
             Self::Drain(remote) => block_on(changes::drain(remote)),
             Self::Adopt(adopt) => block_on(adopt.run()),
+            Self::Sources(sources) => block_on(sources.run()),
             Self::Teardown(teardown) => block_on(teardown.run()),
             Self::Token(token) => token.run(),
             Self::Completions { shell } => {

@@ -68,7 +68,7 @@ impl bucketsync_server::Backend for Backend {
     }
 
     fn staleness(&self) -> Duration {
-        self.freshness.staleness(self.store.published()).unwrap_or_default()
+        self.freshness.own_staleness(self.store.published()).unwrap_or_default()
     }
 
     fn report_load(&self, load: Option<Load>) {

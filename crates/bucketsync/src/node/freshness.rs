@@ -32,12 +32,33 @@ struct Known {
     source: Option<Status>,
     /// When that was asked for. Answers can overtake each other.
     asked: Option<Instant>,
-    /// Checkpoints that were not published here yet, each with the moment that it covers.
-    claims: VecDeque<(OpId, Instant)>,
-    fresh_as_of: Option<Instant>,
+    /// By the source that is furthest behind, and by the one that is least so.
+    of_all: Claims,
+    of_best: Claims,
     ready_since: Option<Instant>,
     /// From when this node may go by its clock.
     has_time_from: Option<Instant>,
+}
+
+#[derive(Default)]
+struct Claims {
+    /// Checkpoints that were not published here yet, each with the moment that it covers.
+    waiting: VecDeque<(OpId, Instant)>,
+    fresh_as_of: Option<Instant>,
+}
+
+impl Claims {
+    fn add(&mut self, checkpoint: OpId, age_ms: Option<u64>, asked: Instant) {
+        let covered = age_ms.and_then(|age| asked.checked_sub(Duration::from_millis(age)));
+        self.waiting.extend(covered.filter(|_| self.waiting.len() < MAX_CLAIMS).map(|it| (checkpoint, it)));
+    }
+
+    fn staleness(&mut self, published: OpId) -> Option<Duration> {
+        while let Some((_, covered)) = self.waiting.pop_front_if(|(checkpoint, _)| *checkpoint <= published) {
+            self.fresh_as_of = self.fresh_as_of.max(Some(covered));
+        }
+        self.fresh_as_of.map(|moment| moment.elapsed())
+    }
 }
 
 impl Freshness {
@@ -53,11 +74,12 @@ impl Freshness {
 
     /// Absent until this process has first been known to be fresh.
     pub fn staleness(&self, published: OpId) -> Option<Duration> {
-        let mut known = self.0.lock();
-        while let Some((_, covered)) = known.claims.pop_front_if(|(checkpoint, _)| *checkpoint <= published) {
-            known.fresh_as_of = known.fresh_as_of.max(Some(covered));
-        }
-        known.fresh_as_of.map(|moment| moment.elapsed())
+        self.0.lock().of_all.staleness(published)
+    }
+
+    /// The same by the freshest of several sources. It tells whether this node keeps up, even while a shard is down.
+    pub fn own_staleness(&self, published: OpId) -> Option<Duration> {
+        self.0.lock().of_best.staleness(published)
     }
 
     /// For operators. A node that serves and has never been fresh is behind by at least the time that it has served.
@@ -70,11 +92,10 @@ impl Freshness {
         let from =
             source.as_ref().map(|it| if it.source_time.is_some() { asked } else { asked + FIRST_HEARTBEAT });
         known.has_time_from = known.has_time_from.into_iter().chain(from).min();
-        if let Some(Status { checkpoint, staleness_ms: Some(age), .. }) = source
-            && let Some(covered) = asked.checked_sub(Duration::from_millis(age))
-            && known.claims.len() < MAX_CLAIMS
-        {
-            known.claims.push_back((checkpoint, covered));
+        if let Some(Status { checkpoint, staleness_ms, sources, .. }) = &source {
+            known.of_all.add(*checkpoint, *staleness_ms, asked);
+            let least = sources.iter().filter_map(|it| it.staleness_ms).min();
+            known.of_best.add(*checkpoint, least.or(*staleness_ms), asked);
         }
         if known.asked <= Some(asked) {
             (known.source, known.asked) = (source, Some(asked));
@@ -153,6 +174,16 @@ mod tests {
             freshness.hear(Some(answer), asked);
             assert!(freshness.has_time());
         }
+    }
+
+    #[test]
+    fn a_shard_that_is_down_makes_the_data_stale_but_not_the_node_late() {
+        let (freshness, now) = (Freshness::default(), Instant::now());
+        let source = |age| bucketsync_ingest::SourceStatus { staleness_ms: Some(age), ..Default::default() };
+        let sources = vec![source(0), source(30_000)];
+        freshness.hear(Some(Status { staleness_ms: Some(30_000), sources, ..Status::default() }), now);
+        assert!(freshness.staleness(OpId::ZERO).unwrap() >= Duration::from_secs(30));
+        assert!(freshness.own_staleness(OpId::ZERO).unwrap() <= now.elapsed());
     }
 
     #[test]

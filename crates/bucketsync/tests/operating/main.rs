@@ -33,6 +33,7 @@ mod revocation;
 mod rolling;
 mod rotation;
 mod setup;
+mod sharding;
 mod source_settings;
 mod standby_region;
 mod stored_config;

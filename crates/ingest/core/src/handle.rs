@@ -7,7 +7,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
 use crate::api::request::Responder;
-use crate::driver::{Surroundings, run_term};
+use crate::driver::{NamedSource, Surroundings, run_term};
 use crate::inspect::Inspector;
 use crate::shared_status::SharedStatus;
 use crate::stop::Stop;
@@ -56,7 +56,8 @@ pub fn run_here(
     let status = Arc::new(SharedStatus::new(surroundings.log.term()));
     let (requests, inbox) = mpsc::channel(QUEUED_REQUESTS);
     let Surroundings { sources, index, options, .. } = &surroundings;
-    let inspector = Arc::new(Inspector::new(sources[0].source.clone(), index.clone(), options.dry_run_bytes));
+    let clients = sources.iter().map(NamedSource::client).collect();
+    let inspector = Arc::new(Inspector::new(clients, index.clone(), options.dry_run_bytes));
     let handle = Handle { requests, status: status.clone(), inspector };
     (handle, async {
         match run_term(surroundings, status, inbox).await {

@@ -84,6 +84,6 @@ pub use inspect::{
 
 pub use recorder::OWNER_FIELD;
 pub use schema::SourceSchema;
-pub use source::{SilentHosts, SourceClient, SourceConnection};
+pub use source::{Named, SilentHosts, SourceClient, SourceConnection};
 pub use state::is_torn_down;
 pub use validate::{check_across, validate, validate_source};

@@ -161,7 +161,7 @@ impl SharedStatus {
         replace(&mut self.0.lock().unconfirmed, Vec::from_iter(warning));
     }
 
-    /// Replaces what the service config asks of the sources and does not get, and logs what is new.
+    /// Replaces what the service config asks of the sources, or of this one, and does not get, and logs what is new.
     pub fn roster(&self, refusals: Vec<String>) {
         replace(&mut self.0.lock().roster, refusals);
     }

@@ -1,13 +1,29 @@
 //! What can be asked of a source without following it. The driver's [`Source`](crate::Source) adds the stream.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use bucketsync_model::DEFAULT_TAG;
 use bucketsync_rules::Plan;
 use bucketsync_source_api::{ControlStore, Finding, Result, Snapshotter, TableName, Wanted};
 
 use crate::schema::SourceSchema;
 use crate::table::OwnForm;
+
+/// One connection of the service config.
+pub struct Named<S: ?Sized> {
+    pub id: String,
+    pub tags: BTreeSet<String>,
+    pub source: Arc<S>,
+}
+
+impl<S: ?Sized> Named<S> {
+    /// The connections of a config that has only this one.
+    pub fn only(source: Arc<S>) -> Vec<Self> {
+        vec![Self { id: DEFAULT_TAG.into(), tags: [DEFAULT_TAG.into()].into(), source }]
+    }
+}
 
 #[async_trait]
 pub trait SourceClient: Send + Sync + 'static {

@@ -56,7 +56,8 @@ impl Trial {
         let mut errors = None;
         let passed = match self {
             Self::HaveGrants => {
-                let inspector = Inspector::new(source.clone(), node.machine.index.clone(), 0);
+                let clients = sources::open_all(&node.config, None).iter().map(|it| it.client()).collect();
+                let inspector = Inspector::new(clients, node.machine.index.clone(), 0);
                 errors = timeout(CONNECT_LIMIT, inspector.source_errors()).await.ok().and_then(Result::ok);
                 errors.is_none_or(|count| count == 0)
             }

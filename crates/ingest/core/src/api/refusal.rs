@@ -37,10 +37,6 @@ impl From<bucketsync_source_api::Error> for Refusal {
 }
 
 impl Refusal {
-    pub(crate) fn needs_one_source(what: &str) -> Self {
-        Self::Invalid(format!("{what} does not work with several sources yet"))
-    }
-
     pub(crate) fn busy() -> Self {
         Self::Unavailable("too many requests are waiting for the leader".into())
     }

@@ -73,6 +73,10 @@ pub enum Request {
     Revoke(RevokeRequest),
     /// Answered with [`Reply::Noted`] once the source's record has every such order.
     RecordRevocations,
+    /// As [`Request::Adopt`], for the source with this id.
+    AdoptSource { id: String },
+    /// Takes a source's rows off every tablet, and forgets the source. Answered with [`Reply::SourceRemoved`].
+    RemoveSource { id: String },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -116,6 +120,10 @@ pub enum Reply {
     ClientSchema(ClientSchema),
     Noted,
     Revocation(Revocation),
+    SourceRemoved {
+        /// It names the slot, which is still there.
+        history: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -184,5 +192,12 @@ impl DefinitionTotal {
         self.live_rows = self.live_rows.wrapping_add_signed(rows);
         self.digest += digest;
         self.placement = self.placement.wrapping_add(digest.0.wrapping_mul(xxh3_64(bucket.as_bytes()) | 1));
+    }
+
+    /// Adds the rows that another total has counted.
+    pub fn merge(&mut self, other: &Self) {
+        self.live_rows = self.live_rows.wrapping_add(other.live_rows);
+        self.digest += other.digest;
+        self.placement = self.placement.wrapping_add(other.placement);
     }
 }

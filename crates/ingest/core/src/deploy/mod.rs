@@ -222,7 +222,7 @@ impl Deploys {
         let all = self.reviews.try_map_ids(|id| self.reviews[id].clone().ok_or(()));
         match all.ok().filter(|_| writer.are_all_reviewed()) {
             Some(each) => {
-                let layout = writer.state().layout();
+                let layout = writer.state().layout_in_use();
                 self.note_reviews(writer, Schemas { each, layout })
             }
             None => self.takeovers.note_review(writer, &self.rules),
@@ -557,6 +557,14 @@ impl Deploys {
                 status.deploy.take_if(|deploy| deploy.version <= version);
             });
         });
+    }
+
+    /// A source is being removed. A standby may read tables that only that source has.
+    pub fn give_up_standbys(&mut self, writer: &mut Writer) {
+        if self.broken_config.is_none() && writer.state().configs.standbys().next().is_some() {
+            writer.state_mut().configs.keep_standbys(0);
+            self.recompile(writer);
+        }
     }
 
     /// Gives new buckets to the definitions that have these prefixes.

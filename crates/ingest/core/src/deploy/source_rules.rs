@@ -22,7 +22,7 @@ pub struct SourceRules {
 impl SourceRules {
     /// `whole` has been compiled from the state's configs, or else is empty.
     pub fn compile(state: &State, whole: &Arc<Rules>) -> Self {
-        let layout = state.layout();
+        let layout = state.layout_in_use();
         let part = |id: SourceId| match layout.is_single() {
             true => whole.clone(),
             false => Rules::compile_for(&state.configs, &layout, id.nth()).unwrap_or_default().into(),
@@ -32,7 +32,7 @@ impl SourceRules {
 
     /// Refuses a plan that the sources could not change over to from the active one.
     pub fn admit(&self, state: &State, whole: &Rules, plan: &Plan) -> Result<(), Refusal> {
-        let (layout, Some(active)) = (state.layout(), whole.active_plan()) else { return Ok(()) };
+        let (layout, Some(active)) = (state.layout_in_use(), whole.active_plan()) else { return Ok(()) };
         if layout.is_single() {
             return Ok(());
         }

@@ -22,7 +22,8 @@ pub struct Oversized {
     limit: usize,
 }
 
-/// Returns, dropping `applied`, at the first entry that the log refuses or that is over the `limit`.
+/// Returns, dropping `applied`, at the first entry that the log refuses or that is over the `limit`, or once the
+/// last entry has been applied.
 pub async fn append(
     log: Arc<dyn Log>,
     limit: usize,
@@ -33,7 +34,10 @@ pub async fn append(
     loop {
         tokio::select! {
             parts = entries.recv() => {
-                let parts = parts?;
+                let Some(parts) = parts else {
+                    _ = in_flight.try_collect::<Vec<_>>().await;
+                    return None;
+                };
                 let bytes = parts.iter().map(|(shared, voters_only)| shared.len() + voters_only.len()).max()?;
                 if bytes > limit {
                     in_flight.try_collect::<Vec<_>>().await.ok()?;

@@ -33,7 +33,6 @@ mod teardown;
 mod term;
 mod unchanged;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -54,7 +53,7 @@ use crate::clock::Now;
 use crate::index::overlay::EntryNumber;
 use crate::pipeline::{Connecting, Known, Pipeline};
 use crate::shared_status::SharedStatus;
-use crate::source::SourceClient;
+use crate::source::{Named, SourceClient};
 use crate::stop::Result;
 use crate::{Deposed, Log, Options, RowIndex};
 
@@ -71,18 +70,12 @@ pub trait Source: SourceClient {
     async fn follow(&self, driver: &mut Driver) -> Result<Following>;
 }
 
-/// One connection of the service config.
-#[derive(Clone)]
-pub struct NamedSource {
-    pub id: String,
-    pub tags: BTreeSet<String>,
-    pub source: Arc<dyn Source>,
-}
+pub type NamedSource = Named<dyn Source>;
 
 impl NamedSource {
-    /// The connections of a config that has only this one.
-    pub fn only(source: Arc<dyn Source>) -> Vec<Self> {
-        vec![Self { id: "default".into(), tags: ["default".into()].into(), source }]
+    /// For questions that only read.
+    pub fn client(&self) -> Named<dyn SourceClient> {
+        Named { id: self.id.clone(), tags: self.tags.clone(), source: self.source.clone() }
     }
 }
 

@@ -1,6 +1,5 @@
 //! The loop of one term. It brings the pipeline the events of every source, and connects again to each source that fails.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::task::Poll;
@@ -33,7 +32,8 @@ use crate::{Deposed, Request};
 const LAST_RETRY: Duration = Duration::from_secs(1);
 /// Making such an entry again is costly, and only an operator can make it smaller.
 const OVERSIZED_RETRY: Duration = Duration::from_secs(10);
-const MISSING: &str = "the leader's service.yaml does not list it. Put it back there";
+const MISSING: &str =
+    "the leader's service.yaml does not list it. Put it back there, or run `bucketsync sources remove`";
 
 type Inbox = mpsc::Receiver<(Request, Responder)>;
 
@@ -79,11 +79,16 @@ pub async fn run_term(around: Surroundings, status: Arc<SharedStatus>, mut inbox
     loop {
         let mut term = Term::open(&around, status.clone(), inbox)?;
         term.shared.pipeline.lock().resume_reconnects(reconnects);
-        let Err(stop) = term.run(refusal).await;
-        let Stop::Deposed(_) = stop else { return Err(stop) };
-        // The pipeline is ahead of the log, so it starts again from the row index.
+        let outcome = term.run(refusal).await;
+        if !matches!(outcome, Ok(()) | Err(Stop::Deposed(_))) {
+            return outcome;
+        }
+        // The pipeline is out of date or ahead of the log, so it starts again from the row index.
         drop((term.entries, term.readers));
-        refusal = Some(joined(term.appender.await)?.ok_or(stop)?);
+        refusal = joined(term.appender.await)?;
+        if refusal.is_none() {
+            outcome?;
+        }
         (inbox, reconnects) = (term.inbox, term.shared.pipeline.lock().reconnects());
     }
 }
@@ -118,7 +123,8 @@ impl<'a> Term<'a> {
         Ok(Self { around, shared, readers, turn: 0, inbox, entries, applied, appender })
     }
 
-    async fn run(&mut self, refusal: Option<Oversized>) -> Result<Infallible> {
+    /// Returns once the cluster has lost a source.
+    async fn run(&mut self, refusal: Option<Oversized>) -> Result {
         for id in self.readers.ids() {
             let stop = match (&self.readers[id].source, &refusal) {
                 (None, _) => Some(MISSING.into()),
@@ -127,7 +133,7 @@ impl<'a> Term<'a> {
             stop.map(|why| self.shared.pipeline.lock().end_session(id, &Stop::Blocked(why)));
             self.connect(id, if refusal.is_some() { OVERSIZED_RETRY } else { Duration::ZERO }, None);
         }
-        loop {
+        while !self.shared.pipeline.lock().is_outdated() {
             self.turn += 1;
             let (shared, inbox) = (&*self.shared, &mut self.inbox);
             let alarm = shared.pipeline.lock().alarm();
@@ -154,6 +160,7 @@ impl<'a> Term<'a> {
             };
             self.step(event)?;
         }
+        Ok(())
     }
 
     fn step(&mut self, event: Event) -> Result {

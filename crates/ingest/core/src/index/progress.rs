@@ -77,9 +77,8 @@ pub struct Places {
 }
 
 impl Places {
-    /// `None` for a source of which no entry has stored anything.
-    pub fn load(index: &RowIndex, source_number: u32) -> Result<Option<Self>, IndexError> {
-        load(index, Key::progress_of(source_number))
+    pub fn load(index: &RowIndex, source_number: u32) -> Result<Self, IndexError> {
+        Ok(load(index, Key::progress_of(source_number))?.unwrap_or_default())
     }
 }
 

@@ -95,14 +95,17 @@ impl Inspector {
     /// Of the active config, and of the source's tables as ingest last saw them.
     pub async fn client_schema(&self) -> Result<ClientSchema, Refusal> {
         let state = self.state().await?;
-        let tables =
-            state.sources.first().tables.values().filter_map(|tracked| tracked.description.as_deref());
-        let (plan, _) = active_plan(&state)?;
-        if !tables.clone().any(|it| it.has_documents) {
-            return Ok(ClientSchema::of(&plan, tables));
+        let ((plan, _), mut tables) = (active_plan(&state)?, Vec::new());
+        for id in state.sources.ids() {
+            let own = state.sources[id].tables.values().filter_map(|tracked| tracked.description.as_deref());
+            if own.clone().any(|it| it.has_documents) {
+                let (snapshot, mut own) = self.snapshot((&state, id), own).await?;
+                sample_fields(&*snapshot, &mut own, plan.value_options()).await?;
+                tables.extend(own);
+            } else {
+                tables.extend(own.cloned());
+            }
         }
-        let (snapshot, mut tables) = self.snapshot(&state, tables).await?;
-        sample_fields(&*snapshot, &mut tables, plan.value_options()).await?;
         Ok(ClientSchema::of(&plan, &tables))
     }
 }

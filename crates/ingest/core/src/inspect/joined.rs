@@ -8,6 +8,7 @@ use bucketsync_rules::{Hop, Plan, Role};
 use serde::{Deserialize, Serialize};
 
 use super::Inspector;
+use crate::api::sources::SourceId;
 use crate::index::record::DefinitionId;
 use crate::placement::Link;
 use crate::rows::room::{Room, TOO_LARGE};
@@ -34,7 +35,7 @@ impl Inspector {
     /// The parameters of the output's buckets, or why it has none.
     pub(super) async fn follow_joins(
         &self,
-        (state, plan, catalog): (&State, &Plan, &Catalog),
+        (state, source, plan, catalog): (&State, SourceId, &Plan, &Catalog),
         output: Unplaced,
     ) -> Result<Result<BTreeSet<String>, String>, Refusal> {
         let (definitions, active) = (plan.definitions(), state.configs.active_definitions());
@@ -43,7 +44,7 @@ impl Inspector {
         for hop in hops {
             let prefix = &catalog.prefixes[&definitions[hop.link].fingerprint];
             let (&id, _) = active.iter().find(|(_, it)| *it == prefix).expect("a link is a definition");
-            let (link, step, from) = ((state.seed, id), hop.clone(), reached.clone());
+            let (link, step, from) = ((state.link_seed(source), id), hop.clone(), reached.clone());
             let next = match self.read(move |index| follow_hop(index, link, &step, &from)).await? {
                 Ok(next) => next,
                 Err(why) => return Ok(Err(why.into())),

@@ -33,19 +33,21 @@ pub use self::preview::{PreviewRequest, SAMPLED_TABLETS};
 pub use self::row::{RowInBucket, RowReport, SourceRow};
 pub use self::row_security::{Exposure, SecurityReport, compare_with_row_security};
 pub use self::tally::{DefinitionChange, DefinitionPreview, FleetPreview, Preview};
+use crate::api::sources::SourceId;
 use crate::index::progress::SourceProgress;
 use crate::rows::decode::decode_row;
 use crate::rows::rules::{ReaderIndex, views, wanted_by};
 use crate::schema::SourceSchema;
-use crate::source::{SourceClient, SourceConnection};
-use crate::state::State;
+use crate::source::{Named, SourceClient, SourceConnection};
+use crate::state::{Listed, State};
 use crate::{ConfigHistory, IndexError, Refusal, RowIndex};
 
 /// After this, `explain` answers without the source.
 const SOURCE_LIMIT: Duration = Duration::from_secs(5);
 
 pub struct Inspector {
-    source: Arc<dyn SourceClient>,
+    /// Those of this node's service config, in their order.
+    connections: Vec<Named<dyn SourceClient>>,
     index: Arc<RowIndex>,
     /// One question of each kind reads the source at a time, since each takes three of its connections.
     reading_row: Mutex<()>,
@@ -55,8 +57,8 @@ pub struct Inspector {
 }
 
 impl Inspector {
-    pub fn new(source: Arc<dyn SourceClient>, index: Arc<RowIndex>, memory_bytes: usize) -> Self {
-        Self { source, index, reading_row: Mutex::default(), previewing: Mutex::default(), memory_bytes }
+    pub fn new(connections: Vec<Named<dyn SourceClient>>, index: Arc<RowIndex>, memory_bytes: usize) -> Self {
+        Self { connections, index, reading_row: Mutex::default(), previewing: Mutex::default(), memory_bytes }
     }
 
     pub async fn read<T: Send + 'static>(
@@ -68,17 +70,18 @@ impl Inspector {
         Ok(outcome.map_err(|error| Refusal::Unavailable(error.to_string()))??)
     }
 
-    /// How many errors a check of the source finds with this node's login, for the active and the pending config.
+    /// How many errors a check of the first source finds with this node's login, for the active and the pending config.
     pub async fn source_errors(&self) -> Result<usize, Refusal> {
         let state = self.read(State::load_without_tables).await?.unwrap_or_default();
-        let (layout, configs) = (state.layout(), state.configs);
+        let (layout, configs) = (state.layout_in_use(), state.configs);
         let catalogs = configs.active.iter().chain(&configs.pending);
         let plans = Vec::from_iter(
             catalogs.filter_map(|it| Some(Plan::compile_stored(it).ok()?.of_source(&layout, 0))),
         );
         let mut errors = 0;
         for plan in &plans {
-            let (found, _) = self.source.check(&wanted_by(plan.definitions()), Some(plan)).await?;
+            let (found, _) =
+                self.connections[0].source.check(&wanted_by(plan.definitions()), Some(plan)).await?;
             errors += found.iter().filter(|it| it.severity == Severity::Error).count();
         }
         Ok(errors)
@@ -93,19 +96,31 @@ impl Inspector {
         self.read(load).await
     }
 
-    /// What `now()` is in the log.
-    async fn now(&self) -> Result<i64, Refusal> {
-        Ok(self.read(|index| SourceProgress::load(index, 0)).await?.clock)
+    /// What `now()` is in the log, for a source's rows.
+    async fn now(&self, state: &State, id: SourceId) -> Result<i64, Refusal> {
+        let number = state.sources[id].tables.source_number();
+        Ok(self.read(move |index| SourceProgress::load(index, number)).await?.clock)
+    }
+
+    async fn connect(&self, state: &State, id: SourceId) -> Result<Arc<dyn SourceConnection>, Refusal> {
+        let listed = Vec::from_iter(self.connections.iter().map(|it| Listed { id: &it.id, tags: &it.tags }));
+        let missing = || {
+            Refusal::Unavailable(format!(
+                "the leader's service.yaml lacks source `{}`",
+                state.sources[id].name
+            ))
+        };
+        let connection = &self.connections[state.place_in(&listed, id).ok_or_else(missing)?];
+        Ok(connection.source.connect(state.history(id)).await?)
     }
 
     /// Gives the stored `tables` in a form that can be read from it.
     async fn snapshot<'t>(
         &self,
-        state: &State,
+        (state, id): (&State, SourceId),
         tables: impl Iterator<Item = &'t Table>,
     ) -> Result<(Box<dyn Snapshot>, Vec<Table>), Refusal> {
-        let (connection, mut tables) =
-            (self.source.connect(state.identity.history).await?, Vec::from_iter(tables.cloned()));
+        let (connection, mut tables) = (self.connect(state, id).await?, Vec::from_iter(tables.cloned()));
         if tables.iter().any(|it| it.decoder.is_none()) {
             let wanted =
                 Wanted { names: tables.iter().map(|it| it.name.clone()).collect(), ..Wanted::default() };
@@ -115,9 +130,8 @@ impl Inspector {
     }
 
     async fn state(&self) -> Result<State, Refusal> {
-        let form = self.source.own_form();
-        let state = self.read(move |index| State::load(index, form)).await?.unwrap_or_default();
-        if state.sources.are_several() { Err(Refusal::needs_one_source("this command")) } else { Ok(state) }
+        let form = self.connections.iter().find_map(|it| it.source.own_form());
+        Ok(self.read(move |index| State::load(index, form)).await?.unwrap_or_default())
     }
 }
 
@@ -126,6 +140,11 @@ fn active_plan(state: &State) -> Result<(Plan, &Catalog), Refusal> {
     let catalog = state.configs.active.as_ref();
     let catalog = catalog.ok_or_else(|| Refusal::Unavailable("no sync config is active".into()))?;
     Ok((Plan::compile_stored(catalog).map_err(|error| Refusal::Unavailable(error.to_string()))?, catalog))
+}
+
+/// The same, with only one source's tables.
+fn active_part(state: &State, id: SourceId) -> Result<(Plan, &Catalog), Refusal> {
+    active_plan(state).map(|(plan, catalog)| (plan.of_source(&state.layout_in_use(), id.nth()), catalog))
 }
 
 /// The tables that a plan reads. It fails if a deploy would refuse the plan.

@@ -13,10 +13,12 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tokio::task::yield_now;
 
-use super::{Inspector, Queries, Unplaced, active_plan, in_time};
+use super::{Inspector, Queries, Unplaced, active_part, active_plan, in_time};
 use crate::Refusal;
+use crate::api::sources::SourceId;
 use crate::rows::rules::ReaderIndex;
 use crate::state::State;
+use bucketsync_rules::DefinitionKind;
 
 /// Rows that are passed over, such as years of closed assignments, can far outnumber what one tablet may have.
 const LIMITS: Limits = Limits { buckets: 50_000, lookup_results: 50_000 };
@@ -82,21 +84,34 @@ impl Inspector {
                 wanted.entry(definition).or_default().insert(parameters);
             }
         }
-        let mut search =
-            Search { plan: &plan, request, wanted, known: Lookups::new(), rows: 0, now: self.now().await? };
+        let mut search = Search {
+            plan: &plan,
+            request,
+            wanted,
+            known: Lookups::new(),
+            rows: 0,
+            now: self.now(state, SourceId::FIRST).await?,
+        };
         let (mut nearly, mut missed) = search.resolve(true)?;
         if missed.is_empty() {
             return Ok(Vec::new());
         }
-        let (_turn, readers) = (self.reading_row.lock().await, ReaderIndex::new(&plan));
-        let tables =
-            state.sources.first().tables.values().filter_map(|tracked| tracked.description.as_deref());
-        let (snapshot, tables) = self.snapshot(state, tables).await?;
+        let (_turn, mut sources) = (self.reading_row.lock().await, Vec::new());
+        for id in state.sources.ids() {
+            let part = active_part(state, id)?.0;
+            if part.definitions().iter().any(|it| it.kind != DefinitionKind::Data && !it.tables.is_empty()) {
+                let tables =
+                    state.sources[id].tables.values().filter_map(|tracked| tracked.description.as_deref());
+                sources.push((ReaderIndex::new(&part), self.snapshot((state, id), tables).await?));
+            }
+        }
         while !missed.is_empty() {
             for (lookup, keys) in missed.into_iter().into_group_map() {
                 search.known.extend(keys.iter().map(|key| ((lookup, key.clone()), BTreeMap::new())));
-                for table in &tables {
-                    search.read(&*snapshot, &readers, table, lookup, &keys).await?;
+                for (readers, (snapshot, tables)) in &sources {
+                    for table in tables {
+                        search.read(&**snapshot, readers, table, lookup, &keys).await?;
+                    }
                 }
             }
             (nearly, missed) = search.resolve(true)?;

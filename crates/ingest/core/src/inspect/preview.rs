@@ -22,7 +22,7 @@ use super::regrouping::Regrouping;
 use super::tally::{Preview, Tally};
 use super::{ClientSchema, Inspector, Queries};
 use crate::Refusal;
-use crate::api::sources::Sources;
+use crate::api::sources::{SourceId, Sources};
 use crate::rows::rules::{ReaderIndex, Rules, wanted_by};
 use crate::schema::source_tables::source_tables;
 use crate::schema::{Schemas, SourceSchema};
@@ -93,11 +93,17 @@ impl Inspector {
         let _turn = self.previewing.try_lock().map_err(busy)?;
         request.sample.truncate(SAMPLED_TABLETS);
         let state = self.state().await?;
+        if state.sources.are_several() {
+            return Err(Refusal::Invalid(
+                "a dry run cannot read several sources yet; check the config with `bucketsync validate`"
+                    .into(),
+            ));
+        }
         let new = admission::compile(&state.configs, &request.config, &Default::default())?;
         let old = state.configs.active.as_ref().map(Plan::compile_stored).transpose();
         let old =
             old.map_err(|why| Refusal::Unavailable(format!("the active config does not compile: {why}")))?;
-        let connection = self.source.connect(state.identity.history).await?;
+        let connection = self.connect(&state, SourceId::FIRST).await?;
         let schema =
             connection.describe(&wanted_by(old.iter().chain([&new]).flat_map(Plan::definitions))).await?;
         let schema = Arc::new(schema);
@@ -121,7 +127,8 @@ impl Inspector {
         let renamed = state.sources.first().tables.values().filter(|it| !it.evolution.renames.is_empty());
         let evolutions =
             renamed.filter_map(|it| Some((it.description.as_ref()?.id, &it.evolution))).collect();
-        let mut comparison = Comparison { plans, schema, snapshot, now: self.now().await?, evolutions };
+        let mut comparison =
+            Comparison { plans, schema, snapshot, now: self.now(&state, SourceId::FIRST).await?, evolutions };
 
         let (readers, refused) = loop {
             let resolved = match &mut joined {

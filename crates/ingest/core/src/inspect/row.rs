@@ -11,14 +11,15 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::joined::Unplaced;
-use super::{Inspector, Queries, active_plan, in_time};
+use super::{Inspector, Queries, active_part, active_plan, in_time};
 use crate::Refusal;
+use crate::api::sources::SourceId;
 use crate::index::marks::{Marks, Standing};
 use crate::index::record::{Live, RowRecord};
 use crate::rows::room::{Room, TOO_LARGE};
 use crate::rows::rules::ReaderIndex;
 use crate::schema::UNQUALIFIED;
-use crate::state::State;
+use crate::state::{SourceState, State};
 use crate::table::Description;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,9 +65,33 @@ pub struct RowInBucket {
 }
 
 impl Inspector {
+    /// With several sources, `table` may begin with a source's id and a colon. Otherwise the row is looked for in each source that has the table.
     pub async fn row(&self, table: &str, key: Vec<String>) -> Result<RowReport, Refusal> {
         let state = self.state().await?;
-        let (name, parts) = find_table(&state, table)?;
+        let named = table.split_once(':').and_then(|(id, rest)| Some((state.layout().position(id)?, rest)));
+        let (only, table) = named.map_or((None, table), |(nth, rest)| (Some(nth), rest));
+        let sources = state.sources.ids().filter(|id| only.is_none_or(|nth| nth == id.nth()));
+        let tables = sources.filter_map(|id| Some((id, find_table(&state.sources[id], table)?)));
+        let reports = tables.map(|(id, table)| self.row_in((&state, id), table, key.clone()));
+        let reports = futures::future::try_join_all(reports).await?.into_iter();
+        // A source that could not be asked may be the one that has the row.
+        let rank = |it: &RowReport| match it.source {
+            _ if !it.buckets.is_empty() => 0,
+            SourceRow::Present { .. } => 1,
+            SourceRow::Unknown { .. } => 2,
+            _ => 3,
+        };
+        let unknown =
+            || Refusal::Invalid(format!("{table} is not published, or the sync config does not read it"));
+        reports.min_by_key(rank).ok_or_else(unknown)
+    }
+
+    async fn row_in(
+        &self,
+        (state, at): (&State, SourceId),
+        (name, parts): (&TableName, Parts<'_>),
+        key: Vec<String>,
+    ) -> Result<RowReport, Refusal> {
         let description = parts[0].1;
         let key_columns = match description.identity.key() {
             Some(key) => key.iter().map(|&column| description.columns[column].name.clone()).collect_vec(),
@@ -78,7 +103,7 @@ impl Inspector {
                 key_columns.join(", ")
             )));
         }
-        let (key, mut source) = match in_time(self.ask_source(&state, &parts, &key)).await {
+        let (key, mut source) = match in_time(self.ask_source((state, at), &parts, &key)).await {
             Ok(found) => found,
             Err(Refusal::Invalid(why)) => {
                 return Err(Refusal::Invalid(format!("that is not a key of {name}: {why}")));
@@ -104,7 +129,7 @@ impl Inspector {
         }
         // A share belongs in either of two lookups.
         if let SourceRow::Present { buckets: expected, .. } = &mut source {
-            let (plan, catalog) = active_plan(&state)?;
+            let (plan, catalog) = active_plan(state)?;
             let prefix = |definition: usize| &*catalog.prefixes[&plan.definitions()[definition].fingerprint];
             let all = expected.clone();
             for (own, definition) in plan.definitions().iter().enumerate() {
@@ -122,7 +147,11 @@ impl Inspector {
                 }
             }
         }
-        Ok(RowReport { table: name.to_string(), key_columns, buckets, key, source })
+        let table = match state.sources.are_several() {
+            true => format!("{}:{name}", state.sources[at].name),
+            false => name.to_string(),
+        };
+        Ok(RowReport { table, key_columns, buckets, key, source })
     }
 
     /// The groups among whose first rows this one is, according to the row index.
@@ -148,15 +177,15 @@ impl Inspector {
     /// Also gives the key as the source prints it.
     async fn ask_source(
         &self,
-        state: &State,
+        (state, at): (&State, SourceId),
         parts: &[(TableId, &Description)],
         key: &[String],
     ) -> Result<(Vec<String>, SourceRow), Refusal> {
         let unavailable = |why: &str| Refusal::Unavailable(why.into());
-        let (plan, catalog) = active_plan(state)?;
+        let (plan, catalog) = active_part(state, at)?;
         let (readers, extent) = (ReaderIndex::new(&plan), RowScope::Keys(vec![key.to_vec()]));
-        let (_turn, now) = (self.reading_row.lock().await, self.now().await?);
-        let (snapshot, tables) = self.snapshot(state, parts.iter().map(|(_, table)| &table.0)).await?;
+        let (_turn, now) = (self.reading_row.lock().await, self.now(state, at).await?);
+        let (snapshot, tables) = self.snapshot((state, at), parts.iter().map(|(_, table)| &table.0)).await?;
         for table in &tables {
             let key_columns = table.identity.key().ok_or_else(|| unavailable("the table has no key"))?;
             let queries = Queries::new(&plan, &readers, table, |_| true);
@@ -177,7 +206,7 @@ impl Inspector {
                 let prefix = &catalog.prefixes[&plan.definitions()[definition].fingerprint];
                 let (&id, _) =
                     active.iter().find(|(_, it)| *it == prefix).expect("it is an active definition");
-                Key::group(state.seed, id, &[member.group])
+                Key::group(state.link_seed(at), id, &[member.group])
             };
             let (mut buckets, mut rejections, mut unplaced) = (Vec::<String>::new(), Vec::new(), Vec::new());
             for bound in &queries.bound {
@@ -214,7 +243,7 @@ impl Inspector {
             'outputs: for output in unplaced {
                 let definition = &plan.definitions()[output.definition];
                 let prefix = &catalog.prefixes[&definition.fingerprint];
-                match self.follow_joins((state, &plan, catalog), output).await? {
+                match self.follow_joins((state, at, &plan, catalog), output).await? {
                     Ok(reached) => {
                         let names = reached.iter().map(|parameters| format!("{prefix}{parameters}"));
                         for name in names.filter(|it| seen.insert(it.clone())) {
@@ -238,14 +267,12 @@ impl Inspector {
 type Parts<'a> = Vec<(TableId, &'a Description)>;
 
 /// A partitioned table may be followed as several, any of which may hold the row. There is at least one.
-fn find_table<'a>(state: &'a State, table: &str) -> Result<(&'a TableName, Parts<'a>), Refusal> {
+fn find_table<'a>(source: &'a SourceState, table: &str) -> Option<(&'a TableName, Parts<'a>)> {
     let is_meant =
         |name: &&TableName| name.to_string() == table || (name.schema == UNQUALIFIED && name.name == table);
-    let found = state.sources.first().tables.iter().filter_map(|(&id, tracked)| {
+    let found = source.tables.iter().filter_map(|(&id, tracked)| {
         Some((tracked.names().find(is_meant)?, (id, tracked.description.as_ref()?)))
     });
     let (names, parts): (Vec<_>, Vec<_>) = found.unzip();
-    let unknown =
-        || Refusal::Invalid(format!("{table} is not published, or the sync config does not read it"));
-    Ok((names.first().ok_or_else(unknown)?, parts))
+    Some((names.first()?, parts))
 }

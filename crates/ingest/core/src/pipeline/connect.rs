@@ -88,6 +88,7 @@ impl Connecting<'_> {
     pub fn is_ready(&self) -> Result<bool> {
         match self.id {
             SourceId::FIRST => self.pipeline.is_ready_to_connect(),
+            id if self.pipeline.writer.intakes[id].is_leaving => Err(super::removal::leaving()),
             _ => Ok(self.pipeline.is_owner),
         }
     }

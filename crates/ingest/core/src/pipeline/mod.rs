@@ -36,11 +36,13 @@
 mod catalog;
 mod connect;
 mod event;
+mod joint_verify;
 mod markers;
 mod meeting;
 mod order;
 mod primary;
 mod readings;
+mod removal;
 mod report;
 mod requests;
 mod row;
@@ -61,9 +63,11 @@ use tokio::time::Instant;
 pub use self::catalog::review;
 pub use self::connect::{Connecting, Known};
 pub use self::event::{Action, Event, SourceAction, SourceEvent};
+use self::joint_verify::JointVerification;
 use self::markers::Markers;
 use self::meeting::Meeting;
 pub use self::readings::{stored_table, track_vanished};
+use self::removal::Removals;
 use self::source::SourcePipeline;
 pub use self::tracker::{Declared, Probe, Reading, SchemaTracker};
 use self::waits::Waits;
@@ -96,6 +100,8 @@ pub struct Pipeline {
     /// The source that goes first, of those that are not open.
     turn: usize,
     meeting: Meeting,
+    verification: Option<JointVerification>,
+    removals: Removals,
     waits: Waits,
     teardown: Option<Responder>,
 }
@@ -145,6 +151,8 @@ impl Pipeline {
             is_owner: false,
             turn: 0,
             meeting,
+            verification: None,
+            removals: Removals::default(),
             waits,
             teardown: None,
         })
@@ -298,6 +306,7 @@ impl Pipeline {
             self.track_full_repair();
             self.show_status();
         }
+        self.tend_verification();
         self.meeting.tend(&self.writer, &mut self.sources);
         self.writer.seal_if_due();
         // A checkpoint's marker is committed while the log commits the checkpoint.

@@ -59,6 +59,7 @@ impl Pipeline {
         };
         let others = self.cluster.deploys.dependencies(id).iter().filter(is_awaited);
         status.waits_for(others.map(|&other| self.name(other).to_owned()).collect());
+        status.roster(Vec::from_iter(self.writer.state().why_unread(id)));
         if source.session.is_some() {
             let is_copying = self.writer.state().sources[id].tables.under_repair().is_some();
             let phase = if is_copying { Phase::Copying } else { Phase::Streaming };

@@ -32,6 +32,10 @@ impl Pipeline {
                 _,
             ) => self.describe_for(Proposal::new(request, responder)),
             (Request::Adopt, _) => self.adopt(responder),
+            (Request::AdoptSource { id }, _) => match self.find_source(&id) {
+                Ok(id) => self.sources[id].vetting.adopt_source(responder),
+                Err(refusal) => _ = responder.send(Err(refusal)),
+            },
             (Request::ConfirmSettings, _) => {
                 self.sources.iter_mut().for_each(|it| it.vetting.confirm_settings());
                 _ = responder.send(Ok(Reply::Noted));
@@ -64,14 +68,13 @@ impl Pipeline {
                 }
             }
             (Request::Rebuild { prefixes }, _) => cluster.deploys.rebuild(writer, &prefixes, responder),
+            (Request::RemoveSource { id }, _) => self.remove_source(&id, responder),
             (Request::RecordRevocations, _) => cluster.revoker.await_record(responder),
             (Request::OpenEra, _) => {
                 self.sources.iter_mut().for_each(|it| it.copies.note_era_requested());
                 cluster.recorder.request_era(responder)
             }
-            (Request::Verify { .. }, _) if are_several => {
-                _ = responder.send(Err(Refusal::needs_one_source("`verify`")))
-            }
+            (Request::Verify { repair }, _) if are_several => self.verify_all(repair, responder),
             (Request::Verify { repair }, _) => {
                 source.copies.request_verification(repair, responder, writer.now.instant)
             }
@@ -105,7 +108,10 @@ impl Pipeline {
         match refused[..] {
             [] => self.sources.first_mut().vetting.adopt_source(responder),
             [id] => self.sources[id].vetting.adopt_source(responder),
-            _ => _ = responder.send(Err(Refusal::needs_one_source("`adopt` of several refused databases"))),
+            _ => {
+                let why = "the leader refuses the databases of several sources; name one with `--source`";
+                _ = responder.send(Err(Refusal::Invalid(why.into())));
+            }
         }
     }
 }

@@ -37,7 +37,7 @@ pub struct SourcePipeline {
     pub outage: Option<String>,
     /// Those that the driver has yet to take.
     pub actions: Vec<SourceAction>,
-    index: Arc<RowIndex>,
+    pub index: Arc<RowIndex>,
     /// Where the stream last could not be decoded, and how often.
     undecodable: (Position, u32),
 }

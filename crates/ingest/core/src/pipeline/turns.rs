@@ -27,7 +27,9 @@ impl Pipeline {
             let mut ids = self.sources.ids().collect_vec();
             self.turn = (self.turn + 1) % ids.len();
             ids.rotate_left(self.turn);
-            ids.sort_by_key(|&id| !self.writer.intakes[id].is_within_commit());
+            ids.sort_by_key(|&id| {
+                (self.writer.drained_for != Some(id), !self.writer.intakes[id].is_within_commit())
+            });
             for id in ids {
                 if self.sources[id].has_changes_in_hand() {
                     self.writer.seal_if_due();
@@ -48,7 +50,9 @@ impl Pipeline {
 
     fn take_turn(&mut self, id: SourceId) -> Result<(), Failure> {
         let (own, intake) = (|stop| (id, stop), &self.writer.intakes[id]);
-        if intake.is_reviewed {
+        if intake.is_leaving {
+            return self.remove_rows(id).map_err(own);
+        } else if intake.is_reviewed {
             let (clearance, may_begin) = (self.clearance(id), self.may_begin_commit(id));
             let Self { writer, cluster, sources, .. } = self;
             let awaited = sources[id].read(&mut writer.of(id), cluster, clearance, may_begin).map_err(own)?;

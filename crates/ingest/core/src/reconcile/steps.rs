@@ -19,7 +19,7 @@ use crate::rows::prepare::{PreparedRow, Rows};
 use crate::state::PublishGate;
 use crate::stop::{Result, Stop};
 use crate::table::{CopyReason, SyncedTable};
-use crate::writer::SourceWriter;
+use crate::writer::{Drift, SourceWriter};
 
 /// How long the stream waits for a snapshot. It doubles after each that took longer.
 const SNAPSHOT_PATIENCE: Duration = Duration::from_millis(250);
@@ -206,6 +206,8 @@ impl Copies {
                 writer.scratch_space(),
             );
             verification.keep_earlier_records(writer);
+            let drift = writer.intakes.are_several().then(|| Drift::new(!writer.progress.unpublished));
+            writer.intake_mut().since_verified = drift;
             verification.count_rows_of_totals(writer)?;
             for &table in tables.keys() {
                 for key in touched.keys(table)? {

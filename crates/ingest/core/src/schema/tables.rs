@@ -205,6 +205,17 @@ impl Tables {
         self.untidy.extend(std::mem::take(&mut self.followed).into_keys());
     }
 
+    /// Every table that may have records in the row index, with the name that its rows have on tablets.
+    pub fn with_records(&self) -> BTreeMap<TableId, String> {
+        let known = self.with_parked().map(|(id, table)| (id, table.name.name.clone()));
+        self.untidy.iter().map(|&id| (id, String::new())).chain(known).collect()
+    }
+
+    /// The source has been removed, with all its records.
+    pub fn forget_all(&mut self) {
+        (self.followed, self.parked, self.untidy) = Default::default();
+    }
+
     /// Has every followed table tidied.
     pub fn mark_untidy(&mut self) {
         self.untidy.extend(self.followed.keys());

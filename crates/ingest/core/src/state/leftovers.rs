@@ -19,6 +19,7 @@ impl State {
             upgrades: _,
             identity: _,
             reported: _,
+            removed_sources: _,
             is_in_full_repair: _,
         } = self;
         let any = |applies: fn(&Tables, &SchemaState) -> bool| {
@@ -29,6 +30,8 @@ impl State {
                      name: _,
                      tags: _,
                      own_identity: _,
+                     awaits_deploy: _,
+                     is_leaving: _,
                      slot: _,
                      servers: _,
                      left_out: _,
@@ -42,6 +45,7 @@ impl State {
         let causes = [
             // Its snapshot may still show the deleted rows.
             (has_table_in_need, "tables are being copied from the source"),
+            (sources.iter().any(|it| it.is_leaving), "the rows of a source are being removed"),
             (configs.pending.is_some(), "a sync config is being deployed"),
             (any(|_, schema| schema.awaits_stream()), "a schema change is being followed"),
             (is_held, "a definition is held, so deletions do not reach its buckets"),

@@ -22,7 +22,7 @@ mod storage;
 mod table_storage;
 mod upgrade;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bucketsync_model::Holds;
 use serde::{Deserialize, Serialize};
@@ -61,6 +61,9 @@ pub struct State {
     pub holds: Holds,
     #[serde(default)]
     pub reported: Vec<Problem>,
+    /// The ids of the sources that have been removed. A voter with an old service config must not bring one back.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub removed_sources: BTreeSet<String>,
     /// The fields of the first source are stored beside the cluster's.
     #[serde(flatten, skip_deserializing, serialize_with = "storage::serialize_sources")]
     pub sources: Sources<SourceState>,

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use bucketsync_model::{Layout, TaggedSource};
+use bucketsync_model::Layout;
 use bucketsync_rules::{Plan, Severity};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -20,43 +20,49 @@ pub struct Listed<'a> {
     pub tags: &'a BTreeSet<String>,
 }
 
-impl Listed<'_> {
-    fn tagged(&self) -> TaggedSource {
-        TaggedSource { id: self.id.into(), tags: self.tags.clone() }
+impl SourceState {
+    /// Whether any leader has taken it up. The first source counts as read.
+    pub fn has_been_read(&self) -> bool {
+        self.own_identity.as_ref().is_none_or(|it| it.recorded.reservations.is_some())
     }
 }
 
 impl State {
-    /// The sources' ids and tags. It lists none if there is only one source.
+    /// The sources' ids and tags, for a config that is being deployed. It lists none if there is only one source.
     pub fn layout(&self) -> Layout {
         let sources = self.sources.iter().filter(|_| self.sources.are_several());
         Layout::new(sources.map(|it| (&it.name, &it.tags)))
+    }
+
+    /// The same for the stored configs. One that was deployed with a source has that source's tags in its own layout.
+    pub fn layout_in_use(&self) -> Layout {
+        let mut layout = self.layout();
+        let both = layout.sources.iter_mut().zip(self.sources.iter());
+        both.filter(|(_, source)| source.awaits_deploy).for_each(|(listed, _)| listed.tags.clear());
+        layout
     }
 
     /// Adds the `listed` sources that are new. Returns what the config asks for and does not get, each with its fix.
     pub fn enroll(&mut self, listed: &[Listed]) -> Vec<String> {
         let (first, others) = listed.split_first().expect("a service config has a connection");
         let is_listed = |source: &SourceState| others.iter().any(|it| it.id == source.name);
-        let has_been_read = |source: &SourceState| {
-            source.own_identity.as_ref().is_some_and(|it| it.recorded.reservations.is_some())
-        };
+        let is_gone = |source: &SourceState| self.removed_sources.contains(&source.name);
         // So a misspelt id goes once it is corrected.
-        self.sources.retain(|source| is_listed(source) || has_been_read(source));
-        let mut refusals = Vec::new();
+        self.sources.retain(|source| !is_gone(source) && (is_listed(source) || source.has_been_read()));
         if self.sources.iter().skip(1).any(|source| source.name == first.id) {
             return vec![format!(
                 "source `{}` must be the first connection in service.yaml, because it keeps the cluster's record",
                 self.sources.first().name
             )];
         }
-        for new in others {
-            let known = self.sources.iter().find(|source| source.name == new.id);
-            if known.is_none() || !self.sources.are_several() {
-                refusals.extend(self.add_source(first, new).err());
+        let mut refusals = Vec::new();
+        for connection in others {
+            let known = self.sources.iter().find(|it| self.sources.are_several() && it.name == connection.id);
+            if known.is_none() {
+                refusals.extend(self.add_source(first, connection).err());
             }
         }
-        let tagged = self.sources.iter().filter(|_| self.sources.are_several() && !others.is_empty());
-        for source in tagged {
+        for source in self.sources.iter().filter(|_| self.sources.are_several() && !others.is_empty()) {
             if listed.iter().any(|it| it.id == source.name && *it.tags != source.tags) {
                 refusals.push(format!(
                     "source `{}` keeps the tags that it was added with, {:?}. Put those back in service.yaml",
@@ -65,6 +71,18 @@ impl State {
             }
         }
         refusals
+    }
+
+    /// Why a source is not read under the newest config, if that is because the config does not fit it.
+    pub fn why_unread(&self, id: SourceId) -> Option<String> {
+        let (source, newest) = (&self.sources[id], self.configs.newest()?);
+        (source.awaits_deploy && newest.layout.position(&source.name).is_none()).then(|| {
+            format!(
+                "its rows are not synced, because sync config {} was deployed without it and does not fit it. Check the \
+                 config with `bucketsync validate`, and deploy it again",
+                newest.version
+            )
+        })
     }
 
     /// Which of the `listed` connections is this source.
@@ -77,19 +95,13 @@ impl State {
 
     fn add_source(&mut self, first: &Listed, new: &Listed) -> Result<(), String> {
         let refuse = |why: &str| format!("source `{}` is not read: {why}", new.id);
+        if self.removed_sources.contains(new.id) {
+            return Err(refuse("it has been removed. Take it out of service.yaml, or give it another id"));
+        }
         let is_free = |number: &u32| self.sources.iter().all(|it| it.tables.source_number() != *number);
         let number = (1..MAX_SOURCES)
             .find(is_free)
             .ok_or_else(|| refuse(&format!("a cluster has at most {MAX_SOURCES} sources")))?;
-        let mut layout = self.layout();
-        layout.sources.extend(layout.is_single().then(|| first.tagged()).into_iter().chain([new.tagged()]));
-        for catalog in self.configs.active.iter().chain(&self.configs.pending) {
-            let findings =
-                Plan::compile_stored(catalog).map_or(Vec::new(), |plan| plan.layout_errors(&layout));
-            if let Some(error) = findings.iter().find(|it| it.severity == Severity::Error) {
-                return Err(refuse(&format!("sync config {} does not fit it: {error}", catalog.version)));
-            }
-        }
         let used = self.sources.iter().map(|it| it.tables.last_id()).max().unwrap_or_default();
         if !self.sources.are_several() {
             let source = self.sources.first_mut();
@@ -105,6 +117,12 @@ impl State {
         };
         source.tables.take_share(number, used);
         self.sources.push(source);
+        let layout = self.layout_in_use();
+        let mut plans =
+            self.configs.active.iter().chain(&self.configs.pending).flat_map(Plan::compile_stored);
+        let is_unfit =
+            plans.any(|plan| plan.layout_errors(&layout).iter().any(|it| it.severity == Severity::Error));
+        self.sources.iter_mut().next_back().expect("it has been added").awaits_deploy = is_unfit;
         Ok(())
     }
 }

@@ -21,6 +21,12 @@ pub struct SourceState {
     pub name: String,
     #[serde(rename = "source_tags", default, skip_serializing_if = "BTreeSet::is_empty")]
     pub tags: BTreeSet<String>,
+    /// Whether it was added under a config that did not fit it. Only configs that are deployed later read it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub awaits_deploy: bool,
+    /// Whether an operator has removed it. It stays until its rows are gone.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_leaving: bool,
     /// Absent for the first source, which has the cluster's [identity](crate::identity::Identity).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub own_identity: Option<OwnIdentity>,

@@ -10,6 +10,7 @@
 mod backlog;
 mod deletes;
 mod drafts;
+mod drift;
 mod earlier_records;
 mod groups;
 mod marks;
@@ -30,13 +31,14 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use tokio::time::Instant;
 
+pub use self::drift::Drift;
 pub use self::earlier_records::EarlierRecords;
 use self::source::Needs;
 pub use self::source::{Intake, SourceWriter};
 use self::touches::{Opening, Touches};
 use self::window::{InFlight, Waiter, Window};
 use crate::api::log::Sealed;
-use crate::api::sources::Sources;
+use crate::api::sources::{SourceId, Sources};
 use crate::clock::Now;
 use crate::identity::{SPARE_IDS, Trail, TrailMark, Waypoints};
 use crate::index::json;
@@ -63,6 +65,8 @@ pub struct Writer {
     pub intakes: Sources<Intake>,
     pub counters: Counters,
     pub takeover_watch: Watch,
+    /// The source that waits for the log to drain.
+    pub drained_for: Option<SourceId>,
     /// Of the event that is being handled.
     pub now: Now,
     state: State,
@@ -135,6 +139,7 @@ impl Writer {
             intakes,
             counters: Counters::default(),
             takeover_watch: Watch::default(),
+            drained_for: None,
             now,
             state_changed: is_new || names(&state) != earlier || state_writer.is_unsettled(),
             state_writer,
@@ -481,6 +486,7 @@ impl Writer {
             // Tablets wait for the checkpoint that ends an open commit, even if no further op comes.
             (self.progress.checkpoint, self.progress.unpublished) = (last_id, !is_whole);
             self.intakes.iter_mut().for_each(|it| it.last_change.note_checkpoint());
+            self.intakes.iter_mut().flat_map(|it| &mut it.since_verified).for_each(Drift::note_checkpoint);
         }
 
         if publishes || self.overlay.open_bytes() > 0 {

@@ -161,12 +161,23 @@ impl SourceWriter<'_> {
         let Output { place, bucket, row, digest, .. } = output;
         let id = self.batch.push(bucket, Change::Put { replaces: old.map(|old| old.put) }, &row, digest);
         self.note_op();
+        if let Some(drift) = &mut self.intake_mut().since_verified {
+            drift.note(place.definition, bucket, old.map(|old| old.put.digest), Some(digest));
+        }
         // The record's own names are the same, and need not be parsed again.
         let (place, born) = old.map_or((place, id), |old| (old.place, old.born));
         Live { place, put: Replaced { id, digest, size: row.size() }, born }
     }
 
     fn push_remove(&mut self, prefix: &str, table: &str, key: Key, Live { place, put, born }: &Live) {
+        if let Some(drift) = &mut self.intake_mut().since_verified {
+            drift.note(
+                place.definition,
+                &[prefix, place.parameters.as_str()].concat(),
+                Some(put.digest),
+                None,
+            );
+        }
         let Writer { scratch: (bytes, text), batch, .. } = &mut **self;
         text.clear();
         text.extend([prefix, place.parameters.as_str()]);

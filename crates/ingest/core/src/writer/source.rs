@@ -9,6 +9,7 @@ use bucketsync_source_api::{Cursor, Position};
 
 use super::backlog::Backlog;
 use super::deletes::Deletes;
+use super::drift::Drift;
 use super::marks::Move;
 use super::{EarlierRecords, Writer};
 use crate::api::sources::SourceId;
@@ -33,6 +34,10 @@ pub struct Intake {
     pub was_reviewed: bool,
     /// Whether one of its commits has taken several turns at the writer, since the last checkpoint.
     pub has_had_large_commit: bool,
+    /// Whether its rows are being removed, all at one checkpoint.
+    pub is_leaving: bool,
+    /// While all sources are verified together.
+    pub since_verified: Option<Drift>,
     pub status: Arc<SharedStatus>,
     /// The last time that the stream has given, in microseconds since 1970.
     pub source_clock: Option<i64>,
@@ -53,10 +58,11 @@ pub struct Intake {
 impl Intake {
     pub(super) fn load(index: &RowIndex, state: &SourceState, status: Arc<SharedStatus>) -> Result<Self> {
         let number = state.tables.source_number();
-        let (progress, places) = (SourceProgress::load(index, number)?, Places::load(index, number)?);
-        // The log has nothing of a source that has just been added.
-        let new = Places { is_settled: number > 0, ..Places::default() };
-        let Places { cursor, last_change, is_settled } = places.unwrap_or(new);
+        // What is stored under the number of a source that has just been added is of one that was removed.
+        let (progress, Places { cursor, last_change, is_settled }) = match state.has_been_read() {
+            true => (SourceProgress::load(index, number)?, Places::load(index, number)?),
+            false => (SourceProgress::default(), Places { is_settled: true, ..Places::default() }),
+        };
         let mut intake = Self {
             progress,
             cursor,
@@ -64,6 +70,8 @@ impl Intake {
             is_reviewed: false,
             was_reviewed: is_settled,
             has_had_large_commit: false,
+            is_leaving: state.is_leaving,
+            since_verified: None,
             status,
             stored: Vec::new(),
             rules: Arc::default(),
@@ -117,7 +125,8 @@ impl Intake {
 
     /// Whether the log has part of one of the source's transactions, or of the rows that one moves.
     pub fn is_within_commit(&self) -> bool {
-        self.progress.transaction.is_some()
+        self.is_leaving
+            || self.progress.transaction.is_some()
             || self.has_deletes()
             || self.backlog.delays_checkpoint(self.progress.clock)
     }
@@ -180,6 +189,13 @@ impl SourceWriter<'_> {
     /// The state goes into the next entry.
     pub fn source_mut(&mut self) -> &mut SourceState {
         &mut self.writer.state_mut().sources[self.id]
+    }
+
+    /// As [`Writer::drain`]. The source then has the first turn, or others could keep it from ever finding the log drained.
+    pub fn drain(&mut self) -> bool {
+        let is_drained = self.writer.drain();
+        self.writer.drained_for = (!is_drained).then_some(self.id);
+        is_drained
     }
 
     /// What the log knows of our record in this source.

@@ -1,0 +1,363 @@
+//! A directory and its shards, read by one cluster, while each of them fails in turn.
+
+use std::collections::BTreeMap;
+use std::fs;
+
+use bucketsync_client::Connection;
+use bucketsync_testkit::{Cluster, Node, Postgres, Proxy, Source, wait_for};
+use serde_json::{Value, json};
+
+use crate::support::{BINARY, Device, Writer, assert_has, json, refused};
+use crate::write_checkpoints::try_choose;
+
+const RULES: &str = r#"
+config: {edition: 3}
+streams:
+  jobs:
+    auto_subscribe: true
+    query: SELECT * FROM jobs WHERE crew IN (SELECT crew FROM "directory.public".members WHERE user_id = auth.user_id())
+"#;
+const PUBLICATION: &str = "CREATE PUBLICATION powersync FOR ALL TABLES";
+
+fn directory() -> Postgres {
+    let postgres = Postgres::start().unwrap();
+    let members = "CREATE TABLE members (user_id text, crew text, PRIMARY KEY (user_id, crew));
+        INSERT INTO members VALUES ('ada', 'north'), ('bo', 'north')";
+    postgres.sql(&format!("{members}; {PUBLICATION}")).unwrap();
+    postgres
+}
+
+/// It has the two jobs from `first` on.
+fn shard(first: u32) -> Postgres {
+    let postgres = Postgres::start().unwrap();
+    postgres.sql(&jobs_from(first)).unwrap();
+    postgres
+}
+
+fn jobs_from(first: u32) -> String {
+    format!(
+        "CREATE TABLE jobs (id int PRIMARY KEY, crew text NOT NULL, title text NOT NULL);
+         INSERT INTO jobs SELECT n, 'north', 'old' FROM generate_series({first}, {first} + 1) n; {PUBLICATION}"
+    )
+}
+
+/// The id `directory` is also its tag.
+fn connection(id: &str, postgres: &Postgres, proxy: Option<&Proxy>) -> Value {
+    let mut entry = postgres.connection();
+    if let Some(proxy) = proxy {
+        entry["uri"] =
+            postgres.url().replace(&postgres.address().to_string(), &proxy.address().to_string()).into();
+    }
+    (entry["id"], entry["tag"]) = (id.into(), if id == "directory" { id } else { "default" }.into());
+    entry
+}
+
+async fn start(voters: usize, rules: &str, first: &Postgres, connections: Vec<Value>) -> Cluster {
+    let builder = Cluster::builder(BINARY, first, rules).voters(voters);
+    builder
+        .configure(|config| config["replication"]["connections"] = connections.into())
+        .start()
+        .await
+        .unwrap()
+}
+
+/// With the directory and the shards `s1` and `s2`, in that order.
+async fn fleet(voters: usize) -> (Cluster, [Postgres; 3]) {
+    let all = [directory(), shard(1), shard(3)];
+    let connections = ["directory", "s1", "s2"].iter().zip(&all).map(|(id, it)| connection(id, it, None));
+    (start(voters, RULES, &all[0], connections.collect()).await, all)
+}
+
+async fn restart_with(cluster: &Cluster, edit: impl FnOnce(&mut Vec<Value>)) {
+    let mut config: Value = serde_json::from_slice(&fs::read(cluster.config_path()).unwrap()).unwrap();
+    edit(config["replication"]["connections"].as_array_mut().unwrap());
+    fs::write(cluster.config_path(), config.to_string()).unwrap();
+    cluster.nodes().iter().for_each(|node| node.restart().unwrap());
+}
+
+/// Waits until `status` has a problem or a warning with these words.
+async fn await_report(node: &Node, words: &str) {
+    let says = async || {
+        let status = node.status().await.ok()?;
+        json!([status["problems"], status["source"]["warnings"]]).to_string().contains(words).then_some(())
+    };
+    if wait_for(words, says).await.is_err() {
+        panic!("nothing says {words:?} in {:#}", node.status().await.unwrap());
+    }
+}
+
+async fn replace_leader(cluster: &Cluster) -> &Node {
+    let leader = cluster.leader().await.unwrap();
+    leader.kill();
+    let successor = cluster.leader().await.unwrap();
+    leader.start().unwrap();
+    successor
+}
+
+type Titles = BTreeMap<String, String>;
+
+/// A tablet that keeps what it showed at each checkpoint.
+struct Watcher {
+    device: Device,
+    connection: Option<Connection>,
+    shown: Vec<Titles>,
+}
+
+impl Watcher {
+    fn new(cluster: &Cluster, user: &str) -> Self {
+        Self { device: Device::with_token(cluster.token(user)), connection: None, shown: Vec::new() }
+    }
+
+    /// Reads until it shows exactly these jobs.
+    async fn reach(&mut self, node: &Node, jobs: &[(u32, &str)]) {
+        let expected: Titles = jobs.iter().map(|(id, title)| (id.to_string(), title.to_string())).collect();
+        let read = async {
+            while self.shown.last() != Some(&expected) {
+                let Some(connection) = &mut self.connection else {
+                    tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+                    self.connection = self.device.connect(&node.url()).await;
+                    continue;
+                };
+                match self.device.complete(connection).await {
+                    Some(()) => self.shown.push(self.device.titles("jobs")),
+                    None => self.connection = None,
+                }
+            }
+        };
+        _ = tokio::time::timeout(std::time::Duration::from_secs(90), read).await;
+        assert_eq!(self.shown.last(), Some(&expected));
+    }
+}
+
+const ALL_OLD: &[(u32, &str)] = &[(1, "old"), (2, "old"), (3, "old"), (4, "old")];
+
+#[tokio::test]
+async fn a_row_waits_for_a_revocation_that_the_directory_has_yet_to_send() {
+    let (directory, s1) = (directory(), shard(1));
+    let proxy = Proxy::start(directory.address()).await.unwrap();
+    let connections = vec![connection("directory", &directory, Some(&proxy)), connection("s1", &s1, None)];
+    let cluster = start(1, RULES, &directory, connections).await;
+    let (node, mut ada, mut bo) =
+        (cluster.node(0), Watcher::new(&cluster, "ada"), Watcher::new(&cluster, "bo"));
+    ada.reach(node, &ALL_OLD[..2]).await;
+
+    proxy.stall(true);
+    directory.sql("DELETE FROM members WHERE user_id = 'ada'").unwrap();
+    s1.sql("UPDATE jobs SET title = 'too late'").unwrap();
+    await_report(node, "source `s1` waits for `directory`").await;
+    bo.reach(node, &ALL_OLD[..2]).await;
+    proxy.stall(false);
+    bo.reach(node, &[(1, "too late"), (2, "too late")]).await;
+    ada.reach(node, &[]).await;
+    assert!(ada.shown.iter().flat_map(Titles::values).all(|title| title == "old"), "{:?}", ada.shown);
+}
+
+#[tokio::test]
+async fn a_shard_that_is_down_stops_only_its_own_rows_and_write_checkpoints_under_any_leader() {
+    let (cluster, [_directory, mut s1, s2]) = fleet(3).await;
+    let mut ada = Watcher::new(&cluster, "ada");
+    ada.reach(cluster.node(0), ALL_OLD).await;
+    assert_eq!(try_choose(&cluster, "ada", 5).await, Some(5));
+
+    s1.crash().unwrap();
+    let leader = replace_leader(&cluster).await;
+    s2.sql("UPDATE jobs SET title = 'new'").unwrap();
+    ada.reach(leader, &[(1, "old"), (2, "old"), (3, "new"), (4, "new")]).await;
+    await_report(leader, "source `s1` is not being read").await;
+    assert_has(&leader.get("/metrics").await.unwrap(), r#"bucketsync_each_source_stopped{source="s1"} 1"#);
+    cluster.wait_ready().await.unwrap();
+    assert_eq!(try_choose(&cluster, "ada", 6).await, None);
+
+    s1.restart().unwrap();
+    s1.sql("UPDATE jobs SET title = 'new'").unwrap();
+    ada.reach(leader, &[(1, "new"), (2, "new"), (3, "new"), (4, "new")]).await;
+    wait_for("a write checkpoint", async || try_choose(&cluster, "ada", 7).await).await.unwrap();
+}
+
+#[tokio::test]
+async fn half_of_a_commit_stays_hidden_when_its_shard_and_then_the_leader_fail() {
+    let (directory, mut s1, s2) = (directory(), shard(1), shard(3));
+    let proxy = Proxy::start(s1.address()).await.unwrap();
+    let connections = vec![
+        connection("directory", &directory, None),
+        connection("s1", &s1, Some(&proxy)),
+        connection("s2", &s2, None),
+    ];
+    let cluster = start(3, RULES, &directory, connections).await;
+    let (leader, mut ada) = (cluster.leader().await.unwrap(), Watcher::new(&cluster, "ada"));
+    ada.reach(leader, ALL_OLD).await;
+
+    // It is sent only after its commit, and the link breaks off well past what is gathered before a turn.
+    s1.sql("ALTER SYSTEM SET logical_decoding_work_mem = '200MB'").unwrap();
+    s1.stop().unwrap();
+    proxy.stall_after(Some(20 << 20));
+    s1.restart().unwrap();
+    s1.sql(
+        "BEGIN; UPDATE jobs SET title = 'new' WHERE id = 1;
+         INSERT INTO jobs SELECT n, 'south', repeat('x', 1000) FROM generate_series(10, 40000) n;
+         UPDATE jobs SET title = 'new' WHERE id = 2; COMMIT",
+    )
+    .unwrap();
+    let changes =
+        async || leader.metric("bucketsync_source_changes_total").await.ok().filter(|&it| it > 5000.0);
+    wait_for("a part of the commit", changes).await.unwrap();
+    s1.crash().unwrap();
+    proxy.stall_after(None);
+    proxy.cut();
+    let leader = replace_leader(&cluster).await;
+    s2.sql("UPDATE jobs SET title = 'new'").unwrap();
+    await_report(leader, "the log has a part of one of its commits").await;
+
+    s1.restart().unwrap();
+    ada.reach(leader, &[(1, "new"), (2, "new"), (3, "new"), (4, "new")]).await;
+    assert!(ada.shown.iter().all(|jobs| jobs["1"] == jobs["2"]), "{:?}", ada.shown);
+}
+
+#[tokio::test]
+async fn a_shard_is_repaired_after_a_lost_slot_and_followed_after_a_failover() {
+    let (cluster, [_directory, mut s1, s2]) = fleet(1).await;
+    let (node, mut ada) = (cluster.node(0), Watcher::new(&cluster, "ada"));
+    ada.reach(node, ALL_OLD).await;
+
+    node.kill();
+    let drop_slot = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots";
+    wait_for("an idle slot", async || s2.sql(drop_slot).ok()).await.unwrap();
+    s2.sql("DELETE FROM jobs WHERE id = 4").unwrap();
+    node.start().unwrap();
+    ada.reach(node, &ALL_OLD[..3]).await;
+
+    let standby = s1.standby().unwrap();
+    s1.stop().unwrap();
+    standby.promote().unwrap();
+    standby.sql("UPDATE jobs SET title = 'new' WHERE id = 1").unwrap();
+    s1.take_address_of(standby).unwrap();
+    ada.reach(node, &[(1, "new"), (2, "old"), (3, "old")]).await;
+}
+
+#[tokio::test]
+async fn a_restored_shard_keeps_its_rows_until_it_is_adopted_while_the_others_go_on() {
+    let (cluster, [_directory, mut s1, s2]) = fleet(1).await;
+    let (node, mut ada) = (cluster.node(0), Watcher::new(&cluster, "ada"));
+    let backup = s1.snapshot().unwrap();
+    s1.sql("UPDATE jobs SET title = 'lost'").unwrap();
+    ada.reach(node, &[(1, "lost"), (2, "lost"), (3, "old"), (4, "old")]).await;
+
+    s1.take_address_of(backup).unwrap();
+    await_report(node, "it lacks commits that have been read and published").await;
+    s2.sql("UPDATE jobs SET title = 'new'").unwrap();
+    ada.reach(node, &[(1, "lost"), (2, "lost"), (3, "new"), (4, "new")]).await;
+    assert_has(&refused(node, &["adopt", "--yes", "--source", "s2"]).await, "none to adopt");
+    node.admin(&["adopt", "--yes", "--source", "s1"]).await.unwrap();
+    ada.reach(node, &[(1, "old"), (2, "old"), (3, "new"), (4, "new")]).await;
+}
+
+#[tokio::test]
+async fn one_database_is_refused_under_a_second_id_but_one_server_may_have_two_shards() {
+    let (directory, s1) = (directory(), shard(1));
+    s1.sql("CREATE DATABASE other").unwrap();
+    s1.sql(&format!("\\connect other\n{}", jobs_from(3))).unwrap();
+    let mut other = connection("s2", &s1, None);
+    other["uri"] = format!("{}/other", s1.url().rsplit_once('/').unwrap().0).into();
+    let connections = vec![connection("directory", &directory, None), connection("s1", &s1, None), other];
+    let cluster = start(1, RULES, &directory, connections).await;
+    let (node, mut ada) = (cluster.node(0), Watcher::new(&cluster, "ada"));
+    ada.reach(node, ALL_OLD).await;
+
+    let proxy = Proxy::start(s1.address()).await.unwrap();
+    restart_with(&cluster, |all| all.push(connection("twin", &s1, Some(&proxy)))).await;
+    await_report(node, "is the database of source `s1`").await;
+    restart_with(&cluster, |all| _ = all.pop()).await;
+    s1.sql("DELETE FROM jobs").unwrap();
+    ada.reach(node, &ALL_OLD[2..]).await;
+}
+
+#[tokio::test]
+async fn a_shard_that_the_config_does_not_fit_is_read_from_the_next_deploy_on() {
+    let (s1, s2) = (shard(1), shard(3));
+    let members = "CREATE TABLE members (user_id text PRIMARY KEY, crew text); INSERT INTO members VALUES ('ada', 'north')";
+    s1.sql(members).unwrap();
+    let mut first = connection("s1", &s1, None);
+    first["tag"] = json!(["directory", "default"]);
+    let cluster = start(1, RULES, &s1, vec![first]).await;
+    let (node, mut ada) = (cluster.node(0), Watcher::new(&cluster, "ada"));
+    ada.reach(node, &ALL_OLD[..2]).await;
+
+    restart_with(&cluster, |all| all.push(connection("s2", &s2, None))).await;
+    await_report(node, "source `s2`: its rows are not synced").await;
+    s1.sql("UPDATE jobs SET title = 'new'").unwrap();
+    ada.reach(node, &[(1, "new"), (2, "new")]).await;
+    node.deploy(RULES).await.unwrap();
+    ada.reach(node, &[(1, "new"), (2, "new"), (3, "old"), (4, "old")]).await;
+    node.admin(&["verify"]).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_source_is_removed_with_its_rows_and_slot_even_if_its_database_is_gone() {
+    let (cluster, [directory, s1, mut s2]) = fleet(3).await;
+    let (node, mut ada) = (cluster.node(0), Watcher::new(&cluster, "ada"));
+    ada.reach(node, ALL_OLD).await;
+    let remove = |id| ["sources", "remove", id, "--yes"];
+    assert_has(&refused(node, &remove("directory")).await, "keeps the cluster's record");
+
+    s2.sql("INSERT INTO jobs SELECT n, 'south', 'bulk' FROM generate_series(10, 100000) n").unwrap();
+    s2.sql("UPDATE jobs SET title = 'new' WHERE id = 4").unwrap();
+    ada.reach(node, &[(1, "old"), (2, "old"), (3, "old"), (4, "new")]).await;
+    s2.crash().unwrap();
+    assert_has(&node.admin(&remove("s2")).await.unwrap(), "its slot is left");
+    ada.reach(node, &ALL_OLD[..2]).await;
+    assert!(ada.shown.iter().all(|jobs| jobs.len() % 2 == 0), "{:?}", ada.shown);
+    assert_has(&refused(node, &remove("s1")).await, "no other source has the tag `default`");
+
+    s2.restart().unwrap();
+    let leader = replace_leader(&cluster).await;
+    await_report(leader, "source `s2` is not read: it has been removed").await;
+    cluster.wait_ready().await.unwrap();
+    assert_eq!(json(leader, &["verify"]).await["rows_checked"], 4);
+
+    leader.admin(&["teardown", "--yes"]).await.unwrap();
+    for source in [&directory, &s1] {
+        assert_eq!(source.sql("SELECT count(*) FROM pg_replication_slots").unwrap(), "0");
+    }
+}
+
+#[tokio::test]
+async fn verify_adds_up_shards_that_are_being_written_and_explain_finds_a_row_on_any() {
+    let (cluster, [_directory, s1, s2]) = fleet(1).await;
+    let node = cluster.node(0);
+    for shard in [&s1, &s2] {
+        shard.sql("INSERT INTO jobs SELECT n, 'north', 'twin' FROM generate_series(10, 400) n").unwrap();
+    }
+    let writers = [Writer::start(&s1).await, Writer::start(&s2).await];
+    for _ in 0..5 {
+        assert_eq!(json(node, &["verify"]).await["rows_checked"], 2 + 2 * 393);
+    }
+    for writer in writers {
+        assert!(writer.stop().await > 0);
+    }
+    assert_has(
+        &node.admin(&["explain", "--user", "ada", "--row", "jobs:3"]).await.unwrap(),
+        "s2:public.jobs",
+    );
+}
+
+#[tokio::test]
+async fn rows_leave_by_their_own_shards_clock() {
+    let rules = "
+config: {edition: 3}
+streams:
+  jobs: {auto_subscribe: true, query: 'SELECT id, title FROM jobs WHERE ends > now()'}";
+    let (s1, mut s2) = (shard(1), shard(3));
+    for shard in [&s1, &s2] {
+        shard.sql("ALTER TABLE jobs ADD ends timestamptz NOT NULL DEFAULT '2200-01-01'").unwrap();
+    }
+    let cluster = start(1, rules, &s1, vec![connection("s1", &s1, None), connection("s2", &s2, None)]).await;
+    let (node, mut ada) = (cluster.node(0), Watcher::new(&cluster, "ada"));
+    for shard in [&s2, &s1] {
+        shard.sql("UPDATE jobs SET title = 'brief', ends = now() + '6 s' WHERE id IN (1, 3)").unwrap();
+    }
+    ada.reach(node, &[(1, "brief"), (2, "old"), (3, "brief"), (4, "old")]).await;
+    s2.crash().unwrap();
+    ada.reach(node, &[(2, "old"), (3, "brief"), (4, "old")]).await;
+    s2.restart().unwrap();
+    ada.reach(node, &[(2, "old"), (4, "old")]).await;
+}
