@@ -226,11 +226,11 @@ async fn a_shard_is_repaired_after_a_lost_slot_and_followed_after_a_failover() {
     node.start().unwrap();
     ada.reach(node, &ALL_OLD[..3]).await;
 
-    let standby = s1.standby().unwrap();
+    let mut standby = s1.standby().unwrap();
     s1.stop().unwrap();
     standby.promote().unwrap();
     standby.sql("UPDATE jobs SET title = 'new' WHERE id = 1").unwrap();
-    s1.take_address_of(standby).unwrap();
+    standby.take_address_of(s1).unwrap();
     ada.reach(node, &[(1, "new"), (2, "old"), (3, "old")]).await;
 }
 
@@ -238,11 +238,11 @@ async fn a_shard_is_repaired_after_a_lost_slot_and_followed_after_a_failover() {
 async fn a_restored_shard_keeps_its_rows_until_it_is_adopted_while_the_others_go_on() {
     let (cluster, [_directory, mut s1, s2]) = fleet(1).await;
     let (node, mut ada) = (cluster.node(0), Watcher::new(&cluster, "ada"));
-    let backup = s1.snapshot().unwrap();
+    let mut backup = s1.snapshot().unwrap();
     s1.sql("UPDATE jobs SET title = 'lost'").unwrap();
     ada.reach(node, &[(1, "lost"), (2, "lost"), (3, "old"), (4, "old")]).await;
 
-    s1.take_address_of(backup).unwrap();
+    backup.take_address_of(s1).unwrap();
     await_report(node, "it lacks commits that have been read and published").await;
     s2.sql("UPDATE jobs SET title = 'new'").unwrap();
     ada.reach(node, &[(1, "lost"), (2, "lost"), (3, "new"), (4, "new")]).await;
@@ -312,7 +312,7 @@ async fn a_source_is_removed_with_its_rows_and_slot_even_if_its_database_is_gone
     let leader = replace_leader(&cluster).await;
     await_report(leader, "source `s2` is not read: it has been removed").await;
     cluster.wait_ready().await.unwrap();
-    assert_eq!(json(leader, &["verify"]).await["rows_checked"], 4);
+    assert_eq!(json(leader, &["verify"]).await["source"]["rows_checked"], 4);
 
     leader.admin(&["teardown", "--yes"]).await.unwrap();
     for source in [&directory, &s1] {
@@ -329,13 +329,13 @@ async fn verify_adds_up_shards_that_are_being_written_and_explain_finds_a_row_on
     }
     let writers = [Writer::start(&s1).await, Writer::start(&s2).await];
     for _ in 0..5 {
-        assert_eq!(json(node, &["verify"]).await["rows_checked"], 2 + 2 * 393);
+        assert_eq!(json(node, &["verify"]).await["source"]["rows_checked"], 2 + 2 * 393);
     }
     for writer in writers {
         assert!(writer.stop().await > 0);
     }
     assert_has(
-        &node.admin(&["explain", "--user", "ada", "--row", "jobs:3"]).await.unwrap(),
+        &node.admin(&["explain", "--user", "ada", "--table", "jobs", "--key", "3"]).await.unwrap(),
         "s2:public.jobs",
     );
 }
