@@ -321,6 +321,25 @@ async fn a_source_is_removed_with_its_rows_and_slot_even_if_its_database_is_gone
 }
 
 #[tokio::test]
+async fn a_cluster_goes_back_to_one_source() {
+    let rules = "{config: {edition: 3}, streams: {jobs: {auto_subscribe: true, query: SELECT * FROM jobs}}}";
+    let (s1, s2) = (shard(1), shard(3));
+    let cluster = start(1, rules, &s1, vec![connection("s1", &s1, None), connection("s2", &s2, None)]).await;
+    let (node, mut ada) = (cluster.node(0), Watcher::new(&cluster, "ada"));
+    ada.reach(node, ALL_OLD).await;
+    assert_has(
+        &node.admin(&["sources", "remove", "s2", "--yes"]).await.unwrap(),
+        "Take it out of service.yaml",
+    );
+    assert_eq!(s2.sql("SELECT count(*) FROM pg_replication_slots").unwrap(), "0");
+    ada.reach(node, &ALL_OLD[..2]).await;
+
+    restart_with(&cluster, |all| all[1]["id"] = "again".into()).await;
+    ada.reach(node, ALL_OLD).await;
+    node.admin(&["verify"]).await.unwrap();
+}
+
+#[tokio::test]
 async fn verify_adds_up_shards_that_are_being_written_and_explain_finds_a_row_on_any() {
     let (cluster, [_directory, s1, s2]) = fleet(1).await;
     let node = cluster.node(0);

@@ -44,7 +44,7 @@ const CAUGHT_UP_MESSAGES: usize = 64;
 pub struct StreamReader {
     pub tracker: Box<dyn SchemaTracker>,
     pub order: Order,
-    /// False while it has to leave a moment for a checkpoint, between other sources' commits.
+    /// False while it must begin no large commit, so as to leave a moment in which no source is open.
     pub may_begin: bool,
     index: Arc<RowIndex>,
     rows: RowWriter,
@@ -253,7 +253,7 @@ impl StreamReader {
         &mut self,
         writer: &SourceWriter,
         message: &Event,
-        mut rest: impl Iterator<Item = &'a Event>,
+        mut rest: impl Iterator<Item = &'a Event> + Clone,
     ) -> bool {
         if self.order.clearance == Clearance::Free && self.may_begin {
             return true;
@@ -267,12 +267,13 @@ impl StreamReader {
             Event::Fetched { .. } => self.order.allows(arrived),
             Event::Begin(_) if is_open => self.order.allows_snapshots(),
             Event::Begin(_) => {
+                let may_begin = self.may_begin || rest.clone().any(Event::ends_transaction);
                 let is_heartbeat = matches!(
                     (rest.next(), rest.next()),
                     (Some(Event::Marker { .. }), Some(Event::Commit { .. }))
                 );
                 let is_harmless = is_heartbeat && !reads_clock();
-                (is_heartbeat || self.may_begin)
+                may_begin
                     && self.order.allows_snapshots()
                     && (is_harmless || self.order.allows_commit(arrived))
             }

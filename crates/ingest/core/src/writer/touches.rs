@@ -153,6 +153,13 @@ impl Writer {
     /// Has the entry that is about to be sealed say which sources it leaves open.
     pub(super) fn announce_openings(&mut self, is_cleared: bool) {
         if !self.intakes.are_several() {
+            // The cluster has had other sources, and may have lost them while one was open.
+            if is_cleared
+                && !self.state.sources.first().name.is_empty()
+                && std::mem::take(&mut self.touches.is_announced)
+            {
+                self.batch.event(Event::Open(Vec::new()));
+            }
             return;
         }
         self.attribute_strays(self.batch.op_count());
