@@ -344,17 +344,18 @@ async fn verify_adds_up_shards_that_are_being_written_and_explain_finds_a_row_on
     let (cluster, [_directory, s1, s2]) = fleet(1).await;
     let node = cluster.node(0);
     for shard in [&s1, &s2] {
-        shard.sql("INSERT INTO jobs SELECT n, 'north', 'twin' FROM generate_series(10, 400) n").unwrap();
+        shard.sql("INSERT INTO jobs SELECT n, 'north', 'twin' FROM generate_series(1, 400) n ON CONFLICT DO NOTHING").unwrap();
     }
+    s2.sql("INSERT INTO jobs VALUES (999, 'north', 'alone')").unwrap();
     let writers = [Writer::start(&s1).await, Writer::start(&s2).await];
     for _ in 0..5 {
-        assert_eq!(json(node, &["verify"]).await["source"]["rows_checked"], 2 + 2 * 393);
+        assert_eq!(json(node, &["verify"]).await["source"]["rows_checked"], 2 + 400 + 401);
     }
     for writer in writers {
         assert!(writer.stop().await > 0);
     }
     assert_has(
-        &node.admin(&["explain", "--user", "ada", "--table", "jobs", "--key", "3"]).await.unwrap(),
+        &node.admin(&["explain", "--user", "ada", "--table", "jobs", "--key", "999"]).await.unwrap(),
         "s2:public.jobs",
     );
 }
