@@ -4,6 +4,7 @@
 
 mod collations;
 mod copied;
+mod groups;
 mod mongodb;
 mod mysql;
 mod postgres;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bucketsync_rules::{
-    Diagnostic, JsonObject, Limits, Plan, Role, Scratch, Severity, SourceColumn, SourceTable, Star, View,
+    Diagnostic, Groups, JsonObject, Limits, Output, Plan, Role, Scratch, Severity, SourceColumn, SourceTable, Star, View,
 };
 use bucketsync_source_api::Field;
 use serde_json::{Value as Json, json};
@@ -93,7 +93,7 @@ impl<'a> Service<'a> {
             schema: schema.into(),
             name: name.into(),
             columns: columns.clone(),
-            key: Vec::new(),
+            key: vec![columns[0].name.clone()],
         };
         Self { tables: NAMES.map(table).into(), copied, is_fitted: true }
     }
@@ -128,6 +128,11 @@ impl<'a> Service<'a> {
     fn ingest(&self, plan: &Plan) -> (Buckets, Ids) {
         let (mut buckets, mut failed, mut joined) = (Buckets::new(), Ids::new(), Vec::new());
         let (mut scratch, columns) = (Scratch::default(), &self.tables[0].columns);
+        let mut groups = Groups::new(plan);
+        let filed = |it: Output| {
+            let (key, id, data) = (it.parameters.into(), it.object_id.into(), it.data.into());
+            Filed { definition: it.definition, query: it.query, key, id, data }
+        };
         for (schema, table, ids) in NAMES {
             let star = |name: &str| if name == "_document" { Star::Fields } else { Star::Always };
             let view = View {
@@ -135,6 +140,7 @@ impl<'a> Service<'a> {
                 table,
                 columns: columns.iter().map(|it| (&*it.name, star(&it.name))).collect(),
                 types: columns.iter().map(|it| (&it.class, it.nuance)).collect(),
+                key: vec![0],
                 ..View::default()
             };
             let bound = plan.bind_views(&[view], &[], &[], 0..plan.definitions().len());
@@ -144,16 +150,18 @@ impl<'a> Service<'a> {
             // The rows were inserted in the order of their ids.
             for (row, nth) in self.copied.rows.iter().skip(ids.start).zip(ids) {
                 let outcome = bound.evaluate(&self.copied.decode(row, plan), &mut scratch, |it| {
-                    let (key, object_id, data) = (it.parameters.into(), it.object_id.into(), it.data.into());
-                    let filed =
-                        Filed { definition: it.definition, query: it.query, key, id: object_id, data };
-                    if it.is_joined { joined.push((nth, filed)) } else { file(&mut buckets, filed) }
+                    match it.is_joined {
+                        true if groups.add(&it) => {}
+                        true => joined.push((nth, filed(it))),
+                        false => file(&mut buckets, filed(it)),
+                    }
                 });
                 if let (Err(_), Some(Ok(Field::Text(id)))) = (outcome, row.fields().next()) {
                     failed.insert(id.to_owned());
                 }
             }
         }
+        groups.finish(|it| joined.push((0, filed(it))));
         place(plan, joined, &mut buckets);
         (buckets, failed)
     }
