@@ -46,11 +46,20 @@ fn compare(copied: &Copied, computed: &str, everyday: &str, ask: impl Fn(&str) -
         let mut direction = || *directions[..if has_nulls_clause { 4 } else { 2 }].choose(&mut dice).unwrap();
         let (value, first, second) = (values[draw % values.len()], direction(), direction());
         let (other, limit) = (*values.choose(&mut dice).unwrap(), dice.random_range(1..9));
-        for (by, order) in [("id % 2", format!("{value}{first}")), (value, "id % 3".into()), ("id % 2", format!("{value}{first}, {other}{second}"))] {
+        for (by, order) in [
+            ("id % 2", format!("{value}{first}")),
+            (value, "id % 3".into()),
+            ("id % 2", format!("{value}{first}, {other}{second}")),
+        ] {
             let place = |order: &str| format!("row_number() OVER (PARTITION BY {by} ORDER BY {order})");
             let query = format!("SELECT id FROM t QUALIFY {} <= {limit}", place(&order));
-            let asked = format!("SELECT id FROM (SELECT id, {} AS place FROM t) q WHERE place <= {limit}", place(&format!("{order}, id")));
-            let Some((served, wanted)) = serve(copied, &query).and_then(|it| Some((it, ask(&asked)?))) else { continue };
+            let asked = format!(
+                "SELECT id FROM (SELECT id, {} AS place FROM t) q WHERE place <= {limit}",
+                place(&format!("{order}, id"))
+            );
+            let Some((served, wanted)) = serve(copied, &query).and_then(|it| Some((it, ask(&asked)?))) else {
+                continue;
+            };
             assert_eq!(Ids::from_iter(served.rows.into_keys()), Ids::from_iter(wanted), "{query}");
             served_orders.extend((by != value).then_some(value));
         }
@@ -60,23 +69,38 @@ fn compare(copied: &Copied, computed: &str, everyday: &str, ask: impl Fn(&str) -
     let mut sums = 0;
     for (value, aggregate) in values.iter().cartesian_product(["count", "sum", "min", "max"]) {
         let query = format!("SELECT id % 7 AS id, {aggregate}({value}) AS v FROM t GROUP BY id % 7");
-        let Some((served, wanted)) = serve(copied, &query).and_then(|it| Some((it, ask(&query.replace("BY id", "BY t.id"))?))) else { continue };
+        let Some((served, wanted)) =
+            serve(copied, &query).and_then(|it| Some((it, ask(&query.replace("BY id", "BY t.id"))?)))
+        else {
+            continue;
+        };
         assert_eq!(served.rows.len(), wanted.len(), "{query}");
         if let "count" | "sum" = aggregate {
             let served = served.rows.iter().map(|(id, total)| format!("{id}|{}", digits(&total.to_string())));
             let wanted = wanted.iter().map(|row| row.split_once('|').unwrap());
-            let wanted = wanted.map(|(id, total)| format!("{id}|{}", if ["", "NULL"].contains(&total) { "null".into() } else { digits(total) }));
+            let wanted = wanted.map(|(id, total)| {
+                format!("{id}|{}", if ["", "NULL"].contains(&total) { "null".into() } else { digits(total) })
+            });
             assert_eq!(served.collect_vec(), wanted.sorted().collect_vec(), "{query}");
             sums += usize::from(aggregate == "sum");
         } else if copied.table.columns.iter().any(|it| it.name == *value) {
             // It must be what tablets get for a row that has the least or the greatest value.
             let order = format!("{value} {}", if aggregate == "max" { "DESC" } else { "" });
-            let ranks = format!("SELECT id, rank() OVER (PARTITION BY id % 7 ORDER BY {order}) AS place FROM t WHERE NOT ({value} <=> NULL)");
+            let ranks = format!(
+                "SELECT id, rank() OVER (PARTITION BY id % 7 ORDER BY {order}) AS place FROM t WHERE NOT ({value} <=> NULL)"
+            );
             let ranks = if has_nulls_clause { ranks.replace("<=> NULL", "IS NULL") } else { ranks };
-            let (first, synced) = (ask(&format!("SELECT id FROM ({ranks}) q WHERE place = 1")), serve(copied, &format!("SELECT id, {value} AS v FROM t")));
-            let first = first.unwrap().into_iter().into_group_map_by(|id| (id.parse::<u32>().unwrap() % 7).to_string());
+            let (first, synced) = (
+                ask(&format!("SELECT id FROM ({ranks}) q WHERE place = 1")),
+                serve(copied, &format!("SELECT id, {value} AS v FROM t")),
+            );
+            let first = first
+                .unwrap()
+                .into_iter()
+                .into_group_map_by(|id| (id.parse::<u32>().unwrap() % 7).to_string());
             for (group, total) in &served.rows {
-                let is_right = |ids: &Vec<String>| ids.iter().any(|id| synced.as_ref().unwrap().rows[id] == *total);
+                let is_right =
+                    |ids: &Vec<String>| ids.iter().any(|id| synced.as_ref().unwrap().rows[id] == *total);
                 assert!(first.get(group).map_or(total.is_null(), is_right), "{query}: {group} has {total}");
             }
         }
@@ -95,7 +119,9 @@ async fn groups_are_ranked_and_counted_as_in_postgres_or_refused() {
     let computed = "n + small; price * 2; CAST(exact AS numeric); CAST(double AS numeric); CAST(stats ->> 'n' AS numeric); coalesce(at, '2024-03-04');
         date_trunc('month', at); at::date; lower(bytes); length(plain); CASE level WHEN 'low' THEN 1 ELSE 2 END; CAST(doc ->> 'n' AS text)";
     let everyday = "n; big; exact; price; wide; serial; score; weight; bytes; flag; day; at; local; starts; key; blob; n + small; at::date";
-    compare(&copied, computed, everyday, |query| lines(postgres.sql(&format!("SET TimeZone = 'UTC'; {query}"))));
+    compare(&copied, computed, everyday, |query| {
+        lines(postgres.sql(&format!("SET TimeZone = 'UTC'; {query}")))
+    });
 }
 
 #[tokio::test]
@@ -105,22 +131,38 @@ async fn groups_are_ranked_and_counted_as_in_the_source_or_refused_on_mysql() {
     mysql.sql(&format!("SET NAMES utf8mb4, sql_mode = ''; {}", crate::random::mysql::table())).unwrap();
     let copied = crate::mysql::copy(&mysql).await;
     let everyday = "n; big; price; rate; wide; serial; dual_; done; day; at; exact; stamp; built; hex(plain)";
-    compare(&copied, "n + tiny; price * 2; hex(plain); hex(lower(plain)); coalesce(n, 0)", everyday, |query| {
-        lines(mysql.sql(&format!("SET NAMES utf8mb4, sql_mode = ''; {query}")))
-    });
+    compare(
+        &copied,
+        "n + tiny; price * 2; hex(plain); hex(lower(plain)); coalesce(n, 0)",
+        everyday,
+        |query| lines(mysql.sql(&format!("SET NAMES utf8mb4, sql_mode = ''; {query}"))),
+    );
 }
 
 #[tokio::test]
 #[ignore = "needs MongoDB"]
 async fn groups_are_ranked_and_counted_as_in_the_source_on_mongodb() {
     let decimal = |text: &str| Bson::Decimal128(text.parse().unwrap());
-    let numbers = vec![bson!(0), bson!(7), bson!(7i64), bson!(7.0), bson!(-2.5), decimal("2.50"), decimal("20000000000000000001")];
+    let numbers = vec![
+        bson!(0),
+        bson!(7),
+        bson!(7i64),
+        bson!(7.0),
+        bson!(-2.5),
+        decimal("2.50"),
+        decimal("20000000000000000001"),
+    ];
     let texts = ["a", "A", "ab", "é", "", "7"].map(Bson::from).to_vec();
     let fields = [
         ("mixed", [&numbers[..], &texts, &[bson!(f64::NAN), bson!(f64::NEG_INFINITY)]].concat()),
         ("number", numbers),
         ("text", texts),
-        ("date", [0, 1, 1000, 1500, -1000, 253_402_300_800_000, -62_198_755_200_000].map(|it| DateTime::from_millis(it).into()).into()),
+        (
+            "date",
+            [0, 1, 1000, 1500, -1000, 253_402_300_800_000, -62_198_755_200_000]
+                .map(|it| DateTime::from_millis(it).into())
+                .into(),
+        ),
         ("oid", [7, 8, 0xab].map(|byte| ObjectId::from_bytes([byte; 12]).into()).into()),
         ("flag", vec![true.into(), false.into()]),
         ("cents", vec![bson!(1), bson!(-7i64), bson!(0.5), bson!("9")]),
@@ -140,23 +182,44 @@ async fn groups_are_ranked_and_counted_as_in_the_source_on_mongodb() {
     });
     collection.insert_many(documents.collect_vec()).await.unwrap();
     let copied = crate::mongodb::copy(&server).await;
-    let ask = async |pipeline: Vec<Document>| -> Vec<Document> { collection.aggregate(pipeline).await.unwrap().try_collect().await.unwrap() };
+    let ask = async |pipeline: Vec<Document>| -> Vec<Document> {
+        collection.aggregate(pipeline).await.unwrap().try_collect().await.unwrap()
+    };
 
     let names = fields.iter().map(|it| it.0).collect_vec();
-    for ((by, order), (direction, sign)) in names.iter().chain(&["third"]).cartesian_product(&names).cartesian_product([("ASC", 1), ("DESC", -1)]) {
+    for ((by, order), (direction, sign)) in
+        names.iter().chain(&["third"]).cartesian_product(&names).cartesian_product([("ASC", 1), ("DESC", -1)])
+    {
         let limit = dice.random_range(1..6);
-        let query = format!("SELECT _id AS id FROM t QUALIFY row_number() OVER (PARTITION BY \"{by}\" ORDER BY \"{order}\" {direction}) <= {limit}");
+        let query = format!(
+            "SELECT _id AS id FROM t QUALIFY row_number() OVER (PARTITION BY \"{by}\" ORDER BY \"{order}\" {direction}) <= {limit}"
+        );
         let first = doc! {"_id": format!("${by}"), "ids": {"$firstN": {"input": "$_id", "n": limit}}};
         let wanted = ask(vec![doc! {"$sort": {*order: sign, "_id": 1}}, doc! {"$group": first}]).await;
         let wanted = wanted.iter().flat_map(|it| it.get_array("ids").unwrap()).map(ToString::to_string);
-        assert_eq!(Ids::from_iter(serve(&copied, &query).expect(&query).rows.into_keys()), Ids::from_iter(wanted), "{query}");
+        assert_eq!(
+            Ids::from_iter(serve(&copied, &query).expect(&query).rows.into_keys()),
+            Ids::from_iter(wanted),
+            "{query}"
+        );
     }
-    for (total, field) in [("sum", "cents"), ("min", "cents"), ("max", "cents"), ("min", "text"), ("max", "text")] {
+    for (total, field) in
+        [("sum", "cents"), ("min", "cents"), ("max", "cents"), ("min", "text"), ("max", "text")]
+    {
         let query = format!("SELECT third AS id, {total}(\"{field}\") AS v FROM t GROUP BY third");
         let served = serve(&copied, &query).expect(&query).rows;
-        for group in ask(vec![doc! {"$group": {"_id": "$third", "v": {format!("${total}"): format!("${field}")}}}]).await {
-            let (ours, theirs) = (&served[&group.get("_id").unwrap().to_string()], serde_json::to_value(group.get("v")).unwrap());
-            assert!(*ours == theirs || ours.as_f64().is_some_and(|it| Json::as_f64(&theirs) == Some(it)), "{query}: {ours} for {theirs}");
+        for group in
+            ask(vec![doc! {"$group": {"_id": "$third", "v": {format!("${total}"): format!("${field}")}}}])
+                .await
+        {
+            let (ours, theirs) = (
+                &served[&group.get("_id").unwrap().to_string()],
+                serde_json::to_value(group.get("v")).unwrap(),
+            );
+            assert!(
+                *ours == theirs || ours.as_f64().is_some_and(|it| Json::as_f64(&theirs) == Some(it)),
+                "{query}: {ours} for {theirs}"
+            );
         }
     }
 }

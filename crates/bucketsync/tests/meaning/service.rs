@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bucketsync_rules::{
-    Diagnostic, Groups, JsonObject, Limits, Output, Plan, Role, Scratch, Severity, SourceColumn, SourceTable, Star, View,
+    Diagnostic, Groups, JsonObject, Limits, Output, Plan, Role, Scratch, Severity, SourceColumn, SourceTable,
+    Star, View,
 };
 use bucketsync_source_api::Field;
 use serde_json::{Value as Json, json};
@@ -149,13 +150,12 @@ impl<'a> Service<'a> {
             }
             // The rows were inserted in the order of their ids.
             for (row, nth) in self.copied.rows.iter().skip(ids.start).zip(ids) {
-                let outcome = bound.evaluate(&self.copied.decode(row, plan), &mut scratch, |it| {
-                    match it.is_joined {
+                let outcome =
+                    bound.evaluate(&self.copied.decode(row, plan), &mut scratch, |it| match it.is_joined {
                         true if groups.add(&it) => {}
                         true => joined.push((nth, filed(it))),
                         false => file(&mut buckets, filed(it)),
-                    }
-                });
+                    });
                 if let (Err(_), Some(Ok(Field::Text(id)))) = (outcome, row.fields().next()) {
                     failed.insert(id.to_owned());
                 }

@@ -71,7 +71,9 @@ pub fn finish(writer: &mut Writer, rules: &Rules, rng: &mut StdRng) -> Option<Ca
     let (configs, is_link) = (&state.configs, |id: &DefinitionId| rules.joins().role(*id).is_some());
     let complete = configs.rebuilds.iter().filter(is_complete).map(|(&old, _)| old).collect_vec();
     // A link and its readers switch together.
-    if complete.is_empty() || complete.len() < configs.rebuilds.len() && configs.rebuilds.keys().any(is_link)
+    if complete.is_empty()
+        || writer.has_unserved_groups()
+        || complete.len() < configs.rebuilds.len() && configs.rebuilds.keys().any(is_link)
     {
         return None;
     }

@@ -127,7 +127,7 @@ impl Takeovers {
             writer.takeover_watch = Watch::new(self.candidates.iter().map(|it| it.takeover));
             self.stage = Stage::Counting;
         }
-        self.candidates.is_empty() || self.stage == Stage::Decided
+        (self.candidates.is_empty() || self.stage == Stage::Decided) && !writer.has_unserved_groups()
     }
 
     /// Whether a copy would only fill heirs with rows that their predecessors have.

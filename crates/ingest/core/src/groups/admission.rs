@@ -1,10 +1,12 @@
 //! Works out which groups a row's drafts make it a member of, and so which of the drafts are to be placed. It only reads.
 
+use std::borrow::Cow;
+
 use bucketsync_model::Period;
 use bucketsync_row_index::Key;
 use bucketsync_rules::{GroupMember, GroupPlan};
 
-use super::{Group, Read, Result};
+use super::{Group, OpenGroups, Read, Result};
 use crate::index::marks::{Mark, Marks, Membership, Standing};
 use crate::index::record::DefinitionId;
 use crate::placement::Draft;
@@ -16,6 +18,7 @@ const TOO_MANY_GROUPS: &str = "it is in over 1,000 groups";
 
 pub struct Admission<'a> {
     pub joins: &'a Joins,
+    pub groups: &'a OpenGroups,
     pub read: Read<'a>,
     pub seed: u64,
     pub clock: i64,
@@ -29,7 +32,7 @@ pub struct Admission<'a> {
 pub struct Joining {
     /// By group.
     pub memberships: Vec<Membership>,
-    /// Those that it is not in yet, as they are without it.
+    /// Those that it is not in yet and that had to be read or made, as they are without it.
     pub new_groups: Vec<Group>,
     /// When a draft that is not placed begins or ends.
     pub due: Option<Mark>,
@@ -83,18 +86,22 @@ impl Admission<'_> {
         let standing = match self.marks.membership(key) {
             Some(earlier) => earlier.standing,
             None => {
-                let group = Group::load(key, self.read)?.unwrap_or_else(|| match plan {
-                    GroupPlan::First(limit) => Group::ranked(key, definition, *limit),
-                    GroupPlan::Totals(_) => {
-                        Group::counted(key, definition, [member.parameters, draft.object_id, draft.data])
-                    }
+                let group = self.groups.get(key, self.read)?.unwrap_or_else(|| {
+                    Cow::Owned(match plan {
+                        GroupPlan::First(limit) => Group::ranked(key, definition, *limit),
+                        GroupPlan::Totals(_) => {
+                            Group::counted(key, definition, [member.parameters, draft.object_id, draft.data])
+                        }
+                    })
                 });
                 let standing = match plan {
                     GroupPlan::Totals(_) => Standing::Counted,
                     _ if group.shows_at_once(self.row, &values, self.read)? => Standing::Shown,
                     _ => Standing::Hidden,
                 };
-                joining.new_groups.push(group);
+                if let Cow::Owned(group) = group {
+                    joining.new_groups.push(group);
+                }
                 standing
             }
         };

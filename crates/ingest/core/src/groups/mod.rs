@@ -7,6 +7,7 @@
 //! So copies, repairs, `TRUNCATE` and the tidying after a deploy need to know nothing of groups. They write rows.
 
 mod admission;
+mod open;
 mod tree;
 
 use bucketsync_model::codec::{Malformed, Reader, put_bytes, put_varint};
@@ -14,6 +15,7 @@ use bucketsync_row_index::Key;
 use bucketsync_rules::{Totals, TotalsRow};
 
 pub use self::admission::Admission;
+pub use self::open::OpenGroups;
 pub use self::tree::Read;
 use self::tree::{Pages, Tree};
 use crate::IndexError;
@@ -56,13 +58,31 @@ pub struct Turn {
     pub to: Membership,
 }
 
+/// Most keys have few bytes that are not zero. Two bytes mark those, and end the entry.
 fn entry(values: &[u8], row: Key) -> Vec<u8> {
-    [values, &row.bits().to_be_bytes()].concat()
+    let (mut entry, mut present) = (Vec::with_capacity(values.len() + 18), 0u16);
+    entry.extend_from_slice(values);
+    for byte in row.to_bytes() {
+        present = present << 1 | u16::from(byte != 0);
+        entry.extend((byte != 0).then_some(byte));
+    }
+    entry.extend(present.to_le_bytes());
+    entry
 }
 
 fn split_entry(entry: &[u8]) -> Result<(&[u8], Key)> {
-    let (values, row) = entry.split_last_chunk().ok_or(Malformed("a group's entry has no row"))?;
-    Ok((values, Key::from_bits(u128::from_be_bytes(*row))))
+    let split = || {
+        let (mut rest, present) =
+            entry.split_last_chunk().map(|(rest, it)| (rest, u16::from_le_bytes(*it)))?;
+        let mut bits = 0;
+        for place in 0..16 {
+            let byte;
+            (byte, rest) = if present >> place & 1 == 0 { (&0, rest) } else { rest.split_last()? };
+            bits = bits << 8 | u128::from(*byte);
+        }
+        Some((rest, Key::from_bits(bits)))
+    };
+    Ok(split().ok_or(Malformed("a group's entry has no row"))?)
 }
 
 impl Group {
@@ -78,7 +98,7 @@ impl Group {
     }
 
     /// `None` if it has no member.
-    pub fn load(key: Key, read: Read) -> Result<Option<Self>> {
+    fn load(key: Key, read: Read) -> Result<Option<Self>> {
         let bytes = read(key)?;
         let reader = &mut Reader(&bytes);
         if reader.is_empty() {
@@ -105,7 +125,7 @@ impl Group {
     }
 
     /// Gives each value that has changed since it was loaded. An empty one is a removal.
-    pub fn store(self, mut put: impl FnMut(Key, &[u8])) {
+    fn store(&self, mut put: impl FnMut(Key, &[u8])) {
         let mut out = Vec::with_capacity(1024);
         put_varint(&mut out, self.definition.into());
         put_varint(&mut out, self.pages.count);
@@ -126,7 +146,19 @@ impl Group {
             }
         }
         put(self.key, &out);
-        self.pages.written.iter().for_each(|(key, page)| put(*key, page));
+        self.pages.changed().for_each(|(key, page)| put(key, page));
+    }
+
+    /// What [`Self::store`] would give, roughly.
+    fn changed_bytes(&self) -> usize {
+        let own = match &self.kind {
+            Kind::Ranked { shown, hidden, .. } => shown.root_bytes() + hidden.root_bytes(),
+            Kind::Counted { row, totals, candidates, .. } => {
+                row.iter().map(String::len).chain(candidates.iter().map(Tree::root_bytes)).sum::<usize>()
+                    + totals.encoded_bytes()
+            }
+        };
+        32 + own + self.pages.changed_bytes
     }
 
     pub fn key(&self) -> Key {

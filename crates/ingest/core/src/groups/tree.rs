@@ -4,15 +4,18 @@
 //! below it, so nothing of an entry outlives the entry, as an erasure needs. The first child's key is empty. Pages are split but never merged:
 //! one goes when it is empty.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use bucketsync_model::codec::{Malformed, Reader, put_bytes, put_varint};
 use bucketsync_row_index::{Key, Value};
+use foldhash::HashMap;
+use itertools::Itertools;
 
 use crate::IndexError;
 
-/// Each change puts a page or two into the log, so they are small. A million entries of 35 bytes are six pages deep.
-const PAGE_BYTES: usize = 512;
+/// Each change puts a page or two into the log, so they are small. A million entries of 22 bytes are six pages deep.
+const PAGE_BYTES: usize = 384;
 /// A page with fewer items is not split, however large they are.
 const LEAST_ITEMS_TO_SPLIT: usize = 6;
 
@@ -29,40 +32,63 @@ pub struct Tree {
     root: Vec<u8>,
 }
 
-/// The pages of one group's trees. What is written stays here until the caller stores it.
+/// The pages of one group's trees. Those on the way of a change stay here until the caller stores them.
 #[derive(Clone, Debug)]
 pub struct Pages {
     group: Key,
     /// How many numbers have been given out.
     pub count: u64,
-    /// An empty page is gone.
-    pub written: Vec<(Key, Vec<u8>)>,
+    open: HashMap<u64, Page>,
+    /// Of those that have changed, roughly.
+    pub changed_bytes: usize,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Page {
+    /// None if the page is gone.
+    bytes: Vec<u8>,
+    has_changed: bool,
 }
 
 impl Pages {
     pub fn new(group: Key, count: u64) -> Self {
-        Self { group, count, written: Vec::new() }
+        Self { group, count, open: HashMap::default(), changed_bytes: 0 }
     }
 
-    fn get(&self, number: u64, read: Read) -> Result<Vec<u8>> {
-        let key = self.group.page(number);
-        let page = match self.written.iter().find(|(it, _)| *it == key) {
-            Some((_, page)) => page.clone(),
-            None => read(key)?.into_vec(),
+    pub fn changed(&self) -> impl Iterator<Item = (Key, &[u8])> {
+        let changed =
+            self.open.iter().filter(|(_, it)| it.has_changed).sorted_unstable_by_key(|(number, _)| **number);
+        changed.map(|(number, it)| (self.group.page(*number), &*it.bytes))
+    }
+
+    fn get(&self, number: u64, read: Read) -> Result<Cow<'_, [u8]>> {
+        let page = match self.open.get(&number) {
+            Some(page) => Cow::Borrowed(&*page.bytes),
+            None => Cow::Owned(read(self.group.page(number))?.into_vec()),
         };
         if page.is_empty() { Err(Malformed("a group lacks a page").into()) } else { Ok(page) }
     }
 
-    fn put(&mut self, number: u64, page: Vec<u8>) {
-        let key = self.group.page(number);
-        self.written.retain(|(it, _)| *it != key);
-        self.written.push((key, page));
+    /// The page must be [put](Self::put) back.
+    fn take(&mut self, number: u64, read: Read) -> Result<Vec<u8>> {
+        match self.open.get_mut(&number) {
+            Some(page) if !page.bytes.is_empty() => Ok(std::mem::take(&mut page.bytes)),
+            _ => Ok(self.get(number, read)?.into_owned()),
+        }
+    }
+
+    fn put(&mut self, number: u64, bytes: Vec<u8>, has_changed: bool) {
+        let page = self.open.entry(number).or_default();
+        if has_changed && !std::mem::replace(&mut page.has_changed, true) {
+            self.changed_bytes += bytes.len().max(PAGE_BYTES);
+        }
+        page.bytes = bytes;
     }
 
     /// Stores a page that has grown, in two halves if it is full. Returns the parent's item for the second half.
     fn put_grown(&mut self, number: u64, mut page: Vec<u8>, height: u8) -> Result<Option<Vec<u8>>> {
         let item = self.split(&mut page, height)?;
-        self.put(number, page);
+        self.put(number, page, true);
         Ok(item)
     }
 
@@ -81,7 +107,7 @@ impl Pages {
         } else {
             encode_item(&[], Some(middle.child))
         };
-        self.put(number, [&first, &page[middle.span.end..]].concat());
+        self.put(number, [&first, &page[middle.span.end..]].concat(), true);
         page.truncate(start);
         Ok(Some(item))
     }
@@ -129,6 +155,10 @@ impl Tree {
         self.len
     }
 
+    pub fn root_bytes(&self) -> usize {
+        self.root.len()
+    }
+
     pub fn first(&self, pages: &Pages, read: Read) -> Result<Option<Vec<u8>>> {
         self.find(pages, read, |page, height| items(page, height).next().transpose())
     }
@@ -148,12 +178,12 @@ impl Tree {
         read: Read,
         choose: impl for<'p> Fn(&'p [u8], u8) -> Result<Option<Item<'p>>>,
     ) -> Result<Option<Vec<u8>>> {
-        let mut below = None::<Vec<u8>>;
+        let mut below = None::<Cow<[u8]>>;
         for height in (1..=self.height).rev() {
-            let child = choose(below.as_ref().unwrap_or(&self.root), height)?.ok_or(LACKS_AN_ENTRY)?.child;
+            let child = choose(below.as_deref().unwrap_or(&self.root), height)?.ok_or(LACKS_AN_ENTRY)?.child;
             below = Some(pages.get(child, read)?);
         }
-        Ok(choose(below.as_ref().unwrap_or(&self.root), 0)?.map(|it| it.key.to_vec()))
+        Ok(choose(below.as_deref().unwrap_or(&self.root), 0)?.map(|it| it.key.to_vec()))
     }
 
     /// The entry must be new.
@@ -162,7 +192,7 @@ impl Tree {
         if let Some(second) = pages.split(&mut self.root, self.height)? {
             let number = pages.next_number();
             let root = [encode_item(&[], Some(number)), second].concat();
-            pages.put(number, std::mem::replace(&mut self.root, root));
+            pages.put(number, std::mem::replace(&mut self.root, root), true);
             self.height += 1;
         }
         self.len += 1;
@@ -178,8 +208,8 @@ impl Tree {
                 break;
             }
             let only_child = first.child;
-            (self.root, self.height) = (pages.get(only_child, read)?, self.height - 1);
-            pages.put(only_child, Vec::new());
+            (self.root, self.height) = (pages.take(only_child, read)?, self.height - 1);
+            pages.put(only_child, Vec::new(), true);
         }
         self.len -= 1;
         Ok(())
@@ -201,17 +231,25 @@ fn insert(page: &mut Vec<u8>, height: u8, entry: &[u8], pages: &mut Pages, read:
     let before = floor(page, height, entry)?;
     let item = match &before {
         Some(Item { child, .. }) if height > 0 => {
-            let mut below = pages.get(*child, read)?;
+            let mut below = pages.take(*child, read)?;
             match insert(&mut below, height - 1, entry, pages, read)? {
                 true => pages.put_grown(*child, below, height - 1)?,
-                false => None,
+                false => {
+                    pages.put(*child, below, false);
+                    None
+                }
             }
         }
         Some(before) if before.key == entry => return Err(Malformed("a group has a row twice").into()),
         _ => Some(encode_item(entry, None)),
     };
     let at = before.map_or(0, |it| it.span.end);
-    Ok(item.map(|item| page.splice(at..at, item).count()).is_some())
+    let Some(item) = item else { return Ok(false) };
+    let end = page.len();
+    page.extend_from_slice(&item);
+    page.copy_within(at..end, at + item.len());
+    page[at..at + item.len()].copy_from_slice(&item);
+    Ok(true)
 }
 
 #[derive(Default)]
@@ -225,12 +263,10 @@ fn remove(page: &mut Vec<u8>, height: u8, entry: &[u8], pages: &mut Pages, read:
     let found = floor(page, height, entry)?.filter(|it| height > 0 || it.key == entry);
     let Item { child, span, .. } = found.ok_or(LACKS_AN_ENTRY)?;
     if height > 0 {
-        let mut below = pages.get(child, read)?;
+        let mut below = pages.take(child, read)?;
         let Removed { has_changed, new_least } = remove(&mut below, height - 1, entry, pages, read)?;
         let is_gone = below.is_empty();
-        if has_changed {
-            pages.put(child, below);
-        }
+        pages.put(child, below, has_changed);
         match new_least {
             Some(least) if span.start > 0 => {
                 page.splice(span, encode_item(&least, Some(child)));
@@ -254,7 +290,7 @@ fn remove(page: &mut Vec<u8>, height: u8, entry: &[u8], pages: &mut Pages, read:
 #[cfg(test)]
 mod tests {
     use std::cell::{Cell, RefCell};
-    use std::collections::{BTreeSet, HashMap};
+    use std::collections::BTreeSet;
 
     use rand::rngs::StdRng;
     use rand::{Rng, SeedableRng};
@@ -278,11 +314,11 @@ mod tests {
             };
             let outcome = act(&mut self.tree, &mut pages, &read).unwrap();
             self.count = pages.count;
-            for (key, page) in pages.written {
+            for (key, page) in pages.changed() {
                 _ = if page.is_empty() {
                     self.pages.get_mut().remove(&key)
                 } else {
-                    self.pages.get_mut().insert(key, page)
+                    self.pages.get_mut().insert(key, page.into())
                 };
             }
             outcome
@@ -321,7 +357,7 @@ mod tests {
 
     #[test]
     fn a_change_reads_a_page_more_for_each_tenfold_of_entries() {
-        let (mut stored, entry) = (Stored::default(), |number: u64| format!("{number:034}").into_bytes());
+        let (mut stored, entry) = (Stored::default(), |number: u64| format!("{number:021}").into_bytes());
         for number in 0..100_000 {
             stored.with(|tree, pages, read| tree.insert(&entry(number * 7919 % 100_003), pages, read));
         }

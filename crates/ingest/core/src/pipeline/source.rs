@@ -222,6 +222,7 @@ impl SourcePipeline {
             markers.pass(writer, rules, recorder, write_checkpoints, copies, content)
         };
         stream.read(writer, copies, &mut session.catalog, pass_marker, actions)?;
+        writer.defer_unserved_groups(copies.is_extending(writer));
         writer.place_unserved_rows()?;
         if writer.source().schema.transient_hold().is_some_and(|it| it.until <= writer.progress().position) {
             writer.source_mut().schema.end_transient_hold();

@@ -20,6 +20,7 @@ use crate::api::request::Responder;
 use crate::rows::rules::Rules;
 use crate::stop::Stop;
 use crate::table::CopyReason;
+use crate::writer::SourceWriter;
 use crate::{CopyStatus, Refusal};
 
 /// Repairs stop waiting behind a table that takes longer.
@@ -215,6 +216,15 @@ impl Copies {
     /// Whether a copy counts on being told of every row that is written, since a row moves even if no value changes.
     pub fn is_copying(&self, id: TableId) -> bool {
         self.copy_of(id).is_some_and(|(reconciliation, _)| matches!(reconciliation.purpose, Purpose::Copy))
+    }
+
+    /// Whether a copy has yet to read all of a table for definitions that are not served.
+    pub fn is_extending(&self, writer: &SourceWriter) -> bool {
+        let copies = self.reconciliations.values().filter(|it| matches!(it.purpose, Purpose::Copy));
+        let mut unread = copies.flat_map(|it| &it.tables).filter(|(_, it)| it.read_before.is_none());
+        unread.any(|(id, _)| {
+            writer.source().tables.get(id).is_some_and(|it| it.need_urgency() == Some(CopyReason::Extend))
+        })
     }
 
     pub fn is_incomplete(&self, key: Key) -> bool {

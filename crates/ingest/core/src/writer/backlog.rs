@@ -26,6 +26,8 @@ pub(super) struct Backlog {
     served: BTreeSet<Key>,
     /// The other such links. Deploys and copies wait for these.
     unserved: BTreeSet<Key>,
+    /// Groups that are not served, if they are to wait for the end of a copy.
+    deferred: Option<BTreeSet<Key>>,
     /// Each has interrupted the one before it, and is at least as urgent.
     pub passes: Vec<Pass>,
     /// No row is due before this, but for those of a pass.
@@ -86,6 +88,7 @@ impl Backlog {
             has_unstored_links: false,
             served: BTreeSet::from_iter(links),
             unserved: BTreeSet::new(),
+            deferred: None,
             passes: Vec::new(),
             next_due: 1,
             upcoming: BTreeSet::new(),
@@ -101,13 +104,36 @@ impl Backlog {
             || count <= MAX_WAITING_LINKS.max(self.stored_links / 2);
         if is_due && std::mem::replace(&mut self.stored_links, count) + count > 0 {
             let begun = self.passes.iter().rev().flat_map(|it| it.links.iter().rev());
-            let links = begun.chain(&self.served).chain(&self.unserved);
+            let links = begun.chain(&self.served).chain(&self.unserved).chain(self.deferred.iter().flatten());
             changes.put(key, &Vec::from_iter(links.flat_map(|it| it.to_bytes())));
         }
     }
 
     pub fn add(&mut self, link: Key, is_active: bool) {
-        self.has_unstored_links |= if is_active { &mut self.served } else { &mut self.unserved }.insert(link);
+        let waiting = match &mut self.deferred {
+            _ if is_active => &mut self.served,
+            Some(deferred) if link.is_group() => deferred,
+            _ => &mut self.unserved,
+        };
+        self.has_unstored_links |= waiting.insert(link);
+    }
+
+    pub fn defer_groups(&mut self, defers: bool) {
+        match defers {
+            true => _ = self.deferred.get_or_insert_default(),
+            false => self.unserved.extend(self.deferred.take().into_iter().flatten()),
+        }
+    }
+
+    fn take_deferred(&mut self) -> BTreeSet<Key> {
+        self.deferred.as_mut().map(std::mem::take).unwrap_or_default()
+    }
+
+    /// Groups sort after links.
+    pub fn has_unserved_groups(&self) -> bool {
+        let begun =
+            self.passes.iter().filter(|it| it.urgency == Urgency::Unserved).filter_map(|it| it.links.first());
+        begun.chain(self.unserved.last()).chain(self.deferred.iter().flatten()).any(|it| it.is_group())
     }
 
     /// Saves the scan for a link that has no reader left, as when children are deleted along with their parent.
@@ -118,6 +144,8 @@ impl Backlog {
 
     /// Under new rules, any link may be served.
     pub fn serve_all(&mut self) {
+        let deferred = self.take_deferred();
+        self.served.extend(deferred);
         let begun = self.passes.extract_if(.., |it| it.urgency == Urgency::Unserved);
         self.served.extend(begun.flat_map(|it| it.links).chain(std::mem::take(&mut self.unserved)));
     }
@@ -127,7 +155,8 @@ impl Backlog {
         let may_begin = |urgency| wanted == urgency && self.urgency() < Some(urgency);
         let (urgency, links) =
             if self.waiting() >= MAX_WAITING_LINKS || self.served.contains(&unfinished_rows().members()) {
-                self.served.extend(std::mem::take(&mut self.unserved));
+                let deferred = self.take_deferred();
+                self.served.extend(std::mem::take(&mut self.unserved).into_iter().chain(deferred));
                 (Urgency::Immediate, &mut self.served)
             } else if !self.served.is_empty() && may_begin(Urgency::Served) {
                 (Urgency::Served, &mut self.served)
@@ -157,7 +186,7 @@ impl Backlog {
     }
 
     fn waiting(&self) -> usize {
-        self.served.len() + self.unserved.len()
+        self.served.len() + self.unserved.len() + self.deferred.as_ref().map_or(0, BTreeSet::len)
     }
 
     pub fn note_due(&mut self, time: i64, row: Key) {

@@ -157,7 +157,15 @@ impl SourceWriter<'_> {
         let read = &|key: Key| self.overlay.get(key.into());
         // A row that is in no bucket may still be named as left out.
         let first = drafts.first().copied();
-        let admission = Admission { joins, read, seed: self.state.seed, clock, row: key, marks: &earlier };
+        let admission = Admission {
+            joins,
+            groups: &self.groups,
+            read,
+            seed: self.state.seed,
+            clock,
+            row: key,
+            marks: &earlier,
+        };
         let joining = admission.admit(&mut drafts)?;
         let placer = Placer {
             rules,
@@ -258,10 +266,14 @@ impl SourceWriter<'_> {
             results: take(results),
             closes: take(closes),
         };
-        let groups =
-            self.regroup(key, &row.earlier.memberships, &row.marks.memberships, take(&mut row.new_groups))?;
         row.marks.marks = self.move_marks(rules, &row.earlier.marks, wanted, take(links))?;
-        let changes_served_group = self.write_groups(rules, groups);
+        let changes_served_group = self.regroup(
+            rules,
+            key,
+            &row.earlier.memberships,
+            &row.marks.memberships,
+            take(&mut row.new_groups),
+        )?;
         if let Some(records) = self.intake().earlier_records.upgrade() {
             records.note(key, stored);
         }

@@ -3,9 +3,9 @@
 use bucketsync_model::codec::Malformed;
 use bucketsync_row_index::{Key, TableId, Value};
 use bucketsync_rules::GroupPlan;
-use itertools::{EitherOrBoth, Itertools};
+use itertools::Itertools;
 
-use super::SourceWriter;
+use super::{SourceWriter, Writer};
 use crate::IndexError;
 use crate::groups::{Group, Turn};
 use crate::index::marks::{Marks, Membership};
@@ -18,70 +18,78 @@ use crate::stop::Result;
 const NO_GROUP: Malformed = Malformed("a row is a member of a group that does not have it");
 
 impl SourceWriter<'_> {
-    /// The groups that change if a row goes from its `earlier` memberships to the `next`, as they then are. It only reads.
+    /// Takes a row from its `earlier` memberships to the `next`, and has the groups settled. Returns whether a served one has changed.
     pub(super) fn regroup(
-        &self,
+        &mut self,
+        rules: &Rules,
         row: Key,
         earlier: &[Membership],
         next: &[Membership],
         mut new_groups: Vec<Group>,
-    ) -> Result<Vec<Group>> {
-        let (read, mut changed) = (&|key: Key| self.overlay.get(key.into()), Vec::new());
-        for pair in earlier.iter().merge_join_by(next, |a, b| a.group.cmp(&b.group)) {
-            let mut group = match pair {
-                EitherOrBoth::Both(was, is) if was == is => continue,
-                EitherOrBoth::Both(was, _) | EitherOrBoth::Left(was) => {
-                    let mut group = Group::load(was.group, read)?.ok_or(NO_GROUP)?;
-                    group.remove(row, was, read)?;
-                    group
-                }
-                EitherOrBoth::Right(is) => new_groups.swap_remove(
-                    new_groups.iter().position(|it| it.key() == is.group).expect("it has been read"),
-                ),
-            };
-            pair.right().map_or(Ok(()), |is| group.add(row, is, read))?;
-            changed.push(group);
-        }
-        Ok(changed)
-    }
-
-    /// Stores groups that have changed, and has them settled. Returns whether any of them is served.
-    pub(super) fn write_groups(&mut self, rules: &Rules, changed: Vec<Group>) -> bool {
+    ) -> Result<bool> {
         let mut is_visible = false;
-        for group in changed {
+        for pair in earlier.iter().merge_join_by(next, |a, b| a.group.cmp(&b.group)) {
+            let (key, (was, is)) = (pair.clone().into_left().group, pair.left_and_right());
+            if was == is {
+                continue;
+            }
+            let known =
+                new_groups.iter().position(|it| it.key() == key).map(|nth| new_groups.swap_remove(nth));
+            let group = self.move_member(row, was, is, (key, known))?;
             let is_active = rules.target(group.definition).map(|it| it.is_active);
             // Of a retired definition's group, only the totals are left to clear away. An erasure does not wait for what is unserved.
             if !group.shows_all() && (is_active.is_some() || group.has_totals()) {
-                self.intake_mut().backlog.add(group.key(), is_active.unwrap_or(true));
+                self.intake_mut().backlog.add(key, is_active.unwrap_or(true));
             }
             is_visible |= is_active == Some(true);
-            group.store(|key, value| self.overlay.put(key, value));
         }
-        is_visible
+        Ok(is_visible)
+    }
+
+    fn move_member(
+        &mut self,
+        row: Key,
+        was: Option<&Membership>,
+        is: Option<&Membership>,
+        (key, known): (Key, Option<Group>),
+    ) -> Result<&Group> {
+        let Writer { groups, overlay, .. } = &mut **self;
+        let read = &|key: Key| overlay.get(key.into());
+        Ok(groups.edit(key, known, read, |group| {
+            was.map_or(Ok(()), |was| group.remove(row, was, read))?;
+            is.map_or(Ok(()), |is| group.add(row, is, read))
+        })?)
+    }
+
+    /// While a copy fills definitions that are not served yet, their groups wait. Settling them after each chunk would show, and then hide,
+    /// nearly every row of a table that is read from the oldest to the newest.
+    pub fn defer_unserved_groups(&mut self, defers: bool) {
+        self.intake_mut().backlog.defer_groups(defers);
     }
 
     /// Writes one row towards settling a group. Returns whether it is settled.
     pub(super) fn settle(&mut self, key: Key) -> Result<bool> {
         let (rules, read) = (self.intake().rules.clone(), &|key: Key| self.overlay.get(key.into()));
-        let group = Group::load(key, read)?.filter(|it| rules.joins().has(it.definition));
+        let group = self.groups.get(key, read)?.filter(|it| rules.joins().has(it.definition));
         match group {
             Some(group) if !group.has_totals() => match group.next_turn(read)? {
-                Some(turn) => self.take_turn(&rules, group, turn).map(|()| false),
+                Some(turn) => self.take_turn(&rules, turn).map(|()| false),
                 None => Ok(true),
             },
-            _ => self.write_totals(&rules, key.totals(), group).map(|()| true),
+            _ => {
+                let outputs = group.map(|it| self.row_of_totals(&rules, &it)).transpose()?;
+                self.write_totals(&rules, key.totals(), &outputs.unwrap_or_default()).map(|()| true)
+            }
         }
     }
 
     /// Shows or hides one member.
-    fn take_turn(&mut self, rules: &Rules, mut group: Group, Turn { row, from, to }: Turn) -> Result {
-        let (bytes, read) = (self.get(row)?, &|key: Key| self.overlay.get(key.into()));
+    fn take_turn(&mut self, rules: &Rules, Turn { row, from, to }: Turn) -> Result {
+        self.move_member(row, Some(&from), Some(&to), (from.group, None))?;
+        let bytes = self.get(row)?;
         let stored = RowRecord::decode(&bytes)?;
         let mut marks = Marks::decode(stored.marks)?;
-        group.remove(row, &from, read)?;
-        group.add(row, &to, read)?;
         *marks.memberships.iter_mut().find(|it| **it == from).ok_or(NO_GROUP)? = to;
-        group.store(|key, value| self.overlay.put(key, value));
         let (marks, stored) = (marks.encode(), stored.shortened());
         self.replace(row, &stored, &RowRecord { marks: &marks, ..stored.clone() });
         let marks = self.place_again(rules, row)?;
@@ -89,13 +97,10 @@ impl SourceWriter<'_> {
         Ok(())
     }
 
-    /// A group's totals are a row like any other, which follows its joins. It goes with the group's last member.
-    fn write_totals(&mut self, rules: &Rules, key: Key, group: Option<Group>) -> Result {
-        let (bytes, mut outputs) = (self.get(key)?, Outputs::default());
-        if let Some(group) = &group
-            && let query = rules.joins().query(group.definition, 0)
-            && let (Some(GroupPlan::Totals(form)), Some(target)) =
-                (&query.group, rules.target(group.definition))
+    /// It has yet to follow its joins. A ranked group has none.
+    fn row_of_totals(&self, rules: &Rules, group: &Group) -> Result<Outputs> {
+        let (query, mut outputs) = (rules.joins().query(group.definition, 0), Outputs::default());
+        if let (Some(GroupPlan::Totals(form)), Some(target)) = (&query.group, rules.target(group.definition))
         {
             let (parameters, object_id, data) =
                 group.totals_row(form, &|key| self.overlay.get(key.into()))?;
@@ -109,9 +114,14 @@ impl SourceWriter<'_> {
                 data: &data,
                 is_joined: !query.hops.is_empty(),
             };
-            outputs.push(key, "", target, output);
+            outputs.push(group.key().totals(), "", target, output);
         }
-        let all = 0..outputs.count();
+        Ok(outputs)
+    }
+
+    /// A group's totals are a row like any other. It goes with the group's last member.
+    fn write_totals(&mut self, rules: &Rules, key: Key, outputs: &Outputs) -> Result {
+        let (bytes, all) = (self.get(key)?, 0..outputs.count());
         let new =
             NewRow { is_conditional: outputs.are_conditional(all.clone()), copies: 1, ..NewRow::none() };
         self.write(rules, "", key, &RowRecord::decode(&bytes)?, new.with_outputs(outputs.get(all)))?;
@@ -130,7 +140,7 @@ impl SourceWriter<'_> {
     pub fn unsound_groups(&self, rules: &Rules, row: Key, marks: &Marks) -> Result<Vec<DefinitionId>> {
         let (read, mut unsound) = (&|key: Key| self.overlay.get(key.into()), Vec::new());
         for member in &marks.memberships {
-            let mut group = Group::load(member.group, read)?.ok_or(NO_GROUP)?;
+            let mut group = self.groups.get(member.group, read)?.ok_or(NO_GROUP)?.into_owned();
             if !rules.target(group.definition).is_some_and(|it| it.is_active) {
                 continue;
             }
@@ -145,15 +155,17 @@ impl SourceWriter<'_> {
     }
 
     fn has_sent_totals(&self, rules: &Rules, group: &Group) -> Result<bool> {
-        let query = rules.joins().query(group.definition, 0);
-        let Some(GroupPlan::Totals(form)) = &query.group else { return Ok(true) };
-        let (key, (_, object_id, data)) =
-            (group.key().totals(), group.totals_row(form, &|key| self.overlay.get(key.into()))?);
-        let (bytes, mut subkey) = (self.get(key)?, String::new());
-        key.write_subkey(0, &mut Vec::new(), &mut subkey);
-        let row =
-            bucketsync_model::Row { object_type: &form.object_type, object_id, subkey: &subkey, data: &data };
+        let outputs = self.row_of_totals(rules, group)?;
+        let Some(wanted) = outputs.get(0..outputs.count()).next() else { return Ok(true) };
+        let bytes = self.get(group.key().totals())?;
         Ok(!bytes.is_empty()
-            && RowRecord::decode(&bytes)?.outputs.iter().all(|it| it.put.digest == row.digest()))
+            && RowRecord::decode(&bytes)?.outputs.iter().all(|it| it.put.digest == wanted.digest))
+    }
+}
+
+impl Writer {
+    /// Whether a definition that is not served yet has a group to settle. All checkpoints would wait for that once it is.
+    pub fn has_unserved_groups(&self) -> bool {
+        self.intakes.iter().any(|it| it.backlog.has_unserved_groups())
     }
 }

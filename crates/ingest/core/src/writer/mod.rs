@@ -40,6 +40,7 @@ use self::window::{InFlight, Waiter, Window};
 use crate::api::log::Sealed;
 use crate::api::sources::{SourceId, Sources};
 use crate::clock::Now;
+use crate::groups::OpenGroups;
 use crate::identity::{SPARE_IDS, Trail, TrailMark, Waypoints};
 use crate::index::json;
 use crate::index::overlay::{EntryNumber, Overlay, Probe};
@@ -86,6 +87,8 @@ pub struct Writer {
     batch: BatchBuilder,
     touches: Touches,
     overlay: Overlay,
+    /// A row's record is written along with each change to these, so the overlay shows whether the entry has anything to say.
+    groups: OpenGroups,
     awaiting_commit: Vec<Waiter>,
     awaiting_checkpoint: Vec<Waiter>,
     /// Entries that the driver has yet to take.
@@ -157,6 +160,7 @@ impl Writer {
             batch: BatchBuilder::new(progress.last_id),
             touches: Touches::default(),
             overlay: Overlay::new(index.clone()),
+            groups: OpenGroups::default(),
             awaiting_commit: Vec::new(),
             awaiting_checkpoint: Vec::new(),
             sealed: Vec::new(),
@@ -378,7 +382,7 @@ impl Writer {
     /// Seals the open entry if it is full, and returns [`Self::has_room`].
     #[must_use]
     pub fn pace(&mut self) -> bool {
-        if self.batch.size() + self.overlay.open_bytes() >= ENTRY_BYTES {
+        if self.batch.size() + self.overlay.open_bytes() + self.groups.bytes() >= ENTRY_BYTES {
             self.seal();
         }
         self.has_room()
@@ -492,6 +496,7 @@ impl Writer {
         if publishes || self.overlay.open_bytes() > 0 {
             self.last_significant = self.overlay.last_sealed() + 1;
         }
+        self.groups.store(|key, value| self.overlay.put(key, value));
         let mut changes = self.overlay.seal(self.applied());
         let has_peers = self.intakes.are_several();
         for (intake, source) in self.intakes.iter_mut().zip(self.state.sources.iter()) {

@@ -182,6 +182,11 @@ impl Totals {
         }
     }
 
+    /// Roughly: a digit of a sum stands for three bits.
+    pub fn encoded_bytes(&self) -> usize {
+        self.0.iter().map(|it| 10 + (it.sum.as_bigint_and_scale().0.bits() / 3) as usize).sum()
+    }
+
     pub fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
         let totals = (0..reader.varint()?).map(|_| {
             let (input, count) = (Input(reader.u8()?), reader.varint()?);
