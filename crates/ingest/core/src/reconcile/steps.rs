@@ -208,7 +208,7 @@ impl Copies {
             verification.keep_earlier_records(writer);
             let drift = writer.intakes.are_several().then(|| Drift::new(!writer.progress.unpublished));
             writer.intake_mut().since_verified = drift;
-            verification.count_rows_of_totals(writer)?;
+            verification.count_rows_of_totals(writer, rules)?;
             for &table in tables.keys() {
                 for key in touched.keys(table)? {
                     let key = key?;

@@ -135,9 +135,15 @@ impl Verification {
     }
 
     /// Adds the rows of totals, which no table has. The row index must be as of the checkpoint.
-    pub(super) fn count_rows_of_totals(&mut self, writer: &SourceWriter) -> Result {
-        for entry in writer.records_of_totals() {
-            self.add_record(&RowRecord::decode(&entry?.1)?);
+    pub(super) fn count_rows_of_totals(&mut self, writer: &SourceWriter, rules: &Rules) -> Result {
+        // Each source is verified apart, and a definition lists only its own source's tables.
+        let own = rules.definitions().filter(|(it, _)| it.is_grouped() && !it.tables.is_empty());
+        let own = BTreeSet::from_iter(own.map(|(_, target)| target.id));
+        for entry in writer.records_of_totals().take_while(|_| !own.is_empty()) {
+            let (_, bytes) = entry?;
+            let mut record = RowRecord::decode(&bytes)?;
+            record.outputs.retain(|it| own.contains(&it.place.definition));
+            self.add_record(&record);
         }
         Ok(())
     }

@@ -79,10 +79,7 @@ impl Binder<'_> {
         let direction = Direction { is_descending: *aggregate == Aggregate::Max, ..Direction::default() };
         let (of, plain) = (self.sorted(value, direction), self.expr(value));
         let input = Input::of(*aggregate, &self.tester.type_of_value(&plain.expr));
-        let synced = match value {
-            Expr::Leaf(_) => plain,
-            _ => Bound { expr: Expr::Call(Function::AsSynced, vec![of.value.expr.clone()]), ..plain },
-        };
+        let synced = Bound { expr: self.tester.synced(&plain.expr), ..plain };
         BoundTotal { input, of, synced }
     }
 }
