@@ -47,7 +47,8 @@ fn find_masks<'e>(value: &'e Expr<Field>, is_sent_whole: bool, masks: &mut Vec<&
     use Function as F;
     let Expr::Call(function, arguments) = value else { return };
     let chooses = matches!(function, F::Case | F::Coalesce | F::Nullif);
-    let picks_part = function.extraction().is_some() || matches!(function, F::Substring | F::Replace);
+    let picks_part =
+        function.extraction().is_some() || matches!(function, F::Substring | F::Replace | F::SplitPart);
     let is_sent_whole = is_sent_whole && (chooses || matches!(function, F::Concat | F::Upper | F::Lower));
     let shown = Vec::from_iter(arguments.iter().map(paths));
     for (nth, argument) in arguments.iter().enumerate() {

@@ -71,11 +71,10 @@ pub struct Dialect {
     pub everyday_queries: &'static str,
 }
 
-pub const ARITHMETIC: &str =
-    "(A + B); (A - B); (A * B); (A / B); (A % B); abs(A); (0 - A); (A & 2); (A >> 1)";
+pub const ARITHMETIC: &str = "(A + B); (A - B); (A * B); (A / B); (A % B); abs(A); (0 - A); (A & 2); (A >> 1); floor(A); ceil(A); round(A); round(A, 1); round(A, -1)";
 pub const OF_TEXT: &str =
     "lower(A); upper(A); lower(A); trim(A); rtrim(A); ltrim(A); (A || B); substring(A, 1, 2);
-    substring(A, 2); replace(A, 'a', 'b')";
+    substring(A, 2); replace(A, 'a', 'b'); split_part(A, 'b', 2); split_part(A, B, -1); concat(A, B)";
 const CHOICES: &str =
     "coalesce(A, B); nullif(A, B); CASE WHEN T.id > 20 THEN A ELSE B END; CASE WHEN T.id > 9 THEN A END";
 const TESTS: &str = "A = B; A != B; A < B; A <= B; A > B; A >= B; A = B; A != B; B = A; B != A; A IN (B, C); A NOT IN (B, C);

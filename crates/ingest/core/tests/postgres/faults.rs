@@ -97,7 +97,7 @@ async fn a_migration_that_a_deploy_would_refuse_holds_only_the_definitions_that_
             "DROP TABLE logs_2",
         ),
         (
-            "CREATE TABLE logs_3 (code int PRIMARY KEY, level int, body text); INSERT INTO logs_3 VALUES (3, 5, 'open')",
+            "CREATE TABLE logs_3 (code int, level int, body text); INSERT INTO logs_3 VALUES (3, 5, 'open')",
             &["logs"],
             "public.logs_3 has no column `id`",
             "DROP TABLE logs_3",

@@ -197,3 +197,32 @@ async fn a_rows_buckets_can_be_explained() {
     assert!(matches!(explain("items", &["1", "2"]).await, Err(Refusal::Invalid(_))));
     assert!(matches!(explain("other", &["1"]).await, Err(Refusal::Invalid(_))));
 }
+
+#[tokio::test]
+async fn a_table_with_a_key_and_no_id_gets_ids_of_its_keys_until_it_has_a_column_for_them() {
+    let schema = "CREATE TABLE lines (a text, b int, PRIMARY KEY (b, a)); INSERT INTO lines VALUES ('x\",1', 2), ('x', 1);
+        CREATE TABLE codes (code text PRIMARY KEY); INSERT INTO codes VALUES ('k')";
+    let config = |list: &str| {
+        format!("bucket_definitions: {{all: {{data: ['SELECT {list} FROM lines', SELECT * FROM codes]}}}}")
+    };
+    let rig = Rig::start(schema, &config("*")).await;
+    let ids = || {
+        Vec::from_iter(
+            rig.disks
+                .model
+                .lock()
+                .published
+                .rows
+                .keys()
+                .filter(|it| it[0].starts_with("all#"))
+                .map(|it| it[2].clone()),
+        )
+    };
+    assert_eq!(ids(), ["k", r#"["x",1]"#, r#"["x\",1",2]"#]);
+
+    let refusal = rig.ask(bucketsync_ingest::Request::Deploy { config: config("*, NULL AS a") }).await;
+    assert!(format!("{refusal:?}").contains("of the key is masked"), "{refusal:?}");
+
+    rig.sql("ALTER TABLE lines ADD id int; UPDATE lines SET id = 7 WHERE b = 1");
+    rig.until("the new ids", async || (ids() == ["k", "", "7"]).then_some(())).await;
+}

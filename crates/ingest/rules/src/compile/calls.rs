@@ -108,6 +108,7 @@ impl Lowerer<'_, '_, '_> {
                     format!("for the column, write `\"{name}\"`"),
                 );
             }
+            [name] if name == "concat" => return self.concat(call),
             [name] => name.as_str(),
             [qualifier, name] => {
                 let mut arguments = self.arguments_of(call)?;
@@ -123,6 +124,7 @@ impl Lowerer<'_, '_, '_> {
         };
 
         let aliases = [
+            ("ceiling", Function::Ceil, 1..=1),
             ("char_length", Function::Length, 1..=1),
             ("ifnull", Function::Coalesce, 2..=2),
             ("iif", Function::Case, 2..=3),
@@ -171,6 +173,25 @@ impl Lowerer<'_, '_, '_> {
             arguments.push(Expr::integer(1));
         }
         self.build(function, arguments)
+    }
+
+    /// As in Postgres, where a NULL adds nothing. The review refuses it on the other sources.
+    fn concat(&mut self, call: &ast::Function) -> Checked<Scalar> {
+        let arguments = self.arguments_of(call)?;
+        if !(1..=32).contains(&arguments.len()) {
+            return refuse("`concat` has the wrong number of arguments", "give it 1 to 32");
+        }
+        let mut whole = None;
+        for argument in arguments {
+            self.note_at(Form::Concat, &argument, self.sql.span(call))?;
+            let text = self.build(Function::CastText, [argument])?;
+            let part = self.build(Function::Coalesce, [text, Expr::text("")])?;
+            whole = Some(match whole {
+                Some(before) => self.build(Function::Concat, [before, part])?,
+                None => part,
+            });
+        }
+        self.copied(whole.expect("it has an argument"), &UNPLACED)
     }
 
     fn method(&mut self, qualifier: &str, name: &str, mut arguments: Vec<Scalar>) -> Checked<Scalar> {

@@ -34,7 +34,12 @@ impl Lowerer<'_, '_, '_> {
             ast::Expr::In { expr: left, target, negated, global: false } => {
                 let subquery = match target {
                     ast::InTarget::Subquery(subquery) => Some(self.query(subquery)?),
-                    ast::InTarget::Unnest(right) => self.subquery(right)?,
+                    ast::InTarget::Unnest(right) => match self.subquery(right)? {
+                        None if is_truncated(left) && !negated && !self.is_under_not => {
+                            Some(self.elements_of(right)?)
+                        }
+                        subquery => subquery,
+                    },
                     ast::InTarget::List(items) if let [right] = &items[..] => self.subquery(right)?,
                     _ => None,
                 };
@@ -81,6 +86,19 @@ impl Lowerer<'_, '_, '_> {
         }
     }
 
+    /// As `SELECT value FROM json_each(array)`. Each element is then read as a time, however it is spelt, which `IN` would not do.
+    fn elements_of(&mut self, array: &ast::Expr) -> Checked<(Vec<Item>, Condition)> {
+        let (span, array) = (self.sql.span(array), self.scalar(array)?);
+        let array = self.expandable(array, &span)?;
+        let id = self.sources.add_each(array, span.clone());
+        let kind = ItemKind::Value {
+            name: "value".into(),
+            is_named: true,
+            value: self.json_each_column(id, "value"),
+        };
+        Ok((vec![Item { kind, span: span.clone() }], Condition::Present(id, span)))
+    }
+
     /// Some row of `subquery` has a value that stands in the relation `test` to `other`.
     fn membership(
         &mut self,
@@ -109,6 +127,10 @@ impl Lowerer<'_, '_, '_> {
             _ => Condition::All(parts),
         }))
     }
+}
+
+fn is_truncated(time: &ast::Expr) -> bool {
+    matches!(time, ast::Expr::Function(call) if call.name.to_string().eq_ignore_ascii_case("date_trunc"))
 }
 
 /// The operands of `a op b op c …`, found without recursing down its long left side.

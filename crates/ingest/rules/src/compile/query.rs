@@ -98,6 +98,8 @@ pub enum Form {
     JsonExtract,
     /// A comparison whose meaning can depend on the [marks](Expr::marks) of its constants.
     Markable,
+    /// An argument of `concat`.
+    Concat,
     /// Its two comparisons.
     Between,
     /// The operand of `length`, which has become what `char_length` does.

@@ -258,6 +258,13 @@ impl Lowerer<'_, '_, '_> {
                 arguments.extend(self.all(substring_for.as_deref())?);
                 return self.build(Function::Substring, arguments);
             }
+            Sql::Floor { expr: value, field } | Sql::Ceil { expr: value, field }
+                if *field == ast::CeilFloorKind::DateTimeField(ast::DateTimeField::NoDateTime) =>
+            {
+                let function =
+                    if matches!(expr, Sql::Floor { .. }) { Function::Floor } else { Function::Ceil };
+                return self.apply(function, [&**value]);
+            }
             Sql::Position { expr, r#in } => return self.apply(Function::Instr, [&**r#in, expr]),
             Sql::Trim { expr, trim_where, trim_what, trim_characters }
                 if trim_what.iter().len() + trim_characters.as_ref().map_or(0, Vec::len) <= 1 =>

@@ -122,3 +122,25 @@ pub fn compare(wide: &Value, other: &Value) -> Option<Ordering> {
     };
     Some(order)
 }
+
+/// `floor`, `ceil` or `round`, to this many digits after the point. NaN and the infinities stay as they are.
+pub fn to_places(function: Function, number_given: Value, places: i64) -> Outcome<'static> {
+    let mode = match function {
+        Function::Floor => RoundingMode::Floor,
+        Function::Ceil => RoundingMode::Ceiling,
+        Function::RoundHalfEven => RoundingMode::HalfEven,
+        _ => RoundingMode::HalfUp,
+    };
+    Ok(match (&number_given, mode) {
+        (Value::Integer(_), _) if places >= 0 => number_given.into_owned(),
+        (Value::Real(real), RoundingMode::Floor) => Value::Real(real.floor()),
+        (Value::Real(real), RoundingMode::Ceiling) => Value::Real(real.ceil()),
+        _ => match number(&number_given)? {
+            Number::Finite(it) => {
+                value(it.with_scale_round(places.clamp(-(MAX_DIGITS as i64), MAX_DIGITS as i64), mode))
+            }
+            Number::Other(other) if other.is_nan() => Value::NAN,
+            Number::Other(infinity) => Value::Real(infinity),
+        },
+    })
+}

@@ -187,6 +187,7 @@ fn call<'a, Leaf>(
             }
             text::like_by(text, &pattern, escape, |a, b| collation::are_alike(a, b, code)).map(boolean)
         }
+        Function::IdOfKey => Ok(text::id_of_key(&values.collect::<Result<Vec<_>, _>>()?)),
         Function::InList => {
             let needle = values.next().transpose()?.unwrap_or_default();
             let mut result = boolean(false);
@@ -300,6 +301,10 @@ fn apply<'a>(function: Function, a: Value<'a>, b: Option<Value<'a>>, c: Option<V
         F::ExactAdd | F::ExactSubtract | F::ExactMultiply | F::ExactDivide | F::ExactRemainder => {
             decimal::apply(function, &a, second)?
         }
+        F::Floor | F::Ceil | F::RoundTo | F::RoundHalfEven => {
+            decimal::to_places(function, a, scalar::as_integer(second))?
+        }
+        F::SplitPart => text::split_part(a, second, c.as_ref().map_or(0, scalar::as_integer))?,
         F::Round => decimal::round(&a)?,
         F::RoundToEven => Value::Integer(
             scalar::exact_integer(scalar::as_real(&a).round_ties_even()).ok_or(decimal::OVERFLOW)?,

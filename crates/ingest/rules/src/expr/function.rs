@@ -104,8 +104,12 @@ functions! {
     ExactDivide = "exact/", Infix;
     ExactRemainder = "exact%", Infix;
     /// The nearest integer to an exact number, and to a real.
-    Round = "round", Syntax;
+    Round = "round_to_integer", Syntax;
     RoundToEven = "round_to_even", Syntax;
+    /// As [`Function::RoundTo`], but a half goes to the even neighbour.
+    RoundHalfEven = "round_half_even", Syntax;
+    /// The id of a row that has none, from the columns of its table's key.
+    IdOfKey = "id_of_key", Syntax;
     /// A real and a count: the exact number that has that many of its digits.
     Significant = "significant", Syntax;
     /// A number, and whether it is an exact one: that number in base 16, as MySQL writes it.
@@ -209,8 +213,10 @@ functions! {
     LegacyDeadlineOf = "deadline_of", Syntax;
     Abs = "abs", Named(1..=1);
     Base64 = "base64", Named(1..=1);
+    Ceil = "ceil", Named(1..=1);
     Coalesce = "coalesce", Named(1..=100);
     Datetime = "datetime", Named(1..=3);
+    Floor = "floor", Named(1..=1);
     Hex = "hex", Named(1..=1);
     Instr = "instr", Named(2..=2);
     JsonArrayLength = "json_array_length", Named(1..=1);
@@ -221,7 +227,9 @@ functions! {
     Ltrim = "ltrim", Named(1..=2);
     Nullif = "nullif", Named(2..=2);
     Replace = "replace", Named(3..=3);
+    RoundTo = "round", Named(1..=2);
     Rtrim = "rtrim", Named(1..=2);
+    SplitPart = "split_part", Named(3..=3);
     StAsGeoJson = "st_asgeojson", Named(1..=1);
     StAsText = "st_astext", Named(1..=1);
     StX = "st_x", Named(1..=1);
@@ -294,7 +302,11 @@ impl Function {
         matches!(
             self,
             Self::Add | Self::Subtract | Self::Multiply | Self::Divide | Self::Remainder | Self::Abs
-        )
+        ) || self.rounds()
+    }
+
+    pub fn rounds(self) -> bool {
+        matches!(self, Self::Floor | Self::Ceil | Self::RoundTo | Self::RoundHalfEven)
     }
 
     /// The operator for exact numbers.
@@ -320,7 +332,10 @@ impl Function {
     /// Whether it makes text of text.
     pub fn makes_text(self) -> bool {
         use Function::*;
-        matches!(self, CastText | Concat | Upper | Lower | Substring | Replace | Trim | Ltrim | Rtrim)
+        matches!(
+            self,
+            CastText | Concat | Upper | Lower | Substring | Replace | Trim | Ltrim | Rtrim | SplitPart
+        )
     }
 
     /// Whether it has SQLite's meaning or one of its own on every source. In a selected value it reads a column as tablets get it.
@@ -349,13 +364,14 @@ impl Function {
         self.knows_far_times()
             || matches!(self, Sent | Abs | Number | NumberIfSpelt | Collated | Unsigned | DateMicros)
             || matches!(self, BitAnd | BitOr | ShiftLeft | ShiftRight)
+            || self.rounds()
     }
 
     /// Whether it arises only once a table is bound, in place of one that a query names.
     pub fn is_chosen_by_type(self) -> bool {
         use Function::*;
         matches!(self, ExactAdd | ExactSubtract | ExactMultiply | ExactDivide | ExactRemainder)
-            || matches!(self, Significant | HexOfNumber | Sent)
+            || matches!(self, Significant | HexOfNumber | Sent | RoundHalfEven | IdOfKey)
             || matches!(self, Round | RoundToEven | Single | Unsigned | Utf8 | DaysBetween)
             || matches!(self, ByBsonTypes | BsonTruth)
             || matches!(self, IfComparable | Number | NumberIfSpelt | IsSet | TestedField | WholeField)

@@ -8,6 +8,7 @@ use bucketsync_model::Value;
 
 use super::scalar::{as_real, as_text};
 use super::{Failure, Outcome};
+use crate::encode::push_key;
 
 /// Nested calls of `replace` or `hex` would otherwise grow text exponentially.
 const MAX_RESULT_BYTES: usize = 16 << 20;
@@ -166,4 +167,35 @@ pub fn like_by(
             (text, pattern) = (retry_text.clone(), retry_pattern.clone());
         }
     }
+}
+
+/// As in Postgres. A negative `nth` counts from the end, and a part that is not there is empty.
+pub fn split_part(text: Value, delimiter: &Value, nth: i64) -> Outcome<'static> {
+    let (text, delimiter) = (of(text), of(delimiter.borrowed()));
+    // Delimiters that overlap are found from the start, whichever end is counted from.
+    let parts = || text.split(&*delimiter);
+    let count = || if delimiter.is_empty() { 1 } else { parts().count() as i64 };
+    let part = match if nth < 0 { count() + nth } else { nth - 1 } {
+        _ if nth == 0 => return Err("`split_part` counts from 1"),
+        0 if delimiter.is_empty() => Some(&*text),
+        index => usize::try_from(index).ok().filter(|_| !delimiter.is_empty()).and_then(|it| parts().nth(it)),
+    };
+    Ok(Value::Text(part.unwrap_or_default().to_owned().into()))
+}
+
+/// The id that is made of a table's key. One text or integer is its own id, and several values are a JSON array.
+pub fn id_of_key(parts: &[Value]) -> Value<'static> {
+    let mut id = String::new();
+    match parts {
+        [Value::Text(text)] => id.push_str(text),
+        [only] => push_key(&mut id, only),
+        _ => {
+            for (nth, part) in parts.iter().enumerate() {
+                id.push(if nth == 0 { '[' } else { ',' });
+                push_key(&mut id, part);
+            }
+            id.push(']');
+        }
+    }
+    Value::Text(id.into())
 }

@@ -14,7 +14,7 @@ pub use self::in_memory::Groups;
 pub(crate) use self::sort_key::{Direction, Sorting};
 pub use self::totals::Totals;
 pub(crate) use self::totals::{Input, push_input};
-pub(crate) use self::types::{Misfit, check_equality, check_order, check_total};
+pub(crate) use self::types::{Misfit, check_digits, check_equality, check_order, check_total};
 use crate::Definition;
 use crate::encode::push_string;
 use crate::expr::{Expr, Function};

@@ -83,7 +83,8 @@ fn is_ordered_by_value(of: &Type) -> bool {
         )
 }
 
-fn check_digits(of: &Type, options: ValueOptions) -> Result<(), Misfit> {
+/// Whether a time keeps all the digits that tell it from others.
+pub fn check_digits(of: &Type, options: ValueOptions) -> Result<(), Misfit> {
     if !matches!(of.sql, Sql::Time | Sql::Timestamp { .. } | Sql::Untyped(Origin::Field)) {
         return Ok(());
     }

@@ -13,7 +13,7 @@ use crate::encode::push_string;
 use crate::expr::{Expr, Function, Literal, Stake};
 use crate::letter_case::{CASES, Partner};
 use crate::masks::find_masks;
-use crate::selection::{Field, Member, Selection, Shape};
+use crate::selection::{Field, Member, Selection, Shape, mask};
 use crate::typing::as_synced;
 use crate::{Collation, ColumnType, Plan, StarLimit, notes};
 
@@ -321,6 +321,7 @@ impl<'a> Binder<'a> {
             value.expr = value.expr.clone().respelt();
         }
         let id = values.get("id").map(|id| self.tester.id(id));
+        let id = id.or_else(|| has_star.then(|| self.id_of_key(members)).flatten());
         let mut sparse = self.starred(|star| star == Star::UnlessNull);
         sparse
             .retain(|name| !members.iter().any(|it| matches!(it, Member::Named(named, _) if named == name)));
@@ -330,6 +331,17 @@ impl<'a> Binder<'a> {
             Entry { key: key + ":", value, is_sparse: sparse.contains(&name) }
         });
         Object { object_type: object_type.to_owned(), id, members: members.collect(), others: None }
+    }
+
+    /// For a table with no `id`. There is none if a mask hides a part of the key.
+    fn id_of_key(&mut self, members: &[Member]) -> Option<Bound> {
+        let is_masked = |&column: &usize| mask(members, self.columns[column]).is_some();
+        if self.key.is_empty() || self.key.iter().any(is_masked) {
+            return None;
+        }
+        let parts = Vec::from_iter(self.key.iter().map(|&column| self.read(column)));
+        let expr = Expr::Call(Function::IdOfKey, parts.iter().map(|it| self.tester.key(it)).collect());
+        Some(Bound { expr, text: "the table's key".into(), in_loop: None })
     }
 
     fn limit_star(&mut self, members: &[Member]) {

@@ -51,6 +51,9 @@ pub fn of_call(function: F, operands: &[Type], gives: Sql) -> Kinds {
             let real = if any(|it| it.may_be(REAL | TEXT | BLOB)) { REAL } else { 0 };
             whole | real | if matches!(function, F::Divide | F::Remainder) { NULL } else { null }
         }
+        _ if function.rounds() && first.is_known() => {
+            null | if gives == Sql::Integer { INTEGER } else { NUMBER }
+        }
         F::CastInteger | F::BitAnd | F::BitOr | F::ShiftLeft | F::ShiftRight => INTEGER | null,
         F::Instr | F::Length | F::JsonArrayLength => INTEGER | null,
         F::StX | F::StY => REAL | NULL,

@@ -7,6 +7,7 @@ use super::super::query::{ItemKind, Query, Scalar, SourceId, Term};
 use super::super::report::{Problem, Report, Span};
 use super::types::{BLOB, ColumnType, NULL, Typing};
 use crate::expr::{Expr, Function};
+use crate::groups::check_digits;
 use crate::selection::Field;
 
 /// Checks the `SELECT` list of a query whose rows are synced.
@@ -25,6 +26,10 @@ pub fn check(query: &Query, typing: &Typing, report: &mut Report) {
     if let Some(star) = star {
         check_masks(query, &named, star, typing, report);
     }
+    let is_masked = |source, column: &String| {
+        let own = Expr::Leaf(Term::Field(source, Field::Column(column.clone())));
+        named.get(column.as_str()).is_some_and(|&(_, value, _)| *value != own)
+    };
     let id = named.get("id").map(|&(_, value, span)| (value, span));
     let star = star.map(|(_, source, span)| (source, span));
 
@@ -54,6 +59,23 @@ pub fn check(query: &Query, typing: &Typing, report: &mut Report) {
     let Some((source, name, span)) = source else { return };
     for table in typing.tables(source) {
         match table.column(name).map(|column| &column.class) {
+            // `*` then makes an id of the key.
+            None if id.is_none() && !table.key.is_empty() => {
+                for column in table.key.iter().filter_map(|it| table.column(it)) {
+                    let value = Expr::Leaf(Term::Field(source, Field::Column(column.name.clone())));
+                    if is_masked(source, &column.name) {
+                        refuse(span, format!("there is no `id`, and `{}` of the key is masked", column.name));
+                    } else if check_digits(&typing.of(&value).of, query.options).is_err() {
+                        refuse(
+                            span,
+                            format!(
+                                "`{}` loses digits without `timestamp_max_precision: microseconds`",
+                                column.name
+                            ),
+                        );
+                    }
+                }
+            }
             None => refuse(span, format!("{}.{} has no column `{name}`", table.schema, table.name)),
             Some(ColumnType::Blob) => {
                 refuse(span, format!("`{name}` is a blob, which is not synced without `hex`"))

@@ -24,6 +24,13 @@ pub fn check(Split { query, branches }: &Split, typing: &Typing, report: &mut Re
     for (form, Test { value, span }) in &query.notes {
         let refusal = match (form, database) {
             (Form::Length, Database::MySql) => length(&typing.of(value)),
+            (Form::Concat, Database::MySql | Database::MongoDb) => Some((
+                "the source's `concat` gives NULL for a NULL, and that of queries does not",
+                "write `a || b`, which does",
+            )),
+            (Form::Concat, Database::Postgres) if matches!(typing.of(value).of.sql, Sql::Padded(_)) => {
+                Some(("Postgres's `concat` keeps the padding of a `char`", "write `rtrim(…)`"))
+            }
             (Form::Ilike, Database::Postgres) => ilike(&typing.of(value)),
             (Form::CastToReal, Database::Postgres) | (Form::CastToFloat, Database::MySql) => {
                 cast_to_32_bits(&typing.of(value))

@@ -30,6 +30,7 @@ pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>]) -> Option<Entry<'t>>
             // MySQL computes with a date's digits, as with the number 20240306.
             of_days(function, a, b).filter(|_| database == Database::Postgres)
         }
+        _ if function.rounds() => rounding(function, operands, database),
         (_, [_, _]) => arithmetic(function, operands, database),
         (_, [value]) => of_one(function, value),
         _ => None,
@@ -95,6 +96,33 @@ fn arithmetic<'t>(function: F, operands: &[Operand<'_, 't>], database: Database)
         }
         _ => entry(Integer),
     })
+}
+
+/// `floor`, `ceil` and `round`. An exact half goes away from zero, but for a real, and for any number on MongoDB, to the even neighbour.
+fn rounding<'t>(function: F, operands: &[Operand<'_, 't>], database: Database) -> Option<Entry<'t>> {
+    use Sql::{Decimal, Integer, Real, Single};
+    let (sql, read) = as_number(&operands[0]).filter(|_| !has_lost_digits(&operands[0]))?;
+    let has_places = match operands.get(1).map(|it| it.constant) {
+        None => false,
+        // Sources round a real to a number of digits by steps of their own.
+        Some(Some(Value::Integer(-30..=30)))
+            if matches!(sql, Integer | Decimal) && database != Database::MongoDb =>
+        {
+            true
+        }
+        Some(_) => return None,
+    };
+    let (sql, read) = match sql {
+        Integer if database == Database::Postgres && has_places => (Decimal, read),
+        // Postgres has these functions for no integer, and takes the one for reals.
+        Integer if database == Database::Postgres && !is_on_a_node(operands) => (Real, AS_REAL),
+        Single => (Real, read),
+        Decimal if matches!(operands[0].of.sql, Sql::Numeric(_)) => (Decimal, Read::Exact),
+        _ => (sql, read),
+    };
+    let entry = Entry::giving(sql).reading([read]);
+    let is_to_even = function == F::RoundTo && (sql == Real || database == Database::MongoDb);
+    Some(if is_to_even { entry.by(F::RoundHalfEven) } else { entry })
 }
 
 /// A date less a date, or a date and a number of days.

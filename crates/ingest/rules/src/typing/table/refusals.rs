@@ -80,7 +80,7 @@ pub fn for_function(function: F, operands: &[Operand]) -> Flaw {
                 "write a number without quotes, or `CAST(COLUMN AS numeric)`; for infinity, write 9e999",
             ),
         ),
-        F::Instr | F::Replace
+        F::Instr | F::Replace | F::SplitPart
             if let Some(of) =
                 find(&|it| it.of.text.case != Case::Exact || it.of.text.collation.is_some()) =>
         {

@@ -65,7 +65,8 @@ pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>]) -> Option<Entry<'t>>
             None
         }
         (F::Substring, _) if operands[1..].iter().all(is_a_count) => of_texts(function, &operands[..1]),
-        (F::Substring, _) => None,
+        (F::SplitPart, _) if is_a_count(&operands[2]) => of_texts(function, &operands[..2]),
+        (F::Substring | F::SplitPart, _) => None,
         _ if function.makes_text() || matches!(function, F::Length | F::Instr) => {
             of_texts(function, operands)
         }
@@ -111,7 +112,7 @@ fn of_texts<'t>(function: F, texts: &[Operand<'_, 't>]) -> Option<Entry<'t>> {
     let unlisted = texts.iter().find(|it| as_text(&it.of).is_none());
     let folds = rules.collation.is_some_and(|it| it.folding.ignores_case());
     match function {
-        F::Instr | F::Replace if rules.case != Case::Exact => return None,
+        F::Instr | F::Replace | F::SplitPart if rules.case != Case::Exact => return None,
         F::Instr if folds && texts.iter().any(|it| it.of.database == Database::MongoDb) => {
             reads.fill(Read::Through(&[F::Lower]))
         }
