@@ -183,7 +183,7 @@ async fn compare<S: Source>(
         (lacking, verdict) = (&lacking & &missing(&least), *if_lacking);
     }
     if !lacking.is_empty() {
-        let looks_up_a_failed_row = case.request.query.contains(" AS o") && !served.failed.is_empty();
+        let looks_up_a_failed_row = served.failed.iter().any(|id| may_look_up(&case.request.query, id));
         if case.is_everyday || !(lacking.is_subset(&served.failed) || looks_up_a_failed_row) {
             return (Verdict::Differs, detail);
         }
@@ -201,6 +201,19 @@ async fn compare<S: Source>(
         }
         None => (verdict, detail),
     }
+}
+
+/// Whether a subquery or a join can be decided by the row with this id. Most read only a range of ids. A denial that fails on a row
+/// holds for everyone, whatever its other conditions say of that row.
+fn may_look_up(query: &str, id: &str) -> bool {
+    let range = |rest: &str| {
+        let (low, _, high) = rest.split([' ', ')']).next_tuple()?;
+        Some(low.parse::<usize>().ok()?..=high.parse().ok()?)
+    };
+    query.split(" AS o").skip(1).any(|rest| {
+        let range = rest.split_once("id BETWEEN ").and_then(|it| range(it.1));
+        range.zip(id.parse().ok()).is_none_or(|(range, id)| range.contains(&id))
+    })
 }
 
 /// Whether a synced value is the one that the source printed. A fraction is compared to six digits, which is all that a `real` prints.
