@@ -26,7 +26,7 @@ A value is wrapped in `sent` only if the table changed an operator or a column h
 
 | Form | Now | Why not otherwise |
 | --- | --- | --- |
-| MySQL's `hex` of a number, infinity less infinity, a real cast to `numeric`, `lower(a) = 'é'` under the collation C | Exact | The binder has all that it needs. I guessed that MySQL's `hex` rounds a half up. For a `DOUBLE` it rounds to even. |
+| MySQL's `hex` of a number, infinity less infinity, a real cast to `numeric`, `lower(a) = 'é'` under the collation C | Exact | The binder has all that it needs. I guessed that MySQL's `hex` rounds a half up. It does for a `DECIMAL`, and rounds a `DOUBLE` to even. |
 | MySQL's `length` of text | Refused, for `char_length` | Bytes depend on the character set, which a column's description lacks. |
 | A cast to Postgres's `real` or MySQL's `float` | Refused, for `double precision` | Both spellings have one fingerprint. Two meanings for it would let a deploy keep stale buckets, and a new one would rename them. |
 | `ILIKE` on `char(n)`, `ILIKE 'É'` under C, `CAST(… AS date) + 2` on MySQL, a claim in a list of a column and a constant | Refused | The compiler has taken them apart before any type is known. A note in the query tells the review what was written. |
@@ -37,4 +37,5 @@ A value is wrapped in `sent` only if the table changed an operator or a column h
 
 - An id spells a timestamp, a real or MySQL's decimal as tablets get it. The source's text of the first two depends on the session.
 - `CAST(… AS text)` of `inet`, a range and the like is the text that tablets get, and `hex` of text reads UTF-8. Refusals name both as the way out.
-- A claim that is true counts as 1 in an order beside text. A denial by the claim "07" also denies a JSON element "7".
+- On MySQL, `day + 2` beside a `CAST(… AS date)` counts days, and a selected choice between a number and a time has the time as tablets get it.
+- A claim that is a number counts as one in an order beside text that spells a number. A denial by the claim "07" also denies a JSON element "7".

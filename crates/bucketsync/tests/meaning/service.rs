@@ -134,6 +134,12 @@ impl<'a> Service<'a> {
             let (key, id, data) = (it.parameters.into(), it.object_id.into(), it.data.into());
             Filed { definition: it.definition, query: it.query, key, id, data }
         };
+        // A copy has the order of the source's pages, where a short row can fill an earlier gap.
+        let mut rows = Vec::from_iter(&self.copied.rows);
+        rows.sort_by_key(|row| match row.fields().next() {
+            Some(Ok(Field::Text(id))) => id.parse::<usize>().ok(),
+            _ => None,
+        });
         for (schema, table, ids) in NAMES {
             let star = |name: &str| if name == "_document" { Star::Fields } else { Star::Always };
             let view = View {
@@ -148,8 +154,7 @@ impl<'a> Service<'a> {
             if bound.definitions().is_empty() {
                 continue;
             }
-            // The rows were inserted in the order of their ids.
-            for (row, nth) in self.copied.rows.iter().skip(ids.start).zip(ids) {
+            for (row, nth) in rows.iter().skip(ids.start).zip(ids) {
                 let outcome =
                     bound.evaluate(&self.copied.decode(row, plan), &mut scratch, |it| match it.is_joined {
                         true if groups.add(&it) => {}

@@ -23,8 +23,8 @@ streams:
       WHERE amount IN (SELECT amount FROM limits WHERE user_id = auth.user_id())
 ";
 
-fn row(id: u32, amount: Value, twice: f64) -> Value {
-    let is_credit = u8::from(twice > 0.0);
+fn row(id: u32, amount: Value, twice: Value) -> Value {
+    let is_credit = u8::from(!amount.to_string().contains('-'));
     json!({ "id": id, "amount": amount, "price": 1.5, "chosen": amount, "is_credit": is_credit, "twice": twice })
 }
 
@@ -49,15 +49,15 @@ async fn a_decimal_that_a_real_cannot_hold_is_sent_as_text_on_mysql() {
     let mysql = MySql::start().unwrap();
     mysql.sql(SCHEMA).unwrap();
     let cluster = Cluster::builder(BINARY, &mysql, RULES).voters(1).start().await.unwrap();
-    let (mut device, twice) = (Device::new(), 2.469_135_780_246_913_6e17);
+    let (mut device, twice) = (Device::new(), "246913578024691357.82");
     let mut expected = vec![
-        row(1, "123456789012345678.91".into(), twice),
-        row(2, "-123456789012345678.91".into(), -twice),
-        row(3, 2.5.into(), 5.0),
+        row(1, "123456789012345678.91".into(), twice.into()),
+        row(2, "-123456789012345678.91".into(), format!("-{twice}").into()),
+        row(3, 2.5.into(), 5.0.into()),
     ];
     await_rows(&cluster, &mut device, &expected).await;
     mysql.sql("UPDATE sums SET amount = 123456789012345678.91 WHERE id = 4").unwrap();
-    expected.push(row(4, "123456789012345678.91".into(), twice));
+    expected.push(row(4, "123456789012345678.91".into(), twice.into()));
     await_rows(&cluster, &mut device, &expected).await;
 
     let (_, schema) = offline(&cluster, &["generate", "schema", "--output", "ts"]);

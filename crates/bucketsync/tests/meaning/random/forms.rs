@@ -10,7 +10,7 @@ use crate::copied::Copied;
 use crate::postgres::{TYPES, copy_table};
 use crate::service::{Edition, Request, Service};
 
-/// Each line is a column's type, its value, a query, and either `same` or some words of the refusal's advice.
+/// Each line is a column's type, its value, a query, and `same`, `differs` or some words of the refusal's advice.
 fn lines(forms: &str) -> Vec<[&str; 4]> {
     forms.lines().map(|line| line.trim().split(" | ").collect_array().expect(line)).collect()
 }
@@ -39,6 +39,7 @@ async fn surprise(
     let (verdict, detail) = verdict(&case, Ok(served), &mut source).await;
     let is_expected = match expected {
         "same" => matches!(verdict, Verdict::Equal | Verdict::EqualAndEmpty),
+        "differs" => verdict == Verdict::Differs,
         advice => verdict == Verdict::Refused && detail.contains(advice),
     };
     (!is_expected).then(|| format!("{text}: {verdict:?} {detail}"))
@@ -103,6 +104,7 @@ async fn a_rare_form_or_a_selected_value_is_as_in_the_source_or_is_refused_on_my
         int | -255 | SELECT id, hex(a) AS v FROM t | same
         double | 254.5 | SELECT id, hex(a) AS v FROM t | same
         decimal(5,1) | 254.5 | SELECT id, hex(a) AS v FROM t | same
+        json | '{"k": 1.0}' | SELECT id, hex(a ->> '$.k') AS v FROM t | same
         bit(1) | 0 | hex(a) = '00' | AS integer
         double | 9.99 | CAST(a AS float) = 9.99 | double precision
         int | 0 | 1 / 2 = 0 | write its value
@@ -113,8 +115,21 @@ async fn a_rare_form_or_a_selected_value_is_as_in_the_source_or_is_refused_on_my
         date NOT NULL | '0000-00-00' | a = '0000-00-00' OR id = 2 | same
         date NOT NULL | '0000-00-00' | a IS NULL AND id = 1 | same
         datetime | '2024-03-02' | a = coalesce(auth.parameter('none'), '2024-03-02') | unixepoch
+        date | '2024-03-02' | coalesce(a, '2024-03-02') = '2024-03-02' | same
         time | '09:30' | a IN ('09:30:00', NULL) | leave the NULL out
         datetime(6) | '2024-03-04 12:00:00.000123' | a > '2024-03-04 12:00:00' | timestamp_max_precision"#;
+    assert_on_mysql(forms).await;
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn known_issue_a_time_beside_a_number_is_no_number_on_mysql() {
+    let forms = "date | '2024-03-31' | CAST('2024-04-01' AS date) <= a + 1 | differs
+        datetime | '2024-03-04 12:00' | SELECT id, coalesce(a, id) AS v FROM t | differs";
+    assert_on_mysql(forms).await;
+}
+
+async fn assert_on_mysql(forms: &str) {
     let (mysql, mut surprises) = (MySql::start().unwrap(), Vec::new());
     for [kind, value, text, expected] in lines(forms) {
         mysql.sql(&format!("SET NAMES utf8mb4, sql_mode = ''; {}", table(kind, value))).unwrap();

@@ -310,7 +310,7 @@ fn apply<'a>(function: Function, a: Value<'a>, b: Option<Value<'a>>, c: Option<V
             scalar::exact_integer(scalar::as_real(&a).round_ties_even()).ok_or(decimal::OVERFLOW)?,
         ),
         F::Significant => decimal::significant(scalar::as_real(&a), scalar::as_integer(second))?,
-        F::HexOfNumber => text::hex_of_number(&a, is_true(second)),
+        F::HexOfNumber => text::hex_of_number(&a, is_true(c.as_ref().unwrap_or(second))),
         F::Sent => sent::sent(a, scalar::as_integer(second)),
         F::Single => Value::Real((scalar::as_real(&a) as f32).into()),
         F::Unsigned => match &a {

@@ -112,7 +112,7 @@ functions! {
     IdOfKey = "id_of_key", Syntax;
     /// A real and a count: the exact number that has that many of its digits.
     Significant = "significant", Syntax;
-    /// A number, and whether it is an exact one: that number in base 16, as MySQL writes it.
+    /// A number in base 16, as MySQL writes it. The last argument says whether it is an exact one.
     HexOfNumber = "hex_of_number", Syntax;
     /// A computed value and its [kind](super::Sending): that value as tablets get it.
     Sent = "sent", Syntax;

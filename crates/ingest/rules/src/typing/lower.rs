@@ -87,7 +87,7 @@ impl<Leaf: Clone + PartialEq> Typed<'_, '_, Leaf> {
     pub fn computes_a_value(&self) -> bool {
         self.function().is_some_and(|it| {
             let tests = it.compares() && it != F::Nullif || it != F::Case && it.tests_argument(0, 1);
-            tests || it.gives_number() || it.makes_text() || self.entry.operator == Some(F::HexOfNumber)
+            tests || it.gives_number() || it.makes_text() || it == F::Hex && self.has_another_operator()
         })
     }
 

@@ -485,6 +485,14 @@ impl Sides<'_, '_, '_> {
             }
             (Timestamp { .. }, _) if a.sql == b.sql => reading(unzoned.clone(), unzoned),
             (Timestamp { .. }, Date) if how == Comparison::Below => EXACT,
+            // MySQL makes text of a choice between a date and a constant, and `CASE … WHEN` compares it as that.
+            (Timestamp { .. }, Date)
+                if how == Comparison::Equality
+                    && b.is_of_mysql()
+                    && self.b.choices.iter().any(|it| it.text().is_some()) =>
+            {
+                None
+            }
             (Timestamp { .. }, Date | Timestamp { .. }) => reading(as_instant.clone(), as_instant),
             // A constant that stands in for a claim is compared as text too.
             (Timestamp { .. }, Untyped(_))

@@ -31,6 +31,9 @@ pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>]) -> Option<Entry<'t>>
             flaw: Some(Flaw::of(&first.of, Harm::OtherSpelling, advice::QUOTED.0, advice::QUOTED.1)),
             ..Entry::giving(Sql::Text)
         }),
+        (F::Hex, Sql::Untyped(Origin::Member)) if first.of.is_of_mysql() => {
+            Some(Entry::giving(Sql::Text).reading([Read::MemberText]))
+        }
         // No source has these with this meaning. They read a value as tablets get it.
         (F::Hex | F::Base64 | F::Typeof, _) => Some(Entry::giving(Sql::Text)),
         (F::StX | F::StY, _) => Some(Entry::giving(Sql::Real)),
