@@ -41,6 +41,9 @@ day. [The manual](../docs/README.md) describes today's.
 | [Converting older state in one place](older-state-in-one-place.md) | Current |
 | [Reading ahead of a commit](reading-ahead-of-a-commit.md) | Current |
 | [A source's state, apart from the cluster's](a-sources-state-apart-from-the-clusters.md) | Current |
+| [A restore that a failover hides has no fix at a fair price](a-restore-that-a-failover-hides.md) | Current |
+| [Removing deleted rows at the commit](removing-rows-at-the-commit.md) | Current |
+| [Several sources in one log](several-sources-in-one-log.md) | Current |
 
 ## Schema changes
 
@@ -60,6 +63,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [Serve held tablets the last checkpoint before the hold](serving-held-tablets.md) | Replaced by [held-tablets-wait](held-tablets-wait.md) |
 | [A held tablet gets an exact checkpoint, or waits](held-tablets-wait.md) | Current |
 | [Follow renames by identity](following-renames.md) | Current |
+| [Holds for one tenant](holds-for-one-tenant.md) | Current |
 
 ## Sync configs and deploys
 
@@ -87,6 +91,10 @@ day. [The manual](../docs/README.md) describes today's.
 | [Documents in sync rules, and what an absent field may decide](documents-and-absent-fields.md) | Current |
 | [NULL as the source means it](null-as-the-source-means-it.md) | Current |
 | [One closed table chooses each operator, and refuses the rest](one-closed-table-of-types.md) | Current |
+| [The first rows and the totals of each group are kept at ingest](groups-at-ingest.md) | Current |
+| [A table with a key and no `id` gets ids of its key, and queries can round](ids-of-keys-and-functions-for-tiles.md) | Current |
+| [Selected values follow the source](selected-values-follow-the-source.md) | Current |
+| [Tags and shards in the compiler](tags-and-shards-in-the-compiler.md) | Current |
 
 ## The store and compaction
 
@@ -107,6 +115,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [Indexes by the page](indexes-by-the-page.md) | Current |
 | [Merging in segments](merging-in-segments.md) | Current |
 | [Packing a row once, on the leader](packing-on-the-leader.md) | Current |
+| [Touched sets](touched-sets.md) | Current |
 
 ## The cluster
 
@@ -191,6 +200,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [An upload path to copy](an-upload-path-to-copy.md) | Current |
 | [Back to rustls's records](back-to-rustls-records.md) | Current |
 | [Long values, compressed once](long-values-compressed-once.md) | Current |
+| [A package for uploads](a-package-for-uploads.md) | Current |
 
 ## Operating it
 
@@ -207,6 +217,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [Testing a Helm chart with no container runtime](a-chart-without-a-cluster.md) | Current |
 | [Where the list of devices and the revocations live](devices-and-revocations.md) | Current |
 | [Revoking several devices at once](revoking-several-devices-at-once.md) | Current |
+| [Ephemeral replicas](ephemeral-replicas.md) | Current |
 
 ## Tests
 
@@ -658,3 +669,6 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [An SDK with a huge number was refused for good](bug-an-sdk-with-a-huge-number-was-refused-for-good.md)
 - [Commands misread an old node in mid-upgrade](bug-commands-misread-an-old-leader.md)
 - [`status` overlooked an old replica with no name](bug-status-overlooked-an-old-replica-with-no-name.md)
+- [A test's bucket had arrived before its peer was paused](bug-a-shelf-had-arrived-before-its-peer-was-paused.md)
+- [Documents were compared as they are synced](bug-documents-compared-as-they-are-synced.md)
+- [Grants missed rows that are spelt otherwise](bug-grants-missed-other-spellings.md)
