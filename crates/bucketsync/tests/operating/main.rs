@@ -15,6 +15,7 @@ mod erasure;
 mod explain;
 mod extreme_keys;
 mod far_sites;
+mod groups;
 mod joins;
 mod last_release;
 mod lifecycle;
