@@ -47,7 +47,7 @@ of all sources' tables with their tags, finds ties across sources. Shards whose 
 one would have missed the other. Ties between two kinds of database now have a short list of their own.
 
 **Another** was that a deploy is the only time to look across sources. A migration of the directory from `integer` to `text` passed its own review, and the denial then missed. So each source's review also has the others' last
-descriptions, and keeps the errors whose causes lie on both sides. A source whose columns change has the others reviewed again, since that may end their holds.
+descriptions, and keeps the errors that neither side has alone. Two shards that each agree with themselves, on different types, needed a rule of their own, since a review takes one table's kinds at a time. A source whose columns change has the others reviewed again, since that may end their holds.
 
 ## `same_shard`
 

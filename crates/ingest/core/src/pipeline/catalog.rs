@@ -141,11 +141,11 @@ fn described_for_others(state: &State, id: SourceId) -> Vec<SourceTable> {
     source_tables(tables.filter_map(|it| it.description.as_deref()))
 }
 
-/// One of each kind, under each tag that the writer's source lacks.
+/// One of each kind, under each of their tags.
 fn tables_of_others(writer: &SourceWriter) -> Vec<SourceTable> {
     let (state, mut all) = (writer.state(), BTreeMap::<_, Vec<_>>::new());
-    for id in state.sources.ids() {
-        for tag in state.sources[id].tags.difference(&writer.source().tags) {
+    for id in state.sources.ids().filter(|it| *it != writer.id) {
+        for tag in &state.sources[id].tags {
             for table in described_for_others(state, id) {
                 let table = SourceTable { tag: Some(tag.clone()), ..table };
                 let kinds = all.entry((tag, table.schema.clone(), table.name.clone())).or_default();

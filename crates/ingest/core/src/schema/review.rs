@@ -27,7 +27,7 @@ const MISSING_TABLES_NAMED: usize = 100;
 pub struct Review<'a> {
     pub rules: &'a Rules,
     pub schema: &'a SourceSchema,
-    /// The other sources' tables, under the tags that this one lacks.
+    /// The other sources' tables, with their tags.
     pub others: &'a [bucketsync_rules::SourceTable],
     pub database: Database,
     pub judge: &'a dyn Judge,

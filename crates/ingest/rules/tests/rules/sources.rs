@@ -228,6 +228,28 @@ fn two_kinds_of_database_are_tied_only_by_values_that_both_write_alike() {
     assert!(is_refused(ColumnType::Time, ColumnType::Time, true));
 }
 
+#[test]
+fn shards_that_are_each_right_by_themselves_must_agree_if_rows_match_across_them() {
+    let query = "SELECT * FROM t WHERE a NOT IN (SELECT a FROM shares WHERE who = auth.user_id())";
+    let shard =
+        |class: ColumnType| ["t", "shares"].map(|name| table("default", name, class.clone(), Nuance::None));
+    let own = shard(ColumnType::Integer).map(|it| SourceTable { tag: None, ..it });
+    let is_refused = |sources: Json, other: ColumnType| {
+        let plan = compile(&[query], sources, &usual()).unwrap();
+        let found = plan.review(&[shard(ColumnType::Integer), shard(other.clone())].concat());
+        let is_held = !plan.of_source(&usual(), 1).faults_across(&own, &shard(other)).is_empty();
+        [found.iter().any(|it| it.severity == Severity::Error), is_held]
+    };
+    assert_eq!(is_refused(json!({"unordered": "default"}), ColumnType::Text), [true; 2]);
+    assert_eq!(is_refused(json!({"unordered": "default"}), ColumnType::BigInteger), [false; 2]);
+    assert_eq!(is_refused(json!({"same_shard": true}), ColumnType::Text), [false; 2]);
+
+    // A shard is not blamed for what is wrong in another alone.
+    let [rows, _] = shard(ColumnType::Uuid);
+    let plan = compile(&[query], json!({"same_shard": true}), &usual()).unwrap().of_source(&usual(), 1);
+    assert!(plan.faults_across(&own, &[rows, shard(ColumnType::Integer)[1].clone()]).is_empty());
+}
+
 /// Under `same_shard`, a user gets what the query gives on each shard by itself, beside the directory.
 #[test]
 fn same_shard_gives_the_union_of_each_shards_answer() {

@@ -3,17 +3,21 @@
 //! The table of types says what one database makes of two of its own values. But Postgres and MySQL sync one moment, or one decimal, in
 //! different forms, so a grant on it would miss, and a denial would fail to deny.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
+use super::super::branch::Branch;
+use super::super::query::{Query, Term};
 use super::super::report::{Problem, Report, Span};
 use super::Split;
 use super::types::{Sql, Type, Typed, Typing};
+use crate::selection::Field;
 use crate::typing::Origin;
 
 pub fn check(Split { query, branches }: &Split, typing: &Typing, report: &mut Report) {
     if !typing.has_several_sources() {
         return;
     }
+    branches.iter().for_each(|branch| check_shards(query, branch, typing, report));
     let inner = branches.iter().flat_map(|it| it.inner(&query.sources)).map(|it| it.branch);
     for test in branches.iter().chain(inner).flat_map(|it| &it.tests) {
         // A table's kind is told from its columns, which could mislead within one source.
@@ -24,6 +28,42 @@ pub fn check(Split { query, branches }: &Split, typing: &Typing, report: &mut Re
         });
         if tags.len() > 1 {
             visit(&typing.of(&test.value), &test.span, report);
+        }
+    }
+}
+
+/// Two shards may each be right by themselves, and give a key two types. Then no review of one table at a time finds that their rows
+/// never match.
+fn check_shards(query: &Query, branch: &Branch, typing: &Typing, report: &mut Report) {
+    let inner = branch.inner(&query.sources);
+    let tests = || inner.iter().map(|it| it.branch).chain([branch]).flat_map(|it| &it.tests);
+    let tag = |id| query.sources.table(id).map(|it| &it.pattern.tag.name);
+    let mut in_one_shard = HashSet::new();
+    for test in tests() {
+        test.value.visit_leaves(&mut |term| {
+            if let Term::Field(id, Field::Shard) = term {
+                in_one_shard.insert(tag(*id));
+            }
+        });
+    }
+    for test in tests() {
+        let mut mixed = BTreeSet::new();
+        test.value.visit_leaves(&mut |term| {
+            if let Term::Field(id, Field::Column(name)) = term
+                && typing.has_several_sorts(*id, name)
+            {
+                mixed.insert(*id);
+            }
+        });
+        let tags = HashSet::<_>::from_iter(mixed.iter().map(|id| tag(*id)));
+        if mixed.len() > 1 && !(tags.len() == 1 && tags.is_subset(&in_one_shard)) {
+            let message =
+                "this matches rows across shards, and the shards give these columns different types";
+            report.error(Problem::new(
+                test.span.clone(),
+                message,
+                "give each column one type in every shard",
+            ));
         }
     }
 }

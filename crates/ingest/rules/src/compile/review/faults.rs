@@ -26,7 +26,7 @@ impl Plan {
         if tables.iter().any(SourceTable::has_documents) {
             faults.extend(self.document_faults(tables));
         }
-        faults.extend(self.faults_of_queries(tables.iter().collect(), |_| true));
+        faults.extend(self.faults_of_queries(tables.iter().collect()));
         faults
     }
 
@@ -35,18 +35,15 @@ impl Plan {
         if others.is_empty() {
             return Vec::new();
         }
-        let has_both = |causes: &[&TablePattern]| {
-            causes.iter().any(|it| it.tag.is_foreign) && causes.iter().any(|it| !it.tag.is_foreign)
-        };
-        self.faults_of_queries(own.iter().chain(others).collect(), has_both)
+        let apart = [own, others].map(|tables| self.faults_of_queries(tables.iter().collect()));
+        let mut faults = self.faults_of_queries(own.iter().chain(others).collect());
+        faults.retain(|fault| {
+            !fault.tables.is_empty() && apart.iter().flatten().all(|it| it.error != fault.error)
+        });
+        faults
     }
 
-    /// Those errors whose causes are wanted.
-    fn faults_of_queries(
-        &self,
-        all: Vec<&SourceTable>,
-        is_wanted: impl Fn(&[&TablePattern]) -> bool,
-    ) -> Vec<Fault> {
+    fn faults_of_queries(&self, all: Vec<&SourceTable>) -> Vec<Fault> {
         let (mut faults, mut report) = (Vec::new(), Report::new(&self.queries.config));
         for (entry, stream) in self.queries.entries.iter().zip(self.streams.values()) {
             let parameters = || entry.iter().filter(|it| it.query.language == Language::Parameters);
@@ -54,10 +51,7 @@ impl Plan {
                 // A data query has the types of its parameters from the parameter queries.
                 let context = parameters().filter(|_| split.query.language == Language::Data);
                 let queries = Vec::from_iter(context.chain([split]));
-                for (problem, causes) in trace_errors(&queries, &all, &mut report)
-                    .into_iter()
-                    .filter(|(_, causes)| is_wanted(causes))
-                {
+                for (problem, causes) in trace_errors(&queries, &all, &mut report) {
                     let Problem { span, message, fix } = problem;
                     let error =
                         Diagnostic { severity: Severity::Error, message, fix, place: report.place(&span) };

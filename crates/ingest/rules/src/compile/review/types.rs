@@ -110,6 +110,12 @@ impl<'t, 'p> Typing<'t, 'p> {
         self.tables.iter().flatten().any(|it| it.tag.is_some())
     }
 
+    /// Whether the tables that match a source differ in this column's type, other than by its width.
+    pub fn has_several_sorts(&self, source: SourceId, column: &str) -> bool {
+        let mut types = self.tables[source].iter().filter_map(|table| of_column(table, column));
+        types.next().is_some_and(|first| types.any(|it| it.sql != first.sql))
+    }
+
     pub fn of<'e>(&self, expr: &'e Scalar) -> Typed<'e, 't> {
         Typed::new(expr, self)
     }
