@@ -26,3 +26,15 @@ The receipt's key is the same as the copied code's, so an upload that was in fli
 **Left out.** Backends in other languages, and MySQL or MongoDB. Two apps that give one name to different columns cannot both be served, since a write does not say which it means.
 
 **Tests.** `uploads.test.ts`, `uploads-device.test.ts`, and the last two of `example.test.ts`, which run the stock web SDK in Chromium.
+
+## What a trial from the manual found
+
+The package was installed in an empty folder, and driven by the Node SDK against tables that were not the example's. Each fault has a test that failed before its mend.
+
+| Fault | Options | Choice |
+| --- | --- | --- |
+| 9007199254740993 was stored as …992, with no error. The SDK parses its queue with `JSON.parse`. | Refuse such numbers; read them again | They are read again from `ps_crud` as text. Only a write that has such a number costs a query. |
+| With `stamps` but no trigger, `'refuse'` overwrote the office's edit. With neither, as in the page's own first example, every edit was refused as "this version of the app no longer fits". | Refuse and keep; throw | The backend throws, with the SQL to run. The fault is the backend's, and an office should not have to apply each upload again. |
+| `RAISE … USING ERRCODE = 'PT403'` was retried for ever, so the device never synced again | List more codes; go by who raised it | Whatever PL/pgSQL's `RAISE` throws is a refusal in its own words, unless its code is one of a passing failure |
+| An app that deleted a parent and then its children was always refused under `ON DELETE CASCADE`. Two users who deleted one row also cost the second all of her transaction. | Ignore a deletion that finds no row, which loses one that a policy hides; note which rows were visible at the start, which an upload can itself change; look past the policies | The backend looks with its own role and `row_security = off`, which either sees every row or fails. A failure still refuses. |
+| An array or a composite was refused in the very form in which it is synced | Convert it in JavaScript, which rounds large integers; let Postgres convert it | `json_to_record`. Ranges are left to the app. |

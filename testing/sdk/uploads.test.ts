@@ -215,3 +215,68 @@ test('a mistake in the options is named at once', () => {
   ] as const)
     expect(() => backend({ tables: { jobs: jobs as object } })).toThrow(words);
 });
+
+/** A table that devices may write to, with the row `a`, and a way to send one write of that row. */
+async function tableOf(name: string, columns: string, conflicts: 'refuse' | 'device-wins' = 'device-wins') {
+  await testbed.sql(`
+    CREATE TABLE ${name} (id text PRIMARY KEY, ${columns});
+    GRANT ALL ON ${name} TO app_user;
+    INSERT INTO ${name} (id) VALUES ('a')`);
+  const to = backend({ tables: { [name]: { conflicts } } });
+  return (data: Write['data'], op = 'PATCH', id = 'a') =>
+    send(uploadOf('a', { op, table: name, id, data }), 'tech-1', to);
+}
+
+test("a trigger's exception refuses in its own words whatever its code, unless that asks for a retry", async () => {
+  const write = await tableOf('guarded', 'code text');
+  await testbed.sql(`
+    CREATE FUNCTION guard() RETURNS trigger LANGUAGE plpgsql AS $$
+      BEGIN RAISE EXCEPTION 'the job is closed' USING ERRCODE = NEW.code; END $$;
+    CREATE TRIGGER guard BEFORE UPDATE ON guarded FOR EACH ROW EXECUTE FUNCTION guard()`);
+  for (const code of ['P0001', 'PT403', '23514', '55000'])
+    expect(await write({ code })).toBe('the job is closed');
+  await expect(write({ code: '40001' })).rejects.toThrow('the job is closed');
+});
+
+test('a table that cannot show conflicts takes no edit, and the error says what it lacks', async () => {
+  const write = await tableOf('unstamped', 'note text', 'refuse');
+  const upload = () => write({ note: 'device' });
+  await expect(upload()).rejects.toThrow('CREATE TRIGGER stamp');
+  await testbed.sql('ALTER TABLE unstamped ADD stamps jsonb');
+  await expect(upload()).rejects.toThrow('CREATE TRIGGER stamp');
+  await testbed.sql(
+    'CREATE TRIGGER s BEFORE INSERT OR UPDATE ON unstamped FOR EACH ROW EXECUTE FUNCTION stamp()',
+  );
+  expect([await upload(), await backend().refused()]).toEqual([null, []]);
+});
+
+test('deleting a row that has gone refuses nothing', async () => {
+  const [gone, edited] = [await synced(), await synced()];
+  await testbed.sql('DELETE FROM inspections WHERE id = $1', gone.id);
+  expect(await send(uploadOf('a', gone.remove, edited.patch({ title: 'second' })))).toBeNull();
+  expect(await stored(edited.id)).toEqual([{ title: 'second', done: false }]);
+  // The search for the row must not leave later writes with the backend's own rights.
+  expect(await send(uploadOf('a', gone.remove, edited.remove), 'tech-2')).toContain(
+    'may no longer change it',
+  );
+  expect(await stored(edited.id)).toHaveLength(1);
+});
+
+test('arrays and composites are taken in the form in which they are synced', async () => {
+  await testbed.sql('CREATE TYPE part AS (count int8, name text); CREATE DOMAIN labels AS text[]');
+  const write = await tableOf('nested', 'tags labels, grid int8[], part part, doc jsonb');
+  const data = {
+    tags: '["a,b",null]',
+    grid: '[[9007199254740993]]',
+    part: '{"count":1,"name":"x"}',
+    doc: '[1]',
+  };
+  expect([await write(data), await write(data, 'PUT', 'b')]).toEqual([null, null]);
+  const row = { tags: '{"a,b",NULL}', grid: '{{9007199254740993}}', part: '(1,x)', doc: '[1]' };
+  const read = () =>
+    testbed.sql('SELECT tags::text, grid::text, part::text, doc::text FROM nested ORDER BY id');
+  expect(await read()).toEqual([row, row]);
+  expect(await write({ tags: '{c}', grid: null })).toBeNull();
+  expect(await read()).toEqual([{ ...row, tags: '{c}', grid: null }, row]);
+  expect(await write({ grid: '[1,' })).toBe('one of its values is not allowed');
+});

@@ -15,6 +15,7 @@ export interface Entry {
 /** What is used of the SDK's database. */
 export interface Database {
   getClientId(): Promise<string>;
+  getAll<Row>(sql: string, parameters: unknown[]): Promise<Row[]>;
   getNextCrudTransaction(): Promise<{ crud: Entry[]; complete(): Promise<void> } | null>;
 }
 

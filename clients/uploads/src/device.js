@@ -45,14 +45,36 @@ export async function post(url, content = {}, options = {}) {
 }
 
 /**
+ * The SDK rounds an integer past 2^53 when it parses its queue. So those are read again, as text.
+ * @param {api.Database} db
  * @param {api.Entry} entry
- * @returns {api.Write}
  */
-function writeOf({ op, table, id, opData, previousValues }) {
+async function exactData(db, { clientId, opData }) {
+  /** @param {unknown} value */
+  const isRounded = (value) => typeof value === 'number' && Math.abs(value) > Number.MAX_SAFE_INTEGER;
+  if (!opData || !Object.values(opData).some(isRounded)) return opData;
+  /** @type {{ name: string, digits: string }[]} */
+  const integers = await db.getAll(
+    `SELECT field.key AS name, CAST(field.value AS text) AS digits
+     FROM ps_crud, json_each(ps_crud.data, '$.data') AS field WHERE ps_crud.id = ? AND field.type = 'integer'`,
+    [clientId],
+  );
+  const exact = { ...opData };
+  for (const { name, digits } of integers) if (isRounded(exact[name])) exact[name] = digits;
+  return exact;
+}
+
+/**
+ * @param {api.Database} db
+ * @param {api.Entry} entry
+ * @returns {Promise<api.Write>}
+ */
+async function writeOf(db, entry) {
+  const { op, table, id, previousValues } = entry;
   const stamps = previousValues?.stamps;
   /** @type {unknown} */
   const seen = typeof stamps === 'string' ? JSON.parse(stamps) : {};
-  return { op, table, id, data: opData, seen: /** @type {api.Stamps} */ (seen) };
+  return { op, table, id, data: await exactData(db, entry), seen: /** @type {api.Stamps} */ (seen) };
 }
 
 /**
@@ -88,7 +110,7 @@ export function uploadTo(url, options) {
     const upload = {
       device: await db.getClientId(),
       sequence: entries[0].clientId,
-      writes: entries.map(writeOf),
+      writes: await Promise.all(entries.map((entry) => writeOf(db, entry))),
       appVersion: options.appVersion,
     };
     const { refusal, isKept } = await send(url, upload, options);

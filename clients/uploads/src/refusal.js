@@ -36,9 +36,17 @@ const WORDS = {
   44: BAD_VALUE,
   54: 'it is too large',
   P0: BAD_VALUE,
-  // The app's own trigger has chosen these words, with `RAISE`.
-  P0001: ({ message }) => message,
 };
+
+/** The codes by which an app's trigger asks for another try: a rollback, a lack of resources, a shutdown or a lock. */
+const PASSING = /^(08|40|53|57|58|55P03)/;
+
+/**
+ * The app's own trigger has chosen these words with `RAISE`, and may have given them any code.
+ * @param {DatabaseError} error
+ */
+const raised = ({ code = '', routine, message }) =>
+  code === 'P0001' || (routine === 'exec_stmt_raise' && !PASSING.test(code)) ? message : undefined;
 
 /**
  * @param {unknown} thrown
@@ -50,8 +58,8 @@ export function asRefusal(thrown, reasons) {
   if (!(thrown instanceof Error && 'severity' in thrown)) return undefined;
   const error = /** @type {DatabaseError} */ (thrown);
   const { code = '', constraint = '' } = error;
-  const words = WORDS[code] ?? WORDS[code.slice(0, 2)];
-  if (!words) return undefined;
+  const words = raised(error) ?? WORDS[code] ?? WORDS[code.slice(0, 2)];
+  if (words === undefined) return undefined;
   const general = typeof words === 'string' ? words : words(error);
   const detail = [error.message, error.detail].filter(Boolean).join('. ');
   return new Refusal(Object.hasOwn(reasons, constraint) ? reasons[constraint] : general, detail);

@@ -5,9 +5,11 @@
 
 import { OUT_OF_DATE, Refusal } from './refusal.js';
 import { VERDICTS } from './shape.js';
+import { checkStamps, describe, slot } from './table.js';
 
 /** @import { PoolClient } from 'pg' */
 /** @import * as api from './backend-api.js' */
+/** @import { Table } from './table.js' */
 
 /**
  * Puts each value under its column's present name. Of two values for one column, that of the later name stays.
@@ -26,41 +28,64 @@ function underPresentNames(values, { formerNames = {}, droppedColumns = [] }) {
   return named;
 }
 
+class MissingRow extends Refusal {
+  constructor() {
+    super('it has been deleted, or you may no longer change it');
+  }
+}
+
 /** One row, by its `id`. */
 class Row {
   /**
    * @param {PoolClient} postgres
-   * @param {string[]} table Its schema, if one is named, and its name.
+   * @param {Table} table
    * @param {string} id
    */
   constructor(postgres, table, id) {
     this.postgres = postgres;
-    this.table = table.map((name) => postgres.escapeIdentifier(name)).join('.');
+    this.table = table;
     this.id = id;
   }
 
   /** @param {Map<string, unknown>} values */
   async insert(values) {
     const columns = ['id', ...values.keys()].map((name) => this.postgres.escapeIdentifier(name));
-    const slots = columns.map((_, index) => `$${index + 1}`);
-    const sql = `INSERT INTO ${this.table} (${columns.join()}) VALUES (${slots.join()})`;
+    const slots = ['$1', ...[...values].map((column, at) => slot(this.table, column, at + 2))];
+    const sql = `INSERT INTO ${this.table.name} (${columns.join()}) VALUES (${slots.join()})`;
     await this.postgres.query(sql, [this.id, ...values.values()]);
   }
 
   /** @param {Map<string, unknown>} values */
   async update(values) {
     if (values.size === 0) return;
-    const set = [...values.keys()].map((name, at) => `${this.postgres.escapeIdentifier(name)} = $${at + 2}`);
-    await this.#find(`UPDATE ${this.table} SET ${set.join()} WHERE id = $1`, ...values.values());
+    const set = [...values].map(
+      (column, at) => `${this.postgres.escapeIdentifier(column[0])} = ${slot(this.table, column, at + 2)}`,
+    );
+    await this.#find(`UPDATE ${this.table.name} SET ${set.join()} WHERE id = $1`, ...values.values());
   }
 
   async delete() {
-    await this.#find(`DELETE FROM ${this.table} WHERE id = $1`);
+    await this.#find(`DELETE FROM ${this.table.name} WHERE id = $1`);
+  }
+
+  /** Whether the row is sure not to exist, rather than hidden from the user. This looks with the backend's own rights. */
+  async isGone() {
+    if (this.table.isView) return false;
+    // With `row_security` off, a policy that could hide the row makes the query fail.
+    await this.postgres.query('SAVEPOINT search; SET LOCAL ROLE NONE; SET LOCAL row_security = off');
+    const isGone = await this.postgres.query(`SELECT FROM ${this.table.name} WHERE id = $1`, [this.id]).then(
+      ({ rowCount }) => rowCount === 0,
+      () => false,
+    );
+    await this.postgres.query('ROLLBACK TO search; RELEASE search');
+    return isGone;
   }
 
   /** Also locks the row. */
   async stamps() {
-    return (await this.#find(`SELECT stamps FROM ${this.table} WHERE id = $1 FOR UPDATE`))[0].stamps ?? {};
+    return (
+      (await this.#find(`SELECT stamps FROM ${this.table.name} WHERE id = $1 FOR UPDATE`))[0].stamps ?? {}
+    );
   }
 
   /**
@@ -70,12 +95,15 @@ class Row {
   async #find(sql, ...values) {
     /** @type {import('pg').QueryResult<{ stamps: api.Stamps | null }>} */
     const { rowCount, rows } = await this.postgres.query(sql, [this.id, ...values]);
-    if (!rowCount) throw new Refusal('it has been deleted, or you may no longer change it');
+    if (!rowCount) throw new MissingRow();
     return rows;
   }
 }
 
 export class Writer {
+  /** @type {Map<string, Table>} */
+  #described = new Map();
+
   /**
    * @param {PoolClient} postgres
    * @param {Record<string, api.TableOptions>} tables
@@ -103,11 +131,29 @@ export class Writer {
       throw new Refusal(OUT_OF_DATE, `${JSON.stringify(write.table)} is not among the backend's tables`);
     const table = this.tables[write.table];
     const name = [...(table.schema ? [table.schema] : []), table.table ?? write.table];
-    const row = new Row(this.postgres, name, write.id);
+    const described = this.#described.get(write.table) ?? (await describe(this.postgres, name));
+    this.#described.set(write.table, described);
+    const row = new Row(this.postgres, described, write.id);
     const values = underPresentNames(write.data, table);
     if (write.op === 'PUT') return row.insert(values);
+    try {
+      await this.#change(row, table, write, values);
+    } catch (error) {
+      // Somebody else, or a cascade, has made the same deletion.
+      const isDone = write.op === 'DELETE' && error instanceof MissingRow && (await row.isGone());
+      if (!isDone) throw error;
+    }
+  }
 
+  /**
+   * @param {Row} row
+   * @param {api.TableOptions} table
+   * @param {api.Write} write
+   * @param {Map<string, unknown>} values
+   */
+  async #change(row, table, write, values) {
     const hasStamps = table.conflicts !== 'device-wins';
+    if (hasStamps) checkStamps(row.table);
     const conflicts = hasStamps ? await this.#conflicts(row, table, write, values) : [];
     const rule = this.rule ?? table.conflicts ?? 'refuse';
     const lost = await this.#settle(conflicts, rule, { ...write, data: Object.fromEntries(values) });
