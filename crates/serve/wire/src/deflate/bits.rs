@@ -33,6 +33,19 @@ impl<'a> Bits<'a> {
         self.put(0, self.partial_bits.wrapping_neg() % 8);
     }
 
+    /// For a caller that packs bits itself: the output after the whole bytes, the bits of the partial byte, and their number.
+    #[cfg(target_arch = "x86_64")]
+    pub fn unwritten(&mut self) -> (&mut [u8], u64, u32) {
+        (&mut self.output[self.whole_bytes..], self.partial, self.partial_bits)
+    }
+
+    /// Takes over again from a caller that has written so many whole bytes, and has these bits left.
+    #[cfg(target_arch = "x86_64")]
+    pub fn advance(&mut self, whole_bytes: usize, partial: u64, partial_bits: u32) {
+        self.whole_bytes += whole_bytes;
+        (self.partial, self.partial_bits) = (partial, partial_bits);
+    }
+
     pub fn written(self) -> &'a [u8] {
         &self.output[..self.whole_bytes]
     }

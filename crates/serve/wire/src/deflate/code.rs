@@ -7,32 +7,35 @@ use super::huffman::{self, Code};
 use super::tokens::{FIRST_BITS, FIRST_DISTANCE, FIRST_LENGTH, KINDS, MAX_LENGTH, Token};
 use crate::Effort;
 
-const END_OF_BLOCK: usize = 256;
-const LITERAL_AND_LENGTH_SYMBOLS: usize = 286;
-const DISTANCE_SYMBOLS: usize = 30;
+pub const END_OF_BLOCK: usize = 256;
+pub const LITERAL_AND_LENGTH_SYMBOLS: usize = 286;
+pub const DISTANCE_SYMBOLS: usize = 30;
 
 /// With more tokens than this, a quick block's code is made for a sample of them.
 const COUNTED_TOKENS: usize = 8 << 10;
 /// A code of the block's own takes about 50 bytes to describe, which a block with fewer tokens never earns.
-const TINY_BLOCK_TOKENS: usize = 64;
+pub const TINY_BLOCK_TOKENS: usize = 64;
 /// About 8 kB of rows. A longer block always gets a code of its own.
-const SHORT_BLOCK_TOKENS: usize = 4096;
+pub const SHORT_BLOCK_TOKENS: usize = 4096;
 /// The [`USUAL`] code suits a block whose tokens take at most this many half bits each in it.
-const MOST_USUAL_HALF_BITS: usize = 13;
+pub const MOST_USUAL_HALF_BITS: usize = 13;
+/// No ready code is longer, so that the vector encoder can use them too.
+pub const READY_CODE_BITS: u8 = 12;
 
 /// For each kind of token: its bits at the top of a word, and their number in the lowest byte.
 type Spellings = [u64; KINDS];
 
 /// A code that is made once, for many blocks.
-struct ReadyCode {
+pub struct ReadyCode {
     /// What a block in it starts with, as words and their numbers of bits.
-    header: Vec<(u64, u32)>,
+    pub header: Vec<(u64, u32)>,
+    pub symbols: Vec<Code>,
+    pub distances: Vec<Code>,
     spellings: Spellings,
-    end: Code,
 }
 
 /// The code that every decoder knows (section 3.2.6).
-static FIXED: LazyLock<ReadyCode> = LazyLock::new(|| {
+pub static FIXED: LazyLock<ReadyCode> = LazyLock::new(|| {
     let bits = |symbol| match symbol {
         144..256 => 9,
         256..280 => 7,
@@ -45,7 +48,7 @@ static FIXED: LazyLock<ReadyCode> = LazyLock::new(|| {
 
 /// A code for a few rows in the Latin alphabet, with their ids and numbers. Making a code takes twice as long as the rest of
 /// compressing a live update, and saves only 3% of its bytes over this one.
-static USUAL: LazyLock<ReadyCode> = LazyLock::new(|| {
+pub static USUAL: LazyLock<ReadyCode> = LazyLock::new(|| {
     let symbol_weight = |symbol: usize| match u8::try_from(symbol) {
         Ok(0 | b'0'..=b'9' | b'a'..=b'e') => 256,
         Ok(b'"' | b'-' | b' ' | b't' | b'o' | b'i' | b'n' | b'r' | b's') => 192,
@@ -59,8 +62,9 @@ static USUAL: LazyLock<ReadyCode> = LazyLock::new(|| {
     };
     // From 33 bytes to 2 kB.
     let distance_weight = |symbol| if (10..22).contains(&symbol) { 16 } else { 1 };
-    let symbols = huffman::codes::<LITERAL_AND_LENGTH_SYMBOLS>(std::array::from_fn(symbol_weight), 15);
-    let distances = huffman::codes::<DISTANCE_SYMBOLS>(std::array::from_fn(distance_weight), 15);
+    let symbols =
+        huffman::codes::<LITERAL_AND_LENGTH_SYMBOLS>(std::array::from_fn(symbol_weight), READY_CODE_BITS);
+    let distances = huffman::codes::<DISTANCE_SYMBOLS>(std::array::from_fn(distance_weight), READY_CODE_BITS);
     let mut header = Vec::new();
     write_header(&symbols, &distances, |value, bits| match header.last_mut() {
         Some((word, filled)) if *filled + bits <= 56 => {
@@ -73,10 +77,15 @@ static USUAL: LazyLock<ReadyCode> = LazyLock::new(|| {
 
 impl ReadyCode {
     fn new(header: Vec<(u64, u32)>, symbols: &[Code], distances: &[Code]) -> Self {
-        Self { header, spellings: spellings(symbols, distances), end: symbols[END_OF_BLOCK] }
+        Self {
+            header,
+            symbols: symbols.into(),
+            distances: distances.into(),
+            spellings: spellings(symbols, distances),
+        }
     }
 
-    fn header_bits(&self) -> usize {
+    pub fn header_bits(&self) -> usize {
         self.header.iter().map(|&(_, bits)| bits as usize).sum()
     }
 
@@ -164,7 +173,7 @@ pub fn write_block<'a>(tokens: &[Token], effort: Effort, output: &'a mut [u8]) -
     }
     let mut out = Bits::new(output);
     ready.header.iter().for_each(|&(value, bits)| out.put(value, bits));
-    let len = write_tokens(tokens, &ready.spellings, ready.end, out);
+    let len = write_tokens(tokens, &ready.spellings, ready.symbols[END_OF_BLOCK], out);
     &output[..len]
 }
 
@@ -191,17 +200,23 @@ fn write_tokens(tokens: &[Token], spellings: &Spellings, end: Code, mut out: Bit
         }
     }
     one_by_one(rest, &mut out);
+    end_block(end, out).len()
+}
+
+/// Writes the end of a block, and then an empty stored block. Returns all that `out` then holds.
+#[inline(always)]
+pub fn end_block(end: Code, mut out: Bits<'_>) -> &[u8] {
     out.put_code(end);
     out.put(0, 3);
     out.pad_to_byte();
     out.put(0xffff_0000, 32);
-    out.written().len()
+    out.written()
 }
 
 /// Writes a block's header (section 3.2.7): the lengths of both codes, in a third code that also has symbols for
 /// runs.
 #[inline(always)]
-fn write_header(symbols: &[Code], distances: &[Code], mut put: impl FnMut(u64, u32)) {
+pub fn write_header(symbols: &[Code], distances: &[Code], mut put: impl FnMut(u64, u32)) {
     const ORDER: [usize; 19] = [16, 17, 18, 0, 8, 7, 9, 6, 10, 5, 11, 4, 12, 3, 13, 2, 14, 1, 15];
     // Each is a symbol, and the value and number of its extra bits.
     let mut spelled = Vec::with_capacity(symbols.len() + distances.len());

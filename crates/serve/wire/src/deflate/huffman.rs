@@ -20,21 +20,37 @@ pub fn codes<const N: usize>(counts: [u32; N], max_bits: u8) -> [Code; N] {
     let leaves = &mut leaves[..used];
     leaves.sort_unstable();
 
-    // Raising the rarest counts flattens the tree. It is seldom needed, and costs next to nothing in size.
-    let mut least_count = 1;
-    let depths = loop {
-        let depths = leaf_depths::<N>(used, |leaf| (leaves[leaf] >> SYMBOL_BITS).max(least_count));
-        if depths.iter().all(|&depth| depth <= max_bits) {
-            break depths;
-        }
-        least_count *= 2;
-    };
+    // No code can be as long as the rarest symbols deserve. Raising their counts brings nearly all of them within the limit.
+    let least_count = counts.iter().sum::<u32>() >> max_bits;
+    let mut depths = leaf_depths::<N>(used, |leaf| (leaves[leaf] >> SYMBOL_BITS).max(least_count));
+    limit(&mut depths[..used], max_bits);
 
     let mut lengths = [0; N];
     for (leaf, depth) in leaves.iter().zip(depths) {
         lengths[(leaf % (1 << SYMBOL_BITS)) as usize] = depth;
     }
     canonical(lengths)
+}
+
+/// Raises the leaves that are deeper than `max_bits`, and lowers others to make room. The rarest leaves come first.
+fn limit(depths: &mut [u8], max_bits: u8) {
+    if depths.iter().all(|&depth| depth <= max_bits) {
+        return;
+    }
+    let (deepest, mut per_depth) = (usize::from(max_bits), [0usize; 16]);
+    depths.iter().for_each(|&depth| per_depth[usize::from(depth).min(deepest)] += 1);
+    let room: usize = (1..=deepest).map(|depth| per_depth[depth] << (deepest - depth)).sum();
+    for _ in 1 << deepest..room {
+        // A higher leaf goes down one level, and one of the deepest becomes its sibling.
+        let higher =
+            (1..deepest).rfind(|&depth| per_depth[depth] > 0).expect("the limit allows this many symbols");
+        per_depth[higher] -= 1;
+        per_depth[higher + 1] += 2;
+        per_depth[deepest] -= 1;
+    }
+    let limited =
+        (1..=max_bits).rev().flat_map(|depth| std::iter::repeat_n(depth, per_depth[usize::from(depth)]));
+    depths.iter_mut().zip(limited).for_each(|(depth, limited)| *depth = limited);
 }
 
 /// The one code with these lengths that a decoder will assume (section 3.2.2).

@@ -5,9 +5,11 @@
 //! whole input, tries one candidate for each word, and has 16 kB of state to clear.
 //!
 //! It works a block at a time, in two passes: find the [`matches`], then write the [`tokens`] in a Huffman [`code`]
-//! that suits them. For a slow link, a search for the [`cheapest`] tokens replaces the first pass. The output depends on
-//! nothing but the input and the effort.
+//! that suits them. For a slow link, a search for the [`cheapest`] tokens replaces the first pass. A processor that has AVX-512 does both
+//! quick passes with vectors. On one machine, the output depends on nothing but the input and the effort.
 
+#[cfg(target_arch = "x86_64")]
+mod avx512;
 mod bits;
 mod cheapest;
 mod code;
@@ -22,6 +24,9 @@ use self::tokens::Tokens;
 use crate::Effort;
 
 pub struct Deflater {
+    /// It makes the quick blocks, if the processor can run it.
+    #[cfg(target_arch = "x86_64")]
+    vectors: Option<avx512::Encoder>,
     matcher: Matcher,
     tokens: Box<tokens::Buffer>,
     /// Room for one compressed block. A token takes at most 15 bits for each byte that it stands for, and a block's
@@ -39,13 +44,28 @@ pub struct Piece<'a> {
 
 impl Deflater {
     pub fn new() -> Self {
-        Self { matcher: Matcher::new(), tokens: zeroed(), output: zeroed() }
+        Self {
+            #[cfg(target_arch = "x86_64")]
+            vectors: avx512::Encoder::new(),
+            ..Self::portable()
+        }
+    }
+
+    /// One whose output is the same on every processor.
+    pub fn portable() -> Self {
+        Self {
+            #[cfg(target_arch = "x86_64")]
+            vectors: None,
+            matcher: Matcher::new(),
+            tokens: zeroed(),
+            output: zeroed(),
+        }
     }
 
     /// Begins a piece of text that is not all JSON. There a UUID follows no quote, and is found by the words after its
     /// hyphens.
     pub fn for_records() -> Self {
-        let mut deflater = Self::new();
+        let mut deflater = Self::portable();
         deflater.matcher.last_break = b'-';
         deflater
     }
@@ -59,9 +79,14 @@ impl Piece<'_> {
     /// `plain` is all of the piece so far. For what is new in it, this appends blocks that are not final, and that end with an
     /// empty stored block.
     pub fn compress(&mut self, plain: &[u8], out: &mut Vec<u8>) {
-        let Deflater { matcher, tokens, output } = self.deflater;
+        let Deflater { matcher, tokens, output, .. } = self.deflater;
         for start in (self.done..plain.len()).step_by(MAX_BLOCK_BYTES) {
             let so_far = &plain[..plain.len().min(start + MAX_BLOCK_BYTES)];
+            #[cfg(target_arch = "x86_64")]
+            if let (Some(vectors), None) = (&mut self.deflater.vectors, &self.search) {
+                out.extend_from_slice(vectors.write_block(so_far, start, &mut output[..]));
+                continue;
+            }
             let (tokens, effort) = match &mut self.search {
                 Some(search) => (search.spell(so_far, start, tokens), Effort::Thorough),
                 None => (matcher.spell(so_far, start, Tokens::new(tokens)), Effort::Quick),
@@ -83,12 +108,17 @@ mod tests {
 
     use super::*;
 
-    /// Returns the larger of the sizes at each effort. The input goes in twice, to show that a piece ends where another can
+    /// The portable encoder, and the one that this processor gets.
+    fn deflaters() -> [Deflater; 2] {
+        [Deflater::portable(), Deflater::new()]
+    }
+
+    /// Returns the largest of the sizes from each encoder and effort. The input goes in twice, to show that a piece ends where another can
     /// start, and through two unrelated decoders.
-    fn assert_round_trip(deflater: &mut Deflater, plain: &[u8]) -> usize {
-        let size_at = |effort| {
+    fn assert_round_trip(deflaters: &mut [Deflater; 2], plain: &[u8]) -> usize {
+        let size_at = |(nth, effort): (usize, _)| {
             let mut packed = Vec::new();
-            deflater.piece(effort).compress(plain, &mut packed);
+            deflaters[nth].piece(effort).compress(plain, &mut packed);
             let stream = [&packed[..], &packed, &crate::compress::DEFLATE_END].concat();
             let mut unpacked = Vec::with_capacity(2 * plain.len() + 1);
             Decompress::new(false).decompress_vec(&stream, &mut unpacked, FlushDecompress::None).unwrap();
@@ -96,7 +126,11 @@ mod tests {
             assert!(miniz_oxide::inflate::decompress_to_vec(&stream).unwrap() == unpacked);
             packed.len()
         };
-        [Effort::Quick, Effort::Thorough].map(size_at).into_iter().max().unwrap()
+        [(0, Effort::Quick), (1, Effort::Quick), (1, Effort::Thorough)]
+            .map(size_at)
+            .into_iter()
+            .max()
+            .unwrap()
     }
 
     fn noise(len: usize, seed: u64) -> Vec<u8> {
@@ -108,7 +142,7 @@ mod tests {
 
     #[test]
     fn every_length_and_the_edges_of_the_window_and_of_a_block_survive() {
-        let mut deflater = Deflater::new();
+        let mut deflater = deflaters();
         for len in (0..600).chain(MAX_BLOCK_BYTES - 20..MAX_BLOCK_BYTES + 300).chain([
             65_535,
             65_536,
@@ -132,16 +166,18 @@ mod tests {
             };
             noise(2000, 3).into_iter().flat_map(phrase).collect::<String>().into_bytes()
         };
-        let mut used = Deflater::new();
+        let mut used = deflaters();
         for text in ["阀门生锈漏水更换检查电杆线路损坏", "абвгдежзиклмнопр", "abcdefghijklmn ,"].map(phrases)
         {
             // A code for single letters would take 10 bytes for each phrase.
             assert!(assert_round_trip(&mut used, &text) < 2000 * 7);
             for len in (2000..text.len()).step_by(997) {
-                let (mut again, mut fresh) = (Vec::new(), Vec::new());
-                used.piece(Effort::Quick).compress(&text[..len], &mut again);
-                Deflater::new().piece(Effort::Quick).compress(&text[..len], &mut fresh);
-                assert_eq!(again, fresh);
+                for (used, mut new) in used.iter_mut().zip(deflaters()) {
+                    let (mut again, mut fresh) = (Vec::new(), Vec::new());
+                    used.piece(Effort::Quick).compress(&text[..len], &mut again);
+                    new.piece(Effort::Quick).compress(&text[..len], &mut fresh);
+                    assert_eq!(again, fresh);
+                }
             }
         }
     }
@@ -153,7 +189,7 @@ mod tests {
             let letters: Vec<_> = alphabet.chars().collect();
             let text: String = noise(900, 4).into_iter().map(|at| letters[usize::from(at) % 16]).collect();
             // A letter has four bits of news, and the fixed code takes at least eight.
-            assert!(assert_round_trip(&mut Deflater::new(), text.as_bytes()) < 900 * 7 / 8, "{alphabet}");
+            assert!(assert_round_trip(&mut deflaters(), text.as_bytes()) < 900 * 7 / 8, "{alphabet}");
         }
     }
 
@@ -161,7 +197,7 @@ mod tests {
     fn counts_that_want_a_very_deep_code_get_one_within_the_limit() {
         let fibonacci = std::iter::successors(Some((1, 1)), |&(a, b)| Some((b, a + b)));
         let counts: Vec<u32> = fibonacci.take(30).map(|(count, _)| count).collect();
-        for limit in [7, 15] {
+        for limit in [5, 7, 12, 15] {
             let codes = huffman::codes::<30>(counts[..].try_into().unwrap(), limit);
             assert!(codes.iter().all(|code| (1..=limit).contains(&code.bits)));
             assert_eq!(
@@ -172,7 +208,74 @@ mod tests {
         }
     }
 
+    /// Rows of many shapes, with escapes, NULLs, long and repeated text, other scripts and bytes that are not text.
+    fn rows(count: usize, columns: usize, seed: u64) -> Vec<u8> {
+        let words = ["valve", "rusted", "клапан", "阀门生锈", "\\\"", "\\\\n", "a", "\0\0", "é", "0.25"];
+        let mut text = Vec::new();
+        for (nth, picks) in (0..).zip(noise(count * columns, seed).chunks(columns)) {
+            for (column, &pick) in (0..).zip(picks).skip(usize::from(picks[0] % 4)) {
+                let random = noise(usize::from(pick), seed ^ nth << 16 ^ column);
+                text.extend(format!(r#","column_{column}":"#).bytes());
+                match (column + seed % 64 + u64::from(pick / 224)) % 8 {
+                    0 => text.extend(b"null"),
+                    1 => text.extend(pick.to_string().bytes()),
+                    2 => text.extend(
+                        random.iter().take(32).map(|byte| b"0123456789abcdef"[usize::from(byte % 16)]),
+                    ),
+                    3 => text.extend(random.iter().take(20)),
+                    4 if pick < 8 => text.extend(words[usize::from(pick)].repeat(nth as usize % 300).bytes()),
+                    4 => text.extend(b"\"done\""),
+                    _ => random.iter().take(12).for_each(|&at| {
+                        text.extend(words[usize::from(at) % 10].bytes().chain((at > 60).then_some(b' ')))
+                    }),
+                }
+            }
+        }
+        text
+    }
+
+    #[test]
+    fn no_processor_sends_over_a_twentieth_more_than_the_portable_encoder() {
+        for (count, columns) in [(5, 8), (300, 8), (2000, 3), (100, 200)] {
+            let plain = rows(count, columns, 7);
+            let [portable, own] = deflaters().map(|mut deflater| {
+                let mut packed = Vec::new();
+                deflater.piece(Effort::Quick).compress(&plain, &mut packed);
+                packed.len()
+            });
+            assert!(own <= portable + portable / 20, "{own} bytes for {portable}, with {columns} columns");
+        }
+    }
+
     proptest! {
+        /// A WebSocket's lines are compressed so, and a decoder must hand over each part without the next.
+        #[test]
+        fn rows_survive_in_parts_of_any_size(
+            (count, columns, seed) in (1..400usize, 1..60usize, any::<u64>()),
+            parts in prop::collection::vec(prop_oneof![1..100usize, 1..5000usize, 1..300_000usize], 1..20),
+        ) {
+            let plain = rows(count, columns, seed);
+            for mut deflater in deflaters() {
+                let (mut piece, mut decoder) = (deflater.piece(Effort::Quick), Decompress::new(false));
+                let (mut packed, mut unpacked) = (Vec::new(), Vec::with_capacity(plain.len() + 1));
+                for part in parts.iter().chain([&plain.len()]) {
+                    let (start, end) = (packed.len(), plain.len().min(unpacked.len() + part));
+                    piece.compress(&plain[..end], &mut packed);
+                    decoder.decompress_vec(&packed[start..], &mut unpacked, FlushDecompress::None).unwrap();
+                    prop_assert_eq!(unpacked.len(), end);
+                }
+                packed.extend(crate::compress::DEFLATE_END);
+                prop_assert!(unpacked == plain && miniz_oxide::inflate::decompress_to_vec(&packed).unwrap() == plain);
+            }
+        }
+
+        /// Tokens of a bit or two are the ones that may not fill a byte together.
+        #[test]
+        fn text_of_very_few_letters_survives(len in 0..40_000usize, rarity in 1..=255u8, seed: u64, first: u8) {
+            let letter = |byte: u8| if byte < rarity { first } else { first.wrapping_add(byte % 3 + 1) };
+            assert_round_trip(&mut deflaters(), &noise(len, seed).into_iter().map(letter).collect::<Vec<_>>());
+        }
+
         #[test]
         fn any_mix_of_new_bytes_and_copies_survives(
             pieces in prop::collection::vec((any::<u64>(), 0..8u32, 0..3000usize, 1..70_000usize, 0..700usize), 1..120),
@@ -183,7 +286,7 @@ mod tests {
                 let distance = distance % plain.len() + 1;
                 (0..copied).for_each(|_| plain.push(plain[plain.len() - distance]));
             }
-            assert_round_trip(&mut Deflater::new(), &plain);
+            assert_round_trip(&mut deflaters(), &plain);
         }
     }
 }
