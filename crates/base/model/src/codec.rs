@@ -2,6 +2,8 @@
 
 pub use uuid::Uuid;
 
+pub use crate::decimal::{DECIMAL_ROOM, write_decimal};
+
 const MAX_VARINT_LEN: usize = 10;
 pub const UUID_LEN: usize = 36;
 
@@ -102,6 +104,43 @@ impl<'a> Reader<'a> {
 
     #[inline]
     pub fn str(&mut self) -> Result<&'a str, Malformed> {
-        simdutf8::basic::from_utf8(self.bytes()?).map_err(|_| Malformed("text is not UTF-8"))
+        as_text(self.bytes()?).ok_or(Malformed("text is not UTF-8"))
+    }
+}
+
+/// Checks that the bytes are UTF-8. The libraries go byte by byte through a short text, such as a row's type, id and subkey.
+#[inline(always)]
+#[allow(unsafe_code, reason = "stable Rust has no safe way from ASCII to text")]
+fn as_text(bytes: &[u8]) -> Option<&str> {
+    if let (Some(last), ..64) = (bytes.last_chunk(), bytes.len()) {
+        let any = bytes
+            .as_chunks()
+            .0
+            .iter()
+            .fold(u64::from_ne_bytes(*last), |any, word| any | u64::from_ne_bytes(*word));
+        if any & u64::from_ne_bytes([0x80; 8]) == 0 {
+            // SAFETY: the whole words and the last eight bytes cover the text, so every byte is ASCII.
+            return Some(unsafe { str::from_utf8_unchecked(bytes) });
+        }
+    }
+    simdutf8::basic::from_utf8(bytes).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_bad_byte_at_any_place_of_a_text_is_refused() {
+        for len in 1..80 {
+            let mut bytes = vec![b'a'; len];
+            assert_eq!(as_text(&bytes), Some(&*"a".repeat(len)));
+            for at in 0..len {
+                bytes[at] = 0x80;
+                assert_eq!(as_text(&bytes), None, "at {at} of {len}");
+                bytes[at] = b'a';
+            }
+        }
+        assert_eq!(as_text("клапан".as_bytes()), Some("клапан"));
     }
 }

@@ -4,6 +4,7 @@ mod ancestry;
 mod batch;
 mod catalog;
 pub mod codec;
+mod decimal;
 mod document;
 pub mod filter;
 mod holds;

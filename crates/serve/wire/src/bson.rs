@@ -2,7 +2,7 @@
 
 use bytes::{Buf, Bytes};
 
-use crate::document::{Document, Key};
+use crate::document::{Document, Key, put_decimal};
 
 const STRING: u8 = 0x02;
 const OBJECT: u8 = 0x03;
@@ -32,7 +32,7 @@ impl<'a> Bson<'a> {
     #[inline(always)]
     fn item(&mut self, kind: u8, index: usize) {
         self.0.push(kind);
-        self.put(itoa::Buffer::new().format(index));
+        put_decimal(self.0, index as u64);
         self.0.push(0);
     }
 
@@ -64,6 +64,15 @@ impl Document for Bson<'_> {
     fn word(&mut self, key: Key, value: impl AsRef<[u8]>) {
         self.field(STRING, key);
         self.string(value.as_ref());
+    }
+
+    #[inline(always)]
+    fn decimal(&mut self, key: Key, value: u64) {
+        self.field(STRING, key);
+        let start = self.0.len();
+        self.put([0; 4]);
+        self.0[start] = put_decimal(self.0, value) as u8 + 1;
+        self.0.push(0);
     }
 
     #[inline(always)]

@@ -1,5 +1,7 @@
 //! What a line needs from a format. Implementations are inlined, so each field's name becomes a constant copy.
 
+use bucketsync_model::codec::{DECIMAL_ROOM, write_decimal};
+
 /// A field's name, as each format spells it.
 #[derive(Clone, Copy)]
 pub struct Key {
@@ -26,8 +28,15 @@ pub trait Document {
     fn texts(&mut self, key: Key, items: &[&str]);
 
     /// Appends a number as a string, since JavaScript's numbers stop at 2^53.
-    #[inline(always)]
-    fn decimal(&mut self, key: Key, value: u64) {
-        self.word(key, itoa::Buffer::new().format(value));
-    }
+    fn decimal(&mut self, key: Key, value: u64);
+}
+
+/// Appends the number's digits, and returns how many they are.
+#[inline(always)]
+pub fn put_decimal(out: &mut Vec<u8>, number: u64) -> usize {
+    let start = out.len();
+    out.extend_from_slice(&[0; DECIMAL_ROOM]);
+    let len = write_decimal(number, out.last_chunk_mut().expect("the room was just added"));
+    out.truncate(start + len);
+    len
 }

@@ -2,7 +2,7 @@
 
 use std::io::Write;
 
-use crate::document::{Document, Key};
+use crate::document::{Document, Key, put_decimal};
 use crate::mask::{STRIDE, mask};
 
 pub struct Json<'a>(&'a mut Vec<u8>);
@@ -52,9 +52,20 @@ impl Document for Json<'_> {
     }
 
     #[inline(always)]
+    fn decimal(&mut self, key: Key, value: u64) {
+        self.put(key.json);
+        self.0.push(b'"');
+        put_decimal(self.0, value);
+        self.put(b"\",");
+    }
+
+    #[inline(always)]
     fn integer(&mut self, key: Key, value: i64) {
         self.put(key.json);
-        self.put(itoa::Buffer::new().format(value));
+        if value < 0 {
+            self.0.push(b'-');
+        }
+        put_decimal(self.0, value.unsigned_abs());
         self.0.push(b',');
     }
 
@@ -94,11 +105,64 @@ const fn is_special(byte: u8) -> bool {
 fn escape(out: &mut Vec<u8>, text: &str) {
     if text.len() < 16 && text.bytes().all(|byte| !is_special(byte) && (b' '..0x80).contains(&byte)) {
         out.extend_from_slice(text.as_bytes());
-    } else if text.is_ascii() {
+    } else if !escape_with_vectors(out, text.as_bytes()) {
+        escape_portably(out, text);
+    }
+}
+
+fn escape_portably(out: &mut Vec<u8>, text: &str) {
+    if text.is_ascii() {
         escape_by_strides(out, text.as_bytes());
     } else {
         escape_line_breaks(out, text);
     }
+}
+
+/// Escapes quotes and backslashes with AVX-512. Returns false, having appended nothing, if the processor lacks that, or if
+/// the text may have anything else to escape.
+#[cfg(target_arch = "x86_64")]
+#[allow(unsafe_code, reason = "the instructions are chosen when the program runs")]
+fn escape_with_vectors(out: &mut Vec<u8>, text: &[u8]) -> bool {
+    use std::arch::x86_64::*;
+
+    use crate::vector::{self, BYTES, load_padded, store};
+
+    #[target_feature(enable = "avx512bw,avx512vbmi2,bmi2,popcnt")]
+    fn escape(out: &mut Vec<u8>, text: &[u8]) -> bool {
+        /// The bytes of the text, once each follows a backslash.
+        const ODD: u64 = 0xaaaa_aaaa_aaaa_aaaa;
+        let (start, mut len, all) = (out.len(), out.len(), |byte: u8| _mm512_set1_epi8(byte as i8));
+        for at in (0..text.len()).step_by(BYTES) {
+            let (stride, count) = (load_padded(text, at), (text.len() - at).min(BYTES));
+            let is = |byte| _mm512_cmpeq_epi8_mask(stride, all(byte));
+            // Unicode's other line breaks start with one of these two bytes.
+            if _bzhi_u64(_mm512_cmplt_epu8_mask(stride, all(b' ')) | is(0xc2) | is(0xe2), count as u32) != 0 {
+                out.truncate(start);
+                return false;
+            }
+            let (specials, end) = (is(b'"') | is(b'\\'), len + count);
+            out.truncate(len);
+            out.extend_from_slice(&[0; 2 * BYTES]);
+            let halves = [_mm512_castsi512_si256(stride), _mm512_extracti64x4_epi64::<1>(stride)];
+            for (half, specials) in halves.into_iter().zip([specials as u32, (specials >> 32) as u32]) {
+                let pairs = _mm512_shldi_epi16::<8>(_mm512_cvtepu8_epi16(half), all(b'\\'));
+                let kept = ODD | _pdep_u64(specials.into(), !ODD);
+                store(&mut out[len..], _mm512_maskz_compress_epi8(kept, pairs));
+                len += kept.count_ones() as usize;
+            }
+            len = end + specials.count_ones() as usize;
+        }
+        out.truncate(len);
+        true
+    }
+
+    // SAFETY: the processor has every feature that the function enables.
+    vector::is_supported() && unsafe { escape(out, text) }
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn escape_with_vectors(_: &mut Vec<u8>, _: &[u8]) -> bool {
+    false
 }
 
 /// Escapes Unicode's other line breaks. JSON allows them in a string, but a client that uses Swift's `lines` ends the
@@ -160,6 +224,27 @@ fn escape_one_by_one(out: &mut Vec<u8>, text: &[u8]) {
             ..b' ' => escape_by_number(out, byte.into()),
             _ if is_special(byte) => out.extend_from_slice(&[b'\\', byte]),
             _ => out.push(byte),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn every_processor_escapes_alike(
+            text in prop_oneof![r#"[a"\\é]{0,300}"#, r#"["\\]{0,200}"#, "[ -~]{0,200}[\n\u{85}\u{2028}€]?[ -~]{0,70}"],
+        ) {
+            let (mut own, mut portable) = (b"before".to_vec(), b"before".to_vec());
+            escape(&mut own, &text);
+            escape_portably(&mut portable, &text);
+            prop_assert_eq!(&own, &portable);
+            let quoted = [b"\"", &own[6..], b"\""].concat();
+            prop_assert_eq!(serde_json::from_slice::<String>(&quoted).unwrap(), text);
         }
     }
 }

@@ -13,6 +13,8 @@ mod line;
 mod mask;
 mod messages;
 mod request;
+#[cfg(target_arch = "x86_64")]
+mod vector;
 mod zstd_blocks;
 
 pub use body::{Body, EncodedLines, Mark};

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use bucketsync_model::codec::{Malformed, Reader, UUID_LEN};
+use bucketsync_model::codec::{DECIMAL_ROOM, Malformed, Reader, UUID_LEN, write_decimal};
 
 use super::long_text;
 use super::symbols::Symbols;
@@ -11,12 +11,12 @@ use super::value::{
     SYMBOLS, TEXT, UUID, VERBATIM, ZSTD,
 };
 
-/// The room that a [`Decoder`] needs beyond its text, since it copies symbols at a fixed size.
-pub const SLACK: usize = 8;
+/// The room that a [`Decoder`] needs beyond its text, since it writes symbols and numbers at a fixed size.
+pub const SLACK: usize = DECIMAL_ROOM;
 
 const TOO_LONG: Malformed = Malformed("a row is longer than its entry");
 
-/// Writes one row. Its methods are inlined, so that its place stays in a register.
+/// Writes one row. Its methods are inlined, and no closure borrows it, so that its place stays in a register.
 pub struct Decoder<'a, F> {
     pub packed: Reader<'a>,
     pub context: BucketContext,
@@ -65,7 +65,10 @@ impl<'a, F: FnMut(u8)> Decoder<'a, F> {
     pub fn json(&mut self) -> Result<(), Malformed> {
         match self.packed.u8()? {
             NULL => self.put(b"null"),
-            VERBATIM => self.packed.bytes().and_then(|json| self.put(json)),
+            VERBATIM => {
+                let json = self.packed.bytes()?;
+                self.put(json)
+            }
             tag @ INTEGER..TEXT => self.number(tag),
             tag => {
                 self.put(b"\"")?;
@@ -97,7 +100,8 @@ impl<'a, F: FnMut(u8)> Decoder<'a, F> {
     fn text(&mut self, tag: u8) -> Result<(), Malformed> {
         match tag {
             UUID => {
-                self.packed.take(16).and_then(|uuid| self.uuid(uuid.try_into().expect("it has 16 bytes")))
+                let uuid = self.packed.take(16)?;
+                self.uuid(uuid.try_into().expect("it has 16 bytes"))
             }
             PARAMETER => {
                 self.uuid(self.context.parameter.ok_or(Malformed("a bucket has no parameter"))?.as_bytes())
@@ -113,8 +117,15 @@ impl<'a, F: FnMut(u8)> Decoder<'a, F> {
                 let is_whole = long_text::decompress(packed, self.advance(len as usize)?);
                 is_whole.then_some(()).ok_or(Malformed("a value does not decompress"))
             }
-            TEXT..SYMBOLS => self.sized(tag - TEXT).and_then(|text| self.put(text)),
-            SYMBOLS.. => self.sized(tag - SYMBOLS).and_then(|codes| self.symbols(codes)),
+            TEXT..SYMBOLS => {
+                let text = self.sized(tag - TEXT)?;
+                self.put(text)
+            }
+            SYMBOLS.. => {
+                let codes = self.sized(tag - SYMBOLS)?;
+                self.len = expand(codes, self.symbols, &mut self.note_code, self.out, self.len)?;
+                Ok(())
+            }
             _ => Err(Malformed("a value has an unknown tag")),
         }
     }
@@ -134,41 +145,35 @@ impl<'a, F: FnMut(u8)> Decoder<'a, F> {
         Ok(())
     }
 
-    /// The library's decoder panics on a bad code, and allocates for each value.
-    #[inline(always)]
-    fn symbols(&mut self, codes: &[u8]) -> Result<(), Malformed> {
-        let (mut codes, symbols) = (codes.iter(), &self.symbols.0[..]);
-        while let Some(&code) = codes.next() {
-            let out = self.out.get_mut(self.len..self.len + 8).ok_or(TOO_LONG)?;
-            if let Some((bytes, len)) = symbols.get(usize::from(code)) {
-                out.copy_from_slice(bytes);
-                self.len += usize::from(*len);
-                (self.note_code)(code);
-            } else {
-                out[0] = *codes.next().filter(|_| code == ESCAPE).ok_or(Malformed("a symbol is unknown"))?;
-                self.len += 1;
-            }
-        }
-        Ok(())
-    }
-
     #[inline(always)]
     fn number(&mut self, tag: u8) -> Result<(), Malformed> {
-        let (kind, bytes) = (tag & 0xf0, self.packed.take(usize::from(tag & 0x0f))?);
-        let number = bytes.iter().rev().fold(0u64, |number, byte| number << 8 | u64::from(*byte));
+        let (kind, word) = (tag & 0xf0, self.packed.0.first_chunk());
+        let bytes = self.packed.take(usize::from(tag & 0x0f))?;
+        let number = match word {
+            Some(word) if bytes.len() < 8 => u64::from_le_bytes(*word) & ((1 << (8 * bytes.len())) - 1),
+            _ => bytes.iter().rev().fold(0, |number, byte| number << 8 | u64::from(*byte)),
+        };
         if matches!(kind, NEGATIVE | NEGATIVE_DECIMAL) {
             self.put(b"-")?;
         }
-        let mut buffer = itoa::Buffer::new();
-        let digits = buffer.format(number).as_bytes();
+        let room = self.out.get_mut(self.len..).and_then(<[u8]>::first_chunk_mut).ok_or(TOO_LONG)?;
+        let len = write_decimal(number, room);
         if kind < DECIMAL {
-            return self.put(digits);
+            self.len += len;
+            return Ok(());
         }
         let scale = usize::from(self.packed.u8()?);
-        let (whole, fraction) = digits.split_at(digits.len().saturating_sub(scale));
+        if let (Some(whole @ 1..=12), ..=8) = (len.checked_sub(scale), scale) {
+            room.copy_within(whole..whole + 8, whole + 1);
+            room[whole] = b'.';
+            self.len += len + 1;
+            return Ok(());
+        }
+        let digits = *room;
+        let (whole, fraction) = digits[..len].split_at(len.saturating_sub(scale));
         self.put(if whole.is_empty() { b"0" } else { whole })?;
         self.put(b".")?;
-        (fraction.len()..scale).try_for_each(|_| self.put(b"0"))?;
+        self.advance(scale - fraction.len())?.fill(b'0');
         self.put(fraction)
     }
 
@@ -176,6 +181,34 @@ impl<'a, F: FnMut(u8)> Decoder<'a, F> {
     fn sized(&mut self, len: u8) -> Result<&'a [u8], Malformed> {
         if len == LONG { self.packed.bytes() } else { self.packed.take(len.into()) }
     }
+}
+
+/// Writes the text of these codes from `len` on, and returns where it ends. The library's decoder panics on a bad code, and
+/// allocates for each value. This loop is not inlined, since within a whole row's decoder it runs short of registers.
+#[inline(never)]
+fn expand(
+    codes: &[u8],
+    symbols: &Symbols,
+    note_code: &mut impl FnMut(u8),
+    out: &mut [u8],
+    mut len: usize,
+) -> Result<usize, Malformed> {
+    let (mut codes, symbols) = (codes.iter(), &symbols.0[..]);
+    let last = out.len().checked_sub(8).ok_or(TOO_LONG)?;
+    while let Some(&code) = codes.next() {
+        if len > last {
+            return Err(TOO_LONG);
+        }
+        if let Some((bytes, symbol_len)) = symbols.get(usize::from(code)) {
+            out[len..len + 8].copy_from_slice(bytes);
+            len += usize::from(*symbol_len);
+            note_code(code);
+        } else {
+            out[len] = *codes.next().filter(|_| code == ESCAPE).ok_or(Malformed("a symbol is unknown"))?;
+            len += 1;
+        }
+    }
+    Ok(len)
 }
 
 pub fn varint_len(value: usize) -> usize {

@@ -13,10 +13,10 @@
 
 use std::arch::x86_64::*;
 
-use super::vector::{BYTES, LANES, bytes, load, load_padded, store};
 use crate::deflate::matches::WINDOW;
 use crate::deflate::tokens::{MAX_BLOCK_BYTES, MAX_LENGTH, MIN_LENGTH};
 use crate::deflate::zeroed;
+use crate::vector::{BYTES, LANES, bytes, load, load_padded, store};
 
 const HASHED_BYTES: usize = 6;
 const SLOTS: usize = 1 << 13;

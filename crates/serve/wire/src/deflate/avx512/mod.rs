@@ -1,10 +1,9 @@
-//! The quick encoder for processors with AVX-512 VBMI2: Intel's since Ice Lake, and AMD's since Zen 4.
+//! The quick encoder for processors with AVX-512 VBMI2.
 //!
 //! It takes the same steps as the portable encoder, with vectors in place of branches: find the [`matches`], choose a code,
 //! and [`write`](mod@write) the block in it. The two choose different matches, so their outputs differ, and inflate alike.
 
 mod matches;
-mod vector;
 mod write;
 
 use std::ops::Range;
@@ -16,6 +15,7 @@ use super::bits::Bits;
 use super::code::{self, DISTANCE_SYMBOLS, END_OF_BLOCK, LITERAL_AND_LENGTH_SYMBOLS, ReadyCode};
 use super::huffman;
 use super::tokens::distance_symbol;
+use crate::vector;
 
 /// A longer block's code is made for a sample: the first [`SAMPLE_BYTES`] of every [`ONE_IN`] times as many.
 const COUNTED_BYTES: usize = 16 << 10;
@@ -33,21 +33,7 @@ pub struct Encoder {
 
 impl Encoder {
     pub fn new() -> Option<Self> {
-        macro_rules! has {
-            ($($feature:tt),*) => { $(is_x86_feature_detected!($feature))&&* };
-        }
-        has!(
-            "avx512f",
-            "avx512bw",
-            "avx512cd",
-            "avx512vbmi",
-            "avx512vbmi2",
-            "bmi1",
-            "bmi2",
-            "lzcnt",
-            "popcnt"
-        )
-        .then(|| Self { matcher: Matcher::new(), writer: Writer::new() })
+        vector::is_supported().then(|| Self { matcher: Matcher::new(), writer: Writer::new() })
     }
 
     /// Writes `plain` from `start` on as one block, and then an empty stored block. The blocks of a piece come in order.

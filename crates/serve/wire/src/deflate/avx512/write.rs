@@ -7,11 +7,11 @@
 use std::arch::x86_64::*;
 
 use super::matches::Matches;
-use super::vector::{BYTES, LANES, bytes, load, load_padded, store};
 use crate::deflate::bits::Bits;
 use crate::deflate::huffman::Code;
 use crate::deflate::tokens::{MAX_BLOCK_BYTES, MAX_LENGTH};
 use crate::deflate::zeroed;
+use crate::vector::{BYTES, LANES, bytes, load, load_padded, store};
 
 /// The longest code that a token can hold.
 pub const MAX_CODE_BITS: u8 = 12;

@@ -1,8 +1,9 @@
-//! Loads and stores of 64 bytes, with their bounds checked. They are the only vector instructions that are not safe.
+//! AVX-512 loads and stores of 64 bytes, with their bounds checked. They are the only vector instructions that are not safe.
 
 #![allow(unsafe_code, reason = "stable Rust has no safe vector loads and stores")]
 
 use std::arch::x86_64::*;
+use std::sync::LazyLock;
 
 /// The bytes in a vector.
 pub const BYTES: usize = 64;
@@ -50,7 +51,7 @@ pub fn store<T: Integer>(to: &mut [T], vector: __m512i) {
 /// A constant whose byte number `$at` is `$byte`.
 macro_rules! bytes {
     (|$at:ident| $byte:expr) => {
-        $crate::deflate::avx512::vector::load(
+        $crate::vector::load(
             &const {
                 let (mut bytes, mut $at) = ([0u8; 64], 0u8);
                 while $at < 64 {
@@ -62,4 +63,26 @@ macro_rules! bytes {
         )
     };
 }
-pub(super) use bytes;
+pub(crate) use bytes;
+
+/// Whether the processor has all the instructions that this crate's vector code enables: Intel's since Ice Lake, and AMD's
+/// since Zen 4.
+pub fn is_supported() -> bool {
+    macro_rules! has {
+        ($($feature:tt),*) => { $(is_x86_feature_detected!($feature))&&* };
+    }
+    static IS_SUPPORTED: LazyLock<bool> = LazyLock::new(|| {
+        has!(
+            "avx512f",
+            "avx512bw",
+            "avx512cd",
+            "avx512vbmi",
+            "avx512vbmi2",
+            "bmi1",
+            "bmi2",
+            "lzcnt",
+            "popcnt"
+        )
+    });
+    *IS_SUPPORTED
+}
