@@ -30,6 +30,7 @@ pub struct ReadyCode {
     /// What a block in it starts with, as words and their numbers of bits.
     pub header: Vec<(u64, u32)>,
     pub symbols: Vec<Code>,
+    #[cfg_attr(not(target_arch = "x86_64"), expect(dead_code, reason = "only the vector encoder reads it"))]
     pub distances: Vec<Code>,
     spellings: Spellings,
 }

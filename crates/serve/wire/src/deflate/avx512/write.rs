@@ -46,20 +46,26 @@ impl Tables {
 
 pub struct Writer {
     low: Box<[u8; CAPACITY]>,
-    /// All zeros between blocks.
+    /// Packing leaves it all zeros, as the next block needs it.
     high: Box<[u8; CAPACITY]>,
+    /// Whether a block was begun and not packed. A thread's encoder outlives a panic, which must not spoil the next stream.
+    is_dirty: bool,
 }
 
 impl Writer {
     pub fn new() -> Self {
-        Self { low: zeroed(), high: zeroed() }
+        Self { low: zeroed(), high: zeroed(), is_dirty: false }
     }
 
     /// Writes the block that is `plain` from `start` on.
     #[target_feature(enable = "avx512bw,avx512cd,avx512vbmi,avx512vbmi2,bmi1,bmi2,lzcnt,popcnt")]
     pub fn write(&mut self, plain: &[u8], start: usize, matches: &Matches, tables: &Tables, out: &mut Bits) {
+        if std::mem::replace(&mut self.is_dirty, true) {
+            self.high.fill(0);
+        }
         let count = self.lay_out(plain, start, matches, tables);
         self.pack(count, tables, out);
+        self.is_dirty = false;
     }
 
     /// Fills the list of tokens, and returns their number.
