@@ -7,7 +7,7 @@ replays on MySQL and MongoDB, and cold starts beside a hung archive or another c
 | --- | --- | --- |
 | Shorter laps for live updates | 80 ms for 150 | It may hurt at capacity: 500,000 tablets on 34 nodes had a wave p99 of 1.8 to 2.9 s, and 1.6 s in one run without it |
 | One loop of live updates for each core | Replaced the shared gate | No gain in CPU |
-| Deflate with AVX-512 | Compressed gzip downloads in about half the time | |
+| Deflate with AVX-512 | Compressed gzip downloads in about half the time | It has since [been built anew](deflate-with-vectors.md) |
 | Background work yields a slow disk | `verify` and deploys delayed others under 1 s as a rule, where it had been 33 to 198 s | It caused two bugs of its own |
 | Reading ahead in rounds, with larger filters | Fewer reads for a large commit | It also bounded the memory for wide records, which [has been done here another way](bug-one-statement-outgrew-the-leader.md) |
 | Repairs by fingerprint, and fewer merges in a first copy | Quicker copies | The second ran a node out of files |
