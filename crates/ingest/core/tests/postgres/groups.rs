@@ -327,10 +327,13 @@ async fn a_row_that_leaves_a_window_of_time_leaves_its_group() {
             "SELECT 1 AS p, 2 AS count",
         ),
     ];
-    let rig = Rig::start_unsealed(TABLES, &config(&all)).await;
-    rig.sql("INSERT INTO posts (id, channel, at) SELECT n, 1, now() - interval '1 hour' + (ARRAY[1, 2, 999, 1000])[n] * interval '1 s' FROM generate_series(1, 4) n");
-    rig.sql("SELECT pg_sleep(2.1); INSERT INTO posts (id) VALUES (9)");
-    assert_right(&rig, &all).await;
+    // Each runs alone, or a row that is due for one would be placed again for both.
+    for case in all.map(|it| [it]) {
+        let rig = Rig::start_unsealed(TABLES, &config(&case)).await;
+        rig.sql("INSERT INTO posts (id, channel, at) SELECT n, 1, now() - interval '1 hour' + (ARRAY[1, 2, 999, 1000])[n] * interval '1 s' FROM generate_series(1, 4) n");
+        rig.sql("SELECT pg_sleep(2.1); INSERT INTO posts (id) VALUES (9)");
+        assert_right(&rig, &case).await;
+    }
 }
 
 #[tokio::test]
