@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bucketsync_model::{
     BatchBuilder, Catalog, Change, Era, Event, OpId, OpenSource, Row, WriteCheckpoint,
@@ -305,12 +306,6 @@ fn every_checkpoint_that_a_tablet_completes_has_whole_commits() {
                 node.hub.store().flush().unwrap();
             }
             for (user, tablet, last) in tablets.iter_mut().filter(|_| is_last || rng.random_bool(0.3)) {
-                let is_due = tablet.is_woken() || last.is_none();
-                if is_due && tablet.sync().is_some() {
-                    assert!(std::mem::replace(last, tablet.session.completed()) < *last, "seed {seed}");
-                    served_earlier += usize::from(*last < Some(node.last_id));
-                    served_past_a_commit += usize::from(!node.open.is_empty());
-                }
                 let rows_after = |counts: [usize; 3]| {
                     let writes = |source: usize| commits[source][..counts[source]].iter().flatten();
                     let is_granted = |org| writes(0).any(|it| it.0 == org && it.1 == USERS[*user]);
@@ -320,6 +315,18 @@ fn every_checkpoint_that_a_tablet_completes_has_whole_commits() {
                 };
                 let whole =
                     [0, 1, 2].map(|it| commits[it].len() - usize::from(node.open.contains(&(it as u32))));
+                // A thread of the node wakes the readers of a shared lookup, so their waking may still be to come.
+                let deadline = Instant::now() + Duration::from_secs(60);
+                let is_behind = is_last && BTreeSet::from_iter(&tablet.rows) != rows_after(whole);
+                while is_behind && last.is_some() && !tablet.is_woken() && Instant::now() < deadline {
+                    std::thread::sleep(Duration::from_millis(1));
+                }
+                let is_due = tablet.is_woken() || last.is_none();
+                if is_due && tablet.sync().is_some() {
+                    assert!(std::mem::replace(last, tablet.session.completed()) < *last, "seed {seed}");
+                    served_earlier += usize::from(*last < Some(node.last_id));
+                    served_past_a_commit += usize::from(!node.open.is_empty());
+                }
                 let shown = BTreeSet::from_iter(&tablet.rows);
                 // Of a shard, it has every commit up to the last that it shows a row of.
                 let had = |it: usize| {
