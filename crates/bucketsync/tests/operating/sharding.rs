@@ -354,10 +354,10 @@ async fn verify_adds_up_shards_that_are_being_written_and_explain_finds_a_row_on
     for writer in writers {
         assert!(writer.stop().await > 0);
     }
-    assert_has(
-        &node.admin(&["explain", "--user", "ada", "--table", "jobs", "--key", "999"]).await.unwrap(),
-        "s2:public.jobs",
-    );
+    for (table, has_row) in [("jobs", true), ("s2:jobs", true), ("s1:jobs", false)] {
+        let told = node.admin(&["explain", "--user", "ada", "--table", table, "--key", "999"]).await.unwrap();
+        assert_eq!(told.contains("The user gets the row"), has_row, "{told}");
+    }
 }
 
 #[tokio::test]
