@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bucketsync_config::{Config, Connection, Postgres, Source as Settings};
 use bucketsync_disk::NamelessFiles;
-use bucketsync_ingest::{NamedSource, Source, release_record};
+use bucketsync_ingest::{NamedSource, Source, leave_source, release_record};
 use bucketsync_postgres::{self as postgres, Replication, Spooling};
 
 /// How long a source that has been removed is given to drop its slot.
@@ -103,12 +103,8 @@ pub async fn leave(config: &Config, id: &str, history: u64) -> Result<Vec<String
         &connection.ok_or_else(|| anyhow!("this node's service.yaml does not list it"))?.source,
         None,
     );
-    let leave = async {
-        let dropped = source.connect(history).await?.drop_slots().await?;
-        release_record(&*source).await?;
-        Ok(dropped)
-    };
-    tokio::time::timeout(LEAVING_LIMIT, leave).await.map_err(|_| anyhow!("it does not answer"))?
+    let left = tokio::time::timeout(LEAVING_LIMIT, leave_source(&*source, history)).await;
+    Ok(left.map_err(|_| anyhow!("it does not answer"))??)
 }
 
 /// For a cluster that has stopped. Returns the slots that it dropped.

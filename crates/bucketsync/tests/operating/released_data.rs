@@ -156,6 +156,21 @@ async fn the_data_of_release_0_4_opens_whole() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_data_of_release_0_4_1_keeps_every_op_when_it_gains_a_source() {
+    let (site, billing) = (Site::left_by("0.4.1"), postgres());
+    let mut config: serde_json::Value =
+        serde_json::from_slice(&fs::read(site.cluster.config_path()).unwrap()).unwrap();
+    let mut added = bucketsync_testkit::Source::connection(&billing);
+    (added["id"], added["tag"]) = ("billing".into(), "billing".into());
+    config["replication"]["connections"].as_array_mut().unwrap().push(added);
+    fs::write(site.cluster.config_path(), config.to_string()).unwrap();
+    copy(&fixture("0.4.1").join("data"), &site.cluster.node(0).data_dir());
+    site.start().await;
+    site.assert_goes_on_from("0.4.1").await;
+    assert_eq!(site.cluster.node(0).status().await.unwrap()["source"]["sources"][1]["phase"], "streaming");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_archive_of_release_0_4_restores_an_empty_node() {
     for version in ["0.4", "0.4.1"] {
         let site = Site::left_by(version);

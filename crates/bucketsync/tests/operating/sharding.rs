@@ -266,7 +266,11 @@ async fn one_database_is_refused_under_a_second_id_but_one_server_may_have_two_s
     let proxy = Proxy::start(s1.address()).await.unwrap();
     restart_with(&cluster, |all| all.push(connection("twin", &s1, Some(&proxy)))).await;
     await_report(node, "is the database of source `s1`").await;
-    restart_with(&cluster, |all| _ = all.pop()).await;
+    await_report(node, "a cluster that starts must catch up with every source").await;
+    node.admin(&["sources", "remove", "twin", "--yes"]).await.unwrap();
+    let records = "SELECT string_agg(encode(lo_get(oid), 'escape'), '') FROM pg_largeobject_metadata";
+    let record = s1.sql(records).unwrap();
+    assert!(record.contains("Made") && !record.contains("TornDown"), "{record}");
     s1.sql("DELETE FROM jobs").unwrap();
     ada.reach(node, &ALL_OLD[2..]).await;
 }

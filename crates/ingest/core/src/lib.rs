@@ -73,7 +73,7 @@ pub use bucketsync_row_index::{IndexError, RowIndex};
 pub use config::deployed::config_hash;
 pub use config::history::{ConfigHistory, ConfigVersion};
 pub use connector::connector;
-pub use driver::{Host, NamedSource, Source, Surroundings, System, release_record};
+pub use driver::{Host, NamedSource, Source, Surroundings, System, leave_source, release_record};
 pub use handle::{Handle, run, run_here};
 pub use index::known_puts::KnownPuts;
 pub use inspect::{

@@ -46,7 +46,7 @@ use tokio::time::{Instant, sleep};
 pub use self::host::{Host, System};
 pub use self::monitor::Monitor;
 pub use self::session::{Following, Session};
-pub use self::teardown::release_record;
+pub use self::teardown::{leave_source, release_record};
 pub use self::term::run_term;
 use crate::api::sources::SourceId;
 use crate::clock::Now;

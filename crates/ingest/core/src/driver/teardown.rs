@@ -78,6 +78,15 @@ fn refusal(has_begun: bool, stop: Stop) -> Refusal {
     })
 }
 
+/// Drops the slot of a source that has been removed, and returns its name. The database may be another source's too, if it was listed
+/// twice, so a record of any other history stays as it is.
+pub async fn leave_source(source: &dyn SourceClient, history: u64) -> Result<Vec<String>, Error> {
+    let connection = source.connect(history).await?;
+    let dropped = connection.drop_slots().await?;
+    let released = record::release(connection.control(), Some(history)).await;
+    released.map(|()| dropped).map_err(|stop| Error::Lasting(stop.to_string()))
+}
+
 /// Takes the owner out of the record, for a cluster that has stopped. A record that cannot be read is removed.
 pub async fn release_record(source: &dyn SourceClient) -> Result<(), Error> {
     let connection = source.connect(0).await?;
