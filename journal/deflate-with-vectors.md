@@ -96,6 +96,22 @@ Nanoseconds for a row, the best of 41 in each of three runs, old and new in turn
 
 Choosing rows, which is reading pages' directories and the cursor, was not changed.
 
+## The whole tablet
+
+`bucketsync-fleet share --only herd --seed 7 --tablets 8000 --replica-builds FILE`, with the same commit before and after both changes, in turn, at a load average of about 100. The sampled tablets' 607,830 rows matched Postgres.
+The handshakes' curve arithmetic did not change, so the last two lines give the profile's samples as multiples of it. That takes out most of the machine's noise.
+
+| | Before | After |
+| --- | --- | --- |
+| µs for a cold tablet | 2,738, 2,926, 2,570 | 1,887, 2,147, 2,148 |
+| Cold tablets a second, on two cores that other programs shared | 172, 143, 262 | 302, 245, 298 |
+| Deflate, as a share of the replica | 14.7%, 14.5%, 16.4% | 7.6%, 7.8%, 8.1% |
+| Deflate, over the curves | 2.07, 2.14, 2.17 | 0.80, 0.83, 0.86 |
+| Unpacking and encoding, over the curves | 1.17, 1.24, 1.20 | 0.87, 0.92, 0.97 |
+
+So deflate takes 0.39 of its time, and rows 0.76. Together that is 1.6 of the replica's 14 such units: **about 12% of a tablet's CPU, and far from the half that the target needs.** The first line shows 16 to 31%, but a slower herd
+also lasts longer, and so carries more writes. The second line mostly measures the other programs. Deflate and rows are now a sixth of the replica, so even if both were free, it would serve only 1.2 times as many again.
+
 ## Not done
 
 - **gzip in place of zstd on a busy node.** gzip now takes 0.4 of zstd's time, for 12% more bytes. A client that offers both could be given gzip in a herd. But a stream keeps its encoding for hours, and the
