@@ -90,7 +90,7 @@ async fn one_tenants_trouble_holds_only_that_tenant_under_any_leader() {
 #[tokio::test]
 async fn a_tenant_that_is_dropped_while_another_is_held_loses_its_rows() {
     let rig = start(JOBS).await;
-    rig.sql("ALTER TABLE t_birch.jobs DROP rank");
+    rig.sql("ALTER TABLE t_birch.jobs SET UNLOGGED");
     let expected = r#"tablets that read `jobs` for "t_birch" wait"#;
     rig.status_until("the hold", |it| it.problems.iter().any(|it| it.message.contains(expected))).await;
     rig.sql("DROP SCHEMA t_cedar CASCADE");
