@@ -1,6 +1,7 @@
 //! Applies one insert, update or delete.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bucketsync_row_index::Key;
 use bucketsync_rules::Scratch;
@@ -23,6 +24,8 @@ const MOST_SCRATCH_BYTES: usize = 2 << 20;
 
 #[derive(Default)]
 pub struct RowWriter {
+    /// Whether the source's inserts are of keys that no row has. Some sources repeat changes, or insert in order to replace.
+    pub trusts_inserts: bool,
     rules: Arc<Rules>,
     scratch: Scratch,
 }
@@ -65,12 +68,31 @@ impl RowWriter {
             }
             return copies.refetch(writer, layout, new);
         }
-        let Some((change, outputs)) = prepared else {
+        let is_new = row.is_insert && self.is_new(writer, layout, row);
+        let Some((mut change, outputs)) = prepared else {
+            if layout.changes_nothing_needed(row.old, row.new) && is_in_step(writer, layout) {
+                return Ok(());
+            }
             return self.prepare_and_write(writer, copies, layout, row);
         };
+        change.written.iter_mut().filter(|_| !is_new).for_each(|row| row.probe.doubt_absence());
         let probes = change.removed.as_deref().into_iter().chain(change.written.iter().map(|row| &row.probe));
         probes.for_each(|probe| copies.complete(probe.key));
         self.write_change(writer, copies, layout, row, change, outputs)
+    }
+
+    /// Whether an inserted row is known to have no record. Workers then stop looking the table's inserts up.
+    fn is_new(&self, writer: &SourceWriter, layout: &Layout, row: RowMessage) -> bool {
+        let is_new = self.trusts_inserts
+            && !row.is_fetched
+            && layout.has_unique_key()
+            && is_in_step(writer, layout)
+            && !writer.may_have_deleted(layout.table);
+        // Workers share the layout's cache line.
+        if layout.takes_new_keys.load(Relaxed) != is_new {
+            layout.takes_new_keys.store(is_new, Relaxed);
+        }
+        is_new
     }
 
     /// Does a worker's job, and can also fill in the large values that the source left out of an update.
@@ -162,6 +184,12 @@ impl RowWriter {
         }
         Ok(())
     }
+}
+
+/// Whether the table's records are exactly those of its rows, at the stream's position.
+fn is_in_step(writer: &SourceWriter, layout: &Layout) -> bool {
+    !writer.may_be_replay()
+        && writer.source().tables.get(&layout.table).is_some_and(|it| it.urgency().is_none())
 }
 
 /// Whether an update is only to columns that no rule reads. It is told without reading the row's large values.

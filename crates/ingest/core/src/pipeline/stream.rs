@@ -81,7 +81,8 @@ enum Outcome {
 
 impl StreamReader {
     pub fn new(index: Arc<RowIndex>, tracker: Box<dyn SchemaTracker>) -> Self {
-        let (rows, readings) = Default::default();
+        let (mut rows, readings) = (RowWriter::default(), Readings::default());
+        rows.trusts_inserts = tracker.repeats_exactly();
         Self {
             tracker,
             order: Order::default(),

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use bucketsync_model::Period;
 use bucketsync_row_index::{Key, TableId};
@@ -64,6 +65,8 @@ pub struct Layout {
     bindings: Vec<Binding>,
     lapsed: Lapsed,
     seed: u64,
+    /// Whether the table's last insert was known to have no record. Workers take it for a hint.
+    pub takes_new_keys: AtomicBool,
 }
 
 /// The readers that lack a deciding column, if any do.
@@ -164,6 +167,7 @@ impl Layout {
             bindings,
             lapsed,
             seed,
+            takes_new_keys: false.into(),
         }
     }
 
@@ -256,6 +260,21 @@ impl Layout {
             written: written.filter(|_| self.has_key() || !is_same_row),
             fields: new.unwrap_or_default(),
         })
+    }
+
+    /// Whether an update has both rows whole, and they agree in every column that is needed.
+    pub fn changes_nothing_needed(&self, old: Option<&OldTuple>, new: Option<&Tuple>) -> bool {
+        let (Some(OldTuple::Full(old)), Some(new)) = (old, new) else { return false };
+        let is_whole = self.logs_whole_rows && self.is_streamed_exactly && !self.has_documents;
+        let (mut old, mut new) = (old.fields(), new.fields());
+        is_whole
+            && self.needed.iter().all(|is_needed| match (old.next(), new.next()) {
+                (Some(Ok(_)), Some(Ok(_))) if !is_needed => true,
+                (Some(Ok(old @ (Field::Null | Field::Text(_)))), Some(Ok(new))) => {
+                    new == old || new == Field::Unchanged
+                }
+                _ => false,
+            })
     }
 
     /// The columns that rules read and that the row still lacks.

@@ -4,6 +4,7 @@
 //! that has been applied. The ordered stage checks both, and does again whatever it cannot use.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bucketsync_row_index::Key;
 use bucketsync_rules::Scratch;
@@ -114,16 +115,20 @@ impl Preparer {
         let written = messages.iter().filter_map(|message| RowMessage::of(message)?.new);
         let (mut outputs, mut scratch) = (room_for(written), Scratch::default());
         let mut prepare = |message: &Event| {
-            let RowMessage { table, old, new, .. } = RowMessage::of(message)?;
+            let RowMessage { table, old, new, is_insert, .. } = RowMessage::of(message)?;
             let layout = layouts
                 .get(&table)
                 .filter(|_| outputs.bytes() < MAX_OUTPUT_BYTES && !new.is_some_and(is_wide))?;
+            if layout.changes_nothing_needed(old, new) {
+                return None;
+            }
+            let is_new = is_insert && layout.takes_new_keys.load(Relaxed);
             let change =
                 layout.change(old, new).ok().filter(|change| layout.holes(&change.fields).is_empty())?;
             Some(PreparedChange {
                 removed: change.removed.map(|key| Box::new(key.into())),
                 written: change.written.map(|key| PreparedRow {
-                    probe: key.into(),
+                    probe: if is_new { Probe::absent(key) } else { key.into() },
                     evaluated: layout.evaluate(key, &change.fields, &mut scratch, &mut outputs),
                 }),
             })

@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use bucketsync_row_index::{Key, Value};
+use bucketsync_row_index::{Key, TableId, Value};
 
 use super::backlog::ROWS_AT_ONCE;
 use super::{Intake, SourceWriter, Writer};
@@ -70,6 +70,12 @@ impl SourceWriter<'_> {
     /// Whether the transaction at hand has deleted a row that still has its record.
     pub fn is_deleted(&self, key: Key) -> Result<bool> {
         Ok(self.intake().deletes.waiting.contains_key(&key) || self.is_noted(key)?)
+    }
+
+    /// Whether [`Self::is_deleted`] may hold for any row of a table.
+    pub fn may_have_deleted(&self, table: TableId) -> bool {
+        self.progress().has_noted_deletes
+            || self.intake().deletes.waiting.range(table.records()).next().is_some()
     }
 
     fn is_noted(&self, key: Key) -> Result<bool> {

@@ -90,3 +90,20 @@ async fn status_names_the_table_of_a_job_that_makes_checkpoints_late() {
     rig.unstall();
     rig.assert_serves("by_list", ITEMS_BY_LIST).await;
 }
+
+/// Workers have learnt by then that the table's inserts need no lookup.
+#[tokio::test]
+async fn an_insert_finds_the_record_of_a_row_that_its_transaction_deleted_long_before() {
+    let rig = Rig::start(ITEMS, BY_LIST).await;
+    rig.sql(&insert_items(1, 30_000));
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+    let before = rig.disks.model.lock().published.checkpoint;
+    rig.sql(&format!(
+        "BEGIN; DELETE FROM items WHERE id <= 100; {} {} COMMIT",
+        insert_items(30_001, 90_000),
+        insert_items(1, 100)
+    ));
+    rig.sql(&format!("BEGIN; DELETE FROM items WHERE id <= 100; {} COMMIT", insert_items(1, 100)));
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+    assert_eq!(put_since(&rig, before), 60_000);
+}

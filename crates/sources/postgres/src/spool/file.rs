@@ -1,4 +1,4 @@
-//! One transaction's messages: the latest in memory, and the rest in a file with no name.
+//! One transaction's messages: the latest in memory, and the rest compressed in a file with no name.
 
 use std::collections::VecDeque;
 use std::io;
@@ -8,6 +8,8 @@ use bytes::{Buf, BufMut, Bytes};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 const BLOCK_BYTES: usize = 256 << 10;
+/// The thread that reads the socket does the work, so the level is one of the quick ones.
+const LEVEL: i32 = -1;
 
 /// It is written, and then read once.
 pub struct SpoolFile {
@@ -22,8 +24,12 @@ pub struct SpoolFile {
 
 /// Whole messages, each after its length.
 struct Block {
+    /// Its place among the messages, and their length.
     start: u64,
     len: usize,
+    /// The same in the file. A block that is as long there is not compressed.
+    offset: u64,
+    stored_len: usize,
     hash: u64,
 }
 
@@ -49,13 +55,25 @@ impl SpoolFile {
             self.tail.put_slice(body);
             return Ok(());
         }
-        // The body may be very large, so it is not copied.
-        let mut hasher = Xxh3::new();
-        for (part, offset) in [(&*self.tail, 0), (body, self.tail.len())] {
-            self.file.write_at(start + offset as u64, part)?;
+        let packed = if body.len() < BLOCK_BYTES {
+            self.tail.put_slice(body);
+            Some(zstd::bulk::compress(&self.tail, LEVEL)?).filter(|it| it.len() < len)
+        } else {
+            None
+        };
+        // A very large body is not copied.
+        let parts = match &packed {
+            Some(packed) => [packed, &[][..]],
+            None => [&self.tail, &body[..len - self.tail.len()]],
+        };
+        let offset = self.blocks.back().map_or(0, |last| last.offset + last.stored_len as u64);
+        let (mut hasher, mut stored_len) = (Xxh3::new(), 0);
+        for part in parts {
+            self.file.write_at(offset + stored_len as u64, part)?;
             hasher.update(part);
+            stored_len += part.len();
         }
-        self.blocks.push_back(Block { start, len, hash: hasher.digest() });
+        self.blocks.push_back(Block { start, len, offset, stored_len, hash: hasher.digest() });
         self.tail.clear();
         Ok(())
     }
@@ -66,7 +84,7 @@ impl SpoolFile {
             self.blocks.truncate(self.blocks.partition_point(|block| block.start <= place));
             let last = self.blocks.pop_back().expect("the first block starts at 0");
             self.tail = self.read(&last)?;
-            self.file.truncate(last.start)?;
+            self.file.truncate(last.offset)?;
         }
         self.tail.truncate((place - self.tail_start()) as usize);
         Ok(())
@@ -88,8 +106,9 @@ impl SpoolFile {
     }
 
     fn read(&self, block: &Block) -> io::Result<Vec<u8>> {
-        let bytes = self.file.read_at(block.start, block.len)?;
+        let bytes = self.file.read_at(block.offset, block.stored_len)?;
         match xxh3_64(&bytes) == block.hash {
+            true if block.stored_len < block.len => zstd::bulk::decompress(&bytes, block.len),
             true => Ok(bytes),
             false => Err(io::Error::other("the disk gave back other bytes than were written")),
         }

@@ -110,6 +110,8 @@ struct Transaction {
     first_change: Option<u64>,
     declared: Vec<Arc<Relation>>,
     has_rolled_back: bool,
+    /// Until it has, its inserts are of keys that ingest has no record of, and need no preview.
+    has_deleted: bool,
     /// Why it cannot be given back.
     lost: Option<String>,
     /// Its previews watch this.
@@ -161,6 +163,7 @@ impl Spool {
             (b'R' | b'I' | b'U' | b'D' | b'T' | b'M', Some((_, transaction))) => {
                 transaction.push(bytes.clone(), &self.options, self.room)?;
                 if let (Some(previewer), None) = (&mut self.previewer, &transaction.lost)
+                    && (tag != b'I' || transaction.has_deleted)
                     && let Ok(Some(message)) =
                         pgoutput::parse_body(tag, bytes.split_off(1 + size_of::<u32>()))
                 {
@@ -295,6 +298,7 @@ impl Transaction {
             first_change: None,
             declared: Vec::new(),
             has_rolled_back: false,
+            has_deleted: false,
             lost: None,
             has_committed: Arc::default(),
         }
@@ -319,6 +323,7 @@ impl Transaction {
             b'M' => {}
             _ => _ = self.first_change.get_or_insert(place),
         }
+        self.has_deleted |= matches!(tag, b'D' | b'T');
         if self.starts.last().is_none_or(|&(highest, _)| precedes(highest, subtransaction)) {
             self.starts.push((subtransaction, place));
         }
