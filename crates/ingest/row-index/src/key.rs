@@ -29,6 +29,7 @@ const READER: u128 = 5 << 120;
 const DUE: u128 = 6 << 120;
 const GROUP: u128 = 7 << 120;
 const PAGE: u128 = 8 << 120;
+const DEFERRED: u128 = 14 << 120;
 const DELETED: u128 = 15 << 120;
 const WITHIN_KIND: u128 = (1 << 120) - 1;
 const ROW_HASH: u128 = u64::MAX as u128;
@@ -88,6 +89,8 @@ impl Key {
     pub const RECORDS: RangeInclusive<Self> = Self(RECORD)..=Self(KEPT - 1);
     /// Each [`Key::deleted`].
     pub const DELETED: RangeInclusive<Self> = Self(DELETED)..=Self(DELETED | WITHIN_KIND);
+    /// Each [`Key::deferred`].
+    pub const DEFERRED: RangeInclusive<Self> = Self(DEFERRED)..=Self(DEFERRED | WITHIN_KIND);
     pub const ALL: RangeInclusive<Self> = Self(0)..=Self(u128::MAX);
 
     /// How far the log has got in the source with this number. The first source's is part of the cluster's progress.
@@ -136,8 +139,13 @@ impl Key {
         Self(self.0 & WITHIN_KIND | DELETED)
     }
 
-    /// Reverses [`Key::deleted`].
-    pub fn undeleted(self) -> Self {
+    /// Where a change to this record's row waits, until the record is read.
+    pub fn deferred(self) -> Self {
+        Self(self.0 & WITHIN_KIND | DEFERRED)
+    }
+
+    /// Reverses [`Key::deleted`] or [`Key::deferred`].
+    pub fn noted_record(self) -> Self {
         Self(self.0 & WITHIN_KIND | RECORD)
     }
 
@@ -207,7 +215,8 @@ impl Key {
     }
 
     pub(crate) fn is_ordered(self) -> bool {
-        (READER..=DUE | WITHIN_KIND).contains(&self.0) || Self::DELETED.contains(&self)
+        (READER..=DUE | WITHIN_KIND).contains(&self.0)
+            || self.0 >= DEFERRED && self.0 <= DELETED | WITHIN_KIND
     }
 
     pub fn next(self) -> Self {

@@ -16,6 +16,8 @@ pub struct Options {
     /// How many connections a copy reads on.
     pub copy_connections: usize,
     pub copy_memory: CopyMemory,
+    /// Bulk changes are deferred for a table whose records take this much of the row index, unless its key is an integer.
+    pub cold_table_bytes: u64,
     /// For the lookups that a dry run's sample reaches.
     pub dry_run_bytes: usize,
     /// The least time between checkpoints. At 25,000 changes a second, 5 ms gathers 125 into one entry.
@@ -83,6 +85,7 @@ impl Default for Options {
             copy_connections: (cores / 2).clamp(1, 4),
             // 32 MB of keys. A billion rows make 500 files.
             copy_memory: CopyMemory { filter_bytes: 0, records_bytes: u64::MAX, seen_keys: 2 << 20 },
+            cold_table_bytes: u64::MAX,
             dry_run_bytes: 256 << 20,
             checkpoint_interval: Duration::from_millis(5),
             busy_checkpoint_interval: Duration::from_millis(20),

@@ -189,7 +189,11 @@ impl RowWriter {
 /// Whether the table's records are exactly those of its rows, at the stream's position.
 fn is_in_step(writer: &SourceWriter, layout: &Layout) -> bool {
     !writer.may_be_replay()
-        && writer.source().tables.get(&layout.table).is_some_and(|it| it.urgency().is_none())
+        && writer
+            .source()
+            .tables
+            .get(&layout.table)
+            .is_some_and(|it| it.urgency().is_none() && it.deferral.is_none())
 }
 
 /// Whether an update is only to columns that no rule reads. It is told without reading the row's large values.

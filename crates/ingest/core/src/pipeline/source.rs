@@ -38,6 +38,8 @@ pub struct SourcePipeline {
     /// Those that the driver has yet to take.
     pub actions: Vec<SourceAction>,
     pub index: Arc<RowIndex>,
+    /// Bulk changes are deferred for a table whose records take more than this.
+    cold_bytes: u64,
     /// Where the stream last could not be decoded, and how often.
     undecodable: (Position, u32),
 }
@@ -61,15 +63,31 @@ impl SourcePipeline {
         vetting: Vetting,
         markers: Markers,
         copies: Copies,
+        cold_bytes: u64,
     ) -> Self {
         let (schema, session, outage, actions, undecodable) = Default::default();
-        Self { connection, vetting, markers, copies, schema, session, outage, actions, index, undecodable }
+        Self {
+            connection,
+            vetting,
+            markers,
+            copies,
+            schema,
+            session,
+            outage,
+            actions,
+            index,
+            cold_bytes,
+            undecodable,
+        }
     }
 
     pub fn alarm(&self, now: Instant) -> Option<Instant> {
         let session = self.session.as_ref()?;
         let catalog = session.catalog.alarm(&*session.stream.tracker);
-        [catalog, self.markers.alarm(now), self.copies.alarm(now)].into_iter().flatten().min()
+        [catalog, self.markers.alarm(now), self.copies.alarm(now), session.stream.deferrals.alarm(now)]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     pub fn has_changes_in_hand(&self) -> bool {
@@ -119,7 +137,8 @@ impl SourcePipeline {
         match (event, &mut self.session) {
             (SourceEvent::Connected(tracker), session) => {
                 let catalog = CatalogWatch::default();
-                let (stream, index_gc) = (StreamReader::new(self.index.clone(), tracker), IndexGc::default());
+                let (stream, index_gc) =
+                    (StreamReader::new(self.index.clone(), tracker, self.cold_bytes), IndexGc::default());
                 *session = Some(StreamParts {
                     rules: None,
                     began_after: writer.seal(),
@@ -148,10 +167,11 @@ impl SourcePipeline {
                 let (schema, mut proposals) =
                     session.catalog.accept(&mut *session.stream.tracker, writer, copies, answer)?;
                 if let Some(schema) = schema {
-                    session.stream.note_review(deploys.rules_of(writer.id));
+                    session.stream.note_review(writer, deploys.rules_of(writer.id));
                     deploys.note_review(writer, schema);
                     self.schema.note_review();
-                    self.actions.push(SourceAction::UseKeyColumns(key_columns(writer).into()));
+                    self.actions
+                        .push(SourceAction::UseKeyColumns(key_columns(writer, &session.stream).into()));
                     // It takes even an idle stream past the description.
                     if writer.source().schema.transient_hold().is_some() {
                         markers.request();
@@ -243,6 +263,7 @@ impl SourcePipeline {
     pub fn tend(&mut self, writer: &mut SourceWriter, rules: &Arc<Rules>) -> Result {
         let Self { session: Some(session), markers, copies, actions, .. } = self else { return Ok(()) };
         session.index_gc.write(writer, rules)?;
+        session.stream.deferrals.tend(writer, rules)?;
         if copies.take_marker_request() {
             copies.note_marker_requested(markers.request());
         }
@@ -273,8 +294,9 @@ pub fn abandon_slot(writer: &mut SourceWriter, rules: &Rules, reason: &str) {
     intake.last_change.note_gap();
 }
 
-fn key_columns(writer: &SourceWriter) -> KeyColumns {
-    let tables = writer.source().tables.iter();
+/// Of the tables that are read ahead. The others' bulk changes are deferred.
+fn key_columns(writer: &SourceWriter, stream: &StreamReader) -> KeyColumns {
+    let tables = writer.source().tables.iter().filter(|(id, _)| !stream.defers(writer, **id));
     KeyColumns::new(
         writer.state().seed,
         tables.filter_map(|(&id, it)| Some((id, it.description.as_deref()?))),

@@ -10,6 +10,7 @@ use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::catalog::CatalogWatch;
+use super::deferral::Deferrals;
 use super::event::SourceAction;
 use super::markers::Passage;
 use super::order::{Clearance, Order};
@@ -48,6 +49,7 @@ pub struct StreamReader {
     pub may_begin: bool,
     index: Arc<RowIndex>,
     rows: RowWriter,
+    pub deferrals: Deferrals,
     /// A chunk, and how far it has been applied.
     unread: Option<(Changes, usize)>,
     /// When the last chunk had come from the source.
@@ -80,13 +82,14 @@ enum Outcome {
 }
 
 impl StreamReader {
-    pub fn new(index: Arc<RowIndex>, tracker: Box<dyn SchemaTracker>) -> Self {
+    pub fn new(index: Arc<RowIndex>, tracker: Box<dyn SchemaTracker>, cold_bytes: u64) -> Self {
         let (mut rows, readings) = (RowWriter::default(), Readings::default());
         rows.trusts_inserts = tracker.repeats_exactly();
         Self {
             tracker,
             order: Order::default(),
             may_begin: true,
+            deferrals: Deferrals::new(index.clone(), cold_bytes),
             index,
             rows,
             unread: None,
@@ -104,8 +107,14 @@ impl StreamReader {
     }
 
     /// The tables have been reviewed under these rules. Nothing may be read before that.
-    pub fn note_review(&mut self, rules: &Arc<Rules>) {
+    pub fn note_review(&mut self, writer: &SourceWriter, rules: &Arc<Rules>) {
+        self.deferrals.note_review(writer, !std::ptr::eq(self.rows.rules(), &**rules));
         self.rows.use_rules(rules.clone());
+    }
+
+    /// Whether a bulk change to this table would be deferred, if the table is in step.
+    pub fn defers(&self, writer: &SourceWriter, id: TableId) -> bool {
+        self.rows.trusts_inserts && self.deferrals.suits(writer, self.rows.rules(), id)
     }
 
     pub fn wants_changes(&self) -> bool {
@@ -163,7 +172,7 @@ impl StreamReader {
             return Ok(());
         }
         if let Some((mut changes, mut next)) = self.unread.take_if(|_| !copies.holds_stream()) {
-            let Changes { messages, outputs, layouts } = &mut changes;
+            let Changes { messages, outputs, layouts, bulk } = &mut changes;
             // Short transactions must not wait for their checkpoint until a long one is over.
             let is_long = !messages.last().is_some_and(|(last, _)| last.ends_transaction());
             if next == 0 && is_long && writer.may_publish() {
@@ -207,7 +216,7 @@ impl StreamReader {
                     | Event::Delete { .. }
                     | Event::Truncate { .. } => {
                         let outcome =
-                            self.apply_change(writer, copies, message, prepared, outputs, layouts)?;
+                            self.apply_change(writer, copies, message, prepared, outputs, (layouts, bulk))?;
                         if let Some((table, layout)) = self.newly_unprepared.take() {
                             self.read_ahead(table, &layout, rest.iter().map(|(event, _)| event));
                         }
@@ -401,7 +410,7 @@ impl StreamReader {
         message: &Event,
         prepared: &mut Option<PreparedChange>,
         outputs: &Outputs,
-        layouts: &Layouts,
+        (layouts, bulk): (&Layouts, &[ObjectId]),
     ) -> Result<Outcome> {
         let (Some(seen), Some(transaction)) = (self.changes_seen, writer.progress().transaction) else {
             return Err(outside_transaction());
@@ -439,11 +448,19 @@ impl StreamReader {
                     Reading::Follow(layout) => {
                         self.busiest.note_change(layout.table);
                         let is_current = layouts.get(&row.table).is_some_and(|it| Arc::ptr_eq(it, &layout));
-                        if !is_current && self.unprepared.insert(row.table) {
-                            self.newly_unprepared = Some((row.table, layout.clone()));
-                        }
                         let prepared = prepared.take().filter(|_| is_current);
-                        if tracker.check_change(writer, copies, &layout, row)? {
+                        let is_bulk = bulk.contains(&row.table) && self.rows.trusts_inserts;
+                        let rules = self.rows.rules();
+                        if tracker.check_change(writer, copies, &layout, row)?
+                            && !(is_bulk && self.deferrals.defer(writer, copies, rules, &layout, row)?)
+                        {
+                            let was_skipped = is_bulk
+                                && prepared.is_none()
+                                && !layout.changes_nothing_needed(row.old, row.new);
+                            if (!is_current || was_skipped) && self.unprepared.insert(row.table) {
+                                self.newly_unprepared = Some((row.table, layout.clone()));
+                            }
+                            self.deferrals.catch_up(writer, rules, &layout, row)?;
                             self.rows.apply(writer, copies, &layout, row, prepared.zip(Some(outputs)))?;
                         }
                         None
@@ -489,6 +506,10 @@ impl StreamReader {
             return Ok(Outcome::Later);
         }
         for id in emptied {
+            // A deferred insert has no record to find.
+            if stored_table(writer, id).deferral.is_some() {
+                copies.lose_track(writer, id, "it was truncated");
+            }
             copies.give_up_on_rows(writer, id);
             copies.outdate_snapshot_of(writer, id);
             let (name, applied) = (stored_table(writer, id).name.name.clone(), writer.applied());

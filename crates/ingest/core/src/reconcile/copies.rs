@@ -227,6 +227,11 @@ impl Copies {
         })
     }
 
+    /// Whether a copy or a verification has the table.
+    pub fn is_reading(&self, id: TableId) -> bool {
+        self.copy_of(id).is_some()
+    }
+
     pub fn is_incomplete(&self, key: Key) -> bool {
         self.incomplete.contains(key)
     }

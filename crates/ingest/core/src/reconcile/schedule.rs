@@ -139,7 +139,8 @@ impl Copies {
             _ => CopyReason::Repair,
         };
         let tables = writer.tables_as_urgent_as(least).filter(|&(id, table)| {
-            let is_due = table.need_urgency() >= Some(least) && table.changeover.is_none();
+            let is_due =
+                table.need_urgency() >= Some(least) && table.changeover.is_none() && table.deferral.is_none();
             is_due
                 && !postponed.contains(&id)
                 && self.copy_of(id).is_none()
@@ -153,6 +154,7 @@ impl Copies {
             && self.copy_reconciliations() == 0
             && self.verifications[0].is_due(writer.now.instant)
             && writer.tables_in_need().next().is_none()
+            && writer.source().tables.values().all(|it| it.deferral.is_none())
     }
 
     fn start_copy(&mut self, writer: &mut SourceWriter, postponed: &BTreeSet<TableId>) {

@@ -37,6 +37,7 @@ const MAX_KEY_CHARS_SHOWN: usize = 200;
 
 pub struct LayoutColumn {
     pub name: String,
+    pub number: i16,
     has_fixed_size: bool,
     pub is_read: bool,
     pub is_read_by_active: bool,
@@ -67,6 +68,8 @@ pub struct Layout {
     seed: u64,
     /// Whether the table's last insert was known to have no record. Workers take it for a hint.
     pub takes_new_keys: AtomicBool,
+    /// The same of whether its last bulk change was deferred.
+    pub defers: AtomicBool,
 }
 
 /// The readers that lack a deciding column, if any do.
@@ -138,6 +141,7 @@ impl Layout {
             let mut readers = bindings.iter().filter(|binding| binding.table.reads()[index]).peekable();
             LayoutColumn {
                 name: evolution.kept_name(&column.name).to_owned(),
+                number: column.number,
                 has_fixed_size: has_fixed_size(&column.class),
                 is_read: readers.peek().is_some(),
                 is_read_by_active: readers.any(|binding| binding.is_active),
@@ -168,6 +172,7 @@ impl Layout {
             lapsed,
             seed,
             takes_new_keys: false.into(),
+            defers: false.into(),
         }
     }
 

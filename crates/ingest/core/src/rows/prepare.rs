@@ -10,6 +10,7 @@ use bucketsync_row_index::Key;
 use bucketsync_rules::Scratch;
 use bucketsync_source_api::{Event, ObjectId, OldTuple, Tuple};
 use foldhash::HashMap;
+use itertools::Itertools;
 use tokio::sync::watch;
 
 use crate::RowIndex;
@@ -22,6 +23,11 @@ use crate::rows::outputs::Outputs;
 const MAX_OUTPUT_BYTES: usize = 8 << 20;
 /// So is a larger row. Prepared, it would wait in each queue at three times its size: the tuple, its data and its kept values.
 const MAX_ROW_BYTES: usize = 2 << 20;
+
+/// One transaction's changes to a table are in bulk if a chunk has this many. A default cloud volume reads as many records in 170 ms.
+const BULK_CHANGES: usize = 500;
+/// The same of a transaction that began in an earlier chunk.
+const LAST_BULK_CHANGES: usize = 32;
 
 pub type Layouts = HashMap<ObjectId, Arc<Layout>>;
 
@@ -70,6 +76,8 @@ pub struct Changes {
     pub messages: Vec<(Event, Option<PreparedChange>)>,
     pub outputs: Outputs,
     pub layouts: Arc<Layouts>,
+    /// The tables that it changes in bulk.
+    pub bulk: Vec<ObjectId>,
 }
 
 impl Changes {
@@ -114,6 +122,7 @@ impl Preparer {
     pub fn changes(&self, messages: Vec<Event>, layouts: Arc<Layouts>) -> Changes {
         let written = messages.iter().filter_map(|message| RowMessage::of(message)?.new);
         let (mut outputs, mut scratch) = (room_for(written), Scratch::default());
+        let bulk = changed_in_bulk(&messages);
         let mut prepare = |message: &Event| {
             let RowMessage { table, old, new, is_insert, .. } = RowMessage::of(message)?;
             let layout = layouts
@@ -123,6 +132,9 @@ impl Preparer {
                 return None;
             }
             let is_new = is_insert && layout.takes_new_keys.load(Relaxed);
+            if !is_new && bulk.contains(&table) && layout.defers.load(Relaxed) {
+                return None;
+            }
             let change =
                 layout.change(old, new).ok().filter(|change| layout.holes(&change.fields).is_empty())?;
             Some(PreparedChange {
@@ -142,7 +154,7 @@ impl Preparer {
         self.look_up(changes.flat_map(|it| {
             it.removed.as_deref_mut().into_iter().chain(it.written.iter_mut().map(|row| &mut row.probe))
         }));
-        Changes { messages: prepared, outputs, layouts }
+        Changes { messages: prepared, outputs, layouts, bulk }
     }
 
     /// `are_new` says that the only rows with a record are those that the stream has touched, and those that this copy
@@ -180,6 +192,18 @@ impl Preparer {
             *probe = Probe::found(probe.key, value, applied);
         }
     }
+}
+
+fn changed_in_bulk(messages: &[Event]) -> Vec<ObjectId> {
+    let mut bulk = Vec::new();
+    let long = messages.split_inclusive(Event::ends_transaction).filter(|it| it.len() >= LAST_BULK_CHANGES);
+    for transaction in long {
+        let has_begin = transaction.iter().any(|it| matches!(it, Event::Begin(_)));
+        let least = if has_begin { BULK_CHANGES } else { LAST_BULK_CHANGES };
+        let tables = transaction.iter().filter_map(RowMessage::of).map(|row| row.table).sorted_unstable();
+        bulk.extend(tables.dedup_with_count().filter(|(count, _)| *count >= least).map(|(_, table)| table));
+    }
+    bulk
 }
 
 fn is_wide(tuple: &Tuple) -> bool {

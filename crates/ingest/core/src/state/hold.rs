@@ -24,6 +24,8 @@ pub enum Hold {
     Unresolved { why: String },
     /// The table's rows may be wrong until it has been copied.
     Repair { table: TableId, why: String },
+    /// Some of the table's changes wait for their records to be read.
+    Deferral { why: String },
     /// A table or a column may have joined the definition and left it again, at a place that the stream has yet to pass.
     Transient,
     /// The definition masks a column that would be forgotten if the nodes lost their disks.
@@ -49,7 +51,10 @@ impl Hold {
 
     pub fn why(&self) -> &str {
         match self {
-            Self::Suspended { why } | Self::Unresolved { why } | Self::Repair { why, .. } => why,
+            Self::Suspended { why }
+            | Self::Unresolved { why }
+            | Self::Repair { why, .. }
+            | Self::Deferral { why } => why,
             Self::Transient => {
                 "the stream has yet to pass DDL that may have given a definition another table or column"
             }
@@ -86,6 +91,10 @@ impl State {
                 );
             }
             for (&id, table) in source.tables.iter() {
+                if table.deferral.is_some() {
+                    let why = format!("a bulk change to {} is applied in the background", table.name);
+                    hold(Hold::Deferral { why }, table.readers.clone());
+                }
                 let Some(need) = table.most_urgent().filter(|need| need.urgency == CopyReason::Repair) else {
                     continue;
                 };

@@ -42,6 +42,18 @@ pub struct SyncedTable {
     pub changeover: Option<Changeover>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub presumed_key: Option<PresumedKey>,
+    /// While this is set, its readers are held and no copy of it starts.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deferral: Option<Deferral>,
+}
+
+/// The row index has changes to a table that have yet to be applied to its records.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Deferral {
+    /// The number of the column of each of those changes' fields.
+    pub columns: Vec<i16>,
+    /// Whether the table has had a migration that may change what they mean. They are then dropped, and the table is copied.
+    pub is_void: bool,
 }
 
 /// What has to end before the stream is sure to follow a change to how a table is streamed.
@@ -114,6 +126,7 @@ impl SyncedTable {
             evolution: Evolution::default(),
             changeover: None,
             presumed_key: None,
+            deferral: None,
         }
     }
 
@@ -164,6 +177,7 @@ impl SyncedTable {
 
     /// Records a need for a whole copy. It is no less urgent than any that it replaces.
     pub fn require(&mut self, urgency: CopyReason, reason: &str) {
+        self.deferral.iter_mut().for_each(|it| it.is_void |= urgency > CopyReason::Extend);
         if self.need_urgency() < Some(urgency) {
             tracing::info!(table = %self.name, ?urgency, reason, "a table has to be copied");
             self.need = Some(PendingCopy { urgency, reason: reason.to_owned(), heaps: None });

@@ -102,7 +102,7 @@ impl SourceWriter<'_> {
                 self.remove_deleted(key, &record.clone())?;
             } else if let Some(note) = deletes.search.as_ref().and_then(|(found, _)| found.last()) {
                 // The note stays in the list until it is dealt with, since a session may end at any error.
-                self.remove_deleted(note.key.undeleted(), &self.get(note.clone())?)?;
+                self.remove_deleted(note.key.noted_record(), &self.get(note.clone())?)?;
                 self.intake_mut().deletes.search.iter_mut().for_each(|(found, _)| _ = found.pop());
             } else if self.progress().has_noted_deletes {
                 self.search_deletes()?;

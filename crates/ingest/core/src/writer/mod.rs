@@ -21,6 +21,7 @@ mod touches;
 mod trail;
 mod window;
 
+use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -272,6 +273,26 @@ impl Writer {
     /// Empty if there is no value.
     pub fn get(&self, probe: impl Into<Probe>) -> Result<Value> {
         Ok(self.overlay.get(probe.into())?)
+    }
+
+    /// The first of the [deferred](Key::deferred) changes under these keys, and the rest of the keys.
+    pub fn deferred(
+        &self,
+        keys: RangeInclusive<Key>,
+        most: usize,
+    ) -> Result<(Vec<Probe>, Option<RangeInclusive<Key>>)> {
+        let ((found, rest), applied) = (self.overlay.scan(keys, most)?, self.applied());
+        Ok((found.into_iter().map(|(key, change)| Probe::found(key, change, applied)).collect(), rest))
+    }
+
+    /// Replaces the deferred change of this record's row. An empty one is none.
+    pub fn defer(&mut self, key: Key, change: &[u8]) {
+        self.overlay.put(key.deferred(), change);
+    }
+
+    /// Reads these records together, for the calls of [`Writer::get`] that follow.
+    pub fn read_ahead(&mut self, keys: &[Key]) -> Result {
+        Ok(self.overlay.read_ahead(keys, self.applied())?)
     }
 
     pub fn scratch_space(&self) -> &ScratchSpace {

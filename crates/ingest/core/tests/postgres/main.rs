@@ -7,6 +7,7 @@ mod conditions;
 mod copies;
 mod copy_ddl;
 mod crashes;
+mod deferrals;
 mod deploys;
 mod empty_disks;
 mod faults;
