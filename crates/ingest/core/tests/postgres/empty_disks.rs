@@ -124,7 +124,8 @@ async fn a_rename_that_no_leader_saw_is_held_until_it_is_undone() {
 
 #[tokio::test]
 async fn a_query_that_no_longer_fits_stays_held() {
-    let [lapse, remedy] = ["numeric", "int"].map(|it| format!("ALTER TABLE docs ALTER level TYPE {it}"));
+    let [lapse, remedy] =
+        ["text", "int"].map(|it| format!("ALTER TABLE docs ALTER level TYPE {it} USING level::{it}"));
     assert_stays_held("docs", &lapse, &remedy).await;
 }
 

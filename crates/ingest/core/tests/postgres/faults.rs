@@ -67,10 +67,10 @@ async fn a_migration_that_a_deploy_would_refuse_holds_only_the_definitions_that_
     let mut rig = start().await;
     let cases: [(&str, &[&str], &str, &str); 7] = [
         (
-            "ALTER TABLE members ALTER clearance TYPE numeric(4, 1)",
+            "ALTER TABLE members ALTER clearance TYPE text",
             &["cleared.members"],
-            "`clearance` has the type numeric",
-            "ALTER TABLE members ALTER clearance TYPE int",
+            "`clearance` has the type text",
+            "ALTER TABLE members ALTER clearance TYPE int USING clearance::int",
         ),
         (
             "ALTER TABLE docs ALTER private TYPE text",
@@ -85,15 +85,15 @@ async fn a_migration_that_a_deploy_would_refuse_holds_only_the_definitions_that_
             "ALTER TABLE docs ALTER crew TYPE int USING crew::int",
         ),
         (
-            "CREATE TABLE late (id int PRIMARY KEY, level numeric, body text); INSERT INTO late VALUES (1, 1, 'secret')",
+            "CREATE TABLE late (id int PRIMARY KEY, level text, body text); INSERT INTO late VALUES (1, 1, 'secret')",
             &["late"],
-            "`level` has the type numeric",
+            "`level` has the type text",
             "ALTER TABLE late ALTER level TYPE int",
         ),
         (
-            "CREATE TABLE logs_2 (id int PRIMARY KEY, level numeric, body text); INSERT INTO logs_2 VALUES (3, 1, 'secret')",
+            "CREATE TABLE logs_2 (id int PRIMARY KEY, level text, body text); INSERT INTO logs_2 VALUES (3, 1, 'secret')",
             &["logs"],
-            "`level` has the type numeric",
+            "`level` has the type text",
             "DROP TABLE logs_2",
         ),
         (
@@ -140,8 +140,8 @@ async fn a_deploy_that_mends_the_query_ends_the_hold_and_brings_its_rows_up_to_d
 #[tokio::test]
 async fn a_cold_start_in_doubt_serves_all_but_the_definition_that_is_held() {
     let mut rig = start().await;
-    rig.sql("ALTER TABLE members ALTER clearance TYPE numeric");
-    assert_held(&rig, &["cleared.members"], "numeric").await;
+    rig.sql("ALTER TABLE members ALTER clearance TYPE text");
+    assert_held(&rig, &["cleared.members"], "has the type text").await;
     rig.stop().await;
     let (entries, prefix) =
         (rig.disks.entries.lock().clone(), rig.disks.model.lock().published.prefix("docs").map(String::from));
@@ -153,6 +153,6 @@ async fn a_cold_start_in_doubt_serves_all_but_the_definition_that_is_held() {
     rig.until("the cold start", async || crate::identity::is_serving(&rig).then_some(())).await;
     assert!(crate::identity::needs_bookmarks(&rig));
     assert_eq!(rig.disks.model.lock().published.prefix("docs"), prefix.as_deref());
-    assert_held(&rig, &["cleared.members"], "numeric").await;
+    assert_held(&rig, &["cleared.members"], "has the type text").await;
     assert_eq!(rig.disks.model.lock().published.served("docs").count(), 1);
 }

@@ -66,8 +66,8 @@ async fn one_tenants_trouble_holds_only_that_tenant_under_any_leader() {
         ),
         ("ALTER TABLE t_birch.jobs DROP rank", "ALTER TABLE t_birch.jobs ADD rank int DEFAULT 0"),
         (
-            "ALTER TABLE t_birch.jobs ALTER rank TYPE numeric(4, 1)",
-            "ALTER TABLE t_birch.jobs ALTER rank TYPE int",
+            "ALTER TABLE t_birch.jobs ALTER rank TYPE text",
+            "ALTER TABLE t_birch.jobs ALTER rank TYPE int USING rank::int",
         ),
         ("ALTER TABLE t_birch.jobs SET UNLOGGED", "ALTER TABLE t_birch.jobs SET LOGGED"),
     ];
