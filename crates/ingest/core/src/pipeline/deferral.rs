@@ -38,9 +38,9 @@ const DELETED: &[u8] = &[2];
 const MOST_ROW_BYTES: usize = 4 << 10;
 /// A pass finds this many changes at a time, which take 8 MB at most.
 const FOUND_AT_ONCE: usize = 1024;
-/// If their records lie within this much of the row index, all of it is read. A default cloud volume takes 260 ms for that, and 340 ms for
+/// If their records lie within this much of the row index, all of it is read. A default cloud volume takes 130 ms for that, and 340 ms for
 /// a read of each record.
-const DENSE_BYTES: u64 = 32 << 20;
+const DENSE_BYTES: u64 = 16 << 20;
 /// Otherwise one step reads this many records, in 10 ms on such a volume.
 const READS_AT_ONCE: usize = 32;
 /// The stream has the pipeline to itself for this long after a step, and for longer after a bulk change.
