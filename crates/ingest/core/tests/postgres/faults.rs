@@ -88,7 +88,7 @@ async fn a_migration_that_a_deploy_would_refuse_holds_only_the_definitions_that_
             "CREATE TABLE late (id int PRIMARY KEY, level text, body text); INSERT INTO late VALUES (1, 1, 'secret')",
             &["late"],
             "`level` has the type text",
-            "ALTER TABLE late ALTER level TYPE int",
+            "ALTER TABLE late ALTER level TYPE int USING level::int",
         ),
         (
             "CREATE TABLE logs_2 (id int PRIMARY KEY, level text, body text); INSERT INTO logs_2 VALUES (3, 1, 'secret')",
