@@ -13,6 +13,7 @@ use crate::selection::Field;
 use crate::{Definition, Diagnostic, Fault, Plan, Severity, SourceTable};
 
 pub const CASES: [Function; 2] = [Function::Lower, Function::Upper];
+const NAMES: [Field; 3] = [Field::Schema, Field::TableName, Field::TableSuffix];
 
 /// What a definition's keys and results are matched with, as to one of those functions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -100,11 +101,11 @@ impl Plan {
     /// The keys that would change the case of all letters, though the source keeps to ASCII in them, so that `É` would get the rows of `é`.
     /// `has_ascii_case` is as for [`Plan::best_fit`]. A denial's own keys hold in either reading.
     pub fn case_faults(&self, tables: &[SourceTable], has_ascii_case: bool) -> Vec<Fault> {
+        let mut faults = if has_ascii_case { self.name_faults(tables) } else { Vec::new() };
         if self.best_fit(tables, has_ascii_case).has_ascii_case {
-            return Vec::new();
+            return faults;
         }
         let misses_its_fit = has_ascii_case && !self.fit.has_ascii_case && self.nodes_change_case();
-        let mut faults = Vec::new();
         for (case, partners) in CASES.map(|case| (case, self.partners(case))) {
             let inexact = self
                 .definitions
@@ -140,6 +141,44 @@ impl Plan {
                     place: selection.place_of(&column.name),
                 };
                 faults.push(Fault { definition, tables: vec![selection.table.clone()], error });
+            }
+        }
+        faults
+    }
+
+    /// The keys that change the case of a table's name, where that has a letter which the collation C leaves as it is.
+    /// A name is bound as a constant, which has no collation, so the tenant `é` would get the rows of `É`.
+    fn name_faults(&self, tables: &[SourceTable]) -> Vec<Fault> {
+        let mut faults = Vec::new();
+        for (definition, it) in self.definitions.iter().enumerate() {
+            for selection in &it.selections {
+                let matched =
+                    || selection.keys.iter().chain(selection.results()).chain(&selection.expansions);
+                for (case, field) in CASES.into_iter().flat_map(|case| NAMES.map(|field| (case, field))) {
+                    let changes_it = |it: &Expr<Field>| {
+                        matches!(it, Expr::Call(called, _) if *called == case)
+                            && it.any_leaf(|it| *it == field)
+                    };
+                    if !matched().any(|it| it.any_part(&changes_it)) {
+                        continue;
+                    }
+                    let mut names =
+                        tables.iter().filter(|it| selection.table.reads(it)).map(|it| match field {
+                            Field::Schema => it.schema.as_str(),
+                            Field::TableName => it.name.as_str(),
+                            _ => selection.table.suffix(&it.name),
+                        });
+                    let Some(name) = names.find(|it| changes_beyond_ascii(case, it)) else { continue };
+                    let error = Diagnostic {
+                        severity: Severity::Error,
+                        message: format!(
+                            "the database has the collation C, under which only ASCII has a case, and here other letters of the name `{name}` would change too"
+                        ),
+                        fix: "match the name as it is, with no `lower` or `upper`".into(),
+                        place: selection.table.place.clone(),
+                    };
+                    faults.push(Fault { definition, tables: vec![selection.table.clone()], error });
+                }
             }
         }
         faults
@@ -199,6 +238,14 @@ impl Plan {
 
 pub fn of_ascii(case: Function) -> Function {
     if case == Function::Lower { Function::AsciiLower } else { Function::AsciiUpper }
+}
+
+fn changes_beyond_ascii(case: Function, text: &str) -> bool {
+    if case == Function::Lower {
+        text.to_lowercase() != text.to_ascii_lowercase()
+    } else {
+        text.to_uppercase() != text.to_ascii_uppercase()
+    }
 }
 
 fn changes_case<Leaf>(value: &Expr<Leaf>) -> bool {

@@ -1,6 +1,6 @@
 //! A join of wildcards has to say which of their tables belong together.
 
-use bucketsync_rules::Plan;
+use bucketsync_rules::{Plan, SourceTable};
 use serde_json::json;
 
 use crate::world::{World, compile_stored, definition, stream, user};
@@ -90,5 +90,33 @@ fn a_tree_is_tied_through_a_column_that_each_round_hands_on() {
                SELECT docs.* FROM "t_%".docs JOIN below ON below.id = docs.folder AND {outer}"#
         );
         assert_eq!(refusal(&stream(&query)).is_none(), is_tied, "{round}; {outer}");
+    }
+}
+
+#[test]
+fn under_the_collation_c_a_name_may_change_its_case_only_within_ascii() {
+    for (key, schema, table, is_refused) in [
+        ("lower(j.schema())", "t_É", "jobs", true),
+        ("upper(substring(j.schema(), 3))", "t_é", "jobs", true),
+        ("lower(j.table_name())", "t_a", "jobs_É", true),
+        ("lower(j.table_suffix())", "t_a", "jobs_É", true),
+        ("lower(j.schema())", "t_Aé", "jobs_É", false),
+        ("j.schema()", "t_É", "jobs", false),
+    ] {
+        let query = format!(r#"SELECT * FROM "t_%"."jobs%" AS j WHERE {key} = lower(auth.parameter('t'))"#);
+        let plan = Plan::compile(&stream(&query)).unwrap();
+        let tables = [SourceTable {
+            tag: None,
+            schema: schema.into(),
+            name: table.into(),
+            columns: vec![],
+            key: vec![],
+        }];
+        assert_eq!(
+            plan.case_faults(&tables, true).len(),
+            usize::from(is_refused),
+            "{key} of {schema}.{table}"
+        );
+        assert!(plan.case_faults(&tables, false).is_empty());
     }
 }
