@@ -57,6 +57,10 @@ export async function openDatabase() {
   const db = new PowerSyncDatabase({ schema, database });
   await db.init();
   // Over a WebSocket, the SDK gives up on a node that is silent for 30 s. Over HTTP it stays "connected" for ever.
-  void db.connect(connector, { connectionMethod: SyncStreamConnectionMethod.WEB_SOCKET });
+  // The default wait of 5 s before a retry is most of an outage. A random one keeps a lost node's devices from returning at once.
+  void db.connect(connector, {
+    connectionMethod: SyncStreamConnectionMethod.WEB_SOCKET,
+    retryDelayMs: 1000 + Math.random() * 2000,
+  });
   return db;
 }

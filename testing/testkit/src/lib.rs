@@ -31,7 +31,7 @@ pub use port::Port;
 pub use postgres::{Postgres, PostgresBuilder};
 pub use process::{Process, Scratch, run};
 pub use proxy::Proxy;
-pub use reverse_proxy::{Haproxy, Nginx};
+pub use reverse_proxy::{Haproxy, Nginx, Upstream};
 pub use s3::S3;
 pub use source::Source;
 pub use token::TokenSigner;

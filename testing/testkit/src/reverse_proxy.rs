@@ -1,4 +1,4 @@
-//! nginx and HAProxy as reverse proxies: with nothing tuned, or with the very settings that the docs give.
+//! nginx and HAProxy as reverse proxies: with nothing tuned, or with the very settings that the project gives.
 
 use std::fs;
 use std::net::SocketAddr;
@@ -13,6 +13,22 @@ use crate::process::{Process, Scratch};
 use crate::{Port, wait_for};
 
 const MANUAL: &str = include_str!("../../../docs/operations.md");
+const HAPROXY_CONFIG: &str = include_str!("../../../deploy/haproxy.cfg");
+
+/// A node as a balancer sees it.
+#[derive(Clone, Copy, Debug)]
+pub struct Upstream {
+    pub address: SocketAddr,
+    /// Where the checks go, on the same host.
+    pub admin_port: u16,
+}
+
+impl From<SocketAddr> for Upstream {
+    /// For a node that has no `--admin-listen`, and so answers probes on its client port alone.
+    fn from(address: SocketAddr) -> Self {
+        Self { address, admin_port: address.port() }
+    }
+}
 
 #[derive(Debug)]
 pub struct Nginx(Running);
@@ -35,7 +51,8 @@ impl Nginx {
 
     /// Balances over the nodes, as the docs say.
     pub async fn balance(nodes: &[SocketAddr]) -> Result<Self> {
-        Self::run(&for_nodes(documented("nginx")?, nodes)).await
+        let nodes = Vec::from_iter(nodes.iter().map(|&address| address.into()));
+        Self::run(&for_nodes(documented("nginx")?, &nodes)).await
     }
 
     async fn run(http: &str) -> Result<Self> {
@@ -57,15 +74,15 @@ impl Nginx {
 }
 
 impl Haproxy {
-    /// Balances over the nodes, as the docs say.
-    pub async fn balance(nodes: &[SocketAddr]) -> Result<Self> {
-        Self::run(&for_nodes(documented("haproxy")?, nodes), 1000).await
+    /// Balances over the nodes, with deploy/haproxy.cfg.
+    pub async fn balance(nodes: &[Upstream]) -> Result<Self> {
+        Self::run(&for_nodes(HAPROXY_CONFIG, nodes), 1000).await
     }
 
-    /// Balances over nodes that speak TLS, and leaves the handshakes to them. `config` is written like the manual's,
-    /// which is the default.
-    pub async fn pass_tls(config: Option<&str>, nodes: &[SocketAddr], connections: usize) -> Result<Self> {
-        let config = for_nodes(config.map_or_else(|| documented("haproxy"), Ok)?, nodes);
+    /// Balances over nodes that speak TLS, and leaves the handshakes to them. `config` is written like
+    /// deploy/haproxy.cfg, which is the default.
+    pub async fn pass_tls(config: Option<&str>, nodes: &[Upstream], connections: usize) -> Result<Self> {
+        let config = for_nodes(config.unwrap_or(HAPROXY_CONFIG), nodes);
         ensure!(config.contains("mode http"), "HAProxy's config must have `mode http` among its defaults");
         Self::run(
             &config.replace("mode http", "mode tcp\n    default-server check-ssl verify none"),
@@ -111,12 +128,13 @@ fn documented(language: &str) -> Result<&'static str> {
 }
 
 /// Repeats each line about the node `a:8080` for these nodes, and leaves out the lines about other examples.
-fn for_nodes(example: &str, nodes: &[SocketAddr]) -> String {
+fn for_nodes(example: &str, nodes: &[Upstream]) -> String {
     let mut config = String::new();
     for line in example.lines() {
         if line.contains(" a:8080") {
             for (number, node) in nodes.iter().enumerate() {
-                config += &line.replace("a:8080", &node.to_string()).replace(" a ", &format!(" n{number} "));
+                let line = line.replace("port 8081", &format!("port {}", node.admin_port));
+                config += &line.replace("a:8080", &node.address.to_string()).replace(" a ", &format!(" n{number} "));
                 config.push('\n');
             }
         } else if !line.contains(":8080") {

@@ -16,6 +16,7 @@ use super::access::Sight;
 use super::agreement::{SharedSettings, disagreements};
 use super::figures::Figures;
 use super::handler::Shared;
+use super::zones::{self, Room, Use};
 use crate::node::{Node, Question, Sample};
 
 const PEER_LIMIT: Duration = Duration::from_secs(1);
@@ -65,6 +66,15 @@ pub struct Report {
 }
 
 impl Report {
+    fn room(&self) -> Room<'_> {
+        let Figures { tablets, tablets_limit, session_bytes, session_bytes_limit, .. } = self.figures;
+        Room {
+            zone: self.cluster.zone.as_ref(),
+            streams: Use { now: tablets, limit: tablets_limit },
+            memory: Use { now: session_bytes, limit: session_bytes_limit },
+        }
+    }
+
     fn hide_users(&mut self) {
         self.lockouts
             .iter_mut()
@@ -198,7 +208,9 @@ pub async fn get(
     warnings.extend(once_for_all_nodes(&own, &nodes, |report| &report.joins_that_would_pay));
     warnings.extend(once_for_all_nodes(&own, &nodes, |report| &report.lockout_warnings));
     let zones = nodes.iter().filter(|it| it.voter).map(|it| it.report.as_ref()?.cluster.zone.as_ref());
-    warnings.extend(super::zones::warning(&zones.collect::<Vec<_>>()));
+    warnings.extend(zones::warning(&zones.collect::<Vec<_>>()));
+    let rooms = nodes.iter().flat_map(|it| &it.report).map(Report::room);
+    warnings.extend(zones::room_warning(&rooms.collect::<Vec<_>>()));
     Json(Status { problems, warnings, own, source, nodes, history, buckets })
 }
 

@@ -78,6 +78,26 @@ async fn a_replica_serves_while_it_fills_though_it_is_killed_and_its_peers_die_a
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_filling_replica_waits_no_longer_for_its_second_dead_peer_than_for_its_first() {
+    let rig = start(1).await;
+    let replica = rig.cluster.node(3);
+    replica.start().unwrap();
+    for _ in 0..2 {
+        let (source, before) = (serves_while_filling(&rig, replica).await, copies(replica).await);
+        source.kill();
+        wait_until("another peer's root", async || copies(replica).await > before).await;
+        source.start().unwrap();
+        source.wait_ready().await.unwrap();
+    }
+    // The wait begins at 5 s, and grows by a second for each 8 s that a fill has lasted beyond 40.
+    let log = replica.log();
+    let seconds = |rest: &str| rest.split(' ').next().unwrap().parse().unwrap();
+    let waits: Vec<u64> = log.split("the peer has been out of reach for ").skip(1).map(seconds).collect();
+    assert!(waits.len() >= 2 && waits.iter().all(|&wait| wait < 10), "{log}");
+    finish_filled(rig).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn replicas_that_start_together_fill_through_each_other_and_spare_the_leader() {
     // Two followers have room for four.
     let rig = start(5).await;

@@ -23,8 +23,8 @@ pub async fn say(
         let patience = match end {
             End::KeysChanged | End::RevocationChanged | End::Referred => Some(LAST_PATIENCE),
             End::Drained | End::NotReady if backend.has_ready_peer().await => Some(LAST_PATIENCE),
-            // A node that is no peer of this one may be taking its place.
-            End::Drained => Some(PATIENCE),
+            // A node that is no peer of this one may be taking its place, or this one may be cut off from peers that are well.
+            End::Drained | End::NotReady => Some(PATIENCE),
             _ => None,
         };
         if let Some(patience) = patience {

@@ -154,7 +154,7 @@ impl Launched {
     /// Points `servers` at what was launched.
     pub fn describe(&self, servers: &mut Servers) {
         servers.postgres = Some(self.postgres.url());
-        servers.url = self.cluster.nodes().iter().map(|node| self.url(node)).collect();
+        servers.url = self.cluster.nodes().iter().map(|node| self.url(node.address())).collect();
         servers.ca_file = self.ca_file();
         servers.jwt_secret = Some(self.signer.secret().to_owned());
         servers.pid = self.process_ids().collect();
@@ -184,7 +184,7 @@ impl Launched {
 
     /// Runs a command of `bucketsync` against the node.
     pub async fn admin(&self, node: &Node, words: &[&str]) -> Result<()> {
-        let (mut command, url) = (Command::new(&self.binary), self.url(node));
+        let (mut command, url) = (Command::new(&self.binary), self.url(node.admin_address()));
         command.args(words).args(["--url", &url]);
         if let Some(path) = self.ca_file() {
             command.arg("--ca-file").arg(path);
@@ -196,8 +196,8 @@ impl Launched {
         Ok(())
     }
 
-    fn url(&self, node: &Node) -> String {
-        format!("{}://{}", if self.certificates.is_some() { "https" } else { "http" }, node.address())
+    fn url(&self, address: std::net::SocketAddr) -> String {
+        format!("{}://{address}", if self.certificates.is_some() { "https" } else { "http" })
     }
 
     fn process_ids(&self) -> impl Iterator<Item = u32> {

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Output};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{fs, io};
 
@@ -21,7 +21,7 @@ use serde_json::Value;
 
 use super::Shared;
 use crate::process::Process;
-use crate::{Port, wait_for};
+use crate::{Port, Upstream, wait_for};
 
 /// A paused node accepts connections and never answers.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -39,6 +39,7 @@ pub struct Node {
     shared: Arc<Shared>,
     index: usize,
     port: Port,
+    admin_port: OnceLock<Port>,
     peer_address: Mutex<SocketAddr>,
     binary: Mutex<PathBuf>,
     data_dir: Mutex<PathBuf>,
@@ -59,6 +60,7 @@ impl Node {
             shared,
             index,
             port: Port::reserve()?,
+            admin_port: OnceLock::new(),
             peer_address: peer_address.into(),
         })
     }
@@ -70,6 +72,20 @@ impl Node {
 
     pub fn address(&self) -> SocketAddr {
         self.port.address()
+    }
+
+    /// Gives the node `--admin-listen`. It must be down, or be restarted next.
+    pub fn use_admin_port(&self) -> Result<()> {
+        self.admin_port.set(Port::reserve()?).map_err(|_| anyhow!("node {} has an admin port", self.index))
+    }
+
+    /// Where the admin routes are.
+    pub fn admin_address(&self) -> SocketAddr {
+        self.admin_port.get().unwrap_or(&self.port).address()
+    }
+
+    pub fn upstream(&self) -> Upstream {
+        Upstream { address: self.address(), admin_port: self.admin_address().port() }
     }
 
     pub fn peer_address(&self) -> SocketAddr {
@@ -103,6 +119,10 @@ impl Node {
 
     pub fn url(&self) -> String {
         format!("http://{}", self.address())
+    }
+
+    fn admin_url(&self) -> String {
+        format!("http://{}", self.admin_address())
     }
 
     pub fn data_dir(&self) -> PathBuf {
@@ -142,6 +162,9 @@ impl Node {
         serve.args(&words[1..]);
         serve.arg("serve").arg("--config").arg(self.shared.config_path());
         serve.arg("--data-dir").arg(self.data_dir()).args(["--listen", &self.address().to_string()]);
+        if let Some(port) = self.admin_port.get() {
+            serve.args(["--admin-listen", &port.address().to_string()]);
+        }
         if let Some(peers) = &self.shared.peers {
             serve.args(["--peer-listen", &self.peer_address().to_string(), "--peers", peers]);
         }
@@ -227,7 +250,7 @@ impl Node {
     pub async fn get(&self, path: &str) -> Result<String> {
         let authorization = format!("Bearer {}", self.shared.admin_token);
         let request =
-            Request::get(self.url() + path).header(AUTHORIZATION, authorization).body(String::new())?;
+            Request::get(self.admin_url() + path).header(AUTHORIZATION, authorization).body(String::new())?;
         let exchange = async {
             let response = Client::builder(TokioExecutor::new()).build_http().request(request).await?;
             let status = response.status();
@@ -274,7 +297,7 @@ impl Node {
         let mut command = tokio::process::Command::from(self.shared.command());
         command
             .args(args)
-            .args(["--url", &self.url()])
+            .args(["--url", &self.admin_url()])
             .env("BUCKETSYNC_ADMIN_TOKEN", &self.shared.admin_token);
         Ok(command.kill_on_drop(true).output().await?)
     }

@@ -99,7 +99,7 @@ impl Importer {
                 biased;
                 () = filling.stop.cancelled() => return,
                 filled = fillers => filled.map(drop).map_err(|it| Fault::of(it, Error::refused)),
-                () = this.watch(&filling) => Err(Fault::Sender(this.give_up())),
+                why = this.watch(&filling) => Err(Fault::Sender(why)),
             };
             let _ = tell.send(outcome);
         });
@@ -108,7 +108,7 @@ impl Importer {
 
     /// Keeps the status up to date, and resolves when the peer has been silent for too long. It counts ticks, so that a
     /// pause of this process is not held against the peer.
-    async fn watch(&self, filling: &Arc<Filling>) {
+    async fn watch(&self, filling: &Arc<Filling>) -> Error {
         let (began, mut reached, mut idle) = (Instant::now(), 0, Duration::ZERO);
         loop {
             sleep(TICK).await;
@@ -121,7 +121,9 @@ impl Importer {
             let patience =
                 (began.elapsed() / PATIENCE_SHARE).min(MAX_PATIENCE).max(self.backoff.patience() / 3);
             if traffic.silence >= patience {
-                return;
+                // Only a peer that is connected and slow calls for more patience with the next one.
+                let Some((why, _)) = &traffic.failure else { return self.give_up() };
+                return Error::refused(format!("the peer has been out of reach for {} s: {why}", patience.as_secs()));
             }
             let (why, has_failed_a_reader) = traffic.failure.clone().unzip();
             let stall = if traffic.silence >= STALLED {

@@ -56,7 +56,7 @@ async fn a_node_that_is_not_ready_lets_its_tablets_go_and_refuses_until_it_is() 
     assert_eq!(node.call("GET /probes/readiness", "", "").await.body["ready"], true);
 
     node.cluster.readiness.send_replace(Err(Unavailable("cut off".into()))).unwrap();
-    assert_eq!(device.notices_until_end("PSYNC_S2003").await, [0; 0]);
+    assert_eq!(device.notices_until_end("PSYNC_S2003").await, [20], "a referral, though no peer answers");
     let probe = node.call("GET /probes/readiness", "", "").await;
     assert_eq!(
         (probe.status, &probe.body["ready"], &probe.body["reason"]),

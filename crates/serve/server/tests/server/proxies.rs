@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use bucketsync_client::{Connection, Encoding, Format, Mode, Tablet, Transport};
 use bucketsync_server::Unavailable;
-use bucketsync_testkit::{Haproxy, Nginx, wait_for};
+use bucketsync_testkit::{Haproxy, Nginx, Upstream, wait_for};
 use serde_json::{Value, json};
 use tokio::io::AsyncWriteExt;
+use tokio::net::TcpListener;
+use tokio::sync::watch;
 
 use crate::keys::{Signer, claims};
 use crate::node::*;
@@ -42,7 +44,7 @@ async fn node_with_rows() -> Node {
 async fn the_documented_proxies_carry_the_largest_request_and_token_on_each_transport() {
     let node = node_with_rows().await;
     let nginx = Nginx::balance(&[node.address]).await.unwrap();
-    let haproxy = Haproxy::balance(&[node.address]).await.unwrap();
+    let haproxy = Haproxy::balance(&[node.address.into()]).await.unwrap();
     let jwt = Signer::usual().sign(&claims(json!({"sub": "ann", "padding": "x".repeat(45_000)})));
     for proxy in [nginx.address(), haproxy.address()] {
         for transport in OVER_HTTP.into_iter().chain([Transport::WebSocket, Transport::DeflatedWebSocket]) {
@@ -55,7 +57,7 @@ async fn the_documented_proxies_carry_the_largest_request_and_token_on_each_tran
 async fn an_untuned_nginx_in_front_of_the_documented_proxies_holds_nothing_back() {
     let node = node_with_rows().await;
     let nginx = Nginx::balance(&[node.address]).await.unwrap();
-    let haproxy = Haproxy::balance(&[node.address]).await.unwrap();
+    let haproxy = Haproxy::balance(&[node.address.into()]).await.unwrap();
     for inner in [nginx.address(), haproxy.address()] {
         let outer = Nginx::start(inner).await.unwrap();
         for transport in OVER_HTTP {
@@ -73,7 +75,7 @@ async fn status_at(address: SocketAddr, line: &str) -> u16 {
 #[tokio::test(flavor = "multi_thread")]
 async fn no_kind_of_health_check_passes_a_node_that_is_not_ready() {
     let node = Node::start(options()).await;
-    let haproxy = Haproxy::balance(&[node.address]).await.unwrap();
+    let haproxy = Haproxy::balance(&[node.address.into()]).await.unwrap();
     let checks = ["GET", "HEAD", "OPTIONS"].map(|method| format!("{method} /probes/readiness"));
     assert_eq!(status_at(node.address, &checks[2]).await, 200);
     assert_eq!(status_at(haproxy.address(), "GET /probes/liveness").await, 200);
@@ -85,6 +87,71 @@ async fn no_kind_of_health_check_passes_a_node_that_is_not_ready() {
     }
     let is_out = async || (status_at(haproxy.address(), "GET /probes/liveness").await == 503).then_some(());
     wait_for("HAProxy to take the node out", is_out).await.unwrap();
+}
+
+/// Stands in for a node's admin port. It answers each probe with the status that the test has set for its path, or not at all.
+struct AdminPort {
+    port: u16,
+    /// For `/probes/room`, and for any other path.
+    statuses: watch::Sender<Option<[u16; 2]>>,
+    probes: watch::Receiver<usize>,
+}
+
+impl AdminPort {
+    async fn start() -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let port = listener.local_addr().unwrap().port();
+        let ((statuses, wanted), (count, probes)) = (watch::channel(Some([200; 2])), watch::channel(0));
+        let answer = move |uri: axum::http::Uri| {
+            let statuses = *wanted.borrow();
+            count.send_modify(|count| *count += 1);
+            async move {
+                let Some(statuses) = statuses else { return std::future::pending().await };
+                axum::http::StatusCode::from_u16(statuses[usize::from(uri.path() != "/probes/room")]).unwrap()
+            }
+        };
+        tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+        Self { port, statuses, probes }
+    }
+
+    /// Returns once HAProxy has had more such answers than it takes to declare a node dead.
+    async fn answer(&mut self, statuses: [u16; 2]) {
+        self.statuses.send_replace(Some(statuses));
+        let enough = *self.probes.borrow() + 10;
+        self.probes.wait_for(|&count| count >= enough).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn haproxy_spares_a_busy_or_draining_node_new_tablets_and_cuts_only_a_silent_ones_streams() {
+    let (node, other) = (Node::start(options()).await, Node::start(options()).await);
+    let (mut admin, mut other_admin) = (AdminPort::start().await, AdminPort::start().await);
+    let upstream = |node: &Node, admin: &AdminPort| Upstream { address: node.address, admin_port: admin.port };
+    let haproxy = Haproxy::balance(&[upstream(&node, &admin), upstream(&other, &other_admin)]).await.unwrap();
+    let endpoint = format!("http://{}", haproxy.address()).parse().unwrap();
+    let connect = async || {
+        let (mut tablet, transport) = (Tablet::new("tablet", Mode::Full), OVER_HTTP[0]);
+        let connection = Connection::open(&endpoint, &token("ann"), &tablet.connect(), transport).await.unwrap();
+        Device { tablet, connection, transport }
+    };
+    let started = || [&node, &other].map(|node| node.server.stats().streams_started);
+    let (busy, draining) = ([400, 200], [400, 400]);
+
+    // A busy node is still used when no other can be.
+    tokio::join!(admin.answer(busy), other_admin.answer(draining));
+    let mut device = connect().await;
+    assert_eq!(started(), [1, 0]);
+
+    for (round, statuses) in [(1, busy), (2, draining)] {
+        tokio::join!(admin.answer(statuses), other_admin.answer([200; 2]));
+        let _others = (connect().await, connect().await);
+        assert_eq!(started(), [1, 2 * round]);
+        node.write("ann", 0..1, 50);
+        node.assert_catches_up(&mut device, "ann").await;
+    }
+
+    admin.statuses.send_replace(None);
+    eventually("HAProxy cuts the stream", || node.server.stats().open_streams == 0).await;
 }
 
 #[tokio::test]

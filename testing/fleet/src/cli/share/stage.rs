@@ -85,7 +85,8 @@ impl Stage {
 
     /// Null if it does not answer.
     pub async fn status(&self, node: &Node) -> Value {
-        let status = get(&self.endpoint(node), "/admin/status", self.launched.cluster.admin_token()).await;
+        let Ok(admin) = self.launched.endpoint_at(node.admin_address()) else { return Value::Null };
+        let status = get(&admin, "/admin/status", self.launched.cluster.admin_token()).await;
         serde_json::from_slice(&status.unwrap_or_default()).unwrap_or_default()
     }
 

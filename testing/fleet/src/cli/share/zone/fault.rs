@@ -62,10 +62,11 @@ impl Fault {
     }
 
     fn rules(self, node: &Node) -> String {
-        let (clients, peers) = (node.address().port(), node.peer_address().port());
+        let balancer = format!("{{ {}, {} }}", node.address().port(), node.admin_address().port());
+        let peers = node.peer_address().port();
         let verdict = if self == Self::Isolate { "accept" } else { "drop" };
         format!(
-            "tcp sport {clients} {verdict}; tcp dport {clients} {verdict}; tcp dport {peers} drop; meta skgid {} drop; ",
+            "tcp sport {balancer} {verdict}; tcp dport {balancer} {verdict}; tcp dport {peers} drop; meta skgid {} drop; ",
             group(node)
         )
     }

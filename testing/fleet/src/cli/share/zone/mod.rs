@@ -44,7 +44,7 @@ pub struct Zone {
     /// The share of the wave that has passed by then
     #[arg(long, value_parser = share, default_value_t = 0.8)]
     at: f64,
-    /// HAProxy's config, written like the manual's [default: the manual's]
+    /// HAProxy's config, written like deploy/haproxy.cfg [default: that file]
     #[arg(long, value_name = "FILE")]
     haproxy: Option<PathBuf>,
     /// Read replicas in each zone, beside its two-core voter
@@ -105,6 +105,7 @@ impl Zone {
         let (stage, mut bench) = Stage::prepare(&share, &company).await?;
         for node in stage.nodes() {
             node.wrap_in(&["env", &format!("BUCKETSYNC_ZONE=region/{}", zone(node))]);
+            node.use_admin_port()?;
             self.fault.prepare(node);
         }
         stage.start()?;
@@ -124,10 +125,10 @@ impl Zone {
     ) -> Result<()> {
         bench.service.endpoints = stage.nodes().iter().map(|node| stage.endpoint(node)).collect();
         let devices = share.set_scene(stage, bench, company).await?;
-        let addresses = Vec::from_iter(stage.nodes().iter().map(Node::address));
+        let upstreams = Vec::from_iter(stage.nodes().iter().map(Node::upstream));
         let mut balancers = Vec::new();
         for _ in 0..self.tablets.div_ceil(TABLETS_PER_BALANCER) {
-            balancers.push(Haproxy::pass_tls(config, &addresses, CONNECTIONS_PER_BALANCER).await?);
+            balancers.push(Haproxy::pass_tls(config, &upstreams, CONNECTIONS_PER_BALANCER).await?);
         }
         bench.service.endpoints =
             balancers.iter().map(|it| stage.launched.endpoint_at(it.address())).collect::<Result<_>>()?;
