@@ -144,3 +144,18 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} is near its limit of connections. Add a read replica, or raise its open files."
+
+      # The second half leaves out a cluster whose nodes are all in one zone.
+      - alert: BucketsyncNoRoomForALostZone
+        expr: |
+          (
+            sum(bucketsync_tablets) > sum(bucketsync_tablets_limit)
+              - max(sum by (node_zone) (bucketsync_tablets_limit * on (instance) group_left (node_zone) bucketsync_zone))
+            or sum(bucketsync_session_bytes) > sum(bucketsync_session_bytes_limit)
+              - max(sum by (node_zone) (bucketsync_session_bytes_limit * on (instance) group_left (node_zone) bucketsync_zone))
+          )
+          and count(count by (node_zone) (bucketsync_zone)) > 1
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: The nodes that a lost zone would leave could not hold every tablet. `bucketsync status` says what they lack.

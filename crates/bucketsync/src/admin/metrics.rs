@@ -6,6 +6,7 @@ use std::fmt;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
+use bucketsync_cluster::Zone;
 use bucketsync_ingest::SourceStatus;
 use bucketsync_server::{Histogram, Stats};
 use bucketsync_stream::StreamTraffic;
@@ -21,6 +22,7 @@ use super::handler::Shared;
 struct Scrape {
     figures: Figures,
     server: Stats,
+    zone: Option<Zone>,
     traffic: Vec<StreamTraffic>,
     /// On the leader, if there are several.
     sources: Vec<SourceStatus>,
@@ -31,6 +33,7 @@ pub async fn get(State(node): Shared) -> impl IntoResponse {
     registry.register_collector(Box::new(Scrape {
         figures: Figures::of(&node),
         server: node.server.stats(),
+        zone: node.cluster.status().zone,
         traffic: node.hub.traffic(),
         sources: node.ingest.local().map_or(Vec::new(), |ingest| ingest.status().sources),
     }));
@@ -56,6 +59,11 @@ impl Collector for Scrape {
             }
         }
         by_source(&mut out, &self.sources)?;
+        let help = "1, with the node's zone as a label. It is absent if the node has no zone.";
+        let mut zones = out.encode_descriptor("bucketsync_zone", help, None, MetricType::Gauge)?;
+        if let Some(zone) = &self.zone {
+            zones.encode_family(&[("node_zone", escaped(&zone.to_string()))])?.encode_gauge(&1_i64)?;
+        }
         let Stats { refused, ended, first_checkpoint, read_barrier, update_delay, .. } = &self.server;
         let by_reason = |counts: &BTreeMap<&'static str, u64>| counts.clone().into_iter();
         let help = "Client requests that were refused.";
