@@ -39,6 +39,7 @@ pub struct Costs {
     pub connected_in_wave: f64,
     pub live: Option<Spent>,
     pub herd: Option<Spent>,
+    pub reconnect: Option<Spent>,
     pub compaction: Option<Report>,
 }
 
@@ -57,9 +58,9 @@ impl Costs {
     pub fn figures(&self, report: &Report) -> Vec<Figure> {
         let mut list = List::default();
         self.by_thread(&mut list);
-        if let Some(Floors { handshake, token, socket, request, read, deflate, .. }) = self.floors {
-            let names = ["handshake", "token", "socket", "request", "read", "deflate"];
-            for (name, seconds) in names.iter().zip([handshake, token, socket, request, read, deflate]) {
+        if let Some(Floors { handshake, token, socket, request, heads, read, rows, deflate, .. }) = self.floors {
+            let names = ["handshake", "token", "socket", "request", "heads", "read", "rows", "deflate"];
+            for (name, seconds) in names.iter().zip([handshake, token, socket, request, heads, read, rows, deflate]) {
                 list.add(format!("floor.{name}_us"), seconds * 1e6, None);
             }
         }
@@ -81,6 +82,10 @@ impl Costs {
         if let Some((herd, tablets)) = self.herd.as_ref().zip(figure("herd.tablets")) {
             let floor = floor(|floors| floors.connecting() + floors.catching_up());
             list.add("share.cold_tablet_us", herd.replica.total() / tablets * 1e6, floor);
+        }
+        if let Some((spent, section)) = self.reconnect.as_ref().zip(report.sections.get(&Phase::Reconnect)) {
+            let seconds = spent.serving_cores().iter().sum::<f64>() * spent.seconds;
+            list.add("share.reconnect_us", seconds / section.tablets as f64 * 1e6, floor(|it| it.reconnecting()));
         }
         list.add("share.live_update_us", update.map(|seconds| seconds * 1e6), floor(|floors| floors.update));
         if let Some(Spent { changes, replica, leader, .. }) = &self.changes {

@@ -1,7 +1,8 @@
 //! The work that no server can leave out, each piece timed in a loop of its own, with no runtime and warm code.
 //!
 //! Times are CPU seconds of the calling thread, so they include the kernel's. Over loopback a write also pays for the
-//! receiver's half of TCP, as the replica's writes do.
+//! receiver's half of TCP, as the replica's writes do. A neighbour can only slow a loop, so each is run several times, and the
+//! quickest counts.
 
 use std::fs::File;
 use std::hint::black_box;
@@ -30,7 +31,10 @@ use super::sample::Sample;
 
 /// Enough that the kernel's state for each has left the processor's own caches by its next turn.
 const SOCKETS: usize = 4000;
-const ROUNDS: usize = 300;
+const ROUNDS: usize = 100;
+const PASSES: usize = 7;
+/// A packed row is rebuilt from pieces of about this size: its columns' names and values.
+const PIECE_BYTES: usize = 12;
 /// What the client and the server send in turn: a hello with a post-quantum share, and its answer.
 const HELLO_BYTES: [usize; 2] = [1500, 1900];
 /// A live update as it is on the network.
@@ -55,8 +59,12 @@ pub struct Floors {
     pub socket: f64,
     /// Scanning a request's JSON.
     pub request: f64,
-    /// A tablet's blocks from the disk, and two cache misses for each of its buckets.
+    /// Two cache misses for each of a tablet's buckets.
+    pub heads: f64,
+    /// A tablet's blocks from the disk.
     pub read: f64,
+    /// Unpacking and encoding a tablet's own rows, as one copy of each piece.
+    pub rows: f64,
     /// Copying a tablet's own lines once, and compressing them.
     pub deflate: f64,
     /// Sealing a live update and writing it, back to back with others.
@@ -68,23 +76,15 @@ pub struct Floors {
 impl Floors {
     pub fn measure(sample: &Sample) -> Result<Self> {
         let (miss, (socket, update)) = (cache_miss()?, sockets(sample)?);
-        let (mut request, mut deflate) = (Timer::default(), Timer::default());
-        for download in sample.0.iter().cycle().take(ROUNDS) {
-            request.time(|| serde_json::from_slice::<serde::de::IgnoredAny>(&download.request))??;
-            let lines = EncodedLines::of(&download.own_lines, Format::Bson, Encoding::Identity);
-            let mut body = Body::new(Format::Bson, Encoding::Gzip);
-            deflate.time(|| {
-                body.block(&lines);
-                body.take()
-            })?;
-        }
         Ok(Self {
-            handshake: handshake()?,
-            token: token()?,
+            handshake: quickest(handshake)?,
+            token: quickest(token)?,
             socket,
-            request: request.each(ROUNDS),
-            read: cold_reads()? + 2.0 * miss * sample.mean(|download| download.buckets) as f64,
-            deflate: deflate.each(ROUNDS),
+            request: quickest(|| requests(sample))?,
+            heads: 2.0 * miss * sample.mean(|download| download.buckets) as f64,
+            read: quickest(cold_reads)?,
+            rows: quickest(|| rows(sample))?,
+            deflate: quickest(|| deflate(sample))?,
             update,
             change: change(sample)? + 2.0 * miss,
         })
@@ -95,8 +95,51 @@ impl Floors {
     }
 
     pub fn catching_up(&self) -> f64 {
-        self.request + self.read + self.deflate
+        self.request + self.heads + self.read + self.rows + self.deflate
     }
+
+    /// For a tablet that is seconds behind. It counts the socket's cost of a whole download, and in return none of the few rows.
+    pub fn reconnecting(&self) -> f64 {
+        self.connecting() + self.request + self.heads
+    }
+}
+
+fn quickest(pass: impl Fn() -> Result<f64>) -> Result<f64> {
+    (0..PASSES).try_fold(f64::INFINITY, |least, _| Ok(least.min(pass()?)))
+}
+
+fn requests(sample: &Sample) -> Result<f64> {
+    let mut timer = Timer::default();
+    for download in &sample.0 {
+        timer.time(|| serde_json::from_slice::<serde::de::IgnoredAny>(&download.request))??;
+    }
+    Ok(timer.each(sample.0.len()))
+}
+
+fn rows(sample: &Sample) -> Result<f64> {
+    let (mut timer, mut lines) = (Timer::default(), Vec::new());
+    for download in &sample.0 {
+        lines.clear();
+        lines.extend_from_slice(&download.own_lines);
+        lines.clear();
+        let pieces = download.own_lines.chunks(black_box(PIECE_BYTES));
+        timer.time(|| pieces.for_each(|piece| lines.extend_from_slice(piece)))?;
+        black_box(&lines);
+    }
+    Ok(timer.each(sample.0.len()))
+}
+
+fn deflate(sample: &Sample) -> Result<f64> {
+    let mut timer = Timer::default();
+    for download in &sample.0 {
+        let lines = EncodedLines::of(&download.own_lines, Format::Bson, Encoding::Identity);
+        let mut body = Body::new(Format::Bson, Encoding::Gzip);
+        timer.time(|| {
+            body.block(&lines);
+            body.take()
+        })?;
+    }
+    Ok(timer.each(sample.0.len()))
 }
 
 #[derive(Default)]

@@ -41,6 +41,10 @@ const WAVE: Duration = Duration::from_secs(60);
 const HERD: Duration = Duration::from_secs(10);
 /// Tablets a second in the untimed start of the wave. It is four times the true rate, which two cores nearly keep up with.
 const HASTY_RATE: f64 = 1000.0;
+/// The writes that a lost zone's tablets miss.
+const OUTAGE: Duration = Duration::from_secs(5);
+/// Changes a second, where writes must go on and cost next to nothing.
+const TRICKLE: f64 = 10.0;
 /// The waits of this time after a kill count as the wave's.
 const RECOVERY: Duration = Duration::from_secs(5);
 
@@ -54,6 +58,8 @@ enum Part {
     Herd,
     /// Writes, that, and then live updates for its tablets. It is a quick stand-in for the wave
     Live,
+    /// Every tablet returns at once after missing 5 s of writes, as those of a lost zone do
+    Reconnect,
     /// A large bucket is compacted under connected tablets, on a node of its own
     Compaction,
 }
@@ -68,7 +74,7 @@ pub struct Share {
     #[arg(long, value_name = "FILE", conflicts_with = "kill")]
     replica_builds: Option<PathBuf>,
     /// What to measure
-    #[arg(long, value_delimiter = ',', default_value = "wave,herd,compaction")]
+    #[arg(long, value_delimiter = ',', default_value = "wave,herd,reconnect,compaction")]
     only: Vec<Part>,
     /// The replica's cores
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..))]
@@ -158,7 +164,7 @@ impl Share {
         costs: &mut Costs,
     ) -> Result<()> {
         let devices = self.set_scene(stage, bench, company).await?;
-        if self.wants(Part::Wave) || self.wants(Part::Live) {
+        if [Part::Wave, Part::Live, Part::Reconnect].into_iter().any(|part| self.wants(part)) {
             let sample = Sample::take(&bench.service, &devices).await?;
             costs.floors =
                 Some(step("floors", async { stage.on_replicas_cores(|| Floors::measure(&sample)) }).await?);
@@ -233,7 +239,26 @@ impl Share {
             }
             step("judging", finish(bench, writer, fleets)).await?;
         }
+        if self.wants(Part::Reconnect) {
+            costs.reconnect = self.reconnect(stage, bench, devices).await?;
+        }
         Ok(())
+    }
+
+    /// The replica has never seen these tablets. The writes all but stop before they return, so that the time is theirs alone.
+    async fn reconnect(&self, stage: &Stage, bench: &mut Bench, devices: &[Device]) -> Result<Option<Spent>> {
+        let devices = bench.copy(devices).await?;
+        let devices = step("syncing for the outage", bench.sync(devices)).await?;
+        step("restarting the replica", stage.restart_replica(bench)).await?;
+        let writer = self.write(bench).await?;
+        sleep(OUTAGE.saturating_sub(HEAD_START)).await;
+        writer.stop().await?;
+        let writer = Writer::start(&bench.database, Pace::steady(TRICKLE), 1).await?;
+        bench.wait_served().await?;
+        let at_once = bench.wave_as(Phase::Reconnect, devices, SystemTime::now(), Duration::from_millis(1));
+        let (fleet, spent) = step("the reconnects", stage.time("reconnect", &writer, at_once)).await?;
+        step("judging", finish(bench, writer, vec![fleet])).await?;
+        Ok(spent)
     }
 
     async fn changes(&self, stage: &Stage, writer: &Writer) -> Result<Option<Spent>> {
