@@ -22,14 +22,22 @@ impl Certificates {
         Self::for_names(vec!["localhost".to_owned(), "127.0.0.1".to_owned()])
     }
 
+    pub fn with_rsa_key() -> Result<Self> {
+        Self::issue(vec!["localhost".to_owned()], &rcgen::PKCS_RSA_SHA256)
+    }
+
     /// The same for other host names or addresses.
     pub fn for_names(names: Vec<String>) -> Result<Self> {
+        Self::issue(names, KEY_TYPE)
+    }
+
+    fn issue(names: Vec<String>, key_type: &'static rcgen::SignatureAlgorithm) -> Result<Self> {
         let mut params = CertificateParams::default();
         params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
         params.distinguished_name.push(DnType::CommonName, "bucketsync test authority");
         let authority = CertifiedIssuer::self_signed(params, KeyPair::generate_for(KEY_TYPE)?)?;
 
-        let key = KeyPair::generate_for(KEY_TYPE)?;
+        let key = KeyPair::generate_for(key_type)?;
         let mut params = CertificateParams::new(names)?;
         params.distinguished_name.push(DnType::CommonName, "localhost");
         let certificate = params.signed_by(&key, &authority)?;

@@ -200,6 +200,12 @@ impl Validate {
             if let Some(Err(error)) = settings::tls(config).map(|tls| tls.check()) {
                 findings.plain(Severity::Error, TLS, error.0, None);
             }
+            if settings::tls(config).is_some_and(|tls| tls.has_rsa_key()) {
+                let message = "the certificate has an RSA key, which adds 0.3 ms of CPU to each connection, or 1.8 ms at 4,096 bits; \
+                               a tablet that reconnects otherwise costs about 0.6 ms";
+                let fix = "get a certificate with an ECDSA P-256 key";
+                findings.push("notice", TLS, message.to_owned(), Some(fix.into()));
+            }
             if config.client_auth.supabase && auth.supabase_jwks_uri.is_none() && auth.jwks_uris.is_empty() {
                 let message = "`supabase: true` finds no published keys, as the source is not a hosted Supabase project";
                 let fix = "set `jwks_uri`, unless all tokens are signed with `supabase_jwt_secret`";

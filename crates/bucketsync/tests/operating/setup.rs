@@ -124,6 +124,21 @@ fn validate_reports_the_file_the_keys_and_the_sync_config_in_one_run() {
 }
 
 #[test]
+fn validate_tells_what_an_rsa_certificate_costs() {
+    let dir = tempfile::tempdir().unwrap();
+    let config = dir.path().join("service.yaml");
+    let text = "replication: {connections: [{uri: 'postgres://app@db.invalid/main'}]}\n\
+                tls: {certificate_file: certificate.pem, private_key_file: key.pem}";
+    fs::write(&config, text).unwrap();
+    let said = |certificates: Certificates| {
+        certificates.write_to(dir.path()).unwrap();
+        printed(run(&["validate", "--offline"], &config))
+    };
+    assert!(!said(Certificates::generate().unwrap()).contains("RSA"));
+    assert_has(&said(Certificates::with_rsa_key().unwrap()), "notice: tls: the certificate has an RSA key");
+}
+
+#[test]
 fn validate_refuses_a_certificate_that_a_node_would_not_start_with() {
     let dir = tempfile::tempdir().unwrap();
     let config = dir.path().join("service.yaml");

@@ -6,6 +6,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
 use rustls::ServerConfig;
+use rustls::pki_types::PrivateKeyDer;
+use rustls::pki_types::pem::PemObject;
 
 use crate::auth::{Authenticator, Fingerprint, IssuerLeads, Principal};
 use crate::refusal::Refusal;
@@ -132,6 +134,13 @@ impl TlsOptions {
     /// Checks the certificate and its key as [`Server::new`](crate::Server::new) does.
     pub fn check(&self) -> Result<(), InvalidOptions> {
         tls::config(self, "").map(drop)
+    }
+
+    /// Whether the key is an RSA key, whose signature in each handshake costs 20 to 100 times a P-256 key's.
+    pub fn has_rsa_key(&self) -> bool {
+        let key = PrivateKeyDer::from_pem_slice(self.private_key.as_bytes()).ok();
+        let key = key.and_then(|key| rustls::crypto::aws_lc_rs::sign::any_supported_type(&key).ok());
+        key.is_some_and(|key| key.algorithm() == rustls::SignatureAlgorithm::RSA)
     }
 }
 
