@@ -4,6 +4,7 @@ mod issuer_lead;
 mod jwks;
 mod key;
 mod key_set;
+mod p256;
 mod ranges;
 mod token;
 
