@@ -34,6 +34,8 @@ const MEMORY: Duration = Duration::from_secs(60);
 const DRAIN_INTERVAL: Duration = Duration::from_millis(250);
 /// The delay grows in step with the rate up to this many bytes a second, which is about 25,000 changes.
 const BUSY_RATE: f64 = 8e6;
+/// The delay at that rate, while the cluster has CPU to spare.
+const DELAY_WITH_CPU_TO_SPARE: Duration = Duration::from_millis(8);
 /// How long bytes are counted to give a rate.
 const RATE_WINDOW: Duration = Duration::from_millis(100);
 
@@ -159,7 +161,8 @@ impl Pace {
         let (elapsed, total) = (now - self.window.0, self.window.1);
         if elapsed >= RATE_WINDOW {
             let rate = total as f64 / elapsed.as_secs_f64();
-            self.for_rate = self.most_when_busy.mul_f64((rate / BUSY_RATE).min(1.0));
+            let when_busy = bucketsync_pressure::delay(DELAY_WITH_CPU_TO_SPARE, self.most_when_busy);
+            self.for_rate = when_busy.mul_f64((rate / BUSY_RATE).min(1.0));
             self.wants_small_buffer =
                 SMALL_BUFFER_SPAN.contains(&((rate * self.for_rate.as_secs_f64()) as usize));
             self.window = (now, 0);

@@ -13,6 +13,8 @@ use crate::tasks::until;
 
 /// At 25,000 changes a second, a batch holds 500. See journal/feeding-in-batches.md.
 const INTERVAL: Duration = Duration::from_millis(20);
+/// While no node is short of CPU.
+const SHORTEST_INTERVAL: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Copy)]
 struct Batch {
@@ -53,7 +55,7 @@ impl Batching {
             // After a cold start the log can be shorter, so an old batch's end does not count.
             let is_new = end > last.end || end < last.end && now > last.next_at;
             if is_new {
-                *last = Batch { end, next_at: now + INTERVAL };
+                *last = Batch { end, next_at: now + bucketsync_pressure::delay(SHORTEST_INTERVAL, INTERVAL) };
             }
             is_new
         });

@@ -445,9 +445,8 @@ impl Writer {
         if is_pressing || is_awaited {
             let is_busy =
                 self.batch.size().max(if is_awaited { 0 } else { self.sealed_bytes }) >= BUSY_ENTRY_BYTES;
-            return Some(
-                self.sealed_at + if is_busy { self.busy_interval } else { self.checkpoint_interval },
-            );
+            let busy_interval = bucketsync_pressure::delay(2 * self.checkpoint_interval, self.busy_interval);
+            return Some(self.sealed_at + if is_busy { busy_interval } else { self.checkpoint_interval });
         }
         let has_moved = self.intakes.iter().any(|it| it.progress != it.sealed_progress);
         let quiet = (has_moved || self.progress != self.sealed_progress || self.overlay.open_bytes() > 0)

@@ -29,8 +29,8 @@ const BUSY_GAP: Duration = Duration::from_millis(120);
 const BUSY_WRITE_DELAY: Duration = Duration::from_millis(25);
 /// A busy node's lap, for each small update a second and core. Fieldline's 1,500 make it 150 ms.
 const LAP_PER_UPDATE: Duration = Duration::from_micros(100);
-/// It grows from nothing to that, as the share of the cores in use passes through this range.
-const LAP_USAGE: Range<f64> = 0.5..0.8;
+/// Laps and the log's delays grow from their least to their most, as the share of the cores in use passes through this range.
+const PRESSING_USAGE: Range<f64> = 0.65..0.85;
 const LONGEST_LAP: Duration = Duration::from_millis(150);
 /// The most that a crowd's updates are held back within capacity, and past it. Commits then take under 0.5 s and 2 s.
 pub const SHORT_CROWD_DELAY: Duration = Duration::from_millis(200);
@@ -117,6 +117,8 @@ pub struct Decisions {
     pub download_bytes_per_second: Option<f64>,
     /// Whether its threads run, or wait to, for nearly all of its cores' time.
     pub lacks_cpu: bool,
+    /// For [`bucketsync_pressure`]. A peer that lacks CPU makes it full, since each entry of the log costs every node.
+    pub pressure: f64,
     /// Whether the node could spend several times the usual CPU on a download.
     pub has_headroom: bool,
     /// Whether work that can wait, and that adds to the log, should.
@@ -155,12 +157,12 @@ impl Controller {
         let download_bytes_per_second =
             self.bandwidth.limit(now.elapsed, now.download_bytes as f64, now.link_delay);
         let fills_link = self.bandwidth.binds();
-        let lacks_cpu = usage.serving + usage.other > 0.85;
+        let lacks_cpu = usage.serving + usage.other > PRESSING_USAGE.end;
         let is_busy = lacks_cpu || fills_link;
         let lateness = self.lateness.read(now);
 
         let (is_large, is_falling_behind) = (now.peers.len() >= MANY_PEERS, lacks_cpu && !lateness.is_zero());
-        self.load.wait = wait;
+        (self.load.wait, self.load.lacks_cpu) = (wait, lacks_cpu);
         self.load.add(now.tablets, self.referrals.are_rationed(), now.elapsed);
         let referrals = self.referrals.decide(&Situation {
             elapsed: now.elapsed,
@@ -208,6 +210,7 @@ impl Controller {
             download_threads: if now.update_wait > LATE_UPDATE { threads.div_ceil(2) } else { threads },
             download_bytes_per_second,
             lacks_cpu,
+            pressure: if now.peers.iter().any(|peer| peer.lacks_cpu) { 1.0 } else { pressure(&usage) },
             has_headroom: usage.serving + usage.other < 0.5 && wait < REFERRAL_COST,
             is_pressed: lacks_cpu || !lateness.is_zero() || wait > REFERRAL_COST,
             puts_off_merges: wait > REFERRAL_COST || now.is_leader && is_falling_behind,
@@ -219,8 +222,13 @@ impl Controller {
 /// Waiting saves CPU only if many updates gather meanwhile, and is worth the more, the less CPU is left. A crowd's updates
 /// do not count, since they are a batch already. So a bystander beside a crowd does not wait.
 fn lap(usage: &Usage) -> Duration {
-    let need = (usage.serving + usage.other - LAP_USAGE.start) / (LAP_USAGE.end - LAP_USAGE.start);
-    LAP_PER_UPDATE.mul_f64(usage.update_rate * need.clamp(0.0, 1.0)).min(LONGEST_LAP)
+    LAP_PER_UPDATE.mul_f64(usage.update_rate * pressure(usage)).min(LONGEST_LAP)
+}
+
+/// From 0 for a node with CPU to spare, to 1 for one that lacks it.
+fn pressure(usage: &Usage) -> f64 {
+    let Range { start, end } = PRESSING_USAGE;
+    ((usage.serving + usage.other - start) / (end - start)).clamp(0.0, 1.0)
 }
 
 /// Holding a crowd's update for h seconds saves a share 1 - 1 / (1 + rh) of a tablet's writes, where r is its crowds' changes

@@ -11,7 +11,7 @@ use super::simulation::*;
 use super::thread_times::Demand;
 
 const ROOMY: Load =
-    Load { wait: Duration::ZERO, is_closed: false, arrivals: 1e4, sessions: 0.0, referrals: 0.0 };
+    Load { wait: Duration::ZERO, is_closed: false, lacks_cpu: false, arrivals: 1e4, sessions: 0.0, referrals: 0.0 };
 
 #[test]
 fn past_its_capacity_a_cluster_finishes_tablets_as_fast_and_hardly_refers() {
@@ -205,11 +205,12 @@ fn a_load_reads_back_from_its_bytes_and_from_a_longer_form() {
     let load = Load {
         wait: Duration::from_millis(70_000),
         is_closed: true,
+        lacks_cpu: true,
         arrivals: 2.0,
         sessions: 0.5,
         referrals: 8.0,
     };
-    let longer = [0x70, 0x11, 1, 0, 1, 0, 0, 0, 0x40, 0, 0, 0, 0x3f, 0, 0, 0, 0x41, 9];
+    let longer = [0x70, 0x11, 1, 0, 3, 0, 0, 0, 0x40, 0, 0, 0, 0x3f, 0, 0, 0, 0x41, 9];
     assert_eq!(load.to_bytes(), longer[..17]);
     assert_eq!([&longer[..], &[]].map(Load::from_bytes), [Some(load), None]);
 }
@@ -372,5 +373,15 @@ fn a_lap_is_long_only_if_many_small_updates_gather_in_it_and_cpu_is_short() {
         Controller::default().decide(&now).lap.as_secs_f64().mul_add(1e3, 0.5) as u64
     };
     assert_eq!([(0, 1.0), (20, 1.0), (9000, 3.0)].map(lap_ms), [0, 1, 150]);
-    assert_eq!([0.0, 0.5, 0.6, 0.8].map(|busy| lap_ms((3000, busy))), [0, 0, 50, 150]);
+    assert_eq!([0.0, 0.65, 0.75, 0.85].map(|busy| lap_ms((3000, busy))), [0, 0, 75, 150]);
+}
+
+#[test]
+fn the_log_is_delayed_only_while_this_node_or_a_peer_is_short_of_cpu() {
+    let decide = |busy: f64, peers: &[Load]| {
+        settled(|now| (now.demand.runtime, now.peers) = (PERIOD.mul_f64(2.0 * busy), peers.to_vec()))
+    };
+    let percent = |decisions: Decisions| (100.0 * decisions.pressure).round();
+    assert_eq!([0.6, 0.75, 0.9].map(|busy| percent(decide(busy, &[ROOMY]))), [0.0, 50.0, 100.0]);
+    assert_eq!(percent(decide(0.0, &[ROOMY, decide(0.9, &[]).load])), 100.0);
 }

@@ -1,0 +1,38 @@
+//! How short of CPU this process and its peers are.
+//!
+//! A commit waits three times on purpose on its way to a tablet: Postgres is left unread, changes gather into an entry, and
+//! entries gather into a batch for the read replicas. Each wait saves CPU, which is worth nothing while there is CPU to
+//! spare. So the server measures the pressure, and each of those waits follows it. See journal/delays-that-follow-the-load.md.
+//!
+//! Until the pressure has been measured, it counts as full.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+static PRESSURE: AtomicU64 = AtomicU64::new(1f64.to_bits());
+
+/// Takes 0 for CPU to spare, 1 for none, or anything between.
+pub fn set(pressure: f64) {
+    PRESSURE.store(pressure.clamp(0.0, 1.0).to_bits(), Relaxed);
+}
+
+/// A wait that grows with the pressure from `shortest` to `longest`. It is never more than `longest`.
+pub fn delay(shortest: Duration, longest: Duration) -> Duration {
+    longest - longest.saturating_sub(shortest).mul_f64(1.0 - f64::from_bits(PRESSURE.load(Relaxed)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_delay_is_longest_until_the_pressure_is_known_and_then_follows_it() {
+        let millis = |shortest, longest| delay(Duration::from_millis(shortest), Duration::from_millis(longest)).as_millis();
+        assert_eq!(millis(8, 40), 40);
+        for (pressure, expected) in [(0.0, 8), (0.5, 24), (7.0, 40)] {
+            set(pressure);
+            assert_eq!((millis(8, 40), millis(8, 2)), (expected, 2));
+        }
+    }
+}
