@@ -134,7 +134,9 @@ fn for_nodes(example: &str, nodes: &[Upstream]) -> String {
         if line.contains(" a:8080") {
             for (number, node) in nodes.iter().enumerate() {
                 let line = line.replace("port 8081", &format!("port {}", node.admin_port));
-                config += &line.replace("a:8080", &node.address.to_string()).replace(" a ", &format!(" n{number} "));
+                config += &line
+                    .replace("a:8080", &node.address.to_string())
+                    .replace(" a ", &format!(" n{number} "));
                 config.push('\n');
             }
         } else if !line.contains(":8080") {

@@ -28,7 +28,9 @@ mod tests {
 
     #[test]
     fn a_delay_is_longest_until_the_pressure_is_known_and_then_follows_it() {
-        let millis = |shortest, longest| delay(Duration::from_millis(shortest), Duration::from_millis(longest)).as_millis();
+        let millis = |shortest, longest| {
+            delay(Duration::from_millis(shortest), Duration::from_millis(longest)).as_millis()
+        };
         assert_eq!(millis(8, 40), 40);
         for (pressure, expected) in [(0.0, 8), (0.5, 24), (7.0, 40)] {
             set(pressure);

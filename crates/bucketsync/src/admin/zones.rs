@@ -33,7 +33,8 @@ pub fn room_warning(nodes: &[Room<'_>]) -> Option<String> {
     let zones = || nodes.iter().filter_map(|node| node.zone);
     zones().find(|&zone| Some(zone) != zones().next())?;
     let shortage = |of: fn(&Room<'_>) -> Use| {
-        let left = |zone| nodes.iter().filter(|node| node.zone != Some(zone)).map(|node| of(node).limit).sum();
+        let left =
+            |zone| nodes.iter().filter(|node| node.zone != Some(zone)).map(|node| of(node).limit).sum();
         let (left, zone): (u64, _) = zones().map(|zone| (left(zone), zone)).min()?;
         let needed: u64 = nodes.iter().map(|node| of(node).now).sum();
         (needed > left).then_some((zone, left, needed))
@@ -72,7 +73,10 @@ mod tests {
         assert_eq!(room("abc", 66, 66), None);
         assert_eq!(room("aaa", 99, 99), None, "one zone is not meant to outlast its own loss");
         let streams = room("abbc", 51, 0).unwrap();
-        assert!(streams.starts_with("without zone r/b, the nodes could hold 200 of the 204 streams"), "{streams}");
+        assert!(
+            streams.starts_with("without zone r/b, the nodes could hold 200 of the 204 streams"),
+            "{streams}"
+        );
         let memory = room("abc", 0, 67).unwrap();
         assert!(memory.contains("would have 200 MB for streams that take 201 MB"), "{memory}");
     }

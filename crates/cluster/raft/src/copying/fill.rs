@@ -123,7 +123,10 @@ impl Importer {
             if traffic.silence >= patience {
                 // Only a peer that is connected and slow calls for more patience with the next one.
                 let Some((why, _)) = &traffic.failure else { return self.give_up() };
-                return Error::refused(format!("the peer has been out of reach for {} s: {why}", patience.as_secs()));
+                return Error::refused(format!(
+                    "the peer has been out of reach for {} s: {why}",
+                    patience.as_secs()
+                ));
             }
             let (why, has_failed_a_reader) = traffic.failure.clone().unzip();
             let stall = if traffic.silence >= STALLED {

@@ -10,8 +10,14 @@ use super::referrals::NoRoom;
 use super::simulation::*;
 use super::thread_times::Demand;
 
-const ROOMY: Load =
-    Load { wait: Duration::ZERO, is_closed: false, lacks_cpu: false, arrivals: 1e4, sessions: 0.0, referrals: 0.0 };
+const ROOMY: Load = Load {
+    wait: Duration::ZERO,
+    is_closed: false,
+    lacks_cpu: false,
+    arrivals: 1e4,
+    sessions: 0.0,
+    referrals: 0.0,
+};
 
 #[test]
 fn past_its_capacity_a_cluster_finishes_tablets_as_fast_and_hardly_refers() {

@@ -7,7 +7,7 @@ use bucketsync_client::{Connection, Encoding, Format, Mode, Tablet, Transport};
 use bucketsync_server::Unavailable;
 use bucketsync_testkit::{Haproxy, Nginx, Upstream, wait_for};
 use serde_json::{Value, json};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 
@@ -102,15 +102,21 @@ impl AdminPort {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let port = listener.local_addr().unwrap().port();
         let ((statuses, wanted), (count, probes)) = (watch::channel(Some([200; 2])), watch::channel(0));
-        let answer = move |uri: axum::http::Uri| {
-            let statuses = *wanted.borrow();
-            count.send_modify(|count| *count += 1);
-            async move {
-                let Some(statuses) = statuses else { return std::future::pending().await };
-                axum::http::StatusCode::from_u16(statuses[usize::from(uri.path() != "/probes/room")]).unwrap()
+        tokio::spawn(async move {
+            let mut unanswered = Vec::new();
+            while let Ok((socket, _)) = listener.accept().await {
+                let (mut socket, mut line, statuses) =
+                    (BufReader::new(socket), String::new(), *wanted.borrow());
+                let Some(statuses) = statuses else {
+                    unanswered.push(socket);
+                    continue;
+                };
+                let _ = socket.read_line(&mut line).await;
+                let status = statuses[usize::from(!line.contains("/probes/room"))];
+                let _ = socket.write_all(format!("HTTP/1.0 {status} Status\r\n\r\n").as_bytes()).await;
+                count.send_modify(|count| *count += 1);
             }
-        };
-        tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+        });
         Self { port, statuses, probes }
     }
 
@@ -126,12 +132,14 @@ impl AdminPort {
 async fn haproxy_spares_a_busy_or_draining_node_new_tablets_and_cuts_only_a_silent_ones_streams() {
     let (node, other) = (Node::start(options()).await, Node::start(options()).await);
     let (mut admin, mut other_admin) = (AdminPort::start().await, AdminPort::start().await);
-    let upstream = |node: &Node, admin: &AdminPort| Upstream { address: node.address, admin_port: admin.port };
+    let upstream =
+        |node: &Node, admin: &AdminPort| Upstream { address: node.address, admin_port: admin.port };
     let haproxy = Haproxy::balance(&[upstream(&node, &admin), upstream(&other, &other_admin)]).await.unwrap();
     let endpoint = format!("http://{}", haproxy.address()).parse().unwrap();
     let connect = async || {
         let (mut tablet, transport) = (Tablet::new("tablet", Mode::Full), OVER_HTTP[0]);
-        let connection = Connection::open(&endpoint, &token("ann"), &tablet.connect(), transport).await.unwrap();
+        let connection =
+            Connection::open(&endpoint, &token("ann"), &tablet.connect(), transport).await.unwrap();
         Device { tablet, connection, transport }
     };
     let started = || [&node, &other].map(|node| node.server.stats().streams_started);

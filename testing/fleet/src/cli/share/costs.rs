@@ -58,9 +58,13 @@ impl Costs {
     pub fn figures(&self, report: &Report) -> Vec<Figure> {
         let mut list = List::default();
         self.by_thread(&mut list);
-        if let Some(Floors { handshake, token, socket, request, heads, read, rows, deflate, .. }) = self.floors {
+        if let Some(Floors { handshake, token, socket, request, heads, read, rows, deflate, .. }) =
+            self.floors
+        {
             let names = ["handshake", "token", "socket", "request", "heads", "read", "rows", "deflate"];
-            for (name, seconds) in names.iter().zip([handshake, token, socket, request, heads, read, rows, deflate]) {
+            for (name, seconds) in
+                names.iter().zip([handshake, token, socket, request, heads, read, rows, deflate])
+            {
                 list.add(format!("floor.{name}_us"), seconds * 1e6, None);
             }
         }
@@ -85,7 +89,11 @@ impl Costs {
         }
         if let Some((spent, section)) = self.reconnect.as_ref().zip(report.sections.get(&Phase::Reconnect)) {
             let seconds = spent.serving_cores().iter().sum::<f64>() * spent.seconds;
-            list.add("share.reconnect_us", seconds / section.tablets as f64 * 1e6, floor(|it| it.reconnecting()));
+            list.add(
+                "share.reconnect_us",
+                seconds / section.tablets as f64 * 1e6,
+                floor(|it| it.reconnecting()),
+            );
         }
         list.add("share.live_update_us", update.map(|seconds| seconds * 1e6), floor(|floors| floors.update));
         if let Some(Spent { changes, replica, leader, .. }) = &self.changes {

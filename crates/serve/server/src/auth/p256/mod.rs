@@ -52,7 +52,9 @@ impl P256Key {
         }
         let is_valid = self.parsed.verify_sig(message, signature).is_ok();
         // One thread makes the table, and the others do not wait for it. If there is no room, a later one tries again.
-        if is_valid && (self.valid_signatures.fetch_add(1, Relaxed) + 1).is_multiple_of(SIGNATURES_BEFORE_TABLE) {
+        if is_valid
+            && (self.valid_signatures.fetch_add(1, Relaxed) + 1).is_multiple_of(SIGNATURES_BEFORE_TABLE)
+        {
             self.make_table();
         }
         is_valid

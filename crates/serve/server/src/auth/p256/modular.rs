@@ -25,7 +25,12 @@ pub const FIELD: Modulus = Modulus {
 pub const ORDER: Modulus = Modulus {
     prime: [0xf3b9_cac2_fc63_2551, 0xbce6_faad_a717_9e84, u64::MAX, 0xffff_ffff_0000_0000],
     negated_inverse: 0xccd1_c8aa_ee00_bc4f,
-    radix_squared: [0x8324_4c95_be79_eea2, 0x4699_799c_49bd_6fa6, 0x2845_b239_2b6b_ec59, 0x66e1_2d94_f3d9_5620],
+    radix_squared: [
+        0x8324_4c95_be79_eea2,
+        0x4699_799c_49bd_6fa6,
+        0x2845_b239_2b6b_ec59,
+        0x66e1_2d94_f3d9_5620,
+    ],
 };
 
 /// From big-endian bytes.

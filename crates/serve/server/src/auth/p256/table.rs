@@ -120,7 +120,10 @@ fn to_affine(points: &[Jacobian]) -> Vec<Affine> {
     for (point, before) in points.iter().zip(products_before).rev() {
         let over_z = times(inverse, before);
         let over_z_squared = times(over_z, over_z);
-        affine.push(Affine { x: times(point.x, over_z_squared), y: times(point.y, times(over_z, over_z_squared)) });
+        affine.push(Affine {
+            x: times(point.x, over_z_squared),
+            y: times(point.y, times(over_z, over_z_squared)),
+        });
         inverse = times(inverse, point.z);
     }
     affine.reverse();
