@@ -12,24 +12,27 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::sleep;
 
-use crate::availability::Availability;
+use crate::auth::credentials::Credentials;
+use crate::auth::revocation;
+use crate::budget::descriptors::Descriptors;
 use crate::budget::{self, Budget};
-use crate::catch_up::CatchUps;
-use crate::credentials::Credentials;
-use crate::descriptors::Descriptors;
+use crate::connection::port::{self, Port};
+use crate::connection::{routes, socket};
 use crate::downloads::Downloads;
-use crate::enrollment::Enrollments;
-use crate::metrics::Metrics;
+use crate::downloads::catch_up::CatchUps;
+use crate::lifecycle::availability::Availability;
+use crate::opening::referral;
 use crate::overload::{self, Overload};
-use crate::port::{self, Port};
 use crate::pump::Streaming;
 use crate::refusal::{Refusal, excerpt};
 use crate::registry::{End, Registry};
-use crate::repeated_request::RefusedNumbers;
 use crate::snapshot::Snapshots;
+use crate::stats::metrics::Metrics;
+use crate::write_checkpoints::enrollment::Enrollments;
+use crate::write_checkpoints::repeated_request::RefusedNumbers;
 use crate::{
     AuthOptions, Backend, Connection, Drain, InvalidOptions, Limits, Options, Stats, Timeouts, TlsOptions,
-    Unavailable, referral, revocation, routes, socket,
+    Unavailable,
 };
 
 /// The longest time over which streams are asked to show a new token, once a key is no longer trusted.

@@ -1,11 +1,13 @@
 //! Turns an `Authorization` header into a user, or says which check failed.
 
+pub mod credentials;
 mod issuer_lead;
 mod jwks;
 mod key;
 mod key_set;
 mod p256;
 mod ranges;
+pub mod revocation;
 mod token;
 
 use std::sync::Arc;

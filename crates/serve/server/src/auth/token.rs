@@ -155,7 +155,7 @@ fn read_claims(json: &[u8]) -> serde_json::Result<Map<String, Value>> {
         sub: Option<Value>,
     }
 
-    let mut claims: Map<_, _> = serde_json::from_slice(&crate::surrogates::replace_lone(json))?;
+    let mut claims: Map<_, _> = serde_json::from_slice(&crate::connection::surrogates::replace_lone(json))?;
     // Two users must not become one.
     claims.extend(serde_json::from_slice::<Exact>(json)?.sub.map(|sub| ("sub".into(), sub)));
     Ok(claims)

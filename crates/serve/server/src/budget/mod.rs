@@ -9,6 +9,8 @@
 //! One user may take much of an idle node, since a fleet of kiosks may share a subject.
 
 mod charge;
+pub mod charged;
+pub mod descriptors;
 mod reservation;
 mod turn;
 
@@ -124,7 +126,7 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
-    use crate::catch_up::CatchUps;
+    use crate::downloads::catch_up::CatchUps;
     use crate::refusal::Reason;
 
     const MB: usize = 1 << 20;

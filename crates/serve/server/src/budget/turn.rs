@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::User;
-use crate::catch_up::{CatchUps, Running};
+use crate::downloads::catch_up::{CatchUps, Running};
 use crate::overload::Stage;
 
 /// A user whose steps take more than one part in this many of a thread, computing or reading, runs up a debt.

@@ -111,7 +111,7 @@ pub struct Decisions {
     pub crowd_delay: Duration,
     /// The least time from one lap of live updates to the next.
     pub lap: Duration,
-    /// Our half of a handshake waits up to this long, to be [written with others](crate::write_batch).
+    /// Our half of a handshake waits up to this long, to be [written with others](crate::connection::write_batch).
     pub write_delay: Duration,
     pub download_threads: usize,
     pub download_bytes_per_second: Option<f64>,

@@ -6,7 +6,7 @@
 //! | Work | Waits in | Ordered by |
 //! | --- | --- | --- |
 //! | Handshakes and live updates | The [`Gate`] | A fair share for each class of work |
-//! | Openings and downloads | [`CatchUps`](crate::catch_up::CatchUps) | The same |
+//! | Openings and downloads | [`CatchUps`](crate::downloads::catch_up::CatchUps) | The same |
 //!
 //! Ten times a second this module measures the node, and carries out what the [`Controller`] decides.
 
@@ -16,6 +16,7 @@ mod fair_queue;
 mod gate;
 mod load;
 mod meters;
+pub mod priority;
 mod referrals;
 #[cfg(test)]
 mod simulation;
@@ -42,7 +43,7 @@ use self::stage::Openings;
 pub use self::stage::{Stage, StageQueue};
 use self::thread_times::{Demand, ThreadTimes};
 pub use self::ticket::{Rest, Resting, Ticket, Woken};
-use crate::catch_up;
+use crate::downloads::catch_up;
 use crate::pump::Pump;
 use crate::registry::End;
 use crate::server::Shared;

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::priority::{DOWNLOAD_THREAD, RUNTIME_THREAD};
+use crate::overload::priority::{DOWNLOAD_THREAD, RUNTIME_THREAD};
 
 /// Threads come and go, so they are listed again after this many readings.
 const READINGS_PER_LISTING: u32 = 10;

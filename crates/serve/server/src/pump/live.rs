@@ -13,9 +13,9 @@ use super::offload::Download;
 use super::output::{SHORT_STEP_BYTES, Step};
 use super::{Pump, Streaming};
 use crate::budget::Reservation;
-use crate::metrics::Metrics;
 use crate::overload::{Decisions, Rest, Resting, Stage, Ticket, Woken};
 use crate::registry::End;
+use crate::stats::metrics::Metrics;
 
 /// Passing over a session's buckets takes about as long as making lines of this fraction of its size.
 const BUCKETS_AS_LINES: usize = 32;

@@ -3,8 +3,11 @@
 //! Nothing is taken from the session while anything is unwritten. A slow reader therefore holds one step's
 //! bytes, and finds the newest checkpoint when it is ready for more.
 
+pub mod goodbye;
 mod live;
+pub mod notices;
 mod offload;
+pub mod open_stream;
 mod output;
 
 use std::pin::{Pin, pin};
@@ -17,20 +20,20 @@ use bucketsync_wire::Body;
 use tokio::time::{Instant, Sleep, sleep_until, timeout_at};
 
 use self::offload::Download;
+use self::open_stream::OpenStream;
 use self::output::Step;
 pub use self::output::{FirstStep, SessionOutput};
+use crate::auth::revocation::{self, Pause};
 use crate::budget::Reservation;
+use crate::connection::write_batch::WriteBatch;
 use crate::downloads::Downloads;
-use crate::enrollment::Enrollment;
-use crate::metrics::Metrics;
-use crate::open_stream::OpenStream;
 use crate::opening::StreamPermit;
 use crate::overload::Overload;
 use crate::refusal::{Reason, Refusal};
 use crate::registry::End;
-use crate::revocation::{self, Pause};
-use crate::write_batch::WriteBatch;
-use crate::{Backend, Timeouts, goodbye};
+use crate::stats::metrics::Metrics;
+use crate::write_checkpoints::enrollment::Enrollment;
+use crate::{Backend, Timeouts};
 
 /// All of the node that a stream with a session uses.
 pub struct Streaming {

@@ -14,9 +14,9 @@ use tokio::time::{Instant, timeout_at};
 use super::output::{SessionOutput, Step};
 use crate::budget::{Reservation, Turn};
 use crate::downloads::Downloads;
-use crate::line_size::LineSize;
-use crate::open_stream::OpenStream;
+use crate::downloads::line_size::LineSize;
 use crate::overload::Stage;
+use crate::pump::open_stream::OpenStream;
 use crate::refusal::Refusal;
 use crate::registry::End;
 

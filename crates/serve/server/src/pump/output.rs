@@ -3,11 +3,11 @@
 use bucketsync_stream::{Allowance, Progress, Session};
 use bucketsync_wire::{Body, Effort};
 
+use crate::auth::revocation::Watch;
 use crate::budget::Reservation;
-use crate::charged::ChargedSession;
+use crate::budget::charged::ChargedSession;
 use crate::overload::Stage;
 use crate::refusal::Refusal;
-use crate::revocation::Watch;
 
 const STEP_BYTES: usize = 256 << 10;
 /// For an opening that [starts short](Stage::starts_short), and the most that the last update of a tablet in [`Stage::Update`] may have had.

@@ -77,7 +77,7 @@ impl StreamInfo {
         let (user_id, client_id) = (identity.user_id.as_str().into(), request.client_id.as_str().into());
         Self {
             started_unix_ms: unix_now().saturating_sub(origin.arrived.elapsed()).as_millis() as u64,
-            leaves_to_renew: crate::negotiate::leaves_to_renew(request, &origin.user_agent),
+            leaves_to_renew: crate::connection::negotiate::leaves_to_renew(request, &origin.user_agent),
             asks_for_much: super::lockouts::asks_for_much(request),
             origin,
             bytes_sent,

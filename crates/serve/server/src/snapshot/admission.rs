@@ -10,8 +10,8 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout_at;
 
-use crate::metrics::{Gauge, Share};
 use crate::refusal::{Reason, Refusal};
+use crate::stats::metrics::{Gauge, Share};
 
 /// Requests that wait, are being built or are being sent. A stalled one holds five pieces in memory.
 const MAX_PER_NODE: usize = 128;

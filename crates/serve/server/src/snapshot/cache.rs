@@ -13,7 +13,7 @@ use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep};
 
 use super::part_file::PartFile;
-use crate::metrics::Share;
+use crate::stats::metrics::Share;
 
 /// A part goes once nobody has used it for this long, and at most a sweep later.
 const KEEP_TIME: Duration = Duration::from_secs(600);

@@ -10,9 +10,9 @@ use tokio::time::sleep_until;
 
 use super::cache::Cache;
 use crate::auth::Fingerprint;
+use crate::auth::revocation;
 use crate::opening::StreamPermit;
 use crate::refusal::{Reason, Refusal};
-use crate::revocation;
 use crate::server::Shared;
 
 /// The time between two erasures. Whatever keeps a file of rows holds a [`Tenure`] in it.

@@ -23,12 +23,12 @@ use super::send::{SENDING, Snapshot};
 use super::{Snapshots, failed};
 use crate::auth::Principal;
 use crate::budget::Charge;
-use crate::metrics::Share;
 use crate::opening::StreamPermit;
 use crate::overload::Stage;
-use crate::priority::Priority;
+use crate::overload::priority::Priority;
 use crate::refusal::{Reason, Refusal};
 use crate::server::Shared;
+use crate::stats::metrics::Share;
 
 /// The memory that writing a part takes, mostly to sort its rows.
 const WRITING_HEAVY: Footprint = Footprint::own(60 << 20);

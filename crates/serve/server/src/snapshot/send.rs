@@ -19,10 +19,10 @@ use super::id::SnapshotId;
 use super::lease::Lease;
 use super::part_file::{PIECE_BYTES, block};
 use crate::budget::Charge;
-use crate::link::Link;
+use crate::connection::link::Link;
+use crate::connection::socket::Socket;
 use crate::overload::Stage;
 use crate::server::Shared;
-use crate::socket::Socket;
 
 const FILE_TYPE: &str = "application/vnd.sqlite3";
 const PACKED_TYPE: &str = "application/vnd.bucketsync.packed-snapshot";

@@ -24,11 +24,11 @@ use self::outbox::Outbox;
 use self::rsocket::RSocket;
 pub use self::rsocket::{Content, Event};
 pub use self::websocket::Upgrade;
+use crate::connection::socket::{self, Socket};
+use crate::connection::tls;
+use crate::connection::write_batch::WriteBatch;
 use crate::refusal::Refusal;
 use crate::registry::End;
-use crate::socket::{self, Socket};
-use crate::tls;
-use crate::write_batch::WriteBatch;
 
 /// Once its stream is open, a client sends only credits and keepalives.
 const MAX_MESSAGE_IN_STREAM: usize = 1024;
@@ -112,7 +112,7 @@ impl Link {
         }
     }
 
-    /// As [`BatchedTcp::batch_next_write`](crate::write_batch::BatchedTcp::batch_next_write).
+    /// As [`BatchedTcp::batch_next_write`](crate::connection::write_batch::BatchedTcp::batch_next_write).
     pub fn batch_next_write(&mut self, batch: Option<(&Arc<WriteBatch>, Duration)>) {
         socket::tcp(&mut self.socket).batch_next_write(batch);
     }

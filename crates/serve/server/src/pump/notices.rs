@@ -6,7 +6,7 @@ use std::time::Duration;
 use bucketsync_wire::Line;
 use tokio::time::Instant;
 
-use crate::referral::RENEWAL_NOTICE;
+use crate::opening::referral::RENEWAL_NOTICE;
 
 /// Keepalives fall due together, this often in a period. Otherwise 15,000 streams' timers wake the node 750 times a second.
 const TICKS_PER_PERIOD: u32 = 128;

@@ -1,5 +1,10 @@
 //! From a request to an open session, on either transport. The cheapest refusals come first.
 
+pub mod lost_checkpoints;
+pub mod read_barrier;
+pub mod referral;
+pub mod waiting;
+
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -12,22 +17,23 @@ use parking_lot::Mutex;
 use serde::Deserialize;
 use tokio::time::timeout;
 
+use self::waiting::{Queued, SILENT_WAIT};
+use crate::auth::revocation;
 use crate::auth::{Fingerprint, Principal};
+use crate::budget::charged::{ChargedSession, STREAM_BYTES};
 use crate::budget::{Charge, Turn};
-use crate::charged::{ChargedSession, STREAM_BYTES};
-use crate::http::MAX_HEAD_BYTES;
-use crate::link::{Content, Event, Link};
-use crate::metrics::Share;
-use crate::notices::Notices;
-use crate::open_stream::OpenStream;
+use crate::connection::http::MAX_HEAD_BYTES;
+use crate::connection::link::{Content, Event, Link};
+use crate::connection::{negotiate, request};
+use crate::downloads::line_size;
+use crate::pump::notices::Notices;
+use crate::pump::open_stream::OpenStream;
 use crate::pump::{Begun, Pump, SessionOutput};
 use crate::refusal::{Reason, Refusal, excerpt};
 use crate::registry::{End, Origin, Registration, StreamInfo};
 use crate::server::Shared;
-use crate::waiting::{self, Queued, SILENT_WAIT};
-use crate::{
-    enrollment, line_size, lost_checkpoints, negotiate, read_barrier, referral, request, revocation,
-};
+use crate::stats::metrics::Share;
+use crate::write_checkpoints::enrollment;
 
 /// SDKs send a UUID. Each id that asks for a write checkpoint is stored on every node.
 const MAX_CLIENT_ID_BYTES: usize = 256;
@@ -38,7 +44,7 @@ const POSITION_SAVING: usize = 700;
 /// A place among the node's streams.
 pub struct StreamPermit {
     _place: Share,
-    /// [`Credentials::revocations`](crate::credentials::Credentials::revocations), from before the token was verified.
+    /// [`Credentials::revocations`](crate::auth::credentials::Credentials::revocations), from before the token was verified.
     revocations: u64,
 }
 

@@ -8,8 +8,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_util::either::Either;
 
-use crate::tls::TlsStream;
-use crate::write_batch::BatchedTcp;
+use crate::connection::tls::TlsStream;
+use crate::connection::write_batch::BatchedTcp;
 
 /// TLS state is over a kilobyte, which plain connections should not pay for.
 pub type Socket = Either<BatchedTcp, Box<TlsStream<BatchedTcp>>>;

@@ -13,7 +13,7 @@ use bucketsync_wire::{Body, Line};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-use crate::link::Link;
+use crate::connection::link::Link;
 use crate::registry::{End, StreamInfo};
 use crate::server::Shared;
 

@@ -11,12 +11,13 @@ use bucketsync_wire::{Body, Line};
 use tokio::time::{Instant, Sleep};
 
 use crate::budget::Reservation;
-use crate::link::Link;
-use crate::metrics::Metrics;
-use crate::notices::Notices;
+use crate::connection::link::Link;
+use crate::pump::goodbye;
+use crate::pump::notices::Notices;
 use crate::refusal::Refusal;
 use crate::registry::{End, Registration, StreamInfo};
-use crate::{Backend, Timeouts, goodbye};
+use crate::stats::metrics::Metrics;
+use crate::{Backend, Timeouts};
 
 pub struct OpenStream {
     pub link: Link,

@@ -1,16 +1,19 @@
 //! What a download may take of the catch-up threads: a turn, harder compression, and time for a long line.
 
+pub mod catch_up;
+pub mod line_size;
+
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bucketsync_wire::Effort;
 use tokio::time::timeout;
 
+use self::catch_up::CatchUps;
 use crate::budget::{Turn, User};
-use crate::catch_up::CatchUps;
-use crate::metrics::{Gauge, Metrics, Share};
 use crate::overload::{Overload, Stage};
 use crate::refusal::{Reason, Refusal};
+use crate::stats::metrics::{Gauge, Metrics, Share};
 use crate::{Limits, Timeouts};
 
 /// A step that makes a long line takes up to 50 MB and a tenth of a second.

@@ -18,15 +18,17 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tower::ServiceExt;
 
+use crate::Unavailable;
 use crate::auth::Principal;
 use crate::budget::Charge;
-use crate::link::{Content, Upgrade};
+use crate::connection::link::{Content, Upgrade};
+use crate::connection::{negotiate, request};
 use crate::opening::{self, Asked};
 use crate::refusal::{Reason, Refusal, excerpt};
 use crate::registry::Origin;
 use crate::server::Shared;
 use crate::snapshot::{self, Snapshot};
-use crate::{Unavailable, negotiate, repeated_request, request};
+use crate::write_checkpoints::repeated_request;
 
 const STARTUP: &str = "/probes/startup";
 const LIVENESS: &str = "/probes/liveness";
@@ -237,7 +239,7 @@ async fn record_write_checkpoint(
 ) -> Result<u64, Refusal> {
     opening::check_client_id(&client_id)?;
     // Only a refused token fails. A revoked device gets its number, since an SDK ends its stream if a checkpoint request fails.
-    crate::revocation::is_revoked(shared.hub.store(), (&user_id, &client_id), issued_unix_ms)?;
+    crate::auth::revocation::is_revoked(shared.hub.store(), (&user_id, &client_id), issued_unix_ms)?;
     let _place = (shared.descriptors.admit_write(&shared.metrics)).ok_or_else(|| {
         Reason::Overloaded.because("This node has as many waiting write checkpoints as it can hold")
     })?;

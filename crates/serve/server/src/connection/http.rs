@@ -22,14 +22,14 @@ use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::line_size::FAR;
-use crate::link::Link;
-use crate::metrics::Share;
+use crate::connection::link::Link;
+use crate::connection::routes::{self, Answer, Handoff};
+use crate::connection::socket::{self, Socket};
+use crate::downloads::line_size::FAR;
 use crate::opening;
 use crate::pump::Pump;
-use crate::routes::{self, Answer, Handoff};
 use crate::server::Shared;
-use crate::socket::{self, Socket};
+use crate::stats::metrics::Share;
 
 /// For a request's line and headers, which hold the token.
 pub const MAX_HEAD_BYTES: usize = 64 << 10;

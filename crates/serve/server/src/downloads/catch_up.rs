@@ -12,8 +12,8 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::sync::oneshot;
 
+use crate::overload::priority::{DOWNLOAD_THREAD, Priority};
 use crate::overload::{RESERVE_THREADS, Stage, StageQueue};
-use crate::priority::{DOWNLOAD_THREAD, Priority};
 
 /// Under a limit on bytes, this much unused time is saved up.
 const BURST: Duration = Duration::from_millis(20);

@@ -6,7 +6,7 @@ use bucketsync_stream::Footprint;
 use serde::de::DeserializeOwned;
 
 use crate::budget::Charge;
-use crate::link::Content;
+use crate::connection::link::Content;
 use crate::overload::Stage;
 use crate::refusal::{Reason, Refusal};
 use crate::server::Shared;

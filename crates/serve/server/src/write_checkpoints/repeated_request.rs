@@ -15,9 +15,9 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::Backend;
 use crate::auth::unix_now;
-use crate::enrollment;
 use crate::refusal::{Reason, Refusal};
 use crate::server::Shared;
+use crate::write_checkpoints::enrollment;
 
 /// The leader comes first, since its writing the record anew shows that the client still chooses.
 const PATIENCE: Duration = Duration::from_secs(5);

@@ -2,7 +2,7 @@
 
 use bucketsync_wire::StreamRequest;
 
-use crate::lost_checkpoints::history;
+use crate::opening::lost_checkpoints::history;
 use crate::refusal::Refusal;
 use crate::server::Shared;
 

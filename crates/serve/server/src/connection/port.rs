@@ -12,14 +12,14 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::http;
-use crate::metrics::{Metrics, Share};
+use crate::connection::http;
+use crate::connection::socket::{self, Socket};
+use crate::connection::tls::TlsStream;
+use crate::connection::write_batch::BatchedTcp;
 use crate::pump::Pump;
 use crate::refusal::Reason;
 use crate::server::Shared;
-use crate::socket::{self, Socket};
-use crate::tls::TlsStream;
-use crate::write_batch::BatchedTcp;
+use crate::stats::metrics::{Metrics, Share};
 
 /// A client that has closed its side after waiting this long has left. Before, it may merely have said all that it has to.
 const LONG_HANDSHAKE_WAIT: Duration = Duration::from_secs(1);

@@ -2,11 +2,12 @@
 
 use bucketsync_wire::{Body, Line};
 
-use crate::link::Link;
-use crate::referral::{self, LAST_PATIENCE, PATIENCE};
+use crate::Backend;
+use crate::auth::revocation;
+use crate::connection::link::Link;
+use crate::opening::referral::{self, LAST_PATIENCE, PATIENCE};
 use crate::refusal::{Reason, Refusal};
 use crate::registry::End;
-use crate::{Backend, revocation};
 
 /// Without a `body`, no further line can be sent. `failure` is why the session failed, if it did.
 pub async fn say(

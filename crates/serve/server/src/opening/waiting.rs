@@ -13,11 +13,11 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
-use crate::goodbye;
-use crate::open_stream::OpenStream;
 use crate::opening::Applicant;
+use crate::opening::referral::{self, LAST_PATIENCE, PATIENCE, RENEWAL_NOTICE};
 use crate::pump::Begun;
-use crate::referral::{self, LAST_PATIENCE, PATIENCE, RENEWAL_NOTICE};
+use crate::pump::goodbye;
+use crate::pump::open_stream::OpenStream;
 use crate::refusal::Refusal;
 use crate::registry::End;
 use crate::server::Shared;

@@ -290,7 +290,7 @@ impl Content {
                 value.ok_or_else(|| Reason::BadRequest.because("The request is invalid BSON"))?,
             )
         } else {
-            serde_json::from_slice(&crate::surrogates::replace_lone(&self.bytes))
+            serde_json::from_slice(&crate::connection::surrogates::replace_lone(&self.bytes))
         };
         parsed.map_err(|error| {
             Reason::BadRequest.because(format!("The request is invalid: {}", excerpt(&error.to_string())))

@@ -5,7 +5,7 @@ use std::time::Instant;
 use bucketsync_stream::{Footprint, Session};
 
 use crate::budget::Charge;
-use crate::catch_up::CatchUps;
+use crate::downloads::catch_up::CatchUps;
 use crate::overload::Stage;
 use crate::refusal::Refusal;
 

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use crate::referral;
+use crate::opening::referral;
 use crate::registry::End;
 use crate::server::Shared;
 

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use tokio::time::sleep;
 
-use crate::metrics::{Metrics, Share};
 use crate::registry::{End, Registry};
+use crate::stats::metrics::{Metrics, Share};
 
 /// Open files are counted at most this often, and for at most one part in [`COUNTING_SHARE`] of the time.
 const COUNT_PERIOD: Duration = Duration::from_millis(100);

@@ -10,8 +10,9 @@ use rustls::pki_types::PrivateKeyDer;
 use rustls::pki_types::pem::PemObject;
 
 use crate::auth::{Authenticator, Fingerprint, IssuerLeads, Principal};
+use crate::connection::tls;
 use crate::refusal::Refusal;
-use crate::{AuthOptions, InvalidOptions, Timeouts, TlsOptions, tls};
+use crate::{AuthOptions, InvalidOptions, Timeouts, TlsOptions};
 
 /// One wrong setting fails every client, so a sample of the refusals says enough.
 const REFUSAL_LOG_GAP: Duration = Duration::from_secs(5);

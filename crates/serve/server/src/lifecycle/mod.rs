@@ -1,0 +1,4 @@
+//! Whether this node serves, and how it stops.
+
+pub mod availability;
+pub mod drain;

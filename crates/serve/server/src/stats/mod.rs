@@ -1,0 +1,4 @@
+//! What the server counts, and how operators see it.
+
+pub mod metrics;
+pub mod report;
