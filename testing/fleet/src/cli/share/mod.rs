@@ -253,8 +253,8 @@ impl Share {
         let writer = self.write(bench).await?;
         sleep(OUTAGE.saturating_sub(HEAD_START)).await;
         writer.stop().await?;
-        let writer = Writer::start(&bench.database, Pace::steady(TRICKLE), 1).await?;
         bench.wait_served().await?;
+        let writer = Writer::start(&bench.database, Pace::steady(TRICKLE), 1).await?;
         let at_once = bench.wave_as(Phase::Reconnect, devices, SystemTime::now(), Duration::from_millis(1));
         let (fleet, spent) = step("the reconnects", stage.time("reconnect", &writer, at_once)).await?;
         step("judging", finish(bench, writer, vec![fleet])).await?;
