@@ -161,7 +161,8 @@ async fn shards_resume_from_their_files_and_their_reports_merge_into_one_wave() 
 async fn one_nodes_share_is_measured_beside_its_floors_although_the_leader_is_killed() {
     let report = run("share --tablets 60 --cores 1 --seconds 4 --kill leader").await;
 
-    for name in ["cold_tablets_per_s", "replica_change_us", "leader_change_us", "wave_p99_ms"] {
+    for name in ["cold_tablets_per_s", "reconnect_us", "replica_change_us", "leader_change_us", "wave_p99_ms"]
+    {
         assert!(figure(&report, &format!("share.{name}")) > 0.0, "{name}");
     }
     let kinds = Vec::from_iter(report.summary.iter().filter(|figure| figure.name.starts_with("millicores.")));
