@@ -194,9 +194,26 @@ async fn every_job_of_the_grown_load_is_timed_and_its_tablets_are_judged() {
 }
 
 #[cfg(target_os = "linux")]
+const FROZEN_ZONE: &str = "zone --tablets 90 --replicas 0 --seconds 4 --at 1 --silence 30 --retry 1";
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn the_shipped_balancer_cuts_a_frozen_zones_streams_before_its_tablets_would_give_up() {
+    let report = run(FROZEN_ZONE).await;
+
+    assert!(figure(&report, "wave.outages") > 0.0);
+    assert!(figure(&report, "wave.outage_noticed_p99_ms") < 10_000.0);
+    assert_eq!(figure(&report, "wave.unfinished"), 0.0);
+    assert_eq!(figure(&report, "checked.wrong_answers"), 0.0);
+}
+
+#[cfg(target_os = "linux")]
 #[tokio::test(flavor = "multi_thread")]
 async fn the_tablets_of_a_frozen_zone_are_timed_from_the_fault() {
-    let report = run("zone --tablets 90 --replicas 0 --seconds 4 --at 1 --silence 30 --retry 1").await;
+    let never_cuts = tempfile::NamedTempFile::new().unwrap();
+    let config = include_str!("../../../deploy/haproxy.cfg").replace("on-marked-down shutdown-sessions", "");
+    std::fs::write(&never_cuts, config).unwrap();
+    let report = run(&format!("{FROZEN_ZONE} --haproxy {}", never_cuts.path().display())).await;
 
     // Nothing tells the tablets, so they notice only the silence. That may have begun just before the fault.
     let [noticed, back] =
