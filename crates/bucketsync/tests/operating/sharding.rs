@@ -374,13 +374,15 @@ streams:
     for shard in [&s1, &s2] {
         shard.sql("ALTER TABLE jobs ADD ends timestamptz NOT NULL DEFAULT '2200-01-01'").unwrap();
     }
-    let cluster = start(1, rules, &s1, vec![connection("s1", &s1, None), connection("s2", &s2, None)]).await;
+    let cluster = start(3, rules, &s1, vec![connection("s1", &s1, None), connection("s2", &s2, None)]).await;
     let (node, mut ada) = (cluster.node(0), Watcher::new(&cluster, "ada"));
     for shard in [&s2, &s1] {
-        shard.sql("UPDATE jobs SET title = 'brief', ends = now() + '6 s' WHERE id IN (1, 3)").unwrap();
+        shard.sql("UPDATE jobs SET title = 'brief', ends = now() + '15 s' WHERE id IN (1, 3)").unwrap();
     }
     ada.reach(node, &[(1, "brief"), (2, "old"), (3, "brief"), (4, "old")]).await;
     s2.crash().unwrap();
+    // A new leader finds the times of both shards in one index.
+    let node = replace_leader(&cluster).await;
     ada.reach(node, &[(2, "old"), (3, "brief"), (4, "old")]).await;
     s2.restart().unwrap();
     ada.reach(node, &[(2, "old"), (4, "old")]).await;
