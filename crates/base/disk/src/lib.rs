@@ -6,6 +6,7 @@
 //!
 //! A [`FileSet`] is state that can be copied as files, and a [`Fill`] lets those be read before they have arrived.
 
+mod class;
 mod dir;
 mod error;
 mod file;
@@ -21,6 +22,7 @@ use std::io;
 use std::ops::Range;
 use std::path::Path;
 
+pub use class::Class;
 pub use dir::{Dir, final_name, is_plain_name};
 pub use error::{Error, Result, Unfilled};
 pub use file::{Appender, File, Pinned, Reader};

@@ -1,41 +1,33 @@
-//! Keeps a large row index in memory on every voter, so that whichever takes the lead need not wait for its disk.
+//! Keeps the row index in memory on every voter, so that whichever takes the lead need not wait for its disk.
 //!
 //! A follower looks nothing up, so the kernel takes its index for idle and may drop it from the page cache. A read
 //! replica's index is empty, and costs nothing here. `journal/the-row-index-in-memory.md` has the figures.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bucketsync_row_index::RowIndex;
 use tokio::time::sleep;
 
 use super::blocking;
 
-/// How soon a new run is noticed, which is then still in the page cache.
-const CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// A step ends after this long, as it does when fresh pages are slow to get.
-const STEP_LIMIT: Duration = Duration::from_millis(2);
-/// With the size of a step, this allows 130 MB a second from the page cache, or a quarter of a default cloud volume.
-const LEAST_PAUSE: Duration = Duration::from_millis(10);
-/// A pause is at least this many times as long as its step, so a busy node fills more slowly.
-const PAUSE_PER_STEP: u32 = 5;
+/// How soon a table that the stream keeps missing is noticed, or a new run, which is then still in the page cache.
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
-/// Never returns. It waits while this node copies tables from the source, which it would slow.
-pub async fn keep_filled(index: &Arc<RowIndex>, is_copying: impl Fn() -> bool) {
+/// Never returns. The cache grows only while the process takes less than `resident_limit`. While this node copies tables from
+/// the source, only what the stream needs is read.
+pub async fn keep_filled(index: &Arc<RowIndex>, resident_limit: usize, is_copying: impl Fn() -> bool) {
     loop {
-        let index = index.clone();
-        let pause = if is_copying() { CHECK_INTERVAL } else { blocking(move || step(&index)).await };
-        sleep(pause).await;
-    }
-}
-
-/// Returns how long to wait before the next.
-fn step(index: &RowIndex) -> Duration {
-    let began = Instant::now();
-    match index.fill_cache(|| began.elapsed() < STEP_LIMIT) {
-        Ok(true) => (began.elapsed() * PAUSE_PER_STEP).clamp(LEAST_PAUSE, CHECK_INTERVAL),
-        // A read that fails is left for a lookup or a scrub to report.
-        Ok(false) | Err(_) => CHECK_INTERVAL,
+        let (index, is_copying) = (index.clone(), is_copying());
+        let step = move || {
+            let resident = bucketsync_server::resident_bytes().unwrap_or(0);
+            index.set_spare_memory(resident_limit.saturating_sub(resident));
+            // A read that fails is left for a lookup or a scrub to report.
+            index.fill_cache(is_copying).unwrap_or(false)
+        };
+        if !blocking(step).await {
+            sleep(CHECK_INTERVAL).await;
+        }
     }
 }
 
@@ -83,12 +75,7 @@ mod tests {
     #[tokio::test]
     async fn a_follower_needs_no_disk_for_lookups_after_a_start_a_spill_and_a_merge() {
         let directory = tempfile::tempdir().unwrap();
-        let options = Options {
-            uncached_keys: 1000,
-            cache_bytes: usize::MAX,
-            has_threads: false,
-            ..Options::default()
-        };
+        let options = Options { cache_bytes: usize::MAX, has_threads: false, ..Options::default() };
         let open = || RowIndex::open_in(Dir::existing(directory.path()), options).unwrap();
         spill(&open(), 0..ROWS, 1);
         let index = open();
@@ -103,7 +90,7 @@ mod tests {
         };
         tokio::select! {
             followed = timeout(Duration::from_secs(120), follow) => followed.expect("the cache was not filled"),
-            () = keep_filled(&index, || false) => unreachable!(),
+            () = keep_filled(&index, usize::MAX, || false) => unreachable!(),
         }
     }
 }

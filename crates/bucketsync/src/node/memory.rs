@@ -31,12 +31,14 @@ impl Shares {
         let line_cache = line_cache.unwrap_or(part(32, 256));
         let (block_cache, memtable, unsent) = (part(32, 32), part(24, 48), part(12, 512));
         let (log_cache, index_buffer) = (part(64, 32), part(64, 32));
-        let index_cache = (budget.saturating_sub(2048 * MB) / 2).min(8192 * MB);
+        let reserved_cache = (budget.saturating_sub(2048 * MB) / 2).min(8192 * MB);
+        // The rest is borrowed from the sessions' part, and only while the process has room. A read replica never uses it.
+        let index_cache = reserved_cache.max(part(4, 512));
         // For ingest's other buffers, for the program, and for the allocator's slack.
         let set_aside = budget / 8;
         // One memtable fills, one is being flushed, and the last one flushed is still read.
         let buffers = memtable * 5 / 2 + index_buffer * 2;
-        let taken = line_cache + block_cache + log_cache + index_cache + buffers + unsent + set_aside;
+        let taken = line_cache + block_cache + log_cache + reserved_cache + buffers + unsent + set_aside;
         Self {
             line_cache,
             block_cache,

@@ -242,7 +242,8 @@ async fn run(
             devices::track(node).map(Ok),
             presence::track(node).map(Ok),
             node.admin.run(node, admin_listener).map(Ok),
-            index_cache::keep_filled(&node.machine.index, is_copying).map(Ok),
+            index_cache::keep_filled(&node.machine.index, settings::resident_limit(&node.config), is_copying)
+                .map(Ok),
             repair::watch(node),
             repair::scrub(node),
             repair::purge_index(node),

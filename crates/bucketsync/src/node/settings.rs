@@ -108,10 +108,14 @@ pub fn row_index(config: &Config) -> bucketsync_row_index::Options {
     bucketsync_row_index::Options {
         buffer_bytes: index_buffer as usize,
         cache_bytes: index_cache as usize,
-        burst_bytes: 128 << 20,
         trailer_bytes: (memory_budget(config) / 8) as usize,
         ..Default::default()
     }
+}
+
+/// The most memory that the whole process should take.
+pub fn resident_limit(config: &Config) -> usize {
+    shares(config).resident as usize
 }
 
 pub fn ingest(config: &Config) -> bucketsync_ingest::Options {

@@ -36,8 +36,7 @@ fn counter(file: &str, name: &str) -> u64 {
 fn main() {
     let rows: u64 = std::env::args().nth(1).map_or(10_000_000, |rows| rows.parse().unwrap());
     let (directory, memory) = (tempfile::tempdir().unwrap(), (rows * RECORD_BYTES / 10) as usize);
-    let mut options =
-        Options { cache_bytes: memory, buffer_bytes: memory / 64, uncached_keys: 0, ..Options::default() };
+    let mut options = Options { cache_bytes: memory, buffer_bytes: memory / 64, ..Options::default() };
     options.trailer_bytes = memory / 4;
     let open = || RowIndex::open_in(Dir::existing(&directory), options).unwrap();
     let batch = |rng: &mut SmallRng| {
@@ -72,6 +71,6 @@ fn main() {
     let index = open();
     let megabytes = (counter("/proc/self/io", "rchar:") - before) / 1_000_000;
     println!("opening {} MB read {megabytes} MB, in {:.2?}", index.disk_bytes() / 1_000_000, began.elapsed());
-    while index.fill_cache(|| true).unwrap() {}
+    while index.fill_cache(false).unwrap() {}
     lead(&index, rng, "after a restart");
 }

@@ -1,54 +1,54 @@
-//! Keeps the runs of a large index in the process's own memory, as lookups reach them or ahead of them.
+//! Keeps the runs of an index in the process's own memory, as lookups reach them or ahead of them.
 //!
-//! The page cache does as well for a small index. For a large one, each read from it is a chain of cache misses in the
-//! kernel, and a disk takes too long to fill it again after an eviction.
+//! Each read from the page cache is a chain of cache misses in the kernel. A copy pushes the runs out of it, and a disk takes
+//! too long to fill it again.
 //!
 //! Nothing is evicted here: a segment's blocks go with it, and merges replace segments all the time.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicU8, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
 /// Blocks are read and kept in *chunks* of this many. That is 40 kB, which a default cloud volume gives in one read.
 pub const CHUNK_BLOCKS: usize = 40;
 /// A larger chunk has large values in it, and is not kept.
 const MOST_CHUNK_BYTES: usize = 64 << 10;
-/// Each key beyond [`Options::uncached_keys`](crate::Options) allows this much, so that memory grows by degrees.
+/// An index may take this much, whatever its size. A default cloud volume reads it in a second.
+const LEAST_BYTES: u64 = 128 << 20;
+/// About 500 MB. A budget whose cache has room for so many records leaves the page cache several times that.
+const FEW_KEYS: u64 = 8 << 20;
+/// Each further key allows this much, so that memory grows by degrees.
 const BYTES_PER_KEY: u64 = 256;
-/// A batch of this many lookups shows a *burst*: at 25,000 changes a second, one has about 125.
-const BURST_KEYS: usize = 512;
-/// A burst has ended after this many calls of [`Allowance::note_pause`] with no such batch.
-const BURST_PAUSES: u8 = 3;
 
 /// How much all the runs of one index have cached, and how much they may.
-#[derive(Default)]
 pub struct Allowance {
     used: AtomicUsize,
     limit: AtomicUsize,
-    /// The pauses that are left until a burst has ended.
-    burst: AtomicU8,
+    /// How much more memory the process can give to either cache.
+    spare: AtomicUsize,
+}
+
+impl Default for Allowance {
+    fn default() -> Self {
+        Self { used: 0.into(), limit: 0.into(), spare: usize::MAX.into() }
+    }
 }
 
 impl Allowance {
-    pub fn size_for(&self, keys: u64, options: &crate::Options) {
-        let wanted = keys.saturating_sub(options.uncached_keys) * BYTES_PER_KEY;
-        let wanted = wanted.max(if self.is_in_burst() { options.burst_bytes } else { 0 });
-        self.limit.store(wanted.min(options.cache_bytes as u64) as usize, Ordering::Relaxed);
+    pub fn size_for(&self, keys: u64, room: usize) {
+        let wanted = LEAST_BYTES + keys.saturating_sub(FEW_KEYS) * BYTES_PER_KEY;
+        self.limit.store(wanted.min(room as u64) as usize, Ordering::Relaxed);
     }
 
-    pub fn note_batch(&self, keys: usize) {
-        if keys >= BURST_KEYS {
-            self.burst.store(BURST_PAUSES, Ordering::Relaxed);
-        }
+    pub fn set_spare(&self, bytes: usize) {
+        self.spare.store(bytes, Ordering::Relaxed);
     }
 
-    /// Returns whether that ends a burst.
-    pub fn note_pause(&self) -> bool {
-        self.burst.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |left| left.checked_sub(1)) == Ok(1)
-    }
-
-    pub fn is_in_burst(&self) -> bool {
-        self.burst.load(Ordering::Relaxed) > 0
+    /// Returns whether there was that much.
+    pub fn take_spare(&self, bytes: usize) -> bool {
+        self.spare
+            .fetch_update(Ordering::Relaxed, Ordering::Relaxed, |spare| spare.checked_sub(bytes))
+            .is_ok()
     }
 
     pub fn used(&self) -> usize {
@@ -61,7 +61,8 @@ impl Allowance {
 
     /// Threads that ask at once may pass the limit by a chunk each.
     fn has_room_for(&self, bytes: usize) -> bool {
-        bytes <= MOST_CHUNK_BYTES && self.used() + bytes <= self.limit()
+        bytes <= MOST_CHUNK_BYTES.min(self.spare.load(Ordering::Relaxed))
+            && self.used() + bytes <= self.limit()
     }
 }
 
@@ -97,6 +98,7 @@ impl Chunks {
     pub fn insert(&self, chunk: usize, start: u64, bytes: Vec<u8>) {
         let len = bytes.len();
         if self.chunks[chunk].set((start, bytes.into())).is_ok() {
+            self.allowance.take_spare(len);
             self.allowance.used.fetch_add(len, Ordering::Relaxed);
         }
     }

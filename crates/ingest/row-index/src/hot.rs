@@ -1,17 +1,20 @@
 //! Keeps the records that change most often, when the index is too large for memory.
 //!
 //! Keys are hashes, so busy rows are spread over all blocks, and caching blocks would keep mostly idle ones. This cache
-//! is fed by what the log writes, and so is as warm on a follower as on the leader. It lies between the buffers and the
-//! runs: a buffer's records enter it before they leave the buffer.
+//! is fed by what the log writes, and so is warm on a follower too, and by what the stream looks up. It lies between the
+//! buffers and the runs: a buffer's records enter it before they leave the buffer.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::run::{Run, merged};
-use crate::{IndexError, Key, Value};
+use crate::cache::Allowance;
+use crate::run::Run;
+use crate::warm_up::{MissedTables, WarmUp};
+use crate::{Key, Value};
 
 /// About 28 records. Smaller sets would more often have too many busy ones by chance.
 const SET_BYTES: usize = 2048;
@@ -26,14 +29,32 @@ pub struct HotRecords {
     sets: Box<[Mutex<Vec<u8>>]>,
     /// How many buffers have been frozen.
     freezes: AtomicU64,
+    allowance: Arc<Allowance>,
     pub warm_up: Mutex<WarmUp>,
+    pub missed: Mutex<MissedTables>,
 }
 
+/// Where in its set a record from the runs goes.
+#[derive(Clone, Copy)]
+pub enum Rank {
+    /// At the front, as a busy record.
+    Busy,
+    /// See [`PROBATION`].
+    Probation,
+    /// At the end, and only if there is room.
+    Spare,
+}
+
+/// Stands for the runs as they were when it was taken.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Ticket(u64);
+
 impl HotRecords {
-    pub fn new(bytes: usize, runs: &[Run]) -> Self {
+    pub fn new(bytes: usize, runs: &[Run], allowance: Arc<Allowance>) -> Self {
         let count = (bytes / (SET_BYTES + size_of::<Mutex<Vec<u8>>>())).max(1);
         let sets = std::iter::repeat_with(Mutex::default).take(count).collect();
-        Self { sets, freezes: 0.into(), warm_up: WarmUp::new(runs, bytes as u64).into() }
+        let warm_up = WarmUp::new(runs, bytes as u64).into();
+        Self { sets, freezes: 0.into(), allowance, warm_up, missed: Mutex::default() }
     }
 
     pub fn get(&self, key: Key) -> Option<Value> {
@@ -45,29 +66,46 @@ impl HotRecords {
     pub fn put(&self, key: Key, value: &[u8]) {
         let set = &mut *self.set(key).lock();
         let was_cached = find(set, key).map(|entry| set.drain(entry)).is_some();
-        insert(set, if was_cached { 0 } else { boundary(set, PROBATION) }, key, value);
+        self.insert(set, if was_cached { 0 } else { boundary(set, PROBATION) }, key, value);
     }
 
     pub fn note_freeze(&self) {
         self.freezes.fetch_add(1, Ordering::SeqCst);
     }
 
-    /// Adds what `look_up` finds for these keys, where there is room.
-    pub fn offer(
-        &self,
-        keys: &[Key],
-        look_up: impl FnOnce(&[Key]) -> Result<Vec<Value>, IndexError>,
-    ) -> Result<(), IndexError> {
-        let freezes = self.freezes.load(Ordering::SeqCst);
-        for (&key, value) in keys.iter().zip(look_up(keys)?) {
-            let set = &mut *self.set(key).lock();
-            // A later write, or a removal, may have come and gone since. It would have been frozen first.
-            let is_current = self.freezes.load(Ordering::SeqCst) == freezes;
-            if is_current && set.len() + HEADER_BYTES + value.len() <= SET_BYTES && find(set, key).is_none() {
-                insert(set, set.len(), key, &value);
-            }
+    /// Take it before looking in the buffers.
+    pub fn ticket(&self) -> Ticket {
+        Ticket(self.freezes.load(Ordering::SeqCst))
+    }
+
+    /// Adds a key's value, unless a buffer has been frozen since `ticket` was taken. No buffer that was frozen by then may have a newer value.
+    pub fn admit(&self, ticket: Ticket, key: Key, value: &[u8], rank: Rank) {
+        let set = &mut *self.set(key).lock();
+        // A later write, or a removal, may have come and gone since. It would have been frozen first.
+        if self.ticket() != ticket || find(set, key).is_some() {
+            return;
         }
-        Ok(())
+        let place = match rank {
+            Rank::Busy => 0,
+            Rank::Probation => boundary(set, PROBATION),
+            Rank::Spare if set.len() + HEADER_BYTES + value.len() <= SET_BYTES => set.len(),
+            Rank::Spare => return,
+        };
+        self.insert(set, place, key, value);
+    }
+
+    /// Removals and large values are not kept.
+    fn insert(&self, set: &mut Vec<u8>, place: usize, key: Key, value: &[u8]) {
+        let Ok(len @ 1..) = u8::try_from(value.len()) else { return };
+        if set.capacity() == 0 && !self.allowance.take_spare(SET_BYTES) {
+            return;
+        }
+        set.truncate(boundary(set, SET_BYTES - HEADER_BYTES - value.len()));
+        set.reserve_exact(SET_BYTES - set.len());
+        [&[len][..], &key.bits().to_le_bytes(), value]
+            .into_iter()
+            .for_each(|part| set.extend_from_slice(part));
+        set[place..].rotate_right(HEADER_BYTES + value.len());
     }
 
     fn set(&self, key: Key) -> &Mutex<Vec<u8>> {
@@ -89,68 +127,11 @@ fn boundary(set: &[u8], limit: usize) -> usize {
     entries(set).map(|entry| entry.end).take_while(|&end| end <= limit).last().unwrap_or(0)
 }
 
-/// Removals and large values are not kept.
-fn insert(set: &mut Vec<u8>, place: usize, key: Key, value: &[u8]) {
-    let Ok(len @ 1..) = u8::try_from(value.len()) else { return };
-    set.truncate(boundary(set, SET_BYTES - HEADER_BYTES - value.len()));
-    set.reserve_exact(SET_BYTES - set.len());
-    [&[len][..], &key.bits().to_le_bytes(), value].into_iter().for_each(|part| set.extend_from_slice(part));
-    set[place..].rotate_right(HEADER_BYTES + value.len());
-}
-
-/// The keys that a new cache starts with: those of the newest runs, which are the ones that were written last.
-pub struct WarmUp {
-    /// The ids of the runs that are left, oldest first. One that is merged meanwhile is passed over.
-    runs: Vec<u64>,
-    /// Where the last of them goes on.
-    from: Key,
-}
-
-impl WarmUp {
-    /// About 900 keys, which take 2 ms.
-    const BYTES_AT_ONCE: u64 = 64 << 10;
-
-    fn new(runs: &[Run], bytes: u64) -> Self {
-        let mut room = Some(bytes);
-        let newer = runs[..runs.len().saturating_sub(1)].iter().take_while(|run| {
-            let left = room.and_then(|room| room.checked_sub(run.total().block_bytes));
-            std::mem::replace(&mut room, left).is_some()
-        });
-        let mut runs = Vec::from_iter(newer.map(|run| run.id));
-        runs.reverse();
-        Self { runs, from: *Key::ALL.start() }
-    }
-
-    /// Empty at the end.
-    pub fn next_keys(&mut self, runs: &[Run]) -> Result<Vec<Key>, IndexError> {
-        let mut keys = Vec::new();
-        while let Some(&id) = self.runs.last() {
-            let run = runs.iter().find(|run| run.id == id);
-            if let Some(run) = run
-                && let Some(last) = run.key_after(self.from, Self::BYTES_AT_ONCE)?
-            {
-                let mut entries = merged(std::slice::from_ref(run), &(self.from..=last));
-                while let Some((key, _)) = entries.next()? {
-                    keys.push(key);
-                }
-                if let Some(next) = last.bits().checked_add(1) {
-                    self.from = Key::from_bits(next);
-                    break;
-                }
-            }
-            self.runs.pop();
-            self.from = *Key::ALL.start();
-        }
-        Ok(keys)
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::collections::HashMap;
-    use std::sync::Arc;
 
-    use bucketsync_disk::Dir;
+    use bucketsync_disk::{Class, Dir};
     use rand::rngs::SmallRng;
     use rand::{Rng, SeedableRng};
 
@@ -162,7 +143,7 @@ mod tests {
     }
 
     fn open(directory: &tempfile::TempDir, cache_bytes: usize) -> Arc<RowIndex> {
-        let options = Options { cache_bytes, uncached_keys: 0, has_threads: false, ..Options::default() };
+        let options = Options { cache_bytes, has_threads: false, ..Options::default() };
         RowIndex::open_in(Dir::existing(directory), options).unwrap()
     }
 
@@ -182,7 +163,7 @@ mod tests {
         }
         drop(index);
         index = open(&directory, 60_000 * 66 / 10);
-        while index.fill_cache(|| true).unwrap() {}
+        while index.fill_cache(false).unwrap() {}
         write(&index, (0..500).map(|row| (row, vec![3; 50])));
         index.purge().unwrap();
 
@@ -213,11 +194,11 @@ mod tests {
                     index.clear(index.applied()).unwrap();
                     model.clear();
                 }
-                1..20 => _ = index.fill_cache(|| true).unwrap(),
+                1..20 => _ = index.fill_cache(false).unwrap(),
                 _ => index.flush().unwrap(),
             }
             let keys = Vec::from_iter((0..900).map(key));
-            for (row, value) in (0..).zip(index.get_many(&keys).unwrap()) {
+            for (row, value) in (0..).zip(keys.chunks(300).flat_map(|keys| index.get_many(keys).unwrap())) {
                 assert_eq!(*value, model.get(&row).cloned().unwrap_or_default());
                 assert_eq!(index.get(key(row)).unwrap(), value);
             }
@@ -229,13 +210,81 @@ mod tests {
 
     #[test]
     fn a_value_that_was_removed_while_it_was_looked_up_is_not_kept() {
-        let hot = HotRecords::new(0, &[]);
-        let overtaken = |_: &[Key]| {
-            hot.note_freeze();
-            hot.put(key(1), &[]);
-            Ok(vec![Value::from_slice(b"old")])
-        };
-        hot.offer(&[key(1)], overtaken).unwrap();
+        let hot = HotRecords::new(0, &[], Arc::default());
+        let ticket = hot.ticket();
+        hot.note_freeze();
+        hot.put(key(1), &[]);
+        hot.admit(ticket, key(1), b"old", Rank::Busy);
         assert_eq!(hot.get(key(1)), None);
+    }
+
+    const BUSY_ROWS: u32 = 3000;
+
+    fn busy_key(row: u32) -> Key {
+        Key::record(TableId(2), 0, &[Some(&format!("row {row}"))])
+    }
+
+    /// A large table and a small one in one run, after a start. The cache has room for a tenth of them.
+    fn two_tables(directory: &tempfile::TempDir) -> Arc<RowIndex> {
+        let (index, mut changes) = (open(directory, 0), Changes::default());
+        (0..60_000).map(key).chain((0..BUSY_ROWS).map(busy_key)).for_each(|key| changes.put(key, &[1; 50]));
+        index.apply(1, &changes.finish()).unwrap();
+        index.flush().unwrap();
+        drop(index);
+        open(directory, 400_000)
+    }
+
+    fn look_up(index: &RowIndex, keys: impl Iterator<Item = Key>) {
+        Vec::from_iter(keys).chunks(100).for_each(|keys| _ = index.get_many(keys).unwrap());
+    }
+
+    fn cached(index: &RowIndex, keys: impl Iterator<Item = Key>) -> usize {
+        let hot = index.tree.layers.read().hot.clone().unwrap();
+        keys.filter_map(|key| hot.get(key)).inspect(|value| assert_eq!(**value, [1; 50])).count()
+    }
+
+    #[test]
+    fn the_streams_lookups_are_cached_and_a_copys_or_a_large_commits_are_not() {
+        let directory = tempfile::tempdir().unwrap();
+        let index = two_tables(&directory);
+        look_up(&index, (0..500).map(key));
+        assert_eq!(cached(&index, (0..60_000).map(key)), 500);
+        Class::Background.run(|| look_up(&index, (0..60_000).map(key)));
+        index.get_many(&Vec::from_iter((0..60_000).map(key))).unwrap();
+        while index.fill_cache(false).unwrap() {}
+        assert_eq!([500, 60_000].map(|rows| cached(&index, (0..rows).map(key))), [500; 2]);
+    }
+
+    #[test]
+    fn a_busy_table_that_fits_is_read_whole_and_outlasts_a_copys_writes() {
+        let directory = tempfile::tempdir().unwrap();
+        let index = two_tables(&directory);
+        look_up(&index, (0..100).map(busy_key));
+        while index.fill_cache(true).unwrap() {}
+        write(&index, (0..60_000).map(|row| (row, vec![2; 50])));
+        index.flush().unwrap();
+        assert!(cached(&index, (0..BUSY_ROWS).map(busy_key)) > 2850);
+    }
+
+    #[test]
+    fn a_pass_over_a_table_leaves_out_what_the_frozen_buffer_has_removed() {
+        let directory = tempfile::tempdir().unwrap();
+        let (index, mut changes) = (two_tables(&directory), Changes::default());
+        look_up(&index, (0..100).map(busy_key));
+        changes.put(busy_key(200), &[]);
+        index.apply(2, &changes.finish()).unwrap();
+        // The spill has told the cache, and has yet to make its run.
+        let _frozen = index.tree.freeze();
+        while index.fill_cache(true).unwrap() {}
+        assert_eq!([200, 201].map(|row| cached(&index, [busy_key(row)].into_iter())), [0, 1]);
+    }
+
+    #[test]
+    fn it_grows_only_into_memory_that_the_process_can_spare() {
+        let directory = tempfile::tempdir().unwrap();
+        let index = two_tables(&directory);
+        index.set_spare_memory(SET_BYTES);
+        look_up(&index, (0..500).map(key));
+        assert!((1..30).contains(&cached(&index, (0..500).map(key))));
     }
 }

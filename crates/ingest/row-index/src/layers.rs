@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use super::block::Entries;
 use super::buffer::Buffer;
+use super::cache::Allowance;
 use super::hot::HotRecords;
 use super::merge::{Block, Blocks, Merged};
 use super::read_ahead::ReadAhead;
@@ -27,7 +28,7 @@ pub struct Layers {
 }
 
 impl Layers {
-    pub fn of_runs(applied: u64, runs: Arc<[Run]>, options: &Options) -> Self {
+    pub fn of_runs(applied: u64, runs: Arc<[Run]>, options: &Options, allowance: &Arc<Allowance>) -> Self {
         let mut layers = Self {
             applied,
             active: Buffer::default(),
@@ -37,20 +38,22 @@ impl Layers {
             ahead: None,
             runs,
         };
-        layers.choose_cache(options);
+        layers.choose_cache(options, allowance);
         layers
     }
 
     /// Gives the cache's memory to whole runs or to single records. The runs swell by half between merges, which must not
     /// change the choice each time.
-    pub fn choose_cache(&mut self, options: &Options) {
+    pub fn choose_cache(&mut self, options: &Options, allowance: &Arc<Allowance>) {
         let (bytes, room) = (self.disk_bytes(), options.cache_bytes as u64);
-        if room == 0 || bytes <= room || total_of(&self.runs).keys <= options.uncached_keys {
+        if room == 0 || bytes <= room {
             self.hot = None;
         } else if self.hot.is_none() && bytes / 3 * 2 > room {
             segments_of(&self.runs).for_each(|segment| segment.drop_cache());
-            self.hot = Some(HotRecords::new(options.cache_bytes, &self.runs).into());
+            self.hot = Some(HotRecords::new(options.cache_bytes, &self.runs, allowance.clone()).into());
         }
+        allowance
+            .size_for(total_of(&self.runs).keys, if self.hot.is_some() { 0 } else { options.cache_bytes });
     }
 
     pub fn disk_bytes(&self) -> u64 {

@@ -9,6 +9,7 @@ mod block;
 mod buffer;
 mod cache;
 mod fences;
+mod fill;
 mod hot;
 mod key;
 mod layers;
@@ -25,6 +26,7 @@ mod tests;
 mod trailer;
 mod transfer;
 mod tree;
+mod warm_up;
 mod writer;
 
 use std::io::{self, ErrorKind};
@@ -34,7 +36,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
 
-use bucketsync_disk::{Dir, NamelessFiles};
+use bucketsync_disk::{Class, Dir, NamelessFiles};
 use bucketsync_model::codec::Malformed;
 use itertools::Itertools;
 use parking_lot::{Mutex, MutexGuard};
@@ -44,10 +46,11 @@ use self::answers::Answers;
 use self::block::FORMAT;
 pub use self::block::{Builder as Changes, Entries};
 pub use self::buffer::Buffer;
+use self::hot::{HotRecords, Rank, Ticket};
 pub use self::key::{Key, TableId};
 pub use self::manifest::may_outlast_erasure;
 use self::read_ahead::ReadAhead;
-use self::run::{segments_of, total_of};
+use self::run::total_of;
 pub use self::scratch::{ScratchMap, ScratchSpace};
 use self::segment::{BYTES_PER_READ, KeySearch, OnMiss};
 use self::sweep::Rewrite;
@@ -58,10 +61,8 @@ const EIO: i32 = 5;
 /// The buffer grows with the index, since a larger one then spares more reads and merges.
 const FILE_BYTES_PER_BUFFER_BYTE: u64 = 16;
 const LEAST_BUFFER_BYTES: usize = 16 << 20;
-/// One step of filling the cache takes this many chunks at most, which is 1.3 MB.
-const CHUNKS_AT_ONCE: usize = 32;
-/// It leaves the disk this many reads at most. A default cloud volume does them in under 3 ms.
-const READS_AT_ONCE: usize = 8;
+/// A batch of this many lookups is of a large commit or a backlog: at 25,000 changes a second, one has about 125.
+const BULK_KEYS: usize = 512;
 /// A sweep asks the disk for about this much at once, so that each of many runs has a large read.
 const SWEEP_STEP_BYTES: u64 = 16 << 20;
 /// It has at least this many keys, and a step at most, which take 4 MB.
@@ -126,10 +127,6 @@ pub struct Options {
     pub trailer_bytes: usize,
     /// About how much one step of a merge writes.
     pub segment_bytes: u64,
-    /// An index with no more keys than this is left to the page cache.
-    pub uncached_keys: u64,
-    /// Except that this much is cached during a burst of lookups, as for a large commit. Unless it is 0, merges then wait too.
-    pub burst_bytes: u64,
     /// What `buffer_bytes` is to a [`ScratchMap`].
     pub scratch_bytes: usize,
     /// Without threads, the caller writes and merges runs itself, in an order that repeats from run to run.
@@ -145,9 +142,6 @@ impl Default for Options {
             trailer_bytes: usize::MAX,
             // A billion rows take about 400 files.
             segment_bytes: 256 << 20,
-            // About 500 MB, which a default cloud volume reads in 4 s.
-            uncached_keys: 8 << 20,
-            burst_bytes: 0,
             scratch_bytes: 4 << 20,
             has_threads: true,
         }
@@ -352,9 +346,6 @@ impl RowIndex {
 
     fn get_within(&self, keys: &[Key], room: usize, first: OnMiss) -> Result<Option<Vec<Value>>, IndexError> {
         self.tree.lookups.fetch_add(keys.len() as u64, Ordering::Relaxed);
-        if self.tree.options.burst_bytes > 0 {
-            self.tree.allowance.note_batch(keys.len());
-        }
         let mut answers = Answers::new(keys.len(), room);
         for on_miss in [first, OnMiss::Wait] {
             self.look_up(keys, on_miss, &mut answers)?;
@@ -414,6 +405,7 @@ impl RowIndex {
             });
         }
         let (runs, hot, ahead) = (layers.runs.clone(), layers.hot.clone(), layers.ahead.clone());
+        let ticket = hot.as_deref().map(HotRecords::ticket);
         drop(layers);
         if let (Some(ahead), OnMiss::Prefetch) = (ahead, on_miss) {
             ahead.look_up(keys, answers);
@@ -432,15 +424,16 @@ impl RowIndex {
             is_matched: None,
             has_ended: false,
         };
-        let mut lookups: Vec<_> = open.into_iter().map(lookup).collect();
+        let mut lookups: Vec<_> = open.iter().copied().map(lookup).collect();
         lookups.sort_unstable_by_key(|lookup| lookup.key);
-        self.tree
-            .allowance
-            .size_for(if hot.is_some() { 0 } else { total_of(&runs).keys }, &self.tree.options);
         for run in &*runs {
             run.look_up(&mut lookups, &self.tree.allowance, on_miss, answers)?;
         }
         lookups.into_iter().for_each(|lookup| answers.give(lookup.place, Some(&[])));
+        if let Some((hot, ticket)) = hot.zip(ticket).filter(|_| Class::current() != Class::Background) {
+            let found = open.iter().filter_map(|&place| Some((keys[place], answers.values[place].as_ref()?)));
+            note_misses(&hot, ticket, found.filter(|(_, value)| !value.is_empty()), keys.len());
+        }
         Ok(())
     }
 
@@ -494,56 +487,6 @@ impl RowIndex {
         runs.iter().flat_map(|run| run.within(keys)).for_each(|segment| segment.prefetch(keys));
     }
 
-    /// Caches a few more chunks ahead of any lookup, for as long as `goes_on` says. It asks the disk for those that are not
-    /// in the page cache, and leaves them for a later call. Returns whether it found anything to do.
-    ///
-    /// Filters and fences come first. If the whole index would not fit, it caches the records that were written last instead.
-    ///
-    /// A few calls in a row that find nothing to do, with no large batch of lookups between them, end a burst.
-    pub fn fill_cache(&self, goes_on: impl Fn() -> bool) -> Result<bool, IndexError> {
-        let has_filled = self.fill_some(goes_on)?;
-        if !has_filled && self.tree.allowance.note_pause() {
-            let runs = self.tree.layers.read().runs.clone();
-            self.tree.allowance.size_for(total_of(&runs).keys, &self.tree.options);
-            if self.tree.allowance.limit() < self.cached_bytes().min(self.tree.options.burst_bytes as usize) {
-                self.drop_cache();
-            }
-        }
-        Ok(has_filled)
-    }
-
-    fn fill_some(&self, goes_on: impl Fn() -> bool) -> Result<bool, IndexError> {
-        let layers = self.tree.layers.read();
-        let (runs, hot) = (layers.runs.clone(), layers.hot.clone());
-        drop(layers);
-        for segment in segments_of(&runs) {
-            if segment.trailer.load_some(&segment.file)? {
-                return Ok(true);
-            }
-        }
-        if let Some(hot) = hot {
-            let keys = hot.warm_up.lock().next_keys(&runs)?;
-            return hot.offer(&keys, |keys| self.get_first(keys)).map(|()| !keys.is_empty());
-        }
-        self.tree.allowance.size_for(total_of(&runs).keys, &self.tree.options);
-        if total_of(&runs).block_bytes > self.tree.allowance.limit() as u64 {
-            return Ok(false);
-        }
-        let (mut chunks, mut reads) = (0, 0);
-        for is_cached in segments_of(&runs).flat_map(|segment| segment.fill_cache(&self.tree.allowance)) {
-            (chunks, reads) = (chunks + 1, reads + usize::from(!is_cached?));
-            if chunks == CHUNKS_AT_ONCE || reads == READS_AT_ONCE || !goes_on() {
-                break;
-            }
-        }
-        Ok(chunks > 0)
-    }
-
-    fn drop_cache(&self) {
-        let runs = self.tree.layers.read().runs.clone();
-        segments_of(&runs).for_each(|segment| segment.drop_cache());
-    }
-
     /// Of whole runs, not of single records.
     pub fn cached_bytes(&self) -> usize {
         self.tree.allowance.used()
@@ -556,6 +499,25 @@ impl RowIndex {
 
     pub fn disk_bytes(&self) -> u64 {
         self.tree.layers.read().disk_bytes()
+    }
+}
+
+/// Takes the values that a batch of the stream had to read from the runs. A large batch's are left out of the cache. Each is about to
+/// be written, which would then count as a second use, and one large commit would displace every busy record.
+fn note_misses<'a>(
+    hot: &HotRecords,
+    ticket: Ticket,
+    found: impl Iterator<Item = (Key, &'a Value)>,
+    batch: usize,
+) {
+    let keys = found.map(|(key, value)| {
+        if batch < BULK_KEYS {
+            hot.admit(ticket, key, value, Rank::Probation);
+        }
+        key
+    });
+    for (misses, table) in keys.filter(|key| Key::RECORDS.contains(key)).map(Key::table).dedup_with_count() {
+        hot.missed.lock().note(table, misses);
     }
 }
 

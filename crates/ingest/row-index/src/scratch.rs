@@ -34,7 +34,6 @@ impl ScratchSpace {
         let options = Options {
             buffer_bytes: options.scratch_bytes,
             cache_bytes: 0,
-            burst_bytes: 0,
             trailer_bytes: options.trailer_bytes / 2,
             ..options
         };

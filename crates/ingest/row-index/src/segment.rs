@@ -192,8 +192,8 @@ impl Segment {
         chunks.get_or_insert_with(|| new(self.trailer.outline.len)).clone()
     }
 
-    /// Each step caches one more chunk and gives true, or only asks the disk for it and gives false.
-    pub fn fill_cache(&self, allowance: &Arc<Allowance>) -> impl Iterator<Item = Result<bool, IndexError>> {
+    /// Each step caches one more chunk.
+    pub fn fill_cache(&self, allowance: &Arc<Allowance>) -> impl Iterator<Item = Result<(), IndexError>> {
         let chunks = self.chunks(allowance);
         let fill = move |chunk| {
             if !chunks.may_take(chunk) {
@@ -201,8 +201,8 @@ impl Segment {
             }
             let fences = self.trailer.fences(chunk * CHUNK_BLOCKS / PAGE_FENCES, &self.file)?;
             let Some(span) = chunks.wanted(chunk, || chunk_span(&fences, chunk)) else { return Ok(None) };
-            let bytes = self.read_span(span.clone(), OnMiss::Prefetch)?;
-            Ok(Some(bytes.map(|bytes| chunks.insert(chunk, span.start, bytes)).is_some()))
+            chunks.insert(chunk, span.start, self.file.read(span)?);
+            Ok(Some(()))
         };
         (0..self.trailer.outline.len.div_ceil(CHUNK_BLOCKS)).map(fill).filter_map(Result::transpose)
     }

@@ -30,8 +30,6 @@ use crate::key::Key;
 pub const SUSPECT: &str = "suspect";
 /// So many of a buffer's keys are looked for in the older runs' filters, whose pages may have to be read.
 const SAMPLE_KEYS: usize = 512;
-/// Merges leave the cores to a burst until there are this many runs, which a commit of two million rows makes.
-const MOST_RUNS_IN_BURST: usize = 20;
 /// A buffer that a wide row has taken further past its size is freed as soon as it is a run.
 const MOST_EXCESS_BYTES: usize = 2 << 20;
 
@@ -63,10 +61,11 @@ impl Tree {
         let (index, runs) = (manifest.index, Run::open_all(&dir, &manifest, &memory)?);
         let next_number =
             manifest.segments.iter().map(|it| it.number + 1).fold(manifest.next_number, u64::max);
+        let allowance = Arc::default();
         Ok(Self {
-            layers: RwLock::new(Layers::of_runs(index, runs.into(), &options)),
+            layers: RwLock::new(Layers::of_runs(index, runs.into(), &options, &allowance)),
             memory,
-            allowance: Arc::default(),
+            allowance,
             dir,
             options,
             durable: index.into(),
@@ -149,7 +148,6 @@ impl Tree {
             let lookups = self.lookups.swap(0, Ordering::Relaxed);
             let can_wait =
                 run.as_ref().is_some_and(|run| merge::can_wait(&run.total(), lookups, self.runs().len()));
-            let can_wait = can_wait || self.allowance.is_in_burst() && self.runs().len() < MOST_RUNS_IN_BURST;
             let runs = run.into_iter().chain(self.runs().iter().cloned()).collect();
             let is_kept = buffer.bytes() <= self.options.buffer_bytes + MOST_EXCESS_BYTES;
             self.commit(index, runs, |layers| layers.spilled = layers.frozen.take().filter(|_| is_kept))?;
@@ -401,7 +399,7 @@ impl Tree {
         let _hot = layers.hot.clone();
         change(&mut layers);
         let replaced = std::mem::replace(&mut layers.runs, runs);
-        layers.choose_cache(&self.options);
+        layers.choose_cache(&self.options, &self.allowance);
         self.durable.store(index, Ordering::Release);
         drop(layers);
         // A scan that is still reading one keeps it open.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use bucketsync_disk::Class;
 use bucketsync_row_index::{Key, TableId};
 use bucketsync_source_api::{Position, RowScope, Selection, Snapshot, Snapshotter, Tuple, WhenAwaited};
 use futures::future::try_join_all;
@@ -232,7 +233,7 @@ impl Task {
             let (preparer, layout) = (preparer.clone(), shared.clone());
             let are_new = are_new.load(Ordering::Relaxed);
             blocking(&*host, move || {
-                let mut rows = preparer.rows(tuples, &layout, are_new)?;
+                let mut rows = Class::Background.run(|| preparer.rows(tuples, &layout, are_new))?;
                 let keys = rows.rows.iter().map(|(key, _)| *key).collect_vec();
                 if !wants_every_row && !are_new {
                     unchanged::remove_from(&mut rows);

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use super::*;
 use crate::manifest::Manifest;
+use crate::run::segments_of;
 
 const SEGMENT_BYTES: u64 = 64 << 10;
 
@@ -44,7 +45,7 @@ fn opening_loads_no_page_and_lookups_keep_within_their_memory() {
         assert!((limit.min(200_000) / 2..=limit).contains(&held), "{held} of {limit}");
 
         let index = open(disk.root(), limit);
-        while index.fill_cache(|| true).unwrap() {}
+        while index.fill_cache(false).unwrap() {}
         assert!(index.trailer_bytes() <= limit && (limit < 1 << 20 || index.trailer_bytes() == held));
     }
 }

@@ -124,14 +124,14 @@ fn a_lookup_beside_spills_and_merges_is_never_older_than_the_entry_applied_befor
 
 fn look_up_beside_spills_and_merges(cache_bytes: usize) {
     let (directory, is_done) = (tempfile::tempdir().unwrap(), AtomicBool::new(false));
-    let options = Options { buffer_bytes: 20_000, cache_bytes, uncached_keys: 0, ..Options::default() };
+    let options = Options { buffer_bytes: 20_000, cache_bytes, ..Options::default() };
     let index = RowIndex::open_in(Dir::existing(directory.path()), options).unwrap();
     // Entry n writes n into the rows of group n % 50.
     let rows = |entry: u64| (entry % 50) as u32 * 100..(entry % 50 + 1) as u32 * 100;
     std::thread::scope(|scope| {
         scope.spawn(|| {
             while !is_done.load(Ordering::Relaxed) {
-                index.fill_cache(|| true).unwrap();
+                index.fill_cache(false).unwrap();
                 let applied = index.applied();
                 for entry in applied.saturating_sub(49).max(1)..=applied {
                     assert!(Reader(&index.get(key(1, rows(entry).start)).unwrap()).u64().unwrap() >= entry);
@@ -380,8 +380,7 @@ fn merges_wait_while_keys_are_new_and_seldom_looked_up() {
 #[test]
 fn an_index_that_is_a_little_too_large_fills_the_cache_and_no_more() {
     let directory = tempfile::tempdir().unwrap();
-    let options =
-        Options { uncached_keys: 0, cache_bytes: 2_000_000, has_threads: false, ..Options::default() };
+    let options = Options { cache_bytes: 2_000_000, has_threads: false, ..Options::default() };
     let index = RowIndex::open_in(Dir::existing(directory.path()), options).unwrap();
     put(&index, 0..40_000, &[1; 50]);
     index.flush().unwrap();
@@ -392,9 +391,9 @@ fn an_index_that_is_a_little_too_large_fills_the_cache_and_no_more() {
 #[test]
 fn a_large_index_answers_from_memory_within_its_limit_and_frees_it_with_its_runs() {
     let ids = || 0..40_000;
-    let cached_after_lookups = |uncached_keys, cache_bytes| {
+    let cached_after_lookups = |cache_bytes| {
         let directory = tempfile::tempdir().unwrap();
-        let options = Options { uncached_keys, cache_bytes, has_threads: false, ..Options::default() };
+        let options = Options { cache_bytes, has_threads: false, ..Options::default() };
         let index = RowIndex::open_in(Dir::existing(directory.path()), options).unwrap();
         let has_only = |value: &[u8]| {
             let found = index.get_many(&ids().map(|id| key(1, id)).collect_vec());
@@ -411,29 +410,24 @@ fn a_large_index_answers_from_memory_within_its_limit_and_frees_it_with_its_runs
         let cached = index.cached_bytes();
         files(directory.path()).into_iter().for_each(|file| fs::write(file, "").unwrap());
         let needs_no_file = has_only(&[2; 50]);
-        index.drop_cache();
-        assert!(index.cached_bytes() == 0 && !has_only(&[2; 50]));
         (cached, needs_no_file)
     };
-    assert!(matches!(cached_after_lookups(1000, usize::MAX), (2_000_000..3_000_000, true)));
-    assert!(matches!(cached_after_lookups(38_047, usize::MAX), (450_000..=500_000, false)));
-    assert_eq!(cached_after_lookups(1000, 500_000), (0, false), "the memory goes to single records");
-    assert_eq!(cached_after_lookups(40_000, usize::MAX), (0, false));
+    assert!(matches!(cached_after_lookups(usize::MAX), (2_000_000..3_000_000, true)));
+    assert_eq!(cached_after_lookups(500_000), (0, false), "the memory goes to single records");
 }
 
 #[test]
 fn the_cache_is_filled_ahead_of_lookups_only_if_the_whole_index_fits() {
     for (cache_bytes, fits) in [(usize::MAX, true), (1 << 20, false)] {
         let directory = tempfile::tempdir().unwrap();
-        let options = Options { uncached_keys: 1000, cache_bytes, has_threads: false, ..Options::default() };
+        let options = Options { cache_bytes, has_threads: false, ..Options::default() };
         let index = RowIndex::open_in(Dir::existing(directory.path()), options).unwrap();
         for (ids, value) in [(0..40_000, [1; 50]), (0..100, [2; 50])] {
             put(&index, ids, &value);
             index.flush().unwrap();
         }
-        assert_eq!(index.fill_cache(|| false).unwrap(), fits);
-        assert!(index.cached_bytes() < 50_000, "it stops when it is told to");
-        while index.fill_cache(|| true).unwrap() {}
+        assert!(!index.fill_cache(true).unwrap(), "it waits for a copy");
+        while index.fill_cache(false).unwrap() {}
         assert_eq!(index.cached_bytes() > 0, fits);
 
         files(directory.path()).into_iter().for_each(|file| fs::write(file, "").unwrap());
@@ -443,45 +437,17 @@ fn the_cache_is_filled_ahead_of_lookups_only_if_the_whole_index_fits() {
 }
 
 #[test]
-fn a_step_of_filling_the_cache_is_small_and_passes_few_chunks_that_it_cannot_have_at_once() {
+fn a_step_of_filling_the_cache_is_small_and_takes_only_memory_that_is_spare() {
     let directory = tempfile::tempdir().unwrap();
-    let options =
-        Options { uncached_keys: 0, cache_bytes: usize::MAX, has_threads: false, ..Options::default() };
+    let options = Options { cache_bytes: usize::MAX, has_threads: false, ..Options::default() };
     let index = RowIndex::open_in(Dir::existing(directory.path()), options).unwrap();
     put(&index, 0..80_000, &[1; 50]);
     index.flush().unwrap();
-    assert!(index.fill_cache(|| true).unwrap());
+    assert!(index.fill_cache(false).unwrap());
     let cached = index.cached_bytes();
     assert!((1..1_400_000).contains(&cached), "{cached} bytes");
 
-    // To a read that does not wait, an emptied file is like one that has left the page cache.
-    files(directory.path()).into_iter().for_each(|file| fs::write(file, "").unwrap());
-    let passed = std::cell::Cell::new(0);
-    let goes_on = || {
-        passed.set(passed.get() + 1);
-        true
-    };
-    assert!(index.fill_cache(goes_on).unwrap());
-    assert_eq!((passed.get() + 1, index.cached_bytes()), (READS_AT_ONCE, cached));
-}
-
-#[test]
-fn a_burst_of_lookups_caches_a_small_index_and_puts_off_merges_until_it_has_ended() {
-    let options =
-        Options { cache_bytes: usize::MAX, burst_bytes: 1 << 20, has_threads: false, ..Options::default() };
-    let index = RowIndex::open_in(SimDisk::default().root(), options).unwrap();
-    let update = |batch: usize| {
-        for ids in &(0..5000).chunks(batch) {
-            index.get_many(&ids.map(|id| key(1, id)).collect_vec()).unwrap();
-        }
-        put(&index, 0..5000, &[1; 50]);
-        index.flush().unwrap();
-        (index.tree.layers.read().runs.len(), index.cached_bytes())
-    };
-    assert_eq!([(); 3].map(|()| update(100)), [(1, 0); 3]);
-    let runs = [(); 25].map(|()| update(1000).0);
-    assert_eq!((runs[18], runs[24] < 20), (20, true));
-    assert!((1..=1 << 20).contains(&update(1000).1));
-    while index.fill_cache(|| true).unwrap() || index.tree.allowance.is_in_burst() {}
-    assert_eq!((index.cached_bytes(), update(100)), (0, (1, 0)));
+    index.set_spare_memory(500_000);
+    while index.fill_cache(false).unwrap() {}
+    assert!((400_000..=500_000).contains(&(index.cached_bytes() - cached)));
 }

@@ -1,0 +1,35 @@
+//! Who waits for the reads and writes that a thread makes.
+
+use std::cell::Cell;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Class {
+    /// The stream of changes, or anything that it may come to wait for. A thread is in this class unless it says otherwise.
+    Commit,
+    /// A tablet that is being served.
+    Tablet,
+    /// Nobody in particular, as for a copy, a merge or a scrub.
+    Background,
+}
+
+thread_local! {
+    static CURRENT: Cell<Class> = const { Cell::new(Class::Commit) };
+}
+
+impl Class {
+    pub fn current() -> Self {
+        CURRENT.get()
+    }
+
+    /// Puts the calling thread in this class until `work` returns.
+    pub fn run<T>(self, work: impl FnOnce() -> T) -> T {
+        struct Restore(Class);
+        impl Drop for Restore {
+            fn drop(&mut self) {
+                CURRENT.set(self.0);
+            }
+        }
+        let _restore = Restore(CURRENT.replace(self));
+        work()
+    }
+}
