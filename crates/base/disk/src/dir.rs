@@ -7,7 +7,7 @@ use std::{fmt, fs, panic, thread};
 use crate::error::{at, synced};
 use crate::fill::{self, Fills};
 use crate::os::Os;
-use crate::{Disk, File, Fill, Mode, Pinned, Result};
+use crate::{Disk, File, Fill, Gate, Mode, Pinned, Result};
 
 const DRAFT_SUFFIX: &str = ".draft";
 
@@ -75,6 +75,10 @@ impl Dir {
         &self.path
     }
 
+    pub fn gate(&self) -> Gate {
+        self.disk.gate()
+    }
+
     pub fn join(&self, name: &str) -> PathBuf {
         self.path.join(name)
     }
@@ -96,13 +100,13 @@ impl Dir {
         let path = self.join(name);
         if let Some(fill) = self.fill() {
             if let Some(handle) = fill.open(name).filter(|_| mode != Mode::New) {
-                return Ok(File::new(path, handle));
+                return Ok(File::new(path, handle, self.gate()));
             } else if mode != Mode::Read {
                 fill.release_names()?;
             }
         }
         let handle = at(&path, self.disk.open(&path, mode))?;
-        Ok(File::new(path, handle))
+        Ok(File::new(path, handle, self.gate()))
     }
 
     /// Opens a file for reading, if there is one.

@@ -5,21 +5,24 @@ use std::{fmt, io};
 
 use crate::error::{at, synced};
 use crate::outage::outlast;
-use crate::{Dir, FileHandle, Result};
+use crate::{Dir, FileHandle, Gate, Result};
 
 /// A bulk write is synced in pieces of this size. A default cloud volume takes 8 ms to write this much.
 pub(crate) const BULK_SYNC_BYTES: u64 = 1 << 20;
+/// Such a volume gives this much in the time of one read.
+const BYTES_PER_READ: u64 = 40 << 10;
 
 /// An open file. It has no cursor, so threads can share it, and it stays readable after it is removed.
 #[derive(Clone)]
 pub struct File {
     path: PathBuf,
     handle: Arc<dyn FileHandle>,
+    gate: Gate,
 }
 
 impl File {
-    pub(crate) fn new(path: PathBuf, handle: Box<dyn FileHandle>) -> Self {
-        Self { path, handle: handle.into() }
+    pub(crate) fn new(path: PathBuf, handle: Box<dyn FileHandle>, gate: Gate) -> Self {
+        Self { path, handle: handle.into(), gate }
     }
 
     /// Whether a clone exists, as in a [`Pinned`].
@@ -43,7 +46,7 @@ impl File {
 
     /// Reads exactly `len` bytes, or fails with `UnexpectedEof`. It waits while the whole disk fails.
     pub fn read_at(&self, offset: u64, len: usize) -> Result<Vec<u8>> {
-        at(&self.path, outlast(&self.path, || self.handle.read_at(offset, len)))
+        at(&self.path, self.gate.read(len, || outlast(&self.path, || self.handle.read_at(offset, len))))
     }
 
     /// Reads as [`File::read_at`] does, but only from the page cache. Returns `None` instead of waiting or failing.
@@ -51,8 +54,9 @@ impl File {
         self.handle.read_cached(offset, len)
     }
 
-    /// Has the disk start on whatever part of `bytes` is not in the page cache, and does not wait.
+    /// Has the disk start on whatever part of `bytes` is not in the page cache, and does not wait for it.
     pub fn prefetch(&self, bytes: Range<u64>) {
+        self.gate.pass(bytes.end.saturating_sub(bytes.start).max(BYTES_PER_READ));
         self.handle.prefetch(bytes);
     }
 
@@ -62,6 +66,7 @@ impl File {
 
     /// Writes all of `bytes`. If that fails, any part of them may have been written.
     pub fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        self.gate.pass(bytes.len() as u64);
         at(&self.path, self.handle.write_at(offset, bytes))
     }
 
@@ -75,7 +80,8 @@ impl File {
             self.write_at(offset, piece)?;
             offset += piece.len() as u64;
             if offset.is_multiple_of(BULK_SYNC_BYTES) {
-                self.sync()?;
+                // No commit waits for this one, so the gate does not time it.
+                synced(&self.path, self.handle.sync())?;
             }
         }
         Ok(())
@@ -92,7 +98,7 @@ impl File {
 
     /// Makes the contents durable.
     pub fn sync(&self) -> Result<()> {
-        synced(&self.path, self.handle.sync())
+        synced(&self.path, self.gate.sync(|| self.handle.sync()))
     }
 
     /// Makes each read through this handle fetch only what it asks for.

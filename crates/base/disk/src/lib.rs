@@ -5,6 +5,8 @@
 //! A write is durable after [`File::sync`], and a name after [`Dir::sync`].
 //!
 //! A [`FileSet`] is state that can be copied as files, and a [`Fill`] lets those be read before they have arrived.
+//!
+//! Each thread is in a [`Class`], and the [`Gate`] makes background work give way to the other two.
 
 mod class;
 mod dir;
@@ -13,6 +15,7 @@ mod file;
 mod file_set;
 mod fill;
 pub mod frame;
+mod gate;
 mod nameless;
 mod os;
 mod outage;
@@ -28,6 +31,7 @@ pub use error::{Error, Result, Unfilled};
 pub use file::{Appender, File, Pinned, Reader};
 pub use file_set::{FileSet, Staging};
 pub use fill::{Fill, Gap};
+pub use gate::Gate;
 pub use nameless::{NamelessFile, NamelessFiles};
 pub use outage::outlast;
 
@@ -61,6 +65,9 @@ pub trait Disk: Send + Sync {
     fn free_bytes(&self, dir: &Path) -> io::Result<u64>;
     /// How many syncs are worth issuing at once.
     fn queue_depth(&self) -> usize;
+    fn gate(&self) -> Gate {
+        Gate::default()
+    }
 }
 
 /// An open directory.

@@ -10,7 +10,7 @@ use rustix::buffer::spare_capacity;
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate, statvfs};
 use rustix::io::{pread, retry_on_intr};
 
-use crate::{DirHandle, Disk, FileHandle, Mode};
+use crate::{DirHandle, Disk, FileHandle, Gate, Mode};
 
 pub struct Os;
 
@@ -73,6 +73,10 @@ impl Disk for Os {
 
     fn queue_depth(&self) -> usize {
         32
+    }
+
+    fn gate(&self) -> Gate {
+        Gate::of_process()
     }
 }
 

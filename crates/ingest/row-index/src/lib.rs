@@ -36,7 +36,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
 
-use bucketsync_disk::{Class, Dir, NamelessFiles};
+use bucketsync_disk::{Class, Dir, Gate, NamelessFiles};
 use bucketsync_model::codec::Malformed;
 use itertools::Itertools;
 use parking_lot::{Mutex, MutexGuard};
@@ -269,8 +269,10 @@ impl RowIndex {
     pub fn scrub(&self) -> Result<(), IndexError> {
         self.tree.scrub_trailers().map_err(|error| self.tree.fail(error))?;
         let mut entries = self.tree.layers.read().snapshot(&Key::ALL);
-        while entries.next().map_err(|error| self.tree.fail(error))?.is_some() {}
-        Ok(())
+        Class::Background.run(|| {
+            while entries.next().map_err(|error| self.tree.fail(error))?.is_some() {}
+            Ok(())
+        })
     }
 
     /// Durably forgets every row, as a read replica does, and carries on from `index`.
@@ -293,6 +295,11 @@ impl RowIndex {
     /// Of the disk under its directory.
     pub fn free_bytes(&self) -> Result<u64, IndexError> {
         Ok(self.tree.dir.free_bytes()?)
+    }
+
+    /// Of that disk too.
+    pub fn gate(&self) -> Gate {
+        self.tree.dir.gate()
     }
 
     pub fn scratch_space(&self) -> &ScratchSpace {

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bucketsync_disk::paged::IndexMemory;
-use bucketsync_disk::{Dir, Mode, Pinned};
+use bucketsync_disk::{Class, Dir, Mode, Pinned};
 use bucketsync_model::codec::Malformed;
 use itertools::Itertools;
 use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
@@ -30,6 +30,8 @@ use crate::key::Key;
 pub const SUSPECT: &str = "suspect";
 /// So many of a buffer's keys are looked for in the older runs' filters, whose pages may have to be read.
 const SAMPLE_KEYS: usize = 512;
+/// With this many runs, lookups pay more for them than for a merge at full speed. A commit of two million rows makes as many.
+const MOST_RUNS: usize = 20;
 /// A buffer that a wide row has taken further past its size is freed as soon as it is a run.
 const MOST_EXCESS_BYTES: usize = 2 << 20;
 
@@ -289,6 +291,18 @@ impl Tree {
         self.merge_ended.notify_all();
     }
 
+    /// Merges give way until the stream would suffer from the number of runs, or the disk from their garbage.
+    fn merge_class(&self) -> Class {
+        let runs = self.runs();
+        let is_tight = || self.dir.free_bytes().is_ok_and(|free| free < total_of(&runs).file_bytes);
+        // Without threads, the merge is made by whoever applies the log.
+        if !self.options.has_threads || runs.len() >= MOST_RUNS || is_tight() {
+            Class::Commit
+        } else {
+            Class::Background
+        }
+    }
+
     fn is_cancelled(&self) -> bool {
         self.cancels_merges.load(Ordering::Relaxed)
     }
@@ -311,7 +325,7 @@ impl Tree {
         while let Some(step) = sweep.next_step().filter(|_| !self.is_cancelled()) {
             let (segment, reached) = match step {
                 Step::Keep(segment) => (Some(segment.clone()), *segment.keys().end()),
-                Step::Write(keys) => self.write_merged(&inputs(), keys, depth)?,
+                Step::Write(keys) => self.merge_class().run(|| self.write_merged(&inputs(), keys, depth))?,
             };
             let (_merges, mut all) = (self.merges.lock(), self.runs().to_vec());
             let places = places(&all);

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bucketsync_disk::{Dir, Pinned};
 use bucketsync_model::{Catalog, Era, OpId, Row};
@@ -34,6 +34,9 @@ use crate::{
 /// How long the flush thread gets to begin its next flush.
 const HANDOVER_TIME: Duration = Duration::from_millis(20);
 
+/// How long one report of a queue counts for.
+const QUEUE_MEMORY: Duration = Duration::from_secs(2);
+
 /// Blocking and thread-safe. It keeps no threads: see [`Maintenance`](crate::Maintenance).
 pub struct Store {
     pub(crate) options: Options,
@@ -57,6 +60,8 @@ pub struct Store {
     /// The last error of each kind of maintenance, until that succeeds.
     pub(crate) setbacks: Mutex<BTreeMap<&'static str, String>>,
     is_paused: AtomicBool,
+    /// When tablets were last queueing to be served at all.
+    queued_at: Mutex<Option<Instant>>,
 }
 
 impl Store {
@@ -72,6 +77,7 @@ impl Store {
         let tree = Tree::new(Version::load(&files, &options)?);
         let store = Arc::new(Self {
             options,
+            queued_at: Mutex::default(),
             flush_wanted: Bell::default(),
             compaction_wanted: Bell::default(),
             merge_wanted: Bell::default(),
@@ -335,21 +341,25 @@ impl Store {
     }
 
     fn pressure(&self) -> Pressure {
-        match &self.files.throttle {
-            throttle if throttle.has_queue() => Pressure::TabletsQueue,
-            throttle if throttle.is_contended() => Pressure::ReadersWait,
-            _ => Pressure::None,
+        if self.queued_at.lock().is_some_and(|at| at.elapsed() < QUEUE_MEMORY) {
+            Pressure::TabletsQueue
+        } else if self.home.gate().keeps_tablets_waiting() {
+            Pressure::ReadersWait
+        } else {
+            Pressure::None
         }
     }
 
     /// Says that tablets are queueing for this node. For the next two seconds, it starts no large merge that can wait.
     pub fn give_way(&self) {
-        self.files.throttle.note_queue();
+        *self.queued_at.lock() = Some(Instant::now());
+        self.home.gate().note_tablet_wait();
     }
 
     fn compact_step_while(&self, pressure: Pressure, regrouping: Regrouping) -> Result<bool> {
         self.ensure_running()?;
         let is_tight = self.reserve.is_tight();
+        self.files.is_short_of_room.store(is_tight, SeqCst);
         if is_tight && (self.tree.has_retired() || self.flusher.lock().is_unfinished()) {
             // More writing could take the room of the flush that frees some.
             self.flush_wanted.ring();

@@ -11,6 +11,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use bucketsync_disk::Class;
 use bucketsync_model::codec::{Reader, put_varint};
 use bucketsync_row_index::{Key, RowIndex, TableId};
 use bucketsync_source_api::Tuple;
@@ -124,6 +125,7 @@ impl Spool {
         index: Arc<RowIndex>,
         host: Arc<dyn Host>,
         workers: usize,
+        class: Class,
     ) -> impl Stream<Item = Result<Vec<Tuple>>> + Send + 'static {
         let of_part = move |nth: usize| {
             let (spool, index, host) = (self.clone(), index.clone(), host.clone());
@@ -137,7 +139,7 @@ impl Spool {
                         None => {
                             let ahead =
                                 spool.plan.parts.iter().take(nth + 2).skip(nth + usize::from(nth > 0));
-                            ahead.for_each(|keys| index.prefetch(keys));
+                            class.run(|| ahead.for_each(|keys| index.prefetch(keys)));
                             unwritten.unwrap_or_default()
                         }
                     };
@@ -186,7 +188,9 @@ mod tests {
             ids.iter().for_each(|id| spool.add(key(id), &Tuple::from_fields([Field::Text(id)])).unwrap());
             Arc::new(spool)
         };
-        let read = |spool: Arc<Spool>| spool.into_rows(index.clone(), Arc::new(System), 2).try_concat();
+        let read = |spool: Arc<Spool>| {
+            spool.into_rows(index.clone(), Arc::new(System), 2, Class::Background).try_concat()
+        };
         let id_of = |tuple: &Tuple| match tuple.fields().exactly_one().ok().unwrap().unwrap() {
             Field::Text(id) => id.to_owned(),
             other => panic!("{other:?}"),

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bucketsync_source_api::{ChangeStream, Event, Tuple};
 use futures::{StreamExt, TryStreamExt};
@@ -18,6 +19,9 @@ use crate::stop::{Result, Stop};
 pub const CHUNK_MESSAGES: usize = 1024;
 /// With several sources, a commit enters the log only once all of it is in hand, or this much.
 const GATHERED_BYTES: usize = 8 << 20;
+/// The stream lags once a transaction has spent this long in the node on its way to the ordered stage. As a rule that takes a few
+/// milliseconds. The source's clock is not used, since it may be wrong.
+const LAG: Duration = Duration::from_millis(100);
 
 /// A chunk with the time by which it had come from the source, and its room in the queue. That holds one full chunk, or as many small ones as make one, so that all which
 /// arrive during a step of a copy can be applied before the next.
@@ -33,6 +37,7 @@ pub async fn run(
     workers: usize,
     out: mpsc::UnboundedSender<Queued>,
 ) {
+    let (gate, mut open_since) = (preparer.index.gate(), None);
     let chunks = futures::stream::try_unfold((chunks, unread), |(mut chunks, mut unread)| async {
         let chunk = (chunks.next().await?, Instant::now());
         if unread.borrow().has_committed() {
@@ -52,8 +57,19 @@ pub async fn run(
     while let Some(changes) = prepared.next().await
         && let Ok(permit) =
             room.clone().acquire_many_owned(changes.as_ref().map_or(1, |it| weight(&it.0))).await
-        && out.send((changes, permit)).is_ok()
-    {}
+    {
+        if let Ok((changes, arrived)) = &changes {
+            let since = open_since.take().unwrap_or(*arrived);
+            if since.elapsed() >= LAG {
+                gate.note_lag();
+            }
+            let ends_in_row = changes.messages.last().is_some_and(|(last, _)| RowMessage::of(last).is_some());
+            open_since = ends_in_row.then_some(since);
+        }
+        if out.send((changes, permit)).is_err() {
+            break;
+        }
+    }
 }
 
 /// A kilobyte counts as much as a message.

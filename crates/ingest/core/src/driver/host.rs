@@ -4,6 +4,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use bucketsync_disk::Class;
 use futures::{Stream, stream};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -54,12 +55,13 @@ where
 /// Runs an iterator that may block, `len` items at a time, and gives what it kept of each such stretch.
 pub fn blocking_chunks<T: Send + 'static>(
     host: Arc<dyn Host>,
+    class: Class,
     items: impl Iterator<Item = Result<Option<T>>> + Send + 'static,
     len: usize,
 ) -> impl Stream<Item = Result<Vec<T>>> + Send {
     stream::try_unfold(items.fuse(), move |mut items| {
         blocking(&*host, move || {
-            let chunk = items.by_ref().take(len).collect::<Result<Vec<_>>>()?;
+            let chunk = class.run(|| items.by_ref().take(len).collect::<Result<Vec<_>>>())?;
             Ok((!chunk.is_empty()).then(|| (chunk.into_iter().flatten().collect(), items)))
         })
     })

@@ -3,6 +3,7 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use bucketsync_disk::Class;
 use bucketsync_row_index::Key;
 use bucketsync_source_api::{Acknowledger, ChangeStream, Snapshotter};
 use futures::future::OptionFuture;
@@ -306,7 +307,7 @@ impl SourceLink {
             let (key, bytes) = entry?;
             Ok(scan.finds(key, &RowRecord::decode(&bytes)?, &index)?.then_some(key))
         });
-        blocking_chunks(self.context.host.clone(), found, KEYS_PER_SCAN).boxed()
+        blocking_chunks(self.context.host.clone(), Class::Background, found, KEYS_PER_SCAN).boxed()
     }
 }
 

@@ -6,8 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use bucketsync_disk::Class;
-use bucketsync_row_index::{Key, TableId};
+use bucketsync_row_index::Key;
 use bucketsync_source_api::{Position, RowScope, Selection, Snapshot, Snapshotter, Tuple, WhenAwaited};
 use futures::future::try_join_all;
 use futures::stream::BoxStream;
@@ -33,6 +32,11 @@ use crate::{CopyMemory, Deposed};
 const KEYS_PER_STEP: usize = 2048;
 /// What a record takes of the row index is surely more.
 const LEAST_RECORD_BYTES: u64 = 8;
+/// About what a copied row moves to and from the disk, besides its data. The log, the row index and the store write it later, on
+/// threads that the stream needs too, so the copy waits at the gate on their behalf.
+const DISK_BYTES_PER_ROW: usize = 400;
+/// The same for each byte of its data.
+const DISK_BYTES_PER_BYTE: usize = 4;
 /// How often unchanged rows are reported.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -164,8 +168,8 @@ impl Task {
         let seen = blocking(&*self.host, move || Ok(seen.sort())).await?;
         let has_key = job.readable.as_ref().is_some_and(|it| it.layout.has_unique_key());
         let parts = seen.split(id.records(), self.workers.div_ceil(4));
-        try_join_all(parts.into_iter().map(|keys| self.recount(id, keys, &seen, is_whole, has_key))).await?;
-        if job.is_counted { self.count_touched(id, &seen).await } else { Ok(()) }
+        try_join_all(parts.into_iter().map(|keys| self.recount(job, keys, &seen, is_whole, has_key))).await?;
+        if job.is_counted { self.count_touched(job, &seen).await } else { Ok(()) }
     }
 
     /// Rows of a later snapshot are used only once the stream has noted each one that differs from the first's.
@@ -194,7 +198,9 @@ impl Task {
                 && let Some(tuples) = copy.try_next().await?
             {
                 let (spool, layout) = (spool.clone(), layout.clone());
+                let (class, gate) = (job.class, index.gate());
                 adding.push_back(blocking(&*self.host, move || {
+                    class.run(|| gate.pass(tuples.iter().map(Tuple::byte_len).sum::<usize>() as u64));
                     let add =
                         |tuple| spool.add(layout.key(&layout.fields(tuple)?), tuple).map_err(Stop::scratch);
                     tuples.iter().try_for_each(add)
@@ -211,7 +217,7 @@ impl Task {
                 }
             }
             try_join_all(adding).await?;
-            let rows = spool.into_rows(index.clone(), self.host.clone(), self.workers);
+            let rows = spool.into_rows(index.clone(), self.host.clone(), self.workers, job.class);
             self.compare(reading, rows.boxed(), (job, layout), false, seen).await?;
         }
         Ok(())
@@ -228,12 +234,16 @@ impl Task {
         let (host, preparer, shared) = (self.host.clone(), self.preparer.clone(), layout.clone());
         let mut arrivals = are_new.then(|| Arrivals::new(reading.estimated_rows, self.memory.filter_bytes));
         let are_new = &AtomicBool::new(are_new);
-        let wants_every_row = job.wants_every_row;
+        let (wants_every_row, class) = (job.wants_every_row, job.class);
         let prepared = copy.map_ok(move |tuples| {
             let (preparer, layout) = (preparer.clone(), shared.clone());
             let are_new = are_new.load(Ordering::Relaxed);
             blocking(&*host, move || {
-                let mut rows = Class::Background.run(|| preparer.rows(tuples, &layout, are_new))?;
+                let cost = |tuple: &Tuple| DISK_BYTES_PER_ROW + DISK_BYTES_PER_BYTE * tuple.byte_len();
+                let mut rows = class.run(|| {
+                    preparer.index.gate().pass(tuples.iter().map(cost).sum::<usize>() as u64);
+                    preparer.rows(tuples, &layout, are_new)
+                })?;
                 let keys = rows.rows.iter().map(|(key, _)| *key).collect_vec();
                 if !wants_every_row && !are_new {
                     unchanged::remove_from(&mut rows);
@@ -274,7 +284,7 @@ impl Task {
     /// higher count is trusted. If the table `has_key`, a row that was seen twice is still one.
     async fn recount(
         &self,
-        table: TableId,
+        job: &Job,
         keys: RangeInclusive<Key>,
         seen: &Sorted,
         removes_unseen: bool,
@@ -296,10 +306,11 @@ impl Task {
                 }
             })
         });
-        self.send_all(table, recounts, TableStep::Recounts).await
+        self.send_all(job, recounts, TableStep::Recounts).await
     }
 
-    async fn count_touched(&self, table: TableId, seen: &Sorted) -> Result {
+    async fn count_touched(&self, job: &Job, seen: &Sorted) -> Result {
+        let table = job.table;
         let keys: Keys = self.ask(|keys| Step::Table(table, TableStep::Recounted(keys))).await?;
         let pairs = keys
             .map_ok(|key| (key, 0))
@@ -309,16 +320,17 @@ impl Task {
             EitherOrBoth::Right(seen) => seen.map(|_| None),
             EitherOrBoth::Both(_, seen) => seen.map(Some),
         });
-        self.send_all(table, found, TableStep::Counts).await
+        self.send_all(job, found, TableStep::Counts).await
     }
 
     async fn send_all(
         &self,
-        table: TableId,
+        job: &Job,
         counts: impl Iterator<Item = Result<Option<(Key, u32)>>> + Send + 'static,
         step: fn(Vec<(Key, u32)>) -> TableStep,
     ) -> Result {
-        let mut chunks = blocking_chunks(self.host.clone(), counts, KEYS_PER_STEP).boxed();
+        let table = job.table;
+        let mut chunks = blocking_chunks(self.host.clone(), job.class, counts, KEYS_PER_STEP).boxed();
         let mut sent_at = Instant::now();
         while let Some(counts) = chunks.try_next().await? {
             // An empty step shows that the copy has not stalled.

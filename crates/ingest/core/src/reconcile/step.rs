@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bucketsync_disk::Class;
 use bucketsync_row_index::{Key, TableId};
 use bucketsync_source_api::{Contents, Position, RowScope, Table, Tuple, WhenAwaited};
 use tokio::sync::oneshot;
@@ -79,5 +80,7 @@ pub struct Job {
     pub is_counted: bool,
     /// Whether unchanged rows have to be sent too.
     pub wants_every_row: bool,
+    /// Background, unless the stream waits for these rows or no tablet is served without them.
+    pub class: Class,
     pub withdrawn: CancellationToken,
 }

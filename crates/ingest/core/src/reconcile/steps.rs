@@ -2,6 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
+use bucketsync_disk::Class;
 use bucketsync_row_index::{Key, TableId};
 use bucketsync_source_api::{CommitId, Error, Position, RowScope};
 use itertools::Itertools;
@@ -166,11 +167,13 @@ impl Copies {
             writer.note_change(if let End::At(end) = end { end } else { writer.progress().position });
         }
         let is_refetch = reconciliation.is_refetch();
+        let is_awaited = is_refetch || writer.state().configs.active.is_none();
         let jobs = reconciliation.tables.iter().map(|(&table, it)| Job {
             table,
             readable: it.readable.clone(),
             is_counted: it.is_counted,
             wants_every_row: !matches!(reconciliation.purpose, Purpose::Copy),
+            class: if is_awaited { Class::Commit } else { Class::Background },
             withdrawn: it.withdrawn.clone(),
         });
         let mut jobs = jobs.collect_vec();

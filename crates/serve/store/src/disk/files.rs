@@ -7,12 +7,11 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
 use bucketsync_disk::paged::{self, IndexMemory, PagedFile};
-use bucketsync_disk::{Dir, File, Mode, frame};
+use bucketsync_disk::{Class, Dir, File, Mode, frame};
 use bucketsync_model::codec::Malformed;
 use bytes::Bytes;
 
 use super::block::BlockCache;
-use super::throttle::Throttle;
 use crate::Options;
 use crate::error::{At, Error, Result};
 use crate::read::KillCache;
@@ -32,7 +31,8 @@ pub struct Files {
     pub cache: BlockCache,
     pub kills: KillCache,
     pub counters: Counters,
-    pub throttle: Throttle,
+    /// Whether the disk is nearly full. Flushes then wait for the room that merges free.
+    pub is_short_of_room: AtomicBool,
     /// Of the runs' head indexes, as of the last step of compaction.
     pub head_bytes: AtomicUsize,
     pub index_memory: Arc<IndexMemory>,
@@ -44,19 +44,28 @@ pub struct Files {
 impl Files {
     pub fn new(dir: Dir, &Options { cache_bytes, tail_bytes, .. }: &Options) -> Arc<Self> {
         let (cache, kills) = (BlockCache::new(cache_bytes / 2), KillCache::new(cache_bytes / 2));
-        let (counters, throttle, head_bytes, index_memory, last_number, last_serial) = Default::default();
+        let (counters, is_short_of_room, head_bytes, index_memory, last_number, last_serial) =
+            Default::default();
         Arc::new(Self {
             dir,
             cache,
             kills,
             counters,
-            throttle,
+            is_short_of_room,
             head_bytes,
             index_memory,
             tail_bytes,
             last_number,
             last_serial,
         })
+    }
+
+    fn class_of(&self, urgency: Urgency) -> Class {
+        match urgency {
+            Urgency::Tablet => Class::Tablet,
+            Urgency::Background if !self.is_short_of_room.load(SeqCst) => Class::Background,
+            Urgency::Background | Urgency::Flush => Class::Commit,
+        }
     }
 
     /// Names an empty file `kind-N`.
@@ -138,18 +147,11 @@ impl DataFile {
         if offset.saturating_add(len as u64) > self.len {
             return Err(Malformed("it is cut short")).at(self.path());
         }
-        let bytes = match urgency {
-            Urgency::Tablet => {
-                files.counters.reads.add(1);
-                files.counters.bytes_read.add(len);
-                files.throttle.foreground(read)
-            }
-            Urgency::Flush => read(),
-            Urgency::Background => {
-                files.throttle.background(len);
-                read()
-            }
-        };
+        if urgency == Urgency::Tablet {
+            files.counters.reads.add(1);
+            files.counters.bytes_read.add(len);
+        }
+        let bytes = files.class_of(urgency).run(read);
         bytes.map(Bytes::from).map_err(|error| match error.kind() {
             ErrorKind::OutOfMemory => error.into(),
             _ if error.is_unfilled() => error.into(),
@@ -222,10 +224,7 @@ impl Draft {
 
     pub fn append(&mut self, bytes: &[u8], urgency: Urgency) -> Result<()> {
         let DataFile { files, file, len, .. } = &mut self.0;
-        if urgency == Urgency::Background {
-            files.throttle.background(bytes.len());
-        }
-        file.write_bulk_at(*len, bytes)?;
+        files.class_of(urgency).run(|| file.write_bulk_at(*len, bytes))?;
         files.counters.bytes_written.add(bytes.len());
         *len += bytes.len() as u64;
         Ok(())

@@ -23,7 +23,6 @@ pub mod run;
 pub mod scan;
 pub mod segment;
 pub mod segment_writer;
-pub mod throttle;
 
 #[cfg(test)]
 mod tests;
