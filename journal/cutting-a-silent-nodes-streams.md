@@ -43,6 +43,8 @@ One run each, on a machine with a load average of 100 on 32 cores.
 | `zone --fault partition`, p99 from the fault. It had 15,000 tablets before, and 1,500 now. | 10.1 s | 8.7 s, noticed in 2.0 |
 | `zone --fault isolate`, with 1,000 tablets now | 9.8 s, for all of the zone's tablets | 285 were referred, and 55 had an outage, of up to 9.4 s |
 
+Those 55 had probably arrived after the fault, and were refused after their wait at the read barrier. Such tablets are now referred too.
+
 In the partition, 467 of 1,500 tablets had an outage, which is the lost third. So no other node was cut, although all were starved of CPU.
 
 ## Not done

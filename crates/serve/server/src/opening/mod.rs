@@ -179,10 +179,14 @@ impl Applicant {
                         && revocation::takes_new_token(shared.hub.store(), record)
                         && has_quota() => {}
                 Err(refusal) if refusal.reason != Reason::NotReady => return Err(refusal),
-                Err(refusal) if !(shared.backend.has_ready_peer().await && has_quota()) => {
-                    return Err(refusal);
+                Err(refusal) => {
+                    // A node that was cut off while the tablet waited cannot ask its peers, which may all be ready.
+                    let may_be_served_elsewhere =
+                        shared.availability.may_serve().is_err() || shared.backend.has_ready_peer().await;
+                    if !(may_be_served_elsewhere && has_quota()) {
+                        return Err(refusal);
+                    }
                 }
-                Err(_) => {}
             }
         }
         Ok(Start::Referred(Box::new(self)))

@@ -109,6 +109,21 @@ async fn a_late_node_asks_some_tablets_to_reconnect_and_serves_those_that_stay()
     assert_eq!(node.end_of("cy").await, "not_ready");
 }
 
+#[tokio::test]
+async fn a_tablet_that_waited_while_its_node_was_cut_off_is_referred() {
+    let mut options = options();
+    options.timeouts.backend = Duration::from_secs(5);
+    let node = Node::start(options).await;
+    node.cluster.barrier_open.send_replace(false);
+    let (mut device, ()) = tokio::join!(node.connect("bob", Transport::default()), async {
+        eventually("the stream reaches the barrier", || node.cluster.barrier_open.receiver_count() == 1)
+            .await;
+        node.cluster.readiness.send_replace(Err(Unavailable("cut off".into()))).unwrap();
+    });
+    assert!(first_line_refers(&mut device).await);
+    assert_eq!(device.tablet.rows().count(), 0);
+}
+
 async fn first_line_refers(device: &mut Device) -> bool {
     let line = device.connection.next_line().await.unwrap().unwrap();
     matches!(device.tablet.receive(device.transport.format(), line).unwrap(), Event::TokenExpiresIn(20))

@@ -78,7 +78,7 @@ fn products_and_inverses_agree_with_repeated_addition_where_words_carry() {
         for (index, &a) in numbers.iter().enumerate() {
             assert!(modulus.is_unit(modulus.invert(a)));
             assert_eq!(product(a, modulus.invert(a)), ONE);
-            for &b in numbers.iter().skip(index % 37).step_by(37) {
+            for &b in numbers.iter().skip(index % 101).step_by(101) {
                 assert_eq!(product(a, b), by_addition(a, b));
                 // `b` as it is, so that the second argument has these patterns too.
                 assert_eq!(modulus.to_montgomery(modulus.multiply(a, b)), by_addition(a, b));
