@@ -29,9 +29,19 @@ Laps began at 50% before, which is where a node in an ordinary wave runs.
 Each entry costs every node, so a peer that lacks CPU sets the pressure to 1. It says so in a spare bit of its load report, which 0.4.1 ignores. One busy node in twenty thus gives the old delays, and never worse.
 The pressure is 1 until it has been measured, so simulations and the libraries' tests run as before.
 
-## Not measured, and not done
+## Measured, weakly
 
-The machine had a load average of 100, and time spent waiting for a core counts as use. So the pressure would have been full, and the new waits could not be timed. A quiet machine and a fleet must confirm them.
+The machine had a load average of 80 to 170 on 32 cores, and time spent waiting for a core counts as use. These are single runs of `share --only live` with 600 tablets and 15,000 changes a second.
+The old build was a release build and the new one a development build, so the CPU figures overstate the cost.
+
+| Nodes | Commit to tablet p50, ms: old, new | p99 | The leader's µs for a change |
+| --- | --- | --- | --- |
+| Three voters, starved of CPU | 106, 110 | 257, 237 | 22, 28 |
+| One voter, and both nodes at a higher priority than the rest of the machine | 131, 64 | 684, 208 | 20, 35 |
+
+So starved nodes keep the old waits, and others seem to shorten them. Postgres and the tablets were starved in both rows. The target is not shown to be met: a quiet machine and a fleet must time it.
+
+## Not done
 
 In a herd the p99 is 1.34 s, which is the longest hold of a crowd's updates. A hold of 350 ms would meet the target of 0.5 s. But if a tablet's crowds change ten times a second, its writes would rise from 0.74 to 2.2 a second.
 By arithmetic, that is half a core for 15,000 tablets, which the herd would lose. The hold stays until both have been timed.
