@@ -10,7 +10,7 @@ use crate::copied::Copied;
 use crate::postgres::{TYPES, copy_table};
 use crate::service::{Edition, Request, Service};
 
-/// Each line is a column's type, its value, a query, and `same`, `differs` or some words of the refusal's advice.
+/// Each line is a column's type, its value, a query, and `same` or some words of the refusal's advice.
 fn lines(forms: &str) -> Vec<[&str; 4]> {
     forms.lines().map(|line| line.trim().split(" | ").collect_array().expect(line)).collect()
 }
@@ -24,6 +24,7 @@ fn table(kind: &str, value: &str) -> String {
 /// Says what came instead of what is `expected`.
 async fn surprise(
     copied: Copied,
+    edition: Edition,
     mut source: impl Source<Query = String>,
     text: &str,
     expected: &str,
@@ -32,14 +33,13 @@ async fn surprise(
         if text.starts_with("SELECT") { text.into() } else { format!("SELECT id FROM t WHERE {text}") };
     let exact = query.clone();
     let claims = [("sub".into(), "ann".into()), ("n".into(), 7.into())].into_iter().collect();
-    let request = Request { query, edition: Edition::Three, claims };
+    let request = Request { query, edition, claims };
     let served = Service::new(&copied).serve(&request);
     let case =
         Case { request, question: Question { exact, least: None }, known: Vec::new(), is_everyday: false };
     let (verdict, detail) = verdict(&case, Ok(served), &mut source).await;
     let is_expected = match expected {
         "same" => matches!(verdict, Verdict::Equal | Verdict::EqualAndEmpty),
-        "differs" => verdict == Verdict::Differs,
         advice => verdict == Verdict::Refused && detail.contains(advice),
     };
     (!is_expected).then(|| format!("{text}: {verdict:?} {detail}"))
@@ -75,6 +75,9 @@ async fn a_rare_form_or_a_selected_value_is_as_in_postgres_or_is_refused() {
         text COLLATE "C" | 'É' | lower(a) = lower('É') | the case that is meant
         char(4) | 'ab' | a ILIKE 'ab' | rtrim
         char(4) | 'ab' | rtrim(a) ILIKE 'ab' | same
+        int | 0 | '07' >= auth.parameter('n') | without quotes
+        text COLLATE "C" | '07' | EXISTS (SELECT 1 FROM t AS o WHERE o.id = t.id AND o.a >= auth.parameter('n')) | AS text
+        jsonb | '{"k": 10}' | EXISTS (SELECT 1 FROM t AS o WHERE o.id = t.id AND o.a ->> 'k' > auth.parameter('n')) | AS numeric
         float8 | 'Infinity' | a - a IS NULL | same
         bigint | 9007199254740992 | a::float8::numeric = a::numeric | same
         timestamp | '2024-03-04 12:00' | nullif(a, '2024-03-04'::date) = '2024-03-04 14:00:00+02' | compare it with"#;
@@ -83,7 +86,14 @@ async fn a_rare_form_or_a_selected_value_is_as_in_postgres_or_is_refused() {
     for [kind, value, text, expected] in lines(forms) {
         postgres.sql(&table(kind, value)).unwrap();
         surprises.extend(
-            surprise(copy_table(&postgres).await, postgres.client().await.unwrap(), text, expected).await,
+            surprise(
+                copy_table(&postgres).await,
+                Edition::Three,
+                postgres.client().await.unwrap(),
+                text,
+                expected,
+            )
+            .await,
         );
     }
     assert!(surprises.is_empty(), "{}", surprises.join("\n"));
@@ -116,27 +126,37 @@ async fn a_rare_form_or_a_selected_value_is_as_in_the_source_or_is_refused_on_my
         date NOT NULL | '0000-00-00' | a IS NULL AND id = 1 | same
         datetime | '2024-03-02' | a = coalesce(auth.parameter('none'), '2024-03-02') | unixepoch
         date | '2024-03-02' | coalesce(a, '2024-03-02') = '2024-03-02' | same
+        date | '2024-03-31' | CAST('2024-04-01' AS date) <= a + 1 | interval '2 days'
+        date | '2024-03-31' | CAST('2024-04-01' AS date) <= coalesce(a, a) + 1 | interval '2 days'
+        datetime | '2024-03-04 12:00' | SELECT id, coalesce(a, id) AS v FROM t | cast each choice
+        json | '{"k": "a"}' | CASE json_extract(a, '$.k') WHEN 'a' THEN true ELSE false END | write `->>`
+        json | '{"k": "a"}' | CASE a ->> '$.k' WHEN 'a' THEN true ELSE false END | same
+        json | '{"k": "a"}' | SELECT id, CASE WHEN id = 1 THEN json_extract(a, '$.k') ELSE 'b' END AS v FROM t | write `->>`
+        json | '{"k": "a"}' | a ->> '$.k' != 0.3 | same
+        json | '{"k": "7a"}' | a ->> '$.k' IN ('a', 7) | same
+        json | '{"k": null}' | a ->> '$.k' = 0 | same
+        json | '{"k": 9007199254740993}' | a ->> '$.k' = 9007199254740992 | same
         time | '09:30' | a IN ('09:30:00', NULL) | leave the NULL out
         datetime(6) | '2024-03-04 12:00:00.000123' | a > '2024-03-04 12:00:00' | timestamp_max_precision"#;
-    assert_on_mysql(forms).await;
-}
-
-#[tokio::test]
-#[ignore = "needs MySQL"]
-async fn known_issue_a_time_beside_a_number_is_no_number_on_mysql() {
-    let forms = "date | '2024-03-31' | CAST('2024-04-01' AS date) <= a + 1 | differs
-        datetime | '2024-03-04 12:00' | SELECT id, coalesce(a, id) AS v FROM t | differs";
-    assert_on_mysql(forms).await;
-}
-
-async fn assert_on_mysql(forms: &str) {
     let (mysql, mut surprises) = (MySql::start().unwrap(), Vec::new());
     for [kind, value, text, expected] in lines(forms) {
         mysql.sql(&format!("SET NAMES utf8mb4, sql_mode = ''; {}", table(kind, value))).unwrap();
         let mut connection =
             Conn::from_url(format!("{}?prefer_socket=false", mysql.sync_url())).await.unwrap();
         connection.query_drop("SET NAMES utf8mb4, sql_mode = ''").await.unwrap();
-        surprises.extend(surprise(crate::mysql::copy(&mysql).await, connection, text, expected).await);
+        surprises.extend(
+            surprise(crate::mysql::copy(&mysql).await, Edition::Three, connection, text, expected).await,
+        );
     }
     assert!(surprises.is_empty(), "{}", surprises.join("\n"));
+}
+
+#[tokio::test]
+async fn a_json_null_is_its_own_first_element_in_edition_1() {
+    let postgres = Postgres::start().unwrap();
+    postgres.sql(TYPES).unwrap();
+    postgres.sql(&table("jsonb", r#"'{"k": null}'"#)).unwrap();
+    let (copied, client) = (copy_table(&postgres).await, postgres.client().await.unwrap());
+    let query = "SELECT id, CASE WHEN (a -> 'k') -> 0 IS NULL THEN id END AS v FROM t";
+    assert_eq!(surprise(copied, Edition::One, client, query, "same").await, None);
 }

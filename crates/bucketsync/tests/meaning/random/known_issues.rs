@@ -146,3 +146,10 @@ async fn known_issue_rare_forms_differ() {
 async fn known_issue_a_string_matches_the_id_that_it_spells_in_another_document() {
     on_mongodb(r#"["65f0000000000000000000a1", {"$oid": "65f0000000000000000000a1"}] | {"$expr": {"$eq": [{"$first": "$a"}, {"$last": "$a"}]}} | a ->> 0 IN (SELECT o.a ->> 1 FROM t AS o) | extra 1"#).await;
 }
+
+/// A quotient is a real, which has about 16 digits.
+#[tokio::test]
+#[ignore = "needs MongoDB"]
+async fn known_issue_a_quotient_of_a_long_decimal_loses_digits_on_mongodb() {
+    on_mongodb(r#"{"$numberDecimal": "20000000000000000001"} | {"$expr": {"$ne": [{"$divide": ["$a", 1]}, "$a"]}} | a / 1 != a | extra 1"#).await;
+}

@@ -106,7 +106,14 @@ fn keep_json_null(value: &mut Scalar, span: &Span, report: &mut Report) -> Check
         constant => constant.map(|_| sides[1].clone()),
     };
     *value = match path {
-        Some(path) => Expr::Call(fixed, vec![sides[0].clone(), path]),
+        Some(path) => {
+            let mut json = sides[0].clone();
+            // In `jsonb`, a null is its own first and last element.
+            if fixed == F::JsonField && matches!(path.as_literal(), Some(Value::Integer(0 | -1))) {
+                keep_json_null(&mut json, span, report)?;
+            }
+            Expr::Call(fixed, vec![json, path])
+        }
         None if fixed == F::JsonField => return Ok(()),
         None => {
             report.spend(value.weight(), span)?;

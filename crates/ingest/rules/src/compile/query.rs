@@ -119,6 +119,8 @@ pub enum Form {
     CaseOfConstant,
     /// A list that a request's value is looked for in. It has become one equality for each item.
     ListForRequest,
+    /// One of the equalities that `CASE value WHEN …` has become.
+    SimpleCase,
 }
 
 impl Query {

@@ -243,7 +243,11 @@ impl Lowerer<'_, '_, '_> {
                 let mut arguments = Vec::new();
                 for ast::CaseWhen { condition, result } in conditions {
                     arguments.push(match operand {
-                        Some(operand) => self.apply(Function::Equal, [&**operand, condition])?,
+                        Some(operand) => {
+                            let test = self.apply(Function::Equal, [&**operand, condition])?;
+                            self.note(Form::SimpleCase, &test, operand)?;
+                            test
+                        }
                         None => self.scalar(condition)?,
                     });
                     arguments.push(self.scalar(result)?);

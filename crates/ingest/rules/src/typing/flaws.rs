@@ -43,6 +43,12 @@ impl<'e, 't, Leaf> Typed<'e, 't, Leaf> {
             let fix = "leave the cast out, since tablets get a time as text";
             visit(self, &Flaw::of(&self.arguments[0].of, Harm::OtherSpelling, what, fix), stake);
         }
+        if purpose == Purpose::Selected
+            && matches!(function, F::Case | F::Coalesce | F::Nullif)
+            && let Some(flaw) = table::selected_choice(&self.operand())
+        {
+            visit(self, &flaw, stake);
+        }
         // A flaw is stated for `=`, `<` or `>`, and the other operators are their opposites.
         let of_pairs = match function {
             F::NotEqual | F::GreaterOrEqual | F::LessOrEqual => stake.opposite(),

@@ -120,7 +120,9 @@ impl<Leaf: Clone + PartialEq> Typed<'_, '_, Leaf> {
                 Read::MemberText => spells_a_number(other) || spells_a_number(&self.arguments[0]),
                 Read::Through(functions) => matches!(functions, [F::Lower | F::Rtrim | F::CastTimestamptz]),
                 Read::Exact | Read::Respelt(_) => true,
-                Read::AsIs | Read::WithoutZone | Read::NoBoolean | Read::MemberJson => false,
+                Read::AsIs | Read::WithoutZone | Read::NoBoolean | Read::MemberReal | Read::MemberJson => {
+                    false
+                }
             })
         })
     }
@@ -176,6 +178,7 @@ fn read<Leaf: Clone>(read: &Read, value: Expr<Leaf>) -> Expr<Leaf> {
             let is_boolean = call(F::InList, [text.clone(), Expr::text("true"), Expr::text("false")]);
             call(F::Case, [is_boolean, call(F::Number, [text]), value])
         }
+        Read::MemberReal => call(F::CastReal, [self::read(&Read::NoBoolean, value)]),
         Read::Exact => folded(call(F::ExactAdd, [value, Expr::integer(0)])),
         Read::Respelt(text) => Expr::text(text),
     }

@@ -49,6 +49,7 @@ pub fn check(Split { query, branches }: &Split, typing: &Typing, report: &mut Re
                 "write the constant in the case that is meant",
             )),
             (Form::ListForRequest, Database::Postgres | Database::MySql) => list(&typing.of(value)),
+            (Form::SimpleCase, Database::MySql) => simple_case(&typing.of(value)),
             _ => None,
         };
         if let Some((message, fix)) = refusal {
@@ -85,6 +86,13 @@ fn list(test: &Typed) -> Option<Refusal> {
     (is_collated || is_mixed).then_some((
         "the source gives the constants in this list the type and the collation of its column, and queries do not",
         "write each `=` by itself, joined by OR",
+    ))
+}
+
+fn simple_case(equality: &Typed) -> Option<Refusal> {
+    equality.arguments.iter().any(|it| it.of.is_quoted).then_some((
+        "MySQL's `CASE … WHEN` compares the text of what `json_extract` gives, with a string's quotes",
+        "write `->>`",
     ))
 }
 

@@ -43,6 +43,15 @@ pub const KEEPS_ITS_TYPE: Advice = (
     "which keeps its JSON type beside another row, so the number 7 does not equal '7'",
     "cast the member to the other side's type, as in `CAST(doc ->> 'key' AS text)`",
 );
+pub const TWO_ORDERS: Advice = (
+    "and this order is that of texts or that of numbers, depending on what the request sends",
+    "for the order of numbers, write a number without quotes or cast the text; \
+     for that of texts, put the claim or the parameter in `CAST(… AS text)`",
+);
+pub const UNTYPED_ORDER: Advice = (
+    "which the source sorts as text, so '10' is below '9'",
+    "cast the member, as in `CAST(doc ->> 'key' AS numeric)`; to sort text by bytes, put both sides in `hex(…)`",
+);
 pub const CUT: Advice = (
     "which queries see only to the millisecond",
     "set `timestamp_max_precision: microseconds`, or compare it with a constant by `>=` or `<`",

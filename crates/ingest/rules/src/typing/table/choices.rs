@@ -5,7 +5,8 @@
 use bucketsync_model::Value;
 
 use super::super::types::{Origin, Sql, TextRules, Type};
-use super::entry::{Entry, Operand, Read, is_on_a_node};
+use super::advice::{MIXED, QUOTED};
+use super::entry::{Entry, Flaw, Harm, Operand, Read, is_on_a_node};
 use super::numbers::{AS_REAL, WIDENED};
 use super::spelling::{
     as_written, is_written_as_array, is_written_as_time, is_written_with_scale, respelt_uuid,
@@ -46,6 +47,19 @@ pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>], options: ValueOption
         true => Entry::giving(Sql::Mixed),
         false => entry,
     }
+}
+
+/// What is wrong with a choice whose value tablets get. They get it in the form that it has as a column, but MySQL makes other text of it
+/// if it is what `json_extract` gives, or a time beside a number. A constant that masks a time is left alone.
+pub fn selected_choice(choice: &Operand) -> Option<Flaw> {
+    let has =
+        |test: fn(Sql) -> bool| choice.choices.iter().any(|it| it.constant.is_none() && test(it.of.sql));
+    let (what, fix) = match choice.of {
+        of if of.is_quoted => QUOTED,
+        of if of.is_of_mysql() && has(|it| it.is_time()) && has(|it| it.is_number()) => MIXED,
+        _ => return None,
+    };
+    Some(Flaw::of(&choice.of, Harm::OtherValue, what, fix))
 }
 
 /// The type that two values have in common, in one of their two orders.

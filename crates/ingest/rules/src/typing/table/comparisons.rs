@@ -98,6 +98,14 @@ pub fn between([value, low, high]: [&Type; 3]) -> Option<Flaw> {
     })
 }
 
+/// Whether each of two texts or untyped values can be a number or spell one. A token's subject is always text.
+fn may_be_read_as_numbers(sides: [&Operand; 2]) -> bool {
+    sides.iter().all(|it| match it.text() {
+        Some(constant) => spelt_number(constant).is_some(),
+        None => !it.of.is_subject && it.function != Some(F::Datetime),
+    })
+}
+
 /// Two values that are compared.
 #[derive(Clone, Copy)]
 struct Sides<'a, 'e, 't> {
@@ -149,6 +157,11 @@ impl Sides<'_, '_, '_> {
         self.is_stricter(Harm::Misses, advice, None)
     }
 
+    /// A comparison that can be true where the source's is false.
+    fn strays(self, (what, fix): Advice) -> Option<Pair> {
+        Some(Pair { flaw: Some(Flaw::of(&self.a.of, Harm::Strays, what, fix)), ..Pair::default() })
+    }
+
     /// The row for these sides in this order. Each pair of types is listed in one of its two orders.
     fn row(self) -> Option<Pair> {
         use Origin::{Claim, Element, Field, Member, Parameter};
@@ -159,6 +172,12 @@ impl Sides<'_, '_, '_> {
             (Json(_), Quoted) if is_equality => self.json(constant),
             (Untyped(Field), _) => self.field(),
             (Untyped(Member | Element), _) => self.member(),
+            // A node would put the two in the order of numbers if the request has a number, and the source in that of texts.
+            (Text | Quoted, Untyped(Claim | Parameter)) | (Untyped(Claim | Parameter), Quoted)
+                if self.how.is_order() && may_be_read_as_numbers([self.a, self.b]) =>
+            {
+                self.strays(advice::TWO_ORDERS)
+            }
             (Untyped(Claim | Parameter), Untyped(Claim | Parameter) | Quoted) => EXACT,
 
             _ if a.sql.is_number() && b.sql.is_number() => self.numbers(),
@@ -368,10 +387,11 @@ impl Sides<'_, '_, '_> {
                 if is_of_mysql && (b.sql == Boolean && b.column.is_none() || self.b.is_boolean_constant) =>
             {
                 let what = "whose text MySQL reads as a number, so 'true' counts as false";
-                Some(Pair {
-                    flaw: Some(Flaw::of(&a, Harm::Strays, what, "write `… = 'true'` or `… = 'false'`")),
-                    ..Pair::default()
-                })
+                self.strays((what, "write `… = 'true'` or `… = 'false'`"))
+            }
+            // The source sorts a member as text, where a node would sort it by its JSON type.
+            (Untyped(Member), Untyped(Claim | Parameter), _) if !is_equality => {
+                self.strays(advice::UNTYPED_ORDER)
             }
             // A node reads a claim as whatever it meets.
             (_, Untyped(Claim | Parameter), _) => EXACT,
@@ -384,12 +404,17 @@ impl Sides<'_, '_, '_> {
             (_, _, true) if is_text || b.sql.is_number() => keeps_its_type(Harm::Misses),
             (_, _, true) => None,
 
-            // MySQL takes text that spells no number for 0.
+            // MySQL compares a member's text and a number as reals.
+            (Untyped(Member), ..) if is_of_mysql && b.sql.is_number() => reading(
+                Read::MemberReal,
+                match b.sql {
+                    Single => WIDENED,
+                    _ if b.has_many_digits => AS_REAL,
+                    _ => Read::AsIs,
+                },
+            ),
             _ if b.sql.is_number() => Some(Pair {
-                reads: [
-                    if is_of_mysql && a.sql == Untyped(Member) { Read::NoBoolean } else { Read::AsIs },
-                    if b.sql == Single { WIDENED } else { Read::AsIs },
-                ],
+                reads: [Read::AsIs, if b.sql == Single { WIDENED } else { Read::AsIs }],
                 method: spelt(a.is_of_mysql() && b.sql != Boolean),
                 flaw: None,
             }),

@@ -61,6 +61,8 @@ pub enum Read {
     MemberText,
     /// A member of MySQL's JSON beside a number. It fails for true and false, both of which MySQL would read as 0.
     NoBoolean,
+    /// The same, as the real that its text starts with, or else 0.
+    MemberReal,
     /// What `json_extract` gives in MySQL, as JSON.
     MemberJson,
     /// Postgres's `numeric`, as a number with all of its digits.

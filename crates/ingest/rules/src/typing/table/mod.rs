@@ -16,6 +16,7 @@ mod spelling;
 mod text;
 mod times;
 
+pub use self::choices::selected_choice;
 pub use self::comparisons::{between, condition};
 use self::entry::is_on_a_node;
 pub use self::entry::{Comparison, Entry, Flaw, Harm, Method, Operand, Pair, Read, Tie};

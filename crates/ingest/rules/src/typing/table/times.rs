@@ -21,7 +21,18 @@ pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>]) -> Entry<'t> {
         _ => Sql::Unknown,
     };
     let misfit = (0..operands.len()).find_map(|nth| misfit(function, operands, nth));
-    Entry { flaw: misfit.or_else(|| ambiguity(function, operands)), ..Entry::giving(gives) }
+    let flaw = misfit.or_else(|| sum_of_digits(function, operands)).or_else(|| ambiguity(function, operands));
+    Entry { flaw, ..Entry::giving(gives) }
+}
+
+/// MySQL adds a number to the digits of a column's date. Only `due::date + 1`, which MySQL lacks, can mean days there.
+fn sum_of_digits(function: F, operands: &[Operand]) -> Option<Flaw> {
+    let (F::TimeAdd | F::TimeSubtract, [time, amount]) = (function, operands) else { return None };
+    let is_bare = |it: &Operand| it.of.is_of_mysql() && it.of.sql.is_time() && it.function.is_none();
+    (time.values().iter().any(is_bare) && amount.of.sql.is_number()).then(|| {
+        let what = "which MySQL computes with as with the number 20240306, while queries count days";
+        Flaw::of(&time.of, Harm::Strays, what, "write `COLUMN + interval '2 days'` or `COLUMN::date + 2`")
+    })
 }
 
 /// `datetime` and `unixepoch`, which have SQLite's meaning on every source.
