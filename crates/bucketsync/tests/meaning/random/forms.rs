@@ -136,6 +136,7 @@ async fn a_rare_form_or_a_selected_value_is_as_in_the_source_or_is_refused_on_my
         json | '{"k": "7a"}' | a ->> '$.k' IN ('a', 7) | same
         json | '{"k": null}' | a ->> '$.k' = 0 | same
         json | '{"k": 9007199254740993}' | a ->> '$.k' = 9007199254740992 | same
+        int | 0 | auth.parameter('app') -> 'admin' != 'true' | write `->>`
         time | '09:30' | a IN ('09:30:00', NULL) | leave the NULL out
         datetime(6) | '2024-03-04 12:00:00.000123' | a > '2024-03-04 12:00:00' | timestamp_max_precision"#;
     let (mysql, mut surprises) = (MySql::start().unwrap(), Vec::new());

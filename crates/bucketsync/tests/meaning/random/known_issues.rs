@@ -135,7 +135,9 @@ async fn known_issue_a_grant_ignores_the_collation_on_mysql() {
 async fn known_issue_rare_forms_differ() {
     on_postgres(
         r#"json | '{"k": 7.0}' | a ->> 'k' = auth.parameter('n') | extra 1
-        jsonb | '{"k": 1}' | a ->> 'k' = auth.parameter('yes') | extra 1"#,
+        jsonb | '{"k": 1}' | a ->> 'k' = auth.parameter('yes') | extra 1
+        jsonb | '{"k": "7"}' | a ->> 'k' = auth.parameter('n') | missing 1
+        jsonb | '["07"]' | NOT EXISTS (SELECT 1 FROM t AS o WHERE o.id = t.id AND o.a ->> 0 = auth.parameter('n')) | missing 1"#,
     )
     .await;
 }
@@ -152,4 +154,15 @@ async fn known_issue_a_string_matches_the_id_that_it_spells_in_another_document(
 #[ignore = "needs MongoDB"]
 async fn known_issue_a_quotient_of_a_long_decimal_loses_digits_on_mongodb() {
     on_mongodb(r#"{"$numberDecimal": "20000000000000000001"} | {"$expr": {"$ne": [{"$divide": ["$a", 1]}, "$a"]}} | a / 1 != a | extra 1"#).await;
+}
+
+/// MySQL reads a JSON null as 0 in arithmetic, and takes a date whose month has one digit.
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn known_issue_rare_forms_differ_on_mysql() {
+    on_mysql(
+        r#"json | '{"k": null}' | (a ->> '$.k') + 1 = 1 | missing 1
+        date | '2024-03-04' | CAST(a AS date) = CASE WHEN id > 1 THEN a ELSE '2024-3-4' END | missing 1"#,
+    )
+    .await;
 }

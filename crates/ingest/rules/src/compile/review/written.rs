@@ -62,7 +62,20 @@ pub fn check(Split { query, branches }: &Split, typing: &Typing, report: &mut Re
                 "in a column that is NOT NULL, MySQL takes the zero date for NULL only outside an OR";
             report.error(Problem::new(test.span.clone(), message, "write `= '0000-00-00'`"));
         }
+        if database == Database::MySql && reads_a_constant_as_json(&typing.of(&test.value)) {
+            let message = "MySQL takes a constant beside what `->` gives for a string, and queries for JSON";
+            report.error(Problem::new(test.span.clone(), message, "write `->>`"));
+        }
     }
+}
+
+/// Whether a request's JSON is compared with a constant. No column tells the table of operators whose meaning that has.
+fn reads_a_constant_as_json(test: &Typed) -> bool {
+    let has = |is_wanted: fn(&Typed) -> bool| test.arguments.iter().any(is_wanted);
+    matches!(test.function(), Some(F::Equal | F::NotEqual | F::Is | F::InList))
+        && has(|it| it.of.is_requested && matches!(it.function(), Some(F::JsonField | F::LegacyJsonField)))
+        && has(|it| it.constant_text().is_some())
+        || has(reads_a_constant_as_json)
 }
 
 /// Whether some `IS NULL` that grants rows is of such a column, and `is_nested` in more than an `AND`.

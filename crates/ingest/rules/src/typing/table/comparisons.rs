@@ -176,7 +176,7 @@ impl Sides<'_, '_, '_> {
             (Text | Quoted, Untyped(Claim | Parameter)) | (Untyped(Claim | Parameter), Quoted)
                 if self.how.is_order() && may_be_read_as_numbers([self.a, self.b]) =>
             {
-                self.strays(advice::TWO_ORDERS)
+                self.texts().and(self.strays(advice::TWO_ORDERS))
             }
             (Untyped(Claim | Parameter), Untyped(Claim | Parameter) | Quoted) => EXACT,
 
