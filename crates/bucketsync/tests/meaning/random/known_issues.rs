@@ -166,3 +166,22 @@ async fn known_issue_rare_forms_differ_on_mysql() {
     )
     .await;
 }
+
+/// MySQL gives a member a collation of its own, which takes part in that of a choice.
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn known_issue_a_choice_of_two_collations_pads_otherwise_on_mysql() {
+    on_mysql(
+        "varchar(9) COLLATE utf8mb4_0900_bin, doc json | 'ab ', '{}' | ifnull(a, doc ->> '$.k') = 'ab' | extra 1",
+    )
+    .await;
+}
+
+/// Postgres drops the padding when it makes text of the choice.
+#[tokio::test]
+async fn known_issue_a_selected_choice_beside_a_member_keeps_its_padding() {
+    on_postgres(
+        r#"char(4), doc jsonb | 'ab', '{}' | SELECT id, coalesce(doc ->> 'k', a) AS v FROM t | value of row 1 is "ab  ", and in the source ab"#,
+    )
+    .await;
+}
