@@ -47,15 +47,15 @@ A merge of the row index is in the background only while it writes a segment, wh
 ## Measured
 
 The longest wait of an unrelated tablet in a job's first 45 s, on a model of a default cloud volume. A cold table has 5 million rows, and a million other rows take 20,000 changes a second. The budget is 384 MB, and
-the node and its page cache may take 320. These are release builds, run once each and not alternately, on a very busy machine. No job had been published within the 45 s, so each wait is a lower bound.
+the node and its page cache may take 320. These are release builds, on a very busy machine, and were not run alternately. Every run is shown. No job had been published within the 45 s, so each wait is a lower bound.
 
 | | Beside a deploy, s | Beside `verify`, s | With no job, s |
 | --- | --- | --- | --- |
 | Before | 15.6 | 1.1 | 0.2 |
 | With the cache alone | 2.1 | 0.4 | 0.2 |
-| With the gate too | 0.6 | 0.3 | |
+| With the gate too | 0.6, 0.4 | 0.3, 1.2, 0.6 | 0.1, 0.0 |
 
-We did not measure how much longer the jobs now take, nor a large commit without the burst mode.
+The cache gives most of the gain beside a deploy. Beside `verify`, the runs vary as much as the builds differ. We did not measure how much longer the jobs now take, nor a large commit without the burst mode.
 
 ## What is left
 
