@@ -27,8 +27,7 @@ These are of one run of the build before the tuning, on a 2.1 GHz Xeon virtual m
 
 At the wave's end they add up to 0.22 cores, and the server took 0.81.
 
-Some of those loops later came out above what the node itself spent. Each is now the quickest of seven passes. `heads` has the cache misses that `read` had, `rows` adds a copy of each piece of a row,
-and `token` is the time of a signature, since the node now [checks one from tables](tables-for-a-tokens-key.md).
+Some of those loops later came out above what the node itself spent. Each is now the quickest of seven passes. `heads` has the cache misses that `read` had, and `rows` adds a copy of each piece of a row.
 
 ## How each change was measured
 

@@ -5,7 +5,6 @@ mod issuer_lead;
 mod jwks;
 mod key;
 mod key_set;
-mod p256;
 mod ranges;
 pub mod revocation;
 mod token;

@@ -15,7 +15,9 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use aws_lc_rs::rand::SystemRandom;
-use aws_lc_rs::signature::{ECDSA_P256_SHA256_FIXED_SIGNING, EcdsaKeyPair};
+use aws_lc_rs::signature::{
+    ECDSA_P256_SHA256_FIXED, ECDSA_P256_SHA256_FIXED_SIGNING, EcdsaKeyPair, KeyPair, ParsedPublicKey,
+};
 use bucketsync_testkit::Certificates;
 use bucketsync_wire::{Body, EncodedLines, Encoding, Format};
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
@@ -197,12 +199,14 @@ fn handshake() -> Result<f64> {
     Ok(timer.each(ROUNDS))
 }
 
-/// A node checks ES256 from tables, which takes two multiplications of points and an inversion. The library has no such check.
-/// Its signing is the nearest work that is no more: one multiplication from a table, and two inversions.
 fn token() -> Result<f64> {
-    let (pair, mut timer) = (EcdsaKeyPair::generate(&ECDSA_P256_SHA256_FIXED_SIGNING)?, Timer::default());
+    let pair = EcdsaKeyPair::generate(&ECDSA_P256_SHA256_FIXED_SIGNING)?;
+    let (key, mut timer) =
+        (ParsedPublicKey::new(&ECDSA_P256_SHA256_FIXED, pair.public_key())?, Timer::default());
     for round in 0..ROUNDS {
-        timer.time(|| pair.sign(&SystemRandom::new(), &[round as u8; 200]))??;
+        let claims = [round as u8; 200];
+        let signature = pair.sign(&SystemRandom::new(), &claims)?;
+        timer.time(|| key.verify_sig(&claims, signature.as_ref()))??;
     }
     Ok(timer.each(ROUNDS))
 }
