@@ -44,6 +44,8 @@ day. [The manual](../docs/README.md) describes today's.
 | [A restore that a failover hides has no fix at a fair price](a-restore-that-a-failover-hides.md) | Current |
 | [Removing deleted rows at the commit](removing-rows-at-the-commit.md) | Current |
 | [Several sources in one log](several-sources-in-one-log.md) | Current |
+| [Deferring bulk changes to cold tables](deferring-bulk-changes.md) | Current |
+| [Lookups whose answer is known](lookups-that-are-known.md) | Current |
 
 ## Schema changes
 
@@ -116,6 +118,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [Merging in segments](merging-in-segments.md) | Current |
 | [Packing a row once, on the leader](packing-on-the-leader.md) | Current |
 | [Touched sets](touched-sets.md) | Current |
+| [One gate for the disk](one-gate-for-the-disk.md) | Current |
 
 ## The cluster
 
@@ -180,6 +183,10 @@ day. [The manual](../docs/README.md) describes today's.
 | [Laps, and fewer thread switches](laps-and-thread-switches.md) | Current |
 | [Crowds in which each tablet has its own subset](crowds-with-their-own-subsets.md) | Current |
 | [Laps are spaced only on a busy node](laps-only-when-busy.md) | Current |
+| [Always caching busy records](always-caching-busy-records.md) | Current |
+| [Cutting a silent node's streams](cutting-a-silent-nodes-streams.md) | Current |
+| [Delays that follow the load](delays-that-follow-the-load.md) | Current |
+| [The last rare forms](the-last-rare-forms.md) | Current |
 
 ## The wire and the device
 
@@ -201,6 +208,8 @@ day. [The manual](../docs/README.md) describes today's.
 | [Back to rustls's records](back-to-rustls-records.md) | Current |
 | [Long values, compressed once](long-values-compressed-once.md) | Current |
 | [A package for uploads](a-package-for-uploads.md) | Current |
+| [Deflate with vectors, and cheaper rows](deflate-with-vectors.md) | Current |
+| [Tables for a token's key, built and removed](tables-for-a-tokens-key.md) | Removed |
 
 ## Operating it
 
@@ -672,3 +681,6 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A test's bucket had arrived before its peer was paused](bug-a-shelf-had-arrived-before-its-peer-was-paused.md)
 - [Documents were compared as they are synced](bug-documents-compared-as-they-are-synced.md)
 - [Grants missed rows that are spelt otherwise](bug-grants-missed-other-spellings.md)
+- [A filling replica waited longer for each dead peer](bug-a-filling-replica-waited-longer-for-each-dead-peer.md)
+- [A tenant's name changed its case beyond ASCII](bug-a-tenants-name-changed-case-beyond-ascii.md)
+- [An ephemeral replica between feeders kept its disk](bug-an-ephemeral-replica-between-feeders-kept-its-disk.md)

@@ -117,3 +117,8 @@ also lasts longer, and so carries more writes. The second line mostly measures t
 - **gzip in place of zstd on a busy node.** gzip now takes 0.4 of zstd's time, for 12% more bytes. A client that offers both could be given gzip in a herd. But a stream keeps its encoding for hours, and the
   node would hold each shared line in both.
 - **AVX2 and NEON.** Those processors gain only the cheaper rows. The passes lean on instructions that compress a vector, which neither has.
+
+## On a quiet machine, without the vectors
+
+`share --only herd --seed 21` ran 0.4.1 and 9f51dabf in turn, on an AMD EPYC that lacks AVX-512 VBMI2, so only the cheaper rows counted. Cold tablets a second were 1,252, 1,382 and 1,453 before, and 1,619, 1,382 and 1,416 after.
+CPU for each was 1,496, 1,397 and 1,318 µs before, and 1,197, 1,358 and 1,347 after. The medians differ by 2 to 4%, which is within the old build's range. So on such processors no gain is shown.
