@@ -97,6 +97,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [A table with a key and no `id` gets ids of its key, and queries can round](ids-of-keys-and-functions-for-tiles.md) | Current |
 | [Selected values follow the source](selected-values-follow-the-source.md) | Current |
 | [Tags and shards in the compiler](tags-and-shards-in-the-compiler.md) | Current |
+| [The last rare forms](the-last-rare-forms.md) | Current |
 
 ## The store and compaction
 
@@ -184,9 +185,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [Crowds in which each tablet has its own subset](crowds-with-their-own-subsets.md) | Current |
 | [Laps are spaced only on a busy node](laps-only-when-busy.md) | Current |
 | [Always caching busy records](always-caching-busy-records.md) | Current |
-| [Cutting a silent node's streams](cutting-a-silent-nodes-streams.md) | Current |
 | [Delays that follow the load](delays-that-follow-the-load.md) | Current |
-| [The last rare forms](the-last-rare-forms.md) | Current |
 
 ## The wire and the device
 
@@ -227,6 +226,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [Where the list of devices and the revocations live](devices-and-revocations.md) | Current |
 | [Revoking several devices at once](revoking-several-devices-at-once.md) | Current |
 | [Ephemeral replicas](ephemeral-replicas.md) | Current |
+| [Cutting a silent node's streams](cutting-a-silent-nodes-streams.md) | Current |
 
 ## Tests
 
