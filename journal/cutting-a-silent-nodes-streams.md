@@ -52,3 +52,8 @@ In the partition, 467 of 1,500 tablets had an outage, which is the lost third. S
 - A node whose control threads live while its tablets' threads hang passes its checks. Failing the probes on a missed heartbeat of those threads would steer tablets away, but could not cut.
 - nginx's timeouts and the advice for Kubernetes and the clouds were not timed.
 - The warning about a lost zone counts streams and their memory, and not CPU.
+
+## A full admin port looked like a silent node
+
+A second reader, a model, held 64 idle connections to an admin port. The port then accepted no probe, and the real HAProxy cut that healthy node's streams after 2.4 s. Raising the limit would only move the fault, and closing the oldest
+connection could cut a long `erase`. So past 64, the port takes up to 16 more connections at a time, each for one probe and half a second. Other requests there get 503. The port's loop also has its own task now, since it shared one with upkeep that can wait for the disk.

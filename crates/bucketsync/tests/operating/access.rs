@@ -93,6 +93,22 @@ async fn with_an_admin_port_the_tablets_port_has_no_admin_route() {
 }
 
 #[tokio::test]
+async fn an_admin_port_that_is_full_still_answers_probes() {
+    let (postgres, port) = (postgres(), bucketsync_testkit::Port::reserve().unwrap());
+    let cluster =
+        builder(&postgres, 1).args(&["--admin-listen", &port.address().to_string()]).start().await.unwrap();
+    let admin: Endpoint = format!("http://{}", port.address()).parse().unwrap();
+    // The node closes an idle connection after 10 s, so a very slow attempt finds the port free again.
+    let is_probed_while_full = async || {
+        let _idle = Vec::from_iter((0..64).map(|_| std::net::TcpStream::connect(port.address()).unwrap()));
+        get(&admin, "/probes/liveness", "").await.ok()?;
+        let refusal = get(&admin, "/metrics", cluster.admin_token()).await.err()?;
+        refusal.to_string().contains("503").then_some(())
+    };
+    bucketsync_testkit::wait_for("a probe of a full port", is_probed_while_full).await.unwrap();
+}
+
+#[tokio::test]
 async fn the_admin_routes_are_closed_while_no_token_is_set() {
     let postgres = postgres();
     let cluster = builder(&postgres, 1).configure(|config| config["api"] = json!({})).start().await.unwrap();
