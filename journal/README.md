@@ -44,7 +44,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [A restore that a failover hides has no fix at a fair price](a-restore-that-a-failover-hides.md) | Current |
 | [Removing deleted rows at the commit](removing-rows-at-the-commit.md) | Current |
 | [Several sources in one log](several-sources-in-one-log.md) | Current |
-| [Deferring bulk changes to cold tables](deferring-bulk-changes.md) | Current |
+| [Deferring bulk changes to cold tables](deferring-bulk-changes.md) | Built, and switched off |
 | [Lookups whose answer is known](lookups-that-are-known.md) | Current |
 
 ## Schema changes

@@ -47,3 +47,18 @@ tablet waited 0.9 and 1.4 s. 16 MB was kept for its margin to the target of 2 s.
 - The limit of a minute first applied within a transaction too, which would have sent the rest of a huge one back to random reads.
 
 Tests: `deferrals.rs` in ingest's Postgres tests. One compares every checkpoint with Postgres's own count and sum, while leaders, migrations, truncations and deploys follow bulk changes at random. The simulation defers nothing yet.
+
+## Why it is switched off
+
+A model that had not written it tried it with `memory_mb: 128` and 100,000 rows, on an uncapped disk. It found no wrong row through 38 kills of the leader, 20 kinds of DDL, deploys and restores. But it found three faults, each in one run.
+
+| Fault | Figures | The likely mend |
+| --- | --- | --- |
+| A steady job of 600-row commits starves the table's readers, and their revocations. A hold ends only after a pass in which nothing was deferred. | In 12 s, 1 checkpoint where 0.4.1 gave 152. In 135 s, a gap of 74.8 s. | Defer only while lookups are measured to be slow. The table's size does not show that. |
+| `Deferrals::defer` stores the whole tuple, so columns that no query reads reach the log, the row index and the archive | A column of secrets was found in all three | Store only what is read, and copy the table if a deploy comes in between |
+| `erase` is refused for as long as such a job runs | | It follows from the first |
+
+The second breaks what the manual promises of unsynced columns, so nodes do not defer. Ingest's own tests still turn it on by `Options::cold_table_bytes`.
+
+A change is deferred only on Postgres, for a table with a key that is not one integer, that no query joins, groups or reads the clock on, and that some definition does not read. Its transaction must have changed about 500 of its rows,
+and the row must be under 4 kB, keep its key and have no value left out. Commit c85e1af9 has the manual's section.

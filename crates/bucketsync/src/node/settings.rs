@@ -125,8 +125,6 @@ pub fn ingest(config: &Config) -> bucketsync_ingest::Options {
     bucketsync_ingest::Options {
         busy_checkpoint_interval: usual.busy_checkpoint_interval * if is_small { 2 } else { 1 },
         archive_wal_bytes: config.archive.as_ref().map(|archive| archive.max_wal_bytes),
-        // As much as the row index's cache can get. The page cache seldom has more to spare.
-        cold_table_bytes: memory_budget(config) / 2,
         copy_memory: bucketsync_ingest::CopyMemory {
             records_bytes: memory_budget(config) / 2,
             ..usual.copy_memory

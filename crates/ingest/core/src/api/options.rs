@@ -17,6 +17,10 @@ pub struct Options {
     pub copy_connections: usize,
     pub copy_memory: CopyMemory,
     /// Bulk changes are deferred for a table whose records take this much of the row index, unless its key is an integer.
+    ///
+    /// That cuts other tablets' wait beside a backfill from 34 s to under 1 s. It is off, and no setting turns it on, since it starves
+    /// the table's own readers under a steady job, and stores columns that no query reads. Once both are mended, set it to half of the
+    /// memory budget. See journal/deferring-bulk-changes.md.
     pub cold_table_bytes: u64,
     /// For the lookups that a dry run's sample reaches.
     pub dry_run_bytes: usize,

@@ -234,7 +234,7 @@ fn a_comparison_that_can_give_more_rows_than_in_postgres_is_refused() {
         ("CAST(flag AS text) != 'true'", Some(Error)),
         ("n::numeric / 4 <= 1 AND price / cost < 0.5 AND day - day <= 7 AND day + n > '2024-03-06'", None),
         ("coalesce(price, n) > 100", None),
-        ("coalesce(price, n) > cost AND price > 100 AND price IN (1, 2)", None),
+        ("coalesce(price, n) > cost AND price > 100 AND price IN (1, 2) AND price BETWEEN 1 AND 2", None),
         ("during::numeric < 1000", Some(Error)),
         ("unixepoch(at + during) < 5", Some(Error)),
         ("NOT bin", Some(Error)),
