@@ -99,7 +99,9 @@ async fn a_leader_whose_ingest_meets_a_damaged_row_index_marks_its_data_before_i
     let leader = cluster.leader().await.unwrap();
     let run = fs::File::options().write(true).open(largest_run(leader, "index").unwrap()).unwrap();
     run.write_all_at(&vec![1; run.metadata().unwrap().len() as usize], 0).unwrap();
-    postgres.sql("UPDATE jobs SET title = 'later' WHERE id % 50 = 2").unwrap();
+    // The cache may answer for single rows, but a truncation goes through the table's records on disk.
+    let reload = "CREATE TEMP TABLE kept AS TABLE jobs; TRUNCATE jobs; INSERT INTO jobs TABLE kept";
+    postgres.sql(&format!("{reload}; UPDATE jobs SET title = 'later' WHERE id % 50 = 2")).unwrap();
     wait_for("the leader to exit", async || leader.exit_status()).await.unwrap();
     assert!(leader.data_dir().join("damaged").exists(), "{}", leader.log());
     all_ready(&cluster).await;

@@ -466,7 +466,9 @@ async fn an_open_transaction_keeps_no_file_and_still_commits_whole() {
             .filter(|it| it.to_str().is_some_and(|it| it.contains("/#") || it.contains("index/.tmp")))
             .count()
     };
-    let insert = "BEGIN; INSERT INTO jobs SELECT n, CASE WHEN n % 100 = 0 THEN 'north' ELSE 'east' END, repeat('x', 1000)
+    // Inserts are read ahead only after a delete.
+    let insert = "BEGIN; DELETE FROM jobs WHERE id = 1;
+                  INSERT INTO jobs SELECT n, CASE WHEN n % 100 = 0 THEN 'north' ELSE 'east' END, repeat('x', 1000)
                   FROM generate_series(1001, 13000) n";
     session.batch_execute(insert).await.unwrap();
     wait_for("a spool and its records", async || (nameless_files() >= 2).then_some(())).await.unwrap();

@@ -251,7 +251,7 @@ async fn a_parent_that_is_lost_in_a_hold_takes_only_its_own_rows_away() {
         let (cluster, postgres) = start(&config(&conditions), 1).await;
         let mut tablet = Follower::new(&cluster);
         tablet.reach(&cluster, 0).await;
-        postgres.sql(&format!("ALTER TABLE jobs ALTER {column} TYPE numeric")).unwrap();
+        postgres.sql(&format!("ALTER TABLE jobs ALTER {column} TYPE text")).unwrap();
         let is_held = async || {
             cluster.node(0).status().await.ok()?.to_string().contains("tablets that read").then_some(())
         };
@@ -262,7 +262,7 @@ async fn a_parent_that_is_lost_in_a_hold_takes_only_its_own_rows_away() {
             [(&mut tablet.device, tablet.connection.as_mut().unwrap())],
         )
         .await;
-        commit(&postgres, 1, &format!("ALTER TABLE jobs ALTER {column} TYPE int"));
+        commit(&postgres, 1, &format!("ALTER TABLE jobs ALTER {column} TYPE int USING {column}::int"));
         assert_eq!(*tablet.reach(&cluster, 1).await, expected(&postgres, &conditions).await);
     }
 }
