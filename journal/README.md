@@ -684,3 +684,4 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A filling replica waited longer for each dead peer](bug-a-filling-replica-waited-longer-for-each-dead-peer.md)
 - [A tenant's name changed its case beyond ASCII](bug-a-tenants-name-changed-case-beyond-ascii.md)
 - [An ephemeral replica between feeders kept its disk](bug-an-ephemeral-replica-between-feeders-kept-its-disk.md)
+- [A test stalled the copy that its own DDL waited for](bug-a-test-stalled-the-copy-that-its-ddl-waited-for.md)

@@ -31,6 +31,8 @@ struct Round {
     grant: &'static str,
     /// The last value of `part` that has been given out. They fall, so that a new partition sorts first.
     part: u32,
+    /// Whether some DDL has waited for a copy's snapshot to end.
+    has_awaited_a_snapshot: bool,
 }
 
 impl Round {
@@ -116,6 +118,13 @@ async fn disturb_a_copy(rig: &Rig, round: &mut Round, random: &mut StdRng, name:
     for _ in 0..random.random_range(1..3) {
         let (ddl, remedy) = round.migration(random);
         println!("  {ddl} -- the log stalls: {stalls}");
+        // The copy of a table with no key gives way to such DDL only once. The next has to wait for the copy, which needs the log.
+        if ddl.contains("CONCURRENTLY")
+            && std::mem::replace(&mut round.has_awaited_a_snapshot, true)
+            && !round.has_key
+        {
+            rig.unstall();
+        }
         rig.sql(&ddl);
         remedies += &format!("{remedy};");
     }
@@ -148,8 +157,14 @@ async fn copy_at_random(postgres: PostgresBuilder) {
     let shapes = [Shape::Partitioned, Shape::Plain, Shape::Parent].into_iter().cycle();
     for (number, shape) in (0..setting("COPY_ROUNDS").unwrap_or(3)).zip(shapes) {
         let grant = ["SELECT", "SELECT (id, part, a, b, pad, ctid)"].choose(random).unwrap();
-        let mut round =
-            Round { table: format!("t{number}"), shape, has_key: random.random_ratio(3, 4), grant, part: 9 };
+        let mut round = Round {
+            table: format!("t{number}"),
+            shape,
+            has_key: random.random_ratio(3, 4),
+            grant,
+            part: 9,
+            has_awaited_a_snapshot: false,
+        };
         println!("{round:?}");
         rig.sql(&round.create());
         for copy in ["first", "later"] {

@@ -253,7 +253,7 @@ async fn a_file_that_was_undone_is_tried_again_and_may_be_edited_back() {
     const NO_ID: &str = "bucket_definitions: {notes: {data: [SELECT * FROM notes]}}";
     for next in [NO_ID, BY_LIST] {
         let mut rig = start_from_file().await;
-        rig.sql("CREATE TABLE notes (n int PRIMARY KEY)");
+        rig.sql("CREATE TABLE notes (n int); ALTER TABLE notes REPLICA IDENTITY FULL");
         rig.active(rig.offer(WIDE, Some(BY_LIST)).await.version).await;
         stop_source(&mut rig).await;
         let refused = rig.offer(NO_ID, Some(WIDE)).await.version;
