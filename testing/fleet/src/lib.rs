@@ -40,4 +40,6 @@ pub use fieldline::{
     CREW_SIZE, Database, Focus, Layout, Mix, Pace, Rules, Shape, Stretch, Writer, Written, technician_id,
 };
 pub use histogram::Latencies;
-pub use simulator::{Arrival, Class, Device, Download, Fleet, Habits, Service, Tally, Wrong};
+pub use simulator::{
+    Arrival, Class, Device, Download, Fleet, Habits, Leg, Legs, Served, Service, Tally, Wrong,
+};

@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use super::{Phase, Report, Section};
-use crate::{Class, Latencies};
+use crate::{Class, Latencies, Leg, Tally};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Figure {
@@ -102,6 +102,21 @@ impl Figures {
         self.count("failures", tally.failures);
     }
 
+    fn legs(&mut self, tally: &Tally) {
+        for (tablets, quantiles) in [("typical", 0.45..0.55), ("slowest", 0.99..1.0)] {
+            for (leg, name) in Leg::NAMED {
+                self.add(&format!("{tablets}.{name}_ms"), tally.legs.mean_ms(leg, quantiles.clone()));
+            }
+        }
+    }
+
+    /// When half of the servers, nine in ten and all of them had finished their last tablet.
+    fn servers(&mut self, tally: &Tally) {
+        let mut finished = Latencies::default();
+        tally.servers.values().for_each(|served| finished.record(served.finished_after_us));
+        self.millis("servers_finished_", &finished, &[P50, ("p90", 0.9), MAX]);
+    }
+
     fn wave(&mut self, section: &Section) {
         let (tally, all) = (&section.tally, section.tally.all_arrivals());
         self.count("tablets", section.tablets);
@@ -111,6 +126,9 @@ impl Figures {
         let [first, last] = [0.05, 0.95].map(|share| tally.finished_after.quantile(share));
         let middle = first.zip(last).map(|(first, last)| (last - first).as_secs_f64());
         self.add("finished_per_s", middle.map(|seconds| 0.9 * tally.finished_after.count() as f64 / seconds));
+        self.millis("finished_", &tally.finished_after, &[P50, ("p90", 0.9), MAX]);
+        self.legs(tally);
+        self.servers(tally);
         if tally.failures > 0 {
             self.millis("excused_", &tally.arrivals_excused, &[P99]);
             self.millis("spared_", &tally.arrivals_spared, &[P99]);

@@ -5,6 +5,8 @@ mod compaction;
 mod disk;
 mod flags;
 mod launch;
+#[cfg(target_os = "linux")]
+mod machine;
 mod phases;
 mod scenarios;
 #[cfg(target_os = "linux")]
@@ -76,6 +78,9 @@ pub enum Command {
     Sync(phases::Sync),
     /// Bring a shard's saved tablets back in a wave, keep them connected, and judge them
     Wave(phases::Wave),
+    /// Print a line of JSON each second, with what this machine and a process on it spent that second on
+    #[cfg(target_os = "linux")]
+    Machine(machine::Machine),
     /// Add up the reports that shards saved with --out
     Merge {
         #[arg(required = true, value_name = "FILE")]
@@ -107,6 +112,8 @@ impl Command {
             Self::Write(write) => write.run().await?,
             Self::Sync(sync) => sync.run().await?,
             Self::Wave(wave) => wave.run().await?,
+            #[cfg(target_os = "linux")]
+            Self::Machine(machine) => machine.run().await?,
             Self::Merge { reports, output } => {
                 let mut merged = Report::load(&reports[0])?;
                 reports[1..].iter().try_for_each(|path| merged.merge(&Report::load(path)?))?;

@@ -4,6 +4,7 @@ mod balancer;
 mod device;
 mod habits;
 mod judge;
+mod legs;
 mod session;
 mod tally;
 
@@ -25,7 +26,8 @@ pub(crate) use self::device::lot;
 pub use self::device::{Class, Device};
 pub use self::habits::Habits;
 pub(crate) use self::judge::first_difference;
-pub use self::tally::{Download, Tally, Wrong};
+pub use self::legs::{Leg, Legs};
+pub use self::tally::{Download, Served, Tally, Wrong};
 use crate::{Database, Rules, clock};
 
 /// Tablets record into this many tallies, so that they seldom wait for each other.

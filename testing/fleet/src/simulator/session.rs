@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::device::{Step, lot};
-use super::{Arrival, Device, Download, Shared};
+use super::{Arrival, Device, Download, Leg, Shared};
 use crate::clock;
 use crate::fieldline::technician_id;
 
@@ -37,10 +37,13 @@ enum Failure {
 }
 
 /// The way to a tablet's first verified checkpoint.
+#[derive(Default)]
 struct Approach {
     download: Download,
     excused: Duration,
     has_failed: bool,
+    /// When each [`Leg`] of the latest attempt ended, in wall-clock microseconds.
+    leg_ends: [u64; Leg::NAMED.len()],
 }
 
 struct Session {
@@ -68,8 +71,7 @@ pub(super) async fn run(shared: Arc<Shared>, device: Arc<Mutex<Device>>, index: 
         }
     };
     clock::sleep_until(due_us).await;
-    let approach =
-        Some(Approach { download: Download::default(), excused: Duration::ZERO, has_failed: false });
+    let approach = Some(Approach::default());
     let (shared, out_since_us, back_at_us) = (shared.clone(), None, None);
     Session {
         shared,
@@ -118,6 +120,7 @@ impl Session {
         let shared = self.shared.clone();
         let (service, habits) = (&shared.service, shared.habits);
         let transport = service.transports[self.index % service.transports.len()];
+        self.end_leg(Leg::EarlierAttempts);
         let opening = Box::pin(async {
             let jwt = service.signer.sign(&self.device.lock().claims());
             let request = self.device.lock().connect();
@@ -129,12 +132,14 @@ impl Session {
             Ok(Err(error)) => return End::Failed(Failure::Transport(error)),
             Err(_) => return End::Failed(Failure::Silence),
         };
+        self.end_leg(Leg::Opening);
         shared.tally(self.index).connections += 1;
         let _connected = Counted::new(&shared.connected);
 
         let leaves_at = habits.online.map(|online| Instant::now() + around(online));
         let slow = lot(self.number, "slow") < habits.slow_share;
         let (mut stalls, mut wire_bytes) = (lot(self.number, "stall") < habits.stall_share, 0);
+        let mut is_first_line = true;
         loop {
             let unruly = !*shared.calm.borrow();
             let gives_up_at = Instant::now() + habits.silence;
@@ -149,6 +154,9 @@ impl Session {
                 Err(_) if leaves_at.is_some() => return End::DroppedOut,
                 Err(_) => return End::Failed(Failure::Silence),
             };
+            if std::mem::take(&mut is_first_line) {
+                self.end_leg(Leg::FirstLine);
+            }
             let step = self.device.lock().receive(transport.format(), line, || shared.tally(self.index));
             let sent = line.len() as u64;
             let wire = connection.wire_bytes() - std::mem::replace(&mut wire_bytes, connection.wire_bytes());
@@ -160,7 +168,7 @@ impl Session {
             }
             match step {
                 Err(fault) => return End::Failed(Failure::WrongAnswer(fault.to_string())),
-                Ok(Step::Verified { needed_bytes }) if self.arrive(needed_bytes) => return End::Done,
+                Ok(Step::Verified { needed_bytes }) if self.arrive(server, needed_bytes) => return End::Done,
                 Ok(Step::Renew) => return End::Renewing,
                 Ok(Step::Data) if unruly && rand::random_bool(habits.cut_chance) => return End::DroppedOut,
                 Ok(Step::Data) if stalls && rand::random_bool(0.2) => {
@@ -172,6 +180,12 @@ impl Session {
                 }
                 Ok(_) => {}
             }
+        }
+    }
+
+    fn end_leg(&mut self, leg: Leg) {
+        if let Some(approach) = &mut self.approach {
+            approach.leg_ends[leg as usize] = clock::now();
         }
     }
 
@@ -200,8 +214,9 @@ impl Session {
     }
 
     /// Notes a verified checkpoint, and returns whether it ends a visit.
-    fn arrive(&mut self, needed: u64) -> bool {
+    fn arrive(&mut self, server: usize, needed: u64) -> bool {
         self.end_outage();
+        self.end_leg(Leg::Download);
         let Some(approach) = &mut self.approach else { return false };
         let device = self.device.lock();
         approach.download.needed += needed;
@@ -217,7 +232,12 @@ impl Session {
         }
         if let Arrival::Wave { start, .. } = self.shared.arrival {
             tally.last_arrival_us = clock::now();
-            tally.finished_after.record(clock::since(clock::micros(start)).as_micros() as u64);
+            let after_us = clock::since(clock::micros(start)).as_micros() as u64;
+            tally.finished_after.record(after_us);
+            tally.legs.record(self.due_us, approach.leg_ends);
+            let served = tally.servers.entry(self.shared.service.endpoints[server].to_string()).or_default();
+            served.waits.record(waited.as_micros() as u64);
+            served.finished_after_us = after_us;
         }
         if device.tablet().mode() == Mode::Full {
             tally.downloads[class] += approach.download;

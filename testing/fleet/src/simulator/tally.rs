@@ -6,7 +6,7 @@ use std::time::Duration;
 use bucketsync_client::Counters;
 use serde::{Deserialize, Serialize};
 
-use crate::Latencies;
+use crate::{Latencies, Legs};
 
 const EXAMPLES: usize = 10;
 /// Waits are normal while 99 commits in 100 reach their tablets within this time.
@@ -59,6 +59,15 @@ impl std::ops::AddAssign for Download {
     }
 }
 
+/// The tablets of a wave that one server brought to their first checkpoint.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Served {
+    /// From when each was due.
+    pub waits: Latencies,
+    /// From the start of the wave until the last of them.
+    pub finished_after_us: u64,
+}
+
 /// The live changes that tablets verified in one second.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Second {
@@ -88,6 +97,9 @@ pub struct Tally {
     pub arrivals_excused: Latencies,
     /// From the start of a wave until each tablet's first verified checkpoint.
     pub finished_after: Latencies,
+    pub legs: Legs,
+    /// By the server's URL.
+    pub servers: BTreeMap<String, Served>,
     /// When the last tablet verified its first checkpoint.
     pub last_arrival_us: u64,
     /// From the start of each outage until the tablet had verified a checkpoint again. An outage starts at the
@@ -125,6 +137,12 @@ impl Tally {
         self.arrivals_excused.merge(&other.arrivals_excused);
         self.finished_after.merge(&other.finished_after);
         self.last_arrival_us = self.last_arrival_us.max(other.last_arrival_us);
+        self.legs.merge(&other.legs);
+        for (url, theirs) in &other.servers {
+            let ours = self.servers.entry(url.clone()).or_default();
+            ours.waits.merge(&theirs.waits);
+            ours.finished_after_us = ours.finished_after_us.max(theirs.finished_after_us);
+        }
         self.outages.merge(&other.outages);
         self.noticed.merge(&other.noticed);
         self.arrivals_spared.merge(&other.arrivals_spared);
