@@ -21,12 +21,7 @@ jobs:
           fetch-depth: 0
       - name: Check that the tag is this version
         run: grep --line-regexp --fixed-strings "version = \"${GITHUB_REF_NAME#v}\"" Cargo.toml
-      - run: rustup default 1.95
-      # With micromamba, the tests install each version of Postgres, MySQL and MongoDB that they need, and MinIO.
-      - name: Install micromamba
-        run: |
-          "$CONDA/bin/conda" create --quiet --yes --prefix "$RUNNER_TEMP/micromamba" --override-channels --channel conda-forge micromamba
-          sudo ln -s "$RUNNER_TEMP/micromamba/bin/micromamba" /usr/local/bin/micromamba
+      - uses: ./.github/actions/tools
       - run: .ci/run
       # The tests' build would leave too little of the disk.
       - run: cargo clean

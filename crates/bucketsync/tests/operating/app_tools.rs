@@ -55,6 +55,17 @@ fn the_examples_tests_pass() {
 }
 
 #[test]
+fn the_cookbook_lists_each_recipe_and_its_test_passes() {
+    let root = std::path::Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../.."));
+    let page = std::fs::read_to_string(root.join("docs/cookbook.md")).unwrap();
+    let recipes = Vec::from_iter(root.join("examples/cookbook").read_dir().unwrap().map(Result::unwrap));
+    assert_eq!(recipes.len(), page.matches("](../examples/cookbook/").count());
+    for test in recipes.iter().map(|recipe| recipe.path().join("test.yaml")) {
+        assert_has(&success(run(&folder(&[]), &["test", test.to_str().unwrap()])), " passed, 0 failed");
+    }
+}
+
+#[test]
 fn a_test_reads_a_field_that_a_document_lacks_as_a_node_does() {
     let query = "SELECT _id AS id, iif(private, NULL, body) AS body FROM notes";
     for (comment, body) in [("", "null"), ("# optional-fields: private\n", "b")] {
