@@ -54,7 +54,7 @@ pub struct Report {
     /// Which tablets a limit on their user keeps from syncing.
     #[serde(default)]
     pub lockouts: Vec<String>,
-    /// The same, where a user or two have only asked for too much.
+    /// The same, where a user or two have only asked for too much; and who is near a limit, or has a subscription past one.
     #[serde(default)]
     pub lockout_warnings: Vec<String>,
     /// Which streams would cost tablets much less if ingest joined them.
@@ -87,7 +87,8 @@ impl Report {
             _ if node.draining.is_cancelled() => Some("this node is draining".to_owned()),
             readiness => readiness.err().map(|reason| reason.0),
         };
-        let (lockouts, lockout_warnings) = node.server.lockouts();
+        let (lockouts, mut lockout_warnings) = node.server.lockouts();
+        lockout_warnings.extend(node.hub.limit_warnings());
         Self {
             version: crate::VERSION.into(),
             commit: crate::COMMIT.into(),

@@ -68,7 +68,7 @@ pub use joins::{Hop, QueryPlan, Role, as_key_parts};
 pub use masks::{Mask, MaskId, MaskKind, StarLimit};
 pub use plan::{Definition, DefinitionKind, Plan, Revision};
 pub use querier::{Asker, JsonObject, Querier, Reference, StreamStatus, Subscription, SubscriptionError};
-pub use resolve::{Bucket, Explanation, LimitError, Limits, LookupRow, REFERENCE_BYTES, Reached};
+pub use resolve::{Bucket, Explanation, LimitError, Limits, LookupRow, NearLimit, REFERENCE_BYTES, Reached};
 pub use rows::{
     BoundTable, EvalError, HiddenColumn, MissingColumn, NamedBy, Output, Remedy, Renamed, Scratch, Star, View,
 };

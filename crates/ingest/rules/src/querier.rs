@@ -1,13 +1,18 @@
 //! What is kept of a request: its subscriptions, and the few values that queries read from it.
 
 use std::cell::OnceCell;
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bucketsync_model::Value;
 use serde::{Deserialize, Serialize};
 
-use crate::Plan;
 use crate::expr::{Clock, Expr, Function, json};
 use crate::plan::{Document, Input, Stream};
+use crate::{LimitError, Plan};
+
+/// Each subscription that fails has the buckets worked out again. So after this many, all that are left fail together.
+const MAX_LONE_FAILURES: usize = 8;
 
 pub type JsonObject = serde_json::Map<String, serde_json::Value>;
 
@@ -34,6 +39,14 @@ pub struct Asker {
 }
 
 impl Asker {
+    /// The start of the token's subject.
+    pub fn user_for_messages(&self) -> String {
+        match self.claims.get("sub") {
+            Some(serde_json::Value::String(user)) => format!("{user:.200}"),
+            other => format!("{:.200}", other.map(ToString::to_string).unwrap_or_default()),
+        }
+    }
+
     /// `now` is as for [`Querier::set_time`].
     pub fn querier(&self, plan: &Plan, now: i64) -> Querier {
         let subscriptions = self.subscriptions.iter().map(|(stream, parameters, priority)| Subscription {
@@ -68,6 +81,8 @@ struct Subscribed {
     index: u32,
     override_priority: Option<u32>,
     values: Box<[InputValue]>,
+    /// The limit that it has passed.
+    failure: Option<Arc<str>>,
 }
 
 /// Why a tablet has a bucket. Serializes as the protocol's `{"default":0}` or `{"sub":0}`.
@@ -111,10 +126,12 @@ pub struct Instance<'a> {
 }
 
 impl<'a> Active<'a> {
+    /// Leaves out those that have passed a limit.
     pub fn instances(&self) -> impl Iterator<Item = Instance<'a>> + use<'a> {
         let values = &self.stream.default_values;
         let default = self.default.map(|reference| Instance { reference, override_priority: None, values });
-        default.into_iter().chain(self.explicit.iter().map(|explicit| Instance {
+        let explicit = self.explicit.iter().filter(|it| it.failure.is_none());
+        default.into_iter().chain(explicit.map(|explicit| Instance {
             reference: Reference::Sub(explicit.index),
             override_priority: explicit.override_priority,
             values: &explicit.values,
@@ -169,7 +186,13 @@ impl Plan {
             let parameters = LazyJson::new(subscription.parameters);
             let values = stream.subscription_inputs.iter().map(|input| input.evaluate(|_| parameters.text()));
             let override_priority = subscription.override_priority;
-            Some(Subscribed { stream: position as u32, index, override_priority, values: values.collect() })
+            Some(Subscribed {
+                stream: position as u32,
+                index,
+                override_priority,
+                values: values.collect(),
+                failure: None,
+            })
         });
         let mut subscriptions: Box<[_]> = subscribed.collect();
         subscriptions.sort_by_key(|subscribed| subscribed.stream);
@@ -210,6 +233,37 @@ impl Querier {
         Self { wants_spares: true, ..self }
     }
 
+    /// Gives up the subscription that is to blame for an error of [`Querier::reach`], which from now on has that error and no bucket.
+    /// Returns false if none is to blame.
+    pub fn fail_subscription(&mut self, error: &LimitError) -> bool {
+        let is_alone = self.failures().count() < MAX_LONE_FAILURES;
+        let first = if is_alone { error.subscription } else { error.stopped_at };
+        let Some(at) = self.subscriptions.iter().position(|it| Some(it.index) == first) else { return false };
+        let (end, message) =
+            (if is_alone { at + 1 } else { self.subscriptions.len() }, Arc::from(error.to_string()));
+        self.subscriptions[at..end]
+            .iter_mut()
+            .for_each(|it| _ = it.failure.get_or_insert_with(|| Arc::clone(&message)));
+        true
+    }
+
+    /// Gives up the subscriptions that `other` has, which must be of the same request.
+    pub fn copy_failures(&mut self, other: &Self) {
+        let failed = BTreeMap::from_iter(
+            other.subscriptions.iter().filter_map(|it| Some((it.index, it.failure.as_ref()?))),
+        );
+        self.subscriptions.iter_mut().for_each(|it| it.failure = failed.get(&it.index).copied().cloned());
+    }
+
+    /// The error of each subscription that has passed a limit.
+    pub fn failures(&self) -> impl Iterator<Item = &str> {
+        self.subscriptions.iter().filter_map(|it| it.failure.as_deref())
+    }
+
+    pub(crate) fn has_subscriptions(&self) -> bool {
+        !self.subscriptions.is_empty()
+    }
+
     pub(crate) fn clock(&self) -> Option<Clock> {
         let mut clock = Clock::at(self.now?);
         (clock.checks_grants, clock.wants_spares) = (self.checks_grants, self.wants_spares);
@@ -240,7 +294,11 @@ impl Querier {
                     if let Reference::Sub(index) = instance.reference { Some(index) } else { None };
                 Some(SubscriptionError { subscription, message })
             });
-            StreamStatus { name: active.name, is_default: active.stream.is_default, errors: errors.collect() }
+            let too_large = active.explicit.iter().filter_map(|it| {
+                Some(SubscriptionError { subscription: Some(it.index), message: it.failure.as_deref()? })
+            });
+            let errors = errors.chain(too_large).collect();
+            StreamStatus { name: active.name, is_default: active.stream.is_default, errors }
         });
         statuses.collect()
     }

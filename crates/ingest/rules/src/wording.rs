@@ -127,8 +127,12 @@ impl Querier {
             for grant in stream.grants.iter().filter(is_for_it) {
                 let mut deny =
                     |why: &str| denials.insert(format!("`{name}`, line {}: {why}", grant.origin.line));
-                if active.is_none() {
-                    deny("the tablet does not subscribe to it");
+                match &active {
+                    None => _ = deny("the tablet does not subscribe to it"),
+                    Some(it) if it.instances().next().is_none() => {
+                        _ = deny("the subscription is over a limit")
+                    }
+                    Some(_) => {}
                 }
                 for instance in active.iter().flat_map(|active| active.instances()) {
                     let words = Words { plan, stream, route: &grant.route };

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bucketsync_model::{OpId, bucket_prefix};
-use bucketsync_rules::{Asker, Explanation, Reached};
+use bucketsync_rules::{Asker, Explanation, Querier, Reached};
 use bucketsync_store::{BucketKey, View};
 use serde::Serialize;
 
@@ -25,7 +25,7 @@ impl Hub {
     /// The buckets that this request gets now, through lookup rows that were already there at checkpoint `since`.
     pub fn explain(&self, asker: &Asker, since: OpId) -> Result<Vec<Grant>, Error> {
         let rules = self.active_rules()?;
-        let querier = asker.querier(&rules.plan, now());
+        let (querier, _) = self.reach(&rules, asker)?;
         let found = self.with_lookups(
             &rules,
             &self.store().view(),
@@ -50,7 +50,7 @@ impl Hub {
         {
             wanted.entry(definition).or_default().insert(rules.parameters(definition, bucket).to_owned());
         }
-        let querier = asker.querier(&rules.plan, now());
+        let (querier, _) = self.reach(&rules, asker)?;
         self.with_lookups(
             &rules,
             &self.store().view(),
@@ -68,19 +68,28 @@ impl Hub {
     /// checkpoint since then, under the active config, holds just what it should.
     pub fn last_change(&self, asker: &Asker) -> Result<OpId, Error> {
         let rules = self.active_rules()?;
-        let querier = asker.querier(&rules.plan, now());
-        let Reached { buckets, lookups, .. } = self.with_lookups(
-            &rules,
-            &self.store().view(),
-            |_| OpId::MAX,
-            |lookup| querier.reach(&rules.plan, self.limits, lookup),
-        )??;
+        let (_, Reached { buckets, lookups, .. }) = self.reach(&rules, asker)?;
         let buckets = buckets.into_iter().map(|bucket| (bucket.definition, bucket.parameters));
         let mut last = OpId::ZERO;
         for (definition, parameters) in buckets.chain(lookups.into_iter().map(|(lookup, _)| lookup)) {
             last = last.max(self.store().head(&rules.bucket_name(definition, &parameters))?.last_op);
         }
         Ok(last)
+    }
+
+    /// Says which of the request's subscriptions fail for their size, and which limit it is near.
+    pub fn limit_notes(&self, asker: &Asker) -> Result<BTreeSet<String>, Error> {
+        let (querier, reached) = self.reach(&*self.active_rules()?, asker)?;
+        let failed = querier.failures().map(|why| format!("A subscription fails: {why}."));
+        Ok(failed.chain(reached.near_limit.map(|near| format!("This user {near}."))).collect())
+    }
+
+    /// What a new connection would get, and its querier.
+    fn reach(&self, rules: &Rules, asker: &Asker) -> Result<(Querier, Reached), Error> {
+        let mut querier = asker.querier(&rules.plan, now());
+        let reach = |lookup: Lookup| querier.reach_within_limits(&rules.plan, self.limits, lookup);
+        let reached = self.with_lookups(rules, &self.store().view(), |_| OpId::MAX, reach)??;
+        Ok((querier, reached))
     }
 
     /// Whether the active config has a condition on the clock.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bucketsync_model::Catalog;
-use bucketsync_rules::{Asker, JsonObject, Querier, Reached, StreamStatus};
+use bucketsync_rules::{Asker, JsonObject, Limits, Querier, Reached, StreamStatus};
 use bucketsync_store::{ChangedBuckets, CheckpointGuard, View, Withheld};
 use bucketsync_wire::Streams;
 
@@ -32,6 +32,8 @@ pub(crate) struct Grants {
     lookups: LookupSet,
     /// Whether the buckets must all be worked out again.
     is_stale: bool,
+    /// Whether a subscription has failed, and the tablet is yet to be told.
+    has_new_failure: bool,
     /// Only if the config reads the clock.
     timer: Option<Box<Timer>>,
 }
@@ -41,7 +43,15 @@ impl Grants {
         let json = serde_json::to_string(asker).expect("a request is plain data");
         let timer = rules.plan.reads_clock().then(|| Box::new(Timer::new()));
         let querier = asker.querier(&rules.plan, timer.as_ref().map_or(0, |timer| timer.now));
-        Self { rules, querier, asker: json.into(), lookups: LookupSet::default(), is_stale: true, timer }
+        Self {
+            rules,
+            querier,
+            asker: json.into(),
+            lookups: LookupSet::default(),
+            is_stale: true,
+            has_new_failure: false,
+            timer,
+        }
     }
 
     pub fn unsubscribe_all(&mut self) {
@@ -71,15 +81,26 @@ impl Grants {
         self.querier.streams(&self.rules.plan)
     }
 
-    /// The same request under these rules or others, following nothing.
+    /// The same request under these rules or others, following nothing. The subscriptions that have failed stay so.
     pub fn under(&self, rules: Option<Arc<Rules>>) -> Result<Self, Error> {
+        let mut grants = self.afresh(rules.unwrap_or_else(|| self.rules.clone()))?;
+        grants.querier.copy_failures(&self.querier);
+        Ok(grants)
+    }
+
+    fn afresh(&self, rules: Arc<Rules>) -> Result<Self, Error> {
         let asker = serde_json::from_str(&self.asker).map_err(|error| Error::BadConfig(error.to_string()))?;
-        Ok(Self::new(rules.unwrap_or_else(|| self.rules.clone()), &asker))
+        Ok(Self::new(rules, &asker))
+    }
+
+    /// Whether a subscription has failed since the last call. Only a whole checkpoint can say so.
+    pub fn take_new_failure(&mut self) -> bool {
+        std::mem::take(&mut self.has_new_failure)
     }
 
     /// Returns the rules that it had.
     pub fn switch_to(&mut self, rules: Arc<Rules>) -> Result<Arc<Rules>, Error> {
-        let Self { querier, rules, timer, .. } = self.under(Some(rules))?;
+        let Self { querier, rules, timer, .. } = self.afresh(rules)?;
         self.timer = self.timer.take().or(timer);
         (self.querier, self.is_stale) = (querier, true);
         Ok(std::mem::replace(&mut self.rules, rules))
@@ -149,18 +170,28 @@ impl Grants {
         view: &View,
         holds: Option<&Withheld>,
     ) -> Result<bool, Error> {
-        let Self { rules, querier, lookups, is_stale, timer, .. } = self;
+        let Self { rules, querier, asker, lookups, is_stale, has_new_failure, timer } = self;
         let scope = Scope { rules, querier, following, view, holds };
         *is_stale = *is_stale || !apply_changes(lookups, buckets, timer.as_deref_mut(), scope)?;
         if !*is_stale {
             return Ok(true);
         }
-        let reached = lookups.resolve(scope).inspect_err(|it| rules.crowding.note_error(it))?;
+        let reached = loop {
+            let outcome = lookups.resolve(Scope { rules, querier, following, view, holds });
+            match outcome.inspect_err(|it| rules.crowding.note_error(it)) {
+                Err(Error::Limit(error)) if querier.fail_subscription(&error) => {
+                    rules.crowding.note_failure(asker, &error);
+                    *has_new_failure = true;
+                }
+                outcome => break outcome?,
+            }
+        };
         // An alarm rings until it is set again, even in a hold.
         if let Some(timer) = timer.as_mut().filter(|timer| reached.is_some() || timer.has_run_out) {
             timer.set(following, reached.as_ref().and_then(|it| it.until));
         }
-        if let Some(Reached { buckets: granted, .. }) = reached {
+        if let Some(Reached { buckets: granted, near_limit, .. }) = reached {
+            near_limit.inspect(|it| rules.crowding.note_near_limit(asker, it));
             rules.crowding.note_buckets(&granted);
             if granted.len() + lookups.len() <= QUICK_TO_RESOLVE {
                 lookups.iter_mut().for_each(Lookup::forget);
@@ -191,5 +222,10 @@ fn apply_changes(
     let Some(changes) = lookups.take_changes(scope)? else { return Ok(false) };
     timer.into_iter().for_each(|timer| timer.shorten(scope.following, changes.until));
     let is_unchanged = changes.gained.is_empty() && changes.lost.is_empty();
-    Ok(is_unchanged || buckets.adjust(changes, scope)? && buckets.is_within(scope.following.hub.limits))
+    let limits = scope.following.hub.limits;
+    // Only a whole search tells which query has brought the user near a limit.
+    let is_near = |buckets: &Buckets| Limits::is_near(buckets.all.len(), limits.buckets);
+    let was_near = is_near(buckets);
+    Ok(is_unchanged
+        || buckets.adjust(changes, scope)? && buckets.is_within(limits) && (was_near || !is_near(buckets)))
 }

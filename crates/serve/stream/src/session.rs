@@ -391,6 +391,9 @@ impl Session {
         {
             (view, is_served) = (earlier.view, is_whole);
         }
+        if self.grants.take_new_failure() {
+            self.news = News::Everything;
+        }
         if self.write_record.read(&self.following, &view)? {
             self.news = self.news.max(News::Checkpoint);
         }

@@ -130,6 +130,7 @@ impl Node {
             session: self.hub.open(request, claims).unwrap(),
             granted: Granted::new(),
             partial_completions: 0,
+            errors: Vec::new(),
         };
         tablet.sync().unwrap();
         tablet
@@ -147,6 +148,8 @@ struct Tablet {
     session: Session,
     granted: Granted,
     partial_completions: usize,
+    /// Those of the last whole checkpoint.
+    errors: Vec<Value>,
 }
 
 impl Tablet {
@@ -167,6 +170,12 @@ impl Tablet {
             let line = line.unwrap();
             self.partial_completions += usize::from(line.get("partial_checkpoint_complete").is_some());
             let list = |pointer| line.pointer(pointer).into_iter().flat_map(|list| list.as_array().unwrap());
+            if line.get("checkpoint").is_some() {
+                self.granted.clear();
+                self.errors = list("/checkpoint/streams")
+                    .flat_map(|it| it["errors"].as_array().unwrap().clone())
+                    .collect();
+            }
             for lost in list("/checkpoint_diff/removed_buckets") {
                 assert!(self.granted.remove(lost.as_str().unwrap()).is_some());
             }
@@ -338,8 +347,40 @@ async fn limits_hold_for_a_shared_lookup_that_grows_but_not_for_one_that_only_pa
         tablet.sync().unwrap();
         assert_eq!((tablet.granted.len(), &tablet.granted), (12, &node.expected(asking(0, &["direct"]))));
         node.fill(0, 0..1, |_| 99);
-        assert!(matches!(tablet.sync(), Err(Error::Limit(_))));
+        tablet.sync().unwrap();
+        assert_eq!((tablet.granted.len(), tablet.errors.len()), (0, 1));
     }
+}
+
+#[tokio::test]
+async fn a_subscription_that_grows_too_large_fails_alone_and_operators_are_told() {
+    let mut node = Node::new(Limits { buckets: 20, ..Limits::default() });
+    node.fill(0, 0..10, |id| id);
+    node.fill(1, 0..2, |id| 100 + id);
+    let request = || asking(0, &["direct", "asked"]);
+    let mut tablet = node.connect(request());
+    assert_eq!((tablet.granted.len(), node.hub.limit_warnings()), (12, Vec::new()));
+
+    node.fill(0, 10..15, |id| id);
+    tablet.sync().unwrap();
+    let near = r#"a tablet of user "0" is near a limit, with 17 of 20 buckets; stream `direct` takes the most, by the query on line 5"#;
+    assert_eq!(node.hub.limit_warnings(), [near]);
+
+    // It is the small one that passes the limit.
+    node.fill(0, 15..19, |id| id);
+    tablet.sync().unwrap();
+    let message = "stream `direct` takes this user over the limit of 20 buckets, by the query on line 5";
+    for tablet in [&tablet, &node.connect(request())] {
+        assert_eq!(tablet.errors, [json!({"subscription": 0, "message": message})]);
+        assert_eq!((tablet.granted.len(), &tablet.granted), (2, &node.expected(request())));
+    }
+    assert_eq!(node.hub.limit_warnings()[1], format!(r#"a subscription of user "0" has failed: {message}"#));
+
+    node.commit([(0, 1, 0, None)]);
+    tablet.sync().unwrap();
+    assert_eq!(tablet.granted.len(), 1);
+    let fresh = node.connect(request());
+    assert_eq!((fresh.granted.len(), fresh.errors.len()), (20, 0));
 }
 
 #[tokio::test]
@@ -355,7 +396,8 @@ async fn a_lookup_with_too_much_text_is_refused_without_being_read_whole() {
     }
     let mut tablet = node.connect(asking(0, &["direct"]));
     store.apply(store.applied() + 1, &batch.finish(true, 0).unwrap().0).unwrap();
-    let error = tablet.sync().unwrap_err().to_string();
+    tablet.sync().unwrap();
+    let error = tablet.errors[0].to_string();
     assert!(error.contains("steps to work out buckets"), "{error}");
     assert!(node.hub.shared_bytes() < 4 << 20, "{} bytes were read", node.hub.shared_bytes());
 }

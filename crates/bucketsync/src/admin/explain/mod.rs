@@ -130,7 +130,7 @@ pub async fn post(State(node): Shared, Json(request): Json<ExplainRequest>) -> A
     }
     let (reader, row) = (node.clone(), explanation.row.clone());
     let user = blocking(move || read_user(&reader, request, connections, row.as_ref())).await;
-    let User { basis, askers, grants, connections, facts } = user.map_err(Refused::invalid)?;
+    let User { basis, askers, grants, connections, facts, limit_notes } = user.map_err(Refused::invalid)?;
     if facts.is_some() && revocations.get(&id, None).is_some_and(|order| order.is_in_force) {
         explanation.verdict = Some(Finding::revoked());
     } else if let Some((row, mut facts)) = explanation.row.as_ref().zip(facts) {
@@ -162,6 +162,7 @@ pub async fn post(State(node): Shared, Json(request): Json<ExplainRequest>) -> A
         explanation.notes.extend(notes);
     }
     explanation.notes.push(basis.note().into());
+    explanation.notes.extend(limit_notes);
     Ok(Json(Explanation { buckets: Some(grants), connections: Some(connections), ..explanation }))
 }
 
@@ -196,6 +197,7 @@ struct User {
     connections: Vec<Connection>,
     /// What bears on whether the user gets the row, if a row was given.
     facts: Option<Facts>,
+    limit_notes: BTreeSet<String>,
 }
 
 fn read_user(
@@ -221,8 +223,9 @@ fn read_user(
         real => (Basis::Connections, real),
     };
 
-    let mut grants = BTreeMap::new();
+    let (mut grants, mut limit_notes) = (BTreeMap::new(), BTreeSet::new());
     for asker in &askers {
+        limit_notes.extend(node.hub.limit_notes(asker)?);
         for bucketsync_stream::Grant { bucket, why } in node.hub.explain(asker, OpId::MAX)? {
             grants.entry((bucket, why.line)).or_insert(why);
         }
@@ -267,7 +270,7 @@ fn read_user(
     };
     let mut grants: Vec<_> = grants.into_iter().map(describe).collect::<Result<_>>()?;
     grants.sort_by_key(|grant| Reverse((held.contains(&*grant.bucket), grant.live_bytes)));
-    Ok(User { basis, askers, grants, connections, facts })
+    Ok(User { basis, askers, grants, connections, facts, limit_notes })
 }
 
 fn given_request(request: ExplainRequest, plan: &Plan) -> Result<Asker> {

@@ -3,7 +3,7 @@
 //! A sample of real tablets' requests is resolved under both. Only the lookups that they reach are kept, so memory
 //! follows the sample, which is thinned until it fits. Then the tables whose rows would go anywhere else are read once, and counted.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bucketsync_model::{Fingerprint, Value};
@@ -53,6 +53,15 @@ pub struct PreviewRequest {
     pub tablets: u64,
     pub sample: Vec<Asker>,
     pub limits: Limits,
+}
+
+/// What the limits do to the sampled tablets under the new config.
+#[derive(Default)]
+pub(super) struct Limited {
+    /// Those that would be refused, or lose a subscription, and that are not or do not now.
+    pub refused: Tablets,
+    /// At most one of each kind for a query. Each names a user.
+    pub warnings: Vec<String>,
 }
 
 /// The rows under each key of each lookup.
@@ -130,7 +139,7 @@ impl Inspector {
         let mut comparison =
             Comparison { plans, schema, snapshot, now: self.now(&state, SourceId::FIRST).await?, evolutions };
 
-        let (readers, refused) = loop {
+        let (readers, limited) = loop {
             let resolved = match &mut joined {
                 None => comparison.resolve(&request, self.memory_bytes).await?,
                 Some(joined) => comparison.resolve_unjoined(&request, joined, self.memory_bytes).await?,
@@ -162,7 +171,8 @@ impl Inspector {
         groups.add_totals(&comparison, &mut tally);
         let schema = |plan| ClientSchema::of(plan, comparison.schema.tables());
         let new_columns = schema(new).columns_added_to(&old.map(schema).unwrap_or_default());
-        let mut preview = tally.finish(&request, refused, new_columns, warnings);
+        let mut preview =
+            tally.finish(&request, limited.refused, new_columns, [warnings, limited.warnings].concat());
         // The rows that the active config has of a renamed table were not read.
         let mut renamed =
             state.sources.first().tables.values().flat_map(|it| &it.description).flat_map(|it| it.renamed());
@@ -210,16 +220,16 @@ impl<'a> Comparison<'a> {
         request: &PreviewRequest,
         joined: &mut Sides<'a>,
         memory_bytes: usize,
-    ) -> Result<Option<([Readers; 2], Tablets)>, Refusal> {
+    ) -> Result<Option<([Readers; 2], Limited)>, Refusal> {
         std::mem::swap(&mut self.plans, joined);
-        let refused = self.resolve(request, memory_bytes).await?.map(|(_, refused)| refused);
+        let limited = self.resolve(request, memory_bytes).await?.map(|(_, limited)| limited);
         std::mem::swap(&mut self.plans, joined);
-        let Some(refused) = refused else { return Ok(None) };
+        let Some(limited) = limited else { return Ok(None) };
         let Limits { buckets, lookup_results } = request.limits;
         let limits =
             Limits { buckets: buckets.max(MAX_PARENTS), lookup_results: lookup_results.max(MAX_PARENTS) };
         let resolved = self.resolve(&PreviewRequest { limits, ..request.clone() }, memory_bytes).await?;
-        Ok(resolved.map(|(readers, _)| (readers, refused)))
+        Ok(resolved.map(|(readers, _)| (readers, limited)))
     }
 
     /// Who reads each bucket on each side, and who would be over a limit under the new config. Each pass reads the
@@ -228,7 +238,7 @@ impl<'a> Comparison<'a> {
         &self,
         request: &PreviewRequest,
         memory_bytes: usize,
-    ) -> Result<Option<([Readers; 2], Tablets)>, Refusal> {
+    ) -> Result<Option<([Readers; 2], Limited)>, Refusal> {
         let (mut known, stranger) =
             (Lookups::default(), stranger(self.plans.iter().map(|(_, plan, _)| *plan)));
         let (mut whole, mut passes, mut room) =
@@ -237,10 +247,12 @@ impl<'a> Comparison<'a> {
         loop {
             let (mut readers, mut refused) = (<[Readers; 2]>::default(), [0; 2]);
             let (mut missed, mut reader_bytes) = (Lookups::default(), 0);
+            let (mut failed, mut warnings) = ([0; 2], BTreeMap::new());
             for (nth, asker) in request.sample.iter().enumerate().chain([(SAMPLED_TABLETS, &stranger)]) {
                 for &(side, plan, _) in &self.plans {
                     let fingerprint = |definition: usize| plan.definitions()[definition].fingerprint;
-                    let resolved = asker.querier(plan, self.now).resolve(
+                    let mut querier = asker.querier(plan, self.now);
+                    let resolved = querier.reach_within_limits(
                         plan,
                         request.limits,
                         |definition, key, visit| match known
@@ -263,7 +275,22 @@ impl<'a> Comparison<'a> {
                         },
                     );
                     refused[side as usize] |= Tablets::from(resolved.is_err()) << nth;
-                    for bucket in resolved.unwrap_or_default() {
+                    failed[side as usize] |= Tablets::from(querier.failures().next().is_some()) << nth;
+                    if side == Side::New && nth < SAMPLED_TABLETS {
+                        let over = resolved.as_ref().err().map(ToString::to_string);
+                        let over = over.map(|why| format!("would be refused: {why}"));
+                        let lost =
+                            querier.failures().map(|why| format!("would have a subscription fail: {why}"));
+                        let near = resolved.as_ref().ok().and_then(|it| it.near_limit.as_ref());
+                        let near = near.map(|it| (it.line.to_string(), it.to_string()));
+                        for (cause, what) in
+                            over.into_iter().chain(lost).map(|it| (it.clone(), it)).chain(near)
+                        {
+                            let warn = || format!("a tablet of user {:?} {what}", asker.user_for_messages());
+                            warnings.entry(cause).or_insert_with(warn);
+                        }
+                    }
+                    for bucket in resolved.unwrap_or_default().buckets {
                         let buckets =
                             readers[side as usize].entry(fingerprint(bucket.definition)).or_default();
                         let bytes = ENTRY_BYTES + bucket.parameters.capacity();
@@ -278,7 +305,9 @@ impl<'a> Comparison<'a> {
                 yield_now().await;
             }
             if missed.is_empty() {
-                return Ok(Some((readers, refused[Side::New as usize] & !refused[Side::Old as usize])));
+                let (old, new) = (Side::Old as usize, Side::New as usize);
+                let refused = (refused[new] | failed[new] & !failed[old]) & !refused[old];
+                return Ok(Some((readers, Limited { refused, warnings: warnings.into_values().collect() })));
             }
             drop(readers);
             let wanted: BTreeSet<_> = missed.keys().copied().collect();

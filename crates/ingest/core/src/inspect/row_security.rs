@@ -69,8 +69,8 @@ pub async fn compare_with_row_security(
         sample: users.into(),
         limits,
     };
-    let (readers, refused) = comparison.resolve(&request, usize::MAX).await?.expect("it has no limit");
-    if let Some(user) = users.get(refused.trailing_zeros() as usize) {
+    let (readers, limited) = comparison.resolve(&request, usize::MAX).await?.expect("it has no limit");
+    if let Some(user) = users.get(limited.refused.trailing_zeros() as usize) {
         return Err(Refusal::Invalid(format!("{} has too many buckets to compare", user.claims["sub"])));
     }
 

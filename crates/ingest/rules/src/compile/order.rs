@@ -87,7 +87,11 @@ impl<'a> Order<'a> {
                 (Revision::Original, _) => (if best.is_some() { EVERYONE } else { WHOLE_TABLE }, Reverse(0)),
                 (_, Root::User) => (reach, Reverse(0)),
                 // A constant narrows a table no more for one user than for another, so a join comes first.
-                _ if reach == WHOLE_TABLE => (Selectivity { lookups: usize::MAX, ..reach }, Reverse(0)),
+                _ if reach == WHOLE_TABLE => {
+                    let is_narrowed =
+                        self.revision > Revision::Spares && self.is_narrowed(id, branch, &known);
+                    (Selectivity { lookups: usize::MAX - usize::from(is_narrowed), ..reach }, Reverse(0))
+                }
                 // Of two that look alike the farther comes first, so that the nearer is keyed by both.
                 _ => (reach, Reverse(self.distances.get(&Dependency::Source(id)).copied().unwrap_or(0))),
             };
@@ -96,6 +100,14 @@ impl<'a> Order<'a> {
         let (_, id, reach) = ranked.min()?;
         self.reached.insert(id, reach);
         Some(id)
+    }
+
+    /// Whether a test such as `path LIKE auth.parameter('block')` leaves only the user's rows of a table that has to be read whole. Other
+    /// tables can then be looked up from those rows.
+    fn is_narrowed(&self, table: SourceId, branch: &Branch, known: &Owners) -> bool {
+        let own = Owners::from([Dependency::Source(table)]);
+        let mut tests = branch.tests.iter().map(|test| &test.value);
+        tests.any(|test| &self.sources.owners(test) - known == own && self.reach(test).root != Root::Everyone)
     }
 
     /// Whether each of the branch's tables is reached from the user.

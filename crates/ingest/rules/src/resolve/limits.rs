@@ -43,21 +43,37 @@ impl Limits {
         results > self.lookup_results || bytes / BYTES_PER_STEP > self.most_steps().saturating_add(results)
     }
 
+    /// Whether an operator should be told of this count.
+    pub fn is_near(count: usize, limit: usize) -> bool {
+        count > limit - limit / 5
+    }
+
     pub(super) fn most_steps(&self) -> usize {
         self.buckets.saturating_add(self.lookup_results).max(1000).saturating_mul(STEPS_PER_RESULT)
     }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("stream `{stream}` takes this user over the limit of {limit} {what}")]
+#[error("stream `{stream}` takes this user over the limit of {limit} {what}, by the query on line {line}")]
 pub struct LimitError {
     pub stream: String,
+    pub line: usize,
     pub limit: usize,
     pub what: &'static str,
+    /// The index of the subscription to blame. `None` if the default streams pass the limit by themselves.
+    pub(crate) subscription: Option<u32>,
+    /// That of the subscription which was being followed.
+    pub(crate) stopped_at: Option<u32>,
 }
 
 impl LimitError {
+    pub(super) const BUCKETS: &str = "buckets";
+    pub(super) const LOOKUPS: &str = "lookups";
     pub(super) const BYTES: &str = "bytes of bucket parameters and subscriptions";
+    pub(super) const STEPS: &str = "steps to work out buckets";
+    pub(super) const RESULTS: &str = "results from one lookup";
+    pub(super) const COUNTED: [&str; 5] =
+        [Self::BUCKETS, Self::LOOKUPS, Self::BYTES, Self::STEPS, Self::RESULTS];
 
     /// Whether it is [`Limits::bytes`] that was passed, which long parameters or repeated subscriptions do.
     pub fn is_about_size(&self) -> bool {

@@ -6,6 +6,7 @@
 mod inner;
 mod limits;
 mod search;
+mod usage;
 mod walk;
 
 use std::collections::BTreeSet;
@@ -16,6 +17,7 @@ use serde::Serialize;
 pub(crate) use self::inner::Verdict;
 pub use self::limits::{LimitError, Limits, REFERENCE_BYTES};
 pub(crate) use self::search::Search;
+pub use self::usage::NearLimit;
 pub(crate) use self::walk::Walk;
 use self::walk::{fresh_start, lookups_of, starts_afresh};
 use crate::compile::looked_up_ends;
@@ -45,6 +47,7 @@ pub struct Reached {
     pub lookups: Vec<((usize, String), u32)>,
     /// When the same lookups may first lead elsewhere, because of the [time](Querier::set_time).
     pub until: Option<i64>,
+    pub near_limit: Option<NearLimit>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -90,7 +93,23 @@ impl Querier {
         limits: Limits,
         mut lookup: impl FnMut(usize, &str, &mut dyn FnMut(&str)),
     ) -> Result<Reached, LimitError> {
-        Search::new(limits, &mut lookup, None).run(self, plan)
+        Search::new(limits, &mut lookup, None).run(self, plan, |_| true)
+    }
+
+    /// As [`Querier::reach`], but it [fails the subscriptions](Querier::fail_subscription) that are too large. It then starts again, and
+    /// so may ask for a lookup more than once.
+    pub fn reach_within_limits(
+        &mut self,
+        plan: &Plan,
+        limits: Limits,
+        mut lookup: impl FnMut(usize, &str, &mut dyn FnMut(&str)),
+    ) -> Result<Reached, LimitError> {
+        loop {
+            match self.reach(plan, limits, &mut lookup) {
+                Err(error) if self.fail_subscription(&error) => {}
+                outcome => return outcome,
+            }
+        }
     }
 
     /// What some `rows` of a lookup lead to, counting only the paths through them. `paths` lead to the lookup itself.
@@ -160,18 +179,20 @@ impl Querier {
         mut lookup: impl FnMut(usize, &str, &mut dyn FnMut(&str)),
     ) -> Result<Vec<Explanation>, LimitError> {
         let mut reasons = Vec::new();
-        let mut search = Search::new(limits, &mut lookup, Some(&mut reasons));
-        self.walks(plan, self.clock().as_ref())
-            .filter(|walk| is_wanted(walk.grant.definition))
-            .try_for_each(|walk| search.walk(&walk))?;
+        Search::new(limits, &mut lookup, Some(&mut reasons)).run(self, plan, is_wanted)?;
         reasons.sort_by(|a, b| (a.definition, &a.parameters).cmp(&(b.definition, &b.parameters)));
         Ok(reasons)
     }
 
+    /// The default streams come first, so that no subscription can take them over a limit.
     fn walks<'a>(&'a self, plan: &'a Plan, clock: Option<&'a Clock>) -> impl Iterator<Item = Walk<'a>> {
-        self.active(plan).flat_map(move |active| {
+        let passes = [true].into_iter().chain(self.has_subscriptions().then_some(false));
+        let streams =
+            passes.flat_map(move |defaults| self.active(plan).map(move |active| (active, defaults)));
+        streams.flat_map(move |(active, defaults)| {
             let (stream, grants) = (active.name, &active.stream.grants);
-            active.instances().flat_map(move |instance| {
+            let is_due = move |it: &Instance| matches!(it.reference, Reference::Default(_)) == defaults;
+            active.instances().filter(is_due).flat_map(move |instance| {
                 grants.iter().map(move |grant| self.walk(plan, stream, grant, instance, clock))
             })
         })

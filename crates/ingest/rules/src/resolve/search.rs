@@ -8,6 +8,7 @@ use bucketsync_model::Value;
 
 use super::inner::{Results, Verdict};
 use super::limits::{BYTES_PER_STEP, LimitError, Limits, POSITION_BYTES, REFERENCE_BYTES};
+use super::usage::Usage;
 use super::walk::{Frame, Walk, frames, trail};
 use super::{Bucket, Explanation, Reached};
 use crate::encode::{MAX_PARAMETER_BYTES, UNKNOWN_ROW, read_tuple};
@@ -34,6 +35,8 @@ pub(crate) struct Search<'a> {
     pub(super) looked_up: BTreeMap<BucketRef, (Rc<BTreeSet<String>>, u32)>,
     /// How many of those are second looks, under another spelling. They do not count towards the limit.
     second_looks: usize,
+    /// The most rows that one lookup has had.
+    largest_lookup: usize,
     /// How many paths the one being followed stands for.
     pub(super) weight: u32,
     /// The keys that the current walk has followed from its [`fresh_start`], each with the further paths that came to it.
@@ -59,6 +62,7 @@ impl<'a> Search<'a> {
             lookup,
             looked_up: BTreeMap::new(),
             second_looks: 0,
+            largest_lookup: 0,
             weight: 1,
             repeats: BTreeMap::new(),
             found: Found::new(),
@@ -69,10 +73,22 @@ impl<'a> Search<'a> {
         }
     }
 
-    pub(super) fn run(mut self, querier: &Querier, plan: &Plan) -> Result<Reached, LimitError> {
-        let clock = querier.clock();
-        querier.walks(plan, clock.as_ref()).try_for_each(|walk| self.walk(&walk))?;
-        Ok(self.finish(clock.as_ref()))
+    /// Follows the queries that give out buckets of the wanted definitions.
+    pub(super) fn run(
+        mut self,
+        querier: &Querier,
+        plan: &Plan,
+        is_wanted: impl Fn(usize) -> bool,
+    ) -> Result<Reached, LimitError> {
+        let (clock, mut usage) = (querier.clock(), Usage::default());
+        for walk in querier.walks(plan, clock.as_ref()).filter(|walk| is_wanted(walk.grant.definition)) {
+            let outcome = self.walk(&walk);
+            let (buckets, lookups) =
+                (self.found.len() - self.uncounted, self.looked_up.len().saturating_sub(self.second_looks));
+            usage.note(&walk, [buckets, lookups, self.bytes, self.steps, self.largest_lookup]);
+            outcome.map_err(|error| usage.blame(error))?;
+        }
+        Ok(Reached { near_limit: usage.near_limit(self.limits), ..self.finish(clock.as_ref()) })
     }
 
     pub(super) fn finish(self, clock: Option<&Clock>) -> Reached {
@@ -88,6 +104,7 @@ impl<'a> Search<'a> {
             buckets: self.found.into_iter().map(bucket).collect(),
             lookups: lookups.filter(|(_, paths)| *paths > 0).collect(),
             until: clock.map(Clock::until).filter(|until| *until < i64::MAX),
+            near_limit: None,
         }
     }
 
@@ -102,12 +119,13 @@ impl<'a> Search<'a> {
         let (Some((step, definition)), before) = (walk.fresh_start, (self.steps, self.weight)) else {
             return Ok(());
         };
-        for (key, paths) in std::mem::take(&mut self.repeats).into_iter().filter(|(_, paths)| *paths > 0) {
+        let mut repeats = std::mem::take(&mut self.repeats).into_iter().filter(|(_, paths)| *paths > 0);
+        let outcome = repeats.try_for_each(|(key, paths)| {
             (self.steps, self.weight) = (0, paths);
-            self.follow_rows(walk, step, &(definition, key), None)?;
-        }
+            self.follow_rows(walk, step, &(definition, key), None)
+        });
         (self.steps, self.weight) = before;
-        Ok(())
+        outcome
     }
 
     /// Notes a path to a walk's [`fresh_start`]. Returns whether an earlier one had the same key.
@@ -133,7 +151,7 @@ impl<'a> Search<'a> {
 
     pub(super) fn spend(&mut self, walk: &Walk, steps: usize) -> Result<(), LimitError> {
         self.steps += steps;
-        walk.check(self.steps, self.limits.most_steps(), "steps to work out buckets")
+        walk.check(self.steps, self.limits.most_steps(), LimitError::STEPS)
     }
 
     fn keep(&mut self, walk: &Walk, bytes: usize) -> Result<(), LimitError> {
@@ -346,7 +364,7 @@ impl<'a> Search<'a> {
         }
         self.keep(walk, bucket.1.len())?;
         let limit = self.limits.lookup_results;
-        walk.check(self.looked_up.len() + 1 - self.second_looks, limit, "lookups")?;
+        walk.check(self.looked_up.len() + 1 - self.second_looks, limit, LimitError::LOOKUPS)?;
         let (mut rows, mut steps, steps_left) = (BTreeSet::new(), 0, self.limits.most_steps() - self.steps);
         (self.lookup)(bucket.0, &bucket.1, &mut |row| {
             if rows.len() <= limit && steps <= steps_left && rows.insert(row.to_owned()) {
@@ -354,7 +372,8 @@ impl<'a> Search<'a> {
             }
         });
         self.spend(walk, steps)?;
-        walk.check(rows.len(), limit, "results from one lookup")?;
+        self.largest_lookup = self.largest_lookup.max(rows.len());
+        walk.check(rows.len(), limit, LimitError::RESULTS)?;
         Ok(self.looked_up.entry(bucket.clone()).or_insert((Rc::new(rows), 0)).0.clone())
     }
 
@@ -390,7 +409,7 @@ impl<'a> Search<'a> {
                 });
             }
         }
-        walk.check(self.found.len() - self.uncounted, self.limits.buckets, "buckets")?;
+        walk.check(self.found.len() - self.uncounted, self.limits.buckets, LimitError::BUCKETS)?;
         self.keep(walk, bytes)
     }
 }

@@ -214,6 +214,10 @@ impl Walk<'_> {
     }
 
     pub(super) fn check(&self, count: usize, limit: usize, what: &'static str) -> Result<(), LimitError> {
-        if count > limit { Err(LimitError { stream: self.stream.to_owned(), limit, what }) } else { Ok(()) }
+        if count <= limit {
+            return Ok(());
+        }
+        let (stream, line) = (self.stream.to_owned(), self.grant.origin.line);
+        Err(LimitError { stream, line, limit, what, subscription: None, stopped_at: None })
     }
 }

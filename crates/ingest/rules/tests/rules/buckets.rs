@@ -202,7 +202,7 @@ fn limits_count_distinct_results_of_this_user_and_name_the_stream() {
     assert_eq!(within("ada", 20, 20).unwrap().len(), 20);
     assert_eq!(
         within("ada", 19, 20).unwrap_err().to_string(),
-        "stream `b` takes this user over the limit of 19 buckets"
+        "stream `b` takes this user over the limit of 19 buckets, by the query on line 1"
     );
     assert_eq!(within("bo", 5000, 1999).unwrap_err().what, "results from one lookup");
 }

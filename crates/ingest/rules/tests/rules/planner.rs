@@ -61,6 +61,17 @@ fn nested_subqueries_start_from_the_user() {
 }
 
 #[test]
+fn a_table_that_the_user_narrows_without_an_equality_is_read_before_the_others() {
+    let query = "SELECT * FROM tasks WHERE project IN (SELECT id FROM projects WHERE org IN
+                 (SELECT org FROM blocks WHERE path LIKE auth.parameter('block') || '.%'))";
+    let mut world = World::of(&stream(query), tables());
+    world.fill(json!({"blocks": [{"org": 7, "path": "a.1"}, {"org": 8, "path": "b.1"}]}));
+    let request = json!({"claims": {"block": "a"}});
+    assert_eq!(world.resolve_within(&request, LIMITS).err(), None);
+    assert_eq!(world.ids(&request), "7");
+}
+
+#[test]
 fn joins_start_from_the_user_in_every_order() {
     for (user, shared) in OF_THE_USER.into_iter().cartesian_product(SHARED) {
         let tests = [user, shared, "projects.org = members.org", "tasks.project = projects.id"];

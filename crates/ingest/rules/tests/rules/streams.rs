@@ -165,7 +165,7 @@ fn a_bucket_is_listed_once_with_all_of_its_subscriptions() {
     use Reference::{Default, Sub};
     assert_eq!(
         found,
-        [("[]", 3, &[Default(0)][..]), ("[1]", 2, &[Sub(1), Default(2)]), ("[3]", 0, &[Sub(1), Sub(2)])]
+        [("[]", 3, &[Default(0)][..]), ("[1]", 2, &[Default(2), Sub(1)]), ("[3]", 0, &[Sub(1), Sub(2)])]
     );
 }
 
@@ -329,4 +329,30 @@ fn a_claim_that_is_text_is_ordered_as_the_number_that_it_spells() {
             [json!(1), json!("1"), json!("guest"), json!("5x"), json!("inf"), json!(""), json!([9])];
         assert_eq!(too_low.map(ids), [""; 7], "{condition}");
     }
+}
+
+#[test]
+fn subscriptions_give_way_to_default_streams_and_fail_in_a_bounded_number_of_searches() {
+    let config = "config: {edition: 3}
+streams:
+  asked: {query: \"SELECT * FROM items WHERE list = subscription.parameter('list')\"}
+  mine: {auto_subscribe: true, query: SELECT * FROM lists WHERE org IN (SELECT org FROM members WHERE who = auth.user_id())}";
+    let world = World::of(config, tables());
+    let subscriptions = Vec::from_iter((0..1000).map(|list| json!(["asked", {"list": list}])));
+    let request = json!({"claims": {"sub": "ada"}, "subscriptions": subscriptions});
+    let (mut querier, mut searches) = (world.querier(&request), 0);
+    let limits = Limits { buckets: 100, ..Limits::default() };
+    let reached = querier.reach_within_limits(&world.plan, limits, |definition, key, visit| {
+        searches += 1;
+        world.lookup()(definition, key, visit);
+    });
+    let buckets = reached.unwrap().buckets;
+    assert_eq!(buckets.iter().filter(|it| it.references == [Reference::Default(1)]).count(), 2);
+    assert_eq!((buckets.len(), querier.streams(&world.plan)[0].errors.len(), searches), (100, 902, 10));
+
+    let limits = Limits { buckets: 1, ..limits };
+    assert_eq!(
+        world.querier(&request).reach_within_limits(&world.plan, limits, world.lookup()).unwrap_err().stream,
+        "mine"
+    );
 }

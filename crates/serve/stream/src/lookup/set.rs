@@ -153,7 +153,7 @@ impl LookupSet {
                     }
                 };
                 let reached = scope.querier.reach_through(&scope.rules.plan, limits, through, rows, read);
-                let (true, Ok(Some(Reached { buckets, lookups, until }))) = (is_read?, reached) else {
+                let (true, Ok(Some(Reached { buckets, lookups, until, .. }))) = (is_read?, reached) else {
                     return Ok(None);
                 };
                 for ((definition, key), paths) in lookups {
