@@ -8,7 +8,7 @@ use bucketsync_ingest::extension::{
     Result, RowMessage, RowRecord, Rules, SourceWriter, SyncedTable, assume_loss, stored_table,
 };
 use bucketsync_postgres_api::{Error, Field, Relation};
-use bucketsync_row_index::{Key, TableId};
+use bucketsync_row_index::TableId;
 
 /// Removes the row that `row` updates or deletes. The table must be due for a repair, or parked.
 pub fn supersede(
@@ -24,13 +24,12 @@ pub fn supersede(
     let table = stored_table(writer, id);
     let text = |field| if let Field::Text(text) = field { Some(text) } else { None };
     let values = tuple.fields().map(|field| field.map(text)).collect::<Result<Vec<_>, Error>>()?;
-    let (name, seed) = (table.name.name.clone(), writer.state().seed);
+    let (name, seed, order) = (table.name.name.clone(), writer.state().seed, table.record_order);
     let Some(identities) = identities(table, relation, &values) else {
         assume_loss(writer);
         return Ok(());
     };
-    for identity in identities {
-        let key = Key::record(id, seed, &identity);
+    for key in identities.iter().flat_map(|it| order.places(order.key(id, seed, it))) {
         let stored = writer.get(key)?;
         writer.remove(rules, &name, key, &RowRecord::decode(&stored)?)?;
     }

@@ -2,6 +2,13 @@
 //!
 //! Each key is stored as its distance from the one before, so keys may come in any order but are short only when they
 //! ascend. An empty value removes its key. Outside the log, a block is framed by its length and a hash.
+//!
+//! | Its key's sort key, and the one before | A key is stored as |
+//! | --- | --- |
+//! | Both are 0 | The distance, in two varints |
+//! | Only the one before is | [`ESCAPE`], and the key whole |
+//! | They ascend within a table | One more than their distance, and the row's 12 bytes |
+//! | Otherwise | 0, and the key whole |
 
 use std::io::{self, Write};
 use std::ops::Range;
@@ -14,15 +21,18 @@ use crate::key::Key;
 /// Covers blocks, and every file of the index.
 pub const FORMAT: u8 = 2;
 const FRAME_BYTES: usize = 12;
+/// No varint is spelt so.
+const ESCAPE: [u8; 2] = [0x80, 0];
+const ROW_BYTES: usize = 12;
 
 pub struct Builder {
     bytes: Vec<u8>,
-    last: u128,
+    last: Key,
 }
 
 impl Default for Builder {
     fn default() -> Self {
-        Self { bytes: vec![FORMAT], last: 0 }
+        Self { bytes: vec![FORMAT], last: Key::default() }
     }
 }
 
@@ -35,9 +45,18 @@ impl Builder {
     /// All of an entry but for its value.
     #[inline]
     fn put_head(&mut self, key: Key, len: usize) {
-        let distance = key.bits().wrapping_sub(std::mem::replace(&mut self.last, key.bits()));
-        put_varint(&mut self.bytes, (distance >> 64) as u64);
-        put_varint(&mut self.bytes, distance as u64);
+        let last = std::mem::replace(&mut self.last, key);
+        if last.sort_key() == 0 && key.sort_key() == 0 {
+            let distance = key.bits().wrapping_sub(last.bits());
+            put_varint(&mut self.bytes, (distance >> 64) as u64);
+            put_varint(&mut self.bytes, distance as u64);
+        } else if (1..=key.sort_key()).contains(&last.sort_key()) && above_row(key) == above_row(last) {
+            put_varint(&mut self.bytes, key.sort_key() - last.sort_key() + 1);
+            self.bytes.extend_from_slice(&key.bits().to_le_bytes()[..ROW_BYTES]);
+        } else {
+            self.bytes.extend_from_slice(if last.sort_key() == 0 { &ESCAPE } else { &[0] });
+            self.bytes.extend_from_slice(&key.to_bytes());
+        }
         put_varint(&mut self.bytes, len as u64);
     }
 
@@ -51,7 +70,7 @@ impl Builder {
 
     pub fn clear(&mut self) {
         self.bytes.truncate(1);
-        self.last = 0;
+        self.last = Key::default();
     }
 
     pub fn finish(self) -> Vec<u8> {
@@ -63,7 +82,7 @@ impl Builder {
 #[derive(Default)]
 pub struct Entries<B> {
     block: B,
-    key: u128,
+    key: Key,
     /// The next entry starts at its end.
     value: Range<usize>,
     has_begun: bool,
@@ -72,15 +91,15 @@ pub struct Entries<B> {
 impl<B: AsRef<[u8]>> Entries<B> {
     pub fn new(block: B) -> Result<Self, Malformed> {
         match block.as_ref().first() {
-            None => Ok(Self { block, key: 0, value: 0..0, has_begun: false }),
-            Some(&FORMAT) => Ok(Self { block, key: 0, value: 1..1, has_begun: false }),
+            None => Ok(Self { block, key: Key::default(), value: 0..0, has_begun: false }),
+            Some(&FORMAT) => Ok(Self { block, key: Key::default(), value: 1..1, has_begun: false }),
             Some(_) => Err(Malformed("a block has an unknown format")),
         }
     }
 
     /// Of a part of a block, which starts just after the entry for `key`.
     pub fn after(key: Key, part: B) -> Self {
-        Self { block: part, key: key.bits(), value: 0..0, has_begun: false }
+        Self { block: part, key, value: 0..0, has_begun: false }
     }
 
     /// Where the next entry starts.
@@ -96,11 +115,11 @@ impl<B: AsRef<[u8]>> Entries<B> {
         if reader.is_empty() {
             return Ok(None);
         }
-        self.key = self.key.wrapping_add(u128::from(reader.varint()?) << 64 | u128::from(reader.varint()?));
+        self.key = read_key(&mut reader, self.key)?;
         let len = reader.bytes()?.len();
         let end = block.len() - reader.0.len();
         (self.value, self.has_begun) = (end - len..end, true);
-        Ok(Some(Key::from_bits(self.key)))
+        Ok(Some(self.key))
     }
 
     pub fn value(&self) -> &[u8] {
@@ -109,19 +128,42 @@ impl<B: AsRef<[u8]>> Entries<B> {
 
     /// In a block whose keys ascend, moves on to `key` and returns its value. It never moves back.
     pub fn seek(&mut self, key: Key) -> Result<Option<&[u8]>, Malformed> {
-        while !self.has_begun || self.key < key.bits() {
+        while !self.has_begun || self.key < key {
             if self.advance()?.is_none() {
                 return Ok(None);
             }
         }
-        Ok((self.key == key.bits()).then(|| self.value()))
+        Ok((self.key == key).then(|| self.value()))
     }
 
     /// Of the block in `framed`, which must be exactly one frame.
     pub fn framed(framed: B) -> Result<Self, Malformed> {
         let start = FRAME_BYTES + Entries::new(unframe(framed.as_ref())?)?.value.end;
-        Ok(Self { block: framed, key: 0, value: start..start, has_begun: false })
+        Ok(Self { block: framed, key: Key::default(), value: start..start, has_begun: false })
     }
+}
+
+/// The kind and the table.
+fn above_row(key: Key) -> u128 {
+    key.bits() >> (8 * ROW_BYTES) << (8 * ROW_BYTES)
+}
+
+#[inline(always)]
+fn read_key(reader: &mut Reader, last: Key) -> Result<Key, Malformed> {
+    if last.sort_key() != 0 {
+        let Some(distance) = reader.varint()?.checked_sub(1) else { return Key::read(reader) };
+        let row = u128::from(reader.u64()?) | u128::from(reader.u32()?) << 64;
+        return Ok(
+            Key::from_bits(above_row(last) | row).with_sort_key(last.sort_key().wrapping_add(distance))
+        );
+    }
+    if let Some(rest) = reader.0.strip_prefix(&ESCAPE) {
+        reader.0 = rest;
+        return Key::read(reader);
+    }
+    Ok(Key::from_bits(
+        last.bits().wrapping_add(u128::from(reader.varint()?) << 64 | u128::from(reader.varint()?)),
+    ))
 }
 
 /// Returns the bytes written.

@@ -13,12 +13,12 @@ use super::block::Builder;
 use crate::key::Key;
 
 /// An item is a key, the room for its value, the value's length, and that room.
-const HEADER_BYTES: usize = 24;
+const HEADER_BYTES: usize = 32;
 /// In place of the length of a value that has outgrown its room, and moved.
 const MOVED: u32 = u32::MAX;
 /// What a key takes in the table, at its emptiest.
 const SLOT_BYTES_PER_KEY: usize = 16;
-const BYTES_PER_ORDERED_KEY: usize = 32;
+const BYTES_PER_ORDERED_KEY: usize = 48;
 const LEAST_SLOTS: usize = 16;
 /// No memory is kept ready for larger items.
 const MOST_USUAL_ITEM_BYTES: usize = 64 << 10;
@@ -54,7 +54,7 @@ impl Buffer {
     }
 
     fn hash(&self, key: Key) -> u32 {
-        (self.hasher.hash_one(key.bits()) >> 32) as u32 | 1
+        (self.hasher.hash_one(key.fingerprint()) >> 32) as u32 | 1
     }
 
     fn home(&self, hash: u32) -> usize {
@@ -81,15 +81,12 @@ impl Buffer {
     fn header(&self, item: usize) -> (Key, u32, u32) {
         let header: &[u8; HEADER_BYTES] = self.items[item..].first_chunk().expect("an item has a header");
         let word = |at: usize| u32::from_le_bytes(*header[at..].first_chunk().expect("it is in the header"));
-        (
-            Key::from_bits(u128::from_le_bytes(*header.first_chunk().expect("it is in the header"))),
-            word(16),
-            word(20),
-        )
+        let key = std::array::from_fn(|nth| u64::from_le_bytes(header.as_chunks().0[nth]));
+        (Key::from_words(key), word(24), word(28))
     }
 
     fn set_len(&mut self, item: usize, len: u32) {
-        self.items[item + 20..item + HEADER_BYTES].copy_from_slice(&len.to_le_bytes());
+        self.items[item + 28..item + HEADER_BYTES].copy_from_slice(&len.to_le_bytes());
     }
 
     fn grow(&mut self) {
@@ -121,7 +118,7 @@ impl Buffer {
         }
         assert!(self.items.len() + value.len() < MOVED as usize / 2, "a buffer is emptied long before this");
         self.slots[place] = Slot { hash, item: self.items.len() as u32 };
-        self.items.extend_from_slice(&key.bits().to_le_bytes());
+        self.items.extend_from_slice(key.to_words().map(u64::to_le_bytes).as_flattened());
         self.items.extend_from_slice([len.to_le_bytes(); 2].as_flattened());
         self.items.extend_from_slice(value);
     }

@@ -1,7 +1,7 @@
 //! Which block of a segment may hold a key. Each block has a *fence*: its last key, and where it ends.
 //!
-//! Each step of a binary search through them would miss the processor's cache. But most keys are hashes, and the rest are
-//! mostly consecutive. So a search finds its page, and then guesses from the key's value, which is seldom wrong by more than
+//! Each step of a binary search through them would miss the processor's cache. But most keys are spread evenly
+//! over a page. So a search finds its page, and then guesses from the key's value, which is seldom wrong by more than
 //! a cache line.
 
 use std::ops::{Range, RangeInclusive};
@@ -15,18 +15,13 @@ use crate::key::Key;
 
 /// A page takes about 3 kB in the file, and no chunk lies across two.
 pub const PAGE_FENCES: usize = 4 * CHUNK_BLOCKS;
+/// A guess that is wrong by more blocks than this is followed by a binary search.
+const NEAR: usize = 2;
 
-/// The key is in halves, so that the whole takes 24 bytes and not 32.
 #[derive(Clone, Copy)]
 struct Fence {
-    key: [u64; 2],
+    key: Key,
     end: u64,
-}
-
-impl Fence {
-    fn key(&self) -> Key {
-        Key::from_bits(u128::from(self.key[0]) << 64 | u128::from(self.key[1]))
-    }
 }
 
 /// Where the pages are. In the file, all fences together are one block.
@@ -102,9 +97,9 @@ impl FencesOutline {
         let (mut entries, mut fences) = (Entries::after(below, bytes), Vec::with_capacity(PAGE_FENCES));
         while let Some(key) = entries.advance()? {
             let end = Reader(entries.value()).varint()?;
-            fences.push(Fence { key: [(key.bits() >> 64) as u64, key.bits() as u64], end });
+            fences.push(Fence { key, end });
         }
-        match (fences.first().map(Fence::key), fences.last().map(Fence::key)) {
+        match (fences.first().map(|it| it.key), fences.last().map(|it| it.key)) {
             (Some(first), Some(last)) if last == self.last_keys[page] => {
                 Ok(Fences { first_block: page * PAGE_FENCES, start, keys: [first, last], all: fences.into() })
             }
@@ -136,7 +131,7 @@ impl Fences {
     }
 
     pub fn last_key(&self, block: usize) -> Key {
-        self.all[block - self.first_block].key()
+        self.all[block - self.first_block].key
     }
 
     /// Where those of these blocks are that it has.
@@ -150,13 +145,18 @@ impl Fences {
 
     /// The first block whose last key is not below `key`, or else the last.
     pub fn block_of(&self, key: Key) -> usize {
-        self.first_block + self.all.partition_point(|fence| fence.key() < key).min(self.all.len() - 1)
+        self.first_block + self.all.partition_point(|fence| fence.key < key).min(self.all.len() - 1)
     }
 
     /// A block near the key's. It reads no fence.
     pub fn guess(&self, key: Key) -> usize {
-        let [first, last] = self.keys.map(Key::bits);
-        let (offset, width) = (key.bits().clamp(first, last) - first, last - first);
+        let [first, last, key] =
+            [self.keys[0], self.keys[1], key.clamp(self.keys[0], self.keys[1])].map(Key::to_words);
+        // The two highest words in which they may differ.
+        let skipped = usize::from(first[0] == last[0]);
+        let [first, last, key] =
+            [first, last, key].map(|it| u128::from(it[skipped]) << 64 | u128::from(it[skipped + 1]));
+        let (offset, width) = (key - first, last - first);
         // Only the highest bits count, so that the product fits a word.
         let shift = 96u32.saturating_sub(width.leading_zeros());
         let nth = (offset >> shift) as u64 * self.all.len() as u64 / ((width >> shift) as u64 + 1);
@@ -171,9 +171,12 @@ impl Fences {
 
     /// As [`Fences::block_of`], for a key of this page.
     pub fn block_near(&self, key: Key, guess: usize) -> usize {
-        let mut nth = guess - self.first_block;
-        nth -= self.all[..nth].iter().rev().take_while(|fence| fence.key() >= key).count();
-        self.first_block + nth + self.all[nth..].iter().take_while(|fence| fence.key() < key).count()
+        let nth = guess - self.first_block;
+        let (start, end) = (nth.saturating_sub(NEAR), (nth + NEAR).min(self.all.len() - 1));
+        if start > 0 && self.all[start - 1].key >= key || self.all[end].key < key {
+            return self.block_of(key);
+        }
+        self.first_block + start + self.all[start..end].iter().take_while(|fence| fence.key < key).count()
     }
 }
 
@@ -184,22 +187,28 @@ mod tests {
     use super::*;
     use crate::block::Builder;
 
+    fn any_key() -> impl Strategy<Value = Key> {
+        let bits = prop_oneof![0..3000u128, 0..1u128 << 97, 0..1u128 << 126];
+        let sort_key = prop_oneof![Just(0), 0..9u64, any::<u64>(), Just(u64::MAX)];
+        (bits, sort_key).prop_map(|(bits, sort_key)| Key::from_bits(bits).with_sort_key(sort_key))
+    }
+
     proptest! {
         #[test]
         fn a_guess_leads_where_a_binary_search_does(
-            keys in prop::collection::btree_set(prop_oneof![0..3000u128, any::<u128>()], 0..900),
-            others in prop::collection::vec(prop_oneof![0..3000u128, any::<u128>(), Just(u128::MAX)], 50),
+            keys in prop::collection::btree_set(any_key(), 0..900),
+            others in prop::collection::vec(prop_oneof![any_key(), Just(*Key::ALL.end())], 50),
         ) {
             let (mut block, mut encoded) = (Builder::default(), Vec::new());
             for (&key, end) in keys.iter().zip(1..) {
                 let mut value = Vec::new();
                 put_varint(&mut value, end);
-                block.put(Key::from_bits(key), &value);
+                block.put(key, &value);
             }
             FencesOutline::of_block(block.bytes(), 0).unwrap().encode(&mut encoded);
             let outline = FencesOutline::decode(&mut Reader(&encoded)).unwrap();
-            for key in keys.iter().chain(&others).map(|&key| Key::from_bits(key)) {
-                let (page, expected) = (outline.page_of(key), keys.range(..key.bits()).count());
+            for &key in keys.iter().chain(&others) {
+                let (page, expected) = (outline.page_of(key), keys.range(..key).count());
                 prop_assert_eq!(page == outline.last_keys.len(), expected == keys.len());
                 if expected < keys.len() {
                     let Span { offset, len, .. } = outline.span(page);

@@ -1,6 +1,6 @@
 //! Keeps the records that change most often, when the index is too large for memory.
 //!
-//! Keys are hashes, so busy rows are spread over all blocks, and caching blocks would keep mostly idle ones. This cache
+//! Where ids are random, busy rows are spread over all blocks, and caching blocks would keep mostly idle ones. This cache
 //! is fed by what the log writes, and so is warm on a follower too, and by what the stream looks up. It lies between the
 //! buffers and the runs: a buffer's records enter it before they leave the buffer.
 
@@ -21,7 +21,7 @@ const SET_BYTES: usize = 2048;
 /// A record starts no further into its set than this, and moves to the front when it is written again. So rows that are
 /// written once, as by a copy, displace only the last quarter.
 const PROBATION: usize = SET_BYTES * 3 / 4;
-/// An entry is its value's length, its key and its value.
+/// An entry is its value's length, its key's fingerprint and its value.
 const HEADER_BYTES: usize = 17;
 
 pub struct HotRecords {
@@ -102,14 +102,14 @@ impl HotRecords {
         }
         set.truncate(boundary(set, SET_BYTES - HEADER_BYTES - value.len()));
         set.reserve_exact(SET_BYTES - set.len());
-        [&[len][..], &key.bits().to_le_bytes(), value]
+        [&[len][..], &key.fingerprint().to_le_bytes(), value]
             .into_iter()
             .for_each(|part| set.extend_from_slice(part));
         set[place..].rotate_right(HEADER_BYTES + value.len());
     }
 
     fn set(&self, key: Key) -> &Mutex<Vec<u8>> {
-        &self.sets[(xxh3_64(&key.bits().to_le_bytes()) % self.sets.len() as u64) as usize]
+        &self.sets[(xxh3_64(&key.fingerprint().to_le_bytes()) % self.sets.len() as u64) as usize]
     }
 }
 
@@ -119,7 +119,7 @@ fn entries(set: &[u8]) -> impl Iterator<Item = Range<usize>> {
 }
 
 fn find(set: &[u8], key: Key) -> Option<Range<usize>> {
-    entries(set).find(|entry| set[entry.start + 1..].first_chunk() == Some(&key.bits().to_le_bytes()))
+    entries(set).find(|entry| set[entry.start + 1..].first_chunk() == Some(&key.fingerprint().to_le_bytes()))
 }
 
 /// The end of the last entry that is within `limit`.

@@ -20,6 +20,7 @@ mod residency;
 mod run;
 mod scratch;
 mod segment;
+mod sort_key;
 mod sweep;
 #[cfg(test)]
 mod tests;
@@ -486,6 +487,18 @@ impl RowIndex {
         let spans =
             runs.iter().flat_map(|run| run.within(keys)).map(|it| it.trailer.outline.blocks_around(keys));
         spans.map(|span| span.end - span.start).sum()
+    }
+
+    /// Cuts these keys into at most so many ranges, with about as much of the files in each. It reads nothing.
+    pub fn split(&self, keys: &RangeInclusive<Key>, parts: usize) -> Vec<RangeInclusive<Key>> {
+        let runs = self.tree.layers.read().runs.clone();
+        let sample =
+            runs.iter().flat_map(|run| run.within(keys)).flat_map(|it| &it.trailer.outline.last_keys);
+        let sample = sample.filter(|key| keys.contains(key)).sorted_unstable().collect_vec();
+        let ends = (1..parts).filter_map(|part| sample.get(sample.len() * part / parts).copied());
+        let mut start = *keys.start();
+        let part = |&end: &Key| std::mem::replace(&mut start, end.checked_next().unwrap_or(end))..=end;
+        ends.chain([keys.end()]).dedup().map(part).collect()
     }
 
     /// Has the disk start on that part of the files.

@@ -58,14 +58,14 @@ impl Sweep {
         let next = self.next?;
         Some(match self.unchanged.front().map(|segment| *segment.keys().start()) {
             Some(first) if first == next => Step::Keep(self.unchanged.pop_front()?),
-            Some(first) => Step::Write(next..=Key::from_bits(first.bits() - 1)),
+            Some(first) => Step::Write(next..=first.previous()),
             None => Step::Write(next..=*Key::ALL.end()),
         })
     }
 
     /// The new run now has every key up to `reached`. Takes the segments out of `runs` that are no longer needed.
     pub fn advance(&mut self, reached: Key, runs: &mut [Run]) {
-        self.next = reached.bits().checked_add(1).map(Key::from_bits);
+        self.next = reached.checked_next();
         let mut needed_from = self.next;
         for run in runs.iter_mut().rev() {
             run.segments.retain(|segment| needed_from.is_some_and(|key| key <= *segment.keys().end()));

@@ -180,14 +180,15 @@ impl Tree {
 
     /// Replaces everything with a copy of these runs. No buffer may be frozen.
     pub fn replace(&self, index: u64, runs: &[Run]) -> Result<(), IndexError> {
-        let (mut copy, mut next) = (Run { id: self.take_number(), segments: Vec::new() }, Some(0));
+        let (mut copy, mut next) =
+            (Run { id: self.take_number(), segments: Vec::new() }, Some(*Key::ALL.start()));
         while let Some(first) = next {
-            let written = self.write_merged(runs, Key::from_bits(first)..=*Key::ALL.end(), Depth::Oldest);
+            let written = self.write_merged(runs, first..=*Key::ALL.end(), Depth::Oldest);
             let discard =
                 |_: &_| copy.listings().for_each(|it| _ = self.dir.remove(&segment_name(it.number)));
             let (segment, reached) = written.inspect_err(discard)?;
             copy.segments.extend(segment);
-            next = reached.bits().checked_add(1);
+            next = reached.checked_next();
         }
         self.adopt(index, [copy].into())
     }

@@ -81,8 +81,8 @@ impl WarmUp {
                 while let Some((key, _)) = entries.next()? {
                     keys.push(key);
                 }
-                if let Some(next) = last.bits().checked_add(1) {
-                    self.from = Key::from_bits(next);
+                if let Some(next) = last.checked_next() {
+                    self.from = next;
                     break;
                 }
             }

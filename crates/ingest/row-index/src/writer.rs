@@ -20,11 +20,11 @@ const BLOCK_BYTES: usize = 1000;
 const SIGNATURES_AT_ONCE: usize = 256;
 
 /// The smallest blocks with which trailers for this many keys fit in `bytes`, or else ones of a page. A filter takes up to
-/// 2 bytes a key, and the fences of the smallest blocks 1.7.
+/// 2 bytes a key, and the fences of the smallest blocks 2.3.
 pub fn block_bytes_within(bytes: usize, keys: u64) -> usize {
     match bytes as f64 / keys.max(1) as f64 {
-        3.7.. => BLOCK_BYTES,
-        2.9.. => 2 * BLOCK_BYTES,
+        4.3.. => BLOCK_BYTES,
+        3.2.. => 2 * BLOCK_BYTES,
         _ => 4 * BLOCK_BYTES,
     }
 }

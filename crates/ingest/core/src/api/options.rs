@@ -44,6 +44,8 @@ pub struct Options {
     pub archive_wal_bytes: Option<u64>,
     /// Only tests turn this off: to read the parameters in buckets' names, or to store a config as release 0.4.0 did.
     pub seals_names: bool,
+    /// Only tests turn this off, to keep records in the order of their hashes as release 0.4.1 did.
+    pub keeps_key_order: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -51,6 +53,7 @@ pub struct CopyMemory {
     /// The most that a first copy spends on knowing which rows have come, if that is over 32 MB. It wants 2 bytes a row.
     pub filter_bytes: usize,
     /// If a table's records take more of the row index than this, a copy spools its rows, and compares them in key order.
+    /// A larger row index also has its tables of release 0.4.1 migrated to key order.
     pub records_bytes: u64,
     /// How many of a table's keys are sorted in memory, before they go to a scratch file.
     pub seen_keys: usize,
@@ -87,8 +90,8 @@ impl Default for Options {
             largest_entry_bytes: 64 << 20,
             table_bytes_per_entry: 32 << 20,
             copy_connections: (cores / 2).clamp(1, 4),
-            // 32 MB of keys. A billion rows make 500 files.
-            copy_memory: CopyMemory { filter_bytes: 0, records_bytes: u64::MAX, seen_keys: 2 << 20 },
+            // 36 MB of keys. A billion rows make 640 files.
+            copy_memory: CopyMemory { filter_bytes: 0, records_bytes: u64::MAX, seen_keys: 3 << 19 },
             cold_table_bytes: u64::MAX,
             dry_run_bytes: 256 << 20,
             checkpoint_interval: Duration::from_millis(5),
@@ -101,6 +104,7 @@ impl Default for Options {
             standby_time: Duration::from_secs(3600),
             archive_wal_bytes: None,
             seals_names: true,
+            keeps_key_order: true,
         }
     }
 }

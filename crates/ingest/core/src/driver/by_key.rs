@@ -1,6 +1,6 @@
 //! Puts a copy's rows roughly in the order of their keys, when the table's records do not fit in memory.
 //!
-//! Keys are hashes, so rows in the source's order would each cost a read of the disk. Instead, many rows are spooled, each to
+//! The source gives rows in the order of its heap, so with random ids each would cost a read of the disk. Instead, many rows are spooled, each to
 //! the *part* of the key space that it falls in, and the parts are read back in turn. The row index is then read in order, once
 //! for each spool. To the rest of the copy, this is only a source that is slow and has another order.
 
@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bucketsync_disk::Class;
 use bucketsync_model::codec::{Reader, put_varint};
-use bucketsync_row_index::{Key, RowIndex, TableId};
+use bucketsync_row_index::{Key, RowIndex};
 use bucketsync_source_api::Tuple;
 use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
@@ -36,23 +36,16 @@ pub struct Plan {
 
 impl Plan {
     /// `None` if the records fit in `memory_bytes`. Rows that wait to be written take an eighth of that.
-    pub fn of(index: &RowIndex, table: TableId, memory_bytes: u64) -> Option<Self> {
-        let keys = table.hashed_records();
+    pub fn of(index: &RowIndex, keys: RangeInclusive<Key>, memory_bytes: u64) -> Option<Self> {
         let index_bytes = Some(index.bytes_in(&keys)).filter(|&bytes| bytes > memory_bytes)?;
         let count = index_bytes.div_ceil(PART_BYTES).min(memory_bytes / 8 / PIECE_BYTES.start()).max(2);
-        let (first, width) =
-            (keys.start().bits(), (keys.end().bits() - keys.start().bits()) / u128::from(count) + 1);
-        let part = |nth: u128| {
-            Key::from_bits(first + nth * width)
-                ..=Key::from_bits(first + (nth + 1) * width - 1).min(*keys.end())
-        };
         let piece_bytes = (memory_bytes / 8 / count).clamp(*PIECE_BYTES.start(), *PIECE_BYTES.end()) as usize;
-        Some(Self { parts: (0..count.into()).map(part).collect(), piece_bytes, index_bytes })
+        Some(Self { parts: index.split(&keys, count as usize), piece_bytes, index_bytes })
     }
 
-    /// A key that is no hash goes to the first.
+    /// A key that is below them all, as an integer is, goes to the first.
     fn part_of(&self, key: Key) -> usize {
-        self.parts.partition_point(|part| *part.end() < key)
+        self.parts.partition_point(|part| *part.end() < key).min(self.parts.len() - 1)
     }
 }
 
@@ -159,7 +152,7 @@ fn decode(piece: &[u8]) -> Option<Vec<Tuple>> {
 
 #[cfg(test)]
 mod tests {
-    use bucketsync_row_index::Changes;
+    use bucketsync_row_index::{Changes, TableId};
     use bucketsync_source_api::Field;
     use futures::TryStreamExt;
     use itertools::Itertools;
@@ -178,10 +171,11 @@ mod tests {
         index.apply(1, &changes.finish()).unwrap();
         index.flush().unwrap();
         assert!(
-            Plan::of(&index, table, 40 << 20).is_none() && Plan::of(&index, TableId(2), 1 << 20).is_none()
+            Plan::of(&index, table.hashed_records(), 40 << 20).is_none()
+                && Plan::of(&index, TableId(2).hashed_records(), 1 << 20).is_none()
         );
 
-        let plan = Arc::new(Plan::of(&index, table, 2 << 20).unwrap());
+        let plan = Arc::new(Plan::of(&index, table.hashed_records(), 2 << 20).unwrap());
         assert_eq!(plan.parts.len(), 4);
         let fill = || {
             let spool = Spool::create(plan.clone(), &index).unwrap();

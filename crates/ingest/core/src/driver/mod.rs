@@ -23,6 +23,7 @@ mod connect;
 mod feed;
 mod host;
 mod link;
+mod migration;
 mod monitor;
 mod read_ahead;
 mod reconciliation;

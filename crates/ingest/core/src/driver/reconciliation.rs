@@ -19,7 +19,7 @@ use super::arrivals::Arrivals;
 use super::by_key::{Plan, Spool};
 use super::host::{Host, blocking, blocking_chunks};
 use super::seen::{Seen, Sorted};
-use super::unchanged;
+use super::{migration, unchanged};
 use crate::index::record::RowRecord;
 use crate::reconcile::{Job, Keys, Readable, ReconciliationId, Step, TableStep};
 use crate::rows::layout::Layout;
@@ -27,6 +27,7 @@ use crate::rows::prepare::Preparer;
 use crate::shared_status::PATIENCE;
 use crate::source::SourceConnection;
 use crate::stop::{Result, Stop};
+use crate::table::RecordOrder;
 use crate::{CopyMemory, Deposed};
 
 const KEYS_PER_STEP: usize = 2048;
@@ -106,19 +107,19 @@ impl Task {
         }
         let may_use_scratch =
             |job: &Job| uses_scratch && job.readable.as_ref().is_some_and(|it| it.extent == RowScope::Whole);
-        let plan = |job: &Job| {
-            may_use_scratch(job).then(|| Plan::of(index, job.table, self.memory.records_bytes))?
+        let is_spooled = |job: &Job| {
+            may_use_scratch(job) && index.bytes_in(&job.table.hashed_records()) > self.memory.records_bytes
         };
-        let plans = jobs.iter().map(plan).collect_vec();
+        let spooled = jobs.iter().map(is_spooled).collect_vec();
         // An integer key is the row's id, so an erasure must not end before those go to files either.
         let has_many_ids = |job: &Job| {
             may_use_scratch(job) && index.bytes_in(&job.table.integer_records()) > many_keys_bytes
         };
         let last_with_files =
-            jobs.iter().zip(&plans).rposition(|(job, plan)| plan.is_some() || has_many_ids(job));
-        for (nth, (job, plan)) in jobs.iter().zip(plans).enumerate() {
+            jobs.iter().zip(&spooled).rposition(|(job, &is_spooled)| is_spooled || has_many_ids(job));
+        for (nth, (job, is_spooled)) in jobs.iter().zip(spooled).enumerate() {
             self.report_scratch(&mut reading, Some(nth) <= last_with_files).await?;
-            let read = self.read(&mut reading, job, plan);
+            let read = self.read(&mut reading, job, is_spooled);
             if let Some(outcome) = job.withdrawn.run_until_cancelled(read).await {
                 self.send(Step::Table(
                     job.table,
@@ -139,7 +140,7 @@ impl Task {
         Ok(())
     }
 
-    async fn read(&self, reading: &mut Reading<'_>, job: &Job, plan: Option<Plan>) -> Result {
+    async fn read(&self, reading: &mut Reading<'_>, job: &Job, is_spooled: bool) -> Result {
         let (id, index) = (job.table, self.preparer.index.clone());
         let extent = job.readable.as_ref().map_or(&RowScope::Whole, |readable| &readable.extent);
         let is_whole = *extent == RowScope::Whole;
@@ -148,7 +149,12 @@ impl Task {
         // A first copy has nothing to remove, and nor has a copy of some partitions.
         let mut seen = (is_whole && has_records || job.is_counted)
             .then(|| Seen::new(self.preparer.index.directory(), self.memory.seen_keys));
-        if let Some(Readable { description, layout, extent }) = &job.readable {
+        if let Some(readable @ Readable { description, layout, extent }) = &job.readable {
+            if layout.order == RecordOrder::Migrating && has_records && !matches!(extent, RowScope::Keys(_)) {
+                self.migrate(reading, job, readable).await?;
+            }
+            let keys = layout.order.hashed_records(id);
+            let plan = Plan::of(&self.preparer.index, keys, self.memory.records_bytes).filter(|_| is_spooled);
             let selection = Selection { table: description, needed: layout.needed_columns(), extent };
             let mut copy = reading.snapshot.read(&selection, self.connections).await?.err_into().boxed();
             if let RowScope::Keys(_) = extent {
@@ -170,6 +176,39 @@ impl Task {
         let parts = seen.split(id.records(), self.workers.div_ceil(4));
         try_join_all(parts.into_iter().map(|keys| self.recount(job, keys, &seen, is_whole, has_key))).await?;
         if job.is_counted { self.count_touched(job, &seen).await } else { Ok(()) }
+    }
+
+    /// Has the records of all these rows moved. The stream moves those that it writes meanwhile, so any snapshot will do.
+    async fn migrate(&self, reading: &mut Reading<'_>, job: &Job, readable: &Readable) -> Result {
+        let (index, Readable { description, layout, extent }) = (&self.preparer.index, readable);
+        self.report_scratch(reading, true).await?;
+        let selection = Selection { table: description, needed: &layout.identity_columns(), extent };
+        let mut copy = reading.snapshot.read(&selection, self.connections).await?;
+        let (mut seen, mut reported_at) =
+            (Seen::new(index.directory(), self.memory.seen_keys), Instant::now());
+        while let Some(tuples) = copy.try_next().await? {
+            let (layout, class, gate) = (layout.clone(), job.class, index.gate());
+            let add = move || {
+                class.run(|| gate.pass((2 * tuples.len() * size_of::<Key>()) as u64));
+                let keys =
+                    tuples.iter().map(|it| layout.fields(it).map(|it| migration::by_hash(layout.key(&it))));
+                keys.process_results(|keys| seen.extend(keys))?.map_err(Stop::scratch)?;
+                Ok(seen)
+            };
+            seen = blocking(&*self.host, add).await?;
+            self.show_progress(job, &mut reported_at).await?;
+        }
+        let seen = blocking(&*self.host, move || Ok(seen.sort())).await?;
+        self.send_all(job, migration::moves(index.clone(), job.table, &seen), TableStep::Moves).await
+    }
+
+    /// Shows that the copy has not stalled.
+    async fn show_progress(&self, job: &Job, reported_at: &mut Instant) -> Result {
+        if reported_at.elapsed() >= PATIENCE / 4 {
+            self.send(Step::Table(job.table, TableStep::Unchanged(0))).await?;
+            *reported_at = Instant::now();
+        }
+        Ok(())
     }
 
     /// Rows of a later snapshot are used only once the stream has noted each one that differs from the first's.
@@ -210,11 +249,7 @@ impl Task {
                 {
                     oldest.await?;
                 }
-                // It shows that the copy has not stalled.
-                if reported_at.elapsed() >= PATIENCE / 4 {
-                    self.send(Step::Table(job.table, TableStep::Unchanged(0))).await?;
-                    reported_at = Instant::now();
-                }
+                self.show_progress(job, &mut reported_at).await?;
             }
             try_join_all(adding).await?;
             let rows = spool.into_rows(index.clone(), self.host.clone(), self.workers, job.class);
@@ -323,11 +358,11 @@ impl Task {
         self.send_all(job, found, TableStep::Counts).await
     }
 
-    async fn send_all(
+    async fn send_all<T: Send + 'static>(
         &self,
         job: &Job,
-        counts: impl Iterator<Item = Result<Option<(Key, u32)>>> + Send + 'static,
-        step: fn(Vec<(Key, u32)>) -> TableStep,
+        counts: impl Iterator<Item = Result<Option<T>>> + Send + 'static,
+        step: fn(Vec<T>) -> TableStep,
     ) -> Result {
         let table = job.table;
         let mut chunks = blocking_chunks(self.host.clone(), job.class, counts, KEYS_PER_STEP).boxed();

@@ -11,7 +11,7 @@ use itertools::{Either, Itertools};
 
 use bucketsync_row_index::Key;
 
-/// 16 kB, which are read at once.
+/// 24 kB, which are read at once.
 const BLOCK_KEYS: usize = if cfg!(test) { 3 } else { 1024 };
 
 pub struct Seen {
@@ -54,7 +54,9 @@ impl Seen {
         let last_keys = self.keys.chunks(BLOCK_KEYS).filter_map(|block| block.last().copied()).collect();
         let (len, mut out) =
             (self.keys.len(), BufWriter::with_capacity(1 << 18, tempfile::tempfile_in(&self.directory)?));
-        self.keys.drain(..).try_for_each(|key| out.write_all(&key.bits().to_le_bytes()))?;
+        self.keys
+            .drain(..)
+            .try_for_each(|key| out.write_all(key.to_words().map(u64::to_le_bytes).as_flattened()))?;
         self.runs.push(Run { file: out.into_inner()?, len, last_keys }.into());
         Ok(())
     }
@@ -79,8 +81,7 @@ impl Sorted {
         let sample = sample.copied().sorted_unstable().collect_vec();
         let ends = (1..parts).filter_map(|part| sample.get(sample.len() * part / parts)).chain([all.end()]);
         let mut start = *all.start();
-        let part =
-            |&end: &Key| std::mem::replace(&mut start, Key::from_bits(end.bits().wrapping_add(1)))..=end;
+        let part = |&end: &Key| std::mem::replace(&mut start, end.checked_next().unwrap_or(end))..=end;
         ends.dedup().map(part).collect()
     }
 
@@ -109,9 +110,10 @@ impl Run {
     }
 
     fn read(&self, start: usize) -> io::Result<Vec<Key>> {
-        let mut keys = vec![[0; 16]; BLOCK_KEYS.min(self.len - start)];
-        self.file.read_exact_at(keys.as_flattened_mut(), start as u64 * 16)?;
-        Ok(keys.into_iter().map(|bytes| Key::from_bits(u128::from_le_bytes(bytes))).collect())
+        let mut keys = vec![[[0; 8]; 3]; BLOCK_KEYS.min(self.len - start)];
+        self.file
+            .read_exact_at(keys.as_flattened_mut().as_flattened_mut(), (start * size_of::<Key>()) as u64)?;
+        Ok(keys.into_iter().map(|words| Key::from_words(words.map(u64::from_le_bytes))).collect())
     }
 }
 

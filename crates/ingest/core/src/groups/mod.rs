@@ -58,13 +58,18 @@ pub struct Turn {
     pub to: Membership,
 }
 
-/// Most keys have few bytes that are not zero. Two bytes mark those, and end the entry.
+/// Most keys have few bytes that are not zero. Two bytes mark those, and end the entry. The last is the key's kind, which never is zero,
+/// so its mark is left out to say that a sort key follows. Ties then fall as they do with none.
 fn entry(values: &[u8], row: Key) -> Vec<u8> {
     let (mut entry, mut present) = (Vec::with_capacity(values.len() + 18), 0u16);
     entry.extend_from_slice(values);
-    for byte in row.to_bytes() {
+    for byte in row.bits().to_le_bytes() {
         present = present << 1 | u16::from(byte != 0);
         entry.extend((byte != 0).then_some(byte));
+    }
+    if row.sort_key() != 0 {
+        entry.extend(row.sort_key().to_le_bytes());
+        present &= !1;
     }
     entry.extend(present.to_le_bytes());
     entry
@@ -72,15 +77,19 @@ fn entry(values: &[u8], row: Key) -> Vec<u8> {
 
 fn split_entry(entry: &[u8]) -> Result<(&[u8], Key)> {
     let split = || {
-        let (mut rest, present) =
+        let (mut rest, mut present) =
             entry.split_last_chunk().map(|(rest, it)| (rest, u16::from_le_bytes(*it)))?;
-        let mut bits = 0;
+        let (mut bits, mut sort_key) = (0, 0);
+        if present & 1 == 0 {
+            (rest, sort_key) = rest.split_last_chunk().map(|(rest, it)| (rest, u64::from_le_bytes(*it)))?;
+            present |= 1;
+        }
         for place in 0..16 {
             let byte;
             (byte, rest) = if present >> place & 1 == 0 { (&0, rest) } else { rest.split_last()? };
             bits = bits << 8 | u128::from(*byte);
         }
-        Some((rest, Key::from_bits(bits)))
+        Some((rest, Key::from_bits(bits).with_sort_key(sort_key)))
     };
     Ok(split().ok_or(Malformed("a group's entry has no row"))?)
 }

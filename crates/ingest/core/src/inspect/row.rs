@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use bucketsync_model::{OpId, bucket_prefix};
-use bucketsync_row_index::{Key, TableId};
+use bucketsync_row_index::{Key, RowIndex, TableId, Value};
 use bucketsync_rules::{GroupMember, GroupPlan, Hop, Output, Role, Scratch};
 use bucketsync_source_api::{Field, RowScope, Selection, TableName, Tuple};
 use futures::TryStreamExt;
@@ -114,8 +114,7 @@ impl Inspector {
         let (active, mut buckets) = (state.configs.active_definitions(), Vec::new());
         let identity = key.iter().map(|value| Some(value.as_str())).collect_vec();
         for (id, description) in parts {
-            let record = Key::record(id, state.seed, &identity);
-            let stored = self.read(move |index| index.get(record)).await?;
+            let stored = self.record(state, id, &identity).await?;
             let record =
                 RowRecord::decode(&stored).map_err(|error| Refusal::Unavailable(error.to_string()))?;
             buckets.extend(record.outputs.iter().filter_map(|Live { place, put, .. }| {
@@ -154,6 +153,21 @@ impl Inspector {
         Ok(RowReport { table, key_columns, buckets, key, source })
     }
 
+    /// In whichever order its table is kept. A record may move between two reads, but only one way.
+    async fn record(
+        &self,
+        state: &State,
+        table: TableId,
+        identity: &[Option<&str>],
+    ) -> Result<Value, Refusal> {
+        let key = Key::sorted_record(table, state.seed, identity);
+        let read = move |index: &RowIndex| {
+            let unsorted = index.get(key.unsorted())?;
+            if unsorted.is_empty() { index.get(key) } else { Ok(unsorted) }
+        };
+        self.read(read).await
+    }
+
     /// The groups among whose first rows this one is, according to the row index.
     async fn groups_that_show(
         &self,
@@ -163,10 +177,9 @@ impl Inspector {
     ) -> Result<Vec<Key>, Refusal> {
         let (identity, mut groups) = (key.iter().map(|value| Some(value.as_str())).collect_vec(), Vec::new());
         for (id, _) in parts {
-            let record = Key::record(*id, state.seed, &identity);
-            let marks = self
-                .read(move |index| Ok(Marks::decode(RowRecord::decode(&index.get(record)?)?.marks)?))
-                .await?;
+            let stored = self.record(state, *id, &identity).await?;
+            let marks = RowRecord::decode(&stored).and_then(|it| Marks::decode(it.marks));
+            let marks = marks.map_err(|error| Refusal::Unavailable(error.to_string()))?;
             groups.extend(
                 marks.memberships.iter().filter(|it| it.standing == Standing::Shown).map(|it| it.group),
             );

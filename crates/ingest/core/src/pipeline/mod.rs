@@ -135,7 +135,7 @@ impl Pipeline {
             let connection = writer.state().place_in(listed, id);
             let vetting = Vetting::new(connection.map_or(String::new(), |nth| connections[nth].address()));
             let copies = Copies::new(options.copy_connections);
-            SourcePipeline::new(index.clone(), connection, vetting, markers, copies, options.cold_table_bytes)
+            SourcePipeline::new(index.clone(), connection, vetting, markers, copies, options)
         });
         let cluster = ClusterParts {
             recorder: Recorder::new(incarnation, bucketsync_model::Branch(rng.random()), options),

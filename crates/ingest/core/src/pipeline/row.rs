@@ -14,7 +14,7 @@ use crate::rows::outputs::Outputs;
 use crate::rows::prepare::{PreparedChange, PreparedRow, RowMessage};
 use crate::rows::rules::Rules;
 use crate::stop::Result;
-use crate::table::CopyReason;
+use crate::table::{CopyReason, RecordOrder};
 use crate::writer::SourceWriter;
 
 const UNIDENTIFIED: &str = "an update or delete did not say which row it meant; give the table a primary key with no \
@@ -184,6 +184,19 @@ impl RowWriter {
         }
         Ok(())
     }
+}
+
+/// Call it before anything else reads a change's records.
+pub fn migrate_records(writer: &mut SourceWriter, layout: &Layout, row: RowMessage) -> Result {
+    if layout.order == RecordOrder::Migrating && (row.is_insert || layout.identifies(row.old)) {
+        let change = layout.change(row.old, row.new)?;
+        change
+            .removed
+            .into_iter()
+            .chain(change.written)
+            .try_for_each(|key| writer.migrate_record(layout, key))?;
+    }
+    Ok(())
 }
 
 /// Whether the table's records are exactly those of its rows, at the stream's position.

@@ -11,7 +11,6 @@ use super::markers::Markers;
 use super::order::Clearance;
 use super::stream::StreamReader;
 use super::{ClusterParts, time};
-use crate::RowIndex;
 use crate::deploy::Proposal;
 use crate::index::overlay::EntryNumber;
 use crate::index_gc::IndexGc;
@@ -21,6 +20,7 @@ use crate::rows::keys::KeyColumns;
 use crate::rows::rules::Rules;
 use crate::stop::{Result, Stop};
 use crate::writer::SourceWriter;
+use crate::{Options, RowIndex};
 
 /// The slot is replaced once this many streams in a row could not be decoded at one position.
 const DECODING_ATTEMPTS: u32 = 3;
@@ -40,6 +40,8 @@ pub struct SourcePipeline {
     pub index: Arc<RowIndex>,
     /// Bulk changes are deferred for a table whose records take more than this.
     cold_bytes: u64,
+    /// How much of the row index fits in memory. `None` if no table is kept in key order.
+    records_bytes: Option<u64>,
     /// Where the stream last could not be decoded, and how often.
     undecodable: (Position, u32),
 }
@@ -63,7 +65,7 @@ impl SourcePipeline {
         vetting: Vetting,
         markers: Markers,
         copies: Copies,
-        cold_bytes: u64,
+        options: &Options,
     ) -> Self {
         let (schema, session, outage, actions, undecodable) = Default::default();
         Self {
@@ -76,7 +78,8 @@ impl SourcePipeline {
             outage,
             actions,
             index,
-            cold_bytes,
+            cold_bytes: options.cold_table_bytes,
+            records_bytes: options.keeps_key_order.then_some(options.copy_memory.records_bytes),
             undecodable,
         }
     }
@@ -148,6 +151,9 @@ impl SourcePipeline {
                     index_gc,
                 });
                 self.outage = None;
+                if self.records_bytes.is_none() {
+                    writer.source_mut().tables.hashes_new_tables = true;
+                }
             }
             (_, None) => unreachable!("other events come only during a session"),
             (SourceEvent::Changes(changes, arrived), Some(session)) => {
@@ -256,6 +262,7 @@ impl SourcePipeline {
             self.actions.extend(self.copies.take_outrun_tables(writer).map(SourceAction::CompleteRows));
             let started = self.copies.start_reconciliations(writer, cluster.deploys.postponed_tables());
             self.actions.extend(started.into_iter().map(SourceAction::StartReconciliation));
+            self.records_bytes.inspect(|&bytes| self.copies.start_migrations(writer, &self.index, bytes));
         }
     }
 
@@ -299,6 +306,6 @@ fn key_columns(writer: &SourceWriter, stream: &StreamReader) -> KeyColumns {
     let tables = writer.source().tables.iter().filter(|(id, _)| !stream.defers(writer, **id));
     KeyColumns::new(
         writer.state().seed,
-        tables.filter_map(|(&id, it)| Some((id, it.description.as_deref()?))),
+        tables.filter_map(|(&id, it)| Some((id, it.record_order, it.description.as_deref()?))),
     )
 }

@@ -15,7 +15,7 @@ use super::event::SourceAction;
 use super::markers::Passage;
 use super::order::{Clearance, Order};
 use super::readings::{Readings, stored_table};
-use super::row::RowWriter;
+use super::row::{RowWriter, migrate_records};
 use super::tracker::{Reading, SchemaTracker};
 use crate::RowIndex;
 use crate::delay::{BusiestTable, Delay};
@@ -447,6 +447,7 @@ impl StreamReader {
                     }
                     Reading::Follow(layout) => {
                         self.busiest.note_change(layout.table);
+                        migrate_records(writer, &layout, row)?;
                         let is_current = layouts.get(&row.table).is_some_and(|it| Arc::ptr_eq(it, &layout));
                         let prepared = prepared.take().filter(|_| is_current);
                         let is_bulk = bulk.contains(&row.table) && self.rows.trusts_inserts;

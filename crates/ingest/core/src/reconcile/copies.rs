@@ -70,6 +70,7 @@ pub struct Copies {
     pub(super) wants_marker: bool,
     /// The restart of the stream that a marker has been asked for.
     pub(super) awaited_restart: Option<Position>,
+    pub(super) migrations_checked_at: Option<Instant>,
 }
 
 /// What failed attempts to read a table mean for the next.

@@ -20,12 +20,14 @@
 //! | `reconciliation`, `touched` | One reconciliation's state |
 //! | `step`, `steps` | What its reader in the driver sends, and how that is applied |
 //! | `incomplete`, `refetch` | Rows that lack a value, and how they get it |
+//! | `migration` | When a table of release 0.4.1 is put in key order |
 //! | `renewal` | How a copy goes on under a later snapshot |
 //! | `trace` | When a repair may be shown |
 //! | `verify` | A reconciliation that only reports |
 
 mod copies;
 mod incomplete;
+mod migration;
 mod presumed_key;
 mod reconciliation;
 mod refetch;

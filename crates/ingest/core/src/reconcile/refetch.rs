@@ -126,6 +126,7 @@ impl Copies {
         if is_left_to_copy && !self.incomplete.contains(key) {
             return Ok(());
         }
+        writer.migrate_record(layout, key)?;
         self.touch(key, Write::Put);
         let since = match self.refetch_of(id).is_some_and(|it| !it.holds(self.transaction)) {
             true => SinceSnapshot::TooNew,

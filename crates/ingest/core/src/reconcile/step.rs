@@ -49,6 +49,8 @@ pub enum Step {
 }
 
 pub enum TableStep {
+    /// The keys to which records of a migrating table are to be moved. All come before any row.
+    Moves(Vec<Key>),
     Rows(Rows),
     /// How many more rows a worker has found to be as their records say.
     Unchanged(u64),

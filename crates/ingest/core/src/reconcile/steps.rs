@@ -19,7 +19,7 @@ use crate::rows::outputs::Outputs;
 use crate::rows::prepare::{PreparedRow, Rows};
 use crate::state::PublishGate;
 use crate::stop::{Result, Stop};
-use crate::table::{CopyReason, SyncedTable};
+use crate::table::{CopyReason, RecordOrder, SyncedTable};
 use crate::writer::{Drift, SourceWriter};
 
 /// How long the stream waits for a snapshot. It doubles after each that took longer.
@@ -89,6 +89,11 @@ impl Copies {
             }
             TableStep::Counts(counts) if is_key_presumed => {
                 _ = self.check_key_counts(writer, (id, table), &counts, 0)
+            }
+            TableStep::Moves(keys) => {
+                writer.read_ahead(&Vec::from_iter(keys.iter().map(|key| key.unsorted())))?;
+                let rest = paced(writer, keys, |writer, key| writer.sort_record(key))?;
+                self.unfinished = (!rest.is_empty()).then_some((id, table, TableStep::Moves(rest)));
             }
             TableStep::Rows(rows) => self.compare_rows(writer, id, table, rows)?,
             TableStep::Unchanged(rows) => self.count_copied(writer, id, rows),
@@ -447,7 +452,7 @@ impl Copies {
         let readable = done.readable.clone();
         self.withdraw(id, table);
         self.backoffs.remove(&table);
-        let Some(Readable { description, extent, .. }) = readable else {
+        let Some(Readable { description, extent, layout }) = readable else {
             self.incomplete.forget(table);
             return writer.source_mut().tables.forget(table);
         };
@@ -455,6 +460,10 @@ impl Copies {
         let is_of_use = |it: &SyncedTable| extent == RowScope::Whole || !it.needs_whole_copy();
         if !writer.source().tables.get(&table).is_some_and(is_of_use) {
             return;
+        }
+        if layout.order == RecordOrder::Migrating && extent == RowScope::Whole {
+            writer.source_mut().tables.set_record_order(table, RecordOrder::Key);
+            writer.intake_mut().is_reviewed = false;
         }
         let tracked = writer.source_mut().tables.edit(table);
         let urgency = tracked.need_urgency();

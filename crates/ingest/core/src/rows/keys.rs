@@ -6,18 +6,20 @@ use foldhash::HashMap;
 use itertools::Itertools;
 use smallvec::SmallVec;
 
+use crate::table::RecordOrder;
+
 /// The columns that identify each table's rows, by name. It is a guess, since an open transaction may have changed them.
 #[derive(Default)]
 pub struct KeyColumns {
     seed: u64,
-    tables: HashMap<ObjectId, (TableId, Vec<String>)>,
+    tables: HashMap<ObjectId, (TableId, RecordOrder, Vec<String>)>,
 }
 
 impl KeyColumns {
-    pub fn new<'a>(seed: u64, tables: impl Iterator<Item = (TableId, &'a Table)>) -> Self {
-        let keyed = tables.filter_map(|(id, table)| {
+    pub fn new<'a>(seed: u64, tables: impl Iterator<Item = (TableId, RecordOrder, &'a Table)>) -> Self {
+        let keyed = tables.filter_map(|(id, order, table)| {
             let names = table.identity.key()?.iter().map(|&index| table.columns[index].name.clone());
-            Some((table.id, (id, names.collect())))
+            Some((table.id, (id, order, names.collect())))
         });
         Self { seed, tables: keyed.collect() }
     }
@@ -25,19 +27,23 @@ impl KeyColumns {
     /// Leaves out the rows of tables that are not synced, or have no key.
     pub fn keys(&self, preview: &Preview) -> Vec<Key> {
         let find = |(table, columns): &(ObjectId, Vec<String>)| {
-            let (id, names) = self.tables.get(table)?;
+            let (id, order, names) = self.tables.get(table)?;
             let indexes = names.iter().map(|name| columns.iter().position(|column| column == name));
-            Some((*id, indexes.collect::<Option<Vec<_>>>()?))
+            Some((*id, *order, indexes.collect::<Option<Vec<_>>>()?))
         };
         let tables = preview.tables.iter().map(find).collect_vec();
         let keys = preview.rows.iter().filter_map(|(place, row)| {
-            let ((id, indexes), fields) = (tables.get(*place)?.as_ref()?, row.fields());
+            let ((id, order, indexes), fields) = (tables.get(*place)?.as_ref()?, row.fields());
             let text = |&index| match fields.clone().nth(index) {
                 Some(Ok(Field::Text(text))) => Some(text),
                 _ => None,
             };
-            Some(Key::record(*id, self.seed, &indexes.iter().map(text).collect::<SmallVec<[_; 4]>>()))
+            Some(order.places(order.key(
+                *id,
+                self.seed,
+                &indexes.iter().map(text).collect::<SmallVec<[_; 4]>>(),
+            )))
         });
-        keys.dedup().collect()
+        keys.flatten().dedup().collect()
     }
 }

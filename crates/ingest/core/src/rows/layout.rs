@@ -22,7 +22,7 @@ use crate::rows::new_row::NewRow;
 use crate::rows::outputs::{Output, Outputs};
 use crate::rows::room::{CROWDED, DraftRoom, Room, TOO_LARGE};
 use crate::rows::rules::{Binding, Rules};
-use crate::table::SyncedTable;
+use crate::table::{RecordOrder, SyncedTable};
 
 const MAX_VALUE_BYTES: usize = 15 << 20;
 const MAX_KEPT_BYTES: usize = 16 << 20;
@@ -50,6 +50,7 @@ pub struct Layout {
     /// `None` if rows may be identical. They are then keyed by all their columns, and counted.
     key: Option<Vec<usize>>,
     pub is_key_presumed: bool,
+    pub order: RecordOrder,
     /// Whether an old tuple is the whole row. That of a partitioned table does not say so truly itself.
     logs_whole_rows: bool,
     /// How many columns are part of such a key even when they are NULL. A new column changes no row's key.
@@ -159,6 +160,7 @@ impl Layout {
             needed: columns.iter().enumerate().map(is_needed).collect(),
             columns,
             key: key.map(<[usize]>::to_vec),
+            order: tracked.record_order,
             is_key_presumed: description.is_key_presumed,
             logs_whole_rows: matches!(description.identity, RowIdentity::Full { .. }),
             dense_columns: description.columns.len()
@@ -193,6 +195,13 @@ impl Layout {
     /// For each column, whether rules read it or rows are told apart by it.
     pub fn needed_columns(&self) -> &[bool] {
         &self.needed
+    }
+
+    /// For each column, whether rows are told apart by it.
+    pub fn identity_columns(&self) -> Vec<bool> {
+        (0..self.columns.len())
+            .map(|index| self.key.as_ref().is_none_or(|key| key.contains(&index)))
+            .collect()
     }
 
     /// The needed columns that a change has given, by name.
@@ -241,7 +250,7 @@ impl Layout {
     }
 
     pub fn key(&self, fields: &Fields) -> Key {
-        Key::record(self.table, self.seed, &self.identity(fields))
+        self.order.key(self.table, self.seed, &self.identity(fields))
     }
 
     pub fn change<'a>(

@@ -17,6 +17,7 @@ use crate::RowIndex;
 use crate::index::overlay::{EntryNumber, Probe};
 use crate::rows::layout::{Evaluated, Layout};
 use crate::rows::outputs::Outputs;
+use crate::table::RecordOrder;
 
 /// Rules can multiply a row many times. Past this, the rest of a chunk is left to the ordered stage, which
 /// holds one row at a time.
@@ -83,10 +84,13 @@ pub struct Changes {
 impl Changes {
     /// The keys of the records that workers have read.
     pub fn keys(&self) -> impl Iterator<Item = Key> {
+        self.probes().map(|probe| probe.key)
+    }
+
+    fn probes(&self) -> impl Iterator<Item = &Probe> {
         let changes = self.messages.iter().filter_map(|(_, change)| change.as_ref());
         changes
             .flat_map(|it| it.removed.as_deref().into_iter().chain(it.written.iter().map(|row| &row.probe)))
-            .map(|probe| probe.key)
     }
 }
 
@@ -154,7 +158,20 @@ impl Preparer {
         self.look_up(changes.flat_map(|it| {
             it.removed.as_deref_mut().into_iter().chain(it.written.iter_mut().map(|row| &mut row.probe))
         }));
-        Changes { messages: prepared, outputs, layouts, bulk }
+        let changes = Changes { messages: prepared, outputs, layouts, bulk };
+        self.read_unsorted(&changes);
+        changes
+    }
+
+    /// Brings into the page cache the records that the ordered stage is going to move.
+    fn read_unsorted(&self, changes: &Changes) {
+        let migrating = changes.layouts.values().filter(|it| it.order == RecordOrder::Migrating);
+        for table in migrating.map(|it| it.table) {
+            let missed = changes
+                .probes()
+                .filter(|it| it.key.table() == table && it.value().is_none_or(<[u8]>::is_empty));
+            _ = self.index.get_first(&Vec::from_iter(missed.map(|it| it.key.unsorted())));
+        }
     }
 
     /// `are_new` says that the only rows with a record are those that the stream has touched, and those that this copy

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::index::record::DefinitionId;
 use crate::rows::rules::Rules;
 use crate::stop::{Result, Stop};
-use crate::table::{CopyReason, Description, SyncedTable};
+use crate::table::{CopyReason, Description, RecordOrder, SyncedTable};
 
 /// The replicated state of all source tables. It derefs to those that are followed. A table's id is never used again.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -29,6 +29,9 @@ pub struct Tables {
     untidy: BTreeSet<TableId>,
     #[serde(skip)]
     layout_version: u64,
+    /// See [`Options::keeps_key_order`](crate::Options::keeps_key_order).
+    #[serde(skip)]
+    pub hashes_new_tables: bool,
 }
 
 /// The most sources that a cluster can have. Each then has 131,000 table ids.
@@ -135,6 +138,9 @@ impl Tables {
             .ok_or_else(|| Stop::Blocked("table numbers have run out".into()))?;
         let mut table = SyncedTable::new(name, description);
         table.readers = rules.buckets_fed_by(&table);
+        if self.hashes_new_tables {
+            table.record_order = RecordOrder::Hash;
+        }
         match rules.urgency_of_fault(&table) {
             CopyReason::Repair => table.require(CopyReason::Repair, "it has just come within reach"),
             _ => table.require(CopyReason::Extend, "a new sync config reads it"),
@@ -153,6 +159,11 @@ impl Tables {
     /// The source has left out a value of this table that we had thought too small to keep.
     pub fn keep_every_value(&mut self, id: TableId) {
         self.followed.entry(id).and_modify(|table| table.keeps_every_value = true);
+        self.outdate_layouts();
+    }
+
+    pub fn set_record_order(&mut self, id: TableId, order: RecordOrder) {
+        self.edit(id).record_order = order;
         self.outdate_layouts();
     }
 

@@ -3,6 +3,7 @@
 mod description;
 mod evolution;
 mod readers;
+mod record_order;
 
 use std::collections::BTreeSet;
 
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 pub use self::description::{Description, OwnForm};
 pub use self::evolution::{Evolution, Lineage, NewLabels, Rename};
 pub use self::readers::Readers;
+pub use self::record_order::RecordOrder;
 
 /// A source table that a config reads.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -32,6 +34,8 @@ pub struct SyncedTable {
     /// Whether its rows have been filed by the table of types. Release 0.4.1 had none.
     #[serde(default, skip_serializing_if = "is_default")]
     pub follows_type_table: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub record_order: RecordOrder,
     /// The buckets that it can feed and, while it has a need, those that may still hold rows of it.
     #[serde(default)]
     pub readers: Readers,
@@ -122,6 +126,7 @@ impl SyncedTable {
             keeps_every_value: false,
             heeds_types: true,
             follows_type_table: true,
+            record_order: RecordOrder::Key,
             readers: Readers::default(),
             evolution: Evolution::default(),
             changeover: None,

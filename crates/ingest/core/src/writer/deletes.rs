@@ -78,6 +78,19 @@ impl SourceWriter<'_> {
             || self.intake().deletes.waiting.range(table.records()).next().is_some()
     }
 
+    pub fn has_deletes(&self) -> bool {
+        self.intake().has_deletes()
+    }
+
+    /// A row that is deleted stays so under its new key.
+    pub(super) fn move_delete(&mut self, from: Key, to: Key, record: &[u8]) -> Result {
+        if self.is_deleted(from)? {
+            self.forget_delete(from)?;
+            self.intake_mut().deletes.waiting.insert(to, Value::from_slice(record));
+        }
+        Ok(())
+    }
+
     fn is_noted(&self, key: Key) -> Result<bool> {
         Ok(self.progress().has_noted_deletes && !self.get(key.deleted())?.is_empty())
     }

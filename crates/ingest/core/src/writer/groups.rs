@@ -61,6 +61,17 @@ impl SourceWriter<'_> {
         })?)
     }
 
+    /// Its place in the group stays the same.
+    pub(super) fn rename_member(&mut self, from: Key, to: Key, member: &Membership) -> Result {
+        let Writer { groups, overlay, .. } = &mut **self;
+        let read = &|key: Key| overlay.get(key.into());
+        groups.edit(member.group, None, read, |group| {
+            group.add(to, member, read)?;
+            group.remove(from, member, read)
+        })?;
+        Ok(())
+    }
+
     /// While a copy fills definitions that are not served yet, their groups wait. Settling them after each chunk would show, and then hide,
     /// nearly every row of a table that is read from the oldest to the newest.
     pub fn defer_unserved_groups(&mut self, defers: bool) {

@@ -16,6 +16,7 @@ mod groups;
 mod marks;
 mod placing;
 mod rows;
+mod sorting;
 mod source;
 mod touches;
 mod trail;

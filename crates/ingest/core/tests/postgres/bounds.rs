@@ -97,7 +97,7 @@ async fn parents_that_expire_together_are_not_all_listed_in_each_entry() {
     let (index, longest) = (rig.disks.index.clone(), Arc::new(AtomicUsize::new(0)));
     let seen = longest.clone();
     rig.depose_when(move |_| {
-        seen.fetch_max(index.get(Key::CHANGED_LINKS).unwrap().len() / size_of::<Key>(), Relaxed);
+        seen.fetch_max(index.get(Key::CHANGED_LINKS).unwrap().len() / size_of::<u128>(), Relaxed);
         false
     });
     rig.lead();
@@ -110,7 +110,7 @@ async fn a_list_of_links_that_has_outgrown_an_entry_is_worked_off() {
     let (schema, config) = expiring();
     let mut rig = start(&schema.replace("6000", "100"), &config).await;
     rig.stop().await;
-    let links = (0..LARGEST_ENTRY_BYTES / size_of::<Key>()).map(|it| Key::link(0, 0, &it.to_string()));
+    let links = (0..LARGEST_ENTRY_BYTES / size_of::<u128>()).map(|it| Key::link(0, 0, &it.to_string()));
     let (mut changes, mut entries) = (Changes::default(), rig.disks.entries.lock().clone());
     changes.put(Key::CHANGED_LINKS, &Vec::from_iter(links.flat_map(Key::to_bytes)));
     let batch = BatchBuilder::new(rig.disks.model.lock().last_id).finish(false, 0).unwrap().0;

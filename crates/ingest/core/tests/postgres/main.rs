@@ -16,6 +16,7 @@ mod holds;
 mod identity;
 mod ids;
 mod joins;
+mod key_order;
 mod leaving;
 mod left_out;
 mod lost_commits;
