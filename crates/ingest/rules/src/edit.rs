@@ -13,6 +13,8 @@ impl Definition {
             [it.kind, self.kind] == [DefinitionKind::Data; 2]
                 && it.name == self.name
                 && it.fingerprint != self.fingerprint
+                // Their rows have other subkeys.
+                && it.is_by_tenant() == self.is_by_tenant()
                 // A repair of their table would not show which totals or ranks differ.
                 && !it.is_grouped()
                 && !self.is_grouped()

@@ -263,7 +263,7 @@ impl Plan {
         &self,
         may_repeat: &dyn Fn(&Definition, &TablePattern, &[&str]) -> bool,
     ) -> Option<Self> {
-        let parents = self.definitions.iter().filter(|it| it.role() == Some(Role::Parent));
+        let parents = self.definitions.iter().filter(|it| it.role() == Some(Role::Parent) && !it.locates_tenants());
         let ambiguous = parents.map(|it| (it, &it.selections[0])).filter(|(link, selection)| {
             may_repeat(link, &selection.table, &Vec::from_iter(selection.keys.iter().filter_map(column_of)))
         });
@@ -344,7 +344,8 @@ impl Plan {
             stream.grants.iter().any(|grant| self.definitions[grant.definition].is_joined())
         });
         let links = self.definitions.iter().map(|definition| {
-            let links = definition.links().map(|link| self.definitions[link].fingerprint);
+            let homes = self.tenants().filter(|_| definition.is_by_tenant()).map(|it| it.homes);
+            let links = definition.links().chain(homes).map(|link| self.definitions[link].fingerprint);
             (definition.fingerprint, BTreeSet::from_iter(links))
         });
         Joins {

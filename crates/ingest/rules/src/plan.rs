@@ -35,6 +35,7 @@ pub struct Plan {
     pub(crate) fit: Fit,
     pub(crate) layout: Layout,
     pub(crate) source_options: SourceOptions,
+    pub(crate) tenants: Option<crate::Tenants>,
     /// The source that it is [the part of](Plan::of_source), if any.
     pub(crate) source_id: String,
 }
@@ -106,8 +107,8 @@ impl Plan {
 
     /// The errors and warnings that only the columns' types reveal. None repeats one of [`Plan::warnings`].
     pub fn review(&self, tables: &[SourceTable]) -> Vec<Diagnostic> {
-        let faults = self.clock_faults().into_iter().chain(self.spelling_faults(tables));
-        let mut found = Vec::from_iter(faults.map(|it| it.error));
+        let faults = [self.clock_faults(), self.spelling_faults(tables), self.tenant_faults(tables)].concat();
+        let mut found = Vec::from_iter(faults.into_iter().map(|it| it.error));
         found.dedup();
         if tables.iter().any(SourceTable::has_documents) {
             found.extend(self.review_for_documents(tables));

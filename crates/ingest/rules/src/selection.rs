@@ -34,6 +34,8 @@ pub struct Tag {
     pub(crate) is_ignored: bool,
     /// The plan is [one source's](crate::Plan::of_source), and that source lacks the tag.
     pub(crate) is_foreign: bool,
+    /// The column that names a row's tenant, if the config has `tenants` and this is the shards' tag.
+    pub(crate) tenant_column: Option<String>,
 }
 
 impl TablePattern {
@@ -114,6 +116,8 @@ pub struct Selection {
     /// What ingest makes of the keys, to get the bucket's parameters.
     pub hops: Vec<Hop>,
     pub role: Option<Role>,
+    /// Whether it serves `homes` or `of_user`.
+    pub locates_tenants: bool,
     pub seal: Option<Arc<Seal>>,
     /// If it has totals, the shape has a stand-in of the same type for each.
     pub grouping: Option<Grouping<Field>>,
@@ -180,8 +184,12 @@ impl Selection {
             Some(Role::Share { .. }) => " SHARE",
             Some(Role::Direct { .. }) => " DIRECT",
         };
+        let tenants = match &self.table.tag.tenant_column {
+            Some(column) => format!(" BY TENANT {}", Quoted(column)),
+            None => if self.locates_tenants { " TENANTS" } else { "" }.into(),
+        };
         format!(
-            "{} FROM {}{}.{} EACH {} WHERE {} KEY {}{hops}{role}{repeat}{denies}{optional}{seal}{grouping};",
+            "{} FROM {}{}.{} EACH {} WHERE {} KEY {}{hops}{role}{repeat}{denies}{optional}{seal}{grouping}{tenants};",
             self.shape.canonical(),
             self.table.tag_prefix(),
             Quoted(&self.table.schema),

@@ -4,6 +4,7 @@
 //! from. Unequal ones are merged only within one stream, so editing a stream never touches another's buckets.
 
 mod joined;
+mod tenants;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
@@ -88,6 +89,7 @@ fn attempt(
             report.error(Problem::new(entry.span.clone(), message, "rename one of them"));
         }
     }
+    let tenants = tenants::compile(config, planning, &mut shared, report);
     queries.review_offline(report);
     let definitions = Vec::from_iter(shared.definitions.into_values());
     (*repeats, *shares) = (shared.repeats, shared.shares);
@@ -98,6 +100,7 @@ fn attempt(
         fit: Default::default(),
         layout: config.layout.clone(),
         source_options: config.source_options.clone(),
+        tenants,
         source_id: String::new(),
         queries,
         ambiguous_keys: config.ambiguous_keys.clone(),
@@ -328,13 +331,15 @@ impl<'a> Builder<'a> {
                 },
             ));
         }
-        let mut groups: IndexMap<(BTreeSet<usize>, bool, Option<String>), Selections> = IndexMap::new();
+        let mut groups: IndexMap<(BTreeSet<usize>, [bool; 2], Option<String>), Selections> = IndexMap::new();
         for (canonical, (selection, reached_by)) in reached {
             // A hold may take a joined bucket away whole, so it has no other rows.
             // Nor has one whose rows are grouped, so that editing another query leaves it alone.
             let apart = selection.grouping.is_some().then(|| canonical.clone());
+            // Only some of a source's rows count in a definition by tenant, so it has no other tag's.
+            let kind = [selection.hops.is_empty(), selection.table.tag.tenant_column.is_some()];
             groups
-                .entry((reached_by, selection.hops.is_empty(), apart))
+                .entry((reached_by, kind, apart))
                 .or_default()
                 .insert(canonical, selection);
         }
@@ -403,6 +408,11 @@ impl<'a> Builder<'a> {
                     Ok(())
                 },
             ));
+        }
+        let by_tenant = selections.values().filter(|it| it.table.tag.tenant_column.is_some()).count();
+        if (1..selections.len()).contains(&by_tenant) {
+            let message = "with `tenants`, a bucket definition cannot sync both sharded tables and others";
+            report.error(Problem::new(self.entry.span.clone(), message, "split it in two"));
         }
         if !selections.is_empty() {
             let mut selections = Vec::from_iter(selections.into_values());

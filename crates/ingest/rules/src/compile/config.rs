@@ -9,7 +9,7 @@ use super::Joining;
 use super::dialect::Dialect;
 use super::logic::Logic;
 use super::report::{Problem, Report, Span, suggest};
-use super::shards::SourceOptions;
+use super::shards::{SourceOptions, TenantQueries};
 use super::sql::{self, Sql};
 use super::yaml::{Key, Node, Yaml};
 use crate::{Revision, ValueOptions};
@@ -32,6 +32,7 @@ pub struct Config {
     /// It lists no source if there is only one.
     pub layout: Layout,
     pub source_options: SourceOptions,
+    pub tenant_queries: Option<TenantQueries>,
     /// Why the whole config is refused, although an earlier release took it.
     pub refusal: Option<Problem>,
 }
@@ -79,7 +80,7 @@ pub fn read(root: &Node, revision: Revision, nulls_as_in: Revision, report: &mut
     };
     reader.report.warns_of_nulls = config.logic == Logic::Source && config.nulls.is_none();
     config.with = reader.named_queries(with);
-    config.source_options = reader.source_options(sources);
+    (config.source_options, config.tenant_queries) = reader.source_options(sources);
 
     if let Some((key, node)) = buckets {
         let entries = reader.entries(node);
@@ -255,26 +256,37 @@ impl Reader<'_, '_> {
         (edition, Config { options, dialect, nulls, fixed_json_extract, ..Config::default() })
     }
 
-    fn source_options(&mut self, field: Field) -> SourceOptions {
-        let Some((_, node)) = field else { return SourceOptions::default() };
+    fn source_options(&mut self, field: Field) -> (SourceOptions, Option<TenantQueries>) {
+        let Some((_, node)) = field else { return Default::default() };
         let [same_shard, unordered, tenants] = self.fields(node, ["same_shard", "unordered", "tenants"]);
-        if let Some((key, _)) = tenants {
-            let fix = "remove it; a table is then the union of its shards' rows, wherever a tenant is";
-            self.error(&key.span, "`tenants` is not supported yet", fix);
-        }
         let nodes = unordered.map_or(&[][..], |(_, node)| match &node.value {
             Yaml::List(items) => items,
             _ => std::slice::from_ref(node),
         });
-        let mut options =
-            SourceOptions { same_shard: self.flag(same_shard).unwrap_or(false), unordered: Vec::new() };
+        let (same_shard, tenants) = (self.flag(same_shard).unwrap_or(false), self.tenants(tenants));
+        let tenants_key = tenants.as_ref().map(|it| it.span.clone());
+        let mut options = SourceOptions { same_shard, unordered: Vec::new(), tenants_key };
         for node in nodes {
             match &node.value {
                 Yaml::Text(tag) => options.unordered.push((tag.clone(), node.span.clone())),
                 _ => self.error(&node.span, "expected a tag here", "write `unordered: [directory]`"),
             }
         }
-        options
+        (options, tenants)
+    }
+
+    fn tenants(&mut self, field: Field) -> Option<TenantQueries> {
+        let (key, node) = field?;
+        let fields @ [column, homes, of_user] = self.fields(node, ["column", "homes", "of_user"]);
+        if fields.iter().any(Option::is_none) {
+            self.error(&key.span, "`tenants` needs `column`, `homes` and `of_user`", "give all three");
+        }
+        let column = self.scalar(column, "the name of a column", |value| match value {
+            Yaml::Text(name) => Some(name.clone()),
+            _ => None,
+        });
+        let [homes, of_user] = [homes, of_user].map(|it| it.and_then(|(key, node)| self.query(key, node)));
+        Some(TenantQueries { column: column?, span: key.span.clone(), homes: homes?, of_user: of_user? })
     }
 
     /// The only option of a table is a filter for MongoDB. It is refused, since to ignore it would sync more rows.

@@ -114,6 +114,7 @@ impl Part {
             denies: false,
             hops: Vec::new(),
             role: None,
+            locates_tenants: false,
             seal: None,
             grouping: None,
         }

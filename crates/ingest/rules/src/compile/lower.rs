@@ -431,7 +431,9 @@ impl Lowerer<'_, '_, '_> {
             self.report.differs(span, &there, "remove the tag, unless the service has several connections");
         }
         let name = if is_ignored { DEFAULT_TAG } else { tag }.to_owned();
-        (Tag { name, is_ignored, is_foreign: false }, schema)
+        let tenants = self.context.config.tenants().filter(|_| name == DEFAULT_TAG);
+        let tenant_column = tenants.map(|it| it.column.clone());
+        (Tag { name, is_ignored, is_foreign: false, tenant_column }, schema)
     }
 
     pub fn path(&self, name: &ast::ObjectName) -> Checked<Vec<String>> {

@@ -91,7 +91,7 @@ impl<'a> Search<'a> {
         Ok(Reached { near_limit: usage.near_limit(self.limits), ..self.finish(clock.as_ref()) })
     }
 
-    pub(super) fn finish(self, clock: Option<&Clock>) -> Reached {
+    pub(crate) fn finish(self, clock: Option<&Clock>) -> Reached {
         let bucket = |((definition, parameters), (priority, references, paths))| Bucket {
             definition,
             parameters,
@@ -108,7 +108,7 @@ impl<'a> Search<'a> {
         }
     }
 
-    pub(super) fn walk(&mut self, walk: &Walk) -> Result<(), LimitError> {
+    pub(crate) fn walk(&mut self, walk: &Walk) -> Result<(), LimitError> {
         self.known_results.clear();
         self.follow(walk, 0, None)?;
         self.follow_repeats(walk)

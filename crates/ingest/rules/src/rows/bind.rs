@@ -47,6 +47,7 @@ impl Plan {
             misread: views[0].misread_columns(),
             missing: Vec::new(),
             hidden: Vec::new(),
+            tenant_column: None,
         };
         let [lower, upper] = CASES.map(|case| LazyCell::new(move || self.partners(case)));
         for index in definitions {
@@ -171,6 +172,11 @@ impl<'a> Binder<'a> {
         partners: impl Fn(Function) -> Partner,
     ) -> Vec<BoundSelection> {
         let Selection { expansions, filters, keys, shape, order, .. } = self.selection;
+        if let Some(name) = &self.selection.table.tag.tenant_column
+            && let Some(Expr::Leaf(Cell::Column(index))) = self.followed_column(name, Remedy::None)
+        {
+            self.into.tenant_column = Some(index);
+        }
         for array in expansions {
             let array = self.expr(array).expr;
             self.tester.expand(&array);

@@ -38,6 +38,7 @@ pub struct BoundTable {
     misread: Vec<usize>,
     missing: Vec<MissingColumn>,
     hidden: Vec<HiddenColumn>,
+    tenant_column: Option<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -272,6 +273,11 @@ impl BoundTable {
             _ => None,
         };
         self.objects.iter().map(move |object| object.members.iter().filter_map(plain).collect())
+    }
+
+    /// The column that names a row's tenant, if a definition [by tenant](crate::Definition::is_by_tenant) reads the table.
+    pub fn tenant_column(&self) -> Option<usize> {
+        self.tenant_column
     }
 
     pub fn hidden_columns(&self) -> &[HiddenColumn] {

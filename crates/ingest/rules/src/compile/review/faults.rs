@@ -23,6 +23,7 @@ impl Plan {
     pub fn faults(&self, tables: &[SourceTable]) -> Vec<Fault> {
         let mut faults = self.clock_faults();
         faults.extend(self.spelling_faults(tables));
+        faults.extend(self.tenant_faults(tables));
         if tables.iter().any(SourceTable::has_documents) {
             faults.extend(self.document_faults(tables));
         }

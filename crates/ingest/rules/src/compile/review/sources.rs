@@ -68,6 +68,7 @@ impl Plan {
             let message = "this config was deployed for one connection, so this table's tag is ignored";
             report.error(Problem::new(table.place.bytes.clone(), message, DEPLOY_AGAIN));
         }
+        self.check_tenants(&layout, report);
         ways.iter().for_each(|way| self.check_shards(way, &layout, report));
         for link in
             self.definitions.iter().flat_map(|it| it.links()).map(|it| &self.definitions[it].selections[0])
@@ -81,7 +82,7 @@ impl Plan {
         }
         let grouped =
             self.definitions.iter().flat_map(|it| &it.selections).filter(|it| it.grouping.is_some());
-        for table in grouped.map(|it| &it.table).filter(|it| layout.is_sharded(&it.tag.name)) {
+        for table in grouped.map(|it| &it.table).filter(|it| it.tag.tenant_column.is_some() || layout.is_sharded(&it.tag.name)) {
             let message = "this table is divided among shards, so its rows cannot be ranked or counted";
             let fix =
                 "sync its rows with a plain query, or keep the table in one source with a tag of its own";
@@ -90,6 +91,29 @@ impl Plan {
         if let Some(problem) = find_circle(&self.depend(&ways, &layout), &layout) {
             report.error(problem);
         }
+    }
+
+    fn check_tenants(&self, layout: &Layout, report: &mut Report) {
+        let Some(span) = &self.source_options.tenants_key else { return };
+        if self.layout.is_single() && layout.is_sharded(DEFAULT_TAG) {
+            let message = "this config was deployed for one connection, so `tenants` is ignored";
+            report.error(Problem::new(span.clone(), message, DEPLOY_AGAIN));
+        }
+        for table in self.definitions.iter().filter(|it| it.locates_tenants()).flat_map(|it| &it.tables) {
+            if layout.is_sharded(&table.tag.name) {
+                let message = "`homes` and `of_user` cannot read a sharded table";
+                report.error(Problem::new(table.place.bytes.clone(), message, "give the new source another tag"));
+            }
+        }
+        let unordered = &self.source_options.unordered;
+        if let Some((tag, span)) = self.homes().and_then(|it| unordered.iter().find(|(tag, _)| *tag == it.tag.name)) {
+            let message = format!("`{tag}` says where tenants are, so the shards have to wait for it");
+            report.error(Problem::new(span.clone(), message, "remove it from `unordered`, or remove `tenants`"));
+        }
+    }
+
+    fn homes(&self) -> Option<&TablePattern> {
+        Some(&self.definitions[self.tenants()?.homes].selections[0].table)
     }
 
     /// Equal keys on two shards may stand for different things, so the config has to say whether they match.
@@ -116,15 +140,16 @@ impl Plan {
                     "`same_shard` cannot keep a recursive query or a bucket definition to one shard".into(),
                     format!("use a stream with plain subqueries; or remove `same_shard` and, {across}"),
                 ),
-                true if self.layout.is_sharded(tag) => continue,
+                true if self.layout.is_sharded(tag) || table.tag.tenant_column.is_some() => continue,
                 true => (format!("this config was deployed before `{tag}` had shards"), DEPLOY_AGAIN.into()),
             };
             report.error(Problem::new(table.place.bytes.clone(), message, fix));
         }
     }
 
-    fn depend<'q>(&self, ways: &[Way<'q>], layout: &Layout) -> Dependencies<'q> {
-        let mut by_tags = BTreeMap::new();
+    fn depend<'q>(&'q self, ways: &[Way<'q>], layout: &Layout) -> Dependencies<'q> {
+        let shards = DEFAULT_TAG.to_owned();
+        let mut by_tags = BTreeMap::from_iter(self.homes().map(|it| ((&shards, &it.tag.name), it)));
         for Way { row, deciders } in ways {
             for Decider { table, .. } in deciders {
                 if table.tag.name != row.tag.name && !self.source_options.is_unordered(&table.tag.name) {
