@@ -54,8 +54,9 @@ pub enum Event {
     Open(Vec<OpenSource>),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OpenSource {
+    /// Above the sources' numbers, it stands for some tenants' moves.
     pub source: u32,
     /// Whether the same commit was open before this batch.
     pub continues: bool,
@@ -64,6 +65,12 @@ pub struct OpenSource {
     pub touches_all: bool,
     /// Which of the batch's ops belong to it, as ranges of positions from 0, each without its end.
     pub ops: Vec<(u32, u32)>,
+    /// Further buckets that count as written.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub names: Vec<String>,
+    /// So does all that this source's open commit had written before this batch.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub inherits: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -255,7 +255,7 @@ impl Settling {
 
 fn may_keep_rows(problem: &Problem) -> bool {
     match problem.kind {
-        ProblemKind::SourceIdentity | ProblemKind::HeldDefinition => true,
+        ProblemKind::SourceIdentity | ProblemKind::HeldDefinition | ProblemKind::MovingTenant => true,
         ProblemKind::MissingTable | ProblemKind::LeftOutRow => false,
     }
 }

@@ -124,8 +124,8 @@ figures! {
     Gauge source_stopped: Option<bool> = source.map(|source| source.stopped_because.is_some());
     /// Reasons for which the source may not be this cluster's to read.
     Gauge source_identity_problems: Option<u64> = source.map(|source| source.count(ProblemKind::SourceIdentity));
-    /// Reasons for which definitions are held, so that their tablets get no checkpoint.
-    Gauge source_held_definitions: Option<u64> = source.map(|source| source.count(ProblemKind::HeldDefinition));
+    /// Reasons for which definitions are held or tenants cannot finish a move, so that their tablets get no checkpoint.
+    Gauge source_held_definitions: Option<u64> = source.map(|source| source.count(ProblemKind::HeldDefinition) + source.count(ProblemKind::MovingTenant));
     /// Tables and columns that queries read, and that are missing, renamed or not wholly published.
     Gauge source_missing_tables: Option<u64> = source.map(|source| source.count(ProblemKind::MissingTable));
     /// Rows that are missing from buckets now, for their size or because a query fails on them.

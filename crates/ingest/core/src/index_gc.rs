@@ -127,6 +127,7 @@ fn tidied<'a>(record: &RowRecord<'a>, rules: &Rules, is_tracked: bool) -> RowRec
         inputs: if is_tracked { record.inputs } else { &[] },
         marks: record.marks,
         is_left_out: record.is_left_out && is_tracked,
+        tenancy: record.tenancy.filter(|_| rules.homes().is_some()),
         outputs: outputs.copied().collect(),
     }
 }

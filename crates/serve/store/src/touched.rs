@@ -130,7 +130,7 @@ impl<'a> Touches<'a> {
         let sources =
             batch.events.iter().find_map(|it| if let Event::Open(all) = it { Some(all) } else { None });
         let names = |source: &'a OpenSource| {
-            let mut names = Vec::new();
+            let mut names = Vec::from_iter(source.names.iter().map(|name| (bucket_prefix(name), hash(name))));
             for &(from, to) in &source.ops {
                 let own = ops
                     .get(from as usize..to as usize)
@@ -150,14 +150,17 @@ impl Openings {
     }
 
     pub fn note(&mut self, Touches(touches): Touches) {
+        let inherited = |from| self.all.iter().find(|it| it.is_open && it.source == from).map(|it| it.set.0.read().names.clone());
+        let inherited = Vec::from_iter(touches.iter().map(|(it, _)| it.inherits.map(inherited)));
         for opening in &mut self.all {
             opening.is_open &= touches.iter().any(|(it, _)| it.source == opening.source && it.continues);
         }
         self.all.retain(|it| it.is_open || it.is_published);
-        for (&OpenSource { source, continues, touches_all, .. }, names) in touches {
+        for ((&OpenSource { source, continues, touches_all, .. }, names), inherited) in touches.into_iter().zip(inherited) {
             let known = self.all.iter().position(|it| it.is_open && it.source == source);
             let at = known.unwrap_or_else(|| {
-                let set = TouchedSet { has_all: continues, ..TouchedSet::default() }.into();
+                let has_all = continues || inherited == Some(None);
+                let set = TouchedSet { has_all, names: inherited.flatten().unwrap_or_default() }.into();
                 self.all.push(Opening { source, set, is_open: true, is_published: false });
                 self.all.len() - 1
             });

@@ -16,6 +16,8 @@ pub enum ProblemKind {
     MissingTable,
     /// A row is missing from a bucket, because it is too large or a query fails on it.
     LeftOutRow,
+    /// A tenant's move cannot end, and its readers get no checkpoint.
+    MovingTenant,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

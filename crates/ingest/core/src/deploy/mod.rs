@@ -27,6 +27,7 @@ use bucketsync_model::{Catalog, Event};
 use bucketsync_row_index::TableId;
 use bucketsync_rules::Plan;
 use bucketsync_source_api::Wanted;
+use itertools::Itertools;
 use rand::rngs::StdRng;
 use tokio::time::Instant;
 
@@ -286,7 +287,10 @@ impl Deploys {
         if !writer.intakes.iter().all(Intake::are_unserved_rows_placed) {
             return Ok(());
         }
-        if let Some(catalog) = rebuild::finish(writer, rules, rng) {
+        // A moving tenant's new buckets may lack rows, and not count as touched.
+        let awaits_tenants = |plan: Option<&Plan>| plan.is_some_and(|it| it.tenants().is_some()) && !writer.are_tenants_at_home();
+        let (may_rebuild, is_in_order) = (!awaits_tenants(rules.active_plan()), is_in_order && !awaits_tenants(rules.pending_plan()));
+        if let Some(catalog) = may_rebuild.then(|| rebuild::finish(writer, rules, rng)).flatten() {
             self.announce(writer, catalog.version);
             writer.activate(catalog);
             self.recompile(writer);
@@ -505,6 +509,12 @@ impl Deploys {
         renamed.extend(upgrade::definitions_begun_otherwise(writer, &self.rules, &plan));
         renamed.extend(standby::make_way_for(writer, &self.rules, &plan));
         let state = writer.state_mut();
+        let earlier = || self.rules.plans().chain(self.rules.standby_plans()).filter_map(Plan::tenancy);
+        // The rows that are kept up were filed by other homes.
+        if plan.tenancy().is_some_and(|own| earlier().any(|it| it != own)) {
+            state.configs.keep_standbys(0);
+            renamed.extend(plan.definitions().iter().positions(|it| it.is_by_tenant() || it.locates_tenants()));
+        }
         if self.broken_config.take().is_some() {
             state.abandon_configs();
         }

@@ -36,6 +36,13 @@ impl SourceRules {
         if layout.is_single() {
             return Ok(());
         }
+        if active.tenancy().zip(plan.tenancy()).is_some_and(|(was, is)| was != is) {
+            return Err(Refusal::Invalid(
+                "this config has another `column` or `homes` under `tenants` than the active config. Fix: first deploy it \
+                 without `tenants`, while no tenant is on two shards"
+                    .into(),
+            ));
+        }
         if has_circle(dependencies(state, &layout, [active, plan].into_iter())) {
             return Err(Refusal::Invalid(
                 "this config's grants between the sources go the other way than the active config's, so the sources would \

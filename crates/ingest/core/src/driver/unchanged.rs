@@ -26,6 +26,8 @@ fn is_unchanged(PreparedRow { probe, evaluated }: &PreparedRow, outputs: &Output
             lapsed: [],
             copies: _,
             is_only_compared: _,
+            tenant: _,
+            tenancy,
         },
     ) = (probe.value().map(RowRecord::decode), evaluated.row(outputs, 1))
     else {
@@ -40,7 +42,8 @@ fn is_unchanged(PreparedRow { probe, evaluated }: &PreparedRow, outputs: &Output
             inputs: [],
             marks: [],
             is_left_out: false,
+            tenancy: _,
             outputs: _
         }
-    ) && compare(&stored, outputs).all(|it| matches!(it, Comparison::Same(_, output) if !output.is_contested))
+    ) && stored.tenancy == tenancy && compare(&stored, outputs).all(|it| matches!(it, Comparison::Same(_, output) if !output.is_contested))
 }

@@ -6,3 +6,4 @@ pub mod marks;
 pub mod overlay;
 pub mod progress;
 pub mod record;
+pub mod tenancy;

@@ -13,12 +13,15 @@ use bucketsync_model::codec::{
 use bucketsync_model::{Digest, OpId, Replaced};
 use smallvec::SmallVec;
 
+use super::tenancy::{Tenancy, TenantId};
+
 const HAS_KEPT: u8 = 1;
 const HAS_COPIES: u8 = 2;
 const IS_LEFT_OUT: u8 = 4;
 const HAS_INPUTS: u8 = 8;
 const MARKS_KEY: u8 = 16;
 const HAS_MARKS: u8 = 32;
+const HAS_TENANCY: u8 = 64;
 
 const HAS_TYPE: u8 = 1;
 const HAS_ID: u8 = 2;
@@ -158,6 +161,8 @@ pub struct RowRecord<'a> {
     pub marks: &'a [u8],
     /// Whether it is missing from a bucket in which it belongs.
     pub is_left_out: bool,
+    /// Set if it holds the ops of a tenant's row. With no `copies`, its shard has deleted the row while the tenant was moving.
+    pub tenancy: Option<Tenancy>,
     pub outputs: SmallVec<[Live<'a>; 2]>,
 }
 
@@ -174,6 +179,10 @@ impl<'a> RowRecord<'a> {
             kept: (flags & HAS_KEPT != 0).then(|| reader.u64()).transpose()?,
             inputs: if flags & HAS_INPUTS != 0 { reader.bytes()? } else { &[] },
             marks: if flags & HAS_MARKS != 0 { reader.bytes()? } else { &[] },
+            tenancy: match flags & HAS_TENANCY != 0 {
+                true => Some(Tenancy { tenant: TenantId(reader.u64()?), row: reader.u64()? }),
+                false => None,
+            },
             marks_key: flags & MARKS_KEY != 0,
             is_left_out: flags & IS_LEFT_OUT != 0,
             outputs: SmallVec::new(),
@@ -210,10 +219,10 @@ impl<'a> RowRecord<'a> {
 
     /// A copy that can stand beside names which do not live as long.
     pub fn shortened(&self) -> RowRecord<'_> {
-        let Self { copies, marks_key, kept, inputs, marks, is_left_out, .. } = *self;
+        let Self { copies, marks_key, kept, inputs, marks, is_left_out, tenancy, .. } = *self;
         let mut outputs = SmallVec::new();
         outputs.extend_from_slice(&self.outputs);
-        RowRecord { copies, marks_key, kept, inputs, marks, is_left_out, outputs }
+        RowRecord { copies, marks_key, kept, inputs, marks, is_left_out, tenancy, outputs }
     }
 
     pub fn encode(&self, out: &mut Vec<u8>) {
@@ -226,6 +235,7 @@ impl<'a> RowRecord<'a> {
                 | flag(self.copies != 1, HAS_COPIES)
                 | flag(!self.inputs.is_empty(), HAS_INPUTS)
                 | flag(!self.marks.is_empty(), HAS_MARKS)
+                | flag(self.tenancy.is_some(), HAS_TENANCY)
                 | flag(self.marks_key, MARKS_KEY)
                 | flag(self.is_left_out, IS_LEFT_OUT),
         );
@@ -237,6 +247,9 @@ impl<'a> RowRecord<'a> {
         }
         for part in [self.inputs, self.marks].into_iter().filter(|it| !it.is_empty()) {
             put_bytes(out, part);
+        }
+        if let Some(Tenancy { tenant, row }) = self.tenancy {
+            out.extend([tenant.0, row].map(u64::to_le_bytes).as_flattened());
         }
         let mut last_object_id = &Name::Borrowed("");
         for Live { place, put, born } in &self.outputs {
@@ -350,6 +363,7 @@ mod tests {
             inputs: Vec<u8>,
             marks: Vec<u8>,
             is_left_out: bool,
+            tenancy: Option<(u64, u64)>,
             outputs in prop::collection::vec((NAMES, NAMES, any::<Option<String>>(), 0..3u32, any::<u32>()), 1..5),
         ) {
             let outputs = outputs.iter().map(|(parameters, object_id, object_type, discriminator, number)| Live {
@@ -364,7 +378,7 @@ mod tests {
                 born: OpId((*number).into()),
             });
             let mut bytes = Vec::new();
-            let record = RowRecord { copies, marks_key: copies % 2 == 0, kept, inputs: &inputs, marks: &marks, is_left_out, outputs: outputs.collect() };
+            let record = RowRecord { copies, marks_key: copies % 2 == 0, kept, inputs: &inputs, marks: &marks, is_left_out, tenancy: tenancy.map(|(tenant, row)| Tenancy { tenant: TenantId(tenant), row }), outputs: outputs.collect() };
             record.encode(&mut bytes);
             prop_assert_eq!(RowRecord::decode(&bytes), Ok(record));
         }

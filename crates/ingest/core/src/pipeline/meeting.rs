@@ -1,29 +1,33 @@
-//! What has to wait until the log has caught up with every source.
+//! What has to wait until the log has caught up with several sources.
 //!
-//! A client never says which source it wrote to, so its write checkpoint needs a marker through each. It waits here for the other
-//! sources, and then for the first source's marker, in whose transaction it is recorded. The end of a cold start takes the same way.
+//! A client never says which source it wrote to, so its write checkpoint needs a marker through each that it could have. With
+//! `tenants`, the only shards among those are the homes of the user's tenants, none of which may be moving. It waits here for them, and
+//! then for the first source's marker, in whose transaction it is recorded. The end of a cold start takes the same way.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet};
 
+use bucketsync_rules::Plan;
 use tokio::time::Instant;
 
-use super::source::SourcePipeline;
-use crate::api::sources::Sources;
+use super::Pipeline;
+use crate::api::sources::SourceId;
+use crate::placement::MAX_PARENTS;
+use crate::stop::Result;
 use crate::write_checkpoints::Pending;
-use crate::writer::Writer;
+use crate::writer::Stage;
+
+/// A write checkpoint, after the time of its request.
+type Write = (Instant, Pending);
 
 #[derive(Default)]
 pub struct Meeting {
-    /// Oldest first, each with the time of its request.
-    writes: VecDeque<(Instant, Pending)>,
+    /// Those that wait for each source, and how far it had come when they were last looked at.
+    for_sources: BTreeMap<SourceId, (Option<Instant>, Vec<Write>)>,
+    for_moves: Vec<Write>,
     awaits_catch_up: bool,
 }
 
 impl Meeting {
-    pub fn await_write(&mut self, pending: Pending, now: Instant) {
-        self.writes.push_back((now, pending));
-    }
-
     pub fn await_catch_up(&mut self) {
         self.awaits_catch_up = true;
     }
@@ -33,30 +37,98 @@ impl Meeting {
     }
 
     pub fn waiting(&self) -> usize {
-        self.writes.len()
+        self.for_sources.values().map(|(_, writes)| writes.len()).sum::<usize>() + self.for_moves.len()
     }
+}
 
-    /// Hands the first source what the others are done with, and asks those for markers.
-    pub fn tend(&mut self, writer: &Writer, sources: &mut Sources<SourcePipeline>) {
-        if self.awaits_catch_up && sources.iter().skip(1).all(|it| it.markers.has_passed_one()) {
-            self.awaits_catch_up = false;
-            sources.first_mut().markers.await_catch_up();
+impl Pipeline {
+    /// Hands the first source what the others are done with.
+    pub(super) fn tend_meeting(&mut self, have_moves_changed: bool) -> Result {
+        // A lost log may have ended the moves that the first source's backlog opens.
+        let skipped = usize::from(self.writer.tenants().is_none());
+        if self.meeting.awaits_catch_up
+            && self.sources.iter().skip(skipped).all(|it| it.markers.has_passed_one())
+            && !self.writer.moves.are_under_way()
+        {
+            self.meeting.awaits_catch_up = false;
+            self.sources.first_mut().markers.await_catch_up();
         }
-        let Some(&(latest, _)) = self.writes.back() else { return };
-        let complete = sources.iter().skip(1).map(|it| it.markers.complete_as_of()).min();
-        let is_covered = |(asked, _): &mut (Instant, _)| complete.is_none_or(|it| it > Some(*asked));
-        while let Some((_, pending)) = self.writes.pop_front_if(is_covered) {
-            sources.first_mut().markers.await_write(pending);
+        let mut due = Vec::new();
+        if have_moves_changed || self.writer.moves.all.is_empty() {
+            due.append(&mut self.meeting.for_moves);
         }
-        for id in sources.other_ids() {
-            let SourcePipeline { markers, outage, .. } = &mut sources[id];
+        for (&id, (seen, writes)) in &mut self.meeting.for_sources {
+            let source = &mut self.sources[id];
+            let complete = source.markers.complete_as_of();
+            if std::mem::replace(seen, complete) != complete {
+                due.extend(writes.extract_if(.., |(asked, _)| complete > Some(*asked)));
+            }
             // An earlier answer would undo the write on the tablet.
-            if let Some(why) = markers.take_doubt().or_else(|| outage.clone()) {
-                let why = format!("source `{}`: {why}", writer.state().sources[id].name);
-                self.writes.drain(..).for_each(|(_, pending)| pending.refuse(&why));
-            } else if !self.writes.is_empty() {
-                markers.complete_after(latest);
+            if let Some(why) = source.markers.take_doubt().or_else(|| source.outage.clone()) {
+                let why = format!("source `{}`: {why}", self.writer.state().sources[id].name);
+                writes.drain(..).for_each(|(_, pending)| pending.refuse(&why));
             }
         }
+        self.meeting.for_sources.retain(|_, (_, writes)| !writes.is_empty());
+        due.into_iter().try_for_each(|(asked, pending)| self.await_sources(asked, pending))
     }
+
+    /// Sends a write checkpoint to wait for the next thing that it needs. That is worked out afresh each time, since the write may have
+    /// given its user a tenant.
+    pub(super) fn await_sources(&mut self, asked: Instant, pending: Pending) -> Result {
+        let (mut needed, mut is_moving) = (BTreeSet::from_iter(self.sources.other_ids()), false);
+        if let Some(tenants) = self.writer.tenants().filter(|it| it.are_served).cloned() {
+            let plan = |id| self.cluster.deploys.rules_of(id).active_plan();
+            let is_only_a_shard = |id: &SourceId| tenants.shards.contains(id) && plan(*id).is_some_and(is_all_by_tenant);
+            let own = self.tenants_of(pending.user_id())?;
+            needed = self.sources.ids().filter(|it| own.is_none() || !is_only_a_shard(it)).collect();
+            is_moving = own.is_none() && self.writer.moves.are_under_way();
+            for name in own.into_iter().flatten() {
+                let tenant = self.writer.tenant_id(&name);
+                let Some(moving) = self.writer.moves.all.get(&tenant) else {
+                    needed.extend(self.writer.home_of(tenant, &name)?);
+                    continue;
+                };
+                if let Some(why) = self.describe_wait(moving) {
+                    pending.refuse(&why);
+                    return Ok(());
+                }
+                is_moving = true;
+                needed.extend(if let Stage::Approaching(home) = moving.stage { Some(home) } else { moving.stage.heard() });
+            }
+        }
+        needed.retain(|&id| self.sources[id].markers.complete_as_of() <= Some(asked));
+        needed.iter().for_each(|&id| self.sources[id].markers.complete_after(asked));
+        let down = needed.iter().find(|&&id| self.sources[id].outage.is_some());
+        match down.or(needed.first()) {
+            Some(&id) => self.meeting.for_sources.entry(id).or_default().1.push((asked, pending)),
+            None if is_moving => self.meeting.for_moves.push((asked, pending)),
+            None => self.sources.first_mut().markers.await_write(pending),
+        }
+        Ok(())
+    }
+
+    /// What `of_user` gives under the active config. `None` if that may not be all.
+    fn tenants_of(&self, user_id: &str) -> Result<Option<Vec<String>>> {
+        let (writer, rules) = (&self.writer, |id| self.cluster.deploys.rules_of(id));
+        let Some(plan) = rules(SourceId::FIRST).active_plan() else { return Ok(None) };
+        let locate = |nth: usize| {
+            let feeds = |id: &SourceId| rules(*id).active_plan().is_some_and(|it| !it.definitions()[nth].tables.is_empty());
+            let (source, id) = (self.sources.ids().find(feeds)?, rules(SourceId::FIRST).active_target(nth)?.id);
+            writer.held().values().all(|it| !it.contains(id)).then_some((source, id))
+        };
+        let (mut is_whole, mut outcome) = (plan.tenants().is_some_and(|it| locate(it.homes).is_some()), Ok(()));
+        let found = plan.tenants_of(user_id, writer.now.unix.as_micros() as i64, |nth, key, visit| {
+            match locate(nth).map(|(source, id)| writer.link(source, id, key)) {
+                Some(Ok(link)) if link.results.len() < MAX_PARENTS => link.results.iter().for_each(|it| visit(&it.0)),
+                Some(Err(stop)) => outcome = Err(stop),
+                _ => is_whole = false,
+            }
+        });
+        outcome.map(|()| found.filter(|_| is_whole))
+    }
+}
+
+fn is_all_by_tenant(part: &Plan) -> bool {
+    part.definitions().iter().all(|it| it.tables.is_empty() || it.is_by_tenant())
 }

@@ -40,6 +40,7 @@ mod event;
 mod joint_verify;
 mod markers;
 mod meeting;
+mod moves;
 mod order;
 mod primary;
 mod readings;
@@ -101,6 +102,9 @@ pub struct Pipeline {
     /// The source that goes first, of those that are not open.
     turn: usize,
     meeting: Meeting,
+    next_look_at_moves: Instant,
+    /// Whether that look will have something to do.
+    are_moves_busy: bool,
     verification: Option<JointVerification>,
     removals: Removals,
     waits: Waits,
@@ -152,6 +156,8 @@ impl Pipeline {
             is_owner: false,
             turn: 0,
             meeting,
+            next_look_at_moves: now.instant,
+            are_moves_busy: false,
             verification: None,
             removals: Removals::default(),
             waits,
@@ -215,7 +221,7 @@ impl Pipeline {
     pub fn alarm(&self) -> Option<Instant> {
         let now = self.writer.now.instant;
         let waits = self.waits.alarm(now).filter(|_| self.has_session());
-        self.sources.iter().map(|it| it.alarm(now)).chain([waits, self.writer.alarm()]).flatten().min()
+        self.sources.iter().map(|it| it.alarm(now)).chain([waits, self.writer.alarm(), self.alarm_for_moves()]).flatten().min()
     }
 
     pub fn wants_changes(&self, id: SourceId) -> bool {
@@ -302,13 +308,14 @@ impl Pipeline {
 
     /// Does all that the state now calls for.
     fn advance(&mut self) -> Result<(), Failure> {
+        let mut have_moves_changed = false;
         if self.has_session() {
-            self.advance_sessions()?;
+            have_moves_changed = self.advance_sessions()?;
             self.track_full_repair();
             self.show_status();
         }
         self.tend_verification();
-        self.meeting.tend(&self.writer, &mut self.sources);
+        self.tend_meeting(have_moves_changed).map_err(of_cluster)?;
         self.writer.seal_if_due();
         // A checkpoint's marker is committed while the log commits the checkpoint.
         for id in self.sources.ids() {
@@ -317,8 +324,8 @@ impl Pipeline {
         Ok(())
     }
 
-    /// No row is read between a change of rules and the review of the tables.
-    fn advance_sessions(&mut self) -> Result<(), Failure> {
+    /// No row is read between a change of rules and the review of the tables. Returns whether moves may have changed.
+    fn advance_sessions(&mut self) -> Result<bool, Failure> {
         let Self { writer, cluster, sources, .. } = self;
         sources
             .ids()
@@ -336,11 +343,14 @@ impl Pipeline {
                 copies.tend(&mut self.writer.of(id)).map_err(|stop| (id, stop))?;
             }
         }
+        let have_moves_changed = self.tend_moves().map_err(of_cluster)?;
         if self.writer.are_all_reviewed() {
             self.tend_deploys().map_err(of_cluster)?;
             self.follow_rules();
         }
-        self.take_turns()
+        self.take_turns()?;
+        self.are_moves_busy |= !have_moves_changed && !self.writer.moves.all.is_empty();
+        Ok(have_moves_changed)
     }
 
     fn follow_rules(&mut self) {

@@ -36,6 +36,7 @@ impl Pipeline {
         }
         let leftovers = writer.state().leftovers(writer.all_tables_in_need().next().is_some());
         let leftovers = leftovers.or_else(|| sources.iter().find_map(|it| it.copies.leftovers()));
+        let leftovers = leftovers.or((!writer.moves.all.is_empty()).then_some("a tenant is moving"));
         status.update(|status| status.leftovers = leftovers.map(String::from));
         deploys.show_progress(writer.state(), failures.first().map(|&(_, failure)| failure));
         if sources.are_several() {

@@ -61,7 +61,7 @@ impl Pipeline {
                     cluster.write_checkpoints.admit(writer, user_id, &client_id, request, responder)?;
                 match admitted {
                     Some(pending) if are_several && pending.confirms_write() => {
-                        self.meeting.await_write(pending, writer.now.instant)
+                        self.await_sources(self.writer.now.instant, pending)?
                     }
                     Some(pending) => source.markers.await_write(pending),
                     None => {}

@@ -87,7 +87,9 @@ impl RowWriter {
             && !row.is_fetched
             && layout.has_unique_key()
             && is_in_step(writer, layout)
-            && !writer.may_have_deleted(layout.table);
+            && !writer.may_have_deleted(layout.table)
+            // A moving tenant's deleted rows keep their records.
+            && writer.moves.all.is_empty();
         // Workers share the layout's cache line.
         if layout.takes_new_keys.load(Relaxed) != is_new {
             layout.takes_new_keys.store(is_new, Relaxed);

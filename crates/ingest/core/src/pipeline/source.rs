@@ -1,7 +1,9 @@
 //! One source's part of the [`Pipeline`](super::Pipeline): its stream, its copies and its markers.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use bucketsync_row_index::TableId;
 use bucketsync_source_api::{Error, Position};
 use tokio::time::Instant;
 
@@ -30,6 +32,8 @@ pub struct SourcePipeline {
     pub connection: Option<usize>,
     pub vetting: Vetting,
     pub markers: Markers,
+    /// How far its markers had come when no tenant was last moving.
+    pub complete_before_moves: Option<Instant>,
     pub copies: Copies,
     pub schema: SchemaRecorder,
     pub session: Option<StreamParts>,
@@ -72,6 +76,7 @@ impl SourcePipeline {
             connection,
             vetting,
             markers,
+            complete_before_moves: None,
             copies,
             schema,
             session,
@@ -257,10 +262,10 @@ impl SourcePipeline {
     }
 
     /// The tables must have been reviewed under the present rules.
-    pub(super) fn start_copies(&mut self, writer: &mut SourceWriter, cluster: &ClusterParts) {
+    pub(super) fn start_copies(&mut self, writer: &mut SourceWriter, cluster: &ClusterParts, postponed: &BTreeSet<TableId>) {
         if !time::is_awaited(writer, cluster.deploys.rules_of(writer.id)) {
             self.actions.extend(self.copies.take_outrun_tables(writer).map(SourceAction::CompleteRows));
-            let started = self.copies.start_reconciliations(writer, cluster.deploys.postponed_tables());
+            let started = self.copies.start_reconciliations(writer, postponed);
             self.actions.extend(started.into_iter().map(SourceAction::StartReconciliation));
             self.records_bytes.inspect(|&bytes| self.copies.start_migrations(writer, &self.index, bytes));
         }

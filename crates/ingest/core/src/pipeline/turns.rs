@@ -65,7 +65,11 @@ impl Pipeline {
             }
             // What the stream has just done may call for a copy, or for more ids.
             self.tend_eras()?;
-            self.sources[id].start_copies(&mut self.writer.of(id), &self.cluster);
+            let postponed = self.postponed_tables(id);
+            self.sources[id].start_copies(&mut self.writer.of(id), &self.cluster, &postponed);
+            if self.writer.moves.all.is_empty() {
+                self.sources[id].complete_before_moves = self.sources[id].markers.complete_as_of();
+            }
         } else if intake.is_settled() && self.sources.are_several() && self.is_owner {
             // The rows that its last commit has moved would keep a source that is down open.
             if intake.progress.transaction.is_none() && self.writer.has_room() {
@@ -77,7 +81,12 @@ impl Pipeline {
 
     fn clearance(&self, id: SourceId) -> Clearance {
         let dependencies = self.cluster.deploys.dependencies(id).iter();
-        let complete = dependencies.map(|&other| self.sources[other].markers.complete_as_of());
+        // A moving tenant's revocations are read only by its copy.
+        let tenants = self.writer.tenants().filter(|it| it.are_served && !it.shards.contains(&id));
+        let complete = dependencies.map(|other| match tenants.filter(|it| it.shards.contains(other)) {
+            Some(_) if !self.writer.moves.all.is_empty() => self.sources[*other].complete_before_moves,
+            _ => self.sources[*other].markers.complete_as_of(),
+        });
         complete.min().map_or(Clearance::Free, Clearance::Before)
     }
 

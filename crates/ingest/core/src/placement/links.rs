@@ -107,13 +107,10 @@ impl Link {
         is_new
     }
 
-    /// Removes a member. Returns whether its result has gone with it.
-    pub fn remove(&mut self, key: Key, hash: u64) -> bool {
-        let before = self.results.len();
-        self.results.retain_mut(|(result, members)| {
-            *members -= u64::from(Self::hash(key, result) == hash);
-            *members > 0
-        });
-        self.results.len() < before
+    /// Removes a member. Returns its result, if that has gone with it.
+    pub fn remove(&mut self, key: Key, hash: u64) -> Option<String> {
+        let at = self.results.iter().position(|(result, _)| Self::hash(key, result) == hash)?;
+        self.results[at].1 -= 1;
+        (self.results[at].1 == 0).then(|| self.results.remove(at).0)
     }
 }

@@ -19,6 +19,7 @@ pub use self::links::{Link, Links, unfinished_rows};
 use crate::IndexError;
 use crate::index::marks::{Mark, Marks};
 use crate::index::record::DefinitionId;
+use crate::index::tenancy::Tenancy;
 use crate::rows::outputs::Outputs;
 use crate::rows::room::{Room, TOO_LARGE};
 use crate::rows::rules::Rules;
@@ -33,7 +34,7 @@ const MAX_SHARED_BYTES: usize = 4 << 20;
 /// What a byte of a copy's names counts for among those, since a row has less room for names.
 const NAME_WEIGHT: usize = 4;
 /// Under one key, which should have one.
-const MAX_PARENTS: usize = 1000;
+pub const MAX_PARENTS: usize = 1000;
 /// That one row reads. Its record names each, in 17 bytes, and has to fit an entry.
 const MAX_LINKS: usize = 250_000;
 
@@ -51,6 +52,7 @@ pub struct Placer<'a> {
     pub clock: i64,
     pub table: &'a str,
     pub row: Key,
+    pub tenancy: Option<Tenancy>,
     /// As they were after the row was last placed.
     pub marks: &'a Marks,
     /// Whether it may find a share too costly to copy. One that 0.4.0 left open may be so by now.
@@ -132,7 +134,7 @@ impl Placer<'_> {
         for same in placed.chunk_by(|(a, here, _), (b, there, _)| a.place(here) == b.place(there)) {
             for ((draft, parameters, target), discriminator) in same.iter().zip(0..) {
                 placement.outputs.push(
-                    self.row,
+                    target.subkey(self.row, self.tenancy),
                     self.table,
                     target,
                     draft.output(self.table, parameters, discriminator),

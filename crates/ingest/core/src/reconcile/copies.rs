@@ -41,10 +41,11 @@ pub struct Copies {
     pub(super) trace: Trace,
     /// The reconciliations whose readers the driver has yet to start.
     pub(super) unstarted: Vec<Start>,
-    /// A table is in at most one reconciliation that fetches incomplete rows, and in at most one other.
+    /// A table is in at most one reconciliation that fetches incomplete rows, one that reads tenants, and one other.
     pub(super) reconciliations: BTreeMap<ReconciliationId, Reconciliation>,
     pub(super) last_reconciliation: ReconciliationId,
     pub(super) incomplete: Incomplete,
+    pub tenants: super::tenants::TenantCopies,
     pub(super) backoffs: BTreeMap<TableId, Backoff>,
     /// The tables whose copies wait for a changeover, since when, and why.
     pub(super) waits: BTreeMap<TableId, Wait>,
@@ -119,6 +120,11 @@ impl Copies {
     /// The op id that a marker has to name before some repair can end.
     pub fn id_to_mark(&self) -> OpId {
         self.trace.wanted()
+    }
+
+    /// As [`Trace::covers`].
+    pub fn is_traced(&mut self, writer: &mut SourceWriter, written: &mut Option<OpId>) -> bool {
+        self.trace.covers(writer, written)
     }
 
     /// The source has committed a marker that names this op id.
@@ -228,9 +234,9 @@ impl Copies {
         })
     }
 
-    /// Whether a copy or a verification has the table.
+    /// Whether a copy, a move or a verification has the table.
     pub fn is_reading(&self, id: TableId) -> bool {
-        self.copy_of(id).is_some()
+        self.reconciliations.values().any(|it| !it.is_refetch() && it.tables.contains_key(&id))
     }
 
     pub fn is_incomplete(&self, key: Key) -> bool {
@@ -266,7 +272,7 @@ impl Copies {
 
     pub fn status(&self, now: Instant) -> Option<CopyStatus> {
         let reconciliations =
-            self.reconciliations.values().filter(|reconciliation| !reconciliation.is_refetch());
+            self.reconciliations.values().filter(|reconciliation| reconciliation.is_of_tables());
         let tables = reconciliations.clone().flat_map(|reconciliation| reconciliation.tables.values());
         Some(CopyStatus {
             reason: reconciliations.clone().next()?.reason.clone(),
@@ -281,7 +287,7 @@ impl Copies {
     /// The reconciliation that copies or verifies a table.
     pub(super) fn copy_of(&self, id: TableId) -> Option<(&Reconciliation, &ReconciliationTable)> {
         let mut reconciliations =
-            self.reconciliations.values().filter(|reconciliation| !reconciliation.is_refetch());
+            self.reconciliations.values().filter(|reconciliation| reconciliation.is_of_tables());
         reconciliations.find_map(|reconciliation| Some((reconciliation, reconciliation.tables.get(&id)?)))
     }
 

@@ -22,6 +22,7 @@
 //! | `incomplete`, `refetch` | Rows that lack a value, and how they get it |
 //! | `migration` | When a table of release 0.4.1 is put in key order |
 //! | `renewal` | How a copy goes on under a later snapshot |
+//! | `tenants` | A reconciliation of the tenants that move to this source |
 //! | `trace` | When a repair may be shown |
 //! | `verify` | A reconciliation that only reports |
 
@@ -35,6 +36,7 @@ mod renewal;
 mod schedule;
 mod step;
 mod steps;
+mod tenants;
 mod touched;
 mod trace;
 mod verify;

@@ -22,6 +22,8 @@ pub enum Purpose {
     Verify(Box<Verification>),
     /// To read its tables' incomplete rows.
     Refetch,
+    /// To read these tenants' rows.
+    Move(super::tenants::Arrivals),
 }
 
 pub enum Stage {
@@ -127,6 +129,15 @@ impl Reconciliation {
 
     pub fn is_refetch(&self) -> bool {
         matches!(self.purpose, Purpose::Refetch)
+    }
+
+    pub fn is_move(&self) -> bool {
+        matches!(self.purpose, Purpose::Move(_))
+    }
+
+    /// Whether it copies or verifies its tables, and not only some of their rows.
+    pub fn is_of_tables(&self) -> bool {
+        matches!(self.purpose, Purpose::Copy | Purpose::Verify(_))
     }
 
     pub fn verification(&mut self) -> Option<&mut Verification> {

@@ -343,7 +343,7 @@ impl Copies {
     }
 
     /// The row is as new as the stream, which is past the snapshot of any copy that is reading.
-    fn touch_fetched(&mut self, key: Key) {
+    pub(super) fn touch_fetched(&mut self, key: Key) {
         if self
             .copy_of(key.table())
             .is_some_and(|(reconciliation, _)| matches!(reconciliation.stage, Stage::Reading))

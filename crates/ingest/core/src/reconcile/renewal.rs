@@ -34,7 +34,7 @@ impl Copies {
     ) {
         let Some(reconciliation) = self.reconciliations.get_mut(&id) else { return };
         reconciliation.renewal = Some((end, arrival));
-        let is_copy = matches!(reconciliation.purpose, Purpose::Copy);
+        let is_copy = matches!(reconciliation.purpose, Purpose::Copy | Purpose::Move(_));
         self.outlive(writer, id, |table| !is_copy || table.is_counted);
         self.wants_marker |= self.reconciliations.contains_key(&id);
     }

@@ -105,10 +105,10 @@ impl Copies {
             );
         }
         if let Some(verification) = reconciliation.verification() {
-            if verification.is_abandoned() || writer.tables_in_need().any(|(_, table)| table.need.is_some()) {
+            if verification.is_abandoned() || writer.moves.are_under_way() || writer.tables_in_need().any(|(_, table)| table.need.is_some()) {
                 self.end_reconciliation(id);
             }
-        } else if !reconciliation.is_refetch() && reconciliation.advanced_at + SLOW_TABLE <= now {
+        } else if reconciliation.is_of_tables() && reconciliation.advanced_at + SLOW_TABLE <= now {
             let is_repair =
                 |id: &TableId| tables.get(id).is_some_and(|it| it.need_urgency() == Some(CopyReason::Repair));
             let is_reading = matches!(reconciliation.stage, Stage::Reading);
@@ -121,7 +121,7 @@ impl Copies {
     }
 
     fn copy_reconciliations(&self) -> usize {
-        self.reconciliations.values().filter(|reconciliation| !reconciliation.is_refetch()).count()
+        self.reconciliations.values().filter(|reconciliation| reconciliation.is_of_tables()).count()
     }
 
     pub(super) fn may_try(&self, writer: &SourceWriter, id: TableId, table: &SyncedTable) -> bool {
@@ -154,6 +154,7 @@ impl Copies {
             && self.copy_reconciliations() == 0
             && self.verifications[0].is_due(writer.now.instant)
             && writer.tables_in_need().next().is_none()
+            && !writer.moves.are_under_way()
             && writer.source().tables.values().all(|it| it.deferral.is_none())
     }
 
@@ -184,14 +185,15 @@ impl Copies {
     ) {
         let when_awaited = self.when_awaited(&purpose, &ids);
         let (state, is_copy) = (writer.state(), matches!(purpose, Purpose::Copy));
-        let is_refetch = matches!(purpose, Purpose::Refetch);
-        let is_taken = |&id: &TableId| {
-            if is_refetch { self.refetch_of(id).is_some() } else { self.copy_of(id).is_some() }
+        let is_taken = |&id: &TableId| match purpose {
+            Purpose::Refetch => self.refetch_of(id).is_some(),
+            Purpose::Move(_) => false,
+            Purpose::Copy | Purpose::Verify(_) => self.copy_of(id).is_some(),
         };
         assert!(!ids.iter().any(is_taken), "one of {ids:?} would be read twice at once");
         let reconciliation_table = |id: TableId| {
             let table = &writer.source().tables[&id];
-            let readable = table.description.clone().map(|description| Readable {
+            let mut readable = table.description.clone().map(|description| Readable {
                 layout: Arc::new(Layout::new(id, table, &description, &self.rules, state.seed)),
                 // The rows of a new partition may repeat the keys of any other.
                 extent: table
@@ -201,6 +203,9 @@ impl Copies {
                     .map_or(RowScope::Whole, PendingCopy::extent),
                 description: Arc::new(description.0),
             });
+            if let (Purpose::Move(tenants), Some(readable)) = (&purpose, &mut readable) {
+                readable.extent = super::tenants::scope(&readable.layout, tenants);
+            }
             ReconciliationTable {
                 name: table.name.clone(),
                 notes: match is_copy && readable.as_ref().is_some_and(|it| !it.layout.has_key()) {
@@ -242,7 +247,7 @@ impl Copies {
     pub(super) fn end_reconciliation(&mut self, id: ReconciliationId) {
         let Some(reconciliation) = self.reconciliations.remove(&id) else { return };
         match reconciliation.purpose {
-            Purpose::Copy => {}
+            Purpose::Copy | Purpose::Move(_) => {}
             Purpose::Verify(mut verification) => {
                 verification.end_pass();
                 self.verifications.push_front(*verification)
@@ -254,14 +259,14 @@ impl Copies {
         }
     }
 
-    /// Takes a table out of a reconciliation. A verification needs all of its tables.
+    /// Takes a table out of a reconciliation. A verification or a move needs all of its tables.
     pub(super) fn withdraw(&mut self, id: ReconciliationId, table: TableId) {
         let Some(reconciliation) = self.reconciliations.get_mut(&id) else { return };
         reconciliation.tables.remove(&table);
         if reconciliation.is_refetch() {
             self.incomplete.end_snapshot(table);
         }
-        if reconciliation.tables.is_empty() || reconciliation.verification().is_some() {
+        if reconciliation.tables.is_empty() || reconciliation.is_move() || reconciliation.verification().is_some() {
             self.end_reconciliation(id);
         }
     }
@@ -292,6 +297,9 @@ impl Copies {
         let mut is_lasting = false;
         if let Some(verification) = reconciliation.verification() {
             is_lasting = !verification.postpone(stop, writer.now.instant);
+            self.end_reconciliation(id);
+        } else if reconciliation.is_move() {
+            self.fail_tenants(writer.now.instant, stop);
             self.end_reconciliation(id);
         } else {
             for &table in tables {

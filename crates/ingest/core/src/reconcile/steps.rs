@@ -15,7 +15,7 @@ use super::touched::Notes;
 use super::verify::SnapshotRow;
 use crate::index::marks::Marks;
 use crate::index::record::RowRecord;
-use crate::rows::outputs::Outputs;
+use crate::rows::outputs::{Output, Outputs};
 use crate::rows::prepare::{PreparedRow, Rows};
 use crate::state::PublishGate;
 use crate::stop::{Result, Stop};
@@ -172,7 +172,7 @@ impl Copies {
             writer.note_change(if let End::At(end) = end { end } else { writer.progress().position });
         }
         let is_refetch = reconciliation.is_refetch();
-        let is_awaited = is_refetch || writer.state().configs.active.is_none();
+        let is_awaited = !reconciliation.is_of_tables() || writer.state().configs.active.is_none();
         let jobs = reconciliation.tables.iter().map(|(&table, it)| Job {
             table,
             readable: it.readable.clone(),
@@ -200,7 +200,7 @@ impl Copies {
         };
         if writer.tables_in_need().next().is_some() {
             self.end_reconciliation(id);
-        } else if writer.publish_gate() != PublishGate::Publish {
+        } else if writer.publish_gate() != PublishGate::Publish || !writer.moves.all.is_empty() {
             self.fail_reconciliation(
                 writer,
                 id,
@@ -286,14 +286,28 @@ impl Copies {
         let (rules, key) = (&self.rules, probe.key);
         let table = &tables[&key.table()];
         let has_key = table.readable.as_ref().is_some_and(|it| it.layout.has_key());
+        let tenant = evaluated.tenant.as_deref();
+        if let Purpose::Move(tenants) = purpose {
+            if !is_touched && tenant.is_some_and(|(it, _)| tenants.contains_key(&it.tenant)) {
+                let bytes = writer.get(probe)?;
+                writer.write(rules, &table.name.name, key, &RowRecord::decode(&bytes)?, evaluated.row(outputs, 1))?;
+                self.touch_fetched(key);
+            }
+            return Ok(());
+        }
+        let is_away = match (&purpose, tenant) {
+            (Purpose::Verify(_), Some((_, name))) => !writer.is_at_home(name)?,
+            _ => false,
+        };
+        let is_expected = |it: &Output| !is_away || rules.target(it.place.definition).is_some_and(|it| !it.is_by_tenant);
         if let Purpose::Verify(verification) = purpose
             && outputs.are_conditional(evaluated.outputs.clone())
         {
             let row = SnapshotRow { probe, table: &table.name, has_key, is_touched };
-            return verification.check_placed(writer, rules, row, evaluated.row(outputs, 1));
+            return verification.check_placed(writer, rules, row, evaluated.row(outputs, 1).with_outputs(outputs.get(evaluated.outputs.clone()).filter(is_expected)));
         }
         if let Purpose::Verify(verification) = purpose
-            && !verification.count(key, has_key, outputs.get(evaluated.outputs.clone()))?
+            && !verification.count(key, has_key, outputs.get(evaluated.outputs.clone()).filter(is_expected))?
         {
             return Ok(());
         }
@@ -303,7 +317,7 @@ impl Copies {
         let bytes = writer.get(probe)?;
         let stored = RowRecord::decode(&bytes)?;
         if let Purpose::Verify(verification) = purpose {
-            let (outputs, differing) = (outputs.get(evaluated.outputs), verification.rows_differing());
+            let (outputs, differing) = (outputs.get(evaluated.outputs).filter(is_expected), verification.rows_differing());
             verification.compare(key.table(), &table.name, &stored, outputs, rules.overlaps());
             if !stored.marks.is_empty() && differing == verification.rows_differing() {
                 let marks = Marks::decode(stored.marks)?;
@@ -420,6 +434,7 @@ impl Copies {
             };
             match reconciliation.purpose {
                 Purpose::Copy => self.finish_copy(writer, id, table),
+                Purpose::Move(_) => self.finish_tenants(id, table),
                 Purpose::Refetch => self.finish_refetch(writer, id, table)?,
                 Purpose::Verify(_) => {
                     reconciliation.tables.remove(&table);

@@ -16,12 +16,14 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::index::record::{DefinitionId, Kept};
+use crate::index::tenancy::{Tenancy, TenantId};
 use crate::rows::decode::decode_row;
 use crate::rows::left_out::Omission;
 use crate::rows::new_row::NewRow;
 use crate::rows::outputs::{Output, Outputs};
 use crate::rows::room::{CROWDED, DraftRoom, Room, TOO_LARGE};
 use crate::rows::rules::{Binding, Rules};
+use crate::schema::UNQUALIFIED;
 use crate::table::{RecordOrder, SyncedTable};
 
 const MAX_VALUE_BYTES: usize = 15 << 20;
@@ -67,6 +69,8 @@ pub struct Layout {
     bindings: Vec<Binding>,
     lapsed: Lapsed,
     seed: u64,
+    /// The column that names a row's tenant, and a hash of the table's name that is the same on every shard.
+    tenant: Option<(usize, u64)>,
     /// Whether the table's last insert was known to have no record. Workers take it for a hint.
     pub takes_new_keys: AtomicBool,
     /// The same of whether its last bulk change was deferred.
@@ -103,6 +107,7 @@ pub struct Evaluated {
     pub kept: Vec<u8>,
     pub inputs: Vec<u8>,
     pub omission: Option<Box<Omission>>,
+    pub tenant: Option<Box<(Tenancy, String)>>,
     marks_key: bool,
     lapsed: Lapsed,
 }
@@ -126,6 +131,8 @@ impl Evaluated {
             omission,
             lapsed,
             is_only_compared: false,
+            tenancy: self.tenant.as_ref().map(|it| it.0),
+            tenant: self.tenant.as_ref().map_or("", |it| &it.1),
         }
     }
 }
@@ -154,7 +161,12 @@ impl Layout {
         let decoder = description.decoder.clone().expect("a table is described before it is read");
         let is_streamed_exactly =
             columns.iter().positions(|it| it.is_read).all(|it| decoder.is_streamed_exactly(it));
+        // Each shard may have a name of its own for its default schema.
+        let is_default = description.is_public_an_alias && description.aliases.iter().any(|it| it.schema == UNQUALIFIED);
+        let schema = if is_default { UNQUALIFIED } else { &tracked.name.schema };
+        let name = [schema, &tracked.name.name].iter().fold(seed, |hash, it| xxh3_64_with_seed(it.as_bytes(), hash));
         Self {
+            tenant: bindings.iter().find_map(|it| it.table.tenant_column()).map(|column| (column, name)),
             table,
             name: tracked.name.clone(),
             needed: columns.iter().enumerate().map(is_needed).collect(),
@@ -181,6 +193,16 @@ impl Layout {
     /// As [`RowDecoder::names_unwatched_object`].
     pub fn may_name_unwatched(&self, fields: &Fields) -> bool {
         self.decoder.names_unwatched_object(&fields.all, &self.needed)
+    }
+
+    pub fn tenant_column(&self) -> Option<usize> {
+        self.tenant.map(|(column, _)| column)
+    }
+
+    fn tenant_of(&self, key: Key, fields: &Fields) -> Option<Box<(Tenancy, String)>> {
+        let (column, table) = self.tenant?;
+        let Field::Text(name) = fields.all[column] else { return None };
+        Some(Box::new((Tenancy::new(TenantId::of(self.seed, name), table, key), name.into())))
     }
 
     pub fn has_key(&self) -> bool {
@@ -300,7 +322,8 @@ impl Layout {
     /// A hole that is left in the row stands for a value that is too large to sync. Queries that do not need such a
     /// value still apply.
     pub fn evaluate(&self, key: Key, fields: &Fields, scratch: &mut Scratch, out: &mut Outputs) -> Evaluated {
-        let start = out.count();
+        let (start, tenant) = (out.count(), self.tenant_of(key, fields));
+        let names = (key, tenant.as_ref().map(|it| it.0));
         let is_unkeyed = self.key.iter().flatten().any(|&index| fields.all[index] == Field::Unprintable);
         let is_oversized = |&index: &usize| {
             self.columns[index].is_read && (is_unkeyed || kept(fields.all[index]) == Some(Kept::Oversized))
@@ -310,7 +333,7 @@ impl Layout {
         let unknown: SmallVec<[usize; 4]> = oversized.iter().chain(&fields.missing).copied().collect();
         // The active config comes first, so no other takes its room.
         for binding in &self.bindings {
-            if let Err(why) = self.run_queries(binding, key, fields, &unknown, &mut room, scratch, out)
+            if let Err(why) = self.run_queries(binding, names, fields, &unknown, &mut room, scratch, out)
                 && !fields.missing.iter().any(|&index| binding.table.reads()[index])
             {
                 let waits = !binding.is_active && self.bindings.len() > 1 && why == TOO_LARGE;
@@ -339,6 +362,7 @@ impl Layout {
             kept,
             inputs,
             omission,
+            tenant,
             marks_key: self.is_key_presumed,
             lapsed: self.lapsed.clone(),
         }
@@ -379,7 +403,7 @@ impl Layout {
     fn run_queries(
         &self,
         Binding { table, values, targets, .. }: &Binding,
-        key: Key,
+        (key, tenancy): (Key, Option<Tenancy>),
         fields: &Fields,
         unknown: &[usize],
         (room, draft_room): &mut (Room, DraftRoom),
@@ -402,7 +426,9 @@ impl Layout {
         };
         let (mut outcome, mut in_doubt) = (Ok(()), None);
         let evaluated = table.evaluate_for_all_time(&row, unknown, scratch, |period, output| {
-            let Some(target) = &targets[output.definition] else { return };
+            let target = targets[output.definition].as_ref();
+            let Some(target) = target.filter(|it| !it.is_by_tenant || tenancy.is_some()) else { return };
+            let key = target.subkey(key, tenancy);
             let names = [&target.prefix, output.parameters, output.object_type, output.object_id];
             let mut fits = || match output.is_joined || period != Period::ALWAYS {
                 true => draft_room.take(names, output.data, out.ends_with(output.data)),

@@ -3,6 +3,7 @@
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::index::record::{DefinitionId, RowRecord};
+use crate::index::tenancy::Tenancy;
 use crate::rows::left_out::Omission;
 use crate::rows::outputs::Output;
 
@@ -20,6 +21,9 @@ pub struct NewRow<'a, I> {
     pub lapsed: &'a [DefinitionId],
     /// Whether it is only compared with its record. Then it is copied for every open share, whatever that costs.
     pub is_only_compared: bool,
+    pub tenancy: Option<Tenancy>,
+    /// The name of its tenant, if it has a `tenancy`.
+    pub tenant: &'a str,
 }
 
 impl<'a> NewRow<'a, std::iter::Empty<Output<'a>>> {
@@ -35,6 +39,8 @@ impl<'a> NewRow<'a, std::iter::Empty<Output<'a>>> {
             omission: None,
             lapsed: &[],
             is_only_compared: false,
+            tenancy: None,
+            tenant: "",
         }
     }
 }
@@ -42,7 +48,7 @@ impl<'a> NewRow<'a, std::iter::Empty<Output<'a>>> {
 impl<'a, I> NewRow<'a, I> {
     pub fn with_outputs<J>(self, outputs: J) -> NewRow<'a, J> {
         let Self {
-            is_conditional, kept, inputs, copies, marks_key, omission, lapsed, is_only_compared, ..
+            is_conditional, kept, inputs, copies, marks_key, omission, lapsed, is_only_compared, tenancy, tenant, ..
         } = self;
         NewRow {
             outputs,
@@ -54,6 +60,8 @@ impl<'a, I> NewRow<'a, I> {
             omission,
             lapsed,
             is_only_compared,
+            tenancy,
+            tenant,
         }
     }
 
@@ -65,6 +73,7 @@ impl<'a, I> NewRow<'a, I> {
             kept: (!self.kept.is_empty()).then(|| xxh3_64(self.kept)),
             inputs: self.inputs,
             is_left_out: self.omission.is_some(),
+            tenancy: self.tenancy,
             ..RowRecord::default()
         }
     }

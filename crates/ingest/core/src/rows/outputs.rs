@@ -7,6 +7,7 @@ use bucketsync_row_index::Key;
 use itertools::{EitherOrBoth, Itertools};
 
 use crate::index::record::{DefinitionId, Live, Name, OutputKey, RowRecord};
+use crate::index::tenancy::Tenancy;
 
 /// Column names, and the names of the row and its bucket.
 const BYTES_ADDED_PER_ROW: usize = 224;
@@ -18,6 +19,15 @@ pub struct Target {
     pub prefix: String,
     /// Whether tablets are served from it.
     pub is_active: bool,
+    /// As [`Definition::is_by_tenant`](bucketsync_rules::Definition::is_by_tenant).
+    pub is_by_tenant: bool,
+}
+
+impl Target {
+    /// What a row's subkeys are made from. A tenant's must not change when it moves.
+    pub fn subkey(&self, record: Key, tenancy: Option<Tenancy>) -> Key {
+        tenancy.filter(|_| self.is_by_tenant).map_or(record, Tenancy::subkey)
+    }
 }
 
 /// A row in a bucket, with its data.

@@ -126,9 +126,9 @@ impl Rules {
     pub fn compile_for(configs: &Configs, layout: &Layout, nth: usize) -> Result<Self, String> {
         let active = configs.active_definitions();
         let write_checkpoints =
-            Target { id: WRITE_CHECKPOINTS, prefix: WRITE_CHECKPOINT_PREFIX.into(), is_active: true };
+            Target { id: WRITE_CHECKPOINTS, prefix: WRITE_CHECKPOINT_PREFIX.into(), is_active: true, is_by_tenant: false };
         let targets: BTreeMap<_, _> = (configs.definitions.iter())
-            .map(|(&id, prefix)| Target { id, prefix: prefix.clone(), is_active: active.contains_key(&id) })
+            .map(|(&id, prefix)| Target { id, prefix: prefix.clone(), is_active: active.contains_key(&id), is_by_tenant: false })
             .chain([write_checkpoints])
             .map(|target| (target.id, target))
             .collect();
@@ -136,7 +136,7 @@ impl Rules {
         let mut layer = |catalog: &Catalog, is_partial| {
             Layer::compile(catalog, (layout, nth), is_partial, &mut taken, &targets)
         };
-        let rules = Self {
+        let mut rules = Self {
             active: configs.active.as_ref().map(|it| layer(it, false)).transpose()?,
             pending: configs.pending.as_ref().map(|it| layer(it, false)).transpose()?,
             rebuilt: configs.rebuilt().map(|it| layer(&it, false)).transpose()?,
@@ -149,6 +149,8 @@ impl Rules {
             joins: Joins::default(),
             wanted: Arc::default(),
         };
+        let by_tenant = rules.definitions().filter(|(_, it)| it.is_by_tenant).map(|(_, it)| (it.id, it.clone()));
+        rules.targets.extend(by_tenant.collect_vec());
         let orders = rules.layers().map(|(layer, is_active)| Order::new(&layer.plan, &layer.ids, is_active));
         let mut joins = Joins::default();
         rules.layers().for_each(|(layer, _)| joins.add(&layer.plan, &layer.ids));
@@ -159,6 +161,11 @@ impl Rules {
     /// The tables that have [readers](Self::readers).
     pub fn wanted(&self) -> &Arc<Wanted> {
         &self.wanted
+    }
+
+    /// The definition of `homes`, if any config has `tenants`.
+    pub fn homes(&self) -> Option<&Target> {
+        self.layers().find_map(|(layer, _)| self.target(layer.ids[layer.plan.tenants()?.homes]?))
     }
 
     pub fn joins(&self) -> &Joins {
@@ -410,7 +417,8 @@ impl Layer {
                 return Err(error(&format_args!("`{}` has changed meaning", definition.name)));
             }
             ids.push(target.map(|target| target.id));
-            Ok(target.filter(|target| taken.insert(target.id)).cloned())
+            let own = target.filter(|target| taken.insert(target.id));
+            Ok(own.map(|it| Target { is_by_tenant: definition.is_by_tenant(), ..it.clone() }))
         });
         let targets = targets.collect::<Result<_, String>>()?;
         Ok(Self { targets, ids, readers: ReaderIndex::new(&plan), plan })

@@ -21,6 +21,7 @@ impl State {
             reported: _,
             removed_sources: _,
             is_in_full_repair: _,
+            homes: _,
         } = self;
         let any = |applies: fn(&Tables, &SchemaState) -> bool| {
             sources.iter().any(

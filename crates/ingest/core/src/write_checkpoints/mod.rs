@@ -43,6 +43,10 @@ pub struct Pending {
 }
 
 impl Pending {
+    pub fn user_id(&self) -> &str {
+        &self.user_id
+    }
+
     pub fn refuse(self, why: &str) {
         _ = self.responder.send(Err(Refusal::Unavailable(why.into())));
     }

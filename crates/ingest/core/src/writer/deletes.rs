@@ -145,13 +145,17 @@ impl SourceWriter<'_> {
         if !record.is_empty() {
             // A table that is forgotten is read by no definition.
             let table = table_name(self.source(), key).unwrap_or_default().to_owned();
-            self.remove(&self.intake().rules.clone(), &table, key, &RowRecord::decode(record)?)?;
+            let (record, now) = (RowRecord::decode(record)?, || self.get(key));
+            // A move may have changed the record of a tenant's row since.
+            let now = record.tenancy.map(|_| now()).transpose()?;
+            let record = now.as_deref().map_or(Ok(record.shortened()), RowRecord::decode)?;
+            self.remove(&self.intake().rules.clone(), &table, key, &record)?;
         }
         Ok(())
     }
 }
 
-fn table_name(source: &SourceState, key: Key) -> Option<&str> {
+pub(super) fn table_name(source: &SourceState, key: Key) -> Option<&str> {
     let parked = || source.tables.with_parked().find(|(id, _)| *id == key.table()).map(|(_, table)| table);
     source.tables.get(&key.table()).or_else(parked).map(|it| it.name.name.as_str())
 }

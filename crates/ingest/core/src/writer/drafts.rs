@@ -61,10 +61,10 @@ impl SourceWriter<'_> {
         stored: &RowRecord,
         new: NewRow<'a, impl Iterator<Item = Output<'a>>>,
     ) -> Result<PlacedRow<'a>> {
-        let NewRow { outputs, kept, omission, lapsed, is_only_compared, .. } = new;
+        let NewRow { outputs, kept, omission, lapsed, is_only_compared, tenancy, .. } = new;
         let outputs = Vec::from_iter(outputs.filter(|it| rules.joins().has(it.place.definition)));
         let place = |unplaced| {
-            let new = NewRow { kept, omission, lapsed, is_only_compared, ..NewRow::none() };
+            let new = NewRow { kept, omission, lapsed, is_only_compared, tenancy, ..NewRow::none() };
             self.place_without(rules, table, key, stored, new.with_outputs(outputs.iter().copied()), unplaced)
         };
         let placed = place(&[])?;
@@ -174,6 +174,7 @@ impl SourceWriter<'_> {
             clock,
             table,
             row: key,
+            tenancy: new.tenancy.or(stored.tenancy),
             marks: &earlier,
             may_close: !new.is_only_compared,
             sides: Default::default(),
@@ -231,6 +232,11 @@ impl SourceWriter<'_> {
 
     /// Brings a row up to date with its links, the clock and the rules, from its drafts alone. Returns how many marks it has.
     pub fn place_again(&mut self, rules: &Rules, key: Key) -> Result<usize> {
+        self.place_again_in(rules, key, |_| true)
+    }
+
+    /// The row leaves the definitions that are not `kept`.
+    pub(super) fn place_again_in(&mut self, rules: &Rules, key: Key, kept: impl Fn(DefinitionId) -> bool) -> Result<usize> {
         let bytes = self.get(key)?;
         let stored = RowRecord::decode(&bytes)?;
         if stored.marks.is_empty() {
@@ -241,7 +247,8 @@ impl SourceWriter<'_> {
         // A table that is forgotten is read by no definition.
         let table = tables.get(&key.table()).or_else(parked).map_or(String::new(), |it| it.name.name.clone());
         let drafted = Marks::decode(stored.marks)?.drafted.into_iter().map(|(definition, _)| definition);
-        let all = Vec::from_iter(drafted.chain(stored.outputs.iter().map(|it| it.place.definition)).dedup());
+        let all = drafted.chain(stored.outputs.iter().map(|it| it.place.definition)).dedup();
+        let all = Vec::from_iter(all.filter(|it| kept(*it)));
         let mut row = self.place(rules, &table, key, &stored, NewRow { lapsed: &all, ..NewRow::none() })?;
         row.marks.is_left_out |= row.earlier.is_left_out;
         let record = RowRecord { outputs: SmallVec::new(), ..stored };

@@ -4,6 +4,7 @@
 //! time. In each entry its record says just where the row is known, and that it is [unfinished](unfinished_rows). That puts it
 //! in the backlog, so no checkpoint is published until this leader or the next has placed it again.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use bucketsync_row_index::Key;
@@ -103,9 +104,10 @@ impl SourceWriter<'_> {
                     let from = &results[results.partition_point(|(of, _)| *of < key)..];
                     let mut own = from.iter().take_while(|(of, _)| *of == key);
                     let has_changed = match own.find(|(_, it)| Link::hash(key, it) == hash) {
-                        Some((_, result)) => link.add(result),
-                        None => link.remove(key, hash),
+                        Some((_, result)) => link.add(result).then_some(Cow::from(result)),
+                        None => link.remove(key, hash).map(Cow::from),
                     };
+                    let has_changed = has_changed.map(|it| self.note_link_result(definition, &it)).is_some();
                     changed.extend((has_changed && link.count > 0).then_some((definition, key)));
                 }
                 Mark::Copied(key) => self.overlay.put(key.members().reader(row), entry),

@@ -14,10 +14,12 @@ mod drift;
 mod earlier_records;
 mod groups;
 mod marks;
+mod moves;
 mod placing;
 mod rows;
 mod sorting;
 mod source;
+mod tenants;
 mod touches;
 mod trail;
 mod window;
@@ -35,6 +37,7 @@ use tokio::time::Instant;
 
 pub use self::drift::Drift;
 pub use self::earlier_records::EarlierRecords;
+pub use self::moves::{Home, Move, Moves, Stage, Tenants};
 use self::source::Needs;
 pub use self::source::{Intake, SourceWriter};
 use self::touches::{Opening, Touches};
@@ -66,6 +69,8 @@ pub struct Writer {
     /// Only the writer changes it.
     pub progress: Progress,
     pub intakes: Sources<Intake>,
+    pub moves: Moves,
+    tenants: Option<Arc<Tenants>>,
     pub counters: Counters,
     pub takeover_watch: Watch,
     /// The source that waits for the log to drain.
@@ -134,7 +139,8 @@ impl Writer {
         let statuses = status.divide(&names(&state));
         let mut intakes =
             statuses.try_map_ids(|id| Intake::load(index, &state.sources[id], statuses[id].clone()))?;
-        intakes.iter_mut().for_each(|it| it.opening = Opening::inherited(it, now.instant));
+        let moves = Moves::load(index, now.instant)?;
+        intakes.iter_mut().for_each(|it| it.opening = Opening::inherited(it, moves.newest_set(), now.instant));
         status.committed(&progress, &intakes.map(|it| it.progress.position), Counters::default());
         status.problems(state.problems());
         // A replay takes several sources' commits in another order than the lost log did, so it proves nothing.
@@ -142,6 +148,8 @@ impl Writer {
         Ok(Self {
             progress: Progress { trail, ..progress },
             intakes,
+            moves,
+            tenants: None,
             counters: Counters::default(),
             takeover_watch: Watch::default(),
             drained_for: None,
@@ -190,7 +198,7 @@ impl Writer {
             Err(publish_gate) => publish_gate,
             Ok(_) if !self.are_all_settled() => PublishGate::AwaitCatalog,
             Ok(_) if self.summary().awaits_fetch && !self.fetch_wait.is_over => PublishGate::AwaitFetch,
-            Ok(_) if self.intakes.iter().any(Intake::is_within_commit) => PublishGate::AwaitCommit,
+            Ok(_) if self.intakes.iter().any(Intake::is_within_commit) || self.open_sets().next().is_some() => PublishGate::AwaitCommit,
             Ok(_) if !self.state.identity.recorded.has_reserved(self.next_id()) => PublishGate::AwaitIds,
             Ok(_) => PublishGate::Publish,
         }
@@ -235,6 +243,7 @@ impl Writer {
             intake.await_review();
             intake.backlog.serve_all();
         }
+        self.use_tenants(Tenants::of(rules));
     }
 
     /// Serves by this catalog from the next checkpoint, which waits until every source has been reviewed under it.
@@ -404,7 +413,7 @@ impl Writer {
     /// Seals the open entry if it is full, and returns [`Self::has_room`].
     #[must_use]
     pub fn pace(&mut self) -> bool {
-        if self.batch.size() + self.overlay.open_bytes() + self.groups.bytes() >= ENTRY_BYTES {
+        if self.batch.size() + self.overlay.open_bytes() + self.groups.bytes() + self.touches.name_bytes >= ENTRY_BYTES {
             self.seal();
         }
         self.has_room()

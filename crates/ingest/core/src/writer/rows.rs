@@ -7,9 +7,10 @@ use super::{SourceWriter, Writer};
 use crate::Deposed;
 use crate::index::progress::Progress;
 use crate::index::record::{Live, RowRecord};
+use crate::index::tenancy::Tenancy;
 use crate::rows::left_out::Omission;
 use crate::rows::new_row::NewRow;
-use crate::rows::outputs::{Comparison, Output, compare};
+use crate::rows::outputs::{Comparison, Output, Target, compare};
 use crate::rows::rules::Rules;
 use crate::stop::Result;
 
@@ -25,6 +26,20 @@ impl SourceWriter<'_> {
         new: NewRow<'a, impl Iterator<Item = Output<'a>>>,
     ) -> Result<bool> {
         self.forget_delete(key)?;
+        match stored.tenancy.is_some() || new.tenancy.is_some() {
+            true => self.write_for_tenant(rules, table, key, stored, new),
+            false => self.write_row(rules, table, key, stored, new),
+        }
+    }
+
+    pub(super) fn write_row<'a>(
+        &mut self,
+        rules: &Rules,
+        table: &str,
+        key: Key,
+        stored: &RowRecord<'a>,
+        new: NewRow<'a, impl Iterator<Item = Output<'a>>>,
+    ) -> Result<bool> {
         if new.is_conditional || !stored.marks.is_empty() {
             return self.place_and_write(rules, table, key, stored, new);
         }
@@ -42,6 +57,7 @@ impl SourceWriter<'_> {
         new: NewRow<'a, impl Iterator<Item = Output<'a>>>,
     ) -> Result<bool> {
         self.check_is_ours(stored)?;
+        self.moves.current = record.tenancy.or(stored.tenancy).and_then(|it| self.moves.set_of(it.tenant));
         let (mut is_visible, ops_before) = (false, self.batch.op_count());
         let is_served =
             |it: &Output| rules.target(it.place.definition).is_some_and(|target| target.is_active);
@@ -62,7 +78,7 @@ impl SourceWriter<'_> {
                 }
                 Comparison::Gone(live) => {
                     if let Some(target) = rules.target(live.place.definition) {
-                        self.push_remove(&target.prefix, table, key, &live);
+                        self.push_remove(target, table, (key, stored.tenancy), &live);
                         is_visible |= target.is_active;
                     }
                     continue;
@@ -88,6 +104,7 @@ impl SourceWriter<'_> {
             record.outputs.is_sorted_by(|a, b| a.place < b.place),
             "a row has two outputs in one place"
         );
+        self.moves.current = None;
         let has_ops = self.batch.op_count() != ops_before;
         self.progress.unpublished |= has_ops;
         if record.kept.is_some() && record.kept != stored.kept {
@@ -144,6 +161,9 @@ impl SourceWriter<'_> {
             let id = self.id;
             self.state_changed |= self.state.sources[id].left_out.update(key, stored.is_left_out, omission);
         }
+        if stored.tenancy.is_some() || record.tenancy.is_some() {
+            self.store_member(key, stored, record);
+        }
         if stored.kept.is_some() && record.kept.is_none() {
             self.overlay.put(key.kept(), &[]);
         }
@@ -169,7 +189,8 @@ impl SourceWriter<'_> {
         Live { place, put: Replaced { id, digest, size: row.size() }, born }
     }
 
-    fn push_remove(&mut self, prefix: &str, table: &str, key: Key, Live { place, put, born }: &Live) {
+    pub(super) fn push_remove(&mut self, target: &Target, table: &str, (key, tenancy): (Key, Option<Tenancy>), Live { place, put, born }: &Live) {
+        let (prefix, key) = (target.prefix.as_str(), target.subkey(key, tenancy));
         if let Some(drift) = &mut self.intake_mut().since_verified {
             drift.note(
                 place.definition,

@@ -1,19 +1,26 @@
 //! Lets the other sources' commits be published while one source is inside a long one.
 //!
 //! With several sources, each entry says which of its ops belong to a commit that is still open. Nodes then serve a checkpoint that has a
-//! part of that commit only to the tablets that read none of the buckets which it has written.
+//! part of that commit only to the tablets that read none of the buckets which it has written. A tenant's [move](super::moves) is
+//! announced in the same way.
 
 use std::time::Duration;
 
 use bucketsync_model::{Event, OpenSource};
+use foldhash::HashSet;
 use tokio::time::Instant;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Intake, SourceWriter, Writer};
+use crate::api::sources::SourceId;
+use crate::index::tenancy::TenantId;
 use crate::state::PublishGate;
 use crate::table::CopyReason;
 
 /// A commit that is younger keeps everyone waiting, as with one source. Nearly all end sooner, and so cost the nodes nothing.
 const PATIENCE: Duration = Duration::from_millis(100);
+/// How many names a move remembers, so as to announce each once.
+const MOST_NAMED: usize = 1 << 16;
 
 /// One source's commit, from its first message until the writer notices its end.
 pub(super) struct Opening {
@@ -25,16 +32,40 @@ pub(super) struct Opening {
     has_ops: bool,
     /// Its ops in the open entry.
     ops: Vec<(u32, u32)>,
+    /// The set of the moves that it has opened, which gets its ops too.
+    moves: Option<u32>,
+}
+
+/// What the moves that one commit has opened have touched. It stays open until the last of them ends.
+pub(super) struct MoveSet {
+    opening: Opening,
+    pub tenants: usize,
+    /// The source whose open commit it starts with.
+    inherits: Option<u32>,
+    /// The buckets that the open entry touches with no op, and the hashes of all that were lately.
+    names: Vec<String>,
+    named: HashSet<u64>,
+}
+
+impl MoveSet {
+    fn new(opening: Opening) -> Self {
+        Self { opening, tenants: 0, inherits: None, names: Vec::new(), named: HashSet::default() }
+    }
+
+    pub(super) fn inherited(now: Instant) -> Self {
+        Self::new(Opening { continues: true, ..Opening::new(now, false) })
+    }
 }
 
 impl Opening {
     fn new(since: Instant, touches_all: bool) -> Self {
-        Self { since, continues: false, touches_all, has_ops: false, ops: Vec::new() }
+        Self { since, continues: false, touches_all, has_ops: false, ops: Vec::new(), moves: None }
     }
 
     /// For a commit that an earlier leader began. The nodes know what that has touched.
-    pub(super) fn inherited(intake: &Intake, now: Instant) -> Option<Self> {
-        intake.is_within_commit().then(|| Self { continues: true, has_ops: true, ..Self::new(now, false) })
+    /// It may be the one that has opened the newest `moves`.
+    pub(super) fn inherited(intake: &Intake, moves: Option<u32>, now: Instant) -> Option<Self> {
+        intake.is_within_commit().then(|| Self { continues: true, has_ops: true, moves, ..Self::new(now, false) })
     }
 
     fn add(&mut self, from: u32, to: u32) {
@@ -42,6 +73,16 @@ impl Opening {
         match self.ops.last_mut().filter(|(_, end)| *end == from) {
             Some((_, end)) => *end = to,
             None => self.ops.push((from, to)),
+        }
+    }
+
+    fn announce(&mut self, source: u32) -> OpenSource {
+        OpenSource {
+            source,
+            continues: std::mem::replace(&mut self.continues, true),
+            touches_all: self.touches_all,
+            ops: std::mem::take(&mut self.ops),
+            ..OpenSource::default()
         }
     }
 }
@@ -53,12 +94,14 @@ pub(super) struct Touches {
     has_news: bool,
     /// How many of the open entry's ops have been given to a source.
     attributed: u32,
+    /// Of the names that the open entry lists.
+    pub name_bytes: usize,
 }
 
 impl Default for Touches {
     /// A new leader does not know what the last one left.
     fn default() -> Self {
-        Self { is_announced: true, has_news: true, attributed: 0 }
+        Self { is_announced: true, has_news: true, attributed: 0, name_bytes: 0 }
     }
 }
 
@@ -94,16 +137,75 @@ impl SourceWriter<'_> {
         }
         let (id, end) = (self.id, self.batch.op_count());
         self.attribute_strays(end - 1);
-        let Writer { intakes, touches, .. } = &mut **self;
+        let Writer { intakes, touches, moves, .. } = &mut **self;
         touches.attributed = end;
         match &mut intakes[id].opening {
             Some(opening) => opening.add(end - 1, end),
-            None => touches.has_news = true,
+            None => touches.has_news |= moves.current.is_none(),
         }
+        for set in [moves.current, intakes[id].opening.as_ref().and_then(|it| it.moves)].into_iter().flatten() {
+            moves.sets.entry(set).and_modify(|it| it.opening.add(end - 1, end));
+        }
+    }
+
+    /// The set for a move that the row at hand opens.
+    pub(super) fn set_for_move(&mut self, touches_all: bool) -> u32 {
+        let (id, now, number) = (self.id, self.now.instant, self.source().tables.source_number());
+        let Writer { intakes, moves, .. } = &mut **self;
+        let is_within_commit = intakes[id].is_within_commit();
+        let commit = intakes[id].opening.as_mut().filter(|_| is_within_commit);
+        let shared = match &commit {
+            Some(commit) => commit.moves.filter(|it| moves.sets.contains_key(it)),
+            // A copy's rows share one for each entry.
+            None => moves.newest_set().filter(|it| !moves.sets[it].opening.continues),
+        };
+        let set = shared.unwrap_or_else(|| {
+            let mut set = MoveSet::new(Opening::new(now, false));
+            if let Some(commit) = &commit {
+                (set.opening.ops, set.inherits) = (commit.ops.clone(), commit.continues.then_some(number));
+            }
+            moves.add_set(set)
+        });
+        commit.into_iter().for_each(|it| it.moves = Some(set));
+        moves.sets.entry(set).and_modify(|it| it.opening.touches_all |= touches_all);
+        set
     }
 }
 
 impl Writer {
+    /// Those that tablets have to wait for.
+    pub(super) fn open_sets(&self) -> impl Iterator<Item = &MoveSet> {
+        self.moves.sets.values().filter(|_| self.tenants().is_some_and(|it| it.are_served))
+    }
+
+    /// Whether the commit that last changed this tenant's home has yet to end.
+    pub fn is_commit_of_move_open(&self, directory: SourceId, tenant: TenantId) -> bool {
+        let intake = &self.intakes[directory];
+        intake.is_within_commit() && intake.opening.as_ref().is_some_and(|it| it.moves == self.moves.set_of(tenant))
+    }
+
+    /// Has the readers of a bucket wait for this tenant's move.
+    pub(super) fn touch_for_move(&mut self, tenant: TenantId, bucket: String) {
+        let Some(set) = self.moves.set_of(tenant).and_then(|it| self.moves.sets.get_mut(&it)) else { return };
+        if set.named.len() >= MOST_NAMED {
+            set.named.clear();
+        }
+        if set.named.insert(xxh3_64(bucket.as_bytes())) {
+            self.touches.name_bytes += bucket.len();
+            set.names.push(bucket);
+        }
+    }
+
+    /// One of a set's moves has ended.
+    pub(super) fn leave_set(&mut self, id: u32) {
+        let Some(set) = self.moves.sets.get_mut(&id) else { return };
+        set.tenants -= 1;
+        if set.tenants == 0 {
+            self.moves.sets.remove(&id);
+            (self.touches.has_news, self.progress.unpublished) = (true, true);
+        }
+    }
+
     /// Whether the open entry would publish, if it had anything to.
     pub fn may_publish(&self) -> bool {
         self.publish_gate() == PublishGate::Publish
@@ -116,6 +218,9 @@ impl Writer {
             return None;
         }
         let mut due = None;
+        for set in self.open_sets() {
+            due = due.max(Some(Some(&set.opening).filter(|it| !it.touches_all)?.since));
+        }
         for intake in self.intakes.iter().filter(|it| it.is_within_commit()) {
             due = due.max(Some(intake.opening.as_ref().filter(|it| !it.touches_all)?.since + PATIENCE));
         }
@@ -171,15 +276,15 @@ impl Writer {
             }
             // A repair, or the passing of time, can move rows outside any transaction.
             let opening = intake.opening.get_or_insert_with(|| Opening::new(now, true));
-            open.push(OpenSource {
-                source: state.tables.source_number(),
-                continues: std::mem::replace(&mut opening.continues, true),
-                touches_all: opening.touches_all,
-                ops: std::mem::take(&mut opening.ops),
-            });
+            open.push(opening.announce(state.tables.source_number()));
         }
-        let Touches { is_announced, has_news, attributed } = &mut self.touches;
-        (*has_news, *attributed) = (*has_news && !is_cleared, 0);
+        let are_served = self.open_sets().next().is_some();
+        for (&id, MoveSet { opening, inherits, names, .. }) in &mut self.moves.sets {
+            let set = OpenSource { inherits: inherits.take(), names: std::mem::take(names), ..opening.announce(id) };
+            open.extend(are_served.then_some(set));
+        }
+        let Touches { is_announced, has_news, attributed, name_bytes } = &mut self.touches;
+        (*has_news, *attributed, *name_bytes) = (*has_news && !is_cleared, 0, 0);
         if std::mem::replace(is_announced, !open.is_empty()) || !open.is_empty() {
             self.batch.event(Event::Open(open));
         }

@@ -1,0 +1,170 @@
+//! Takes each tenant's move through its [stages](Stage).
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use itertools::Itertools;
+use tokio::time::Instant;
+
+use super::Pipeline;
+use crate::ProblemKind;
+use crate::api::sources::SourceId;
+use crate::index::tenancy::TenantId;
+use crate::shared_status::PATIENCE;
+use crate::stop::Result;
+use crate::table::{CopyReason, SyncedTable};
+use crate::writer::{Home, Move, Stage, Tenants};
+
+/// Moves are looked at this often, and less often by [`PAUSE_PER_MOVE`] for each.
+const PAUSE: Duration = Duration::from_millis(2);
+const PAUSE_PER_MOVE: Duration = Duration::from_micros(2);
+/// A look goes through this many chunks of members, in about a millisecond if they stay.
+const CHUNKS_AT_ONCE: usize = 16;
+const MOVES_NAMED: usize = 5;
+
+impl Pipeline {
+    pub(super) fn alarm_for_moves(&self) -> Option<Instant> {
+        Some(self.next_look_at_moves).filter(|_| self.has_session() && self.are_moves_busy)
+    }
+
+    /// Returns whether it has looked at them.
+    pub(super) fn tend_moves(&mut self) -> Result<bool> {
+        let (tenants, now) = (self.writer.tenants().cloned(), self.writer.now.instant);
+        if self.writer.state().homes != tenants.as_ref().map(|it| it.homes) {
+            self.follow_homes(tenants.as_deref());
+        }
+        let Some(tenants) = tenants.filter(|_| !self.writer.moves.all.is_empty()) else {
+            self.are_moves_busy = false;
+            self.writer.report(ProblemKind::MovingTenant, None);
+            return Ok(false);
+        };
+        if now < self.next_look_at_moves {
+            return Ok(false);
+        }
+        self.next_look_at_moves = now + PAUSE + PAUSE_PER_MOVE * self.writer.moves.all.len() as u32;
+        for &id in &tenants.shards {
+            for (tenant, (_, round)) in std::mem::take(&mut self.sources[id].copies.tenants.copied) {
+                if let Some(copied) = self.writer.moves.all.get_mut(&tenant).filter(|it| it.round == round) {
+                    copied.stage = Stage::Clearing(Some(id), tenant.members());
+                }
+            }
+        }
+        let mut chunks = CHUNKS_AT_ONCE;
+        for tenant in self.writer.moves.all.keys().copied().collect_vec() {
+            while self.advance_move(&tenants, tenant, &mut chunks)? {}
+        }
+        tenants.shards.iter().for_each(|&id| self.copy_tenants(id));
+        self.are_moves_busy = self.writer.moves.are_under_way();
+        let problems = self.writer.moves.all.values().filter_map(|it| self.describe_wait(it));
+        self.writer.report(ProblemKind::MovingTenant, problems.take(MOVES_NAMED).collect_vec());
+        Ok(true)
+    }
+
+    /// The configs have come to have other `homes` than the shards' rows were filed by.
+    fn follow_homes(&mut self, tenants: Option<&Tenants>) {
+        let Self { writer, sources, .. } = self;
+        // The same query has been given new buckets.
+        if let Some(tenants) = tenants.filter(|it| it.are_served && writer.state().homes.is_some()) {
+            return writer.set_homes(Some(tenants.homes));
+        }
+        if writer.state().homes.is_some() {
+            writer.moves.all.keys().copied().collect_vec().into_iter().for_each(|it| writer.end_move(it));
+            writer.set_homes(None);
+        }
+        let Some(tenants) = tenants else { return };
+        let directory = writer.of(tenants.directory);
+        if !directory.is_reviewed()
+            || directory.intake().is_within_commit()
+            || directory.tables_in_need().any(|(_, it)| it.readers.contains(tenants.homes))
+        {
+            return;
+        }
+        writer.set_homes(Some(tenants.homes));
+        for &id in &tenants.shards {
+            let (writer, rules) = (&mut writer.of(id), self.cluster.deploys.rules_of(id));
+            let is_by_tenant = |it: &SyncedTable| rules.readers(it.names()).any(|it| it.is_by_tenant);
+            let tables = writer.source().tables.iter().filter(|(_, it)| is_by_tenant(it));
+            for table in tables.map(|(id, _)| *id).collect_vec() {
+                writer.source_mut().tables.edit(table).require(CopyReason::Extend, "a sync config has `tenants`");
+                sources[id].copies.abandon_reconciliation_with(writer, table);
+            }
+        }
+    }
+
+    /// Returns whether the move has come a step further.
+    fn advance_move(&mut self, tenants: &Tenants, tenant: TenantId, chunks: &mut usize) -> Result<bool> {
+        let Self { writer, sources, .. } = self;
+        let Some(Move { name, stage, since, .. }) = writer.moves.all.get(&tenant) else { return Ok(false) };
+        let next = match stage.clone() {
+            Stage::Opened if writer.is_commit_of_move_open(tenants.directory, tenant) => return Ok(false),
+            Stage::Approaching(home) | Stage::Copying(home) if writer.intakes[home].is_leaving => Stage::Opened,
+            Stage::Opened => match writer.find_home(name)? {
+                Home::Nowhere => Stage::Clearing(None, tenant.members()),
+                Home::At(home) => Stage::Approaching(home),
+                Home::Unclear(homes) => Stage::Stuck(homes),
+            },
+            Stage::Approaching(home) if sources[home].markers.complete_as_of() > Some(*since) => Stage::Copying(home),
+            Stage::Approaching(home) => {
+                sources[home].markers.complete_after(*since);
+                return Ok(false);
+            }
+            Stage::Clearing(home, members) if *chunks > 0 && writer.has_room() && self.is_owner => {
+                *chunks -= 1;
+                match writer.clear_members(tenant, home, members)? {
+                    Some(rest) => Stage::Clearing(home, rest),
+                    None => Stage::Closing(home, None),
+                }
+            }
+            Stage::Closing(home, written) => {
+                let (mut through, directory) = (written, &mut sources[tenants.directory].copies);
+                if directory.is_traced(&mut writer.of(tenants.directory), &mut through) {
+                    writer.end_move(tenant);
+                    return Ok(false);
+                } else if through == written {
+                    return Ok(false);
+                }
+                Stage::Closing(home, through)
+            }
+            Stage::Stuck(_) | Stage::Copying(_) | Stage::Clearing(..) => return Ok(false),
+        };
+        writer.moves.all.entry(tenant).and_modify(|it| it.stage = next);
+        Ok(true)
+    }
+
+    fn copy_tenants(&mut self, id: SourceId) {
+        let arriving = self.writer.moves.all.iter().filter(|(_, it)| it.stage == Stage::Copying(id));
+        let arriving = Vec::from_iter(arriving.map(|(tenant, it)| (*tenant, (it.name.clone(), it.round))));
+        if !arriving.is_empty() && self.writer.intakes[id].is_reviewed {
+            self.sources[id].copies.copy_tenants(&mut self.writer.of(id), arriving.into_iter());
+        }
+    }
+
+    /// What an operator should know of a move, if anything.
+    pub(super) fn describe_wait(&self, Move { name, stage, since, .. }: &Move) -> Option<String> {
+        let why = match *stage {
+            Stage::Stuck(ref homes) => {
+                format!("`homes` gives it {homes}, and must give the id of one shard. Correct its row, or add that source")
+            }
+            Stage::Approaching(id) | Stage::Copying(id) if *since + PATIENCE <= self.writer.now.instant => {
+                let (source, home) = (&self.sources[id], &self.writer.state().sources[id].name);
+                let failure = source.copies.tenants.failure.as_ref().map(|(_, why)| why);
+                format!("it cannot be read from its new home `{home}`: {}", source.outage.as_ref().or(failure)?)
+            }
+            _ => return None,
+        };
+        Some(format!("tablets that read tenant {name:.100} wait, because {why}"))
+    }
+
+    /// The copies that would find no tenant at home yet, with those that deploys have postponed.
+    pub(super) fn postponed_tables(&mut self, id: SourceId) -> BTreeSet<bucketsync_row_index::TableId> {
+        let (writer, deploys) = (self.writer.of(id), &self.cluster.deploys);
+        let mut postponed = deploys.postponed_tables().clone();
+        if writer.tenants().is_some() && !writer.knows_homes() {
+            let is_early = |it: &SyncedTable| {
+                it.urgency() == Some(CopyReason::Extend) && deploys.rules_of(id).readers(it.names()).any(|it| it.is_by_tenant)
+            };
+            postponed.extend(writer.tables_in_need().filter(|(_, it)| is_early(it)).map(|(id, _)| id));
+        }
+        postponed
+    }
+}

@@ -1,0 +1,253 @@
+//! Where tenants are at home, and which of them are moving.
+//!
+//! A change to a tenant's row of `homes` opens a *move*, in the same entry. Until the move ends, every op on the tenant's rows joins a
+//! [touched set](super::touches), which starts with all that the directory's commit has written. So no tablet sees a part of it.
+//! The row index lists the moves. Their stages are not stored, so a new leader begins each again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use bucketsync_model::OpId;
+use bucketsync_model::codec::{Reader, put_bytes, put_varint};
+use bucketsync_row_index::Key;
+use bucketsync_rules::{home_key, read_home};
+use foldhash::HashMap;
+use itertools::Itertools;
+use tokio::time::Instant;
+
+use super::touches::MoveSet;
+use super::{SourceWriter, Writer};
+use crate::RowIndex;
+use crate::api::sources::{SourceId, Sources};
+use crate::index::record::DefinitionId;
+use crate::index::tenancy::TenantId;
+use crate::placement::Link;
+use crate::rows::rules::Rules;
+use crate::schema::tables::MAX_SOURCES;
+use crate::stop::Result;
+use crate::table::CopyReason;
+
+/// About 30 MB.
+const MOST_CACHED_HOMES: usize = 1 << 20;
+
+/// The `tenants` of the stored configs, which all agree.
+pub struct Tenants {
+    pub homes: DefinitionId,
+    /// Whether the active config has them.
+    pub are_served: bool,
+    /// The source of `homes`.
+    pub directory: SourceId,
+    pub shards: BTreeSet<SourceId>,
+    /// The definitions that have only the rows which are at home.
+    pub definitions: Vec<DefinitionId>,
+}
+
+impl Tenants {
+    pub(super) fn of(rules: &Sources<Arc<Rules>>) -> Option<Self> {
+        let homes = rules.first().homes()?;
+        let definitions = rules.first().targets().filter(|it| it.is_by_tenant).map(|it| it.id).collect_vec();
+        let feeds = |source: SourceId, id| rules[source].definition(id).is_some_and(|(_, it)| !it.tables.is_empty());
+        Some(Self {
+            homes: homes.id,
+            are_served: homes.is_active,
+            directory: rules.ids().find(|&it| feeds(it, homes.id))?,
+            shards: rules.ids().filter(|&it| definitions.iter().any(|&id| feeds(it, id))).collect(),
+            definitions,
+        })
+    }
+}
+
+pub enum Home {
+    Nowhere,
+    At(SourceId),
+    /// With what `homes` gives instead of one shard.
+    Unclear(String),
+}
+
+pub struct Move {
+    pub name: String,
+    pub stage: Stage,
+    /// When the home last changed, or else when the term began.
+    pub since: Instant,
+    /// Rises with each change of the home.
+    pub round: u64,
+    /// The touched sets that stay open for it. The last gets its ops.
+    pub(super) sets: Vec<u32>,
+}
+
+#[derive(Clone, PartialEq)]
+pub enum Stage {
+    /// The directory's commit has yet to end.
+    Opened,
+    /// As [`Home::Unclear`]. Only an operator can end this.
+    Stuck(String),
+    /// A marker has to pass through the new home, so that the operator's copying is behind us.
+    Approaching(SourceId),
+    /// The new home's changes count from here on, and its rows are compared with the row index.
+    Copying(SourceId),
+    /// The rows that the home lacks are removed. These of the tenant's [members](TenantId::members) are left to look at.
+    Clearing(Option<SourceId>, RangeInclusive<Key>),
+    /// A marker has to name the move's ops, which are in no commit.
+    Closing(Option<SourceId>, Option<OpId>),
+}
+
+impl Stage {
+    /// The shard whose changes to the tenant count.
+    pub fn heard(&self) -> Option<SourceId> {
+        match *self {
+            Self::Opened | Self::Stuck(_) | Self::Approaching(_) => None,
+            Self::Copying(home) => Some(home),
+            Self::Clearing(home, _) | Self::Closing(home, _) => home,
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Moves {
+    pub all: BTreeMap<TenantId, Move>,
+    pub(super) sets: BTreeMap<u32, MoveSet>,
+    /// The set of the row that is being written.
+    pub(super) current: Option<u32>,
+    /// Sets are numbered above the sources.
+    last_set: u32,
+    rounds: u64,
+    /// Of tenants that are not moving.
+    homes: HashMap<TenantId, Option<SourceId>>,
+}
+
+impl Moves {
+    pub(super) fn load(index: &RowIndex, now: Instant) -> Result<Self> {
+        let mut moves = Self { last_set: MAX_SOURCES, ..Self::default() };
+        for entry in index.range(TenantId::moves()) {
+            let bytes = entry?.1;
+            let (mut reader, mut sets) = (Reader(&bytes), Vec::new());
+            let (tenant, name) = (TenantId(reader.u64()?), reader.str()?.to_owned());
+            while !reader.is_empty() {
+                let set = reader.varint32()?;
+                moves.sets.entry(set).or_insert_with(|| MoveSet::inherited(now)).tenants += 1;
+                moves.last_set = moves.last_set.max(set);
+                sets.push(set);
+            }
+            moves.all.insert(tenant, Move { name, stage: Stage::Opened, since: now, round: 0, sets });
+        }
+        Ok(moves)
+    }
+
+    /// Whether any can end without an operator.
+    pub fn are_under_way(&self) -> bool {
+        self.all.values().any(|it| !matches!(it.stage, Stage::Stuck(_)))
+    }
+
+    pub(super) fn newest_set(&self) -> Option<u32> {
+        self.sets.keys().next_back().copied()
+    }
+
+    pub(super) fn add_set(&mut self, set: MoveSet) -> u32 {
+        self.last_set = self.last_set.checked_add(1).unwrap_or(MAX_SOURCES);
+        self.sets.insert(self.last_set, set);
+        self.last_set
+    }
+
+    pub(super) fn set_of(&self, tenant: TenantId) -> Option<u32> {
+        self.all.get(&tenant)?.sets.last().copied()
+    }
+}
+
+impl Writer {
+    pub fn tenants(&self) -> Option<&Arc<Tenants>> {
+        self.tenants.as_ref()
+    }
+
+    /// Whether the row index has all of `homes`. Until then no tenant has a home, and none moves.
+    pub fn knows_homes(&self) -> bool {
+        self.tenants.as_ref().is_some_and(|it| self.state.homes == Some(it.homes))
+    }
+
+    /// Whether each tenant's rows are those of its home, once no table needs a copy.
+    pub fn are_tenants_at_home(&self) -> bool {
+        self.knows_homes() && self.moves.all.is_empty()
+    }
+
+    pub fn set_homes(&mut self, homes: Option<DefinitionId>) {
+        self.state_mut().homes = homes;
+        self.moves.homes.clear();
+    }
+
+    pub fn tenant_id(&self, name: &str) -> TenantId {
+        TenantId::of(self.state.seed, name)
+    }
+
+    /// The results that a link of this source has under a key.
+    pub fn link(&self, source: SourceId, definition: DefinitionId, key: &str) -> Result<Link> {
+        Ok(Link::decode(&self.get(Key::link(self.state.link_seed(source), definition, key))?)?)
+    }
+
+    /// What `homes` says now.
+    pub fn find_home(&self, name: &str) -> Result<Home> {
+        let Some(tenants) = self.tenants.as_ref().filter(|_| self.knows_homes()) else { return Ok(Home::Nowhere) };
+        let link = self.link(tenants.directory, tenants.homes, &home_key(name))?;
+        let homes = link.results.iter().filter_map(|(result, _)| read_home(result)?.1).collect_vec();
+        let is_named = |id: &&SourceId| {
+            let source = &self.state.sources[**id];
+            homes == [&*source.name] && !source.is_leaving
+        };
+        Ok(match tenants.shards.iter().find(is_named) {
+            Some(&id) => Home::At(id),
+            None if homes.is_empty() => Home::Nowhere,
+            None => Home::Unclear(homes.iter().take(3).map(|it| format!("`{it:.64}`")).join(" and ")),
+        })
+    }
+
+    /// Of a tenant that is not moving.
+    pub fn home_of(&mut self, tenant: TenantId, name: &str) -> Result<Option<SourceId>> {
+        if let Some(&home) = self.moves.homes.get(&tenant) {
+            return Ok(home);
+        }
+        if self.moves.homes.len() >= MOST_CACHED_HOMES {
+            self.moves.homes.clear();
+        }
+        let home = if let Home::At(home) = self.find_home(name)? { Some(home) } else { None };
+        self.moves.homes.insert(tenant, home);
+        Ok(home)
+    }
+
+    /// A new config may have other shards.
+    pub(super) fn use_tenants(&mut self, tenants: Option<Tenants>) {
+        self.tenants = tenants.map(Arc::new);
+        self.moves.homes.clear();
+        let stuck = self.moves.all.values_mut().filter(|it| matches!(it.stage, Stage::Stuck(_)));
+        stuck.for_each(|it| it.stage = Stage::Opened);
+    }
+
+    pub fn end_move(&mut self, tenant: TenantId) {
+        let Some(ended) = self.moves.all.remove(&tenant) else { return };
+        self.overlay.put(tenant.move_key(), &[]);
+        self.moves.homes.remove(&tenant);
+        ended.sets.into_iter().for_each(|set| self.leave_set(set));
+    }
+}
+
+impl SourceWriter<'_> {
+    /// Call it when a link of this definition has gained or lost this result.
+    pub(super) fn note_link_result(&mut self, definition: DefinitionId, result: &str) {
+        let Some((name, _)) = (self.state.homes == Some(definition)).then(|| read_home(result)).flatten() else {
+            return;
+        };
+        // The shards have been heard by homes that were wrong, so any of their buckets may be.
+        let is_repair = self.tables_as_urgent_as(CopyReason::Check).any(|(_, it)| it.readers.contains(definition));
+        let (set, tenant, since) = (self.set_for_move(is_repair), self.tenant_id(&name), self.now.instant);
+        let Writer { moves, overlay, .. } = &mut **self;
+        let mut sets = moves.all.remove(&tenant).map(|it| it.sets).unwrap_or_default();
+        if !sets.contains(&set) {
+            sets.push(set);
+            moves.sets.entry(set).and_modify(|it| it.tenants += 1);
+        }
+        let mut bytes = tenant.0.to_le_bytes().to_vec();
+        put_bytes(&mut bytes, name.as_bytes());
+        sets.iter().for_each(|&set| put_varint(&mut bytes, set.into()));
+        overlay.put(tenant.move_key(), &bytes);
+        moves.rounds += 1;
+        moves.all.insert(tenant, Move { name, stage: Stage::Opened, since, round: moves.rounds, sets });
+    }
+}
