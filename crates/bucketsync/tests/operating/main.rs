@@ -35,6 +35,7 @@ mod rolling;
 mod rotation;
 mod setup;
 mod sharding;
+mod tenants;
 mod source_settings;
 mod standby_region;
 mod stored_config;

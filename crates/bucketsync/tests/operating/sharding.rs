@@ -42,7 +42,7 @@ fn jobs_from(first: u32) -> String {
 }
 
 /// The id `directory` is also its tag.
-fn connection(id: &str, postgres: &Postgres, proxy: Option<&Proxy>) -> Value {
+pub fn connection(id: &str, postgres: &Postgres, proxy: Option<&Proxy>) -> Value {
     let mut entry = postgres.connection();
     if let Some(proxy) = proxy {
         entry["uri"] =
@@ -52,7 +52,7 @@ fn connection(id: &str, postgres: &Postgres, proxy: Option<&Proxy>) -> Value {
     entry
 }
 
-async fn start(voters: usize, rules: &str, first: &Postgres, connections: Vec<Value>) -> Cluster {
+pub async fn start(voters: usize, rules: &str, first: &Postgres, connections: Vec<Value>) -> Cluster {
     let builder = Cluster::builder(BINARY, first, rules).voters(voters);
     builder
         .configure(|config| config["replication"]["connections"] = connections.into())
@@ -76,7 +76,7 @@ async fn restart_with(cluster: &Cluster, edit: impl FnOnce(&mut Vec<Value>)) {
 }
 
 /// Waits until `status` has a problem or a warning with these words.
-async fn await_report(node: &Node, words: &str) {
+pub async fn await_report(node: &Node, words: &str) {
     let says = async || {
         let status = node.status().await.ok()?;
         json!([status["problems"], status["source"]["warnings"]]).to_string().contains(words).then_some(())
@@ -86,7 +86,7 @@ async fn await_report(node: &Node, words: &str) {
     }
 }
 
-async fn replace_leader(cluster: &Cluster) -> &Node {
+pub async fn replace_leader(cluster: &Cluster) -> &Node {
     let leader = cluster.leader().await.unwrap();
     leader.kill();
     let successor = cluster.leader().await.unwrap();

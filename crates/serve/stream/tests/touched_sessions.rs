@@ -79,12 +79,14 @@ impl Node {
             continues: true,
             touches_all: false,
             ops: Vec::new(),
+            ..OpenSource::default()
         });
         let own = (commit != Ends).then(|| OpenSource {
             source,
             continues: commit == GoesOn,
             touches_all: false,
             ops: vec![(0, 1)],
+            ..OpenSource::default()
         });
         batch.event(Event::Open(others.chain(own).collect()));
         self.open.extend((commit != Ends).then_some(source));

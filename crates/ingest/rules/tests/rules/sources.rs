@@ -13,6 +13,14 @@ use crate::world::{Stored, World, user};
 const MINE: &str = "SELECT * FROM t WHERE a IN (SELECT a FROM @members WHERE who = auth.user_id())";
 const SHARED: &str = "SELECT * FROM t WHERE id IN (SELECT a FROM shares WHERE who = auth.user_id())";
 
+const HOMES: &str = "SELECT id, shard FROM @orgs";
+const OF_USER: &str = "SELECT a FROM @members WHERE who = auth.user_id()";
+
+fn tenants(homes: &str, of_user: &str) -> Json {
+    let [homes, of_user] = [homes, of_user].map(|it| it.replace('@', "\"directory.public\"."));
+    json!({"tenants": {"column": "a", "homes": homes, "of_user": of_user}})
+}
+
 /// From words such as `id:tag+tag`.
 fn layout(sources: &str) -> Layout {
     let sources = sources.split(' ').map(|it| it.split_once(':').unwrap_or((it, "default")));
@@ -125,7 +133,13 @@ fn what_cannot_be_served_from_the_sources_is_refused() {
         (&["SELECT * FROM \"directroy.public\".t"], json!({}), "did you mean `directory`?"),
         (&[MINE], json!({"unordered": "billing"}), "no connection has the tag `billing`"),
         (&[MINE], json!({"unordered": [1]}), "expected a tag"),
-        (&[MINE], json!({"tenants": {"column": "a"}}), "`tenants` is not supported"),
+        (&[MINE], json!({"tenants": {"column": "a"}}), "needs `column`, `homes` and `of_user`"),
+        (&[MINE], tenants("SELECT id, shard FROM orgs", OF_USER), "cannot read a sharded table"),
+        (&[MINE], tenants("SELECT id FROM @orgs", OF_USER), "each tenant and its source"),
+        (&[MINE], tenants("SELECT id, shard FROM @orgs WHERE id = auth.user_id()", OF_USER), "from one table"),
+        (&[MINE], tenants(HOMES, "SELECT a FROM @members WHERE who = auth.parameter('x')"), "only the user's id"),
+        (&[MINE], tenants(HOMES, "SELECT a, b FROM @members WHERE who = auth.user_id()"), "one column"),
+        (&[MINE], json!({"tenants": tenants(HOMES, OF_USER)["tenants"], "unordered": "directory"}), "where tenants are"),
     ];
     for (queries, sources, said) in cases {
         let error = compile(queries, sources, &usual()).unwrap_err();
@@ -307,4 +321,31 @@ fn rows_are_ranked_and_counted_only_within_one_source() {
         let before_shards = compile(&[query], json!({}), &layout("s1")).unwrap();
         assert!(before_shards.layout_errors(&layout("s1 s2"))[0].message.contains("divided among shards"));
     }
+}
+
+#[test]
+fn with_tenants_shards_wait_for_homes_and_each_of_their_tables_must_name_its_tenant() {
+    let plan = compile(&["SELECT * FROM t"], tenants(HOMES, OF_USER), &usual()).unwrap();
+    assert_eq!(plan.dependencies(&usual()), [[].into(), [0].into(), [0].into()]);
+    let found = plan.tenants_of("ada", 0, |_, key, visit| {
+        assert_eq!(key, r#"["ada"]"#);
+        [r#"["7"]"#, r#"["x"]"#].into_iter().for_each(visit)
+    });
+    assert_eq!(found.unwrap(), ["7", "x"]);
+
+    let errors = |class, is_nullable, key: &[&str]| {
+        let column = SourceColumn { name: "a".into(), class, nuance: Nuance::None, type_name: "odd".into(), is_nullable };
+        let columns = vec![SourceColumn { name: "id".into(), class: ColumnType::Text, ..column.clone() }, column];
+        let key = key.iter().map(|it| it.to_string()).collect();
+        let table = SourceTable { tag: Some("default".into()), schema: "public".into(), name: "t".into(), columns, key };
+        plan.faults(&[table]).into_iter().map(|it| it.error.message).join("; ")
+    };
+    assert_eq!(errors(ColumnType::Uuid, false, &["id"]), "");
+    assert!(errors(ColumnType::Uuid, true, &["id"]).contains("can be NULL"));
+    assert!(errors(ColumnType::Float, false, &["id"]).contains("has the type odd"));
+    assert!(errors(ColumnType::Uuid, false, &[]).contains("needs a key"));
+
+    let for_one = compile(&["SELECT * FROM t"], tenants(HOMES, OF_USER), &Layout::default()).unwrap();
+    assert!(for_one.tenants().is_none());
+    assert!(for_one.layout_errors(&layout("s1 s2"))[0].message.contains("`tenants` is ignored"));
 }

@@ -1,0 +1,328 @@
+//! Tenants move between shards, while tablets judge every checkpoint.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bucketsync_testkit::{Cluster, Node, Postgres, Proxy, wait_for};
+use rand::prelude::*;
+
+use crate::sharding::{await_report, connection, replace_leader, start};
+use crate::support::{Device, assert_has, json, refused};
+use crate::write_checkpoints::try_choose;
+
+/// Jobs are in one bucket for each tenant, and notes in one for each job. A note is there for a time, so it is placed.
+const STREAMS: &str = r#"
+config: {edition: 3}
+with:
+  mine: SELECT org FROM "directory.public".members WHERE user_id = auth.user_id()
+streams:
+  all:
+    auto_subscribe: true
+    queries:
+      - SELECT * FROM "directory.public".orgs WHERE id IN mine
+      - SELECT * FROM jobs WHERE org IN mine
+      - SELECT org || '.' || id AS id, title FROM notes WHERE until > now() AND job IN (SELECT job FROM shares WHERE org IN mine)
+sources:
+  same_shard: true
+"#;
+const TENANTS: &str = r#"
+  tenants:
+    column: org
+    homes: SELECT id, shard FROM "directory.public".orgs
+    of_user: SELECT org FROM "directory.public".members WHERE user_id = auth.user_id()
+"#;
+const TABLES: [&str; 3] = ["jobs", "notes", "shares"];
+const JOBS: u32 = 300;
+
+/// Tenant `n` has the user `un`, and begins on shard `n`. A *version* is the title of its first and last job, and of its first note.
+struct Fleet {
+    directory: Postgres,
+    shards: Vec<Postgres>,
+    homes: Vec<usize>,
+    versions: Vec<u32>,
+}
+
+impl Fleet {
+    fn new(shards: usize) -> Self {
+        let database = |tables: &str| {
+            let postgres = Postgres::start().unwrap();
+            postgres.sql(&format!("{tables}; CREATE PUBLICATION powersync FOR ALL TABLES")).unwrap();
+            postgres
+        };
+        let directory = database(
+            "CREATE TABLE orgs (id int PRIMARY KEY, shard text, title text);
+             CREATE TABLE members (user_id text, org int, PRIMARY KEY (user_id, org))",
+        );
+        let tables = "CREATE TABLE jobs (id int PRIMARY KEY, org int NOT NULL, title text);
+            CREATE TABLE notes (org int, id int, job int, title text, until timestamptz, PRIMARY KEY (org, id));
+            CREATE TABLE shares (org int, job int, PRIMARY KEY (org, job))";
+        let shards = Vec::from_iter((0..shards).map(|_| database(tables)));
+        let mut fleet = Self { directory, shards, homes: Vec::new(), versions: Vec::new() };
+        (0..fleet.shards.len()).for_each(|shard| fleet.sign_up(shard));
+        fleet
+    }
+
+    fn sign_up(&mut self, shard: usize) {
+        let org = self.homes.len();
+        let rows = format!(
+            "BEGIN; INSERT INTO jobs SELECT {org} * 10000 + n, {org}, '0' FROM generate_series(1, {JOBS}) n;
+             INSERT INTO notes SELECT {org}, n, n % 3, '0', '2200-01-01Z' FROM generate_series(1, 20) n;
+             INSERT INTO shares VALUES ({org}, 0), ({org}, 1); COMMIT"
+        );
+        self.shards[shard].sql(&rows).unwrap();
+        let entry = format!("BEGIN; INSERT INTO members VALUES ('u{org}', {org}); INSERT INTO orgs VALUES ({org}, 's{shard}', '0'); COMMIT");
+        self.directory.sql(&entry).unwrap();
+        self.homes.push(shard);
+        self.versions.push(0);
+    }
+
+    async fn start(&self, voters: usize, rules: &str, proxy: Option<(usize, &Proxy)>) -> Cluster {
+        let through = |nth| proxy.filter(|it| it.0 == nth).map(|it| it.1);
+        let shards = self.shards.iter().enumerate().map(|(nth, it)| connection(&format!("s{nth}"), it, through(nth)));
+        let all = [connection("directory", &self.directory, None)].into_iter().chain(shards);
+        start(voters, rules, &self.directory, all.collect()).await
+    }
+
+    /// Version `n` also replaces job `n + 1` by job `JOBS + n`.
+    fn write(&mut self, org: usize) {
+        self.versions[org] += 1;
+        let (n, base) = (self.versions[org], org * 10000);
+        let change = format!(
+            "BEGIN; UPDATE jobs SET title = '{n}' WHERE id = {base} + 1; DELETE FROM jobs WHERE id = {base} + {n} + 1;
+             INSERT INTO jobs VALUES ({base} + {JOBS} + {n}, {org}, '0'); UPDATE notes SET title = '{n}' WHERE org = {org} AND id = 1;
+             UPDATE jobs SET title = '{n}' WHERE id = {base} + {JOBS}; COMMIT"
+        );
+        self.shards[self.homes[org]].sql(&change).unwrap();
+    }
+
+    fn purge(&self, org: usize, shard: usize) {
+        TABLES.iter().for_each(|table| _ = self.shards[shard].sql(&format!("DELETE FROM {table} WHERE org = {org}")).unwrap());
+    }
+
+    fn copy(&self, org: usize, to: usize) {
+        self.purge(org, to);
+        for table in TABLES {
+            let rows = self.shards[self.homes[org]].sql(&format!("SELECT jsonb_agg(t) FROM {table} t WHERE org = {org}"));
+            let rows = rows.unwrap();
+            let insert = format!("INSERT INTO {table} SELECT * FROM jsonb_populate_recordset(NULL::{table}, '{}')", rows.trim());
+            self.shards[to].sql(&insert).unwrap();
+        }
+    }
+
+    fn point(&self, org: usize, home: &str) {
+        let version = self.versions[org];
+        self.directory.sql(&format!("UPDATE orgs SET shard = '{home}', title = '{version}' WHERE id = {org}")).unwrap();
+    }
+
+    fn relocate(&mut self, org: usize, to: usize) {
+        let from = self.homes[org];
+        self.copy(org, to);
+        self.write(org);
+        self.copy(org, to);
+        self.point(org, &format!("s{to}"));
+        self.homes[org] = to;
+        self.write(org);
+        self.purge(org, from);
+    }
+}
+
+/// The tablet of one tenant's user.
+struct Judge {
+    org: usize,
+    device: Device,
+    version: Option<u32>,
+}
+
+impl Judge {
+    fn new(cluster: &Cluster, org: usize) -> Self {
+        Self { org, device: Device::with_token(cluster.token(&format!("u{org}"))), version: None }
+    }
+
+    /// Fails unless the tablet shows a state that the tenant was in, no older than before or than its row in the directory.
+    fn judge(&mut self) {
+        let (org, [orgs, jobs, notes]) = (self.org as u32, ["orgs", "jobs", "notes"].map(|it| self.device.titles(it)));
+        if orgs.is_empty() && self.version.is_none() {
+            return assert!(jobs.is_empty() && notes.is_empty());
+        }
+        let n: u32 = jobs.get(&(org * 10000 + 1).to_string()).expect("the tenant has no rows").parse().unwrap();
+        let title = |is_written: bool| if is_written { n } else { 0 }.to_string();
+        let ids = (1..=JOBS + n).filter(|id| !(2..=n + 1).contains(id));
+        assert_eq!(jobs, BTreeMap::from_iter(ids.map(|id| ((org * 10000 + id).to_string(), title(id == 1 || id == JOBS)))));
+        let shared = (1..=20).filter(|id| id % 3 < 2).map(|id| (format!("{org}.{id}"), title(id == 1)));
+        assert_eq!(notes, BTreeMap::from_iter(shared));
+        assert!(orgs[&org.to_string()].parse::<u32>().unwrap() <= n, "the move shows before the tenant's rows");
+        assert!(self.version.replace(n) <= Some(n), "the tenant has gone back to version {n}");
+    }
+
+    /// Judges each checkpoint until `is_done`.
+    async fn follow(&mut self, cluster: &Cluster, is_done: impl Fn(&Self) -> bool) {
+        for node in cluster.nodes().iter().cycle() {
+            let mut connection = self.device.connect(&node.url()).await;
+            while let Some(open) = &mut connection
+                && self.device.complete(open).await.is_some()
+            {
+                self.judge();
+                if is_done(self) {
+                    return;
+                }
+            }
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    }
+
+    async fn reach(&mut self, cluster: &Cluster, version: u32) {
+        let follow = self.follow(cluster, |it| it.version == Some(version));
+        _ = tokio::time::timeout(Duration::from_secs(120), follow).await;
+        assert_eq!(self.version, Some(version), "{}", cluster.log_tails());
+    }
+
+    /// Judges what comes in a second, which must not be this version.
+    async fn lacks(&mut self, cluster: &Cluster, version: u32) {
+        let follow = self.follow(cluster, |it| it.version == Some(version));
+        assert!(tokio::time::timeout(Duration::from_secs(1), follow).await.is_err());
+    }
+}
+
+async fn assert_verifies(node: &Node) {
+    assert_eq!(json(node, &["verify"]).await["source"]["rows_differing"], 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_move_costs_only_the_rows_that_differ() {
+    let mut fleet = Fleet::new(2);
+    let cluster = fleet.start(1, &[STREAMS, TENANTS].concat(), None).await;
+    let (node, mut judge) = (cluster.node(0), Judge::new(&cluster, 0));
+    judge.reach(&cluster, 0).await;
+    let ops = async || node.metric("bucketsync_applied_ops_total").await.unwrap();
+    for (to, version) in [(1, 2), (0, 4)] {
+        let before = ops().await;
+        fleet.relocate(0, to);
+        judge.reach(&cluster, version).await;
+        // Notes alone would be 20 more.
+        assert!(ops().await - before < 20.0, "the move took {} ops", ops().await - before);
+    }
+    fleet.copy(0, 1);
+    assert_verifies(node).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_tablet_sees_half_of_a_move_while_shards_and_leaders_fail() {
+    let mut fleet = Fleet::new(3);
+    let cluster = fleet.start(3, &[STREAMS, TENANTS].concat(), None).await;
+    let seed = std::env::var("SEED").map_or_else(|_| rand::random(), |it| it.parse().unwrap());
+    println!("SEED={seed}");
+    let (mut random, mut judges) = (StdRng::seed_from_u64(seed), Vec::from_iter((0..5).map(|org| Judge::new(&cluster, org))));
+    let disturb = async {
+        for step in 0..40 {
+            let (org, shard) = (random.random_range(..fleet.homes.len()), random.random_range(..3usize));
+            match step % 10 {
+                3 if fleet.homes.len() < 5 => fleet.sign_up(shard),
+                5 => _ = replace_leader(&cluster).await,
+                8 => {
+                    fleet.shards[shard].crash().unwrap();
+                    fleet.shards[shard].restart().unwrap();
+                }
+                _ if fleet.homes[org] == shard => fleet.write(org),
+                _ => fleet.relocate(org, shard),
+            }
+            tokio::time::sleep(Duration::from_millis(random.random_range(..150u64))).await;
+        }
+    };
+    tokio::select! {
+        () = disturb => {}
+        _ = futures::future::join_all(judges.iter_mut().map(|it| it.follow(&cluster, |_| false))) => {}
+    }
+    for (judge, version) in judges.iter_mut().zip(fleet.versions) {
+        judge.reach(&cluster, version).await;
+    }
+    assert_verifies(cluster.leader().await.unwrap()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_move_that_cannot_end_stops_only_its_tenant_under_any_leader() {
+    let mut fleet = Fleet::new(3);
+    let cluster = fleet.start(3, &[STREAMS, TENANTS].concat(), None).await;
+    let (mut moving, mut other) = (Judge::new(&cluster, 0), Judge::new(&cluster, 1));
+    moving.reach(&cluster, 0).await;
+
+    fleet.write(0);
+    fleet.copy(0, 2);
+    fleet.shards[2].crash().unwrap();
+    fleet.point(0, "s9");
+    fleet.purge(0, 0);
+    await_report(cluster.leader().await.unwrap(), "tenant 0 wait, because `homes` gives it `s9`").await;
+    fleet.point(0, "s2");
+    let leader = replace_leader(&cluster).await;
+    await_report(leader, "cannot be read from its new home `s2`").await;
+    fleet.write(1);
+    other.reach(&cluster, 1).await;
+    Judge::new(&cluster, 0).lacks(&cluster, 1).await;
+    assert_eq!(try_choose(&cluster, "u0", 5).await, None);
+    assert_eq!(try_choose(&cluster, "u1", 5).await, Some(5));
+
+    fleet.shards[2].restart().unwrap();
+    fleet.homes[0] = 2;
+    fleet.write(0);
+    moving.reach(&cluster, 2).await;
+    wait_for("a write checkpoint", async || try_choose(&cluster, "u0", 6).await).await.unwrap();
+
+    // A tenant with no home has no rows.
+    fleet.directory.sql("DELETE FROM orgs WHERE id = 1").unwrap();
+    let mut connection = other.device.connect(&leader.url()).await.unwrap();
+    while !other.device.titles("orgs").is_empty() {
+        other.device.complete(&mut connection).await.unwrap();
+    }
+    assert_eq!([other.device.titles("jobs").len(), other.device.titles("notes").len()], [0, 0]);
+}
+
+/// The tablet's row of the directory is written many entries before the one that opens the move.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_move_waits_with_all_of_a_large_commit_of_the_directory() {
+    let mut fleet = Fleet::new(2);
+    let proxy = Proxy::start(fleet.shards[0].address()).await.unwrap();
+    let rules = [&STREAMS.replace("SELECT * FROM \"directory", "SELECT id, title FROM \"directory"), TENANTS].concat();
+    let cluster = fleet.start(1, &rules, Some((0, &proxy))).await;
+    let (node, mut judge) = (cluster.node(0), Judge::new(&cluster, 0));
+    judge.reach(&cluster, 0).await;
+
+    proxy.stall(true);
+    fleet.write(0);
+    fleet.copy(0, 1);
+    fleet.shards[1].crash().unwrap();
+    let commit = "BEGIN; UPDATE orgs SET title = '1' WHERE id = 0;
+        INSERT INTO members SELECT repeat('x', 200) || n, 7 FROM generate_series(1, 20000) n;
+        UPDATE orgs SET shard = 's1' WHERE id = 0; COMMIT";
+    fleet.directory.sql(commit).unwrap();
+    await_report(node, "cannot be read from its new home `s1`").await;
+    judge.lacks(&cluster, 1).await;
+    fleet.shards[1].restart().unwrap();
+    judge.reach(&cluster, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deploy_turns_tenants_on_and_off_and_refuses_other_homes() {
+    let mut fleet = Fleet::new(2);
+    let cluster = fleet.start(1, STREAMS, None).await;
+    let (node, mut judge, with_tenants) = (cluster.node(0), Judge::new(&cluster, 0), [STREAMS, TENANTS].concat());
+    judge.reach(&cluster, 0).await;
+    fleet.shards[1].sql("INSERT INTO jobs VALUES (9999, 0, 'left behind')").unwrap();
+    node.deploy(&with_tenants).await.unwrap();
+    fleet.relocate(1, 0);
+    judge.reach(&cluster, 0).await;
+    fleet.relocate(0, 1);
+    judge.reach(&cluster, 2).await;
+    assert_verifies(node).await;
+
+    let other = with_tenants.replace("orgs\n    of_user", "orgs WHERE id < 100\n    of_user");
+    let file = cluster.sync_config_path().with_file_name("other.yaml");
+    std::fs::write(&file, &other).unwrap();
+    assert_has(&refused(node, &["deploy", file.to_str().unwrap(), "--yes"]).await, "another `column` or `homes`");
+    for (rules, version) in [(STREAMS, 3), (&other, 4)] {
+        node.deploy(rules).await.unwrap();
+        fleet.write(0);
+        judge.reach(&cluster, version).await;
+    }
+    fleet.relocate(0, 0);
+    judge.reach(&cluster, 6).await;
+    assert_verifies(node).await;
+}
