@@ -70,7 +70,9 @@ impl Fleet {
              INSERT INTO shares VALUES ({org}, 0), ({org}, 1); COMMIT"
         );
         self.shards[shard].sql(&rows).unwrap();
-        let entry = format!("BEGIN; INSERT INTO members VALUES ('u{org}', {org}); INSERT INTO orgs VALUES ({org}, 's{shard}', '0'); COMMIT");
+        let entry = format!(
+            "BEGIN; INSERT INTO members VALUES ('u{org}', {org}); INSERT INTO orgs VALUES ({org}, 's{shard}', '0'); COMMIT"
+        );
         self.directory.sql(&entry).unwrap();
         self.homes.push(shard);
         self.versions.push(0);
@@ -78,7 +80,8 @@ impl Fleet {
 
     async fn start(&self, voters: usize, rules: &str, proxy: Option<(usize, &Proxy)>) -> Cluster {
         let through = |nth| proxy.filter(|it| it.0 == nth).map(|it| it.1);
-        let shards = self.shards.iter().enumerate().map(|(nth, it)| connection(&format!("s{nth}"), it, through(nth)));
+        let shards =
+            self.shards.iter().enumerate().map(|(nth, it)| connection(&format!("s{nth}"), it, through(nth)));
         let all = [connection("directory", &self.directory, None)].into_iter().chain(shards);
         start(voters, rules, &self.directory, all.collect()).await
     }
@@ -96,22 +99,30 @@ impl Fleet {
     }
 
     fn purge(&self, org: usize, shard: usize) {
-        TABLES.iter().for_each(|table| _ = self.shards[shard].sql(&format!("DELETE FROM {table} WHERE org = {org}")).unwrap());
+        TABLES.iter().for_each(|table| {
+            _ = self.shards[shard].sql(&format!("DELETE FROM {table} WHERE org = {org}")).unwrap()
+        });
     }
 
     fn copy(&self, org: usize, to: usize) {
         self.purge(org, to);
         for table in TABLES {
-            let rows = self.shards[self.homes[org]].sql(&format!("SELECT jsonb_agg(t) FROM {table} t WHERE org = {org}"));
+            let rows = self.shards[self.homes[org]]
+                .sql(&format!("SELECT jsonb_agg(t) FROM {table} t WHERE org = {org}"));
             let rows = rows.unwrap();
-            let insert = format!("INSERT INTO {table} SELECT * FROM jsonb_populate_recordset(NULL::{table}, '{}')", rows.trim());
+            let insert = format!(
+                "INSERT INTO {table} SELECT * FROM jsonb_populate_recordset(NULL::{table}, '{}')",
+                rows.trim()
+            );
             self.shards[to].sql(&insert).unwrap();
         }
     }
 
     fn point(&self, org: usize, home: &str) {
         let version = self.versions[org];
-        self.directory.sql(&format!("UPDATE orgs SET shard = '{home}', title = '{version}' WHERE id = {org}")).unwrap();
+        self.directory
+            .sql(&format!("UPDATE orgs SET shard = '{home}', title = '{version}' WHERE id = {org}"))
+            .unwrap();
     }
 
     fn relocate(&mut self, org: usize, to: usize) {
@@ -140,17 +151,25 @@ impl Judge {
 
     /// Fails unless the tablet shows a state that the tenant was in, no older than before or than its row in the directory.
     fn judge(&mut self) {
-        let (org, [orgs, jobs, notes]) = (self.org as u32, ["orgs", "jobs", "notes"].map(|it| self.device.titles(it)));
+        let (org, [orgs, jobs, notes]) =
+            (self.org as u32, ["orgs", "jobs", "notes"].map(|it| self.device.titles(it)));
         if orgs.is_empty() && self.version.is_none() {
             return assert!(jobs.is_empty() && notes.is_empty());
         }
-        let n: u32 = jobs.get(&(org * 10000 + 1).to_string()).expect("the tenant has no rows").parse().unwrap();
+        let n: u32 =
+            jobs.get(&(org * 10000 + 1).to_string()).expect("the tenant has no rows").parse().unwrap();
         let title = |is_written: bool| if is_written { n } else { 0 }.to_string();
         let ids = (1..=JOBS + n).filter(|id| !(2..=n + 1).contains(id));
-        assert_eq!(jobs, BTreeMap::from_iter(ids.map(|id| ((org * 10000 + id).to_string(), title(id == 1 || id == JOBS)))));
+        assert_eq!(
+            jobs,
+            BTreeMap::from_iter(ids.map(|id| ((org * 10000 + id).to_string(), title(id == 1 || id == JOBS))))
+        );
         let shared = (1..=20).filter(|id| id % 3 < 2).map(|id| (format!("{org}.{id}"), title(id == 1)));
         assert_eq!(notes, BTreeMap::from_iter(shared));
-        assert!(orgs[&org.to_string()].parse::<u32>().unwrap() <= n, "the move shows before the tenant's rows");
+        assert!(
+            orgs[&org.to_string()].parse::<u32>().unwrap() <= n,
+            "the move shows before the tenant's rows"
+        );
         assert!(self.version.replace(n) <= Some(n), "the tenant has gone back to version {n}");
     }
 
@@ -211,7 +230,8 @@ async fn no_tablet_sees_half_of_a_move_while_shards_and_leaders_fail() {
     let cluster = fleet.start(3, &[STREAMS, TENANTS].concat(), None).await;
     let seed = std::env::var("SEED").map_or_else(|_| rand::random(), |it| it.parse().unwrap());
     println!("SEED={seed}");
-    let (mut random, mut judges) = (StdRng::seed_from_u64(seed), Vec::from_iter((0..5).map(|org| Judge::new(&cluster, org))));
+    let (mut random, mut judges) =
+        (StdRng::seed_from_u64(seed), Vec::from_iter((0..5).map(|org| Judge::new(&cluster, org))));
     let disturb = async {
         for step in 0..40 {
             let (org, shard) = (random.random_range(..fleet.homes.len()), random.random_range(..3usize));
@@ -280,7 +300,8 @@ async fn a_move_that_cannot_end_stops_only_its_tenant_under_any_leader() {
 async fn a_move_waits_with_all_of_a_large_commit_of_the_directory() {
     let mut fleet = Fleet::new(2);
     let proxy = Proxy::start(fleet.shards[0].address()).await.unwrap();
-    let rules = [&STREAMS.replace("SELECT * FROM \"directory", "SELECT id, title FROM \"directory"), TENANTS].concat();
+    let rules = [&STREAMS.replace("SELECT * FROM \"directory", "SELECT id, title FROM \"directory"), TENANTS]
+        .concat();
     let cluster = fleet.start(1, &rules, Some((0, &proxy))).await;
     let (node, mut judge) = (cluster.node(0), Judge::new(&cluster, 0));
     judge.reach(&cluster, 0).await;
@@ -303,7 +324,8 @@ async fn a_move_waits_with_all_of_a_large_commit_of_the_directory() {
 async fn a_deploy_turns_tenants_on_and_off_and_refuses_other_homes() {
     let mut fleet = Fleet::new(2);
     let cluster = fleet.start(1, STREAMS, None).await;
-    let (node, mut judge, with_tenants) = (cluster.node(0), Judge::new(&cluster, 0), [STREAMS, TENANTS].concat());
+    let (node, mut judge, with_tenants) =
+        (cluster.node(0), Judge::new(&cluster, 0), [STREAMS, TENANTS].concat());
     judge.reach(&cluster, 0).await;
     fleet.shards[1].sql("INSERT INTO jobs VALUES (9999, 0, 'left behind')").unwrap();
     node.deploy(&with_tenants).await.unwrap();
@@ -316,7 +338,10 @@ async fn a_deploy_turns_tenants_on_and_off_and_refuses_other_homes() {
     let other = with_tenants.replace("orgs\n    of_user", "orgs WHERE id < 100\n    of_user");
     let file = cluster.sync_config_path().with_file_name("other.yaml");
     std::fs::write(&file, &other).unwrap();
-    assert_has(&refused(node, &["deploy", file.to_str().unwrap(), "--yes"]).await, "another `column` or `homes`");
+    assert_has(
+        &refused(node, &["deploy", file.to_str().unwrap(), "--yes"]).await,
+        "another `column` or `homes`",
+    );
     for (rules, version) in [(STREAMS, 3), (&other, 4)] {
         node.deploy(rules).await.unwrap();
         fleet.write(0);

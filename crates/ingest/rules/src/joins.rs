@@ -263,7 +263,8 @@ impl Plan {
         &self,
         may_repeat: &dyn Fn(&Definition, &TablePattern, &[&str]) -> bool,
     ) -> Option<Self> {
-        let parents = self.definitions.iter().filter(|it| it.role() == Some(Role::Parent) && !it.locates_tenants());
+        let parents =
+            self.definitions.iter().filter(|it| it.role() == Some(Role::Parent) && !it.locates_tenants());
         let ambiguous = parents.map(|it| (it, &it.selections[0])).filter(|(link, selection)| {
             may_repeat(link, &selection.table, &Vec::from_iter(selection.keys.iter().filter_map(column_of)))
         });

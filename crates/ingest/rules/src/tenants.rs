@@ -104,7 +104,12 @@ impl Plan {
                 faults.extend(read.find_map(|it| unfit(it, column)).map(|(message, fix)| Fault {
                     definition: nth,
                     tables: vec![pattern.clone()],
-                    error: Diagnostic { severity: Severity::Error, message, fix, place: pattern.place.clone() },
+                    error: Diagnostic {
+                        severity: Severity::Error,
+                        message,
+                        fix,
+                        place: pattern.place.clone(),
+                    },
                 }));
             }
         }
@@ -133,7 +138,8 @@ fn unfit(table: &SourceTable, column: &str) -> Option<(String, String)> {
         return Some((message, "identify tenants by an integer, text or a UUID".into()));
     }
     found.is_nullable.then(|| {
-        let message = format!("the tenant column `{name}.{column}` can be NULL, and such a row would have no home");
+        let message =
+            format!("the tenant column `{name}.{column}` can be NULL, and such a row would have no home");
         (message, "make the column NOT NULL".into())
     })
 }

@@ -150,13 +150,17 @@ impl Openings {
     }
 
     pub fn note(&mut self, Touches(touches): Touches) {
-        let inherited = |from| self.all.iter().find(|it| it.is_open && it.source == from).map(|it| it.set.0.read().names.clone());
+        let inherited = |from| {
+            self.all.iter().find(|it| it.is_open && it.source == from).map(|it| it.set.0.read().names.clone())
+        };
         let inherited = Vec::from_iter(touches.iter().map(|(it, _)| it.inherits.map(inherited)));
         for opening in &mut self.all {
             opening.is_open &= touches.iter().any(|(it, _)| it.source == opening.source && it.continues);
         }
         self.all.retain(|it| it.is_open || it.is_published);
-        for ((&OpenSource { source, continues, touches_all, .. }, names), inherited) in touches.into_iter().zip(inherited) {
+        for ((&OpenSource { source, continues, touches_all, .. }, names), inherited) in
+            touches.into_iter().zip(inherited)
+        {
             let known = self.all.iter().position(|it| it.is_open && it.source == source);
             let at = known.unwrap_or_else(|| {
                 let has_all = continues || inherited == Some(None);

@@ -288,8 +288,11 @@ impl Deploys {
             return Ok(());
         }
         // A moving tenant's new buckets may lack rows, and not count as touched.
-        let awaits_tenants = |plan: Option<&Plan>| plan.is_some_and(|it| it.tenants().is_some()) && !writer.are_tenants_at_home();
-        let (may_rebuild, is_in_order) = (!awaits_tenants(rules.active_plan()), is_in_order && !awaits_tenants(rules.pending_plan()));
+        let awaits_tenants = |plan: Option<&Plan>| {
+            plan.is_some_and(|it| it.tenants().is_some()) && !writer.are_tenants_at_home()
+        };
+        let (may_rebuild, is_in_order) =
+            (!awaits_tenants(rules.active_plan()), is_in_order && !awaits_tenants(rules.pending_plan()));
         if let Some(catalog) = may_rebuild.then(|| rebuild::finish(writer, rules, rng)).flatten() {
             self.announce(writer, catalog.version);
             writer.activate(catalog);
@@ -513,7 +516,8 @@ impl Deploys {
         // The rows that are kept up were filed by other homes.
         if plan.tenancy().is_some_and(|own| earlier().any(|it| it != own)) {
             state.configs.keep_standbys(0);
-            renamed.extend(plan.definitions().iter().positions(|it| it.is_by_tenant() || it.locates_tenants()));
+            renamed
+                .extend(plan.definitions().iter().positions(|it| it.is_by_tenant() || it.locates_tenants()));
         }
         if self.broken_config.take().is_some() {
             state.abandon_configs();

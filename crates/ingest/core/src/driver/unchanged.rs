@@ -45,5 +45,7 @@ fn is_unchanged(PreparedRow { probe, evaluated }: &PreparedRow, outputs: &Output
             tenancy: _,
             outputs: _
         }
-    ) && stored.tenancy == tenancy && compare(&stored, outputs).all(|it| matches!(it, Comparison::Same(_, output) if !output.is_contested))
+    ) && stored.tenancy == tenancy
+        && compare(&stored, outputs)
+            .all(|it| matches!(it, Comparison::Same(_, output) if !output.is_contested))
 }

@@ -79,7 +79,8 @@ impl Pipeline {
         let (mut needed, mut is_moving) = (BTreeSet::from_iter(self.sources.other_ids()), false);
         if let Some(tenants) = self.writer.tenants().filter(|it| it.are_served).cloned() {
             let plan = |id| self.cluster.deploys.rules_of(id).active_plan();
-            let is_only_a_shard = |id: &SourceId| tenants.shards.contains(id) && plan(*id).is_some_and(is_all_by_tenant);
+            let is_only_a_shard =
+                |id: &SourceId| tenants.shards.contains(id) && plan(*id).is_some_and(is_all_by_tenant);
             let own = self.tenants_of(pending.user_id())?;
             needed = self.sources.ids().filter(|it| own.is_none() || !is_only_a_shard(it)).collect();
             is_moving = own.is_none() && self.writer.moves.are_under_way();
@@ -94,7 +95,11 @@ impl Pipeline {
                     return Ok(());
                 }
                 is_moving = true;
-                needed.extend(if let Stage::Approaching(home) = moving.stage { Some(home) } else { moving.stage.heard() });
+                needed.extend(if let Stage::Approaching(home) = moving.stage {
+                    Some(home)
+                } else {
+                    moving.stage.heard()
+                });
             }
         }
         needed.retain(|&id| self.sources[id].markers.complete_as_of() <= Some(asked));
@@ -113,14 +118,20 @@ impl Pipeline {
         let (writer, rules) = (&self.writer, |id| self.cluster.deploys.rules_of(id));
         let Some(plan) = rules(SourceId::FIRST).active_plan() else { return Ok(None) };
         let locate = |nth: usize| {
-            let feeds = |id: &SourceId| rules(*id).active_plan().is_some_and(|it| !it.definitions()[nth].tables.is_empty());
-            let (source, id) = (self.sources.ids().find(feeds)?, rules(SourceId::FIRST).active_target(nth)?.id);
+            let feeds = |id: &SourceId| {
+                rules(*id).active_plan().is_some_and(|it| !it.definitions()[nth].tables.is_empty())
+            };
+            let (source, id) =
+                (self.sources.ids().find(feeds)?, rules(SourceId::FIRST).active_target(nth)?.id);
             writer.held().values().all(|it| !it.contains(id)).then_some((source, id))
         };
-        let (mut is_whole, mut outcome) = (plan.tenants().is_some_and(|it| locate(it.homes).is_some()), Ok(()));
+        let (mut is_whole, mut outcome) =
+            (plan.tenants().is_some_and(|it| locate(it.homes).is_some()), Ok(()));
         let found = plan.tenants_of(user_id, writer.now.unix.as_micros() as i64, |nth, key, visit| {
             match locate(nth).map(|(source, id)| writer.link(source, id, key)) {
-                Some(Ok(link)) if link.results.len() < MAX_PARENTS => link.results.iter().for_each(|it| visit(&it.0)),
+                Some(Ok(link)) if link.results.len() < MAX_PARENTS => {
+                    link.results.iter().for_each(|it| visit(&it.0))
+                }
                 Some(Err(stop)) => outcome = Err(stop),
                 _ => is_whole = false,
             }

@@ -221,7 +221,12 @@ impl Pipeline {
     pub fn alarm(&self) -> Option<Instant> {
         let now = self.writer.now.instant;
         let waits = self.waits.alarm(now).filter(|_| self.has_session());
-        self.sources.iter().map(|it| it.alarm(now)).chain([waits, self.writer.alarm(), self.alarm_for_moves()]).flatten().min()
+        self.sources
+            .iter()
+            .map(|it| it.alarm(now))
+            .chain([waits, self.writer.alarm(), self.alarm_for_moves()])
+            .flatten()
+            .min()
     }
 
     pub fn wants_changes(&self, id: SourceId) -> bool {

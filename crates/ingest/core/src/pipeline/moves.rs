@@ -85,7 +85,11 @@ impl Pipeline {
             let is_by_tenant = |it: &SyncedTable| rules.readers(it.names()).any(|it| it.is_by_tenant);
             let tables = writer.source().tables.iter().filter(|(_, it)| is_by_tenant(it));
             for table in tables.map(|(id, _)| *id).collect_vec() {
-                writer.source_mut().tables.edit(table).require(CopyReason::Extend, "a sync config has `tenants`");
+                writer
+                    .source_mut()
+                    .tables
+                    .edit(table)
+                    .require(CopyReason::Extend, "a sync config has `tenants`");
                 sources[id].copies.abandon_reconciliation_with(writer, table);
             }
         }
@@ -97,13 +101,17 @@ impl Pipeline {
         let Some(Move { name, stage, since, .. }) = writer.moves.all.get(&tenant) else { return Ok(false) };
         let next = match stage.clone() {
             Stage::Opened if writer.is_commit_of_move_open(tenants.directory, tenant) => return Ok(false),
-            Stage::Approaching(home) | Stage::Copying(home) if writer.intakes[home].is_leaving => Stage::Opened,
+            Stage::Approaching(home) | Stage::Copying(home) if writer.intakes[home].is_leaving => {
+                Stage::Opened
+            }
             Stage::Opened => match writer.find_home(name)? {
                 Home::Nowhere => Stage::Clearing(None, tenant.members()),
                 Home::At(home) => Stage::Approaching(home),
                 Home::Unclear(homes) => Stage::Stuck(homes),
             },
-            Stage::Approaching(home) if sources[home].markers.complete_as_of() > Some(*since) => Stage::Copying(home),
+            Stage::Approaching(home) if sources[home].markers.complete_as_of() > Some(*since) => {
+                Stage::Copying(home)
+            }
             Stage::Approaching(home) => {
                 sources[home].markers.complete_after(*since);
                 return Ok(false);
@@ -143,12 +151,17 @@ impl Pipeline {
     pub(super) fn describe_wait(&self, Move { name, stage, since, .. }: &Move) -> Option<String> {
         let why = match *stage {
             Stage::Stuck(ref homes) => {
-                format!("`homes` gives it {homes}, and must give the id of one shard. Correct its row, or add that source")
+                format!(
+                    "`homes` gives it {homes}, and must give the id of one shard. Correct its row, or add that source"
+                )
             }
             Stage::Approaching(id) | Stage::Copying(id) if *since + PATIENCE <= self.writer.now.instant => {
                 let (source, home) = (&self.sources[id], &self.writer.state().sources[id].name);
                 let failure = source.copies.tenants.failure.as_ref().map(|(_, why)| why);
-                format!("it cannot be read from its new home `{home}`: {}", source.outage.as_ref().or(failure)?)
+                format!(
+                    "it cannot be read from its new home `{home}`: {}",
+                    source.outage.as_ref().or(failure)?
+                )
             }
             _ => return None,
         };
@@ -161,7 +174,8 @@ impl Pipeline {
         let mut postponed = deploys.postponed_tables().clone();
         if writer.tenants().is_some() && !writer.knows_homes() {
             let is_early = |it: &SyncedTable| {
-                it.urgency() == Some(CopyReason::Extend) && deploys.rules_of(id).readers(it.names()).any(|it| it.is_by_tenant)
+                it.urgency() == Some(CopyReason::Extend)
+                    && deploys.rules_of(id).readers(it.names()).any(|it| it.is_by_tenant)
             };
             postponed.extend(writer.tables_in_need().filter(|(_, it)| is_early(it)).map(|(id, _)| id));
         }

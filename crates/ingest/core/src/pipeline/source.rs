@@ -262,7 +262,12 @@ impl SourcePipeline {
     }
 
     /// The tables must have been reviewed under the present rules.
-    pub(super) fn start_copies(&mut self, writer: &mut SourceWriter, cluster: &ClusterParts, postponed: &BTreeSet<TableId>) {
+    pub(super) fn start_copies(
+        &mut self,
+        writer: &mut SourceWriter,
+        cluster: &ClusterParts,
+        postponed: &BTreeSet<TableId>,
+    ) {
         if !time::is_awaited(writer, cluster.deploys.rules_of(writer.id)) {
             self.actions.extend(self.copies.take_outrun_tables(writer).map(SourceAction::CompleteRows));
             let started = self.copies.start_reconciliations(writer, postponed);

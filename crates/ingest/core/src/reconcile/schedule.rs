@@ -105,7 +105,10 @@ impl Copies {
             );
         }
         if let Some(verification) = reconciliation.verification() {
-            if verification.is_abandoned() || writer.moves.are_under_way() || writer.tables_in_need().any(|(_, table)| table.need.is_some()) {
+            if verification.is_abandoned()
+                || writer.moves.are_under_way()
+                || writer.tables_in_need().any(|(_, table)| table.need.is_some())
+            {
                 self.end_reconciliation(id);
             }
         } else if reconciliation.is_of_tables() && reconciliation.advanced_at + SLOW_TABLE <= now {
@@ -266,7 +269,10 @@ impl Copies {
         if reconciliation.is_refetch() {
             self.incomplete.end_snapshot(table);
         }
-        if reconciliation.tables.is_empty() || reconciliation.is_move() || reconciliation.verification().is_some() {
+        if reconciliation.tables.is_empty()
+            || reconciliation.is_move()
+            || reconciliation.verification().is_some()
+        {
             self.end_reconciliation(id);
         }
     }

@@ -290,7 +290,13 @@ impl Copies {
         if let Purpose::Move(tenants) = purpose {
             if !is_touched && tenant.is_some_and(|(it, _)| tenants.contains_key(&it.tenant)) {
                 let bytes = writer.get(probe)?;
-                writer.write(rules, &table.name.name, key, &RowRecord::decode(&bytes)?, evaluated.row(outputs, 1))?;
+                writer.write(
+                    rules,
+                    &table.name.name,
+                    key,
+                    &RowRecord::decode(&bytes)?,
+                    evaluated.row(outputs, 1),
+                )?;
                 self.touch_fetched(key);
             }
             return Ok(());
@@ -299,15 +305,27 @@ impl Copies {
             (Purpose::Verify(_), Some((_, name))) => !writer.is_at_home(name)?,
             _ => false,
         };
-        let is_expected = |it: &Output| !is_away || rules.target(it.place.definition).is_some_and(|it| !it.is_by_tenant);
+        let is_expected =
+            |it: &Output| !is_away || rules.target(it.place.definition).is_some_and(|it| !it.is_by_tenant);
         if let Purpose::Verify(verification) = purpose
             && outputs.are_conditional(evaluated.outputs.clone())
         {
             let row = SnapshotRow { probe, table: &table.name, has_key, is_touched };
-            return verification.check_placed(writer, rules, row, evaluated.row(outputs, 1).with_outputs(outputs.get(evaluated.outputs.clone()).filter(is_expected)));
+            return verification.check_placed(
+                writer,
+                rules,
+                row,
+                evaluated
+                    .row(outputs, 1)
+                    .with_outputs(outputs.get(evaluated.outputs.clone()).filter(is_expected)),
+            );
         }
         if let Purpose::Verify(verification) = purpose
-            && !verification.count(key, has_key, outputs.get(evaluated.outputs.clone()).filter(is_expected))?
+            && !verification.count(
+                key,
+                has_key,
+                outputs.get(evaluated.outputs.clone()).filter(is_expected),
+            )?
         {
             return Ok(());
         }
@@ -317,7 +335,8 @@ impl Copies {
         let bytes = writer.get(probe)?;
         let stored = RowRecord::decode(&bytes)?;
         if let Purpose::Verify(verification) = purpose {
-            let (outputs, differing) = (outputs.get(evaluated.outputs).filter(is_expected), verification.rows_differing());
+            let (outputs, differing) =
+                (outputs.get(evaluated.outputs).filter(is_expected), verification.rows_differing());
             verification.compare(key.table(), &table.name, &stored, outputs, rules.overlaps());
             if !stored.marks.is_empty() && differing == verification.rows_differing() {
                 let marks = Marks::decode(stored.marks)?;

@@ -32,9 +32,14 @@ pub struct TenantCopies {
 
 impl Copies {
     /// Starts a copy of the first of these tenants, unless one is under way or has to wait. The tables must have been reviewed.
-    pub fn copy_tenants(&mut self, writer: &mut SourceWriter, tenants: impl Iterator<Item = (TenantId, (String, u64))>) {
+    pub fn copy_tenants(
+        &mut self,
+        writer: &mut SourceWriter,
+        tenants: impl Iterator<Item = (TenantId, (String, u64))>,
+    ) {
         let is_by_tenant = |it: &SyncedTable| self.rules.readers(it.names()).any(|it| it.is_by_tenant);
-        let tables = writer.source().tables.iter().filter(|(_, it)| it.description.is_some() && is_by_tenant(it));
+        let tables =
+            writer.source().tables.iter().filter(|(_, it)| it.description.is_some() && is_by_tenant(it));
         if self.reconciliations.values().any(Reconciliation::is_move)
             || self.tenants.failure.as_ref().is_some_and(|(at, _)| writer.now.instant < *at + RETRY)
             || writer.source().schema.restart_stream_at().is_some()
@@ -42,7 +47,8 @@ impl Copies {
         {
             return;
         }
-        let (tables, tenants) = (Vec::from_iter(tables.map(|(id, _)| *id)), tenants.take(TENANTS_AT_ONCE).collect());
+        let (tables, tenants) =
+            (Vec::from_iter(tables.map(|(id, _)| *id)), tenants.take(TENANTS_AT_ONCE).collect());
         match tables.is_empty() {
             true => self.tenants.copied = tenants,
             false => self.start_reconciliation(writer, Purpose::Move(tenants), tables),
@@ -57,7 +63,8 @@ impl Copies {
         let Some(reconciliation) = self.reconciliations.get_mut(&id) else { return };
         reconciliation.tables.remove(&table);
         if reconciliation.tables.is_empty()
-            && let Some(Reconciliation { purpose: Purpose::Move(copied), .. }) = self.reconciliations.remove(&id)
+            && let Some(Reconciliation { purpose: Purpose::Move(copied), .. }) =
+                self.reconciliations.remove(&id)
         {
             self.tenants = TenantCopies { copied, failure: None };
         }

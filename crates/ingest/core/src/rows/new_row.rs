@@ -48,7 +48,17 @@ impl<'a> NewRow<'a, std::iter::Empty<Output<'a>>> {
 impl<'a, I> NewRow<'a, I> {
     pub fn with_outputs<J>(self, outputs: J) -> NewRow<'a, J> {
         let Self {
-            is_conditional, kept, inputs, copies, marks_key, omission, lapsed, is_only_compared, tenancy, tenant, ..
+            is_conditional,
+            kept,
+            inputs,
+            copies,
+            marks_key,
+            omission,
+            lapsed,
+            is_only_compared,
+            tenancy,
+            tenant,
+            ..
         } = self;
         NewRow {
             outputs,

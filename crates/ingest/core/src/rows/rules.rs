@@ -125,10 +125,19 @@ impl Rules {
     /// Has every definition, but only the tables of the `nth` source of `layout`.
     pub fn compile_for(configs: &Configs, layout: &Layout, nth: usize) -> Result<Self, String> {
         let active = configs.active_definitions();
-        let write_checkpoints =
-            Target { id: WRITE_CHECKPOINTS, prefix: WRITE_CHECKPOINT_PREFIX.into(), is_active: true, is_by_tenant: false };
+        let write_checkpoints = Target {
+            id: WRITE_CHECKPOINTS,
+            prefix: WRITE_CHECKPOINT_PREFIX.into(),
+            is_active: true,
+            is_by_tenant: false,
+        };
         let targets: BTreeMap<_, _> = (configs.definitions.iter())
-            .map(|(&id, prefix)| Target { id, prefix: prefix.clone(), is_active: active.contains_key(&id), is_by_tenant: false })
+            .map(|(&id, prefix)| Target {
+                id,
+                prefix: prefix.clone(),
+                is_active: active.contains_key(&id),
+                is_by_tenant: false,
+            })
             .chain([write_checkpoints])
             .map(|target| (target.id, target))
             .collect();
@@ -149,7 +158,8 @@ impl Rules {
             joins: Joins::default(),
             wanted: Arc::default(),
         };
-        let by_tenant = rules.definitions().filter(|(_, it)| it.is_by_tenant).map(|(_, it)| (it.id, it.clone()));
+        let by_tenant =
+            rules.definitions().filter(|(_, it)| it.is_by_tenant).map(|(_, it)| (it.id, it.clone()));
         rules.targets.extend(by_tenant.collect_vec());
         let orders = rules.layers().map(|(layer, is_active)| Order::new(&layer.plan, &layer.ids, is_active));
         let mut joins = Joins::default();

@@ -236,7 +236,12 @@ impl SourceWriter<'_> {
     }
 
     /// The row leaves the definitions that are not `kept`.
-    pub(super) fn place_again_in(&mut self, rules: &Rules, key: Key, kept: impl Fn(DefinitionId) -> bool) -> Result<usize> {
+    pub(super) fn place_again_in(
+        &mut self,
+        rules: &Rules,
+        key: Key,
+        kept: impl Fn(DefinitionId) -> bool,
+    ) -> Result<usize> {
         let bytes = self.get(key)?;
         let stored = RowRecord::decode(&bytes)?;
         if stored.marks.is_empty() {

@@ -140,7 +140,9 @@ impl Writer {
         let mut intakes =
             statuses.try_map_ids(|id| Intake::load(index, &state.sources[id], statuses[id].clone()))?;
         let moves = Moves::load(index, now.instant)?;
-        intakes.iter_mut().for_each(|it| it.opening = Opening::inherited(it, moves.newest_set(), now.instant));
+        intakes
+            .iter_mut()
+            .for_each(|it| it.opening = Opening::inherited(it, moves.newest_set(), now.instant));
         status.committed(&progress, &intakes.map(|it| it.progress.position), Counters::default());
         status.problems(state.problems());
         // A replay takes several sources' commits in another order than the lost log did, so it proves nothing.
@@ -198,7 +200,11 @@ impl Writer {
             Err(publish_gate) => publish_gate,
             Ok(_) if !self.are_all_settled() => PublishGate::AwaitCatalog,
             Ok(_) if self.summary().awaits_fetch && !self.fetch_wait.is_over => PublishGate::AwaitFetch,
-            Ok(_) if self.intakes.iter().any(Intake::is_within_commit) || self.open_sets().next().is_some() => PublishGate::AwaitCommit,
+            Ok(_)
+                if self.intakes.iter().any(Intake::is_within_commit) || self.open_sets().next().is_some() =>
+            {
+                PublishGate::AwaitCommit
+            }
             Ok(_) if !self.state.identity.recorded.has_reserved(self.next_id()) => PublishGate::AwaitIds,
             Ok(_) => PublishGate::Publish,
         }
@@ -413,7 +419,9 @@ impl Writer {
     /// Seals the open entry if it is full, and returns [`Self::has_room`].
     #[must_use]
     pub fn pace(&mut self) -> bool {
-        if self.batch.size() + self.overlay.open_bytes() + self.groups.bytes() + self.touches.name_bytes >= ENTRY_BYTES {
+        if self.batch.size() + self.overlay.open_bytes() + self.groups.bytes() + self.touches.name_bytes
+            >= ENTRY_BYTES
+        {
             self.seal();
         }
         self.has_room()

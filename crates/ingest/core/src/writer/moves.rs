@@ -47,7 +47,8 @@ impl Tenants {
     pub(super) fn of(rules: &Sources<Arc<Rules>>) -> Option<Self> {
         let homes = rules.first().homes()?;
         let definitions = rules.first().targets().filter(|it| it.is_by_tenant).map(|it| it.id).collect_vec();
-        let feeds = |source: SourceId, id| rules[source].definition(id).is_some_and(|(_, it)| !it.tables.is_empty());
+        let feeds =
+            |source: SourceId, id| rules[source].definition(id).is_some_and(|(_, it)| !it.tables.is_empty());
         Some(Self {
             homes: homes.id,
             are_served: homes.is_active,
@@ -185,7 +186,9 @@ impl Writer {
 
     /// What `homes` says now.
     pub fn find_home(&self, name: &str) -> Result<Home> {
-        let Some(tenants) = self.tenants.as_ref().filter(|_| self.knows_homes()) else { return Ok(Home::Nowhere) };
+        let Some(tenants) = self.tenants.as_ref().filter(|_| self.knows_homes()) else {
+            return Ok(Home::Nowhere);
+        };
         let link = self.link(tenants.directory, tenants.homes, &home_key(name))?;
         let homes = link.results.iter().filter_map(|(result, _)| read_home(result)?.1).collect_vec();
         let is_named = |id: &&SourceId| {
@@ -231,11 +234,13 @@ impl Writer {
 impl SourceWriter<'_> {
     /// Call it when a link of this definition has gained or lost this result.
     pub(super) fn note_link_result(&mut self, definition: DefinitionId, result: &str) {
-        let Some((name, _)) = (self.state.homes == Some(definition)).then(|| read_home(result)).flatten() else {
+        let Some((name, _)) = (self.state.homes == Some(definition)).then(|| read_home(result)).flatten()
+        else {
             return;
         };
         // The shards have been heard by homes that were wrong, so any of their buckets may be.
-        let is_repair = self.tables_as_urgent_as(CopyReason::Check).any(|(_, it)| it.readers.contains(definition));
+        let is_repair =
+            self.tables_as_urgent_as(CopyReason::Check).any(|(_, it)| it.readers.contains(definition));
         let (set, tenant, since) = (self.set_for_move(is_repair), self.tenant_id(&name), self.now.instant);
         let Writer { moves, overlay, .. } = &mut **self;
         let mut sets = moves.all.remove(&tenant).map(|it| it.sets).unwrap_or_default();

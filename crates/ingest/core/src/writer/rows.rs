@@ -189,7 +189,13 @@ impl SourceWriter<'_> {
         Live { place, put: Replaced { id, digest, size: row.size() }, born }
     }
 
-    pub(super) fn push_remove(&mut self, target: &Target, table: &str, (key, tenancy): (Key, Option<Tenancy>), Live { place, put, born }: &Live) {
+    pub(super) fn push_remove(
+        &mut self,
+        target: &Target,
+        table: &str,
+        (key, tenancy): (Key, Option<Tenancy>),
+        Live { place, put, born }: &Live,
+    ) {
         let (prefix, key) = (target.prefix.as_str(), target.subkey(key, tenancy));
         if let Some(drift) = &mut self.intake_mut().since_verified {
             drift.note(

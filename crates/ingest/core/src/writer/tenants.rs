@@ -38,7 +38,9 @@ impl SourceWriter<'_> {
         let tenancy = new.tenancy.or(stored.tenancy).expect("the row is or was a tenant's");
         let (mut is_at_home, mut lapsed) = (true, Vec::new());
         match self.moves.all.get(&tenancy.tenant).map(|it| it.stage.heard()) {
-            None if new.tenancy.is_some() => is_at_home = self.home_of(tenancy.tenant, new.tenant)? == Some(self.id),
+            None if new.tenancy.is_some() => {
+                is_at_home = self.home_of(tenancy.tenant, new.tenant)? == Some(self.id)
+            }
             None => {}
             Some(heard) if heard == Some(self.id) => changed |= self.take_over(key, new.tenancy)?,
             // Nothing could name such rows later.
@@ -99,7 +101,10 @@ impl SourceWriter<'_> {
         self.of(source).release(holder, true)?;
         let taken = held.outputs.iter().filter(|it| is_by_tenant(&rules, it.place.definition));
         for Live { place, put, .. } in taken.clone() {
-            let bucket = || rules.target(place.definition).map_or("", |it| &it.prefix).to_owned() + place.parameters.as_str();
+            let bucket = || {
+                rules.target(place.definition).map_or("", |it| &it.prefix).to_owned()
+                    + place.parameters.as_str()
+            };
             for (id, old, new) in [(source, Some(put.digest), None), (self.id, None, Some(put.digest))] {
                 if let Some(drift) = &mut self.intakes[id].since_verified {
                     drift.note(place.definition, &bucket(), old, new);
@@ -117,7 +122,8 @@ impl SourceWriter<'_> {
     fn release(&mut self, key: Key, handed_over: bool) -> Result<bool> {
         let (rules, bytes) = (self.intake().rules.clone(), self.get(key)?);
         let (stored, mut is_visible) = (RowRecord::decode(&bytes)?, false);
-        let (own, outputs): (Vec<Live>, Vec<Live>) = stored.outputs.iter().partition(|it| is_by_tenant(&rules, it.place.definition));
+        let (own, outputs): (Vec<Live>, Vec<Live>) =
+            stored.outputs.iter().partition(|it| is_by_tenant(&rules, it.place.definition));
         let table = table_name(self.source(), key).unwrap_or_default().to_owned();
         self.moves.current = stored.tenancy.and_then(|it| self.moves.set_of(it.tenant));
         for live in own.iter().filter(|_| !handed_over) {

@@ -65,7 +65,12 @@ impl Opening {
     /// For a commit that an earlier leader began. The nodes know what that has touched.
     /// It may be the one that has opened the newest `moves`.
     pub(super) fn inherited(intake: &Intake, moves: Option<u32>, now: Instant) -> Option<Self> {
-        intake.is_within_commit().then(|| Self { continues: true, has_ops: true, moves, ..Self::new(now, false) })
+        intake.is_within_commit().then(|| Self {
+            continues: true,
+            has_ops: true,
+            moves,
+            ..Self::new(now, false)
+        })
     }
 
     fn add(&mut self, from: u32, to: u32) {
@@ -143,7 +148,8 @@ impl SourceWriter<'_> {
             Some(opening) => opening.add(end - 1, end),
             None => touches.has_news |= moves.current.is_none(),
         }
-        for set in [moves.current, intakes[id].opening.as_ref().and_then(|it| it.moves)].into_iter().flatten() {
+        for set in [moves.current, intakes[id].opening.as_ref().and_then(|it| it.moves)].into_iter().flatten()
+        {
             moves.sets.entry(set).and_modify(|it| it.opening.add(end - 1, end));
         }
     }
@@ -181,7 +187,8 @@ impl Writer {
     /// Whether the commit that last changed this tenant's home has yet to end.
     pub fn is_commit_of_move_open(&self, directory: SourceId, tenant: TenantId) -> bool {
         let intake = &self.intakes[directory];
-        intake.is_within_commit() && intake.opening.as_ref().is_some_and(|it| it.moves == self.moves.set_of(tenant))
+        intake.is_within_commit()
+            && intake.opening.as_ref().is_some_and(|it| it.moves == self.moves.set_of(tenant))
     }
 
     /// Has the readers of a bucket wait for this tenant's move.
@@ -280,7 +287,11 @@ impl Writer {
         }
         let are_served = self.open_sets().next().is_some();
         for (&id, MoveSet { opening, inherits, names, .. }) in &mut self.moves.sets {
-            let set = OpenSource { inherits: inherits.take(), names: std::mem::take(names), ..opening.announce(id) };
+            let set = OpenSource {
+                inherits: inherits.take(),
+                names: std::mem::take(names),
+                ..opening.announce(id)
+            };
             open.extend(are_served.then_some(set));
         }
         let Touches { is_announced, has_news, attributed, name_bytes } = &mut self.touches;

@@ -338,10 +338,7 @@ impl<'a> Builder<'a> {
             let apart = selection.grouping.is_some().then(|| canonical.clone());
             // Only some of a source's rows count in a definition by tenant, so it has no other tag's.
             let kind = [selection.hops.is_empty(), selection.table.tag.tenant_column.is_some()];
-            groups
-                .entry((reached_by, kind, apart))
-                .or_default()
-                .insert(canonical, selection);
+            groups.entry((reached_by, kind, apart)).or_default().insert(canonical, selection);
         }
         for ((reached_by, ..), selections) in groups {
             let reached_by =

@@ -44,7 +44,9 @@ impl Config {
     /// Whether any two rows of these tables that a query matches are in one source, so that ingest can match them. A tenant's rows
     /// are in two while it moves.
     pub fn stays_in_one_source(&self, a: &TablePattern, b: &TablePattern) -> bool {
-        a.tag.name == b.tag.name && a.tag.tenant_column.is_none() && (self.source_options.same_shard || !self.layout.is_sharded(&a.tag.name))
+        a.tag.name == b.tag.name
+            && a.tag.tenant_column.is_none()
+            && (self.source_options.same_shard || !self.layout.is_sharded(&a.tag.name))
     }
 
     /// Under `same_shard`, has all of a branch's tables of a sharded tag come from one shard, or with `tenants` from one tenant.

@@ -136,10 +136,22 @@ fn what_cannot_be_served_from_the_sources_is_refused() {
         (&[MINE], json!({"tenants": {"column": "a"}}), "needs `column`, `homes` and `of_user`"),
         (&[MINE], tenants("SELECT id, shard FROM orgs", OF_USER), "cannot read a sharded table"),
         (&[MINE], tenants("SELECT id FROM @orgs", OF_USER), "each tenant and its source"),
-        (&[MINE], tenants("SELECT id, shard FROM @orgs WHERE id = auth.user_id()", OF_USER), "from one table"),
-        (&[MINE], tenants(HOMES, "SELECT a FROM @members WHERE who = auth.parameter('x')"), "only the user's id"),
+        (
+            &[MINE],
+            tenants("SELECT id, shard FROM @orgs WHERE id = auth.user_id()", OF_USER),
+            "from one table",
+        ),
+        (
+            &[MINE],
+            tenants(HOMES, "SELECT a FROM @members WHERE who = auth.parameter('x')"),
+            "only the user's id",
+        ),
         (&[MINE], tenants(HOMES, "SELECT a, b FROM @members WHERE who = auth.user_id()"), "one column"),
-        (&[MINE], json!({"tenants": tenants(HOMES, OF_USER)["tenants"], "unordered": "directory"}), "where tenants are"),
+        (
+            &[MINE],
+            json!({"tenants": tenants(HOMES, OF_USER)["tenants"], "unordered": "directory"}),
+            "where tenants are",
+        ),
     ];
     for (queries, sources, said) in cases {
         let error = compile(queries, sources, &usual()).unwrap_err();
@@ -334,10 +346,23 @@ fn with_tenants_shards_wait_for_homes_and_each_of_their_tables_must_name_its_ten
     assert_eq!(found.unwrap(), ["7", "x"]);
 
     let errors = |class, is_nullable, key: &[&str]| {
-        let column = SourceColumn { name: "a".into(), class, nuance: Nuance::None, type_name: "odd".into(), is_nullable };
-        let columns = vec![SourceColumn { name: "id".into(), class: ColumnType::Text, ..column.clone() }, column];
+        let column = SourceColumn {
+            name: "a".into(),
+            class,
+            nuance: Nuance::None,
+            type_name: "odd".into(),
+            is_nullable,
+        };
+        let columns =
+            vec![SourceColumn { name: "id".into(), class: ColumnType::Text, ..column.clone() }, column];
         let key = key.iter().map(|it| it.to_string()).collect();
-        let table = SourceTable { tag: Some("default".into()), schema: "public".into(), name: "t".into(), columns, key };
+        let table = SourceTable {
+            tag: Some("default".into()),
+            schema: "public".into(),
+            name: "t".into(),
+            columns,
+            key,
+        };
         plan.faults(&[table]).into_iter().map(|it| it.error.message).join("; ")
     };
     assert_eq!(errors(ColumnType::Uuid, false, &["id"]), "");

@@ -35,13 +35,20 @@ pub(super) fn compile(
         body: Body::Buckets { parameters: Vec::new(), data: Vec::new() },
     };
     let (grants, connection_inputs, subscription_inputs) = (Vec::new(), BTreeSet::new(), IndexSet::new());
-    let mut builder = Builder { config, planning, entry, shared, grants, connection_inputs, subscription_inputs };
+    let mut builder =
+        Builder { config, planning, entry, shared, grants, connection_inputs, subscription_inputs };
     let context = Context { is_named: true, ..Context::new(config, Language::Stream, &[]) };
 
     let mut selections = Selections::new();
     each_branch(homes, context, report, |query, mut branch, _| {
         let fix = "write it as `SELECT id, shard FROM \"directory.public\".orgs`";
-        let refusal = || Problem::new(query.span.clone(), "`homes` must give each tenant and its source, from one table", fix);
+        let refusal = || {
+            Problem::new(
+                query.span.clone(),
+                "`homes` must give each tenant and its source, from one table",
+                fix,
+            )
+        };
         let values: [Scalar; 2] = selected(config, query)?.try_into().map_err(|_| refusal())?;
         let table = branch.sources.pop_first().filter(|it| query.sources.table(*it).is_some());
         let part = Part::take(table.ok_or_else(refusal)?, &mut branch, &query.sources, |_| false);
@@ -80,7 +87,9 @@ pub(super) fn compile(
         } else if !inner.is_empty() {
             return problem("`of_user` cannot be recursive, or have a negated subquery");
         } else if read.any(reads_more_than_the_user) {
-            return problem("a write checkpoint has only the user's id, so `of_user` can read no other claim or parameter");
+            return problem(
+                "a write checkpoint has only the user's id, so `of_user` can read no other claim or parameter",
+            );
         }
         let route = route::route(branch, &values, &query.sources, planning, &mut Links(&mut builder));
         let origin = origin(of_user, report);
@@ -96,12 +105,18 @@ fn selected(config: &Config, query: &Query) -> Checked<Vec<Scalar>> {
         let (tag, span) = (&table.pattern.tag.name, table.pattern.place.bytes.clone());
         if tag == DEFAULT_TAG || config.layout.is_sharded(tag) || table.pattern.is_wildcard() {
             let fix = "give the source that has the table a tag of its own, and write `\"tag.schema\".table`";
-            return Err(Problem::new(span, "`homes` and `of_user` cannot read a sharded table, or a wildcard", fix));
+            return Err(Problem::new(
+                span,
+                "`homes` and `of_user` cannot read a sharded table, or a wildcard",
+                fix,
+            ));
         }
     }
     let values = query.items.iter().map(|item| match &item.kind {
         ItemKind::Value { value, .. } => Ok(value.clone().wrapped(Function::CastText)),
-        ItemKind::AllOf(_) => Err(Problem::new(item.span.clone(), "`*` cannot be used here", "name the columns")),
+        ItemKind::AllOf(_) => {
+            Err(Problem::new(item.span.clone(), "`*` cannot be used here", "name the columns"))
+        }
     });
     values.collect()
 }

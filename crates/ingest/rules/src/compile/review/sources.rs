@@ -82,7 +82,10 @@ impl Plan {
         }
         let grouped =
             self.definitions.iter().flat_map(|it| &it.selections).filter(|it| it.grouping.is_some());
-        for table in grouped.map(|it| &it.table).filter(|it| it.tag.tenant_column.is_some() || layout.is_sharded(&it.tag.name)) {
+        for table in grouped
+            .map(|it| &it.table)
+            .filter(|it| it.tag.tenant_column.is_some() || layout.is_sharded(&it.tag.name))
+        {
             let message = "this table is divided among shards, so its rows cannot be ranked or counted";
             let fix =
                 "sync its rows with a plain query, or keep the table in one source with a tag of its own";
@@ -102,13 +105,23 @@ impl Plan {
         for table in self.definitions.iter().filter(|it| it.locates_tenants()).flat_map(|it| &it.tables) {
             if layout.is_sharded(&table.tag.name) {
                 let message = "`homes` and `of_user` cannot read a sharded table";
-                report.error(Problem::new(table.place.bytes.clone(), message, "give the new source another tag"));
+                report.error(Problem::new(
+                    table.place.bytes.clone(),
+                    message,
+                    "give the new source another tag",
+                ));
             }
         }
         let unordered = &self.source_options.unordered;
-        if let Some((tag, span)) = self.homes().and_then(|it| unordered.iter().find(|(tag, _)| *tag == it.tag.name)) {
+        if let Some((tag, span)) =
+            self.homes().and_then(|it| unordered.iter().find(|(tag, _)| *tag == it.tag.name))
+        {
             let message = format!("`{tag}` says where tenants are, so the shards have to wait for it");
-            report.error(Problem::new(span.clone(), message, "remove it from `unordered`, or remove `tenants`"));
+            report.error(Problem::new(
+                span.clone(),
+                message,
+                "remove it from `unordered`, or remove `tenants`",
+            ));
         }
     }
 
