@@ -119,6 +119,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [Merging in segments](merging-in-segments.md) | Current |
 | [Packing a row once, on the leader](packing-on-the-leader.md) | Current |
 | [Touched sets](touched-sets.md) | Current |
+| [Tenants and their moves](tenants-and-their-moves.md) | Current |
 | [One gate for the disk](one-gate-for-the-disk.md) | Current |
 
 ## The cluster
