@@ -35,7 +35,7 @@ pub struct Tag {
     /// The plan is [one source's](crate::Plan::of_source), and that source lacks the tag.
     pub(crate) is_foreign: bool,
     /// The column that names a row's tenant, if the config has `tenants` and this is the shards' tag.
-    pub(crate) tenant_column: Option<String>,
+    pub(crate) tenant_column: Option<Arc<String>>,
 }
 
 impl TablePattern {

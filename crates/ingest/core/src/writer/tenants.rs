@@ -70,8 +70,7 @@ impl SourceWriter<'_> {
         }
         outputs.retain(|it| is_at_home || !is_by_tenant(rules, it.place.definition));
         lapsed.extend(new.lapsed);
-        // A `SmallVec` would keep the outputs' lifetime from shrinking to that of `stored`.
-        let outputs = outputs.iter().map(|it| -> Output { *it });
+        let outputs = outputs.iter().copied();
         let new = NewRow { lapsed: &lapsed, ..new.with_outputs(outputs) };
         Ok(self.write_row(rules, table, key, &stored, new)? || is_visible)
     }

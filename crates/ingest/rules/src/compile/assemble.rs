@@ -331,7 +331,7 @@ impl<'a> Builder<'a> {
                 },
             ));
         }
-        let mut groups: IndexMap<(BTreeSet<usize>, [bool; 2], Option<String>), Selections> = IndexMap::new();
+        let mut groups: IndexMap<_, Selections> = IndexMap::new();
         for (canonical, (selection, reached_by)) in reached {
             // A hold may take a joined bucket away whole, so it has no other rows.
             // Nor has one whose rows are grouped, so that editing another query leaves it alone.

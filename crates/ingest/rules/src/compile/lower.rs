@@ -432,7 +432,7 @@ impl Lowerer<'_, '_, '_> {
         }
         let name = if is_ignored { DEFAULT_TAG } else { tag }.to_owned();
         let tenants = self.context.config.tenants().filter(|_| name == DEFAULT_TAG);
-        let tenant_column = tenants.map(|it| it.column.clone());
+        let tenant_column = tenants.map(|it| it.column.clone().into());
         (Tag { name, is_ignored, is_foreign: false, tenant_column }, schema)
     }
 

@@ -57,7 +57,12 @@ impl Config {
         let tags = (0..sources.0.len()).filter_map(|id| sources.table(id)).map(|it| &it.pattern.tag);
         for (tag, column) in BTreeSet::from_iter(tags.map(|it| (&it.name, &it.tenant_column))) {
             if column.is_some() || self.layout.is_sharded(tag) {
-                tie_shards(branch, sources, (tag, &column.clone().map_or(Field::Shard, Field::Column)), &[]);
+                tie_shards(
+                    branch,
+                    sources,
+                    (tag, &column.as_deref().cloned().map_or(Field::Shard, Field::Column)),
+                    &[],
+                );
             }
         }
     }

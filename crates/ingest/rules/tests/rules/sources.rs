@@ -124,7 +124,7 @@ fn what_cannot_be_served_from_the_sources_is_refused() {
     let back = SHARED.replace("FROM t", "FROM @t");
     let tree = "WITH RECURSIVE below(id) AS (SELECT a FROM @members WHERE who = auth.user_id() UNION \
                 SELECT f.id FROM f JOIN below ON f.a = below.id) SELECT * FROM @t WHERE a IN (SELECT id FROM below)";
-    let cases: [(&[&str], Json, &str); 9] = [
+    let cases: [(&[&str], Json, &str); 15] = [
         (&[MINE, &back], json!({}), "circle: `directory` for `s1` for `directory`"),
         (&[MINE, &back], json!({}), "unordered"),
         (&[SHARED], json!({}), "same_shard: true"),
