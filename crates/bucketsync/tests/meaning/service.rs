@@ -189,11 +189,21 @@ fn place(plan: &Plan, joined: Vec<(usize, Filed)>, buckets: &mut Buckets) {
     for Filed { definition, query, key, id, data } in synced {
         let hops = definitions[definition].query_plans().nth(query).unwrap().hops;
         let keys = hops.iter().fold(BTreeSet::from([key]), |keys, hop| {
+            if hop.is_anti_join() {
+                let rows = |key: &str| buckets.get(&(hop.link, key.to_owned())).into_iter().flatten();
+                let results = |key: &str| Ok::<_, ()>(rows(key).map(|(_, data)| data.clone()).collect());
+                return keys.iter().filter_map(|key| hop.classify(key, results).unwrap()).collect();
+            }
             let links = |key: &str| buckets.get(&(hop.link, hop.key(key))).into_iter().flatten();
             keys.iter().flat_map(|key| links(key).flat_map(move |(_, link)| hop.apply(key, link))).collect()
         });
         for key in keys {
-            file(buckets, Filed { definition, query, key, id: id.clone(), data: data.clone() });
+            let filed = match hops.last().filter(|it| it.ends_listing()) {
+                Some(hop) => hop.list(&key, &data),
+                None => Some((key, data.clone())),
+            };
+            let Some((key, data)) = filed else { continue };
+            file(buckets, Filed { definition, query, key, id: id.clone(), data });
         }
     }
 }

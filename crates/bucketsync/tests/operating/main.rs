@@ -19,6 +19,7 @@ mod groups;
 mod joins;
 mod last_release;
 mod lifecycle;
+mod limits;
 mod manual;
 mod mongodb;
 mod moves;

@@ -8,7 +8,7 @@ use crate::expr::{Expr, Function};
 use crate::masks::kind_of;
 use crate::plan::{Document, Grant, Route, Slot, Step};
 use crate::selection::{Field, Member, Selection, Shape, mask};
-use crate::{MaskKind, Plan};
+use crate::{MaskKind, Plan, Role};
 
 /// How much it matters that a part is sealed.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -117,6 +117,8 @@ impl Plan {
             }
             let treatment = if std::ptr::eq(origin.0, query) {
                 Some(query.treatment(query, origin.1))
+            } else if origin.0.role == Some(Role::Denial) {
+                None
             } else {
                 self.treatments(origin).max()
             };
@@ -139,6 +141,8 @@ impl Plan {
             });
             let is_left_out = sources.iter().any(|&it| most(it) == Some(Treatment::LeftOut));
             let need = match treatment {
+                // A class says who else is denied.
+                _ if origin.0.role == Some(Role::Denial) => Need::Always,
                 // The request has it.
                 _ if produced.is_empty() => Need::None,
                 _ if is_masked || is_withheld => Need::Always,
@@ -177,7 +181,11 @@ impl Plan {
         for hop in &query.hops {
             let link = &self.definitions[hop.link].selections[0];
             let kept = origins.into_iter().enumerate().filter(|(at, _)| !hop.key.contains(at));
-            origins = kept.map(|(_, it)| it).chain(link.results().iter().map(|it| (link, it))).collect();
+            let added = match hop.is_anti_join() {
+                true => Vec::from_iter(link.keys.iter().chain(&link.keys[..1])),
+                false => Vec::from_iter(link.results()),
+            };
+            origins = kept.map(|(_, it)| it).chain(added.into_iter().map(|it| (link, it))).collect();
         }
         origins
     }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use bucketsync_model::{Catalog, Fingerprint, Joins, Layout, Value};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::anti_joins::Classifier;
 use crate::compile::{Buckets, Joining, Known, compile, compile_knowing};
 use crate::encode::{push_key, read_tuple};
 use crate::expr::{Expr, Function, json};
@@ -28,6 +29,8 @@ pub struct Hop {
     pub(crate) gives_slots: bool,
     /// That of the definition, if this is the last hop.
     pub(crate) seal: Option<Arc<Seal>>,
+    /// Only for an anti-join. Those come after all other hops.
+    pub(crate) classifier: Option<Classifier>,
 }
 
 /// What a lookup is to a join. `D` stands for a definition.
@@ -35,6 +38,8 @@ pub struct Hop {
 pub enum Role<D = usize> {
     /// A link that has about one row under each key.
     Parent,
+    /// The link of an anti-join, from a row to the denials that name it.
+    Denial,
     /// A link from a row to those who share it. Ingest files each of its table's rows either here or in the `Direct` lookup.
     ///
     /// It `is_personal` if each request has one key of that lookup, and not one for each of the user's groups.
@@ -58,7 +63,8 @@ impl Hop {
     /// The key to look up for a row that has these parameters so far.
     pub fn key(&self, parameters: &str) -> String {
         let parts = parts(parameters);
-        array(self.key.iter().filter_map(|&at| parts.get(at).copied()))
+        let count = if self.is_anti_join() { self.key.len() / 2 } else { self.key.len() };
+        array(self.key[..count].iter().filter_map(|&at| parts.get(at).copied()))
     }
 
     /// The parameters of each bucket that one result of the link leads to. There is none if that has a NULL.
@@ -142,6 +148,7 @@ impl<D> Role<D> {
     pub fn map<E>(self, map: impl FnOnce(D) -> E) -> Role<E> {
         match self {
             Self::Parent => Role::Parent,
+            Self::Denial => Role::Denial,
             Self::Share { direct, is_personal } => Role::Share { direct: map(direct), is_personal },
             Self::Direct { share, is_personal } => Role::Direct { share: map(share), is_personal },
         }
@@ -166,6 +173,11 @@ impl Definition {
     /// Whether a change to another table can move its rows.
     pub fn is_joined(&self) -> bool {
         self.selections.iter().any(|it| !it.hops.is_empty())
+    }
+
+    /// Whether it is the lookup of an anti-join's classes.
+    pub fn is_listing(&self) -> bool {
+        self.selections.iter().any(|it| it.hops.last().is_some_and(Hop::ends_listing))
     }
 
     /// The indexes of the definitions that decide its contents.

@@ -29,6 +29,7 @@
 
 mod accepted;
 mod access;
+mod anti_joins;
 mod booleans;
 mod compile;
 mod diagnostic;
@@ -60,6 +61,7 @@ mod wording;
 
 pub use accepted::Accepted;
 pub use access::{Excess, Schema};
+pub use anti_joins::{MAX_CLASS_BYTES, MAX_CLASS_ROWS};
 pub use compile::{ClientType, Fault, ParameterType};
 pub use diagnostic::{Diagnostic, Diagnostics, Place, Severity};
 pub use encode::{MAX_PARAMETER_BYTES, UNKNOWN_KEY, UNKNOWN_ROW, push_string};

@@ -54,7 +54,7 @@ pub enum Revision {
     Deadlines = 3,
     /// Keeps a spare copy of each row that is granted for a time.
     Spares = 4,
-    /// Gives NULL the source's meaning, unless the config says `nulls: powersync`.
+    /// Gives NULL the source's meaning, unless the config says `nulls: powersync`. Keeps denials at ingest.
     #[default]
     Current = 5,
 }
@@ -267,7 +267,7 @@ pub enum Step {
     Require(Vec<Expr<Slot>>),
     /// Goes on once for each element of a JSON array.
     Each(Expr<Slot>),
-    /// Goes on once for each distinct row of a lookup bucket.
+    /// Goes on once for each distinct row of a lookup bucket. The rows of a [`Role::Denial`](crate::Role::Denial) are in its key instead.
     Lookup { definition: usize, key: Vec<Expr<Slot>> },
     /// Goes on once for each distinct row of a recursive query.
     Tree(Tree),

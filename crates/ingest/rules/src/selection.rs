@@ -181,6 +181,7 @@ impl Selection {
         let role = match self.role {
             None => "",
             Some(Role::Parent) => " PARENT",
+            Some(Role::Denial) => " DENIAL",
             Some(Role::Share { .. }) => " SHARE",
             Some(Role::Direct { .. }) => " DIRECT",
         };

@@ -61,8 +61,11 @@ impl Plan {
         words
     }
 
-    /// Says which parent a row lacks, if the hop leads nowhere from these keys.
-    pub fn describe_parent(&self, hop: &Hop, keys: &BTreeSet<String>) -> String {
+    /// Says which parent a row lacks, or which row denies it, if the hop leads nowhere from these keys.
+    pub fn describe_dead_end(&self, hop: &Hop, keys: &BTreeSet<String>) -> String {
+        if hop.is_anti_join() {
+            return format!("it is denied to everyone by a {}", self.wanted_row(hop.link, keys));
+        }
         let results = match &self.definitions[hop.link].selections[0].shape {
             Shape::Tuple(results) => {
                 results.iter().map(|it| format!(", and whose `{it}` has a value")).collect()

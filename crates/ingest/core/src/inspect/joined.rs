@@ -49,10 +49,19 @@ impl Inspector {
                 Ok(next) => next,
                 Err(why) => return Ok(Err(why.into())),
             };
-            if next.is_empty() && definitions[hop.link].role() == Some(Role::Parent) {
-                return Ok(Err(plan.describe_parent(hop, &reached.iter().map(|it| hop.key(it)).collect())));
+            if next.is_empty()
+                && !reached.is_empty()
+                && matches!(definitions[hop.link].role(), Some(Role::Parent | Role::Denial))
+            {
+                if hops.last().is_some_and(Hop::ends_listing) {
+                    return Ok(Ok(next));
+                }
+                return Ok(Err(plan.describe_dead_end(hop, &reached.iter().map(|it| hop.key(it)).collect())));
             }
             reached = next;
+        }
+        if let Some(hop) = hops.last().filter(|it| it.ends_listing()) {
+            reached = reached.iter().filter_map(|it| Some(hop.list(it, "[]")?.0)).collect();
         }
         Ok(Ok(reached))
     }
@@ -66,8 +75,13 @@ fn follow_hop(
     from: &BTreeSet<String>,
 ) -> Result<Result<BTreeSet<String>, &'static str>, IndexError> {
     let (mut next, mut room) = (BTreeSet::new(), Room::default());
+    let read = |key: &str| Ok::<_, IndexError>(Link::decode(&index.get(Key::link(seed, definition, key))?)?);
     for parameters in from {
-        let link = Link::decode(&index.get(Key::link(seed, definition, &hop.key(parameters)))?)?;
+        if hop.is_anti_join() {
+            next.extend(hop.classify(parameters, |key| read(key).map(|it| it.distinct_results()))?);
+            continue;
+        }
+        let link = read(&hop.key(parameters))?;
         for found in link.results.iter().flat_map(|(result, _)| hop.apply(parameters, result)) {
             if !next.contains(&found) && !room.take([&found], "") {
                 return Ok(Err(TOO_LARGE));

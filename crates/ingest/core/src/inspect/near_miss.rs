@@ -152,6 +152,10 @@ impl Search<'_> {
                 LIMITS,
                 is_wanted,
                 |lookup, key, visit| {
+                    // Only ingest knows a listing's rows.
+                    if self.plan.definitions()[lookup].is_listing() {
+                        return;
+                    }
                     let lookup = (lookup, key.to_owned());
                     let Some(rows) = self.known.get(&lookup) else {
                         missed.insert(lookup);
@@ -182,6 +186,18 @@ impl Search<'_> {
         let mut reached = BTreeMap::from([(output.parameters.clone(), Vec::new())]);
         for hop in output.hops(self.plan) {
             for (parameters, parents) in std::mem::take(&mut reached) {
+                if hop.is_anti_join() {
+                    let results = |key: &str| {
+                        let lookup = (hop.link, key.to_owned());
+                        let rows = self.known.get(&lookup).ok_or(lookup)?.iter();
+                        Ok(rows.filter(|(_, why)| why.is_none()).map(|(row, _)| row.clone()).collect())
+                    };
+                    match hop.classify(&parameters, results) {
+                        Ok(next) => reached.extend(next.map(|it| (it, parents))),
+                        Err(lookup) => _ = missed.insert(lookup),
+                    }
+                    continue;
+                }
                 let lookup = (hop.link, hop.key(&parameters));
                 let Some(rows) = self.known.get(&lookup) else {
                     missed.insert(lookup);

@@ -265,6 +265,8 @@ impl<'a> Comparison<'a> {
                                 plan.definitions()[definition].role(),
                                 Some(Role::Direct { .. })
                             ) => {}
+                            // Only ingest knows an anti-join's classes.
+                            None if plan.definitions()[definition].is_listing() => {}
                             None if whole.contains(&fingerprint(definition)) => {}
                             None => {
                                 let keys = missed.entry(fingerprint(definition)).or_default();

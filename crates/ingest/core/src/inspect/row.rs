@@ -249,8 +249,9 @@ impl Inspector {
                 }));
             }
             let is_parent = |hop: &Hop| plan.definitions()[hop.link].role() == Some(Role::Parent);
-            let joined =
-                unplaced.iter().filter(|it| it.hops(&plan).last().is_some_and(is_parent)).cloned().collect();
+            let ends_in_parent =
+                |it: &&Unplaced| it.hops(&plan).iter().rfind(|it| !it.is_anti_join()).is_some_and(is_parent);
+            let joined = unplaced.iter().filter(ends_in_parent).cloned().collect();
             // The elements of an array may all lead to the same buckets.
             let (mut seen, mut room) = (HashSet::new(), Room::default());
             'outputs: for output in unplaced {

@@ -84,6 +84,10 @@ impl Link {
         out
     }
 
+    pub fn distinct_results(&self) -> Vec<String> {
+        self.results.iter().map(|(result, _)| result.clone()).collect()
+    }
+
     /// What its results take in memory, which is more than they do in an entry.
     pub fn bytes(&self) -> usize {
         self.results.iter().map(|it| size_of_val(it) + it.0.len()).sum()

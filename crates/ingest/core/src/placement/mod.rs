@@ -7,12 +7,13 @@
 mod drafts;
 mod links;
 
+use std::borrow::Cow;
 use std::cell::OnceCell;
 use std::collections::BTreeSet;
 
 use bucketsync_model::Period;
 use bucketsync_row_index::{Key, Value};
-use bucketsync_rules::{MAX_PARAMETER_BYTES, Role};
+use bucketsync_rules::{Hop, MAX_CLASS_BYTES, MAX_CLASS_ROWS, MAX_PARAMETER_BYTES, Role, UNKNOWN_ROW};
 
 pub use self::drafts::{Draft, Sides};
 pub use self::links::{Link, Links, unfinished_rows};
@@ -20,7 +21,7 @@ use crate::IndexError;
 use crate::index::marks::{Mark, Marks};
 use crate::index::record::DefinitionId;
 use crate::index::tenancy::Tenancy;
-use crate::rows::outputs::Outputs;
+use crate::rows::outputs::{Outputs, Target};
 use crate::rows::room::{Room, TOO_LARGE};
 use crate::rows::rules::Rules;
 
@@ -78,10 +79,24 @@ pub struct Placement {
     pub failures: Vec<(&'static str, DefinitionId)>,
 }
 
+/// A draft in one of its buckets.
+struct Placed<'a> {
+    draft: &'a Draft<'a>,
+    parameters: String,
+    data: Cow<'a, str>,
+    target: &'a Target,
+}
+
+impl Placed<'_> {
+    fn place(&self) -> (DefinitionId, &str, Option<&str>, &str) {
+        self.draft.place(&self.parameters)
+    }
+}
+
 impl Placer<'_> {
     /// The drafts must be sorted.
     pub fn place(&self, drafts: &[Draft], mut room: Room) -> Result<Placement> {
-        let (mut placement, mut placed) = (Placement::default(), Vec::<(&Draft, String, _)>::new());
+        let (mut placement, mut placed) = (Placement::default(), Vec::<Placed>::new());
         let mut last_in = foldhash::HashMap::default();
         for draft in drafts.iter().filter(|it| it.period.contains(self.clock)) {
             let Some(target) = self.rules.target(draft.definition) else { continue };
@@ -103,6 +118,13 @@ impl Placer<'_> {
                         continue;
                     }
                 }
+                let (parameters, data) = match hops.last().filter(|(_, hop)| hop.ends_listing()) {
+                    None => (parameters, Cow::Borrowed(draft.data)),
+                    Some((_, hop)) => {
+                        let Some((key, result)) = hop.list(&parameters, draft.data) else { continue };
+                        (key, Cow::Owned(result))
+                    }
+                };
                 if is_shared {
                     placement.shared_bytes[config] += cost_of_copy(draft, &parameters);
                 }
@@ -110,8 +132,8 @@ impl Placer<'_> {
                 // A denial must not miss a row of its lookup.
                 if parameters.len() > MAX_PARAMETER_BYTES {
                     placement.failures.push((TOO_LONG, draft.definition));
-                } else if room.take(names, draft.data) || draft.object_type == Some("") {
-                    placed.push((draft, parameters, target));
+                } else if room.take(names, &data) || draft.object_type == Some("") {
+                    placed.push(Placed { draft, parameters, data, target });
                 } else {
                     placement.failures.push((TOO_LARGE, draft.definition));
                     break;
@@ -127,18 +149,14 @@ impl Placer<'_> {
 
         // As rules do it: of equal outputs the last query's is kept, and unequal ones in one place are numbered.
         let order = |draft: &Draft| self.rules.joins().query(draft.definition, draft.query).order;
-        placed.sort_by(|(a, here, _), (b, there, _)| {
-            (a.place(here), a.data, order(b)).cmp(&(b.place(there), b.data, order(a)))
-        });
-        placed.dedup_by(|(a, here, _), (b, there, _)| (a.place(here), a.data) == (b.place(there), b.data));
-        for same in placed.chunk_by(|(a, here, _), (b, there, _)| a.place(here) == b.place(there)) {
-            for ((draft, parameters, target), discriminator) in same.iter().zip(0..) {
-                placement.outputs.push(
-                    target.subkey(self.row, self.tenancy),
-                    self.table,
-                    target,
-                    draft.output(self.table, parameters, discriminator),
-                );
+        placed
+            .sort_by(|a, b| (a.place(), &a.data, order(b.draft)).cmp(&(b.place(), &b.data, order(a.draft))));
+        placed.dedup_by(|a, b| (a.place(), &a.data) == (b.place(), &b.data));
+        for same in placed.chunk_by(|a, b| a.place() == b.place()) {
+            for (Placed { draft, parameters, data, target }, discriminator) in same.iter().zip(0..) {
+                let output =
+                    bucketsync_rules::Output { data, ..draft.output(self.table, parameters, discriminator) };
+                placement.outputs.push(target.subkey(self.row, self.tenancy), self.table, target, output);
             }
         }
         Ok(placement)
@@ -148,6 +166,10 @@ impl Placer<'_> {
     fn follow(&self, draft: &Draft, shared_bytes: usize, placement: &mut Placement) -> Result<Vec<String>> {
         let mut reached = vec![draft.parameters.to_owned()];
         for (definition, hop) in &self.rules.joins().query(draft.definition, draft.query).hops {
+            if hop.is_anti_join() {
+                reached = self.classify(draft, (*definition, hop), &reached, placement)?;
+                continue;
+            }
             let is_share = self.is_share(*definition);
             let (mut next, mut room, mut bytes) = (BTreeSet::new(), Room::default(), shared_bytes);
             for parameters in &reached {
@@ -187,14 +209,55 @@ impl Placer<'_> {
         Ok(reached)
     }
 
+    /// Takes each of these parameters through an anti-join.
+    fn classify(
+        &self,
+        draft: &Draft,
+        (link, hop): (DefinitionId, &Hop),
+        from: &[String],
+        placement: &mut Placement,
+    ) -> Result<Vec<String>> {
+        let (mut next, mut has_room) = (BTreeSet::new(), true);
+        for parameters in from {
+            next.extend(hop.classify(parameters, |key| -> Result<_> {
+                let key = Key::link(self.seed, link, key);
+                has_room &= placement.links.has_room(key, MAX_LINKS);
+                if !has_room {
+                    return Ok(Vec::new());
+                }
+                placement.marks.push(Mark::Reads(key));
+                Ok(self.link(key, &mut placement.links)?.distinct_results())
+            })?);
+        }
+        if !has_room {
+            placement.failures.push((TOO_MANY_LINKS, draft.definition));
+            next.clear();
+        }
+        Ok(Vec::from_iter(next))
+    }
+
+    /// What a denial's row adds to its link. If it does not fit, the rows that it names are judged by an ordinary lookup.
+    fn denial_result<'d>(&self, draft: &Draft<'d>, links: &mut Links) -> Result<&'d str> {
+        let fits = draft.data.len() <= MAX_CLASS_BYTES
+            && (self.marks.has(self.membership(draft))
+                || !self.marks.has(self.membership(&Draft { data: UNKNOWN_ROW, ..*draft }))
+                    && self.link(self.key_of(draft), links)?.has_room(draft.data, MAX_CLASS_ROWS));
+        Ok(if fits { draft.data } else { UNKNOWN_ROW })
+    }
+
     fn is_share(&self, link: DefinitionId) -> bool {
-        self.rules.joins().role(link) != Some(Role::Parent)
+        matches!(self.rules.joins().role(link), Some(Role::Share { .. }))
     }
 
     /// Whether the draft goes into its definition. If that is a link, it becomes a member.
     fn is_filed(&self, draft: &Draft, drafts: &[Draft], placement: &mut Placement) -> Result<bool> {
+        let mut member = *draft;
         let is_member = match self.rules.joins().role(draft.definition) {
             None => return Ok(true),
+            Some(Role::Denial) => {
+                member.data = self.denial_result(draft, &mut placement.links)?;
+                true
+            }
             Some(Role::Direct { share, .. }) => {
                 let share = self.twin(draft, share, drafts);
                 let direct = share.and_then(|it| self.direct_of(it, drafts));
@@ -226,8 +289,8 @@ impl Placer<'_> {
             }
         };
         if is_member {
-            placement.marks.push(self.membership(draft));
-            placement.results.push((self.key_of(draft), draft.data.to_owned()));
+            placement.marks.push(self.membership(&member));
+            placement.results.push((self.key_of(draft), member.data.to_owned()));
         }
         Ok(is_member)
     }

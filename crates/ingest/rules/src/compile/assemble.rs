@@ -3,6 +3,7 @@
 //! A definition is identified by its contents alone. Equal ones are stored once, whichever streams they come
 //! from. Unequal ones are merged only within one stream, so editing a stream never touches another's buckets.
 
+mod denied;
 mod joined;
 mod tenants;
 
@@ -11,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use indexmap::{IndexMap, IndexSet};
 
 use self::joined::{Shares, with_deadlines};
-use super::Buckets;
+use super::anti_joins::Case;
 use super::branch::{Branch, branches};
 use super::buckets::{bucket_parameters, data_selection};
 use super::config::{Body, Config, Entry, NamedQueries};
@@ -27,7 +28,8 @@ use super::report::{Checked, Problem, Report};
 use super::review::{Queries, Split};
 use super::route::{self, Registry};
 use super::sql::Sql;
-use super::whole_groups;
+use super::whole_groups::{self, Picked};
+use super::{Buckets, Joining};
 use crate::expr::{Expr, Function};
 use crate::plan::{Document, Grant, Input, Origin, Route, Slot, Stream};
 use crate::selection::{Selection, fingerprint};
@@ -270,6 +272,48 @@ impl<'a> Builder<'a> {
         route::route(branch, parameters, sources, self.planning, self)
     }
 
+    /// The selections that give a case's rows, each with a route to them. `could_keep` says whether ingest could keep its denials.
+    fn halves(
+        &mut self,
+        query: &Query,
+        output: &Output,
+        Case { output: mut part, mut branch, anti_joins }: Case,
+        could_keep: bool,
+        picked: &mut Option<Picked>,
+        report: &mut Report,
+    ) -> Checked<Vec<(Selection, Route)>> {
+        let keys = part.keys.len();
+        let untied = (!branch.denials.is_empty()).then(|| {
+            untie_from_output(&mut part, &mut branch, &query.sources, (!could_keep).then_some(&mut *report))
+        });
+        let sources = untied.as_ref().unwrap_or(&query.sources);
+        whole_groups::check(query, &part, picked)?;
+        let selection = output.selection(&part, query);
+        let parameters: Vec<_> = part.keys.iter().map(|key| key.other.value.clone()).collect();
+        self.check_trust(query, sources, &branch, &parameters, report);
+        // Keys for denials come with a bridge.
+        let is_bridged = part.keys.len() > keys;
+        let mut halves = if is_bridged {
+            Vec::new()
+        } else {
+            self.join(&selection, &part, &branch, sources, anti_joins.is_empty())
+        };
+        if halves.is_empty() {
+            let may_bridge = self.planning != Revision::Original && !is_bridged;
+            let bridged = may_bridge.then(|| bridge(&part, &mut branch, sources)).flatten();
+            halves.push((selection, self.route(bridged.as_ref().unwrap_or(sources), branch, &parameters)));
+        }
+        self.check_groups_have_no_deadline(query, &halves, &parameters)?;
+        let halves =
+            Vec::from_iter(halves.into_iter().flat_map(|half| self.deny(half, query, &part, &anti_joins)));
+        let halves = halves.into_iter().flat_map(|(selection, route)| {
+            let mut selection = [selection];
+            let routes = with_deadlines(route, self.add_deadlines(&mut selection, &parameters));
+            routes.into_iter().map(move |route| (selection[0].clone(), route))
+        });
+        Ok(halves.collect())
+    }
+
     /// Selections that are reached by the same routes go to the same tablets, so they share buckets.
     fn stream(&mut self, with: &NamedQueries, queries: &[Sql], report: &mut Report) -> Vec<Split> {
         let with = [with, &self.config.with];
@@ -289,33 +333,14 @@ impl<'a> Builder<'a> {
                     let output = Output::of(query, report)?;
                     let mut part = Part::take_output(output.table, &mut branch, &query.sources)?;
                     part.merge_keys(&mut branch);
-                    let keys = part.keys.len();
-                    let untied = (!branch.denials.is_empty())
-                        .then(|| untie_from_output(&mut part, &mut branch, &query.sources, report));
-                    let sources = untied.as_ref().unwrap_or(&query.sources);
-                    whole_groups::check(query, &part, &mut picked)?;
-                    let selection = output.selection(&part, query);
-                    let parameters: Vec<_> = part.keys.iter().map(|key| key.other.value.clone()).collect();
-                    self.check_trust(query, sources, &branch, &parameters, report);
-                    // Keys for denials come with a bridge.
-                    let is_bridged = part.keys.len() > keys;
-                    let mut halves =
-                        if is_bridged { Vec::new() } else { self.join(&selection, &part, &branch, sources) };
-                    if halves.is_empty() {
-                        let may_bridge = self.planning != Revision::Original && !is_bridged;
-                        let bridged = may_bridge.then(|| bridge(&part, &mut branch, sources)).flatten();
-                        halves.push((
-                            selection,
-                            self.route(bridged.as_ref().unwrap_or(sources), branch, &parameters),
-                        ));
+                    let cases = self.cases(query, &output.selection(&part, query), &part, &branch);
+                    let could_keep = cases.is_some();
+                    let whole = || vec![Case { output: part, branch, anti_joins: Vec::new() }];
+                    let mut halves = Vec::new();
+                    for case in cases.filter(|_| self.joining() != Joining::Never).unwrap_or_else(whole) {
+                        halves.extend(self.halves(query, &output, case, could_keep, &mut picked, report)?);
                     }
-                    self.check_groups_have_no_deadline(query, &halves, &parameters)?;
-                    let halves = halves.into_iter().flat_map(|(selection, route)| {
-                        let mut selection = [selection];
-                        let routes = with_deadlines(route, self.add_deadlines(&mut selection, &parameters));
-                        routes.into_iter().map(move |route| (selection[0].clone(), route))
-                    });
-                    for (selection, route) in Vec::from_iter(halves) {
+                    for (selection, route) in halves {
                         let (selection, route) = (self.shared.numbered(selection), routes.entry(route));
                         let order = selection.order;
                         let (selection, reached_by) =

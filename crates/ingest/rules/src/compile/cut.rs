@@ -11,6 +11,7 @@ use crate::expr::{Expr, Function};
 use crate::selection::{Field, Selection, Shape};
 
 /// One table's part of a branch.
+#[derive(Clone)]
 pub struct Part {
     pub table: SourceId,
     pub expansions: Vec<SourceId>,
@@ -19,6 +20,7 @@ pub struct Part {
 }
 
 /// An equality between a row and something else.
+#[derive(Clone)]
 pub struct Key {
     pub row: Scalar,
     pub other: Test,

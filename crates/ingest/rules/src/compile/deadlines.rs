@@ -133,7 +133,7 @@ fn has_shifted_expiry(selection: &Selection, is_keyed_by_subject: impl Fn() -> b
             && matches!(end[0], Expr::Call(F::TimeAdd | F::TimeSubtract, _))
             && all.iter().all(|other| other == end || other[2] != end[2])
             && shift_of(&end[0]).is_some_and(|it| {
-                it >= 0.0 && selection.role.is_some()
+                it >= 0.0 && selection.role.is_some() && !selection.denies
                     || it == 0.0
                         && is_granted
                         && (!end[0].calls(F::CastDate) || selection.hops.is_empty() && is_keyed_by_subject())

@@ -15,7 +15,7 @@ use crate::expr::{Expr, Function};
 use crate::selection::Field;
 
 /// The sources of a branch and of its denials.
-fn own_sources(branch: &Branch) -> BTreeSet<SourceId> {
+pub fn own_sources(branch: &Branch) -> BTreeSet<SourceId> {
     branch.sources.iter().copied().chain(branch.denials.iter().flat_map(own_sources)).collect()
 }
 
@@ -58,12 +58,13 @@ fn replace(value: &mut Scalar, is_outer: &impl Fn(&Term) -> bool, with: &mut imp
 
 /// Has the branch's denials read the bucket's parameters in place of the synced row, and returns the sources for that.
 ///
-/// A value that is no key yet becomes one. The route learns which such values there are from a lookup of the synced table.
+/// A value that is no key yet becomes one. The route learns which such values there are from a lookup of the synced table. If that
+/// takes a bucket for each row, it warns in the `report`.
 pub fn untie_from_output(
     output: &mut Part,
     branch: &mut Branch,
     sources: &Sources,
-    report: &mut Report,
+    report: Option<&mut Report>,
 ) -> Sources {
     let is_of_the_row =
         |term: &Term| term.source().is_some_and(|id| id == output.table || output.expansions.contains(&id));
@@ -86,12 +87,14 @@ pub fn untie_from_output(
         branch.tests.extend(bridged.tests);
     }
     let span = sources.span(output.table);
-    if unkeyed.contains(&Expr::Leaf(Term::Field(output.table, Field::Column("id".into())))) {
+    if let Some(report) = report
+        && unkeyed.contains(&Expr::Leaf(Term::Field(output.table, Field::Column("id".into()))))
+    {
         let message = "a denial by `id` puts each of these rows in a bucket of its own, and clients slow down with thousands of buckets";
         report.warn(Problem::new(
             span.clone(),
             message,
-            "if a user has that many, deny by a column that rows share",
+            "if a user has that many, tie the denial to the row only by `=` with one of its tables, or deny by a column that rows share",
         ));
     }
     // A row with NULL for a key would be in no bucket.

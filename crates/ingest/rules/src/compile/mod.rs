@@ -11,6 +11,7 @@
 //! shards                                   its sharded tables tied to one shard
 //! cut, order, route, output, buckets       each branch in two halves, for rows and for requests
 //! denials                                  negated subqueries, untied from the rows around them
+//! anti_joins                               those that ingest keeps
 //! joins, names                             the tables that ingest joins to the synced row
 //! deadlines                                how nodes end the grants that are worked into a bucket's rows
 //! assemble, repeats                        definitions and streams
@@ -20,6 +21,7 @@
 //! Each stage takes apart everything that it is given, and refuses what it has no case for. Nothing is skipped,
 //! because a skipped condition hands out rows.
 
+mod anti_joins;
 mod assemble;
 mod branch;
 mod buckets;

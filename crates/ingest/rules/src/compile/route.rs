@@ -2,16 +2,18 @@
 
 use indexmap::IndexSet;
 
+use super::anti_joins::AntiJoin;
 use super::branch::Branch;
-use super::cut::Part;
+use super::cut::{Key, Part};
 use super::denials::{Untied, any_term, substitute};
 use super::order::Order;
-use super::query::{Arm, Dependency, Owners, Scalar, SourceId, Sources, Term, Test, is_null};
-use crate::Revision;
+use super::query::{Arm, Dependency, Owners, Scalar, SourceId, Sources, Term, Test, equal, is_null};
+use crate::anti_joins::BY_VALUES;
 use crate::expr::{Expr, Function, Stake};
 use crate::plan::{Denial, Document, Input, Route, Slot, Step, Tree};
 use crate::selection::{Selection, Shape};
 use crate::typing::heeding_claims;
+use crate::{Revision, Role};
 
 /// Where a route registers the lookups and inputs that it shares with others.
 pub trait Registry {
@@ -34,9 +36,27 @@ pub fn route(
         branch,
         parameters,
         sources,
-        Setting { revision, denies: false, is_negated: false, is_given_claims: false },
+        Setting { revision, denies: false, is_negated: false, is_given_claims: false, from_class: None },
         registry,
     )
+}
+
+/// The two routes of an anti-join's denial. The first reads its table from a class. The second looks it up, if the class says to.
+pub fn anti_join(
+    AntiJoin { table, denial, .. }: &AntiJoin,
+    sources: &Sources,
+    revision: Revision,
+    registry: &mut impl Registry,
+) -> [Route; 2] {
+    let setting =
+        Setting { revision, denies: true, is_negated: true, is_given_claims: false, from_class: None };
+    let mut by_values = denial.clone();
+    let value = equal(Expr::Leaf(Term::Argument(0)), Expr::text(BY_VALUES));
+    by_values.tests.push(Test { value, span: sources.span(*table) });
+    [
+        plan(denial.clone(), &[], sources, Setting { from_class: Some(*table), ..setting }, registry),
+        plan(by_values, &[], sources, setting, registry),
+    ]
 }
 
 #[derive(Clone, Copy)]
@@ -48,6 +68,8 @@ struct Setting {
     is_negated: bool,
     /// Whether an argument may come from a claim.
     is_given_claims: bool,
+    /// The table of an anti-join, if it is to be read from the class that is argument 0.
+    from_class: Option<SourceId>,
 }
 
 fn plan(
@@ -74,6 +96,7 @@ fn plan(
             router.steps.push(Step::Unless(denials));
         }
         let Some(source) = order.next(&branch) else { break };
+        let mut compared = Vec::new();
         let (step, part) = match sources.array(source) {
             Some(array) => {
                 branch.sources.remove(&source);
@@ -89,7 +112,18 @@ fn plan(
                 let mut part = Part::take(source, &mut branch, sources, |owners| owners.is_subset(&known));
                 let checks = part.filters.iter_mut().filter_map(|it| node_check(it, setting.is_negated));
                 branch.tests.extend(checks.map(|value| Test { value, span: sources.span(source) }));
-                let key = part.keys.iter().map(|key| router.on_route(&key.other.value, false)).collect();
+                let mut key = Vec::new();
+                if setting.from_class == Some(source) {
+                    // Ingest has matched the arguments. The other keys become the link's first results.
+                    let argument = |key: &Key| {
+                        if let Expr::Leaf(Term::Argument(nth)) = key.other.value { Some(nth) } else { None }
+                    };
+                    compared.extend(part.keys.extract_if(.., |it| argument(it).is_none()));
+                    part.keys.sort_by_key(argument);
+                    key.push(Expr::Leaf(Slot::Argument(0)));
+                }
+                let looked_up = if key.is_empty() { &part.keys } else { &compared };
+                key.extend(looked_up.iter().map(|key| router.on_route(&key.other.value, false)));
                 // The definition depends on what later steps read from it, so it is filled in last.
                 (Step::Lookup { definition: usize::MAX, key }, Some(part))
             }
@@ -100,6 +134,7 @@ fn plan(
             is_of_claims,
             step: router.steps.len(),
             part,
+            compared,
             results: IndexSet::new(),
         });
         router.steps.push(step);
@@ -111,11 +146,13 @@ fn plan(
 
     let parameters = parameters.iter().map(|parameter| router.on_route(parameter, false)).collect();
     let Router { mut steps, stops, .. } = router;
-    for Producer { step, part, results, .. } in stops {
+    for Producer { source, step, part, compared, results, .. } in stops {
         if let (Some(part), Step::Lookup { definition, .. }) = (part, &mut steps[step]) {
-            let results = results.iter().map(|result| part.on_row(result)).collect();
+            let results =
+                compared.iter().map(|it| &it.row).chain(&results).map(|it| part.on_row(it)).collect();
+            let role = (setting.from_class == Some(source)).then_some(Role::Denial);
             *definition =
-                registry.lookup(Selection { denies, ..part.selection(Shape::Tuple(results), sources) });
+                registry.lookup(Selection { denies, role, ..part.selection(Shape::Tuple(results), sources) });
         }
     }
     Route { steps, parameters }
@@ -166,6 +203,8 @@ struct Producer {
     step: usize,
     /// The part of the branch that is looked up, if this is a lookup.
     part: Option<Part>,
+    /// For a table that is read from a class, the keys whose values come before the `results`.
+    compared: Vec<Key>,
     results: IndexSet<Scalar>,
 }
 
@@ -297,7 +336,7 @@ impl<R: Registry> Router<'_, R> {
             self.stops.iter_mut().find(|stop| stop.source == source).expect("a source precedes its uses");
         let column = match value {
             Expr::Leaf(Term::Cell(_, column)) => *column,
-            _ => stop.results.insert_full(value.clone()).0,
+            _ => stop.compared.len() + stop.results.insert_full(value.clone()).0,
         };
         Expr::Leaf(Slot::Produced { step: stop.step, column })
     }

@@ -3,6 +3,7 @@
 //! An expression that fails here grants nothing, and in a denial it denies. Time and memory are bounded by [`Limits`], whatever the
 //! request and the lookups hold.
 
+mod classes;
 mod inner;
 mod limits;
 mod search;

@@ -15,7 +15,7 @@ use crate::encode::{MAX_PARAMETER_BYTES, UNKNOWN_ROW, read_tuple};
 use crate::expr::{Clock, Expr, is_true, json};
 use crate::notes::{self, Match};
 use crate::plan::{Slot, Step};
-use crate::{Plan, Querier, Reference};
+use crate::{Plan, Querier, Reference, Role};
 
 /// A definition index and parameters.
 pub(super) type BucketRef = (usize, String);
@@ -210,6 +210,11 @@ impl<'a> Search<'a> {
                         }),
                     )?;
                 }
+            }
+            Some(Step::Lookup { definition, key })
+                if walk.plan.definitions[*definition].role() == Some(Role::Denial) =>
+            {
+                self.follow_class(walk, step, (*definition, key), outer)?;
             }
             Some(Step::Lookup { definition, key }) => {
                 self.weigh(walk, key, outer)?;

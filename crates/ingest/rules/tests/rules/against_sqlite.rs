@@ -198,7 +198,7 @@ fn joins_at_ingest_change_nobodys_rows() {
 
 /// Returns how many configs had a join.
 fn compare_streams(is_joined: bool) -> u64 {
-    let (mut with_rows, mut joined) = (0, 0);
+    let (mut with_rows, mut joined, mut denied) = (0, 0, 0);
     for (seed, mut generator) in generators() {
         generator.is_joined = is_joined;
         let streams =
@@ -209,6 +209,7 @@ fn compare_streams(is_joined: bool) -> u64 {
         });
         let Some(twins) = Twins::new(&config, &mut generator) else { continue };
         joined += u64::from(!twins.world.plan.joins().is_empty());
+        denied += u64::from(twins.world.plan.definitions().iter().any(|it| it.is_listing()));
         for _ in 0..4 {
             let chosen: Vec<_> =
                 (0..=generator.below(2)).map(|_| (generator.below(2), generator.inputs())).collect();
@@ -230,6 +231,7 @@ fn compare_streams(is_joined: bool) -> u64 {
     }
     println!("{with_rows} requests got rows");
     assert!(with_rows > 2 * seeds().end, "too few requests get any rows for the test to mean much");
+    assert!(!is_joined || denied > seeds().end / 50, "only {denied} configs have an anti-join");
     joined
 }
 

@@ -176,3 +176,73 @@ fn a_denial_holds_whether_a_claim_has_an_integer_or_its_text() {
     let world = blocked_by(unpardoned, json!({"unit": 1, "who": 7}));
     assert_eq!([json!(7), json!("7")].map(|it| ids(&world, json!({"sub": it}))), ["a b", "b"]);
 }
+
+fn kept_at_ingest(query: &str, tables: Json) -> World {
+    let mut world = World::new(Plan::compile_joined(&stream(query)).unwrap());
+    assert_eq!(world.plan.warnings(), []);
+    world.fill(tables);
+    world.join(|| false);
+    world
+}
+
+#[test]
+fn a_denial_by_id_takes_no_bucket_for_each_row_or_parent() {
+    let rows = |count, row: fn(u32) -> Json| (0..count).map(row).collect_vec();
+    let tables = json!({
+        "members": [{"who": "ada", "crew": 0}, {"who": "bo", "crew": 0}],
+        "orders": rows(300, |n| json!({"id": n, "crew": 0})),
+        "t": rows(300, |n| json!({"id": n, "crew": 0, "order_id": n})),
+        "bans": rows(200, |n| json!({"who": if n % 2 == 0 { "ada" } else { "bo" }, "doc": n / 4 * 4 + n % 3})),
+    });
+    let mine = "crew IN (SELECT crew FROM members WHERE who = auth.user_id())";
+    let banned = |who: Option<&str>| {
+        let bans = tables["bans"].as_array().unwrap().iter();
+        bans.filter(|it| who.is_none_or(|who| it["who"] == who)).map(|it| it["doc"].to_string()).collect_vec()
+    };
+    for (condition, who) in [("true", None), ("who = auth.user_id()", Some("ada"))] {
+        let allowed =
+            (0..300).map(|it| it.to_string()).filter(|it| !banned(who).contains(it)).sorted().join(" ");
+        let bans = format!("(SELECT doc FROM bans WHERE {condition})");
+        for filter in [
+            format!("{mine} AND id NOT IN {bans}"),
+            format!("{mine} AND NOT EXISTS (SELECT 1 FROM bans WHERE doc = t.id AND {condition})"),
+            format!("order_id IN (SELECT id FROM orders WHERE {mine}) AND id NOT IN {bans}"),
+            format!("order_id IN (SELECT id FROM orders WHERE {mine} AND id NOT IN {bans})"),
+        ] {
+            let world = kept_at_ingest(&format!("SELECT * FROM t WHERE {filter}"), tables.clone());
+            let buckets = world.resolve_within(&user("ada"), Limits { buckets: 2, lookup_results: 8 });
+            assert_eq!((buckets.err(), world.ids(&user("ada"))), (None, allowed.clone()), "{filter}");
+        }
+    }
+}
+
+#[test]
+fn a_denial_that_ingest_keeps_holds_wherever_it_cannot_be_evaluated() {
+    let ids = |condition: &str, ban: Json, claims: Json| {
+        let query = format!("SELECT * FROM t WHERE NOT EXISTS (SELECT 1 FROM bans WHERE {condition})");
+        kept_at_ingest(&query, json!({"t": [{"id": "a"}, {"id": "b"}], "bans": [ban]}))
+            .ids(&json!({"claims": claims}))
+    };
+    let (ada, bo, broken) =
+        (json!({"sub": "ada"}), json!({"sub": "bo"}), json!({"doc": "a", "who": "ada", "why": "{"}));
+    let by_filter = "doc = t.id AND who = auth.user_id() AND why ->> 'on'";
+    assert_eq!([&ada, &bo].map(|it| ids(by_filter, broken.clone(), it.clone())), ["b", "a b"]);
+    assert_eq!(ids("doc = t.id AND why ->> 'who' = auth.user_id()", broken.clone(), bo.clone()), "b");
+    assert_eq!(ids("why ->> 'doc' = t.id", broken, bo), "");
+    let tokens = [json!({"org": 7}), json!({"org": "7"}), json!({"org": 8}), json!({})];
+    let by_claim = |it| ids("doc = t.id AND org = auth.parameter('org')", json!({"doc": "a", "org": 7}), it);
+    assert_eq!(tokens.map(by_claim), ["b", "b", "a b", ""]);
+}
+
+#[test]
+fn a_class_is_sealed_since_it_names_other_users() {
+    let query =
+        "SELECT * FROM t WHERE NOT EXISTS (SELECT 1 FROM bans WHERE doc = t.id AND who = auth.user_id())";
+    let plan = Plan::compile_joined(&stream(query)).unwrap();
+    let seals = bucketsync_model::Seals { key: "secret".into(), hidden: plan.hidden_parts(&[]) };
+    let mut world = World::new(plan.sealed(seals));
+    world.fill(json!({"t": [{"id": "a"}, {"id": "b"}], "bans": [{"doc": "a", "who": "ada"}]}));
+    world.join(|| false);
+    assert_eq!(["ada", "bo"].map(|it| world.ids(&user(it))), ["b", "a b"]);
+    assert!(!world.parameters(&user("bo")).concat().contains("ada"));
+}

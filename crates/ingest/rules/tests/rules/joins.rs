@@ -24,7 +24,7 @@ fn joined(queries: &[&str]) -> String {
     let links = plan.definitions().iter().filter_map(|it| match it.role()? {
         Role::Parent => Some(it.tables[0].table.clone()),
         Role::Share { .. } => Some(format!("{}+", it.tables[0].table)),
-        Role::Direct { .. } => None,
+        Role::Direct { .. } | Role::Denial => None,
     });
     Vec::from_iter(links).join(" ")
 }
@@ -78,7 +78,7 @@ fn parents_and_single_shares_are_joined_and_memberships_are_not() {
         ("o IN (SELECT id FROM orders WHERE auth.user_id() IN watchers)", "orders+"),
         ("o IN (SELECT id FROM orders WHERE crew IN CREWS AND level < auth.parameter('level'))", ""),
         ("o IN (SELECT id FROM orders WHERE crew IN CREWS AND crew NOT IN DOCS)", "orders"),
-        ("o IN (SELECT id FROM orders WHERE crew IN CREWS AND id NOT IN DOCS)", ""),
+        ("o IN (SELECT id FROM orders WHERE crew IN CREWS AND id NOT IN DOCS)", "orders"),
     ];
     for (condition, expected) in cases {
         assert_eq!(joined(&[&format!("SELECT * FROM t WHERE {condition}")]), expected, "{condition}");

@@ -147,13 +147,27 @@ impl World {
         for (definition, query, parameters, stored) in synced {
             let hops = definitions[definition].query_plans().nth(query).unwrap().hops;
             let reached = hops.iter().fold(BTreeSet::from([parameters]), |reached, hop| {
+                if hop.is_anti_join() {
+                    let results = |key: &str| {
+                        Ok::<_, ()>(self.rows_in(hop.link, key).map(|it| it.data.clone()).collect())
+                    };
+                    return reached.iter().filter_map(|it| hop.classify(it, results).unwrap()).collect();
+                }
                 let next = reached
                     .iter()
                     .flat_map(|it| self.rows_in(hop.link, &hop.key(it)).map(move |row| (it, row)));
                 next.flat_map(|(parameters, row)| hop.apply(parameters, &row.data)).collect()
             });
             for parameters in reached {
-                self.buckets.entry((definition, parameters)).or_default().push(stored.clone());
+                let filed = match hops.last().filter(|it| it.ends_listing()) {
+                    Some(hop) => hop.list(&parameters, &stored.data),
+                    None => Some((parameters, stored.data.clone())),
+                };
+                let Some((parameters, data)) = filed else { continue };
+                self.buckets
+                    .entry((definition, parameters))
+                    .or_default()
+                    .push(Stored { data, ..stored.clone() });
             }
         }
     }

@@ -5,8 +5,9 @@ use std::collections::HashSet;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Builder, Selections};
+use crate::compile::Joining;
 use crate::compile::branch::Branch;
-use crate::compile::config::Body;
+use crate::compile::config::{Body, Config};
 use crate::compile::cut::Part;
 use crate::compile::deadlines::{self, Lookups, Stake};
 use crate::compile::joins::{Joined, Link, Policy, choose};
@@ -27,21 +28,31 @@ pub struct Shares {
 }
 
 impl Builder<'_> {
-    /// The selections that stand for `unjoined`, each with its route. There are none if nothing is to be joined.
+    pub(super) fn joining(&self) -> Joining {
+        if let Body::Stream { joining: Some(joining), .. } = self.entry.body {
+            joining
+        } else {
+            Joining::Never
+        }
+    }
+
+    /// The selections that stand for `unjoined`, each with its route. There are none if nothing is to be joined. Unless it
+    /// `may_end`, no table whose rows end as grants is joined.
     pub(super) fn join(
         &mut self,
         unjoined: &Selection,
         output: &Part,
         branch: &Branch,
         sources: &Sources,
+        may_end: bool,
     ) -> Vec<(Selection, Route)> {
-        let Body::Stream { joining: Some(joining), .. } = self.entry.body else { return Vec::new() };
-        let policy =
-            Policy { revision: self.config.revision, joining, ambiguous_keys: &self.config.ambiguous_keys };
+        let Config { revision, ambiguous_keys, .. } = self.config;
+        let policy = Policy { revision: *revision, joining: self.joining(), ambiguous_keys };
         let config = self.config;
         let is_at_hand = |link: &Link| config.stays_in_one_source(&unjoined.table, &link.selection.table);
         let choices = choose(output, branch, sources, policy).into_iter();
-        let choices = choices.take_while(|it| it.links.iter().all(is_at_hand));
+        let choices = choices
+            .take_while(|it| it.links.iter().all(|it| is_at_hand(it) && (may_end || it.ending.is_none())));
         let Some(joined) = choices.take_while(|it| it.links.last().is_some_and(|it| self.accepts(it))).last()
         else {
             return Vec::new();
@@ -87,7 +98,7 @@ impl Builder<'_> {
                 }
             }
             let gives_slots = ending.as_ref().is_some_and(|it| it.has_spares);
-            selection.hops.push(Hop { link, contents, key, gives_slots, seal: None });
+            selection.hops.push(Hop { link, contents, key, gives_slots, seal: None, classifier: None });
             width = kept + reverse.keys.len();
         }
         let routes = match links.last() {
@@ -118,7 +129,7 @@ impl Builder<'_> {
     }
 
     /// How a synced row ends, if it is a grant that can.
-    fn ending(&self, selection: &Selection, parameters: &[Scalar]) -> Option<deadlines::Ending> {
+    pub(super) fn ending(&self, selection: &Selection, parameters: &[Scalar]) -> Option<deadlines::Ending> {
         // Rows that all users get alike are granted to nobody.
         if self.config.revision < Revision::Deadlines || parameters.is_empty() {
             return None;
