@@ -82,6 +82,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [Who gains from a deploy](who-gains-from-a-deploy.md) | Current |
 | [Generating the client schema](generating-the-client-schema.md) | Current |
 | [Trees and denials are routes within a route](trees-and-denials.md) | Current |
+| [A denial by id is kept at ingest, and a subscription fails alone](denials-at-ingest.md) | Current |
 | [A user with two roles saw fewer columns than with one](two-roles-give-less-than-one.md) | Current |
 | [Checking a config without a node](checking-a-config-without-a-node.md) | Current |
 | [Time in the rules](time-in-rules.md) | Current |

@@ -19,6 +19,7 @@ A tree and a denial are one mechanism: inner routes that take arguments and come
 `org = … AND author NOT IN (…)` cannot take a bucket of `org` away. Refusing it would refuse the most common deny list. So `author`
 joins the key, and a lookup of the synced table lists each organisation's authors. A NULL key means no bucket, yet `NOT EXISTS` keeps
 such a row, so the key is the pair `coalesce(author, 0)`, `author IS NULL`. By `id` that is a bucket for each row, and gets a warning.
+Most such denials are now [kept at ingest](denials-at-ingest.md) instead.
 
 ## A list, or a lookup for each bucket
 
