@@ -10,6 +10,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use bucketsync_cluster::host::{Host, WallClock, Workers};
 use bucketsync_cluster::{Archiving, Cluster, Error, Failure, NodeStatus, Options, Peering, Tuning};
+use bucketsync_ingest::DeferralOptions;
 use bucketsync_sim_disk::SimDisk;
 use bucketsync_stream::{Hub, Limits};
 use bucketsync_witness::{LocalIngest, Witness};
@@ -107,6 +108,7 @@ pub struct Surroundings {
     /// The sync config in every node's file.
     pub config_file: Arc<str>,
     pub era_length: Duration,
+    pub deferral: DeferralOptions,
     /// The most milliseconds by which a node's wall clock is ahead when it starts.
     pub clock_error: u64,
     pub archive: Arc<SimArchive>,

@@ -146,6 +146,7 @@ impl Workload {
                 workers: 2,
                 copy_connections: 1,
                 era_length: self.around.era_length,
+                deferral: self.around.deferral,
                 standby_time: Duration::from_secs(10),
                 // About 10 s of commits.
                 archive_wal_bytes: self.around.has_archive.then_some(5000),

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bucketsync_cluster::{Failure, Owner, Tuning};
+use bucketsync_ingest::DeferralOptions;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -124,6 +125,10 @@ impl World {
             postgres: Postgres::new("production", seed),
             config_file: operator.deploys[0].config.as_str().into(),
             era_length: Duration::from_secs(if seed.is_multiple_of(3) { 7 } else { 2 }),
+            deferral: match seed % 11 < 4 {
+                true => DeferralOptions::always_from(2 + seed as usize % 2 * 6),
+                false => bucketsync_ingest::Options::default().deferral,
+            },
             clock_error: 0,
             archive: SimArchive::new(seed),
             has_archive: false,
@@ -405,6 +410,15 @@ impl World {
             && process.workload.machine.has_scratch_files()
         {
             judge.lock().count("ticks with a copy's notes on disk");
+        }
+        if self.now.is_multiple_of(TABLET_TICK)
+            && let Some(why) = process.inside(|_| process.workload.handle()?.status().held_because)
+        {
+            let ticks = [
+                ("a bulk change", "ticks with changes deferred"),
+                ("a huge commit to", "ticks with a commit set aside"),
+            ];
+            ticks.iter().filter(|it| why.starts_with(it.0)).for_each(|it| judge.lock().count(it.1));
         }
         let cluster = &process.workload.cluster;
         if let Some(incarnation) = cluster.incarnation().filter(|_| cluster.leadership().borrow().is_some()) {

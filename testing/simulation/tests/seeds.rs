@@ -66,6 +66,8 @@ fn every_checkpoint_has_the_rows_of_one_commit_through_migrations_and_deploys() 
         "source: commits kept invisible",
         "source: slot lost",
         "streams started again in their session",
+        "ticks with a commit set aside",
+        "ticks with changes deferred",
         "ticks with a copy's notes on disk",
         "verifications",
         "write checkpoints",

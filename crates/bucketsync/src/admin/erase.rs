@@ -21,7 +21,7 @@ use bucketsync_ingest::{Phase, Problem, ProblemKind, Refusal, Reply, Request, St
 use bucketsync_model::{Era, OpId};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tracing::info;
 
 use super::handler::{Answer, Refused, Shared, ask_ingest};
@@ -188,6 +188,8 @@ async fn open_era(node: &Node, after: OpId) -> Result<Era, Refused> {
 
 /// Returns a checkpoint at which every row that the source had deleted before the call is deleted here too.
 async fn settle(node: &Node) -> Result<OpId, Refused> {
+    // Whatever keeps this from being done is then found in the leader's status.
+    _ = timeout(SETTLE_LIMIT, node.ingest.request(Request::FinishBulkChanges)).await;
     let (started, mut progress) = (Instant::now(), Settling::default());
     let failure = |why| Refused::unavailable(format!("nothing was erased: {why}"));
     loop {

@@ -35,6 +35,8 @@ impl BusiestTable {
 pub enum Delay {
     /// With the number of its changes that have been applied.
     LargeTransaction(u64),
+    /// The stream waits for a table that is behind it.
+    Deferral,
     Snapshot,
     Log,
     SourceQuery,
@@ -48,6 +50,7 @@ impl fmt::Display for Delay {
             Self::LargeTransaction(changes) => {
                 return write!(out, "a large transaction is applied, {changes} changes so far");
             }
+            Self::Deferral => "a bulk change is finished, so that its table's readers can have a checkpoint",
             Self::Snapshot => "the source takes a snapshot, or sends rows that were asked for by key",
             Self::Log => "the log commits earlier changes; look at the voters' CPU, disks and network",
             Self::SourceQuery => "the source answers a query about its catalog or our record",

@@ -62,7 +62,7 @@ mod writer;
 
 pub use api::finding::Finding;
 pub use api::log::{Deposed, Log};
-pub use api::options::{CopyMemory, Options};
+pub use api::options::{CopyMemory, DeferralOptions, Options};
 pub use api::problem::{Problem, ProblemKind};
 pub use api::refusal::Refusal;
 pub use api::request::{

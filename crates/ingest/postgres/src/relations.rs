@@ -10,7 +10,7 @@ use bucketsync_row_index::TableId;
 use foldhash::HashMap;
 
 use crate::evolution::{objection_to_write, taken_names};
-use crate::values::{Labels, check_defaults};
+use crate::values::{Labels, check_defaults, may_lose_identity};
 use crate::{described, partition_names, replay, shape};
 
 #[derive(Default)]
@@ -73,6 +73,10 @@ impl Relations {
             labels.check(writer, copies, layout, row)?;
         }
         check_defaults(writer, copies, layout, row)
+    }
+
+    pub fn checks_changes(&self, writer: &SourceWriter, layout: &Layout, oid: ObjectId) -> bool {
+        self.labels.contains_key(&oid) || may_lose_identity(writer, layout)
     }
 
     /// A change has come in a shape that cannot be read as the table's. Usually the stream is older than the description.

@@ -117,6 +117,10 @@ impl SchemaTracker for CatalogTracker {
         self.relations.check_change(writer, copies, layout, row)
     }
 
+    fn checks_changes(&self, writer: &SourceWriter, layout: &Layout, table: ObjectId) -> bool {
+        self.relations.checks_changes(writer, layout, table)
+    }
+
     fn note_mismatch(&self, writer: &mut SourceWriter, copies: &mut Copies, id: TableId, table: ObjectId) {
         self.relations.note_mismatch(writer, copies, id, table);
     }

@@ -88,6 +88,15 @@ pub fn check_defaults(
     Ok(true)
 }
 
+/// Whether [`check_defaults`] can fail for a table that has a key.
+pub fn may_lose_identity(writer: &SourceWriter, layout: &Layout) -> bool {
+    let table =
+        writer.source().tables.get(&layout.table).and_then(described).filter(|it| it.loses_old_defaults);
+    table.is_some_and(|it| {
+        it.identity.key().into_iter().flatten().any(|&index| it.columns[index].is_backfilled)
+    })
+}
+
 fn may_lack_default(writer: &SourceWriter, layout: &Layout, old: &Tuple) -> Result<bool> {
     let table = writer.source().tables.get(&layout.table).and_then(described);
     let Some(table) = table.filter(|it| it.loses_old_defaults) else { return Ok(false) };

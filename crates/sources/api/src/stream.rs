@@ -8,7 +8,7 @@ use std::time::SystemTime;
 use async_trait::async_trait;
 use bytes::Bytes;
 
-use crate::{CommitId, Cursor, ObjectId, Position, Result, TableName, Tuple};
+use crate::{CommitId, Cursor, ObjectId, Position, Result, Spooled, TableName, Tuple};
 
 /// Whole transactions that have committed, in commit order. Dropping it closes the connection.
 #[async_trait]
@@ -85,6 +85,9 @@ pub enum Event {
     Truncate {
         tables: Vec<ObjectId>,
     },
+    /// All the changes of the open transaction. Only its `Commit` follows, and every table has been declared. It is for a source that
+    /// sends the same changes whenever it repeats a transaction.
+    Spooled(Spooled),
     /// A row may have been changed or deleted. Only the key's fields of the tuple count. The table's readers are held until
     /// the row has been fetched.
     Refetch {

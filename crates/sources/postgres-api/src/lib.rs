@@ -30,7 +30,7 @@ mod visibility;
 pub use bucketsync_source_api::{
     Acknowledger, CommitId, Confirmation, ControlRecord as Record, Error, Field, Fields, Finding, ObjectId,
     OldTuple, Position, Preview, Previews, ReaderLock as Claim, Result, RowIdentity as ReplicaIdentity,
-    RowScope, Severity, TableName, Tuple, WhenAwaited,
+    RowScope, Severity, Spooled, SpooledTable, TableName, Tuple, WhenAwaited,
 };
 pub use catalog::{
     CatalogScope, CatalogVersion, Collation, Column, Exclusion, FormerRows, Heap, NameHolder, Publication,

@@ -5,7 +5,7 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 
-use crate::{CommitId, ObjectId, OldTuple, Position, TableName, Tuple};
+use crate::{CommitId, ObjectId, OldTuple, Position, Spooled, TableName, Tuple};
 
 /// Of the markers that ingest sends.
 pub const MARKER_PREFIX: &str = "bucketsync";
@@ -46,6 +46,8 @@ pub enum Message {
     Truncate {
         tables: Vec<ObjectId>,
     },
+    /// All the changes of a huge transaction. It follows their relations, and only the commit follows it.
+    Spooled(Spooled),
     /// A transactional logical message, from [`emit_marker`](crate::Connection::emit_marker) or from any other
     /// user of the database. `lsn` is where its record ends.
     Marker {

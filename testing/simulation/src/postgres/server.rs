@@ -100,6 +100,8 @@ pub struct FakeServer {
     pub(super) has_brittle_streams: bool,
     /// Whether the sender misses a change of the publication that overlaps a write.
     pub(super) has_old_sender: bool,
+    /// The chance that a stream brings only the outline of a transaction.
+    pub(super) outlining: f64,
     /// The chance that a snapshot is awaited while one chunk is read.
     pub(super) reindexing: f64,
     pub(super) last_xid: u32,
@@ -140,6 +142,7 @@ impl FakeServer {
             looks_large: seed.is_multiple_of(3),
             has_brittle_streams: false,
             has_old_sender: false,
+            outlining: 0.0,
             reindexing: 0.0,
             last_xid: 100,
             claim: None,
@@ -154,6 +157,7 @@ impl FakeServer {
         self.dead_entries = seed.is_multiple_of(4).then(DeadEntries::default);
         self.has_brittle_streams = seed.is_multiple_of(2);
         self.has_old_sender = seed % 5 < 2;
+        self.outlining = if (2..7).contains(&(seed % 11)) { 0.8 } else { 0.0 };
         self.reindexing = [0.0, 0.0, 0.0, 0.02, 0.05, 0.1, 0.3][seed as usize % 7];
     }
 

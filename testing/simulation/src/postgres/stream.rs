@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bucketsync_postgres_api::{
     Acknowledger, CommitId, Continuity, Error, Message, ObjectId, Position, Relation, Result, Resumed,
-    Server, Stream, Subscription, WalId,
+    Server, SpooledTable, Stream, Subscription, WalId,
 };
 use rand::Rng;
 use tokio::time::sleep;
@@ -102,7 +102,7 @@ struct FakeStream {
 }
 
 impl FakeStream {
-    fn decode(&mut self, commit: &Commit, is_old: bool) {
+    fn decode(&mut self, commit: &Commit, is_old: bool, may_outline: bool) {
         let (commit_lsn, end_lsn, xid) = (start_of(self.next), end_of(self.next), commit.xid);
         self.next += 1;
         self.stale.extend(commit.unpublishes.filter(|_| is_old));
@@ -110,6 +110,7 @@ impl FakeStream {
             return self.decoded.push_back(Message::Idle { position: end_lsn });
         }
         self.decoded.push_back(Message::Begin { commit_lsn, committed_at: commit.time, xid });
+        let first = self.decoded.len();
         for (relation, message) in &commit.changes {
             if relation.as_ref().is_some_and(|it| self.stale.contains(&it.oid)) {
                 continue;
@@ -121,7 +122,52 @@ impl FakeStream {
             }
             self.decoded.push_back(message.clone());
         }
+        if may_outline {
+            let messages = self.decoded.drain(first..).collect();
+            self.decoded.extend(outline(messages));
+        }
         self.decoded.push_back(Message::Commit { commit_lsn, end_lsn });
+    }
+}
+
+/// As the real client's spool does with a huge transaction. A table is large here from its third change, and the changes are read one by one.
+fn outline(messages: Vec<Message>) -> Vec<Message> {
+    let (mut tables, mut declared) = (BTreeMap::<_, SpooledTable>::new(), BTreeSet::new());
+    for message in &messages {
+        let changed = match message {
+            Message::Relation(it) if declared.insert(it.oid) && !tables.contains_key(&it.oid) => continue,
+            Message::Truncate { tables } => tables.clone(),
+            _ if let Some(table) = table_of(message) => vec![table],
+            _ => return messages,
+        };
+        for id in changed {
+            let table = tables.entry(id).or_insert(SpooledTable { id, ..SpooledTable::default() });
+            table.changes += 1;
+            table.is_truncated |= table_of(message).is_none();
+            table.is_large = table.changes >= 3 || table.is_truncated;
+        }
+    }
+    if tables.values().all(|it| !it.is_large) {
+        return messages;
+    }
+    let (mut outline, changes): (Vec<_>, Vec<_>) =
+        messages.into_iter().partition(|it| matches!(it, Message::Relation(_)));
+    let few =
+        changes.iter().filter(|it| table_of(it).is_some_and(|id| !tables[&id].is_large)).cloned().collect();
+    outline.push(Message::spooled(
+        tables.into_values().collect(),
+        few,
+        changes.into_iter().map(|it| Ok(vec![it])),
+    ));
+    outline
+}
+
+fn table_of(change: &Message) -> Option<ObjectId> {
+    match *change {
+        Message::Insert { table, .. } | Message::Update { table, .. } | Message::Delete { table, .. } => {
+            Some(table)
+        }
+        _ => None,
     }
 }
 
@@ -147,10 +193,10 @@ impl Stream for FakeStream {
                 .slots
                 .entry(history)
                 .and_modify(|slot| *slot = self.acknowledger.acknowledged().max(*slot));
-            server.commits[self.next..]
-                .iter()
-                .take(50)
-                .for_each(|commit| self.decode(commit, server.has_old_sender));
+            for commit in server.commits[self.next..].iter().take(50) {
+                let may_outline = server.outlining > 0.0 && server.rng.random_bool(server.outlining);
+                self.decode(commit, server.has_old_sender, may_outline);
+            }
             let len = if server.rng.random_bool(0.3) { server.rng.random_range(0..8) } else { usize::MAX };
             let batch: Vec<_> = self.decoded.drain(..len.min(self.decoded.len())).collect();
             if !batch.is_empty() {

@@ -16,12 +16,7 @@ pub struct Options {
     /// How many connections a copy reads on.
     pub copy_connections: usize,
     pub copy_memory: CopyMemory,
-    /// Bulk changes are deferred for a table whose records take this much of the row index, unless its key is an integer.
-    ///
-    /// That cuts other tablets' wait beside a backfill from 34 s to under 1 s. It is off, and no setting turns it on, since it starves
-    /// the table's own readers under a steady job, and stores columns that no query reads. Once both are mended, set it to half of the
-    /// memory budget. See journal/deferring-bulk-changes.md.
-    pub cold_table_bytes: u64,
+    pub deferral: DeferralOptions,
     /// For the lookups that a dry run's sample reaches.
     pub dry_run_bytes: usize,
     /// The least time between checkpoints. At 25,000 changes a second, 5 ms gathers 125 into one entry.
@@ -59,6 +54,24 @@ pub struct CopyMemory {
     pub seen_keys: usize,
 }
 
+/// When a bulk change is applied behind the stream.
+#[derive(Clone, Copy, Debug)]
+pub struct DeferralOptions {
+    /// One transaction's changes to a table are in bulk if a chunk of the stream has this many.
+    pub bulk_changes: usize,
+    /// Reading a record takes about 2 µs from memory, 10 from a local disk, and 330 from a default cloud volume.
+    pub slow_lookup: Duration,
+    /// Bulk changes may keep the stream waiting for slow lookups for this long at once.
+    pub patience: Duration,
+}
+
+impl DeferralOptions {
+    /// For tests: every transaction with this many changes to a table is deferred, however quick the disk.
+    pub fn always_from(bulk_changes: usize) -> Self {
+        Self { bulk_changes, slow_lookup: Duration::ZERO, patience: Duration::ZERO }
+    }
+}
+
 /// A chunk of rows, and the most that rules may make of it.
 const WORKER_BYTES: usize = 10 << 20;
 
@@ -92,7 +105,11 @@ impl Default for Options {
             copy_connections: (cores / 2).clamp(1, 4),
             // 36 MB of keys. A billion rows make 640 files.
             copy_memory: CopyMemory { filter_bytes: 0, records_bytes: u64::MAX, seen_keys: 3 << 19 },
-            cold_table_bytes: u64::MAX,
+            deferral: DeferralOptions {
+                bulk_changes: 100,
+                slow_lookup: Duration::from_micros(50),
+                patience: Duration::from_millis(300),
+            },
             dry_run_bytes: 256 << 20,
             checkpoint_interval: Duration::from_millis(5),
             busy_checkpoint_interval: Duration::from_millis(20),

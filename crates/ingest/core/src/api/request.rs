@@ -77,6 +77,9 @@ pub enum Request {
     AdoptSource { id: String },
     /// Takes a source's rows off every tablet, and forgets the source. Answered with [`Reply::SourceRemoved`].
     RemoveSource { id: String },
+    /// Stops the stream until no table is behind it, and lets none fall behind until the next [`Request::OpenEra`], for a few minutes at most.
+    /// Answered with [`Reply::Noted`].
+    FinishBulkChanges,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -17,14 +17,14 @@ use super::host::{Host, blocking, blocking_chunks};
 use super::monitor::Monitor;
 use super::reconciliation::Task;
 use super::session::Session;
-use super::{feed, read_ahead, record};
+use super::{deferred, feed, read_ahead, record};
 use crate::Deposed;
 use crate::index::record::RowRecord;
 use crate::index_gc::Scan;
 use crate::pipeline::{SourceAction, SourceEvent};
 use crate::reconcile::{ReconciliationId, Start, Step};
 use crate::rows::keys::KeyColumns;
-use crate::rows::prepare::{Layouts, Preparer};
+use crate::rows::prepare::{Changes, Layouts, Preparer};
 use crate::rows::rules::Rules;
 use crate::shared_status::SharedStatus;
 use crate::source::{SourceClient, SourceConnection};
@@ -39,6 +39,7 @@ const LAST_COMMIT_PATIENCE: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy)]
 pub struct Wants {
     pub changes: bool,
+    pub spooled: bool,
     pub rows: bool,
     /// Whether the log has a part of one of its commits.
     pub is_open: bool,
@@ -72,6 +73,8 @@ pub struct SourceLink {
     key_columns: watch::Sender<Arc<KeyColumns>>,
     rules: watch::Sender<Arc<Rules>>,
     changes: mpsc::UnboundedReceiver<feed::Queued>,
+    /// The chunks of the last spooled commit.
+    spooled: mpsc::Receiver<Option<Changes>>,
     /// How much the stream may still bring ahead of a copy's next step, in messages.
     stream_credit: usize,
     /// Each ends with an event, if it has one to give, or with an error that ends the session.
@@ -105,6 +108,7 @@ impl SourceLink {
             key_columns: watch::Sender::default(),
             rules: watch::Sender::default(),
             changes: mpsc::unbounded_channel().1,
+            spooled: mpsc::channel(1).1,
             stream_credit: 0,
             calls: JoinSet::new(),
             reconciliations: JoinSet::new(),
@@ -147,7 +151,7 @@ impl SourceLink {
     /// Cancel-safe.
     pub async fn next(&mut self, wants: Wants) -> Result<SourceEvent> {
         if self.failure.is_none() {
-            match self.next_event(wants.changes, wants.rows).await {
+            match self.next_event(wants).await {
                 Err(stop @ Stop::Source(_)) if wants.is_open && self.context.has_peers => {
                     self.failure = Some((stop, Instant::now() + LAST_COMMIT_PATIENCE));
                 }
@@ -159,13 +163,15 @@ impl SourceLink {
                 queued = self.changes.recv(), if wants.changes => if let Some((Ok((changes, arrived)), _)) = queued {
                     return Ok(SourceEvent::Changes(changes, arrived));
                 },
+                Some(changes) = self.spooled.recv(), if wants.spooled => return Ok(SourceEvent::Spooled(changes)),
                 () = tokio::time::sleep_until(deadline) => {}
             }
         }
         Err(self.failure.take().expect("the session has failed").0)
     }
 
-    async fn next_event(&mut self, wants_changes: bool, wants_rows: bool) -> Result<SourceEvent> {
+    async fn next_event(&mut self, wants: Wants) -> Result<SourceEvent> {
+        let Wants { changes: wants_changes, rows: wants_rows, .. } = wants;
         self.spare.take_if(|(_, since)| since.elapsed() >= SPARE_LIFETIME);
         if let Some(event) = self.next_for_stream(wants_changes)? {
             return Ok(event);
@@ -175,6 +181,10 @@ impl SourceLink {
             tokio::select! {
                 Some((changes, _)) = self.changes.recv(), if wants_changes => {
                     return changes.map(|(changes, arrived)| SourceEvent::Changes(changes, arrived));
+                }
+                Some(changes) = self.spooled.recv(), if wants.spooled => {
+                    self.stream_credit = feed::CHUNK_MESSAGES;
+                    return Ok(SourceEvent::Spooled(changes));
                 }
                 Some((reconciliation, step)) = self.steps.recv(), if wants_rows => {
                     self.stream_credit = feed::CHUNK_MESSAGES;
@@ -219,6 +229,20 @@ impl SourceLink {
                 self.follow(async move { Ok(session.restart(position, last).await?) });
             }
             SourceAction::UseLayouts(layouts) => _ = self.layouts.send_replace(layouts),
+            SourceAction::ReadSpooled(spooled, layouts) => {
+                let LinkContext { host, preparer, workers, .. } = &self.context;
+                let layouts = layouts.map_or_else(|| self.layouts.subscribe(), |own| watch::channel(own).1);
+                let (out, reader);
+                ((out, self.spooled), reader) = (mpsc::channel(1), spooled.take_reader());
+                let read =
+                    deferred::read_spooled(reader, host.clone(), preparer.clone(), layouts, *workers, out);
+                self.calls.spawn(read.map_ok(|()| None));
+            }
+            SourceAction::ReadPass(read) => {
+                let preparer = self.context.preparer.clone();
+                let step = blocking(&*self.context.host, move || deferred::read_step(&preparer, read));
+                self.call(step.map_ok(SourceEvent::PassStep));
+            }
             SourceAction::UseKeyColumns(columns) => _ = self.key_columns.send_replace(columns),
             SourceAction::UseRules(rules) => {
                 session.want(rules.wanted());

@@ -20,6 +20,7 @@ mod appender;
 mod arrivals;
 mod by_key;
 mod connect;
+mod deferred;
 mod feed;
 mod host;
 mod link;

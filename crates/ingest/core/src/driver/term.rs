@@ -22,6 +22,7 @@ use crate::api::sources::{SourceId, Sources};
 use crate::clock::Now;
 use crate::index::overlay::EntryNumber;
 use crate::pipeline::{Action, Event, Pipeline, SourceAction, SourceEvent};
+use crate::rows::bulk::Gauge;
 use crate::rows::prepare::Preparer;
 use crate::shared_status::SharedStatus;
 use crate::source::SourceClient;
@@ -191,7 +192,11 @@ impl<'a> Term<'a> {
             claim: driver.claim.clone(),
             workers: options.workers,
             copy_memory: options.copy_memory,
-            preparer: Preparer { index: index.clone(), applied: self.applied.clone() },
+            preparer: Preparer {
+                index: index.clone(),
+                applied: self.applied.clone(),
+                gauge: Gauge::new(options.deferral).into(),
+            },
             status: reader.status.clone(),
             has_peers,
         };
@@ -279,6 +284,7 @@ async fn next_news(readers: &mut Sources<Reader>, shared: &Shared, turn: usize) 
         let pipeline = shared.pipeline.lock();
         Wants {
             changes: pipeline.wants_changes(id),
+            spooled: pipeline.wants_spooled(id),
             rows: pipeline.wants_rows(id),
             is_open: pipeline.is_open(id),
         }

@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bucketsync_row_index::Key;
-use bucketsync_source_api::{CommitId, Confirmation, ObjectId, Position, Wanted};
+use bucketsync_source_api::{CommitId, Confirmation, ObjectId, Position, Spooled, Wanted};
 use tokio::time::Instant;
 
+use super::deferral::{PassRead, PassStep};
 use super::tracker::{Probe, SchemaTracker};
 use crate::Request;
 use crate::api::log::Sealed;
@@ -40,6 +41,11 @@ pub enum SourceEvent {
     /// The next part of the stream, if the pipeline [wants it](super::Pipeline::wants_changes), and when it had come from the
     /// source.
     Changes(Changes, Instant),
+    /// The next part of a [spooled commit](SourceAction::ReadSpooled), or `None` at its end, if the pipeline [wants
+    /// it](super::Pipeline::wants_spooled).
+    Spooled(Option<Changes>),
+    /// Answers [`SourceAction::ReadPass`].
+    PassStep(PassStep),
     /// The next step of a reconciliation's reader. It comes only if the pipeline [wants
     /// rows](super::Pipeline::wants_rows).
     Reconciliation(ReconciliationId, Step),
@@ -82,6 +88,9 @@ pub enum SourceAction {
     },
     /// Have the workers prepare further changes by these.
     UseLayouts(Arc<Layouts>),
+    /// Have the workers prepare this commit's changes, by these layouts or else by the stream's. The last one has been read to its end.
+    ReadSpooled(Spooled, Option<Arc<Layouts>>),
+    ReadPass(PassRead),
     /// Find the rows of open transactions by these.
     UseKeyColumns(Arc<KeyColumns>),
     /// Have the stream bring these rules' tables, and check the source against them for operators.

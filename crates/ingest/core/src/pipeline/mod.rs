@@ -64,6 +64,7 @@ use tokio::time::Instant;
 
 pub use self::catalog::review;
 pub use self::connect::{Connecting, Known};
+pub use self::deferral::{PassRead, PassStep};
 pub use self::event::{Action, Event, SourceAction, SourceEvent};
 use self::joint_verify::JointVerification;
 use self::markers::Markers;
@@ -109,6 +110,8 @@ pub struct Pipeline {
     removals: Removals,
     waits: Waits,
     teardown: Option<Responder>,
+    /// Whoever waits for a moment at which no table is deferred.
+    awaiting_deferrals: Vec<Responder>,
 }
 
 /// The cluster's parts that each source's pipeline is lent.
@@ -162,6 +165,7 @@ impl Pipeline {
             removals: Removals::default(),
             waits,
             teardown: None,
+            awaiting_deferrals: Vec::new(),
         })
     }
 
@@ -231,6 +235,10 @@ impl Pipeline {
 
     pub fn wants_changes(&self, id: SourceId) -> bool {
         self.sources[id].session.as_ref().is_some_and(|session| session.stream.wants_changes())
+    }
+
+    pub fn wants_spooled(&self, id: SourceId) -> bool {
+        self.sources[id].session.as_ref().is_some_and(|session| session.stream.wants_spooled())
     }
 
     pub fn wants_rows(&self, id: SourceId) -> bool {
@@ -320,6 +328,7 @@ impl Pipeline {
             self.show_status();
         }
         self.tend_verification();
+        self.answer_if_caught_up();
         self.tend_meeting(have_moves_changed).map_err(of_cluster)?;
         self.writer.seal_if_due();
         // A checkpoint's marker is committed while the log commits the checkpoint.

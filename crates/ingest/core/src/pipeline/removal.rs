@@ -112,6 +112,15 @@ fn remove_all(writer: &mut SourceWriter, index: &RowIndex, rules: &Rules) -> Res
         return Ok(false);
     }
     let (tables, applied, mut is_empty) = (writer.source().tables.with_records(), writer.applied(), true);
+    for table in Vec::from_iter(writer.source().tables.deferred()) {
+        for entry in index.range(table.records().start().deferred()..=table.records().end().deferred()) {
+            is_empty = false;
+            if !writer.make_room()? {
+                return Ok(false);
+            }
+            writer.defer(entry?.0.noted_record(), &[]);
+        }
+    }
     for (table, name) in tables {
         for entry in index.records(table) {
             is_empty = false;

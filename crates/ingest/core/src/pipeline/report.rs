@@ -20,7 +20,9 @@ impl Pipeline {
         let failures = sources.iter().flat_map(|it| it.copies.failures()).collect_vec();
         let stalled_rebuild = deploys.stalled_rebuild(writer.state(), &failures);
         let invisible = sources.iter().find_map(|it| it.session.as_ref()?.stream.tracker.stalled_at());
-        waits.show(writer, status, &failures, stalled_rebuild, invisible);
+        let progress =
+            |table| sources.iter().find_map(|it| it.session.as_ref()?.stream.deferrals.progress(table));
+        waits.show(writer, status, &failures, stalled_rebuild, invisible, progress);
         for id in sources.ids() {
             let (SourcePipeline { copies, session: Some(session), .. }, writer) =
                 (&sources[id], writer.of(id))

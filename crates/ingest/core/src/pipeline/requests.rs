@@ -1,11 +1,16 @@
 //! Hands each request to the part that answers it.
 
+use std::time::Duration;
+
 use super::Pipeline;
 use crate::api::request::Responder;
 use crate::api::sources::SourceId;
 use crate::deploy::Proposal;
 use crate::stop::{Result, Stop};
 use crate::{Refusal, Reply, Request};
+
+/// Longer than an erasure waits for ingest.
+const NO_DEFERRALS: Duration = Duration::from_secs(150);
 
 impl Pipeline {
     /// Carries a request out, or queues it.
@@ -70,7 +75,13 @@ impl Pipeline {
             (Request::Rebuild { prefixes }, _) => cluster.deploys.rebuild(writer, &prefixes, responder),
             (Request::RemoveSource { id }, _) => self.remove_source(&id, responder),
             (Request::RecordRevocations, _) => cluster.revoker.await_record(responder),
+            (Request::FinishBulkChanges, _) => {
+                writer.no_deferrals_until = Some(writer.now.instant + NO_DEFERRALS);
+                self.awaiting_deferrals.retain(|it| !it.is_closed());
+                self.awaiting_deferrals.push(responder)
+            }
             (Request::OpenEra, _) => {
+                writer.no_deferrals_until = None;
                 self.sources.iter_mut().for_each(|it| it.copies.note_era_requested());
                 cluster.recorder.request_era(responder)
             }
@@ -80,6 +91,16 @@ impl Pipeline {
             }
         }
         Ok(())
+    }
+
+    pub(super) fn answer_if_caught_up(&mut self) {
+        if !self.awaiting_deferrals.is_empty()
+            && self.writer.state().sources.iter().all(|it| it.tables.deferred().next().is_none())
+        {
+            for responder in self.awaiting_deferrals.drain(..) {
+                self.writer.when_committed(move |_| _ = responder.send(Ok(Reply::Noted)));
+            }
+        }
     }
 
     /// A config is judged by the catalogs as they are now, since a migration may have run just before. So the proposal goes from one

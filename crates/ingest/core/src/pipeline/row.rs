@@ -69,6 +69,19 @@ impl RowWriter {
             return copies.refetch(writer, layout, new);
         }
         let is_new = row.is_insert && self.is_new(writer, layout, row);
+        self.write(writer, copies, layout, row, prepared, is_new)
+    }
+
+    /// The same for a change that says which row it means, and has the row's exact values. It `is_new` if the row has no record.
+    pub fn write(
+        &mut self,
+        writer: &mut SourceWriter,
+        copies: &mut Copies,
+        layout: &Layout,
+        row: RowMessage,
+        prepared: Option<(PreparedChange, &Outputs)>,
+        is_new: bool,
+    ) -> Result {
         let Some((mut change, outputs)) = prepared else {
             if layout.changes_nothing_needed(row.old, row.new) && is_in_step(writer, layout) {
                 return Ok(());

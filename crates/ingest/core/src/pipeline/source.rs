@@ -18,7 +18,6 @@ use crate::index::overlay::EntryNumber;
 use crate::index_gc::IndexGc;
 use crate::reconcile::{Copies, Step};
 use crate::recorder::{SchemaRecorder, Vetting};
-use crate::rows::keys::KeyColumns;
 use crate::rows::rules::Rules;
 use crate::stop::{Result, Stop};
 use crate::writer::SourceWriter;
@@ -42,8 +41,6 @@ pub struct SourcePipeline {
     /// Those that the driver has yet to take.
     pub actions: Vec<SourceAction>,
     pub index: Arc<RowIndex>,
-    /// Bulk changes are deferred for a table whose records take more than this.
-    cold_bytes: u64,
     /// How much of the row index fits in memory. `None` if no table is kept in key order.
     records_bytes: Option<u64>,
     /// Where the stream last could not be decoded, and how often.
@@ -83,7 +80,6 @@ impl SourcePipeline {
             outage,
             actions,
             index,
-            cold_bytes: options.cold_table_bytes,
             records_bytes: options.keeps_key_order.then_some(options.copy_memory.records_bytes),
             undecodable,
         }
@@ -145,8 +141,7 @@ impl SourcePipeline {
         match (event, &mut self.session) {
             (SourceEvent::Connected(tracker), session) => {
                 let catalog = CatalogWatch::default();
-                let (stream, index_gc) =
-                    (StreamReader::new(self.index.clone(), tracker, self.cold_bytes), IndexGc::default());
+                let (stream, index_gc) = (StreamReader::new(self.index.clone(), tracker), IndexGc::default());
                 *session = Some(StreamParts {
                     rules: None,
                     began_after: writer.seal(),
@@ -167,6 +162,12 @@ impl SourcePipeline {
                 session.stream.offer(changes, arrived);
                 session.heard_at = now;
             }
+            (SourceEvent::Spooled(changes), Some(session)) => {
+                changes.iter().for_each(|it| writer.warm(it.keys()));
+                session.stream.offer_spooled(changes);
+                session.heard_at = now;
+            }
+            (SourceEvent::PassStep(step), Some(session)) => session.stream.deferrals.accept_step(step),
             (SourceEvent::Reconciliation(reconciliation, step), Some(session)) => {
                 if let Step::Snapshot { .. } | Step::Renewed { .. } = step {
                     session.stream.order.note_snapshot(now);
@@ -181,8 +182,6 @@ impl SourcePipeline {
                     session.stream.note_review(writer, deploys.rules_of(writer.id));
                     deploys.note_review(writer, schema);
                     self.schema.note_review();
-                    self.actions
-                        .push(SourceAction::UseKeyColumns(key_columns(writer, &session.stream).into()));
                     // It takes even an idle stream past the description.
                     if writer.source().schema.transient_hold().is_some() {
                         markers.request();
@@ -280,7 +279,7 @@ impl SourcePipeline {
     pub fn tend(&mut self, writer: &mut SourceWriter, rules: &Arc<Rules>) -> Result {
         let Self { session: Some(session), markers, copies, actions, .. } = self else { return Ok(()) };
         session.index_gc.write(writer, rules)?;
-        session.stream.deferrals.tend(writer, rules)?;
+        session.stream.tend(writer, copies, actions)?;
         if copies.take_marker_request() {
             copies.note_marker_requested(markers.request());
         }
@@ -309,13 +308,4 @@ pub fn abandon_slot(writer: &mut SourceWriter, rules: &Rules, reason: &str) {
     let intake = writer.intake_mut();
     (intake.progress.transaction, intake.progress.last_commit, intake.cursor) = (None, None, None);
     intake.last_change.note_gap();
-}
-
-/// Of the tables that are read ahead. The others' bulk changes are deferred.
-fn key_columns(writer: &SourceWriter, stream: &StreamReader) -> KeyColumns {
-    let tables = writer.source().tables.iter().filter(|(id, _)| !stream.defers(writer, **id));
-    KeyColumns::new(
-        writer.state().seed,
-        tables.filter_map(|(&id, it)| Some((id, it.record_order, it.description.as_deref()?))),
-    )
 }

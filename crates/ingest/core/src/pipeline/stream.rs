@@ -1,16 +1,17 @@
 //! Applies the stream's events to the writer, in order.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bucketsync_row_index::TableId;
-use bucketsync_source_api::{CommitId, Error, Event, ObjectId, Position, TableName};
+use bucketsync_source_api::{CommitId, Error, Event, ObjectId, Position, Spooled, TableName};
 use foldhash::HashSet;
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::catalog::CatalogWatch;
-use super::deferral::Deferrals;
+use super::deferral::{Deferrals, Readers, Route, Turn};
 use super::event::SourceAction;
 use super::markers::Passage;
 use super::order::{Clearance, Order};
@@ -21,8 +22,10 @@ use crate::RowIndex;
 use crate::delay::{BusiestTable, Delay};
 use crate::index::overlay::Probe;
 use crate::index::progress::{SourceProgress, Transaction};
-use crate::reconcile::Copies;
+use crate::reconcile::{Copies, ReconciliationId};
 use crate::recorder::assume_loss;
+use crate::rows::bulk::Bulk;
+use crate::rows::keys::KeyColumns;
 use crate::rows::layout::Layout;
 use crate::rows::outputs::Outputs;
 use crate::rows::prepare::{Changes, Layouts, PreparedChange, RowMessage};
@@ -52,6 +55,12 @@ pub struct StreamReader {
     pub deferrals: Deferrals,
     /// A chunk, and how far it has been applied.
     unread: Option<(Changes, usize)>,
+    /// The same of the chunk that goes on once a spooled commit has been applied in its turn.
+    interrupted: Option<(Changes, usize)>,
+    /// Whether the open transaction has been set aside. It must then end in the open entry, since another stream would not resume it.
+    is_set_aside: bool,
+    /// The [version](Copies::version) at which the tables to read ahead were chosen, since the last review.
+    previewed: Option<(ReconciliationId, usize)>,
     /// When the last chunk had come from the source.
     arrived: Option<Instant>,
     /// The tables of that chunk whose layout its worker lacked, and the one that has just been found to be such.
@@ -82,17 +91,20 @@ enum Outcome {
 }
 
 impl StreamReader {
-    pub fn new(index: Arc<RowIndex>, tracker: Box<dyn SchemaTracker>, cold_bytes: u64) -> Self {
+    pub fn new(index: Arc<RowIndex>, tracker: Box<dyn SchemaTracker>) -> Self {
         let (mut rows, readings) = (RowWriter::default(), Readings::default());
         rows.trusts_inserts = tracker.repeats_exactly();
         Self {
-            tracker,
             order: Order::default(),
             may_begin: true,
-            deferrals: Deferrals::new(index.clone(), cold_bytes),
+            deferrals: Deferrals::new(tracker.repeats_exactly()),
+            tracker,
             index,
             rows,
             unread: None,
+            interrupted: None,
+            is_set_aside: false,
+            previewed: None,
             arrived: None,
             unprepared: HashSet::default(),
             newly_unprepared: None,
@@ -107,18 +119,44 @@ impl StreamReader {
     }
 
     /// The tables have been reviewed under these rules. Nothing may be read before that.
-    pub fn note_review(&mut self, writer: &SourceWriter, rules: &Arc<Rules>) {
-        self.deferrals.note_review(writer, !std::ptr::eq(self.rows.rules(), &**rules));
+    pub fn note_review(&mut self, writer: &mut SourceWriter, rules: &Arc<Rules>) {
+        self.deferrals.note_review(writer, rules);
         self.rows.use_rules(rules.clone());
-    }
-
-    /// Whether a bulk change to this table would be deferred, if the table is in step.
-    pub fn defers(&self, writer: &SourceWriter, id: TableId) -> bool {
-        self.rows.trusts_inserts && self.deferrals.suits(writer, self.rows.rules(), id)
+        self.previewed = None;
     }
 
     pub fn wants_changes(&self) -> bool {
-        self.unread.is_none()
+        self.unread.is_none() && self.interrupted.is_none()
+    }
+
+    pub fn wants_spooled(&self) -> bool {
+        self.interrupted.is_some() && self.unread.is_none() || self.deferrals.wants_spooled()
+    }
+
+    pub fn offer_spooled(&mut self, changes: Option<Changes>) {
+        if self.interrupted.is_none() {
+            return self.deferrals.accept_spooled(changes);
+        }
+        self.unread = changes.map(|changes| (changes, 0)).or_else(|| self.interrupted.take());
+        self.unprepared.clear();
+    }
+
+    /// Goes on with the tables that are behind the stream, and says which others to read ahead of a commit.
+    pub fn tend(
+        &mut self,
+        writer: &mut SourceWriter,
+        copies: &mut Copies,
+        actions: &mut Vec<SourceAction>,
+    ) -> Result {
+        let Self { tracker, readings, rows, deferrals, .. } = self;
+        if writer.is_reviewed() && self.previewed.replace(copies.version()) != Some(copies.version()) {
+            let mut is_deferred = |id| deferrals.suits(writer, copies, rows.rules(), id);
+            let tables = writer.source().tables.iter().filter(|(id, _)| !is_deferred(**id));
+            let tables =
+                tables.filter_map(|(&id, it)| Some((id, it.record_order, it.description.as_deref()?)));
+            actions.push(SourceAction::UseKeyColumns(KeyColumns::new(writer.state().seed, tables).into()));
+        }
+        deferrals.tend(writer, copies, Readers { tracker: &mut **tracker, readings, rows }, actions)
     }
 
     pub fn offer(&mut self, changes: Changes, arrived: Instant) {
@@ -143,6 +181,7 @@ impl StreamReader {
         is_publishing.then(|| match writer.progress().transaction {
             _ if writer.log_wait() >= SLOW_LOG => Delay::Log,
             Some(it) if it.changes_done >= LARGE_TRANSACTION => Delay::LargeTransaction(it.changes_done),
+            _ if self.unread.is_some() && self.deferrals.delays_stream(writer.now.instant) => Delay::Deferral,
             _ if self.order.awaited.is_some() || !self.may_begin => Delay::OtherSource,
             _ if copies.holds_stream() => Delay::Snapshot,
             _ if !writer.has_room() => Delay::Log,
@@ -180,7 +219,15 @@ impl StreamReader {
             }
             while let Some(((message, prepared), rest)) = messages[next..].split_first_mut() {
                 let outcome = match &*message {
-                    _ if !writer.place_before_reading()? || !writer.pace() => Outcome::Later,
+                    _ if !self.is_set_aside && (!writer.place_before_reading()? || !writer.pace()) => {
+                        Outcome::Later
+                    }
+                    Event::Begin(_)
+                        if writer.progress().transaction.is_none()
+                            && self.deferrals.holds_stream(writer.now.instant) =>
+                    {
+                        Outcome::Later
+                    }
                     _ if !self.is_its_turn(writer, message, rest.iter().map(|(event, _)| event)) => {
                         Outcome::Later
                     }
@@ -215,12 +262,35 @@ impl StreamReader {
                     | Event::Update { .. }
                     | Event::Delete { .. }
                     | Event::Truncate { .. } => {
-                        let outcome =
-                            self.apply_change(writer, copies, message, prepared, outputs, (layouts, bulk))?;
+                        let outcome = self.apply_change(
+                            writer,
+                            copies,
+                            message,
+                            prepared,
+                            outputs,
+                            (layouts, bulk.as_ref()),
+                        )?;
                         if let Some((table, layout)) = self.newly_unprepared.take() {
-                            self.read_ahead(table, &layout, rest.iter().map(|(event, _)| event));
+                            self.read_ahead(
+                                table,
+                                &layout,
+                                bulk.as_mut(),
+                                rest.iter().map(|(event, _)| event),
+                            );
                         }
                         outcome
+                    }
+                    Event::Spooled(spooled) => {
+                        let has_commit = matches!(rest.first(), Some((Event::Commit { .. }, _)));
+                        match self.set_aside(writer, copies, spooled, has_commit)? {
+                            Turn::Aside(_) => Outcome::Applied,
+                            Turn::Undecided => Outcome::Later,
+                            Turn::InOrder => {
+                                actions.push(SourceAction::ReadSpooled(spooled.clone(), None));
+                                self.interrupted = Some((changes, next + 1));
+                                break;
+                            }
+                        }
                     }
                     Event::SchemaChanged => {
                         writer.intake_mut().is_reviewed = false;
@@ -296,12 +366,57 @@ impl StreamReader {
 
     /// Reads a table's records all at once, where each would wait for the disk or the archive in turn. A new stream's
     /// backlog needs that, since the workers take it before any layout is known. A read that fails is made again later.
-    fn read_ahead<'a>(&self, table: ObjectId, layout: &Layout, events: impl Iterator<Item = &'a Event>) {
+    fn read_ahead<'a>(
+        &self,
+        table: ObjectId,
+        layout: &Layout,
+        bulk: Option<&mut Bulk>,
+        events: impl Iterator<Item = &'a Event> + Clone,
+    ) {
+        if let Some(bulk) = bulk.filter(|_| layout.may_defer.load(Relaxed)) {
+            bulk.measure(&self.index, (table, layout), events.clone());
+            if bulk.is_slow(table) {
+                return;
+            }
+        }
         let rows = events.filter_map(RowMessage::of).filter(|row| row.table == table);
         let changes = rows.filter_map(|row| layout.change(row.old, row.new).ok());
         _ = self
             .index
             .get_first(&Vec::from_iter(changes.flat_map(|it| it.removed.into_iter().chain(it.written))));
+    }
+
+    /// Applies all of a spooled commit but its bulk, if later commits may go before that.
+    fn set_aside(
+        &mut self,
+        writer: &mut SourceWriter,
+        copies: &mut Copies,
+        spooled: &Spooled,
+        has_commit: bool,
+    ) -> Result<Turn> {
+        let transaction = writer.progress().transaction.filter(|_| self.changes_seen.is_some());
+        let is_fresh = transaction.ok_or_else(outside_transaction)?.changes_done == 0;
+        let readers =
+            Readers { tracker: &mut *self.tracker, readings: &mut self.readings, rows: &mut self.rows };
+        let turn = self.deferrals.offer_spooled(writer, copies, readers, spooled, is_fresh && has_commit)?;
+        if let Turn::Aside(tables) = &turn {
+            self.is_set_aside = true;
+            let (outputs, layouts) = Default::default();
+            for change in spooled
+                .few
+                .iter()
+                .filter(|it| RowMessage::of(it).is_some_and(|row| !tables.contains(&row.table)))
+            {
+                let outcome =
+                    self.apply_change(writer, copies, change, &mut None, &outputs, (&layouts, None))?;
+                assert!(
+                    outcome == Outcome::Applied,
+                    "only a bulk change or a table that is set aside has to wait"
+                );
+            }
+            self.newly_unprepared = None;
+        }
+        Ok(turn)
     }
 
     /// The session goes on, and so do its copies.
@@ -352,7 +467,7 @@ impl StreamReader {
                     logged.filter(is_whole).ok_or_else(transaction_lost)?;
                 (progress.transaction, progress.position) = (None, *end);
                 writer.intake_mut().cursor.clone_from(cursor);
-                if changes_done > self.changes_ignored {
+                if std::mem::take(&mut self.is_set_aside) || changes_done > self.changes_ignored {
                     writer.note_change(*end);
                 }
                 writer.counters.transactions += u64::from(changes_done > 0);
@@ -410,7 +525,7 @@ impl StreamReader {
         message: &Event,
         prepared: &mut Option<PreparedChange>,
         outputs: &Outputs,
-        (layouts, bulk): (&Layouts, &[ObjectId]),
+        (layouts, bulk): (&Layouts, Option<&Bulk>),
     ) -> Result<Outcome> {
         let (Some(seen), Some(transaction)) = (self.changes_seen, writer.progress().transaction) else {
             return Err(outside_transaction());
@@ -450,19 +565,37 @@ impl StreamReader {
                         migrate_records(writer, &layout, row)?;
                         let is_current = layouts.get(&row.table).is_some_and(|it| Arc::ptr_eq(it, &layout));
                         let prepared = prepared.take().filter(|_| is_current);
-                        let is_bulk = bulk.contains(&row.table) && self.rows.trusts_inserts;
-                        let rules = self.rows.rules();
-                        if tracker.check_change(writer, copies, &layout, row)?
-                            && !(is_bulk && self.deferrals.defer(writer, copies, rules, &layout, row)?)
-                        {
-                            let was_skipped = is_bulk
+                        if tracker.check_change(writer, copies, &layout, row)? {
+                            let rules = self.rows.rules();
+                            let bulk = bulk.filter(|it| it.tables().contains(&row.table));
+                            let is_slow = bulk.is_some_and(|it| it.is_slow(row.table));
+                            let may_defer = bulk.is_some()
                                 && prepared.is_none()
-                                && !layout.changes_nothing_needed(row.old, row.new);
-                            if (!is_current || was_skipped) && self.unprepared.insert(row.table) {
-                                self.newly_unprepared = Some((row.table, layout.clone()));
+                                && self.deferrals.may_defer(writer, copies, rules, &layout);
+                            let route = match is_slow || !self.deferrals.is_idle() {
+                                true => {
+                                    self.deferrals.route(writer, copies, rules, (&layout, row), is_slow)?
+                                }
+                                false => Route::Apply,
+                            };
+                            match route {
+                                Route::Later => return Ok(Outcome::Later),
+                                Route::Taken => {}
+                                Route::Apply => {
+                                    if (!is_current || is_slow && !may_defer)
+                                        && self.unprepared.insert(row.table)
+                                    {
+                                        self.newly_unprepared = Some((row.table, layout.clone()));
+                                    }
+                                    self.rows.apply(
+                                        writer,
+                                        copies,
+                                        &layout,
+                                        row,
+                                        prepared.zip(Some(outputs)),
+                                    )?;
+                                }
                             }
-                            self.deferrals.catch_up(writer, rules, &layout, row)?;
-                            self.rows.apply(writer, copies, &layout, row, prepared.zip(Some(outputs)))?;
                         }
                         None
                     }
@@ -508,9 +641,7 @@ impl StreamReader {
         }
         for id in emptied {
             // A deferred insert has no record to find.
-            if stored_table(writer, id).deferral.is_some() {
-                copies.lose_track(writer, id, "it was truncated");
-            }
+            writer.void_deferral(id, "it was truncated");
             copies.give_up_on_rows(writer, id);
             copies.outdate_snapshot_of(writer, id);
             let (name, applied) = (stored_table(writer, id).name.name.clone(), writer.applied());

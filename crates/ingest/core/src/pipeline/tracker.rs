@@ -90,6 +90,11 @@ pub trait SchemaTracker: Send {
         Ok(true)
     }
 
+    /// Whether [`Self::check_change`] could object to any change of this table, in the open transaction.
+    fn checks_changes(&self, _writer: &SourceWriter, _layout: &Layout, _table: ObjectId) -> bool {
+        false
+    }
+
     /// A change has come in a shape that cannot be read as the table's.
     fn note_mismatch(&self, writer: &mut SourceWriter, copies: &mut Copies, id: TableId, table: ObjectId);
 

@@ -52,6 +52,7 @@ impl Waits {
         failures: &[(TableId, &str)],
         stalled_rebuild: Option<(String, &str)>,
         invisible: Option<u32>,
+        deferral_progress: impl Fn(TableId) -> Option<String>,
     ) {
         let publish_gate = writer.publish_gate();
         let failure =
@@ -92,7 +93,12 @@ impl Waits {
             stalled_rebuild.map(|(why, failure)| with_failure(&why, Some(failure))),
         ];
 
-        let hold = failed.or(holds.first()).map(|(hold, _, failure)| with_failure(hold.why(), *failure));
+        let hold = failed.or(holds.first()).map(|(hold, _, failure)| match hold {
+            Hold::Deferral { table, why } if let Some(progress) = deferral_progress(*table) => {
+                format!("{why}; {progress}")
+            }
+            _ => with_failure(hold.why(), *failure),
+        });
         let (stopped_because, held_because) = match (publish_gate, invisible) {
             (PublishGate::AwaitVisibility(xid), _) | (_, Some(xid)) => (Some(describe_invisible(xid)), hold),
             (PublishGate::AwaitRepair, _) => (hold, None),

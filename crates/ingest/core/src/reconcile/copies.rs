@@ -19,7 +19,7 @@ use super::verify::Verification;
 use crate::api::request::Responder;
 use crate::rows::rules::Rules;
 use crate::stop::Stop;
-use crate::table::CopyReason;
+use crate::table::{CopyReason, SyncedTable};
 use crate::writer::SourceWriter;
 use crate::{CopyStatus, Refusal};
 
@@ -237,6 +237,24 @@ impl Copies {
     /// Whether a copy, a move or a verification has the table.
     pub fn is_reading(&self, id: TableId) -> bool {
         self.reconciliations.values().any(|it| !it.is_refetch() && it.tables.contains_key(&id))
+    }
+
+    /// Whether the table's readers wait for a copy of all of it, whose snapshot has the stream's transaction or is yet to be taken.
+    pub fn will_cover(&self, writer: &SourceWriter, id: TableId) -> bool {
+        let is_due = |it: &SyncedTable| {
+            it.needs_whole_copy() && it.need_urgency() >= Some(self.rules.urgency_of_fault(it))
+        };
+        writer
+            .source()
+            .tables
+            .get(&id)
+            .is_some_and(|it| is_due(it) || it.deferral.is_some_and(|it| it.is_void))
+            && self.copy_of(id).is_none_or(|(reconciliation, _)| reconciliation.holds(self.transaction))
+    }
+
+    /// It changes whenever a reconciliation starts or ends.
+    pub fn version(&self) -> (ReconciliationId, usize) {
+        (self.last_reconciliation, self.reconciliations.len())
     }
 
     pub fn is_incomplete(&self, key: Key) -> bool {

@@ -73,7 +73,8 @@ pub struct Layout {
     tenant: Option<(usize, u64)>,
     /// Whether the table's last insert was known to have no record. Workers take it for a hint.
     pub takes_new_keys: AtomicBool,
-    /// The same of whether its last bulk change was deferred.
+    /// The same of whether a bulk change to it may be deferred, and whether one is being.
+    pub may_defer: AtomicBool,
     pub defers: AtomicBool,
 }
 
@@ -90,6 +91,17 @@ pub struct Fields<'a> {
     pub missing: SmallVec<[usize; 4]>,
     /// In a table of documents, the last column's value.
     pub document: Option<&'a [u8]>,
+    /// Whether the row was [large](Self::is_large), before it lost the values that no query reads.
+    pub was_large: bool,
+}
+
+impl Fields<'_> {
+    /// Whether Postgres may keep some of its values out of line.
+    pub fn is_large(&self) -> bool {
+        self.was_large
+            || !self.left_out.is_empty()
+            || self.all.iter().map(len).sum::<usize>() >= LARGE_ROW_BYTES
+    }
 }
 
 /// An insert, update or delete. An update that keeps its key removes nothing.
@@ -188,6 +200,7 @@ impl Layout {
             lapsed,
             seed,
             takes_new_keys: false.into(),
+            may_defer: true.into(),
             defers: false.into(),
         }
     }
@@ -470,9 +483,7 @@ impl Layout {
 
     fn values_to_keep(&self, fields: &Fields) -> Vec<u8> {
         let mut bytes = Vec::new();
-        let is_large =
-            || !fields.left_out.is_empty() || fields.all.iter().map(len).sum::<usize>() >= LARGE_ROW_BYTES;
-        if !self.keeps_values || !(self.keeps_every_value || is_large()) {
+        if !self.keeps_values || !(self.keeps_every_value || fields.is_large()) {
             return bytes;
         }
         for (index, (column, field)) in self.columns.iter().zip(&fields.all).enumerate() {
@@ -493,6 +504,10 @@ impl Layout {
             return format!("a row of {}, which has no key,", self.name);
         }
         let key = self.identity(fields).into_iter().flatten().join(", ");
+        // A deferred change lacks a key that no query reads.
+        if key.is_empty() {
+            return format!("a row of {}", self.name);
+        }
         format!("row ({key:.MAX_KEY_CHARS_SHOWN$}) of {}", self.name)
     }
 }

@@ -1,6 +1,8 @@
 //! From a source row's tuple to its outputs: decoding, evaluating the rules, and comparing with its record.
 
+pub mod bulk;
 pub mod decode;
+pub mod deferred;
 pub mod definition_diff;
 pub mod joins;
 pub mod keys;

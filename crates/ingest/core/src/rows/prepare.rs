@@ -10,11 +10,12 @@ use bucketsync_row_index::Key;
 use bucketsync_rules::Scratch;
 use bucketsync_source_api::{Event, ObjectId, OldTuple, Tuple};
 use foldhash::HashMap;
-use itertools::Itertools;
 use tokio::sync::watch;
 
 use crate::RowIndex;
 use crate::index::overlay::{EntryNumber, Probe};
+use crate::rows::bulk::{Bulk, Gauge};
+use crate::rows::deferred;
 use crate::rows::layout::{Evaluated, Layout};
 use crate::rows::outputs::Outputs;
 use crate::table::RecordOrder;
@@ -24,11 +25,6 @@ use crate::table::RecordOrder;
 const MAX_OUTPUT_BYTES: usize = 8 << 20;
 /// So is a larger row. Prepared, it would wait in each queue at three times its size: the tuple, its data and its kept values.
 const MAX_ROW_BYTES: usize = 2 << 20;
-
-/// One transaction's changes to a table are in bulk if a chunk has this many. A default cloud volume reads as many records in 170 ms.
-const BULK_CHANGES: usize = 500;
-/// The same of a transaction that began in an earlier chunk.
-const LAST_BULK_CHANGES: usize = 32;
 
 pub type Layouts = HashMap<ObjectId, Arc<Layout>>;
 
@@ -77,8 +73,7 @@ pub struct Changes {
     pub messages: Vec<(Event, Option<PreparedChange>)>,
     pub outputs: Outputs,
     pub layouts: Arc<Layouts>,
-    /// The tables that it changes in bulk.
-    pub bulk: Vec<ObjectId>,
+    pub bulk: Option<Bulk>,
 }
 
 impl Changes {
@@ -120,13 +115,20 @@ impl Rows {
 pub struct Preparer {
     pub index: Arc<RowIndex>,
     pub applied: watch::Receiver<EntryNumber>,
+    pub gauge: Arc<Gauge>,
 }
 
 impl Preparer {
     pub fn changes(&self, messages: Vec<Event>, layouts: Arc<Layouts>) -> Changes {
         let written = messages.iter().filter_map(|message| RowMessage::of(message)?.new);
         let (mut outputs, mut scratch) = (room_for(written), Scratch::default());
-        let bulk = changed_in_bulk(&messages);
+        let mut bulk = Bulk::of(&messages, &self.gauge);
+        if let Some(bulk) = &mut bulk {
+            let known = Vec::from_iter(
+                bulk.tables().iter().filter_map(|table| Some((*table, &**layouts.get(table)?))),
+            );
+            known.into_iter().for_each(|table| bulk.measure(&self.index, table, messages.iter()));
+        }
         let mut prepare = |message: &Event| {
             let RowMessage { table, old, new, is_insert, .. } = RowMessage::of(message)?;
             let layout = layouts
@@ -136,11 +138,11 @@ impl Preparer {
                 return None;
             }
             let is_new = is_insert && layout.takes_new_keys.load(Relaxed);
-            if !is_new && bulk.contains(&table) && layout.defers.load(Relaxed) {
-                return None;
-            }
             let change =
                 layout.change(old, new).ok().filter(|change| layout.holes(&change.fields).is_empty())?;
+            if bulk.as_ref().is_some_and(|it| it.is_slow(table)) && deferred::fits(layout, &change.fields) {
+                return None;
+            }
             Some(PreparedChange {
                 removed: change.removed.map(|key| Box::new(key.into())),
                 written: change.written.map(|key| PreparedRow {
@@ -209,18 +211,6 @@ impl Preparer {
             *probe = Probe::found(probe.key, value, applied);
         }
     }
-}
-
-fn changed_in_bulk(messages: &[Event]) -> Vec<ObjectId> {
-    let mut bulk = Vec::new();
-    let long = messages.split_inclusive(Event::ends_transaction).filter(|it| it.len() >= LAST_BULK_CHANGES);
-    for transaction in long {
-        let has_begin = transaction.iter().any(|it| matches!(it, Event::Begin(_)));
-        let least = if has_begin { BULK_CHANGES } else { LAST_BULK_CHANGES };
-        let tables = transaction.iter().filter_map(RowMessage::of).map(|row| row.table).sorted_unstable();
-        bulk.extend(tables.dedup_with_count().filter(|(count, _)| *count >= least).map(|(_, table)| table));
-    }
-    bulk
 }
 
 fn is_wide(tuple: &Tuple) -> bool {

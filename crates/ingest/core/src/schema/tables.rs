@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::index::record::DefinitionId;
 use crate::rows::rules::Rules;
 use crate::stop::{Result, Stop};
-use crate::table::{CopyReason, Description, RecordOrder, SyncedTable};
+use crate::table::{CopyReason, Deferral, Description, RecordOrder, SyncedTable};
 
 /// The replicated state of all source tables. It derefs to those that are followed. A table's id is never used again.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -27,6 +27,9 @@ pub struct Tables {
     table_share: Option<Share>,
     /// Tables whose records may still name definitions that are gone.
     untidy: BTreeSet<TableId>,
+    /// Tables that may have deferred changes, even if they have gone since.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    deferred: BTreeSet<TableId>,
     #[serde(skip)]
     layout_version: u64,
     /// See [`Options::keeps_key_order`](crate::Options::keeps_key_order).
@@ -156,6 +159,26 @@ impl Tables {
         self.outdate_layouts();
     }
 
+    pub fn deferred(&self) -> impl Iterator<Item = TableId> {
+        self.deferred.iter().copied()
+    }
+
+    pub fn begin_deferral(&mut self, id: TableId) {
+        self.edit(id).deferral = Some(Deferral::default());
+        self.deferred.insert(id);
+    }
+
+    /// None of its changes may be waiting.
+    pub fn end_deferral(&mut self, id: TableId) {
+        self.deferred.remove(&id);
+        let table = self.followed.get_mut(&id).or_else(|| self.parked.get_mut(&id));
+        if let Some(table) = table
+            && table.deferral.take().is_some_and(|it| it.is_void)
+        {
+            table.require(CopyReason::Repair, "a migration came while a bulk change was applied");
+        }
+    }
+
     /// The source has left out a value of this table that we had thought too small to keep.
     pub fn keep_every_value(&mut self, id: TableId) {
         self.followed.entry(id).and_modify(|table| table.keeps_every_value = true);
@@ -224,7 +247,7 @@ impl Tables {
 
     /// The source has been removed, with all its records.
     pub fn forget_all(&mut self) {
-        (self.followed, self.parked, self.untidy) = Default::default();
+        (self.followed, self.parked, self.untidy, self.deferred) = Default::default();
     }
 
     /// Has every followed table tidied.

@@ -24,8 +24,8 @@ pub enum Hold {
     Unresolved { why: String },
     /// The table's rows may be wrong until it has been copied.
     Repair { table: TableId, why: String },
-    /// Some of the table's changes wait for their records to be read.
-    Deferral { why: String },
+    /// Some of the table's changes have yet to be applied.
+    Deferral { table: TableId, why: String },
     /// A table or a column may have joined the definition and left it again, at a place that the stream has yet to pass.
     Transient,
     /// The definition masks a column that would be forgotten if the nodes lost their disks.
@@ -54,7 +54,7 @@ impl Hold {
             Self::Suspended { why }
             | Self::Unresolved { why }
             | Self::Repair { why, .. }
-            | Self::Deferral { why } => why,
+            | Self::Deferral { why, .. } => why,
             Self::Transient => {
                 "the stream has yet to pass DDL that may have given a definition another table or column"
             }
@@ -91,9 +91,12 @@ impl State {
                 );
             }
             for (&id, table) in source.tables.iter() {
-                if table.deferral.is_some() {
-                    let why = format!("a bulk change to {} is applied in the background", table.name);
-                    hold(Hold::Deferral { why }, table.readers.clone());
+                if let Some(deferral) = table.deferral
+                    && !(deferral.is_void && table.urgency() == Some(CopyReason::Repair))
+                {
+                    let what = if deferral.is_spooled { "a huge commit" } else { "a bulk change" };
+                    let why = format!("{what} to {} is applied in the background", table.name);
+                    hold(Hold::Deferral { table: id, why }, table.readers.clone());
                 }
                 let Some(need) = table.most_urgent().filter(|need| need.urgency == CopyReason::Repair) else {
                     continue;

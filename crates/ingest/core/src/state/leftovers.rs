@@ -49,6 +49,7 @@ impl State {
             (sources.iter().any(|it| it.is_leaving), "the rows of a source are being removed"),
             (configs.pending.is_some(), "a sync config is being deployed"),
             (any(|_, schema| schema.awaits_stream()), "a schema change is being followed"),
+            (any(|tables, _| tables.deferred().next().is_some()), "a bulk change is being applied"),
             (is_held, "a definition is held, so deletions do not reach its buckets"),
             (!configs.retired.is_empty(), "the buckets of a replaced sync config have yet to be dropped"),
             (

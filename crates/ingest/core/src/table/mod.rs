@@ -51,12 +51,12 @@ pub struct SyncedTable {
     pub deferral: Option<Deferral>,
 }
 
-/// The row index has changes to a table that have yet to be applied to its records.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// A table has changes that have yet to be applied to its records.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Deferral {
-    /// The number of the column of each of those changes' fields.
-    pub columns: Vec<i16>,
-    /// Whether the table has had a migration that may change what they mean. They are then dropped, and the table is copied.
+    /// Whether some are in no entry of the log, but only in the spool of the leader's session.
+    pub is_spooled: bool,
+    /// Whether the table has to be copied instead, as after a migration that may change what they mean. They are then dropped.
     pub is_void: bool,
 }
 
@@ -154,6 +154,10 @@ impl SyncedTable {
     /// How urgently the table needs a copy, not counting its incomplete rows.
     pub fn need_urgency(&self) -> Option<CopyReason> {
         self.need.as_ref().map(|need| need.urgency)
+    }
+
+    pub fn has_sound_deferral(&self) -> bool {
+        self.deferral.is_some_and(|it| !it.is_void)
     }
 
     pub fn needs_whole_copy(&self) -> bool {

@@ -24,7 +24,6 @@ mod touches;
 mod trail;
 mod window;
 
-use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -75,6 +74,8 @@ pub struct Writer {
     pub takeover_watch: Watch,
     /// The source that waits for the log to drain.
     pub drained_for: Option<SourceId>,
+    /// An erasure sets it, since it waits for a moment with no hold.
+    pub no_deferrals_until: Option<Instant>,
     /// Of the event that is being handled.
     pub now: Now,
     state: State,
@@ -155,6 +156,7 @@ impl Writer {
             counters: Counters::default(),
             takeover_watch: Watch::default(),
             drained_for: None,
+            no_deferrals_until: None,
             now,
             state_changed: is_new || names(&state) != earlier || state_writer.is_unsettled(),
             state_writer,
@@ -291,24 +293,19 @@ impl Writer {
         Ok(self.overlay.get(probe.into())?)
     }
 
-    /// The first of the [deferred](Key::deferred) changes under these keys, and the rest of the keys.
-    pub fn deferred(
-        &self,
-        keys: RangeInclusive<Key>,
-        most: usize,
-    ) -> Result<(Vec<Probe>, Option<RangeInclusive<Key>>)> {
-        let ((found, rest), applied) = (self.overlay.scan(keys, most)?, self.applied());
-        Ok((found.into_iter().map(|(key, change)| Probe::found(key, change, applied)).collect(), rest))
+    /// The number that the open entry will have.
+    pub fn open_entry(&self) -> EntryNumber {
+        self.overlay.last_sealed() + 1
+    }
+
+    /// Whether a table may begin to fall behind the stream.
+    pub fn allows_deferrals(&self) -> bool {
+        self.no_deferrals_until.is_none_or(|until| until <= self.now.instant)
     }
 
     /// Replaces the deferred change of this record's row. An empty one is none.
     pub fn defer(&mut self, key: Key, change: &[u8]) {
         self.overlay.put(key.deferred(), change);
-    }
-
-    /// Reads these records together, for the calls of [`Writer::get`] that follow.
-    pub fn read_ahead(&mut self, keys: &[Key]) -> Result {
-        Ok(self.overlay.read_ahead(keys, self.applied())?)
     }
 
     pub fn scratch_space(&self) -> &ScratchSpace {

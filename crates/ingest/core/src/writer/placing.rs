@@ -53,6 +53,11 @@ impl SourceWriter<'_> {
         Ok(self.work_off(Urgency::Immediate)? && self.pace())
     }
 
+    /// The same for work behind the stream, which leaves half of the room to that.
+    pub fn make_spare_room(&mut self) -> Result<bool> {
+        Ok(self.make_room()? && self.window.has_spare_room())
+    }
+
     fn work_off(&mut self, least: Urgency) -> Result<bool> {
         loop {
             if self.intake().backlog.next_due <= self.progress().clock

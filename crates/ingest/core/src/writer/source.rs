@@ -271,6 +271,13 @@ impl SourceWriter<'_> {
         needs.urgencies.iter().filter(move |(_, urgency)| *urgency >= least).map(|(id, _)| (*id, &tables[id]))
     }
 
+    /// Has a table copied in place of its deferred changes, if it has any.
+    pub fn void_deferral(&mut self, id: TableId, reason: &str) {
+        if self.source().tables.get(&id).is_some_and(SyncedTable::has_sound_deferral) {
+            self.source_mut().tables.edit(id).require(CopyReason::Repair, reason);
+        }
+    }
+
     pub fn incomplete_tables(&self) -> &[TableId] {
         &self.summary().needs[self.id].incomplete
     }

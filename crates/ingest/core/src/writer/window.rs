@@ -50,6 +50,11 @@ impl Window {
         self.entries.len() < MOST_ENTRIES && self.bytes < self.most_bytes
     }
 
+    /// Whether half of it is free.
+    pub fn has_spare_room(&self) -> bool {
+        self.entries.len() < MOST_ENTRIES / 2 && self.bytes < self.most_bytes.div_ceil(2)
+    }
+
     /// It takes an entry even without room, since some steps cannot stop halfway.
     pub fn push(&mut self, entry: InFlight) {
         self.bytes += entry.bytes;

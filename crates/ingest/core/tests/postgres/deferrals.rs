@@ -1,9 +1,13 @@
-//! Bulk changes to a table that is larger than memory are applied behind a hold, while other tablets go on.
+//! Bulk changes that are slow, and huge commits, are applied behind a hold, while other tablets go on.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+use bucketsync_ingest::{DeferralOptions, Reply, Request};
 use bucketsync_row_index::Key;
 use rand::{Rng, SeedableRng};
 
-use crate::support::{ITEMS_BY_LIST, Rig, insert_items, large, setting};
+use crate::support::{Rig, insert_items, large, setting};
 
 const CONFIG: &str = "
 bucket_definitions:
@@ -11,18 +15,23 @@ bucket_definitions:
     data: [SELECT * FROM notes]
   by_list:
     parameters: SELECT request.user_id() AS list
-    data: [SELECT * FROM items WHERE list = bucket.list]
+    data: [\"SELECT id, list, body, n FROM items WHERE list = bucket.list\"]
 ";
+const ITEMS_BY_LIST: &str =
+    "SELECT jsonb_build_array(list), to_jsonb(i) FROM (SELECT id, list, body, n FROM items) i";
 const ROWS: u32 = 12_000;
 
-/// `notes` says what `items` has, as of each transaction that [`stamped`] makes.
-async fn start() -> Rig {
+/// `notes` says what `items` has, as of each transaction that [`stamped`] makes. Every bulk change is slow, and a commit is huge from `huge` changes.
+async fn start(huge: u64) -> Rig {
     let mut rig = Rig::new(&format!(
-        "CREATE TABLE items (id text PRIMARY KEY, list text, body text, n int DEFAULT 0);
+        "CREATE TABLE items (id text PRIMARY KEY, list text, body text, n int DEFAULT 0, secret text DEFAULT 'hush-hush');
          CREATE TABLE notes (id int PRIMARY KEY, count int, sum int); INSERT INTO notes VALUES (1, {ROWS}, 0); {}",
         insert_items(1, ROWS)
     ));
-    rig.options.cold_table_bytes = 0;
+    rig.options.deferral = DeferralOptions::always_from(100);
+    // So that the background work takes many entries.
+    rig.options.in_flight_bytes = 256 << 10;
+    rig.source.stream.spooling.as_mut().unwrap().outlined_changes = huge;
     rig.change_leader().await;
     rig.deploy(CONFIG).await;
     rig.at_every_checkpoint(|it| {
@@ -41,7 +50,7 @@ fn stamped(statements: &str) -> String {
 
 #[tokio::test]
 async fn other_tablets_get_a_bulk_commit_before_its_rows_are_looked_up_and_any_leader_finishes_it() {
-    let mut rig = start().await;
+    let mut rig = start(u64::MAX).await;
     let before = rig.ops();
     rig.depose_when(|model| model.published.served("notes").any(|(_, note)| note["sum"] == ROWS));
     rig.sql(&stamped("UPDATE items SET n = 1"));
@@ -55,6 +64,114 @@ async fn other_tablets_get_a_bulk_commit_before_its_rows_are_looked_up_and_any_l
     assert_eq!(rig.ops() - before, u64::from(ROWS) + 1);
     assert_eq!(rig.handle().status().counters.rows_copied, 0);
     assert!(rig.disks.index.range(Key::DEFERRED).next().is_none());
+    assert!(is_logged(&rig, "list3") && !is_logged(&rig, "hush-hush"));
+}
+
+fn is_logged(rig: &Rig, text: &str) -> bool {
+    rig.disks
+        .entries
+        .lock()
+        .iter()
+        .any(|(_, changes)| changes.windows(text.len()).any(|it| it == text.as_bytes()))
+}
+
+#[tokio::test]
+async fn a_query_that_is_deployed_meanwhile_gets_no_row_by_a_column_that_was_not_stored() {
+    let mut rig = start(u64::MAX).await;
+    let before = rig.ops();
+    rig.depose_when(|model| model.published.is_held("by_list"));
+    rig.sql(&stamped("UPDATE items SET n = 1"));
+    rig.deposed().await;
+    // Small entries, so that the deploy comes long before the pass has ended.
+    rig.options.in_flight_bytes = 1;
+    rig.lead();
+    rig.deploy(&format!("{CONFIG}  open:\n    data: [SELECT id FROM items WHERE secret IS NULL]")).await;
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+    assert_eq!(rig.ops() - before, u64::from(ROWS) + 1);
+}
+
+#[tokio::test]
+async fn later_commits_overtake_a_huge_one_and_their_rows_stand() {
+    let mut rig = start(1000).await;
+    rig.stop().await;
+    rig.sql(&stamped(&format!("{} UPDATE items SET n = 1", insert_items(ROWS + 1, 3 * ROWS))));
+    let last = 3 * ROWS;
+    rig.sql(&stamped(&format!(
+        "UPDATE items SET n = 5 WHERE id IN ('1', '{last}'); DELETE FROM items WHERE id IN ('2', '{last}0', '{}');
+         UPDATE items SET id = 'moved' WHERE id = '{ROWS}'",
+        last - 1
+    )));
+    let overtaking = Arc::new(AtomicU32::new(0));
+    let count = overtaking.clone();
+    rig.at_every_checkpoint_held_or_not(move |it| {
+        assert!(!it.is_held("notes"));
+        let is_later = it.served("notes").any(|(_, note)| note["count"] == last - 2);
+        count.fetch_add(u32::from(is_later && it.rows.len() < last as usize - 100), Relaxed);
+    });
+    rig.lead();
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+    assert!(overtaking.load(Relaxed) > 0);
+    assert_eq!(rig.handle().status().counters.rows_copied, 0);
+    assert!(!is_logged(&rig, "hush-hush"));
+}
+
+#[tokio::test]
+async fn the_next_leader_copies_a_table_whose_huge_commit_was_only_in_the_spool() {
+    let mut rig = start(1000).await;
+    rig.depose_when(|model| model.published.is_held("by_list"));
+    rig.sql(&stamped(insert_items(ROWS + 1, 2 * ROWS).trim_end_matches(';')));
+    rig.deposed().await;
+    rig.lead();
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+    assert_eq!(rig.handle().status().counters.rows_copied, u64::from(2 * ROWS));
+}
+
+#[tokio::test]
+async fn a_huge_reload_sends_only_the_rows_that_differ() {
+    let rig = start(1000).await;
+    let before = rig.ops();
+    rig.sql(&stamped(&format!("DELETE FROM items; {}", insert_items(3, ROWS).trim_end_matches(';'))));
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+    assert_eq!(rig.ops() - before, 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_that_never_pauses_starves_neither_the_tables_readers_nor_an_erasure() {
+    let rig = start(u64::MAX).await;
+    let releases = Arc::new(AtomicU32::new(0));
+    let (count, mut was_held) = (releases.clone(), false);
+    rig.at_every_checkpoint_held_or_not(move |it| {
+        let has_ended = std::mem::replace(&mut was_held, it.is_held("by_list")) && !was_held;
+        count.fetch_add(has_ended.into(), Relaxed);
+    });
+    let (client, batch) = (
+        rig.postgres.client().await.unwrap(),
+        stamped("UPDATE items SET n = n + 1 WHERE id LIKE '%00' OR id LIKE '%01'"),
+    );
+    let job = async {
+        loop {
+            client.batch_execute(&batch).await.unwrap();
+        }
+    };
+    let checks = async {
+        rig.until("checkpoints for the table's readers", async || {
+            (releases.load(Relaxed) >= 3).then_some(())
+        })
+        .await;
+        let held = rig.status_until("the next hold", |it| it.held_because.is_some()).await;
+        assert!(
+            held.held_because.unwrap().starts_with("a bulk change to public.items")
+                && held.leftovers.is_some()
+        );
+        assert!(matches!(rig.ask(Request::FinishBulkChanges).await, Ok(Reply::Noted)));
+        rig.catch_up().await;
+        assert_eq!(rig.handle().status().leftovers, None);
+        assert!(rig.disks.index.range(Key::DEFERRED).next().is_none());
+    };
+    tokio::select! {
+        () = checks => {}
+        () = job => {}
+    }
 }
 
 /// Each step follows the last at once, so most meet deferred changes.
@@ -62,7 +179,8 @@ async fn other_tablets_get_a_bulk_commit_before_its_rows_are_looked_up_and_any_l
 async fn every_checkpoint_is_exact_whatever_follows_a_bulk_change() {
     let seed = setting("DEFERRAL_SEED").unwrap_or_else(rand::random);
     println!("DEFERRAL_SEED={seed}");
-    let (mut rig, mut random) = (start().await, rand::rngs::StdRng::seed_from_u64(seed));
+    let (mut rig, mut random) =
+        (start(2200 + seed % 2 * 1000).await, rand::rngs::StdRng::seed_from_u64(seed));
     let refill = |first: u32| insert_items(first, first + 2999).replace(';', " ON CONFLICT DO NOTHING");
     for step in 0..setting("DEFERRAL_STEPS").unwrap_or(40) {
         let some = format!("abs(hashtext(id || {step})::int8) % 5 = 0");

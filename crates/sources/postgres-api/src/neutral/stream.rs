@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use async_trait::async_trait;
-use bucketsync_source_api::{ChangeStream, Event};
+use bucketsync_source_api::{ChangeStream, Event, Spooled, SpooledTable};
 use bytes::Bytes;
 
 use crate::{Acknowledger, BARRIER_PREFIX, CommitId, MARKER_PREFIX, Message, Previews, Result, Stream};
@@ -34,6 +34,22 @@ impl Changes {
     }
 }
 
+impl Message {
+    /// The message that stands for a transaction's `changes`, of which `few` are those of the tables that are not large.
+    pub fn spooled(
+        tables: Vec<SpooledTable>,
+        few: Vec<Self>,
+        changes: impl Iterator<Item = Result<Vec<Self>>> + Send + 'static,
+    ) -> Self {
+        let events = |messages: Vec<Self>| messages.into_iter().map(event).collect();
+        Self::Spooled(Spooled::new(
+            tables,
+            events(few),
+            Box::new(changes.map(move |batch| batch.map(events))),
+        ))
+    }
+}
+
 fn event(message: Message) -> Event {
     match message {
         Message::Begin { commit_lsn, committed_at, xid } => {
@@ -45,6 +61,7 @@ fn event(message: Message) -> Event {
         Message::Update { table, old, new } => Event::Update { table, old, new },
         Message::Delete { table, old } => Event::Delete { table, old },
         Message::Truncate { tables } => Event::Truncate { tables },
+        Message::Spooled(spooled) => Event::Spooled(spooled),
         Message::Marker { prefix, content, .. } => {
             let content = match &*prefix {
                 MARKER_PREFIX => content,

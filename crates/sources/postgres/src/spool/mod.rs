@@ -1,17 +1,19 @@
 //! Keeps what Postgres sends of large transactions while they are open, and gives it back when they commit.
 //!
 //! Postgres would otherwise decode a transaction only after its commit, while every later one waits. The stream's caller
-//! sees no difference: it gets the same messages, in commit order, and nothing of what was rolled back.
+//! sees no difference: it gets the same messages, in commit order, and nothing of what was rolled back. But a huge transaction may
+//! come as an [outline](Message::Spooled), with a reader of its own.
 //!
 //! Where that is in doubt, or there is no room, the stream fails, and the next one asks only for committed transactions.
 
 mod file;
+mod outline;
 mod previews;
 mod rollbacks;
 #[cfg(test)]
 mod tests;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
@@ -20,6 +22,7 @@ use bucketsync_postgres_api::Previews;
 use bytes::{Buf, Bytes};
 
 use self::file::SpoolFile;
+use self::outline::Outline;
 use self::previews::Previewer;
 pub(crate) use self::rollbacks::rule_out_rollbacks;
 use crate::pgoutput::{self, parse_message};
@@ -35,6 +38,10 @@ const SKIPS_EMPTY: u32 = 150_000;
 /// with a savepoint for each row then takes minutes, so we do not make the buffer smaller than the server has it.
 const EVICTS_QUICKLY: u32 = 170_000;
 const PIECE_BYTES: u64 = 8 << 20;
+/// Ingest writes out this many changes, or this much, in about half a second of four cores.
+const OUTLINED_CHANGES: u64 = 100_000;
+const OUTLINED_BYTES: u64 = 48 << 20;
+const BATCH_BYTES: usize = 512 << 10;
 
 /// Where, and whether, a database's streams spool. Clones share the latter.
 #[derive(Clone, Debug)]
@@ -46,6 +53,8 @@ pub struct Spooling {
     /// Postgres sends open transactions once it has decoded this much of them. Commits wait for one such piece. By default it
     /// depends on the server's version.
     pub piece_bytes: Option<u64>,
+    /// A transaction with this many changes comes as an outline.
+    pub outlined_changes: u64,
     /// Streams that start below this position do not spool.
     suspended_below: Arc<AtomicU64>,
     pub(crate) spare: SpareConnection,
@@ -73,6 +82,7 @@ impl Spooling {
             files,
             max_bytes: MAX_BYTES,
             piece_bytes: None,
+            outlined_changes: OUTLINED_CHANGES,
             suspended_below: Arc::default(),
             spare: SpareConnection::default(),
         }
@@ -109,6 +119,7 @@ struct Transaction {
     /// Where its first change to a row is.
     first_change: Option<u64>,
     declared: Vec<Arc<Relation>>,
+    outline: Outline,
     has_rolled_back: bool,
     /// Until it has, its inserts are of keys that ingest has no record of, and need no preview.
     has_deleted: bool,
@@ -121,8 +132,10 @@ struct Transaction {
 /// A transaction that is being given back.
 struct Committed {
     unchecked: Vec<u32>,
-    begin: Option<Message>,
-    transaction: Transaction,
+    /// What comes before its messages.
+    first: VecDeque<Message>,
+    /// `None` if an outline stands for it.
+    transaction: Option<Transaction>,
     commit: Message,
 }
 
@@ -205,17 +218,18 @@ impl Spool {
     /// The next message of a transaction that has just committed. Its size is added to `batch_bytes`.
     pub fn next_committed(&mut self, batch_bytes: &mut usize) -> Result<Option<Message>> {
         assert!(self.unchecked().is_empty(), "a subtransaction may have been rolled back");
-        while let Some(Committed { begin, transaction, .. }) = &mut self.committed {
-            if begin.is_some() {
-                return Ok(begin.take());
+        while let Some(Committed { first, transaction, .. }) = &mut self.committed {
+            if let Some(message) = first.pop_front() {
+                self.note_delivery(&message);
+                return Ok(Some(message));
             }
-            let Some(bytes) = transaction.messages.pop().map_err(|error| Error::Spool(error.to_string()))?
-            else {
+            let has_rolled_back = transaction.as_ref().is_some_and(|it| it.has_rolled_back);
+            let Some(bytes) = transaction.as_mut().map_or(Ok(None), Transaction::pop)? else {
                 return Ok(self.committed.take().map(|it| it.commit));
             };
             let len = bytes.len();
             // Postgres does not say which subtransaction a marker is of. Ours have none.
-            if !(transaction.has_rolled_back && bytes.starts_with(b"M"))
+            if !(has_rolled_back && bytes.starts_with(b"M"))
                 && let Some(message) = self.deliver(bytes)?
             {
                 *batch_bytes += len;
@@ -226,15 +240,17 @@ impl Spool {
     }
 
     fn deliver(&mut self, bytes: Bytes) -> Result<Option<Message>> {
-        let message = parse_message(bytes)?;
-        if let Some(Message::Relation(relation)) = &message {
+        Ok(parse_message(bytes)?.inspect(|message| self.note_delivery(message)))
+    }
+
+    fn note_delivery(&mut self, message: &Message) {
+        if let Message::Relation(relation) = message {
             // Its older declaration would come last, and Postgres would not repeat this one.
             let is_outdated = |it: &Arc<Relation>| it.oid == relation.oid && it != relation;
             for transaction in self.open.values_mut().filter(|it| it.declared.iter().any(is_outdated)) {
                 transaction.lose(format!("{} changed while it was open", relation.name), &self.options);
             }
         }
-        Ok(message)
     }
 
     fn begin_piece(&mut self, xid: u32, is_first: bool) -> Result<()> {
@@ -262,7 +278,7 @@ impl Spool {
     fn commit(&mut self, xid: u32, mut bytes: Bytes) -> Result<()> {
         let _flags = bytes.try_get_u8()?;
         let (commit_lsn, end_lsn) = (Lsn(bytes.try_get_u64()?), Lsn(bytes.try_get_u64()?));
-        let begin = Some(Message::Begin { commit_lsn, committed_at: pgoutput::time(&mut bytes)?, xid });
+        let begin = Message::Begin { commit_lsn, committed_at: pgoutput::time(&mut bytes)?, xid };
         let lost = |why: &str| Err(Error::Spool(format!("transaction {xid}: {why}")));
         let Some(transaction) = self.open.remove(&xid) else { return lost("no piece of it came") };
         if let Some(why) = &transaction.lost {
@@ -282,7 +298,13 @@ impl Spool {
         let unchecked = transaction.starts.iter().map(|&(id, _)| id).filter(|&id| id != xid).collect();
         let commit = Message::Commit { commit_lsn, end_lsn };
         transaction.has_committed.store(true, Ordering::Relaxed);
-        self.committed = Some(Committed { unchecked, begin, transaction, commit });
+        let is_huge = transaction.outline.changes() >= self.options.outlined_changes
+            || transaction.messages.len() >= OUTLINED_BYTES;
+        let (mut first, mut transaction) = (VecDeque::from([begin]), Some(transaction));
+        if let Some(huge) = transaction.take_if(|it| is_huge && it.outline.stands_for_the_whole()) {
+            first.extend(huge.into_outline(self.options.suspended_below.clone(), end_lsn));
+        }
+        self.committed = Some(Committed { unchecked, first, transaction, commit });
         Ok(())
     }
 }
@@ -297,6 +319,7 @@ impl Transaction {
             starts: Vec::new(),
             first_change: None,
             declared: Vec::new(),
+            outline: Outline::default(),
             has_rolled_back: false,
             has_deleted: false,
             lost: None,
@@ -316,12 +339,16 @@ impl Transaction {
         match tag {
             b'R' => {
                 let relation = Arc::new(pgoutput::relation(bytes.clone())?);
+                self.outline.declare(place, &relation);
                 if !self.declared.contains(&relation) {
                     self.declared.push(relation);
                 }
             }
             b'M' => {}
             _ => _ = self.first_change.get_or_insert(place),
+        }
+        if tag != b'R' {
+            self.outline.add(place, tag, &bytes)?;
         }
         self.has_deleted |= matches!(tag, b'D' | b'T');
         if self.starts.last().is_none_or(|&(highest, _)| precedes(highest, subtransaction)) {
@@ -340,10 +367,40 @@ impl Transaction {
         let kept = self.starts.partition_point(|&(id, _)| precedes(id, subtransaction));
         let Some(&(_, place)) = self.starts.get(kept) else { return };
         self.starts.truncate(kept);
+        self.outline.truncate(place);
         self.first_change.take_if(|first| *first >= place);
         if let Err(error) = self.messages.truncate(place) {
             self.lose(error.to_string(), options);
         }
+    }
+
+    fn pop(&mut self) -> Result<Option<Bytes>> {
+        self.messages.pop().map_err(|error| Error::Spool(error.to_string()))
+    }
+
+    /// Its declarations, and then the message that stands for its changes. If those cannot be read, streams do without a spool until
+    /// they have passed its `end`.
+    fn into_outline(mut self, suspended_below: Arc<AtomicU64>, end: Lsn) -> impl Iterator<Item = Message> {
+        let (declarations, tables, few) = std::mem::take(&mut self.outline).finish();
+        let batches = std::iter::from_fn(move || {
+            let batch =
+                self.pop_changes().inspect_err(|_| _ = suspended_below.fetch_max(end.0, Ordering::Relaxed));
+            Some(batch.map_err(Into::into)).filter(|batch| !batch.as_ref().is_ok_and(Vec::is_empty))
+        });
+        declarations.into_iter().map(Message::Relation).chain([Message::spooled(tables, few, batches)])
+    }
+
+    fn pop_changes(&mut self) -> Result<Vec<Message>> {
+        let (mut changes, mut len) = (Vec::new(), 0);
+        while len < BATCH_BYTES
+            && let Some(bytes) = self.pop()?
+        {
+            if !bytes.starts_with(b"R") {
+                len += bytes.len();
+                changes.extend(parse_message(bytes)?);
+            }
+        }
+        Ok(changes)
     }
 
     /// That matters only if it commits.

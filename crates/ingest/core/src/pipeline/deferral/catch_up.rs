@@ -1,0 +1,96 @@
+//! Decides when the stream stops, so that deferred tables catch up with it and their readers get a checkpoint.
+//!
+//! A checkpoint has every table at one commit. So under a job that never pauses, somebody has to wait. Each stop has a limit, which grows with the time
+//! for which those readers have waited.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bucketsync_row_index::TableId;
+use tokio::time::Instant;
+
+/// The limit is this, or this fraction of the readers' wait if that is more. It passes 2 s after a minute.
+const LEAST_LIMIT: Duration = Duration::from_millis(500);
+const WAIT_DIVISOR: u32 = 30;
+/// The stream runs for this long, and for this many times as long as its last stop, before the next.
+const LEAST_RUN: Duration = Duration::from_millis(500);
+const RUNS_PER_STOP: u32 = 3;
+/// A session aims only at the newest checkpoint. So a table is not held again until its readers have had this long to wake.
+const SERVING: Duration = Duration::from_millis(300);
+
+#[derive(Default)]
+pub struct CatchUp {
+    stop: Option<Stop>,
+    not_before: Option<Instant>,
+    /// When each table that has just been released may be held again.
+    serving: BTreeMap<TableId, Instant>,
+}
+
+enum Stop {
+    Limited { since: Instant, until: Instant },
+    Unlimited,
+}
+
+impl CatchUp {
+    pub fn is_under_way(&self, now: Instant) -> bool {
+        matches!(self.stop, Some(Stop::Unlimited))
+            || matches!(self.stop, Some(Stop::Limited { until, .. }) if now < until)
+    }
+
+    /// Stops the stream if the work that is left, which should take `needed`, fits the limit.
+    pub fn consider(&mut self, now: Instant, held_since: Instant, needed: Duration) {
+        let limit = LEAST_LIMIT.max((now - held_since) / WAIT_DIVISOR);
+        let is_due = self.not_before.is_none_or(|it| it <= now) && held_since + LEAST_RUN <= now;
+        if self.stop.is_none() && is_due && needed <= limit {
+            self.stop = Some(Stop::Limited { since: now, until: now + limit });
+        }
+    }
+
+    /// Stops it for as long as that takes.
+    pub fn insist(&mut self) {
+        self.stop = Some(Stop::Unlimited);
+    }
+
+    pub fn end(&mut self, now: Instant) {
+        if let Some(Stop::Limited { since, .. }) = self.stop.take() {
+            self.not_before = Some(now + LEAST_RUN.max((now - since) * RUNS_PER_STOP));
+        }
+    }
+
+    pub fn note_release(&mut self, id: TableId, now: Instant) {
+        self.serving.insert(id, now + SERVING);
+    }
+
+    pub fn is_serving(&self, id: TableId, now: Instant) -> bool {
+        self.serving.get(&id).is_some_and(|until| now < *until)
+    }
+
+    pub fn note_time(&mut self, now: Instant) {
+        self.serving.retain(|_, until| now < *until);
+        if matches!(self.stop, Some(Stop::Limited { until, .. }) if until <= now) {
+            self.end(now);
+        }
+    }
+
+    pub fn alarm(&self, now: Instant) -> Option<Instant> {
+        let limit = if let Some(Stop::Limited { until, .. }) = self.stop { Some(until) } else { None };
+        self.serving.values().copied().filter(|until| now < *until).chain(limit).min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stop_is_as_long_as_the_readers_wait_has_earned_and_the_stream_then_runs_for_longer() {
+        let (start, mut catch_up) = (Instant::now(), CatchUp::default());
+        let at = |second| start + Duration::from_secs(second);
+        let mut stops_at = |second| {
+            catch_up.note_time(at(second));
+            catch_up.consider(at(second), start, Duration::from_secs(2));
+            catch_up.is_under_way(at(second))
+        };
+        assert_eq!([59, 60, 61, 62, 67, 68].map(&mut stops_at), [false, true, true, false, false, true]);
+    }
+}

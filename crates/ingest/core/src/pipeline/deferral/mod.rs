@@ -1,0 +1,319 @@
+//! Lets one table fall behind the stream while a bulk job changes it, so that only its own readers wait.
+//!
+//! Such a table is *deferred*, and its readers are held. Its changes then wait in one of two places:
+//!
+//! | Slow work | The changes wait | Until | A new leader |
+//! | --- | --- | --- | --- |
+//! | Reading cold records | In the row index, one for each row | A pass in key order applies them (`passes`) | Goes on |
+//! | Writing out a huge commit | In the source's spool | They are applied or stored in the background (`set_aside`) | Copies the table |
+//!
+//! Each change that is applied late is its row's latest, so a row is never put where it no longer belongs. The hold ends between two commits,
+//! at which no change is waiting. A steady job leaves no such moment, so the stream is stopped to make one (`catch_up`).
+
+mod catch_up;
+mod passes;
+mod set_aside;
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use bucketsync_row_index::{Key, TableId};
+use tokio::time::Instant;
+
+use self::catch_up::CatchUp;
+use self::passes::Passes;
+pub use self::passes::{PassRead, PassStep};
+use self::set_aside::SetAside;
+pub use self::set_aside::{Readers, Turn};
+use super::event::SourceAction;
+use crate::index::overlay::EntryNumber;
+use crate::reconcile::Copies;
+use crate::rows::deferred;
+use crate::rows::layout::{Layout, RowChange};
+use crate::rows::prepare::RowMessage;
+use crate::rows::rules::Rules;
+use crate::stop::Result;
+use crate::table::{RecordOrder, SyncedTable};
+use crate::writer::SourceWriter;
+
+#[derive(Default)]
+pub struct Deferrals {
+    /// Whether the source repeats its changes exactly, and has lasting numbers for its columns.
+    is_possible: bool,
+    tables: BTreeMap<TableId, Lag>,
+    /// Whether each table that has had a bulk change since the last review is read in a way that allows deferring.
+    verdicts: BTreeMap<TableId, bool>,
+    passes: Passes,
+    set_aside: SetAside,
+    catch_up: CatchUp,
+    bytes: Vec<u8>,
+}
+
+/// How far one table is behind.
+struct Lag {
+    since: Instant,
+    /// Whether the row index has had changes of it since then.
+    has_stored: bool,
+    /// The last entry to have stored one, unless a pass that began after that has ended.
+    unread: Option<EntryNumber>,
+    /// How many changes have been deferred, and how many of them have since been applied or replaced, roughly.
+    deferred: u64,
+    done: u64,
+}
+
+/// What is to become of one of the stream's changes.
+#[derive(PartialEq)]
+pub enum Route {
+    Apply,
+    Taken,
+    /// It has to be offered again, after a later event.
+    Later,
+}
+
+impl Deferrals {
+    pub fn new(is_possible: bool) -> Self {
+        Self { is_possible, ..Self::default() }
+    }
+
+    /// Takes up what an earlier session has left.
+    pub fn note_review(&mut self, writer: &mut SourceWriter, rules: &Rules) {
+        self.verdicts.clear();
+        self.passes.forget_layouts();
+        let left = writer.source().tables.deferred().filter(|id| !self.tables.contains_key(id));
+        for id in Vec::from_iter(left) {
+            let (since, unread) = (writer.now.instant, Some(writer.seal()));
+            self.tables.insert(id, Lag { since, has_stored: true, unread, deferred: 0, done: 0 });
+            if writer.source().tables.get(&id).and_then(|it| it.deferral).is_some_and(|it| it.is_spooled) {
+                writer
+                    .void_deferral(id, "the connection to the source ended while a huge commit was applied");
+            }
+        }
+        for &id in self.tables.keys() {
+            if writer.source().tables.get(&id).is_some_and(|it| !is_read_plainly(rules, it)) {
+                writer.void_deferral(id, "a deploy came while a bulk change was applied");
+            }
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.tables.is_empty()
+    }
+
+    /// Whether the stream must begin no transaction.
+    pub fn holds_stream(&self, now: Instant) -> bool {
+        self.catch_up.is_under_way(now)
+    }
+
+    /// Whether the stream may be waiting for a deferred table.
+    pub fn delays_stream(&self, now: Instant) -> bool {
+        self.holds_stream(now) || self.set_aside.is_awaited || self.catch_up.alarm(now).is_some()
+    }
+
+    pub fn alarm(&self, now: Instant) -> Option<Instant> {
+        if self.set_aside.has_yielded { Some(now) } else { self.catch_up.alarm(now) }
+    }
+
+    pub fn accept_step(&mut self, step: PassStep) {
+        self.passes.accept(step);
+    }
+
+    /// For `status`.
+    pub fn progress(&self, id: TableId) -> Option<String> {
+        let Lag { deferred, done, .. } = self.tables.get(&id).filter(|it| it.deferred > 0)?;
+        Some(format!("about {} of its {deferred} changes so far are left", deferred.saturating_sub(*done)))
+    }
+
+    /// Whether a bulk change to this table could be deferred now, by its description.
+    pub fn suits(&mut self, writer: &SourceWriter, copies: &Copies, rules: &Rules, id: TableId) -> bool {
+        let Some(table) = writer.source().tables.get(&id).filter(|_| self.is_possible) else { return false };
+        let is_sound = match table.deferral {
+            Some(deferral) => !deferral.is_void,
+            None => table.urgency().is_none() && !copies.is_reading(id) && writer.allows_deferrals(),
+        };
+        is_sound
+            && table.record_order != RecordOrder::Migrating
+            && *self.verdicts.entry(id).or_insert_with(|| is_deferrable(writer, rules, table))
+    }
+
+    /// The same, for changes that have this layout.
+    pub fn may_defer(
+        &mut self,
+        writer: &SourceWriter,
+        copies: &Copies,
+        rules: &Rules,
+        layout: &Layout,
+    ) -> bool {
+        let may_defer = layout.has_unique_key()
+            && layout.is_streamed_exactly
+            && !writer.may_be_replay()
+            && self.suits(writer, copies, rules, layout.table);
+        hint(&layout.may_defer, may_defer);
+        hint(&layout.defers, may_defer && self.tables.get(&layout.table).is_some_and(|it| it.has_stored));
+        may_defer
+    }
+
+    /// Call it for each change of the stream that is slow, and for all unless [`Self::is_idle`].
+    pub fn route(
+        &mut self,
+        writer: &mut SourceWriter,
+        copies: &mut Copies,
+        rules: &Rules,
+        (layout, row): (&Layout, RowMessage),
+        is_slow: bool,
+    ) -> Result<Route> {
+        let (id, now) = (layout.table, writer.now.instant);
+        let is_deferred = self.tables.contains_key(&id);
+        if !is_deferred && !is_slow || !layout.has_key() {
+            return Ok(Route::Apply);
+        } else if is_needless(writer, layout, row) {
+            return Ok(Route::Taken);
+        }
+        let change = layout.change(row.old, row.new)?;
+        if !self.set_aside.overtake(writer, layout, &change) {
+            return Ok(Route::Later);
+        }
+        if is_slow && self.may_defer(writer, copies, rules, layout) && deferred::fits(layout, &change.fields)
+        {
+            if !is_deferred && self.catch_up.is_serving(id, now) {
+                return Ok(Route::Later);
+            }
+            self.begin(writer, id).deferred += 1;
+            self.store(writer, copies, layout, &change);
+            return Ok(Route::Taken);
+        }
+        self.clear_the_way(writer, rules, layout, &change)?;
+        Ok(Route::Apply)
+    }
+
+    /// Holds the table's readers, unless it is deferred already.
+    fn begin(&mut self, writer: &mut SourceWriter, id: TableId) -> &mut Lag {
+        self.tables.entry(id).or_insert_with(|| {
+            writer.source_mut().tables.begin_deferral(id);
+            Lag { since: writer.now.instant, has_stored: false, unread: None, deferred: 0, done: 0 }
+        })
+    }
+
+    /// Puts a change into the row index, in place of any that its row has there. It reads nothing.
+    fn store(&mut self, writer: &mut SourceWriter, copies: &mut Copies, layout: &Layout, change: &RowChange) {
+        change.removed.inspect(|&key| writer.defer(key, deferred::DELETED));
+        if let Some(key) = change.written {
+            self.bytes.clear();
+            deferred::encode(layout, &change.fields, &mut self.bytes);
+            writer.defer(key, &self.bytes);
+        }
+        keys_of(change).for_each(|key| copies.complete(key));
+        let lag = self.tables.get_mut(&layout.table).expect("its readers are held");
+        (lag.has_stored, lag.unread) = (true, Some(writer.open_entry()));
+        self.passes.note_stored();
+        hint(&layout.defers, true);
+    }
+
+    /// Disposes of the stored changes of the rows that this one is about to write.
+    fn clear_the_way(
+        &mut self,
+        writer: &mut SourceWriter,
+        rules: &Rules,
+        layout: &Layout,
+        change: &RowChange,
+    ) -> Result {
+        if self.tables.get(&layout.table).is_some_and(|it| it.has_stored) {
+            // A replay has to supersede all that a lost log may have.
+            let builds_on_them = !layout.holes(&change.fields).is_empty() || writer.may_be_replay();
+            for key in keys_of(change) {
+                match builds_on_them {
+                    true => self.passes.apply(writer, rules, key.deferred().into(), key.into())?,
+                    false => writer.defer(key, &[]),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Does as much of the waiting work as the log has room to spare for.
+    pub fn tend(
+        &mut self,
+        writer: &mut SourceWriter,
+        copies: &mut Copies,
+        mut readers: Readers,
+        actions: &mut Vec<SourceAction>,
+    ) -> Result {
+        let now = writer.now.instant;
+        self.catch_up.note_time(now);
+        self.set_aside.has_yielded = false;
+        if self.is_idle() || !writer.is_reviewed() {
+            return Ok(());
+        }
+        let has_ended_commit = self.apply_set_aside(writer, copies, &mut readers, actions)?;
+        let has_ended_pass = self.passes.advance(writer, readers.rows.rules(), &mut self.tables, actions)?;
+        if !writer.intake().is_within_commit() {
+            self.release(writer);
+        }
+        match self.tables.values().map(|it| it.since).min() {
+            // The stream may have been waiting for this.
+            None => {
+                self.catch_up.end(now);
+                self.set_aside.has_yielded = true;
+            }
+            Some(_) if !writer.allows_deferrals() => self.catch_up.insist(),
+            Some(since) if has_ended_commit || has_ended_pass => {
+                self.catch_up.consider(now, since, self.passes.time_needed() + self.set_aside.time_needed())
+            }
+            Some(_) => {}
+        }
+        // A pass within a transaction would miss most of it, and remove the rows that it is about to insert again.
+        if !writer.intake().is_within_commit() {
+            let ready = self.tables.iter().filter(|(id, _)| !self.set_aside.has(**id));
+            self.passes.begin(writer, ready.filter_map(|(&id, lag)| Some((id, lag.unread?))), actions);
+        }
+        Ok(())
+    }
+
+    /// Ends the holds of the tables that have no change waiting.
+    fn release(&mut self, writer: &mut SourceWriter) {
+        let count = self.tables.len();
+        for (id, _) in self.tables.extract_if(.., |id, lag| lag.unread.is_none() && !self.set_aside.has(*id))
+        {
+            writer.source_mut().tables.end_deferral(id);
+            self.catch_up.note_release(id, writer.now.instant);
+        }
+        if self.tables.len() < count {
+            // The job's next commit may hold them again.
+            writer.seal();
+        }
+    }
+}
+
+fn is_deferrable(writer: &SourceWriter, rules: &Rules, table: &SyncedTable) -> bool {
+    let is_held_whole = |id| table.readers.patterns(id).any(|it| it.is_all());
+    table.description.as_ref().is_some_and(|it| it.identity.key().is_some() && !it.is_key_presumed)
+        && is_read_plainly(rules, table)
+        && !writer.state().configs.active_definitions().into_keys().all(is_held_whole)
+}
+
+/// Whether a row's buckets follow from the row alone. A link that is out of date, a deleted row whose time comes, or a tenant that has
+/// moved meanwhile could put a row in a bucket where it never belonged.
+fn is_read_plainly(rules: &Rules, table: &SyncedTable) -> bool {
+    let mut readers = table.readers.ids().filter_map(|id| rules.definition(id));
+    readers.all(|(_, it)| {
+        let is_of_tenants = it.is_by_tenant() || it.locates_tenants();
+        !it.is_joined() && it.role().is_none() && !it.is_grouped() && !it.reads_clock() && !is_of_tenants
+    })
+}
+
+/// Whether an update changes no value that is read, of a row that is right or has its latest change waiting.
+fn is_needless(writer: &SourceWriter, layout: &Layout, row: RowMessage) -> bool {
+    layout.changes_nothing_needed(row.old, row.new)
+        && !writer.may_be_replay()
+        && writer.source().tables.get(&layout.table).is_some_and(|it| it.urgency().is_none())
+}
+
+fn keys_of(change: &RowChange) -> impl Iterator<Item = Key> + use<> {
+    change.removed.into_iter().chain(change.written)
+}
+
+/// Workers share the hint's cache line.
+fn hint(hint: &AtomicBool, value: bool) {
+    if hint.load(Relaxed) != value {
+        hint.store(value, Relaxed);
+    }
+}
