@@ -308,6 +308,11 @@ impl Writer {
         self.overlay.put(key.deferred(), change);
     }
 
+    /// Reads these records together, for the calls of [`Writer::get`] that follow.
+    pub fn read_ahead(&mut self, keys: &[Key]) -> Result {
+        Ok(self.overlay.read_ahead(keys, self.applied())?)
+    }
+
     pub fn scratch_space(&self) -> &ScratchSpace {
         self.overlay.scratch_space()
     }
