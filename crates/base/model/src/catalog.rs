@@ -41,12 +41,28 @@ pub struct Catalog {
 pub struct Fit {
     /// Nodes change the case of ASCII alone, as under Postgres's collation C.
     pub has_ascii_case: bool,
-    /// Keys tell true from 1, as MongoDB does.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub has_booleans: bool,
+    /// The tags under which the config reads MongoDB, whose keys tell true from 1. It has a bit for each of the config's tags, in the
+    /// order of their names.
+    pub document_tags: u64,
+    /// A JSON member of any other source meets a request as text.
+    pub has_text_members: bool,
 }
 
 impl Fit {
+    pub fn has_booleans(&self) -> bool {
+        self.document_tags != 0
+    }
+
+    /// What a config needs whose sources need these two.
+    #[must_use]
+    pub fn with(self, other: Self) -> Self {
+        Self {
+            has_ascii_case: self.has_ascii_case || other.has_ascii_case,
+            document_tags: self.document_tags | other.document_tags,
+            has_text_members: self.has_text_members || other.has_text_members,
+        }
+    }
+
     pub fn is_none(&self) -> bool {
         *self == Self::default()
     }

@@ -13,13 +13,21 @@ use crate::{Definition, Plan};
 
 impl Plan {
     pub(crate) fn keep_booleans_on_nodes(&mut self) {
+        let of_documents = |it: &Definition| it.selections.iter().any(|it| self.reads_documents(it));
+        let typed = Vec::from_iter(self.definitions.iter().map(of_documents));
+        let typed = Vec::from_iter(self.definitions.iter().zip(typed).map(|(it, is_typed)| is_typed.then_some(it)));
         let of_input = |input: &mut Input| as_key(&mut input.value);
         self.inputs.iter_mut().for_each(of_input);
         for stream in self.streams.values_mut() {
             stream.subscription_inputs.iter_mut().for_each(of_input);
             stream.default_values =
                 stream.subscription_inputs.iter().map(|it| it.evaluate(|_| "{}")).collect();
-            stream.grants.iter_mut().for_each(|it| it.route.keep_booleans(&self.definitions, Stake::True));
+            for grant in &mut stream.grants {
+                grant.route.keep_booleans(&typed, Stake::True);
+                if typed[grant.definition].is_none() {
+                    grant.route.parameters.iter_mut().for_each(untag);
+                }
+            }
         }
     }
 }
@@ -35,9 +43,10 @@ impl Definition {
 }
 
 impl Route {
-    fn keep_booleans(&mut self, definitions: &[Definition], stake: Stake) {
+    /// `definitions` has those that read documents. The keys of the others take true for 1, as their sources do.
+    fn keep_booleans(&mut self, definitions: &[Option<&Definition>], stake: Stake) {
         let lookups = Vec::from_iter(self.steps.iter().map(|step| match step {
-            Step::Lookup { definition, .. } => Some(&definitions[*definition]),
+            Step::Lookup { definition, .. } => definitions[*definition],
             _ => None,
         }));
         let is_a_field = |slot: &Slot| match *slot {
@@ -53,7 +62,9 @@ impl Route {
                     keep_booleans(test);
                     compare_by_types(test, stake, &is_a_field);
                 }),
-                Step::Lookup { key, .. } => key.iter_mut().for_each(as_key),
+                Step::Lookup { definition, key } => {
+                    key.iter_mut().for_each(if definitions[*definition].is_some() { as_key } else { untag })
+                }
                 Step::Each(array) => {
                     keep_booleans(array);
                     *array = tagged(Tag::Nested, array.clone());
@@ -65,8 +76,11 @@ impl Route {
                     .for_each(|it| it.keep_booleans(definitions, stake)),
                 Step::Unless(denials) => {
                     for Denial { arguments, route, probe } in denials {
-                        arguments.iter_mut().chain(probe).for_each(as_key);
+                        arguments.iter_mut().chain(&mut *probe).for_each(as_key);
                         route.keep_booleans(definitions, stake.opposite());
+                        if route.lookups().iter().map(|it| definitions[*it].is_some()).max() == Some(false) {
+                            route.parameters.iter_mut().chain(probe).for_each(untag);
+                        }
                     }
                 }
             }
@@ -74,7 +88,7 @@ impl Route {
     }
 }
 
-/// Whether it is a field, a member of one, or a choice that may give one.
+/// Whether it is a field, a member of one, a number that is computed, or a choice that may give one.
 fn is_uncast(value: &Expr<Field>) -> bool {
     match value {
         Expr::Leaf(field) => matches!(field, Field::Column(_) | Field::Element(_)),
@@ -82,13 +96,17 @@ fn is_uncast(value: &Expr<Field>) -> bool {
             .iter()
             .enumerate()
             .any(|(nth, it)| !function.tests_argument(nth, choices.len()) && is_uncast(it)),
-        Expr::Call(function, _) => function.extraction().is_some_and(|it| !it.as_json),
+        Expr::Call(function, _) => function.computes() || function.extraction().is_some_and(|it| !it.as_json),
         Expr::Literal(_) => false,
     }
 }
 
 fn tagged<Leaf>(tag: Tag, value: Expr<Leaf>) -> Expr<Leaf> {
     Expr::Call(F::Tagged, vec![value, Expr::integer(tag as i64)])
+}
+
+fn untag<Leaf: Clone>(value: &mut Expr<Leaf>) {
+    *value = Expr::Call(F::Untagged, vec![value.clone()]);
 }
 
 fn keep_booleans<Leaf>(value: &mut Expr<Leaf>) {

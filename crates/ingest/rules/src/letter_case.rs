@@ -146,20 +146,18 @@ impl Plan {
         faults
     }
 
-    /// The keys that change the case of a table's name, where that has a letter which the collation C leaves as it is.
+    /// The values that change the case of a table's name, where that has a letter which the collation C leaves as it is.
     /// A name is bound as a constant, which has no collation, so the tenant `é` would get the rows of `É`.
     fn name_faults(&self, tables: &[SourceTable]) -> Vec<Fault> {
         let mut faults = Vec::new();
         for (definition, it) in self.definitions.iter().enumerate() {
             for selection in &it.selections {
-                let matched =
-                    || selection.keys.iter().chain(selection.results()).chain(&selection.expansions);
                 for (case, field) in CASES.into_iter().flat_map(|case| NAMES.map(|field| (case, field))) {
                     let changes_it = |it: &Expr<Field>| {
                         matches!(it, Expr::Call(called, _) if *called == case)
                             && it.any_leaf(|it| *it == field)
                     };
-                    if !matched().any(|it| it.any_part(&changes_it)) {
+                    if !selection.values().any(|it| it.any_part(&changes_it)) {
                         continue;
                     }
                     let mut names =
@@ -174,7 +172,7 @@ impl Plan {
                         message: format!(
                             "the database has the collation C, under which only ASCII has a case, and here other letters of the name `{name}` would change too"
                         ),
-                        fix: "match the name as it is, with no `lower` or `upper`".into(),
+                        fix: "use the name as it is, with no `lower` or `upper`".into(),
                         place: selection.table.place.clone(),
                     };
                     faults.push(Fault { definition, tables: vec![selection.table.clone()], error });

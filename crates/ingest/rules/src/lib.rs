@@ -43,6 +43,7 @@ mod hidden;
 mod joins;
 mod letter_case;
 mod masks;
+mod members;
 mod notes;
 mod plan;
 mod querier;

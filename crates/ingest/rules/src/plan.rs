@@ -243,7 +243,7 @@ pub struct Grant {
     pub priority: u32,
     pub route: Route,
     pub origin: Origin,
-    /// It repeats another, for queries that [sealing](crate::seal) took out of that one's buckets.
+    /// It repeats another, for queries that [sealing](crate::seal) took out of that one's buckets, or that match a [member](crate::members).
     pub is_split_off: bool,
 }
 

@@ -7,7 +7,7 @@ use bucketsync_model::Catalog;
 use crate::compile::{Dialect, Joining, Reading, compile_in_part};
 use crate::expr::{Expr, Function};
 use crate::plan::{Grant, Slot, Step, Stream};
-use crate::selection::{Field, Member, Shape};
+use crate::selection::{Field, Member, Selection, Shape};
 use crate::{Definition, Plan, Revision, Severity, SourceTable};
 
 /// A stored config, beside its current reading.
@@ -164,9 +164,20 @@ impl Plan {
                 && self.marks(definition) != earlier.marks(definition)
             || self.keeps_json_nulls != earlier.keeps_json_nulls
                 && values().any(|it| it.calls(Function::LegacyJsonNulls))
-            || self.fit.has_booleans != earlier.fit.has_booleans && definition.may_match_booleans()
+            || definition.selections.iter().any(|it| self.reads_documents(it) != earlier.reads_documents(it))
+                && definition.may_match_booleans()
+            || (definition.selections.iter())
+                .any(|it| it.matches_a_member() && self.has_text_members(it) != earlier.has_text_members(it))
+            || definition.denies() && self.requested_keys(definition) != earlier.requested_keys(definition)
             || self.changes_case_otherwise(definition, earlier, definition)
                 && read().flat_map(|it| &it.columns).any(|it| it.nuance.has_ascii_case())
+    }
+
+    /// Only JSON is filed otherwise for these.
+    fn requested_keys(&self, definition: &Definition) -> Option<Vec<bool>> {
+        let reads_json = |it: &Selection| !it.expansions.is_empty() || it.keys.iter().any(Expr::extracts_json);
+        let index = self.definitions.iter().position(|it| it.fingerprint == definition.fingerprint)?;
+        definition.selections.iter().any(reads_json).then(|| self.keys_that_only_requests_meet(index))
     }
 
     /// How this plan's definition with that fingerprint has marked its constants. The fingerprint does not show that.

@@ -36,7 +36,7 @@ async fn surprise(
     let request = Request { query, edition, claims };
     let served = Service::new(&copied).serve(&request);
     let case =
-        Case { request, question: Question { exact, least: None }, known: Vec::new(), is_everyday: false };
+        Case { request, question: Question { exact, least: None }, is_everyday: false };
     let (verdict, detail) = verdict(&case, Ok(served), &mut source).await;
     let is_expected = match expected {
         "same" => matches!(verdict, Verdict::Equal | Verdict::EqualAndEmpty),
@@ -78,6 +78,8 @@ async fn a_rare_form_or_a_selected_value_is_as_in_postgres_or_is_refused() {
         int | 0 | '07' >= auth.parameter('n') | without quotes
         text COLLATE "C" | '07' | EXISTS (SELECT 1 FROM t AS o WHERE o.id = t.id AND o.a >= auth.parameter('n')) | AS text
         jsonb | '{"k": 10}' | EXISTS (SELECT 1 FROM t AS o WHERE o.id = t.id AND o.a ->> 'k' > auth.parameter('n')) | AS numeric
+        char(4), doc jsonb | 'ab', '{}' | SELECT id, coalesce(doc ->> 'k', a) AS v FROM t | rtrim
+        char(4), doc jsonb | 'ab', '{}' | SELECT id, coalesce(doc ->> 'k', rtrim(a)) AS v FROM t | same
         float8 | 'Infinity' | a - a IS NULL | same
         bigint | 9007199254740992 | a::float8::numeric = a::numeric | same
         timestamp | '2024-03-04 12:00' | nullif(a, '2024-03-04'::date) = '2024-03-04 14:00:00+02' | compare it with"#;
@@ -137,6 +139,11 @@ async fn a_rare_form_or_a_selected_value_is_as_in_the_source_or_is_refused_on_my
         json | '{"k": null}' | a ->> '$.k' = 0 | same
         json | '{"k": 9007199254740993}' | a ->> '$.k' = 9007199254740992 | same
         int | 0 | auth.parameter('app') -> 'admin' != 'true' | write `->>`
+        json | '{"k": null}' | (a ->> '$.k') + 1 = 1 | same
+        json | '{"k": 1}' | json_extract(a, '$.k') IN auth.parameter('ns') | write `->>`
+        json | '{"k": "a"}' | a ->> '$.k' BETWEEN 0 AND '7' | joined by AND
+        varchar(9) COLLATE utf8mb4_0900_bin, doc json | 'ab ', '{}' | ifnull(a, doc ->> '$.k') = 'ab' | cast each choice
+        date | '2024-03-04' | CAST(a AS date) = CASE WHEN id > 1 THEN a ELSE '2024-3-4' END | 2024-03-06
         time | '09:30' | a IN ('09:30:00', NULL) | leave the NULL out
         datetime(6) | '2024-03-04 12:00:00.000123' | a > '2024-03-04 12:00:00' | timestamp_max_precision"#;
     let (mysql, mut surprises) = (MySql::start().unwrap(), Vec::new());

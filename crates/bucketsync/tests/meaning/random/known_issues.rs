@@ -16,23 +16,16 @@ use crate::service::{Edition, Request, Service};
 pub enum Issue {
     /// On MySQL, an equality of text that grants rows by a claim or another row compares bytes, whatever the collation.
     GrantByBytes,
-    /// Rare forms, of which `rare_forms.txt` lists those that the default seeds draw.
-    RareForm,
 }
 
-pub fn is_rare_form(query: &str) -> bool {
-    include_str!("rare_forms.txt").lines().any(|it| it == query)
-}
-
-/// Describes the difference, which is empty if there is none or the query is refused. The token is `{"sub": "ann", "n": 7, "yes": true}`.
+/// Describes the difference, which is empty if there is none. The token is `{"sub": "ann", "n": 7, "yes": true}`.
 async fn difference<S: Source>(copied: Copied, mut source: S, query: &str, exact: S::Query) -> String {
     let claims = json!({"sub": "ann", "n": 7, "yes": true}).as_object().unwrap().clone();
     let request = Request { query: query.into(), edition: Edition::Three, claims };
     let served = Service::new(&copied).serve(&request);
-    let case =
-        Case { request, question: Question { exact, least: None }, known: Vec::new(), is_everyday: false };
+    let case = Case { request, question: Question { exact, least: None }, is_everyday: false };
     let (verdict, detail) = verdict(&case, Ok(served), &mut source).await;
-    if verdict == Verdict::Refused { String::new() } else { detail }
+    if verdict == Verdict::Refused { "refused".into() } else { detail }
 }
 
 /// A query, or a condition of one, as we and as the source take it.
@@ -113,10 +106,10 @@ fn assert_still_differ(forms: &str, found: &[String]) {
 #[tokio::test]
 async fn a_grant_that_would_miss_another_spelling_is_refused() {
     on_postgres(
-        r#"numeric(10,2) | 7 | a = auth.parameter('n') | none
-        citext | 'Ann' | a = auth.user_id() | none
-        char(5) | 'ann' | a = auth.user_id() | none
-        jsonb | '{"k": 1}' | id::text IN (SELECT o.a ->> 'k' FROM t AS o) | none"#,
+        r#"numeric(10,2) | 7 | a = auth.parameter('n') | refused
+        citext | 'Ann' | a = auth.user_id() | refused
+        char(5) | 'ann' | a = auth.user_id() | refused
+        jsonb | '{"k": 1}' | id::text IN (SELECT o.a ->> 'k' FROM t AS o) | refused"#,
     )
     .await;
 }
@@ -131,17 +124,6 @@ async fn known_issue_a_grant_ignores_the_collation_on_mysql() {
     .await;
 }
 
-#[tokio::test]
-async fn known_issue_rare_forms_differ() {
-    on_postgres(
-        r#"json | '{"k": 7.0}' | a ->> 'k' = auth.parameter('n') | extra 1
-        jsonb | '{"k": 1}' | a ->> 'k' = auth.parameter('yes') | extra 1
-        jsonb | '{"k": "7"}' | a ->> 'k' = auth.parameter('n') | missing 1
-        jsonb | '["07"]' | NOT EXISTS (SELECT 1 FROM t AS o WHERE o.id = t.id AND o.a ->> 0 = auth.parameter('n')) | missing 1"#,
-    )
-    .await;
-}
-
 /// Keys and lookups' results keep no type but a boolean's, so that an app may store an id as a string in one collection.
 #[tokio::test]
 #[ignore = "needs MongoDB"]
@@ -149,39 +131,25 @@ async fn known_issue_a_string_matches_the_id_that_it_spells_in_another_document(
     on_mongodb(r#"["65f0000000000000000000a1", {"$oid": "65f0000000000000000000a1"}] | {"$expr": {"$eq": [{"$first": "$a"}, {"$last": "$a"}]}} | a ->> 0 IN (SELECT o.a ->> 1 FROM t AS o) | extra 1"#).await;
 }
 
-/// A quotient is a real, which has about 16 digits.
+#[tokio::test]
+async fn a_member_meets_the_text_of_a_claim() {
+    on_postgres(
+        r#"json | '{"k": 7.0}' | a ->> 'k' = auth.parameter('n') | none
+        jsonb | '{"k": 1}' | a ->> 'k' = auth.parameter('yes') | none
+        jsonb | '{"k": true}' | a ->> 'k' = auth.parameter('yes') | none
+        jsonb | '{"k": "7"}' | a ->> 'k' = auth.parameter('n') | none
+        jsonb | '{"k": 7}' | a ->> 'k' = auth.parameter('n') | none
+        jsonb, b int | '{"k": 7}', 8 | a ->> 'k' = auth.parameter('n') OR b = auth.parameter('n') | none
+        jsonb, b int | '{"k": 8}', 7 | a ->> 'k' = auth.parameter('n') OR b = auth.parameter('n') | none
+        jsonb, b boolean | '{"k": 1}', false | a ->> 'k' = auth.parameter('yes') OR b = auth.parameter('yes') | none
+        jsonb, b int | '{"k": 7}', 1 | b IN (SELECT o.id FROM t AS o WHERE o.a ->> 'k' = auth.parameter('n')) | none
+        jsonb, b int | '{"k": 1}', 1 | b IN (SELECT o.id FROM t AS o WHERE o.a ->> 'k' = auth.parameter('yes')) | none"#,
+    )
+    .await;
+}
+
 #[tokio::test]
 #[ignore = "needs MongoDB"]
-async fn known_issue_a_quotient_of_a_long_decimal_loses_digits_on_mongodb() {
-    on_mongodb(r#"{"$numberDecimal": "20000000000000000001"} | {"$expr": {"$ne": [{"$divide": ["$a", 1]}, "$a"]}} | a / 1 != a | extra 1"#).await;
-}
-
-/// MySQL reads a JSON null as 0 in arithmetic, and takes a date whose month has one digit.
-#[tokio::test]
-#[ignore = "needs MySQL"]
-async fn known_issue_rare_forms_differ_on_mysql() {
-    on_mysql(
-        r#"json | '{"k": null}' | (a ->> '$.k') + 1 = 1 | missing 1
-        date | '2024-03-04' | CAST(a AS date) = CASE WHEN id > 1 THEN a ELSE '2024-3-4' END | missing 1"#,
-    )
-    .await;
-}
-
-/// MySQL gives a member a collation of its own, which takes part in that of a choice.
-#[tokio::test]
-#[ignore = "needs MySQL"]
-async fn known_issue_a_choice_of_two_collations_pads_otherwise_on_mysql() {
-    on_mysql(
-        "varchar(9) COLLATE utf8mb4_0900_bin, doc json | 'ab ', '{}' | ifnull(a, doc ->> '$.k') = 'ab' | extra 1",
-    )
-    .await;
-}
-
-/// Postgres drops the padding when it makes text of the choice.
-#[tokio::test]
-async fn known_issue_a_selected_choice_beside_a_member_keeps_its_padding() {
-    on_postgres(
-        r#"char(4), doc jsonb | 'ab', '{}' | SELECT id, coalesce(doc ->> 'k', a) AS v FROM t | value of row 1 is "ab  ", and in the source ab"#,
-    )
-    .await;
+async fn a_quotient_of_a_long_decimal_keeps_its_digits_on_mongodb() {
+    on_mongodb(r#"{"$numberDecimal": "20000000000000000001"} | {"$expr": {"$ne": [{"$divide": ["$a", 1]}, "$a"]}} | a / 1 != a | none"#).await;
 }

@@ -262,7 +262,6 @@ impl Draw {
         Case {
             request,
             question: Question { exact, least },
-            known: Vec::new(),
             is_everyday: self.is_everyday,
         }
     }

@@ -106,7 +106,6 @@ const DIALECT: Dialect = Dialect {
     membership: "(B != CAST('[]' AS json) AND A MEMBER OF (B))",
     tests: "ifnull(A, B) = C; ifnull(A, B) != C",
     json: "CAST(A AS json)",
-    known: &[],
     everyday_tests: "done; NOT done; done = true; done = 0; done IS NOT TRUE; flag; NOT flag; flag = 0; coalesce(done, false); n = 1; n != 1; n > 2;
         n <= big; n IN (1, 2); n NOT IN (1, 2); n BETWEEN 1 AND 7; n % 2 = 0; (n & 2) != 0; n + 1 > tiny; ifnull(n, 0) < 2; dual_ > 0.25;
         price > 2; price + rate <= 0.3; plain = '7'; plain != '7'; plain IN ('7', '1'); plain NOT IN ('7', '1'); plain <> '';

@@ -119,7 +119,6 @@ const DIALECT: Dialect = Dialect {
     membership: "A = ANY(B)",
     tests: "A ILIKE 'A%'; A NOT ILIKE B",
     json: "A::jsonb",
-    known: &[],
     everyday_tests: "flag; NOT flag; flag = true; flag = false; flag IS NOT TRUE; flag != other; coalesce(flag, false); n = 1; n != 1; n > 2; n <= big;
         n IN (1, 2); n NOT IN (1, 2); n BETWEEN 1 AND 7; n % 2 = 0; (n & 2) != 0; n + 1 > small; coalesce(n, 0) < 2; double > 0.25;
         price::numeric > 2; price + exact <= 0.3; plain = 'a'; plain != 'a'; plain <> ''; plain IN ('a', 'b'); plain NOT IN ('a', 'b');

@@ -63,8 +63,6 @@ pub struct Dialect {
     pub tests: &'static str,
     /// Makes JSON of the text `A`.
     pub json: &'static str,
-    /// Forms that make any query with them a known issue.
-    pub known: &'static [(Issue, &'static str)],
     /// Conditions on one row that apps commonly write. They must be served, alone and in any combination.
     pub everyday_tests: &'static str,
     /// The same for whole queries, or conditions that read claims or other rows. `=>` leads to the source's spelling.
@@ -211,7 +209,6 @@ impl Draw {
         Case {
             request: Request { query, edition: Edition::Three, claims: token() },
             question: Question { exact, least: None },
-            known: Vec::new(),
             is_everyday: true,
         }
     }
@@ -242,12 +239,9 @@ impl Draw {
             2 => Edition::ThreeWithSqliteEngine,
             _ => Edition::Three,
         };
-        let forms = self.dialect.known.iter().filter(|(_, form)| shape != 0 && sql.ours.contains(form));
-        let known = forms.map(|(issue, _)| *issue).collect_vec();
         Case {
             request: Request { query: sql.ours, edition, claims: std::mem::take(&mut self.claims) },
             question: Question { exact: sql.exact, least: self.if_lacking.map(|it| (it, sql.least)) },
-            known,
             is_everyday: shape == 0,
         }
     }

@@ -14,7 +14,7 @@ use itertools::Itertools;
 use serde_json::Value as Json;
 
 use super::WORKERS;
-use super::known_issues::{Issue, is_rare_form};
+use super::known_issues::Issue;
 use crate::copied::Ids;
 use crate::service::{Request, Served, Service};
 
@@ -53,8 +53,6 @@ pub struct Question<Query> {
 pub struct Case<Query> {
     pub request: Request,
     pub question: Question<Query>,
-    /// The known issues of its forms, any of which can explain a difference.
-    pub known: Vec<Issue>,
     /// Whether apps commonly write it, so that it must not be refused.
     pub is_everyday: bool,
 }
@@ -151,11 +149,7 @@ pub async fn verdict<S: Source>(
     if verdict == Verdict::Unanswered && case.is_everyday {
         return (Verdict::Differs, detail);
     }
-    if let Some(issue) = case.known.first().filter(|_| verdict == Verdict::Differs) {
-        return (Verdict::Known(*issue), detail);
-    }
-    let is_listed = verdict == Verdict::Differs && is_rare_form(&case.request.query);
-    (if is_listed { Verdict::Known(Issue::RareForm) } else { verdict }, detail)
+    (verdict, detail)
 }
 
 async fn compare<S: Source>(

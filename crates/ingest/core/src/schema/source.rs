@@ -62,7 +62,7 @@ impl Schemas {
     /// If the sources need different fits, the check of each refuses the queries that would be wrong on it.
     pub fn best_fit(&self, plan: &Plan) -> Fit {
         let fits = self.ask(plan, |_, schema, part| schema.best_fit(part));
-        fits.iter().copied().find(|fit| !fit.is_none()).unwrap_or_default()
+        fits.iter().copied().fold(Fit::default(), Fit::with)
     }
 
     pub fn fitted(&self, plan: Plan) -> Plan {

@@ -157,6 +157,24 @@ fn order(a: &Value, b: &Value, code: Option<&Value>) -> Result<Ordering, Failure
     })
 }
 
+/// For a value that sorts after all numbers and strings: the rank of its type, and bytes that sort as it does within that type.
+pub fn sort_form(value: &Value) -> Result<Option<(u8, Vec<u8>)>, Failure> {
+    let text = Tagged::of(value).map(|it| it.text).or(FarTime::of(value).map(|it| it.text)).unwrap_or_default();
+    let bytes = match class(value) {
+        Class::Null | Class::Number | Class::String => return Ok(None),
+        Class::MinKey | Class::Object | Class::Array => {
+            return Err("a subdocument, an array or a MinKey is put in order; sort by one of its members");
+        }
+        Class::Binary => {
+            let (length, subtype, bytes) = binary(value);
+            [&(length as u32).to_be_bytes()[..], &[subtype], &bytes].concat()
+        }
+        Class::Date => (Time::parse(text)?.micros.cast_unsigned() ^ 1 << 127).to_be_bytes().into(),
+        Class::ObjectId | Class::Boolean | Class::MaxKey => text.into(),
+    };
+    Ok(Some((class(value) as u8, bytes)))
+}
+
 /// A binary's length, subtype and bytes, by which MongoDB sorts it.
 fn binary(value: &Value) -> (usize, u8, Vec<u8>) {
     const UUID: u8 = 4;

@@ -1,6 +1,7 @@
 //! Exact arithmetic, as sources do it on `numeric` and `DECIMAL`. A real stands for the fewest digits that read back as it.
 
 use std::cmp::Ordering;
+use std::num::NonZeroU64;
 
 use bigdecimal::{BigDecimal, RoundingMode, ToPrimitive, Zero};
 use bucketsync_model::{Value, WideNumber};
@@ -10,6 +11,7 @@ use super::{Failure, Function, Outcome};
 
 /// Bounds the time that one operation takes.
 const MAX_DIGITS: usize = 1000;
+const DECIMAL128_DIGITS: NonZeroU64 = NonZeroU64::new(34).unwrap();
 const TOO_LONG: Failure = "a number has over 1,000 digits";
 pub const OVERFLOW: Failure = "the number does not fit in an integer";
 
@@ -48,18 +50,21 @@ pub fn apply(function: Function, a: &Value, b: &Value) -> Outcome<'static> {
                 F::ExactSubtract => $a - $b,
                 F::ExactMultiply => $a * $b,
                 _ if $b.is_zero() => return Ok(Value::Null),
-                F::ExactDivide => $a / $b,
+                F::ExactDivide | F::Quotient => $a / $b,
                 _ => $a % $b,
             }
         };
     }
     if let (&Value::Integer(a), &Value::Integer(b)) = (a, b)
-        && function != F::ExactDivide
+        && !matches!(function, F::ExactDivide | F::Quotient)
         && let Ok(result) = i64::try_from(operate!(i128::from(a), i128::from(b)))
     {
         return Ok(Value::Integer(result));
     }
     Ok(match [number(a)?, number(b)?] {
+        [Number::Finite(a), Number::Finite(b)] if function == F::Quotient => {
+            value(operate!(a, b).with_precision_round(DECIMAL128_DIGITS, RoundingMode::HalfEven))
+        }
         [Number::Finite(a), Number::Finite(b)] => value(operate!(a, b)),
         operands => {
             let [a, b] = operands.map(|it| match it {

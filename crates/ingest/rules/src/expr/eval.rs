@@ -95,6 +95,13 @@ fn call<'a, Leaf>(
         }
         Function::TaggedByShape => arguments[0].eval_at(clock, read).map(bson::by_shape),
         Function::Untagged => arguments[0].eval_at(clock, read).map(Tagged::remove),
+        Function::TextOfElement => Ok(match arguments[0].eval_at(clock, read)? {
+            Value::Null => Value::Null,
+            ref flag if let Some(Tagged { tag: Tag::Boolean, text }) = Tagged::of(flag) => {
+                Value::Text((text == "1").to_string().into())
+            }
+            other => Value::Text(text::of(far::as_text(other))),
+        }),
         Function::ByBsonTypes => {
             let Expr::Call(test, sides) = &arguments[0] else { unreachable!("it wraps a comparison") };
             let sides = [sides[0].eval_at(clock, read)?, sides[1].eval_at(clock, read)?];
@@ -269,6 +276,7 @@ fn apply<'a>(function: Function, a: Value<'a>, b: Option<Value<'a>>, c: Option<V
         | F::Subtract
         | F::Multiply
         | F::Divide
+        | F::Quotient
         | F::Remainder
         | F::Abs
         | F::CastReal
@@ -286,6 +294,10 @@ fn apply<'a>(function: Function, a: Value<'a>, b: Option<Value<'a>>, c: Option<V
         F::Add => scalar::arithmetic(&a, second, i64::checked_add, |a, b| a + b),
         F::Subtract => scalar::arithmetic(&a, second, i64::checked_sub, |a, b| a - b),
         F::Multiply => scalar::arithmetic(&a, second, i64::checked_mul, |a, b| a * b),
+        F::Quotient if WideNumber::of(&a).or(WideNumber::of(second)).is_some() => {
+            decimal::apply(function, &a, second)?
+        }
+        F::Quotient => apply(F::Divide, Value::Real(scalar::as_real(&a)), b, None)?,
         F::Divide if scalar::as_real(second) == 0.0 => Value::Null,
         F::Divide => scalar::arithmetic(&a, second, i64::checked_div, |a, b| a / b),
         F::Remainder => scalar::remainder(&a, second),

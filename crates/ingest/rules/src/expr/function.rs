@@ -153,6 +153,10 @@ functions! {
     /// A value with the tag that its spelling suggests, and a value without its tag.
     TaggedByShape = "tagged_by_shape", Syntax;
     Untagged = "untagged", Syntax;
+    /// The text of an array's element, which may be a boolean with its tag.
+    TextOfElement = "text_of_element", Syntax;
+    /// MongoDB's `/`. It gives a real, unless an operand has more digits than that holds.
+    Quotient = "quotient", Syntax;
     /// A test of two values with their tags, the same test without them, a collation's code, and the result for values that have no order.
     /// Either of the last two may be NULL.
     ByBsonTypes = "by_bson_types", Syntax;
@@ -325,7 +329,7 @@ impl Function {
         use Function::*;
         self.computes()
             || matches!(self, BitAnd | BitOr | ShiftLeft | ShiftRight | CastInteger | CastReal | CastNumeric)
-            || matches!(self, Length | Instr | JsonArrayLength | Round | RoundToEven | DaysBetween)
+            || matches!(self, Length | Instr | JsonArrayLength | Round | RoundToEven | DaysBetween | Quotient)
             || matches!(self, ExactAdd | ExactSubtract | ExactMultiply | ExactDivide | ExactRemainder)
     }
 
@@ -362,7 +366,7 @@ impl Function {
     pub fn knows_stand_ins(self) -> bool {
         use Function::*;
         self.knows_far_times()
-            || matches!(self, Sent | Abs | Number | NumberIfSpelt | Collated | Unsigned | DateMicros)
+            || matches!(self, Sent | Quotient | Abs | Number | NumberIfSpelt | Collated | Unsigned | DateMicros)
             || matches!(self, BitAnd | BitOr | ShiftLeft | ShiftRight)
             || self.rounds()
     }
@@ -373,7 +377,7 @@ impl Function {
         matches!(self, ExactAdd | ExactSubtract | ExactMultiply | ExactDivide | ExactRemainder)
             || matches!(self, Significant | HexOfNumber | Sent | RoundHalfEven | IdOfKey)
             || matches!(self, Round | RoundToEven | Single | Unsigned | Utf8 | DaysBetween)
-            || matches!(self, ByBsonTypes | BsonTruth)
+            || matches!(self, ByBsonTypes | BsonTruth | Quotient)
             || matches!(self, IfComparable | Number | NumberIfSpelt | IsSet | TestedField | WholeField)
             || matches!(self, Collated | CollatedLike | AsciiLower | AsciiUpper | DateMicros | Loosely)
     }

@@ -26,6 +26,7 @@ use std::fmt;
 use std::hash::{Hash, Hasher};
 
 use bucketsync_model::{FarTime, Value};
+pub use bson::sort_form;
 pub use calendar::{Kind, Time};
 pub use clock::{COMMON_SLOT, Clock, LASTING_SLOT, MAX_STRETCHES, TOO_MANY_STRETCHES, check_constant};
 pub use collation::{IcuRules, Tailoring, are_equal_by_default, as_in_older_tables, loose};
@@ -229,6 +230,8 @@ impl<Leaf: fmt::Display> fmt::Display for Expr<Leaf> {
                 | Function::IsSet
                 | Function::ByBsonTypes
                 | Function::Tagged
+                | Function::Untagged
+                | Function::TextOfElement
                 | Function::TaggedByShape,
                 comparison,
             ) => comparison[0].fmt(f),

@@ -2,9 +2,9 @@
 //!
 //! These forms are stored in the row index.
 
-use bucketsync_model::{FarTime, Value, WideNumber};
+use bucketsync_model::{FarTime, Tag, Tagged, Value, WideNumber};
 
-use crate::expr::{Failure, Time, as_text};
+use crate::expr::{Failure, Time, as_text, sort_form};
 use crate::typing::{Origin, Sql, Type};
 
 /// A value's first byte. Descending order inverts all bytes but that of NULL, so these keep clear of both ends.
@@ -32,7 +32,7 @@ const TOO_LONG: Failure = "a number has over 30,000 digits";
 pub enum Sorting {
     /// Numbers by their values, and then text and blobs by their bytes.
     Plain,
-    /// The same for a document's field, where NaN is the least number.
+    /// A document's field with its tag, in MongoDB's order of types. NaN is the least number.
     Field,
     /// Text that spells a number.
     Numeric,
@@ -58,6 +58,11 @@ impl Sorting {
         }
     }
 
+    /// One that also takes the fields which have no order, such as subdocuments.
+    pub fn of_any_field(self) -> Self {
+        if self == Self::Field { Self::Plain } else { self }
+    }
+
     pub fn push(self, out: &mut Vec<u8>, value: &Value, direction: Direction) -> Result<(), Failure> {
         let start = out.len();
         match value {
@@ -69,6 +74,12 @@ impl Sorting {
             Value::Integer(integer) => self.push_number(out, itoa::Buffer::new().format(*integer))?,
             Value::Real(_) => self.push_number(out, &as_text(value.borrowed()).unwrap_or_default())?,
             _ if let Some(WideNumber(digits)) = WideNumber::of(value) => self.push_number(out, digits)?,
+            _ if let Some(Tagged { tag: Tag::Spelt, text }) = Tagged::of(value) => {
+                push_bytes(out, class::TEXT, text.as_bytes())
+            }
+            _ if self == Self::Field && let Some((rank, bytes)) = sort_form(value)? => {
+                push_bytes(out, class::BLOB + rank, &bytes)
+            }
             _ if let Some(far) = FarTime::of(value) => push_far_time(out, far.text)?,
             Value::Blob(bytes) => push_bytes(out, class::BLOB, bytes),
             Value::Text(text) => match self {

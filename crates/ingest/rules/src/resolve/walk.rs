@@ -183,7 +183,7 @@ impl Walk<'_> {
             return Ok(Vec::new());
         }
         let own = Vec::from_iter(values.iter().map(|it| self.eval(it, frame).unwrap_or_default()));
-        let keys = respellings(&own, self.plan.fit.has_booleans, |nth| self.reads_request(&values[nth]))?
+        let keys = respellings(&own, self.plan.fit.has_booleans(), |nth| self.reads_request(&values[nth]))?
             .into_iter()
             .filter_map(|values| {
                 let mut key = String::new();

@@ -13,6 +13,7 @@ use crate::encode::push_string;
 use crate::expr::{Expr, Function, Literal, Stake};
 use crate::letter_case::{CASES, Partner};
 use crate::masks::find_masks;
+use crate::members::is_member;
 use crate::selection::{Field, Member, Selection, Shape, mask};
 use crate::typing::as_synced;
 use crate::{Collation, ColumnType, Plan, StarLimit, notes};
@@ -75,7 +76,10 @@ impl Plan {
                         renamed,
                         limits,
                         selection,
-                        has_booleans: self.fit.has_booleans,
+                        has_booleans: self.reads_documents(selection),
+                        shares_typed_buckets: self.definitions[index].selections.iter().any(|it| self.reads_documents(it)),
+                        has_text_members: self.has_text_members(selection),
+                        requested_keys: self.keys_that_only_requests_meet(index),
                         respells: self.dialect.respells_numbers(),
                         into: &mut bound,
                     };
@@ -115,8 +119,12 @@ pub(super) struct Binder<'a> {
     renamed: &'a [Renamed<'a>],
     limits: &'a [StarLimit],
     pub selection: &'a Selection,
-    /// As in [`Fit`](bucketsync_model::Fit).
+    /// Whether its keys [tell true from 1](crate::booleans), and whether those of any query with the same buckets do.
     has_booleans: bool,
+    shares_typed_buckets: bool,
+    has_text_members: bool,
+    /// As [`Plan::keys_that_only_requests_meet`].
+    requested_keys: Vec<bool>,
     pub respells: bool,
     /// The column that has all of a row's fields, if rows are documents.
     pub document: Option<usize>,
@@ -202,11 +210,16 @@ impl<'a> Binder<'a> {
         }
         let (notes, required) = (self.collation_notes(), self.required_results());
         let mut other_spellings = self.other_spellings(&notes);
+        let shares_typed_buckets = self.shares_typed_buckets;
         // `WHERE bucket.admin` compares no field, so it holds for both true and 1.
-        for (nth, key) in keys.iter().enumerate().filter(|_| self.has_booleans) {
+        for (nth, key) in keys.iter().enumerate().filter(|_| shares_typed_buckets) {
             if let Expr::Literal(Literal(flag @ Value::Integer(0 | 1), is_boolean)) = key {
-                let other = if *is_boolean { flag.clone() } else { Tagged::put(Tag::Boolean, flag.clone()) };
+                let is_tagged = *is_boolean && self.has_booleans;
+                let other = if is_tagged { flag.clone() } else { Tagged::put(Tag::Boolean, flag.clone()) };
                 other_spellings.push((nth, Expr::literal(other)));
+            } else if !self.has_booleans {
+                let key = self.expr(key).expr;
+                other_spellings.extend(self.tester.as_boolean_key(&key).map(|it| (nth, it)));
             }
         }
         let shape = match shape {
@@ -274,10 +287,21 @@ impl<'a> Binder<'a> {
         let matched =
             selection.keys.iter().chain(selection.results()).chain(notes).filter(|_| selection.denies);
         let spelt = matched.enumerate().filter_map(|(nth, value)| {
+            if self.meets_only_requests(value) {
+                return None;
+            }
             let value = self.expr(value).expr;
             Some((nth, self.tester.other_spelling(&value)?))
         });
         spelt.collect()
+    }
+
+    /// Whether it is a denial's key that needs no other spelling, since a node looks for each of the request's.
+    fn meets_only_requests(&self, value: &Expr<Field>) -> bool {
+        let Selection { keys, .. } = self.selection;
+        keys.contains(value)
+            && !self.selection.results().contains(value)
+            && keys.iter().enumerate().all(|(nth, it)| it != value || self.requested_keys.get(nth) == Some(&true))
     }
 
     /// The results of a grant's lookup that are NULL for an absent field, in a form that fails for one.
@@ -285,7 +309,11 @@ impl<'a> Binder<'a> {
         let selection = self.selection;
         let is_grant = self.document.is_some() && !selection.denies && selection.role.is_none();
         let results = selection.results().iter().filter(|it| is_grant && !it.reads_clock());
-        let strict = results.map(|it| Bound { expr: self.strict(it, &|_| true), ..self.expr(it) });
+        // The synced form of a subdocument leaves out its binaries, which are not absent for that.
+        let strict = results.map(|it| {
+            let strict = self.strict(it, &|_| true);
+            Bound { expr: self.tester.key(&strict), ..self.expr(it) }
+        });
         strict.collect()
     }
 
@@ -397,9 +425,19 @@ impl<'a> Binder<'a> {
 
     pub(super) fn condition(&mut self, expr: &Expr<Field>) -> Bound {
         let bound = self.deciding(expr);
-        let expr =
-            if self.has_booleans { self.tester.typed_key(&bound.expr) } else { self.tester.key(&bound.expr) };
+        let is_text = self.has_text_members || self.document.is_none() && self.meets_only_requests(expr);
+        let expr = match self.has_booleans {
+            true => self.tester.typed_key(&bound.expr),
+            false if is_text && is_member(expr) => self.tester.text_key(&bound.expr),
+            false => self.tester.key(&bound.expr),
+        };
         Bound { expr, ..bound }
+    }
+
+    /// A value that documents are put in order by, with its BSON type.
+    pub(super) fn typed(&mut self, expr: &Expr<Field>) -> Bound {
+        let bound = self.deciding(expr);
+        Bound { expr: self.tester.typed_key(&bound.expr), ..bound }
     }
 
     fn array(&mut self, expr: &Expr<Field>) -> Bound {

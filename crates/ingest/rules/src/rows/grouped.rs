@@ -37,7 +37,7 @@ struct BoundTotal {
 impl Binder<'_> {
     pub(super) fn group(&mut self) -> Option<BoundGroup> {
         let grouping = self.selection.grouping.as_ref()?;
-        let by = grouping.by.iter().map(|value| self.sorted(value, Direction::default())).collect();
+        let by = grouping.by.iter().map(|value| self.unordered(value)).collect();
         let mut order = Vec::from_iter(grouping.order().iter().map(|it| {
             // Postgres takes NULL for the greatest value, and the others for the least.
             let usual = it.is_descending == (self.tester.database == Database::Postgres);
@@ -49,7 +49,7 @@ impl Binder<'_> {
             for part in self.key_parts() {
                 let value = self.tester.key(&part);
                 if order.iter().all(|it| it.value.expr != value) {
-                    let sorting = Sorting::of(&self.tester.type_of_value(&part));
+                    let sorting = Sorting::of(&self.tester.type_of_value(&part)).of_any_field();
                     let value = Bound { expr: value, text: "the table's key".into(), in_loop: None };
                     order.push(Sorted { value, sorting, direction: Direction::default() });
                 }
@@ -68,11 +68,15 @@ impl Binder<'_> {
 
     fn sorted(&mut self, value: &Expr<Field>, direction: Direction) -> Sorted {
         let plain = self.expr(value).expr;
-        Sorted {
-            sorting: Sorting::of(&self.tester.type_of_value(&plain)),
-            value: self.condition(value),
-            direction,
-        }
+        let sorting = Sorting::of(&self.tester.type_of_value(&plain));
+        let value = if sorting == Sorting::Field { self.typed(value) } else { self.condition(value) };
+        Sorted { sorting, value, direction }
+    }
+
+    /// A value of which only equality matters.
+    fn unordered(&mut self, value: &Expr<Field>) -> Sorted {
+        let Sorted { sorting, direction, .. } = self.sorted(value, Direction::default());
+        Sorted { sorting: sorting.of_any_field(), value: self.condition(value), direction }
     }
 
     fn total(&mut self, Total { aggregate, value, .. }: &Total<Field>) -> BoundTotal {

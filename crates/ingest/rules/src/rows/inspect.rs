@@ -151,7 +151,7 @@ fn is_new_in_the_table(expr: &Expr<Cell>) -> bool {
     let is_beyond_ascii =
         |it: &Expr<Cell>| matches!(it.as_literal(), Some(Value::Text(it)) if !it.is_ascii());
     matches!(function, F::Loosely | F::NumberIfSpelt | F::DateMicros | F::Number | F::ExactRemainder)
-        || matches!(function, F::Sent | F::Significant | F::HexOfNumber)
+        || matches!(function, F::Quotient | F::Sent | F::Significant | F::HexOfNumber)
         || matches!(function, F::Add | F::Subtract | F::Multiply | F::Divide)
             && arguments.iter().all(may_give_nan)
         || (expr.calls(F::AsciiLower) || expr.calls(F::AsciiUpper)) && expr.any_part(&is_beyond_ascii)

@@ -1,8 +1,10 @@
 //! Gives whatever decides a row, a key, an id or a mask the meaning that it has in the source, by the [table of types](crate::typing).
 
+use bucketsync_model::Tag;
+
 use super::{Bound, Cell};
 use crate::expr::{Expr, Function as F, Stake};
-use crate::typing::{Database, Leaves, Place, Sql, Type};
+use crate::typing::{Database, Leaves, Place, Sql, Type, member_text};
 use crate::{Collation, ColumnType, Nuance, ValueOptions};
 
 pub(super) type Typed<'e, 't> = crate::typing::Typed<'e, 't, Cell>;
@@ -71,6 +73,19 @@ impl<'a> Tester<'a> {
     /// The same in a plan whose keys tell true from 1.
     pub(super) fn typed_key(&self, value: &Expr<Cell>) -> Expr<Cell> {
         Typed::new(value, self).as_typed_key(&tested).map_or_else(|| self.key(value), |it| self.finished(it))
+    }
+
+    /// The same for a [member](crate::members). What MySQL's `json_extract` gives is no text there.
+    pub(super) fn text_key(&self, value: &Expr<Cell>) -> Expr<Cell> {
+        let typed = Typed::new(value, self);
+        let lowered = typed.lowered(Stake::Either, &tested);
+        self.finished(if typed.of.is_quoted { lowered } else { member_text(lowered) })
+    }
+
+    /// What else a SQL source's boolean is filed under, in buckets whose keys tell true from 1.
+    pub(super) fn as_boolean_key(&self, value: &Expr<Cell>) -> Option<Expr<Cell>> {
+        let tagged = || Expr::Call(F::Tagged, vec![self.key(value), Expr::integer(Tag::Boolean as i64)]);
+        (self.type_of_value(value).sql == Sql::Boolean).then(tagged)
     }
 
     /// An array that the query expands.

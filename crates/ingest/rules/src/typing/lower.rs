@@ -278,7 +278,7 @@ fn any_of<Leaf: Clone + PartialEq>(tests: Vec<Expr<Leaf>>) -> Expr<Leaf> {
 }
 
 /// Has each member among a value's choices give the source's text.
-pub(super) fn member_text<Leaf>(value: Expr<Leaf>) -> Expr<Leaf> {
+pub fn member_text<Leaf>(value: Expr<Leaf>) -> Expr<Leaf> {
     match value {
         Expr::Call(function, arguments) if function.extraction().is_some() => as_written(function, arguments),
         Expr::Call(function @ (F::Case | F::Coalesce | F::Nullif), arguments) => {

@@ -45,8 +45,7 @@ fn review(config: &str) -> Vec<(Severity, String)> {
     );
     let found = plan.review(&tables);
     assert_eq!(plan.faults(&tables).len(), found.iter().filter(|it| it.severity == Severity::Error).count());
-    let found = found.into_iter().filter(|it| !it.message.contains("it computes this as SQLite does"));
-    found.map(|it| (it.severity, it.message.split('`').rev().nth(1).unwrap().into())).collect()
+    found.into_iter().map(|it| (it.severity, it.message.split('`').rev().nth(1).unwrap().into())).collect()
 }
 
 #[test]

@@ -118,5 +118,10 @@ fn under_the_collation_c_a_name_may_change_its_case_only_within_ascii() {
             "{key} of {schema}.{table}"
         );
         assert!(plan.case_faults(&tables, false).is_empty());
+        for query in ["SELECT * FROM TABLE WHERE KEY != 'a'", "SELECT id, KEY AS v FROM TABLE"] {
+            let query = query.replace("TABLE", r#""t_%"."jobs%" AS j"#).replace("KEY", key);
+            let faults = Plan::compile(&stream(&query)).unwrap().case_faults(&tables, true);
+            assert_eq!(faults.len(), usize::from(is_refused), "{query}");
+        }
     }
 }

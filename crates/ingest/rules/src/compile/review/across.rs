@@ -10,8 +10,9 @@ use super::super::query::{Query, Term};
 use super::super::report::{Problem, Report, Span};
 use super::Split;
 use super::types::{Sql, Type, Typed, Typing};
+use crate::expr::Function;
 use crate::selection::Field;
-use crate::typing::Origin;
+use crate::typing::{Database, Origin};
 
 pub fn check(Split { query, branches }: &Split, typing: &Typing, report: &mut Report) {
     if !typing.has_several_sources() {
@@ -79,9 +80,11 @@ fn visit<'t>(typed: &Typed<'_, 't>, span: &Span, report: &mut Report) -> Vec<Typ
     let mut all = read.concat();
     all.sort_by_key(|it| it.database);
     all.dedup_by_key(|it| it.database);
+    // MongoDB's true is not 1.
+    let has_documents = all.iter().any(|it| it.database == Database::MongoDb) && typed.function().is_some_and(Function::compares);
     if all.len() > 1
         && stored().nth(1).is_some()
-        && let Some((odd, _)) = stored().find(|(it, _)| !is_written_alike(it.of))
+        && let Some((odd, _)) = stored().find(|(it, _)| !is_written_alike(it.of) || it.of.sql == Sql::Boolean && has_documents)
     {
         let message = format!(
             "this compares {} with a value from another kind of database, which writes it otherwise",

@@ -91,6 +91,14 @@ fn tests_a_zero_date(test: &Typed, stake: Stake, is_nested: bool) -> bool {
 
 fn list(test: &Typed) -> Option<Refusal> {
     let mut items = test.arguments.iter().skip(1);
+    if let Some(sought) = test.arguments.first().map(|it| it.of).filter(|it| !it.is_requested) {
+        // MySQL compares a list of several types as reals.
+        let is_wide = sought.database == Database::MySql && sought.column.is_some_and(|it| it.is_wide_in_mysql());
+        return (is_wide && sought.sql == Sql::Decimal).then_some((
+            "if the request has text here, MySQL rounds every number in this list",
+            "write each `=` by itself, joined by OR",
+        ));
+    }
     let is_word = |it: &Typed| it.constant_text().is_some_and(|it| it.chars().any(char::is_alphabetic));
     let is_collated =
         items.clone().any(is_word) && items.clone().any(|it| it.of.text.inexact_collation().is_some());
@@ -103,6 +111,12 @@ fn list(test: &Typed) -> Option<Refusal> {
 }
 
 fn simple_case(equality: &Typed) -> Option<Refusal> {
+    if equality.arguments.iter().any(|it| it.of.sql == Sql::TimestampText) {
+        return Some((
+            "MySQL makes text of a choice between a time and a constant, and `CASE … WHEN` compares it as that",
+            "write `CASE WHEN a = b`",
+        ));
+    }
     equality.arguments.iter().any(|it| it.of.is_quoted).then_some((
         "MySQL's `CASE … WHEN` compares the text of what `json_extract` gives, with a string's quotes",
         "write `->>`",

@@ -43,6 +43,16 @@ pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>], options: ValueOption
     }
     let read = |nth| if is_choice(&nth) { conversion(&common, &operands[nth], options) } else { Read::AsIs };
     let entry = Entry::of_type(common).reading((0..operands.len()).map(read));
+    // Postgres cuts such a constant to a date, and MySQL makes text of the choice.
+    let is_no_date = |it: &&Operand| {
+        it.text().is_some_and(|text| {
+            text.starts_with(|it| matches!(it, '1'..='8')) && beside_a_constant(&first, &Value::Text(text.into()), Sql::Quoted, options) == Sql::Mixed
+        })
+    };
+    if first.sql == Sql::Date && constants.iter().any(is_no_date) {
+        let flaw = Flaw::of(&first, Harm::OtherValue, "and a constant that is chosen in its place is no plain date", "write it as '2024-03-06'");
+        return Entry { flaw: Some(flaw), ..entry };
+    }
     match entry.needs_types(function) && is_on_a_node(operands) {
         true => Entry::giving(Sql::Mixed),
         false => entry,
@@ -57,6 +67,10 @@ pub fn selected_choice(choice: &Operand) -> Option<Flaw> {
     let (what, fix) = match choice.of {
         of if of.is_quoted => QUOTED,
         of if of.is_of_mysql() && has(|it| it.is_time()) && has(|it| it.is_number()) => MIXED,
+        // Postgres drops the padding if it makes text of the choice.
+        of if of.sql == Sql::Mixed && has(|it| matches!(it, Sql::Padded(_))) && has(|it| !matches!(it, Sql::Padded(_))) => {
+            (MIXED.0, "put the `char` in `rtrim(…)`")
+        }
         _ => return None,
     };
     Some(Flaw::of(&choice.of, Harm::OtherValue, what, fix))
@@ -89,6 +103,8 @@ fn beside<'t>(a: &Type<'t>, b: &Type<'t>) -> Option<Sql<'t>> {
                 Text
             }
         }
+        // MySQL gives a member a collation of its own.
+        (Untyped(Origin::Member), Text) if a.is_of_mysql() && b.text.collation.is_some() => return None,
         (Untyped(_), Text) if b.text.is_exact() => a.sql,
         (Untyped(_), Boolean | Integer | Real | Number) => a.sql,
         (Untyped(Origin::Claim | Origin::Parameter), Date) => Date,
@@ -140,7 +156,7 @@ fn conversion(common: &Type, choice: &Operand, options: ValueOptions) -> Read {
         (Decimal, Numeric(_)) => Read::Exact,
         (Real, Single) => WIDENED,
         // A constant is a real wherever it is needed as one.
-        (Real | Single, Integer | Decimal | Numeric(_)) if choice.constant.is_none() => AS_REAL,
+        (Real | Single, Integer | Decimal | Numeric(_)) if choice.constant.is_none() || choice.of.has_many_digits => AS_REAL,
         (Uuid, Quoted) => choice.text().and_then(respelt_uuid).map_or(Read::AsIs, Read::Respelt),
         // A constant of the first or the last year also stands for an infinity.
         (_, Quoted) if choice.text().is_some_and(|it| it.starts_with("9999") || it.starts_with("0000")) => {

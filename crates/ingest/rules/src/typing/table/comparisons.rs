@@ -90,6 +90,11 @@ pub fn between([value, low, high]: [&Type; 3]) -> Option<Flaw> {
     let is_wide = |it: &Type| {
         it.sql != Sql::Real && it.has_many_digits && it.column.is_none_or(SourceColumn::is_wide_in_mysql)
     };
+    let has = |test: fn(Sql) -> bool| test(low.sql) || test(high.sql);
+    if value.is_of_mysql() && matches!(value.sql, Sql::Untyped(_)) && has(|it| it.is_number()) && has(|it| !it.is_number() && it != Sql::Null) {
+        let message = "one bound is a number, so MySQL reads the other as a number too";
+        return Some(Flaw::new(Harm::Strays, message, "write `>=` and `<=`, joined by AND"));
+    }
     let is_rounded =
         is_wide(value) && (low.sql == Sql::Real && is_wide(high) || is_wide(low) && high.sql == Sql::Real);
     (is_rounded && [value, low, high].iter().any(|it| it.is_of_mysql())).then(|| {
@@ -183,6 +188,11 @@ impl Sides<'_, '_, '_> {
             _ if a.sql.is_number() && b.sql.is_number() => self.numbers(),
             // Whether the source rounds the claim to 32 bits depends on how it is asked.
             (Single, Untyped(Claim | Parameter)) if is_equality => None,
+            // The source would round the claim too.
+            (Real, Untyped(Claim | Parameter)) if self.a.function == Some(F::CastReal) && a.has_many_digits => {
+                self.strays(advice::ROUNDED)
+            }
+            (_, Untyped(Claim | Parameter)) if a.sql.is_number() && self.b.choices.iter().any(|it| it.text().is_some()) => None,
             (_, Untyped(Claim)) if a.sql.is_number() && b.is_subject => self.misses(advice::SUBJECT),
             (_, Untyped(Claim | Parameter)) if a.sql.is_number() => EXACT,
             (Numeric(Some(ours)), Numeric(Some(theirs))) if is_equality && ours == theirs => EXACT,
@@ -376,6 +386,8 @@ impl Sides<'_, '_, '_> {
                     false => reading(Read::NoBoolean, Read::AsIs),
                 }
             }
+            // Only a subject is sure to be a string.
+            (.., true) if a.is_quoted && !b.is_subject => None,
             // JSON and its text agree only on a word.
             _ if a.is_quoted
                 && (b.sql.is_number() || !(is_equality && self.b.text().is_none_or(spelling::is_a_word))) =>
@@ -393,12 +405,13 @@ impl Sides<'_, '_, '_> {
             (Untyped(Member), Untyped(Claim | Parameter), _) if !is_equality => {
                 self.strays(advice::UNTYPED_ORDER)
             }
-            // A node reads a claim as whatever it meets.
+            // The plan's fit has a member meet the claim's text.
             (_, Untyped(Claim | Parameter), _) => EXACT,
             (_, _, true) if b.sql.is_number() && b.is_requested && !is_equality => EXACT,
             (_, _, true) if is_text && !b.text.is_exact() => self.misses(advice::KEEPS_ITS_TYPE),
             // An array's elements have their own types in the source too.
-            (Untyped(Element), Untyped(Element | Member), true) => keeps_its_type(Harm::IsStricter),
+            (Untyped(Element), Untyped(Element), true) => keeps_its_type(Harm::IsStricter),
+            (Untyped(Element), Untyped(Member), true) => keeps_its_type(Harm::Misses),
             (Untyped(Element), _, true) if is_text || b.sql.is_number() => keeps_its_type(Harm::IsStricter),
             (_, _, true) if is_text && b.is_requested => keeps_its_type(Harm::IsStricter),
             (_, _, true) if is_text || b.sql.is_number() => keeps_its_type(Harm::Misses),
@@ -528,6 +541,8 @@ impl Sides<'_, '_, '_> {
             {
                 None
             }
+            // MySQL compares one with text as a time or as text, depending on what else is in the query.
+            (Time, Untyped(_)) if a.is_of_mysql() => None,
             (Date | Time | Timestamp { .. }, Untyped(Origin::Parameter)) if how.is_order() => EXACT,
             (Date | Time | Timestamp { .. }, Untyped(Origin::Claim | Origin::Parameter)) => {
                 self.is_stricter(Harm::IsStricter, (advice::TIME_AS_TEXT, advice::for_time(a.sql)), None)

@@ -46,6 +46,7 @@ fn as_number<'t>(operand: &Operand<'_, 't>) -> Option<(Sql<'t>, Read)> {
         Sql::Single => (Sql::Single, WIDENED),
         Sql::Untyped(Origin::Claim | Origin::Parameter) => (Sql::Number, Read::AsIs),
         // MySQL reads text as a real, and a member is text there.
+        Sql::Untyped(Origin::Member) if operand.of.is_of_mysql() => (Sql::Real, Read::MemberReal),
         Sql::Untyped(_) if operand.of.is_of_mysql() => (Sql::Real, Read::Through(&[F::Number, F::CastReal])),
         Sql::Untyped(_) => (Sql::Number, AS_NUMBER),
         _ => return None,
@@ -85,7 +86,7 @@ fn arithmetic<'t>(function: F, operands: &[Operand<'_, 't>], database: Database)
         _ if operands.iter().any(has_lost_digits) => return None,
         // MongoDB has no division of integers.
         F::Divide if has(Number) && database == Database::MongoDb && !is_on_a_node => {
-            entry(Number).reading([Read::Through(&[F::Number, F::CastReal]), second.clone()])
+            entry(Number).by(F::Quotient)
         }
         F::Remainder if has(Number) && !is_on_a_node => entry(Number).by(F::ExactRemainder),
         _ if has(Number) => entry(Number),
@@ -186,12 +187,22 @@ fn of_one<'t>(function: F, value: &Operand<'_, 't>) -> Option<Entry<'t>> {
     // Nodes keep a value that is already a number as it is.
     let unless_on_a_node = |read| if is_on_a_node { Read::AsIs } else { read };
     Some(match (function, sql) {
+        (_, Decimal) if function != F::CastReal && has_lost_digits(value) => return None,
+        // MySQL rounds each choice by the rule for its own type.
+        (F::CastInteger, Single | Real)
+            if value.of.is_of_mysql() && value.choices.iter().any(|it| it.of.sql == Decimal) =>
+        {
+            return None;
+        }
         (F::Abs, Single) => Entry::of_type(value.of),
         (F::Abs, Decimal) => Entry::giving(Decimal).reading([Read::Exact]),
         (F::Abs, _) => entry(sql),
         (F::CastReal | F::CastNumeric, Sql::Text) => {
             Entry::giving(if function == F::CastReal { Real } else { Decimal })
                 .reading([unless_on_a_node(NON_FINITE)])
+        }
+        (F::CastReal, Integer) if value.of.is_wide => {
+            Entry::of_type(Type { has_many_digits: true, ..Type::new(Real, 0) }).reading([read])
         }
         (F::CastReal, _) => entry(Real),
         // Postgres keeps only the digits that every such real has.

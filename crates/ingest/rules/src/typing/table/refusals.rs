@@ -69,6 +69,7 @@ pub fn for_function(function: F, operands: &[Operand]) -> Flaw {
                     "Postgres drops the bits that `<<` moves out of an integer",
                     "multiply by a power of 2",
                 ),
+                F::CastInteger => plain("MySQL rounds each of these choices by its own type", "cast each choice"),
                 F::Remainder => plain("`%` drops the fraction of a real", "cast it to numeric"),
                 _ => plain("an operator on bits takes only integers", "cast it to integer"),
             };
@@ -162,6 +163,12 @@ pub fn for_comparison(how: Comparison, a: &Operand, b: &Operand, options: ValueO
         (Sql::Numeric(_), _) => ("which queries see as text, so it equals no number", AS_NUMERIC),
         _ if a.of.sql.is_number() && b.of.sql.is_number() => {
             return plain(("MySQL reads this constant as a year from 1970 to 2069", "write all four digits"));
+        }
+        (_, Sql::Untyped(_)) if a.of.sql.is_number() && b.choices.iter().any(|it| it.text().is_some()) => {
+            return plain(("a number is compared with a choice that has text", "write a number without quotes"));
+        }
+        (Sql::Time, Sql::Untyped(_)) if a.of.is_of_mysql() => {
+            ("which MySQL compares with a claim as a time, and queries as text", "write `CAST(COLUMN AS text)`")
         }
         (Sql::Single, Sql::Untyped(_)) => {
             ("which has fewer digits than a request's number", "write `CAST(COLUMN AS double precision)`")

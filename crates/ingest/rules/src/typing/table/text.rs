@@ -6,7 +6,7 @@ use super::super::types::{Case, Database, Origin, Sql, TextRules, Type};
 use super::advice;
 use super::entry::{Entry, Flaw, Harm, Operand, Read};
 use crate::expr::Function as F;
-use crate::source_types::Nuance;
+use crate::source_types::{Collation, Nuance};
 
 pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>]) -> Option<Entry<'t>> {
     let first = &operands[0];
@@ -153,6 +153,11 @@ fn of_texts<'t>(function: F, texts: &[Operand<'_, 't>]) -> Option<Entry<'t>> {
     // Text that is made of another type has the default collation.
     let is_made = |it: &Operand| it.constant.is_none() && !matches!(it.of.sql, Sql::Text | Sql::Untyped(_));
     rules.sorts_by_language |= texts.iter().any(is_made);
+    // What MySQL's `->>` gives has the collation `utf8mb4_bin`, which pads. A column's own prevails.
+    let is_member = |it: &Operand| it.of.is_of_mysql() && it.of.sql == Sql::Untyped(Origin::Member);
+    if function != F::CastText && texts.iter().any(is_member) {
+        rules.collation.get_or_insert(Collation { ignores_padding: true, ..Collation::default() });
+    }
     // Functions of `citext` give plain text.
     if rules.case == Case::Ignored {
         rules.case = Case::Exact;

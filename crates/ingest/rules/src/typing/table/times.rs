@@ -106,6 +106,10 @@ fn ambiguity(function: F, operands: &[Operand]) -> Option<Flaw> {
         let fix = "give them one type, as in `coalesce(a, b)::timestamp AT TIME ZONE …`";
         return Some(Flaw::new(Harm::Fails, "`AT TIME ZONE` is given times with and without a zone", fix));
     }
+    if function == F::CompareTimes && cuts_text_to_a_date(operands) {
+        let message = "MySQL makes text of a choice with a constant, and beside a date drops its time of day";
+        return Some(Flaw::new(Harm::OtherValue, message, "cast both sides to `date`, or neither"));
+    }
     (function == F::CompareTimes && drops_a_time_of_day(operands)).then(|| {
         Flaw::new(
             Harm::OtherValue,
@@ -113,6 +117,11 @@ fn ambiguity(function: F, operands: &[Operand]) -> Option<Flaw> {
             "write a date, or `timestamp '…'`",
         )
     })
+}
+
+fn cuts_text_to_a_date(operands: &[Operand]) -> bool {
+    let has = |sql| operands.iter().any(|it| it.of.sql == sql && it.of.is_of_mysql());
+    has(Sql::TimestampText) && has(Sql::Date)
 }
 
 fn kind(constant: &Operand) -> Option<Kind> {
@@ -139,4 +148,5 @@ pub fn are_instants(sides: [&Operand; 2]) -> bool {
     let cast = Vec::from_iter(sides.iter().flat_map(|it| it.cast_from.as_deref()).cloned());
     sides.iter().all(|it| it.function == Some(F::CastTimestamptz) || it.function.is_none())
         && !drops_a_time_of_day(&cast)
+        && !cuts_text_to_a_date(&cast)
 }
