@@ -153,8 +153,16 @@ async fn groups_are_ranked_and_counted_as_in_the_source_on_mongodb() {
         decimal("20000000000000000001"),
     ];
     let texts = ["a", "A", "ab", "é", "", "7"].map(Bson::from).to_vec();
+    let others = [
+        bson!(f64::NAN),
+        bson!(f64::NEG_INFINITY),
+        bson!(true),
+        bson!(false),
+        DateTime::from_millis(1000).into(),
+        ObjectId::from_bytes([7; 12]).into(),
+    ];
     let fields = [
-        ("mixed", [&numbers[..], &texts, &[bson!(f64::NAN), bson!(f64::NEG_INFINITY)]].concat()),
+        ("mixed", [&numbers[..], &texts, &others].concat()),
         ("number", numbers),
         ("text", texts),
         (

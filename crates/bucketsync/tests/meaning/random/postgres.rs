@@ -65,7 +65,7 @@ const FAMILIES: &[Family] = &[
         constants: "true; false; true; false; 't'; 'false'; NULL",
         forms: "(NOT A); (A AND B); (A OR B); (A IS TRUE); (A = B)",
         measures: "A::integer",
-        borrowed: "(T.n > 1); (T.plain = 'a'); (T.stats ->> 'b')::boolean",
+        borrowed: "(T.n > 1); (T.plain = 'a'); (T.stats ->> 'b')::boolean; T.n::boolean",
         claims: "true; false",
         is_printed: true,
         ..FAMILY
@@ -127,10 +127,13 @@ const DIALECT: Dialect = Dialect {
         level = 'low'; level != 'low'; level IN ('low', 'high'); key = ref; key != 'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11';
         day >= '2024-03-04'; day < due; day = '2024-03-04'; at >= '2024-03-04'; at < '2024-11-30'; at > seen; day + 2 >= due;
         doc ->> 'n' = 'a'; doc ->> 'n' != 'a'; doc ->> 'n' IN ('a', 'ab'); doc ->> 'n' IS NULL; doc -> 'n' IS NOT NULL;
-        (stats ->> 'i')::int > 1; 'a' = ANY(tags); 2 = ANY(list); CASE WHEN flag THEN n ELSE big END > 1",
+        (stats ->> 'i')::int > 1; (stats ->> 'b')::boolean; key::text::uuid = ref; 'a' = ANY(tags); 2 = ANY(list); CASE WHEN flag THEN n ELSE big END > 1",
     everyday_queries: r#"owner = auth.user_id(); n = auth.parameter('org'); key = auth.parameter('key'); day = auth.parameter('day');
         lower(plain) = lower(auth.user_id()); n::text = auth.user_id(); auth.user_id() IN (owner, plain); doc ->> 'n' = auth.user_id();
         owner = auth.user_id() OR flag; owner = auth.user_id() AND NOT flag; auth.user_id() = ANY(tags);
+        owner = auth.uid() => owner = 'ab'; key = auth.parameter('key')::uuid; flag = auth.parameter('admin')::boolean;
+        n = (auth.jwt() -> 'app' ->> 'org')::integer => n = 2; doc ->> 'n' = auth.parameter('admin') => doc ->> 'n' = 'true';
+        stats ->> 'i' IN auth.parameter('orgs') => stats ->> 'i' IN ('1', '2');
         auth.parameter('role') = 'a'; auth.parameter('role') IN ('a', 'b'); auth.parameter('admin') = true; auth.parameter('org') >= 2;
         auth.parameter('admin') OR owner = auth.user_id(); auth.parameter('app') ->> 'role' = 'a' => true;
         n = auth.parameter('app') ->> 'org' => n = 2; n IN auth.parameter('orgs') => n IN (1, 2);

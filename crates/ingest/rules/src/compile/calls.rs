@@ -207,6 +207,9 @@ impl Lowerer<'_, '_, '_> {
         let value = match (name, input, arguments.len()) {
             ("user_id", _, 0) if is_request || input == Some(Document::Claims) => Some(user_id()),
             ("jwt", _, 0) if is_request => Some(document(Document::Claims)),
+            // Supabase's names.
+            ("uid", Some(Document::Claims), 0) => Some(user_id()),
+            ("jwt", Some(Document::Claims), 0) => Some(document(Document::Claims)),
             ("parameters", Some(input), 0) => Some(document(input)),
             ("parameter", Some(input), 1) => {
                 let is_classic = self.context.dialect == Dialect::Classic;

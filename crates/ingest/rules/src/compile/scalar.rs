@@ -237,7 +237,11 @@ impl Lowerer<'_, '_, '_> {
                     }
                     _ => {}
                 }
-                return self.build(function, [value]);
+                let cast = self.build(function, [value])?;
+                return Ok(match (function, cast.as_literal()) {
+                    (Function::CastBoolean, Some(&Value::Integer(flag))) => Expr::boolean(flag == 1),
+                    _ => cast,
+                });
             }
             Sql::Case { operand, conditions, else_result, .. } => {
                 let mut arguments = Vec::new();
@@ -628,10 +632,12 @@ fn cast(data_type: &ast::DataType) -> Checked<Function> {
         "real" | "float" | "float8" | "double precision" => Function::CastReal,
         "numeric" => Function::CastNumeric,
         "blob" => Function::CastBlob,
+        "boolean" | "bool" => Function::CastBoolean,
+        "uuid" => Function::CastUuid,
         _ if let Some(function) = time::cast(data_type) => function,
         other => {
-            let fix = "use text, integer, real, numeric, blob, date, timestamp, timestamptz or interval; UUIDs and JSON \
-                       are text already";
+            let fix = "use text, integer, real, numeric, boolean, uuid, blob, date, timestamp, timestamptz or interval; \
+                       JSON is text already";
             return refuse(format!("cannot cast to `{other}`"), fix);
         }
     })

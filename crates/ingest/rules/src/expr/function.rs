@@ -174,6 +174,8 @@ functions! {
     CastReal = "cast_real", Syntax;
     CastNumeric = "cast_numeric", Syntax;
     CastBlob = "cast_blob", Syntax;
+    CastBoolean = "cast_boolean", Syntax;
+    CastUuid = "cast_uuid", Syntax;
     Now = "now", Syntax;
     ToTimestamp = "to_timestamp", Syntax;
     CastDate = "date", Syntax;
@@ -329,7 +331,7 @@ impl Function {
         use Function::*;
         self.computes()
             || matches!(self, BitAnd | BitOr | ShiftLeft | ShiftRight | CastInteger | CastReal | CastNumeric)
-            || matches!(self, Length | Instr | JsonArrayLength | Round | RoundToEven | DaysBetween | Quotient)
+            || matches!(self, Length | Instr | JsonArrayLength | Round | RoundToEven | DaysBetween | Quotient | CastBoolean)
             || matches!(self, ExactAdd | ExactSubtract | ExactMultiply | ExactDivide | ExactRemainder)
     }
 
@@ -338,7 +340,7 @@ impl Function {
         use Function::*;
         matches!(
             self,
-            CastText | Concat | Upper | Lower | Substring | Replace | Trim | Ltrim | Rtrim | SplitPart
+            CastText | Concat | Upper | Lower | Substring | Replace | Trim | Ltrim | Rtrim | SplitPart | CastUuid
         )
     }
 

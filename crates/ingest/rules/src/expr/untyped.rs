@@ -28,6 +28,21 @@ pub fn parse_exactly(text: &str) -> Outcome<'static> {
     WideNumber::stand_in(text).map_or_else(|| parse_number(text), Ok)
 }
 
+/// Postgres's cast, which takes any start of `true`, `false`, `yes` or `no`.
+pub fn as_boolean(value: &Value) -> Outcome<'static> {
+    const NO_BOOLEAN: Failure = "the value is no boolean";
+    let word = match value {
+        Value::Integer(integer) => return Ok(boolean(*integer != 0)),
+        Value::Text(text) => text.trim_ascii().to_ascii_lowercase(),
+        _ => return Err(NO_BOOLEAN),
+    };
+    let starts = |words: [&str; 4]| words.iter().any(|it| it.starts_with(&word));
+    match (starts(["true", "yes", "on", "1"]), starts(["false", "no", "off", "0"])) {
+        (is_true, is_false) if is_true != is_false => Ok(boolean(is_true)),
+        _ => Err(NO_BOOLEAN),
+    }
+}
+
 /// A flag is set unless it plainly is not.
 pub fn is_set(value: &Value) -> Value<'static> {
     boolean(match value {

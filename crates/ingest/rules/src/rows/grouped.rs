@@ -75,8 +75,8 @@ impl Binder<'_> {
 
     /// A value of which only equality matters.
     fn unordered(&mut self, value: &Expr<Field>) -> Sorted {
-        let Sorted { sorting, direction, .. } = self.sorted(value, Direction::default());
-        Sorted { sorting: sorting.of_any_field(), value: self.condition(value), direction }
+        let sorted @ Sorted { sorting, .. } = self.sorted(value, Direction::default());
+        Sorted { sorting: sorting.of_any_field(), ..sorted }
     }
 
     fn total(&mut self, Total { aggregate, value, .. }: &Total<Field>) -> BoundTotal {

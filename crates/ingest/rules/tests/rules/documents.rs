@@ -45,7 +45,8 @@ fn review(config: &str) -> Vec<(Severity, String)> {
     );
     let found = plan.review(&tables);
     assert_eq!(plan.faults(&tables).len(), found.iter().filter(|it| it.severity == Severity::Error).count());
-    found.into_iter().map(|it| (it.severity, it.message.split('`').rev().nth(1).unwrap().into())).collect()
+    let subject = |message: &str| message.split('`').rev().nth(1).unwrap_or(message).into();
+    found.into_iter().map(|it| (it.severity, subject(&it.message))).collect()
 }
 
 #[test]
@@ -207,7 +208,13 @@ fn an_absent_field_removes_no_mask_that_is_inside_another_function() {
         assert_eq!(value(&strict, "hidden"), Json::Null, "{mask}");
         assert_eq!(value(&listing("meta, body"), "hidden"), Json::Null, "{mask}");
         assert_eq!(value(&listing("private"), "hidden"), shown, "{mask}");
-        assert_eq!(review(&strict), [(Severity::Warning, "private".into())], "{mask}");
+        let mut found = review(&strict);
+        // MongoDB keeps a quotient's fraction, and PowerSync Service does not.
+        if mask.contains('/') {
+            let (severity, message) = found.pop().unwrap();
+            assert!(severity == Severity::Warning && message.contains("it computes this as SQLite does"), "{message}");
+        }
+        assert_eq!(found, [(Severity::Warning, "private".into())], "{mask}");
     }
     let joined =
         stream("SELECT id, upper(ifnull(title, '') || ':' || body) AS a, ifnull(n, 0) + 1 AS b FROM t");

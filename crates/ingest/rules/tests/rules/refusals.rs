@@ -56,7 +56,7 @@ fn sql_that_cannot_be_synced_is_refused() {
         ("SELECT * FROM t WHERE datetime(at, '+1 day') > 1", "datetime", "modifier"),
         ("SELECT * FROM t WHERE a NOT IN '[1, 2'", "a NOT", "not valid JSON"),
         ("SELECT * FROM t WHERE a ->> '$[x'", "a ->>", "path"),
-        ("SELECT * FROM t WHERE a = auth.user_id()::uuid", "auth", "cast"),
+        ("SELECT * FROM t WHERE a = auth.user_id()::inet", "auth", "cast"),
         ("SELECT lenght(a) FROM t", "lenght", "no function"),
         ("SELECT upper(a, b) FROM t", "upper", "number of arguments"),
         ("SELECT * FROM t WHERE a = $1", "$1", "kind of value"),

@@ -38,6 +38,7 @@ pub fn look_up<'t>(function: F, operands: &[Operand<'_, 't>], options: ValueOpti
         }
         F::JsonArrayLength | F::JsonKeys | F::JsonValid => json::entry(function, operands),
         _ if operands.iter().any(|it| it.of.sql == Sql::Unknown) => return of_unknown(function),
+        F::CastBoolean | F::CastUuid => text::parsed(function, &operands[0].of),
         F::Datetime | F::Unixepoch => times::of_sqlite(function, operands),
         _ if function.gives_number() && !matches!(function, F::Length | F::Instr) => {
             numbers::entry(function, operands)

@@ -39,6 +39,8 @@ pub fn for_function(function: F, operands: &[Operand]) -> Flaw {
     let computes = function.gives_number() && !matches!(function, F::Length | F::Instr | F::JsonArrayLength);
     let (of, (what, fix)) = match function {
         _ if let Some(of) = find(&|it| it.of.sql == Sql::Mixed) => (of, MIXED),
+        F::CastBoolean => (operands[0].of, ("which the source does not cast to a boolean", "compare it with a value")),
+        F::CastUuid => (operands[0].of, ("which the source does not cast to a UUID", "compare its text")),
         F::Substring if matches!(operands[1].constant, Some(Value::Integer(..=0))) => {
             return plain(
                 "the source counts this start otherwise",

@@ -77,6 +77,20 @@ pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>]) -> Option<Entry<'t>>
     }
 }
 
+/// Postgres's casts to `boolean` and `uuid`. The other sources lack them, so there they take only a request's values.
+pub fn parsed<'t>(function: F, of: &Type<'t>) -> Option<Entry<'t>> {
+    let gives = if function == F::CastUuid { Sql::Uuid } else { Sql::Boolean };
+    let read = match of.sql {
+        _ if of.database != Database::Postgres => return None,
+        Sql::Untyped(Origin::Member) => Read::MemberText,
+        Sql::Null | Sql::Text | Sql::Padded(_) | Sql::Untyped(_) => Read::AsIs,
+        Sql::Integer if gives == Sql::Boolean => Read::AsIs,
+        sql if sql == gives => Read::AsIs,
+        _ => return None,
+    };
+    Some(Entry::giving(gives).reading([read]))
+}
+
 /// Whether this start and length keep to the date of a timestamp, or to its hours, minutes and seconds. Those are written alike everywhere.
 fn is_within_a_date_or_time(range: &[Operand]) -> bool {
     let [Some(&Value::Integer(start @ 1..=19)), Some(&Value::Integer(length @ 0..=19))] =
