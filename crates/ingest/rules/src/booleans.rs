@@ -15,7 +15,8 @@ impl Plan {
     pub(crate) fn keep_booleans_on_nodes(&mut self) {
         let of_documents = |it: &Definition| it.selections.iter().any(|it| self.reads_documents(it));
         let typed = Vec::from_iter(self.definitions.iter().map(of_documents));
-        let typed = Vec::from_iter(self.definitions.iter().zip(typed).map(|(it, is_typed)| is_typed.then_some(it)));
+        let typed =
+            Vec::from_iter(self.definitions.iter().zip(typed).map(|(it, is_typed)| is_typed.then_some(it)));
         let of_input = |input: &mut Input| as_key(&mut input.value);
         self.inputs.iter_mut().for_each(of_input);
         for stream in self.streams.values_mut() {

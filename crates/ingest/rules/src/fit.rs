@@ -60,7 +60,8 @@ impl Plan {
 
     /// Any tags after the 64th share its bit.
     fn bit_of_tag(&self, selection: &Selection) -> u64 {
-        let earlier = self.selections().map(|it| &it.table.tag.name).filter(|it| **it < selection.table.tag.name);
+        let earlier =
+            self.selections().map(|it| &it.table.tag.name).filter(|it| **it < selection.table.tag.name);
         1 << earlier.unique().count().min(63)
     }
 }

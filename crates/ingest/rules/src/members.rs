@@ -15,7 +15,9 @@ use crate::{Definition, Plan};
 
 /// Whether it is what `->>` gives of a row's JSON, or a choice that may give that.
 pub(crate) fn is_member(value: &Expr<Field>) -> bool {
-    any_choice(value, &|it| extracts_a_value(it).is_some_and(|json| json.any_leaf(|_| true)) && !is_element(it))
+    any_choice(value, &|it| {
+        extracts_a_value(it).is_some_and(|json| json.any_leaf(|_| true)) && !is_element(it)
+    })
 }
 
 /// A row of `json_each` is held as an array of its key and its value.
@@ -41,9 +43,10 @@ fn is_choice(function: F) -> bool {
 fn any_choice<Leaf>(value: &Expr<Leaf>, test: &impl Fn(&Expr<Leaf>) -> bool) -> bool {
     match value {
         Expr::Call(F::Nullif, sides) => any_choice(&sides[0], test),
-        Expr::Call(function, all) if is_choice(*function) => {
-            all.iter().enumerate().any(|(nth, it)| !function.tests_argument(nth, all.len()) && any_choice(it, test))
-        }
+        Expr::Call(function, all) if is_choice(*function) => all
+            .iter()
+            .enumerate()
+            .any(|(nth, it)| !function.tests_argument(nth, all.len()) && any_choice(it, test)),
         _ => test(value),
     }
 }
@@ -83,7 +86,8 @@ impl Plan {
                 repeats.extend(routes.map(|route| Grant { route, is_split_off: true, ..grant.clone() }));
             }
             stream.grants.extend(repeats);
-            stream.default_values = stream.subscription_inputs.iter().map(|it| it.evaluate(|_| "{}")).collect();
+            stream.default_values =
+                stream.subscription_inputs.iter().map(|it| it.evaluate(|_| "{}")).collect();
         }
     }
 
@@ -93,7 +97,8 @@ impl Plan {
             return Vec::new();
         };
         let mut are_requested = vec![true; selection.keys.len()];
-        let mut pending = Vec::from_iter(self.streams.values().flat_map(|it| &it.grants).map(|it| (&it.route, false)));
+        let mut pending =
+            Vec::from_iter(self.streams.values().flat_map(|it| &it.grants).map(|it| (&it.route, false)));
         while let Some((route, is_negated)) = pending.pop() {
             for step in &route.steps {
                 match step {
@@ -102,8 +107,12 @@ impl Plan {
                             *is_requested &= is_negated && is_of_the_request(route, value);
                         }
                     }
-                    Step::Tree(tree) => pending.extend(tree.seeds.iter().chain(&tree.rounds).map(|it| (it, is_negated))),
-                    Step::Unless(denials) => pending.extend(denials.iter().map(|it| (&it.route, !is_negated))),
+                    Step::Tree(tree) => {
+                        pending.extend(tree.seeds.iter().chain(&tree.rounds).map(|it| (it, is_negated)))
+                    }
+                    Step::Unless(denials) => {
+                        pending.extend(denials.iter().map(|it| (&it.route, !is_negated)))
+                    }
                     _ => {}
                 }
             }
@@ -135,7 +144,9 @@ impl Plan {
 fn is_of_the_request(route: &Route, value: &Expr<Slot>) -> bool {
     let is_requested = |slot: &Slot| match *slot {
         Slot::Connection(_) | Slot::Subscription(_) => true,
-        Slot::Produced { step, .. } => matches!(&route.steps[step], Step::Each(array) if is_of_the_request(route, array)),
+        Slot::Produced { step, .. } => {
+            matches!(&route.steps[step], Step::Each(array) if is_of_the_request(route, array))
+        }
         Slot::Argument(_) => false,
     };
     value.any_leaf(|_| true) && !value.any_leaf(|it| !is_requested(it))
@@ -229,13 +240,16 @@ impl Fitter<'_> {
             Expr::Leaf(Slot::Subscription(index)) => {
                 Expr::Leaf(Slot::Subscription(text_of_input(self.subscription_inputs, index)))
             }
-            Expr::Leaf(Slot::Produced { step, .. }) if matches!(products[step], Product::Results(_)) => value.clone(),
+            Expr::Leaf(Slot::Produced { step, .. }) if matches!(products[step], Product::Results(_)) => {
+                value.clone()
+            }
             Expr::Leaf(_) => Expr::Call(F::TextOfElement, vec![value.clone()]),
             Expr::Call(function, ref all) if is_choice(function) => {
-                let each = all.iter().enumerate().map(|(nth, it)| match function.tests_argument(nth, all.len()) {
-                    true => it.clone(),
-                    false => self.as_text(it, products),
-                });
+                let each =
+                    all.iter().enumerate().map(|(nth, it)| match function.tests_argument(nth, all.len()) {
+                        true => it.clone(),
+                        false => self.as_text(it, products),
+                    });
                 Expr::Call(function, each.collect())
             }
             _ => member_text(value.clone()),

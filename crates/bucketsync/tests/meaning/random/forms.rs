@@ -35,8 +35,7 @@ async fn surprise(
     let claims = [("sub".into(), "ann".into()), ("n".into(), 7.into())].into_iter().collect();
     let request = Request { query, edition, claims };
     let served = Service::new(&copied).serve(&request);
-    let case =
-        Case { request, question: Question { exact, least: None }, is_everyday: false };
+    let case = Case { request, question: Question { exact, least: None }, is_everyday: false };
     let (verdict, detail) = verdict(&case, Ok(served), &mut source).await;
     let is_expected = match expected {
         "same" => matches!(verdict, Verdict::Equal | Verdict::EqualAndEmpty),

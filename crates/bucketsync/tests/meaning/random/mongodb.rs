@@ -259,11 +259,7 @@ impl Draw {
             _ => Edition::Three,
         };
         let request = Request { query, edition, claims: std::mem::take(&mut self.claims) };
-        Case {
-            request,
-            question: Question { exact, least },
-            is_everyday: self.is_everyday,
-        }
+        Case { request, question: Question { exact, least }, is_everyday: self.is_everyday }
     }
 
     fn combination(&mut self, grants: bool, depth: u32, leaf: fn(&mut Self, bool) -> Condition) -> Condition {

@@ -159,7 +159,8 @@ fn order(a: &Value, b: &Value, code: Option<&Value>) -> Result<Ordering, Failure
 
 /// For a value that sorts after all numbers and strings: the rank of its type, and bytes that sort as it does within that type.
 pub fn sort_form(value: &Value) -> Result<Option<(u8, Vec<u8>)>, Failure> {
-    let text = Tagged::of(value).map(|it| it.text).or(FarTime::of(value).map(|it| it.text)).unwrap_or_default();
+    let text =
+        Tagged::of(value).map(|it| it.text).or(FarTime::of(value).map(|it| it.text)).unwrap_or_default();
     let bytes = match class(value) {
         Class::Null | Class::Number | Class::String => return Ok(None),
         Class::MinKey | Class::Object | Class::Array => {

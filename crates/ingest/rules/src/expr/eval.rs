@@ -359,7 +359,9 @@ fn apply<'a>(function: Function, a: Value<'a>, b: Option<Value<'a>>, c: Option<V
             _ => a,
         },
         F::CastBoolean => untyped::as_boolean(&a)?,
-        F::CastUuid => Value::Text(untyped::canonical_uuid(&text::of(a)).ok_or("the text is no UUID")?.into()),
+        F::CastUuid => {
+            Value::Text(untyped::canonical_uuid(&text::of(a)).ok_or("the text is no UUID")?.into())
+        }
         F::CastBlob => Value::Blob(text::bytes(a)),
         F::Concat => Value::Text(text::of(a) + text::of(b.unwrap_or_default())),
         F::Upper => Value::Text(text::of(a).to_uppercase().into()),

@@ -331,7 +331,10 @@ impl Function {
         use Function::*;
         self.computes()
             || matches!(self, BitAnd | BitOr | ShiftLeft | ShiftRight | CastInteger | CastReal | CastNumeric)
-            || matches!(self, Length | Instr | JsonArrayLength | Round | RoundToEven | DaysBetween | Quotient | CastBoolean)
+            || matches!(
+                self,
+                Length | Instr | JsonArrayLength | Round | RoundToEven | DaysBetween | Quotient | CastBoolean
+            )
             || matches!(self, ExactAdd | ExactSubtract | ExactMultiply | ExactDivide | ExactRemainder)
     }
 
@@ -340,7 +343,17 @@ impl Function {
         use Function::*;
         matches!(
             self,
-            CastText | Concat | Upper | Lower | Substring | Replace | Trim | Ltrim | Rtrim | SplitPart | CastUuid
+            CastText
+                | Concat
+                | Upper
+                | Lower
+                | Substring
+                | Replace
+                | Trim
+                | Ltrim
+                | Rtrim
+                | SplitPart
+                | CastUuid
         )
     }
 
@@ -368,7 +381,10 @@ impl Function {
     pub fn knows_stand_ins(self) -> bool {
         use Function::*;
         self.knows_far_times()
-            || matches!(self, Sent | Quotient | Abs | Number | NumberIfSpelt | Collated | Unsigned | DateMicros)
+            || matches!(
+                self,
+                Sent | Quotient | Abs | Number | NumberIfSpelt | Collated | Unsigned | DateMicros
+            )
             || matches!(self, BitAnd | BitOr | ShiftLeft | ShiftRight)
             || self.rounds()
     }

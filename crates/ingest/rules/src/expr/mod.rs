@@ -25,8 +25,8 @@ mod untyped;
 use std::fmt;
 use std::hash::{Hash, Hasher};
 
-use bucketsync_model::{FarTime, Value};
 pub use bson::sort_form;
+use bucketsync_model::{FarTime, Value};
 pub use calendar::{Kind, Time};
 pub use clock::{COMMON_SLOT, Clock, LASTING_SLOT, MAX_STRETCHES, TOO_MANY_STRETCHES, check_constant};
 pub use collation::{IcuRules, Tailoring, are_equal_by_default, as_in_older_tables, loose};

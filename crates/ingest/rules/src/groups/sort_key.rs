@@ -77,7 +77,9 @@ impl Sorting {
             _ if let Some(Tagged { tag: Tag::Spelt, text }) = Tagged::of(value) => {
                 push_bytes(out, class::TEXT, text.as_bytes())
             }
-            _ if self == Self::Field && let Some((rank, bytes)) = sort_form(value)? => {
+            _ if self == Self::Field
+                && let Some((rank, bytes)) = sort_form(value)? =>
+            {
                 push_bytes(out, class::BLOB + rank, &bytes)
             }
             _ if let Some(far) = FarTime::of(value) => push_far_time(out, far.text)?,

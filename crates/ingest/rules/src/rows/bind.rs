@@ -301,7 +301,10 @@ impl<'a> Binder<'a> {
         let Selection { keys, .. } = self.selection;
         keys.contains(value)
             && !self.selection.results().contains(value)
-            && keys.iter().enumerate().all(|(nth, it)| it != value || self.requested_keys.get(nth) == Some(&true))
+            && keys
+                .iter()
+                .enumerate()
+                .all(|(nth, it)| it != value || self.requested_keys.get(nth) == Some(&true))
     }
 
     /// The results of a grant's lookup that are NULL for an absent field, in a form that fails for one.

@@ -54,7 +54,9 @@ pub fn of_call(function: F, operands: &[Type], gives: Sql) -> Kinds {
         _ if function.rounds() && first.is_known() => {
             null | if gives == Sql::Integer { INTEGER } else { NUMBER }
         }
-        F::CastInteger | F::CastBoolean | F::BitAnd | F::BitOr | F::ShiftLeft | F::ShiftRight => INTEGER | null,
+        F::CastInteger | F::CastBoolean | F::BitAnd | F::BitOr | F::ShiftLeft | F::ShiftRight => {
+            INTEGER | null
+        }
         F::Instr | F::Length | F::JsonArrayLength => INTEGER | null,
         F::StX | F::StY => REAL | NULL,
         F::Unixepoch => NULL | if gives == Sql::Integer { INTEGER } else { REAL },

@@ -212,7 +212,10 @@ fn an_absent_field_removes_no_mask_that_is_inside_another_function() {
         // MongoDB keeps a quotient's fraction, and PowerSync Service does not.
         if mask.contains('/') {
             let (severity, message) = found.pop().unwrap();
-            assert!(severity == Severity::Warning && message.contains("it computes this as SQLite does"), "{message}");
+            assert!(
+                severity == Severity::Warning && message.contains("it computes this as SQLite does"),
+                "{message}"
+            );
         }
         assert_eq!(found, [(Severity::Warning, "private".into())], "{mask}");
     }

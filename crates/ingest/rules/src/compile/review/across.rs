@@ -81,10 +81,12 @@ fn visit<'t>(typed: &Typed<'_, 't>, span: &Span, report: &mut Report) -> Vec<Typ
     all.sort_by_key(|it| it.database);
     all.dedup_by_key(|it| it.database);
     // MongoDB's true is not 1.
-    let has_documents = all.iter().any(|it| it.database == Database::MongoDb) && typed.function().is_some_and(Function::compares);
+    let has_documents = all.iter().any(|it| it.database == Database::MongoDb)
+        && typed.function().is_some_and(Function::compares);
     if all.len() > 1
         && stored().nth(1).is_some()
-        && let Some((odd, _)) = stored().find(|(it, _)| !is_written_alike(it.of) || it.of.sql == Sql::Boolean && has_documents)
+        && let Some((odd, _)) =
+            stored().find(|(it, _)| !is_written_alike(it.of) || it.of.sql == Sql::Boolean && has_documents)
     {
         let message = format!(
             "this compares {} with a value from another kind of database, which writes it otherwise",

@@ -93,7 +93,8 @@ fn list(test: &Typed) -> Option<Refusal> {
     let mut items = test.arguments.iter().skip(1);
     if let Some(sought) = test.arguments.first().map(|it| it.of).filter(|it| !it.is_requested) {
         // MySQL compares a list of several types as reals.
-        let is_wide = sought.database == Database::MySql && sought.column.is_some_and(|it| it.is_wide_in_mysql());
+        let is_wide =
+            sought.database == Database::MySql && sought.column.is_some_and(|it| it.is_wide_in_mysql());
         return (is_wide && sought.sql == Sql::Decimal).then_some((
             "if the request has text here, MySQL rounds every number in this list",
             "write each `=` by itself, joined by OR",

@@ -68,8 +68,10 @@ pub const TIME_AS_TEXT: &str =
 pub const AS_NUMERIC: &str = "write `CAST(COLUMN AS numeric)`";
 pub const MIXED: Advice =
     ("which the source would convert to one type, and queries do not", "cast each choice to one type");
-pub const ROUNDED: Advice =
-    ("which has lost digits of a `bigint`, while a request's number keeps them", "leave the cast out, or cast both sides");
+pub const ROUNDED: Advice = (
+    "which has lost digits of a `bigint`, while a request's number keeps them",
+    "leave the cast out, or cast both sides",
+);
 pub const TOO_LARGE: Advice =
     ("a constant with over 15 digits loses some", "compare `CAST(… AS text)` with the digits in quotes");
 

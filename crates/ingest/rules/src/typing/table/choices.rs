@@ -46,11 +46,17 @@ pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>], options: ValueOption
     // Postgres cuts such a constant to a date, and MySQL makes text of the choice.
     let is_no_date = |it: &&Operand| {
         it.text().is_some_and(|text| {
-            text.starts_with(|it| matches!(it, '1'..='8')) && beside_a_constant(&first, &Value::Text(text.into()), Sql::Quoted, options) == Sql::Mixed
+            text.starts_with(|it| matches!(it, '1'..='8'))
+                && beside_a_constant(&first, &Value::Text(text.into()), Sql::Quoted, options) == Sql::Mixed
         })
     };
     if first.sql == Sql::Date && constants.iter().any(is_no_date) {
-        let flaw = Flaw::of(&first, Harm::OtherValue, "and a constant that is chosen in its place is no plain date", "write it as '2024-03-06'");
+        let flaw = Flaw::of(
+            &first,
+            Harm::OtherValue,
+            "and a constant that is chosen in its place is no plain date",
+            "write it as '2024-03-06'",
+        );
         return Entry { flaw: Some(flaw), ..entry };
     }
     match entry.needs_types(function) && is_on_a_node(operands) {
@@ -68,7 +74,10 @@ pub fn selected_choice(choice: &Operand) -> Option<Flaw> {
         of if of.is_quoted => QUOTED,
         of if of.is_of_mysql() && has(|it| it.is_time()) && has(|it| it.is_number()) => MIXED,
         // Postgres drops the padding if it makes text of the choice.
-        of if of.sql == Sql::Mixed && has(|it| matches!(it, Sql::Padded(_))) && has(|it| !matches!(it, Sql::Padded(_))) => {
+        of if of.sql == Sql::Mixed
+            && has(|it| matches!(it, Sql::Padded(_)))
+            && has(|it| !matches!(it, Sql::Padded(_))) =>
+        {
             (MIXED.0, "put the `char` in `rtrim(…)`")
         }
         _ => return None,
@@ -156,7 +165,11 @@ fn conversion(common: &Type, choice: &Operand, options: ValueOptions) -> Read {
         (Decimal, Numeric(_)) => Read::Exact,
         (Real, Single) => WIDENED,
         // A constant is a real wherever it is needed as one.
-        (Real | Single, Integer | Decimal | Numeric(_)) if choice.constant.is_none() || choice.of.has_many_digits => AS_REAL,
+        (Real | Single, Integer | Decimal | Numeric(_))
+            if choice.constant.is_none() || choice.of.has_many_digits =>
+        {
+            AS_REAL
+        }
         (Uuid, Quoted) => choice.text().and_then(respelt_uuid).map_or(Read::AsIs, Read::Respelt),
         // A constant of the first or the last year also stands for an infinity.
         (_, Quoted) if choice.text().is_some_and(|it| it.starts_with("9999") || it.starts_with("0000")) => {

@@ -91,7 +91,11 @@ pub fn between([value, low, high]: [&Type; 3]) -> Option<Flaw> {
         it.sql != Sql::Real && it.has_many_digits && it.column.is_none_or(SourceColumn::is_wide_in_mysql)
     };
     let has = |test: fn(Sql) -> bool| test(low.sql) || test(high.sql);
-    if value.is_of_mysql() && matches!(value.sql, Sql::Untyped(_)) && has(|it| it.is_number()) && has(|it| !it.is_number() && it != Sql::Null) {
+    if value.is_of_mysql()
+        && matches!(value.sql, Sql::Untyped(_))
+        && has(|it| it.is_number())
+        && has(|it| !it.is_number() && it != Sql::Null)
+    {
         let message = "one bound is a number, so MySQL reads the other as a number too";
         return Some(Flaw::new(Harm::Strays, message, "write `>=` and `<=`, joined by AND"));
     }
@@ -189,10 +193,16 @@ impl Sides<'_, '_, '_> {
             // Whether the source rounds the claim to 32 bits depends on how it is asked.
             (Single, Untyped(Claim | Parameter)) if is_equality => None,
             // The source would round the claim too.
-            (Real, Untyped(Claim | Parameter)) if self.a.function == Some(F::CastReal) && a.has_many_digits => {
+            (Real, Untyped(Claim | Parameter))
+                if self.a.function == Some(F::CastReal) && a.has_many_digits =>
+            {
                 self.strays(advice::ROUNDED)
             }
-            (_, Untyped(Claim | Parameter)) if a.sql.is_number() && self.b.choices.iter().any(|it| it.text().is_some()) => None,
+            (_, Untyped(Claim | Parameter))
+                if a.sql.is_number() && self.b.choices.iter().any(|it| it.text().is_some()) =>
+            {
+                None
+            }
             (_, Untyped(Claim)) if a.sql.is_number() && b.is_subject => self.misses(advice::SUBJECT),
             (_, Untyped(Claim | Parameter)) if a.sql.is_number() => EXACT,
             (Numeric(Some(ours)), Numeric(Some(theirs))) if is_equality && ours == theirs => EXACT,

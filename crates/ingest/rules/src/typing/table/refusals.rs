@@ -39,7 +39,9 @@ pub fn for_function(function: F, operands: &[Operand]) -> Flaw {
     let computes = function.gives_number() && !matches!(function, F::Length | F::Instr | F::JsonArrayLength);
     let (of, (what, fix)) = match function {
         _ if let Some(of) = find(&|it| it.of.sql == Sql::Mixed) => (of, MIXED),
-        F::CastBoolean => (operands[0].of, ("which the source does not cast to a boolean", "compare it with a value")),
+        F::CastBoolean => {
+            (operands[0].of, ("which the source does not cast to a boolean", "compare it with a value"))
+        }
         F::CastUuid => (operands[0].of, ("which the source does not cast to a UUID", "compare its text")),
         F::Substring if matches!(operands[1].constant, Some(Value::Integer(..=0))) => {
             return plain(
@@ -71,7 +73,9 @@ pub fn for_function(function: F, operands: &[Operand]) -> Flaw {
                     "Postgres drops the bits that `<<` moves out of an integer",
                     "multiply by a power of 2",
                 ),
-                F::CastInteger => plain("MySQL rounds each of these choices by its own type", "cast each choice"),
+                F::CastInteger => {
+                    plain("MySQL rounds each of these choices by its own type", "cast each choice")
+                }
                 F::Remainder => plain("`%` drops the fraction of a real", "cast it to numeric"),
                 _ => plain("an operator on bits takes only integers", "cast it to integer"),
             };
@@ -167,11 +171,15 @@ pub fn for_comparison(how: Comparison, a: &Operand, b: &Operand, options: ValueO
             return plain(("MySQL reads this constant as a year from 1970 to 2069", "write all four digits"));
         }
         (_, Sql::Untyped(_)) if a.of.sql.is_number() && b.choices.iter().any(|it| it.text().is_some()) => {
-            return plain(("a number is compared with a choice that has text", "write a number without quotes"));
+            return plain((
+                "a number is compared with a choice that has text",
+                "write a number without quotes",
+            ));
         }
-        (Sql::Time, Sql::Untyped(_)) if a.of.is_of_mysql() => {
-            ("which MySQL compares with a claim as a time, and queries as text", "write `CAST(COLUMN AS text)`")
-        }
+        (Sql::Time, Sql::Untyped(_)) if a.of.is_of_mysql() => (
+            "which MySQL compares with a claim as a time, and queries as text",
+            "write `CAST(COLUMN AS text)`",
+        ),
         (Sql::Single, Sql::Untyped(_)) => {
             ("which has fewer digits than a request's number", "write `CAST(COLUMN AS double precision)`")
         }
