@@ -110,7 +110,7 @@ fn untag<Leaf: Clone>(value: &mut Expr<Leaf>) {
     *value = Expr::Call(F::Untagged, vec![value.clone()]);
 }
 
-fn keep_booleans<Leaf>(value: &mut Expr<Leaf>) {
+pub(crate) fn keep_booleans<Leaf>(value: &mut Expr<Leaf>) {
     match value {
         Expr::Literal(it) if it.is_boolean() => {
             *value = Expr::literal(Tagged::put(Tag::Boolean, it.0.clone()))

@@ -24,7 +24,7 @@ impl Plan {
         Fit {
             has_ascii_case: has_ascii_case && self.nodes_should_keep_to_ascii(tables),
             document_tags: of_documents.fold(0, |bits, it| bits | self.bit_of_tag(it)),
-            has_text_members: !has_documents && own().any(Selection::matches_a_member),
+            has_text_members: !has_documents && own().any(|it| self.needs_text_members(it)),
         }
     }
 

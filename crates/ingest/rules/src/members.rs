@@ -7,6 +7,7 @@
 use bucketsync_model::{Tag, Value};
 use itertools::Itertools;
 
+use crate::booleans::keep_booleans;
 use crate::expr::{Expr, Function as F};
 use crate::plan::{Denial, Document, Grant, Input, Route, Slot, Step};
 use crate::selection::{Field, Selection};
@@ -57,16 +58,45 @@ impl Selection {
     }
 }
 
-/// Which of a definition's values are a member's text.
+/// How a request's value is to meet one of a row's.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Form {
+    Plain,
+    MemberText,
+    /// An array's true is filed as 1, so a boolean cannot be looked for.
+    Element,
+}
+
+/// The forms of a definition's values.
 #[derive(Default)]
 struct Members {
     /// For each of its bucket's parameters. Queries that share buckets can differ, so this has each distinct list.
-    parameters: Vec<Vec<bool>>,
-    results: Vec<bool>,
+    parameters: Vec<Vec<Form>>,
+    results: Vec<Form>,
     is_of_sql: bool,
 }
 
+impl Input {
+    fn is_text(&self) -> bool {
+        match &self.value {
+            Expr::Call(function, _) if function.makes_text() => true,
+            Expr::Call(_, sides) => sides[..] == [Expr::Leaf(Document::Claims), Expr::text("sub")],
+            _ => false,
+        }
+    }
+}
+
 impl Plan {
+    /// Whether the fit would change anything for this query.
+    pub(crate) fn needs_text_members(&self, selection: &Selection) -> bool {
+        let mut inputs = self.streams.values().flat_map(|it| &it.subscription_inputs).chain(&self.inputs);
+        let mut matched = selection.keys.iter().chain(selection.results());
+        selection.matches_a_member()
+            || !selection.denies
+                && matched.any(|it| matches!(it, Expr::Leaf(Field::Element(_))))
+                && !inputs.all(Input::is_text)
+    }
+
     pub(crate) fn match_members_as_text(&mut self) {
         let members = Vec::from_iter(self.definitions.iter().map(|it| self.members_of(it)));
         for stream in self.streams.values_mut() {
@@ -123,7 +153,11 @@ impl Plan {
     fn members_of(&self, definition: &Definition) -> Members {
         let among = |selection: &Selection, values: &[Expr<Field>]| {
             let has_text = self.has_text_members(selection);
-            Vec::from_iter(values.iter().map(|it| has_text && is_member(it)))
+            Vec::from_iter(values.iter().map(|it| match it {
+                Expr::Leaf(Field::Element(_)) if has_text => Form::Element,
+                _ if has_text && is_member(it) => Form::MemberText,
+                _ => Form::Plain,
+            }))
         };
         let parameters = definition.selections.iter().map(|selection| {
             selection.hops.iter().fold(among(selection, &selection.keys), |parameters, hop| {
@@ -170,20 +204,20 @@ enum Product<'a> {
 }
 
 impl Fitter<'_> {
-    /// `are_members` is for the route's parameters.
-    fn fitted(&mut self, mut route: Route, are_members: &[bool]) -> Route {
+    /// `forms` are those of the route's parameters.
+    fn fitted(&mut self, mut route: Route, forms: &[Form]) -> Route {
         let products = Vec::from_iter(route.steps.iter().map(|step| match step {
             Step::Lookup { definition, .. } => Product::Results(&self.members[*definition]),
             Step::Each(_) => Product::Elements,
             _ => Product::Other,
         }));
-        self.fit_key(&mut route.parameters, are_members, &products);
+        self.fit_key(&mut route.parameters, forms, &products);
         for step in &mut route.steps {
             match step {
                 Step::Require(tests) => tests.iter_mut().for_each(|it| self.fit_test(it, &products)),
                 Step::Lookup { definition, key } => {
-                    let are_members = self.members[*definition].parameters.first();
-                    self.fit_key(key, are_members.map_or(&[], |it| it), &products);
+                    let forms = self.members[*definition].parameters.first();
+                    self.fit_key(key, forms.map_or(&[], |it| it), &products);
                 }
                 Step::Tree(tree) => {
                     for arm in tree.seeds.iter_mut().chain(&mut tree.rounds) {
@@ -197,9 +231,43 @@ impl Fitter<'_> {
         route
     }
 
-    fn fit_key(&mut self, key: &mut [Expr<Slot>], are_members: &[bool], products: &[Product]) {
-        for (value, _) in key.iter_mut().zip(are_members).filter(|(_, is_member)| **is_member) {
-            *value = self.as_text(value, products);
+    fn fit_key(&mut self, key: &mut [Expr<Slot>], forms: &[Form], products: &[Product]) {
+        for (value, form) in key.iter_mut().zip(forms) {
+            match (form, &*value) {
+                (Form::MemberText, _) => *value = self.as_text(value, products),
+                (Form::Element, &Expr::Leaf(Slot::Produced { step, .. }))
+                    if matches!(products[step], Product::Elements) =>
+                {
+                    *value = Expr::Call(F::NoBoolean, vec![value.clone()]);
+                }
+                (Form::Element, &Expr::Leaf(slot)) => *value = Expr::Leaf(self.with_input(slot, no_boolean)),
+                _ => {}
+            }
+        }
+    }
+
+    /// The slot of another input, which is made of the one in this slot. Text needs none.
+    fn with_input(&mut self, slot: Slot, make: fn(Expr<Document>) -> Expr<Document>) -> Slot {
+        let add = |inputs: &mut Vec<Input>, index: usize| {
+            if inputs[index].is_text() {
+                return index;
+            }
+            let made = Input { value: make(inputs[index].value.clone()), is_expanded: false };
+            inputs.iter().position(|it| *it == made).unwrap_or_else(|| {
+                inputs.push(made);
+                inputs.len() - 1
+            })
+        };
+        match slot {
+            Slot::Connection(index) => {
+                let index = add(self.inputs, index);
+                if !self.read_inputs.contains(&index) {
+                    self.read_inputs.push(index);
+                }
+                Slot::Connection(index)
+            }
+            Slot::Subscription(index) => Slot::Subscription(add(self.subscription_inputs, index)),
+            _ => slot,
         }
     }
 
@@ -207,7 +275,7 @@ impl Fitter<'_> {
         let Expr::Call(function, operands) = test else { return };
         let result = |value: &Expr<Slot>| match *value {
             Expr::Leaf(Slot::Produced { step, column }) if let Product::Results(of) = products[step] => {
-                Some((of, of.results.get(column) == Some(&true)))
+                Some((of, of.results.get(column) == Some(&Form::MemberText)))
             }
             _ => None,
         };
@@ -230,15 +298,8 @@ impl Fitter<'_> {
 
     fn as_text(&mut self, value: &Expr<Slot>, products: &[Product]) -> Expr<Slot> {
         match *value {
-            Expr::Leaf(Slot::Connection(index)) => {
-                let index = text_of_input(self.inputs, index);
-                if !self.read_inputs.contains(&index) {
-                    self.read_inputs.push(index);
-                }
-                Expr::Leaf(Slot::Connection(index))
-            }
-            Expr::Leaf(Slot::Subscription(index)) => {
-                Expr::Leaf(Slot::Subscription(text_of_input(self.subscription_inputs, index)))
+            Expr::Leaf(slot @ (Slot::Connection(_) | Slot::Subscription(_))) => {
+                Expr::Leaf(self.with_input(slot, member_text))
             }
             Expr::Leaf(Slot::Produced { step, .. }) if matches!(products[step], Product::Results(_)) => {
                 value.clone()
@@ -256,7 +317,7 @@ impl Fitter<'_> {
         }
     }
 
-    /// Has each array whose elements are read as text tell true from 1. Whatever else reads them gets what it did.
+    /// Has each array whose elements meet a member or an element tell true from 1. Whatever else reads them gets what it did.
     fn keep_booleans_of_elements(&self, route: &mut Route) {
         // The other fit does so for every array.
         if self.has_booleans {
@@ -264,8 +325,8 @@ impl Fitter<'_> {
         }
         for step in 0..route.steps.len() {
             let element = Expr::Leaf(Slot::Produced { step, column: 0 });
-            let text = Expr::Call(F::TextOfElement, vec![element.clone()]);
-            if !own_values(route).any(|value| value.any_part(&|it| *it == text)) {
+            let readers = [F::TextOfElement, F::NoBoolean].map(|it| Expr::Call(it, vec![element.clone()]));
+            if !own_values(route).any(|value| value.any_part(&|it| readers.contains(it))) {
                 continue;
             }
             let Step::Each(array) = &mut route.steps[step] else { continue };
@@ -291,26 +352,14 @@ fn own_values(route: &mut Route) -> impl Iterator<Item = &mut Expr<Slot>> {
 
 fn untag(value: &mut Expr<Slot>, element: &Expr<Slot>) {
     match value {
-        Expr::Call(F::TextOfElement, _) => {}
+        Expr::Call(F::TextOfElement | F::NoBoolean, _) => {}
         Expr::Call(_, arguments) => arguments.iter_mut().for_each(|it| untag(it, element)),
         _ if value == element => *value = Expr::Call(F::Untagged, vec![element.clone()]),
         _ => {}
     }
 }
 
-/// The index of an input that has this one's text.
-fn text_of_input(inputs: &mut Vec<Input>, index: usize) -> usize {
-    let is_text = match &inputs[index].value {
-        Expr::Call(function, _) if function.makes_text() => true,
-        Expr::Call(_, sides) => sides[..] == [Expr::Leaf(Document::Claims), Expr::text("sub")],
-        _ => false,
-    };
-    if is_text {
-        return index;
-    }
-    let text = Input { value: member_text(inputs[index].value.clone()), is_expanded: false };
-    inputs.iter().position(|it| *it == text).unwrap_or_else(|| {
-        inputs.push(text);
-        inputs.len() - 1
-    })
+fn no_boolean(mut value: Expr<Document>) -> Expr<Document> {
+    keep_booleans(&mut value);
+    Expr::Call(F::NoBoolean, vec![value])
 }

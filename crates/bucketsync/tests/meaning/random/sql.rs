@@ -470,6 +470,10 @@ impl Draw {
         self.odd_claims += usize::from(!value.is_null() && !native.contains(&value));
         let [has_numbers, has_texts] = [Json::is_number, Json::is_string].map(|test| native.iter().any(test));
         let source = match &value {
+            // A wide number must be sent as text. Bound as that, MySQL would round it, and take two ids for one.
+            Json::String(text) if !has_texts && text.len() > 15 && text.parse::<u128>().is_ok() => {
+                text.clone()
+            }
             Json::Number(_) if !has_numbers => format!("'{value}'"),
             Json::Bool(_) if has_texts || native.is_empty() => format!("'{value}'"),
             Json::String(text) if has_numbers && (text == "true" || text == "false") => text.clone(),

@@ -216,7 +216,9 @@ fn is_same(ours: &Json, theirs: Option<&str>) -> bool {
     let text = ours.as_str().map_or_else(|| ours.to_string(), str::to_owned);
     let is_near = |a: f64, b: f64| (a - b).abs() <= 1e-6 * a.abs().max(b.abs()) + 1e-12;
     match (theirs, text.parse::<i128>(), theirs.parse::<i128>()) {
-        _ if ours.is_null() => false,
+        // Tablets get a real that is NaN as NULL, and one zero for both.
+        _ if ours.is_null() => theirs == "NaN",
+        ("-0", Ok(0), _) => true,
         _ if text == theirs => true,
         // Tablets get an object or an array without the source's spaces.
         _ if text.starts_with(['{', '[']) => {

@@ -117,7 +117,7 @@ pub enum Form {
     CutQuotient,
     /// A constant whose letters beyond ASCII have changed case.
     CaseOfConstant,
-    /// A list that a request's value is in, or is looked for in. It has become one equality for each item.
+    /// A list that a request's value is looked for in. It has become one equality for each item.
     ListForRequest,
     /// One of the equalities that `CASE value WHEN …` has become.
     SimpleCase,

@@ -311,12 +311,10 @@ impl Lowerer<'_, '_, '_> {
                         self.report.differs(&self.sql.span(&**expr), there, "write `=` or `!=`");
                     }
                     items.insert(0, needle);
-                    let is_requested = |it: &Scalar| it.any_leaf(|it| matches!(it, Term::Document(_)));
-                    let lists_a_request = items.len() > 2 && items[1..].iter().any(is_requested);
-                    let is_requested = is_requested(&items[0]);
+                    let is_requested = items[0].any_leaf(|it| matches!(it, Term::Document(_)));
                     let has_a_column = items[1..].iter().any(|it| it.as_literal().is_none());
                     let found = self.build(Function::InList, items)?;
-                    if is_requested && has_a_column || lists_a_request {
+                    if is_requested && has_a_column {
                         self.note(Form::ListForRequest, &found, expr)?;
                     }
                     return self.opposite_if(*negated, found);

@@ -102,6 +102,12 @@ fn call<'a, Leaf>(
             }
             other => Value::Text(text::of(far::as_text(other))),
         }),
+        Function::NoBoolean => match arguments[0].eval_at(clock, read)? {
+            flag if Tagged::of(&flag).is_some_and(|it| it.tag == Tag::Boolean) => Err(
+                "true or false is looked for in an array, where it would match 1 or 0; cast it to boolean",
+            ),
+            other => Ok(Tagged::remove(other)),
+        },
         Function::ByBsonTypes => {
             let Expr::Call(test, sides) = &arguments[0] else { unreachable!("it wraps a comparison") };
             let sides = [sides[0].eval_at(clock, read)?, sides[1].eval_at(clock, read)?];

@@ -155,6 +155,8 @@ functions! {
     Untagged = "untagged", Syntax;
     /// The text of an array's element, which may be a boolean with its tag.
     TextOfElement = "text_of_element", Syntax;
+    /// Its argument without its tag. It fails for a boolean.
+    NoBoolean = "no_boolean", Syntax;
     /// MongoDB's `/`. It gives a real, unless an operand has more digits than that holds.
     Quotient = "quotient", Syntax;
     /// A test of two values with their tags, the same test without them, a collation's code, and the result for values that have no order.

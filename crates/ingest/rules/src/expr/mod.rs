@@ -36,7 +36,7 @@ pub use interval::Interval;
 pub use scalar::{as_integer, as_real, as_text, compare, exact_integer, is_true, read};
 pub use sent::Sending;
 pub use stake::Stake;
-pub use untyped::{other_spellings, spelt_number};
+pub use untyped::{as_boolean, other_spellings, spelt_number};
 
 /// Why an expression has no value. It never quotes the data.
 pub type Failure = &'static str;
@@ -232,6 +232,7 @@ impl<Leaf: fmt::Display> fmt::Display for Expr<Leaf> {
                 | Function::Tagged
                 | Function::Untagged
                 | Function::TextOfElement
+                | Function::NoBoolean
                 | Function::TaggedByShape,
                 comparison,
             ) => comparison[0].fmt(f),

@@ -94,6 +94,12 @@ pub fn spelt_number(text: &str) -> Option<Value<'static>> {
     parse_exactly(text).ok().or_else(|| Some(Value::Integer(flag()? as i64)))
 }
 
+/// JSON has no number for these, so an issuer must send their text.
+fn non_finite(text: &str) -> Option<Value<'static>> {
+    let real = text.parse::<f64>().ok().filter(|it| !it.is_finite())?;
+    Some(if real.is_nan() { Value::NAN } else { Value::Real(real) })
+}
+
 pub fn canonical_object_id(text: &str) -> Option<String> {
     (text.len() == 24 && text.bytes().all(|it| it.is_ascii_hexdigit())).then(|| text.to_ascii_lowercase())
 }
@@ -122,7 +128,7 @@ pub fn other_spellings(value: &Value) -> Vec<Value<'static>> {
         Value::Text(own) => {
             let id = canonical_uuid(own).or_else(|| canonical_object_id(own));
             let texts = id.into_iter().chain(as_dates(own)).filter(|it| it != own);
-            spelt_number(own).into_iter().chain(texts.map(text)).collect()
+            spelt_number(own).or_else(|| non_finite(own)).into_iter().chain(texts.map(text)).collect()
         }
         _ if is_number(value) => {
             let whole =
@@ -139,6 +145,7 @@ pub fn other_spellings(value: &Value) -> Vec<Value<'static>> {
 fn are_loosely_equal(a: &Value, b: &Value, is_untyped: [bool; 2]) -> Option<bool> {
     let equal = |a: &Value, b: &Value| compare(a, b).is_some_and(|it| it.is_eq());
     Some(match (a, b) {
+        (Value::Text(text), _) if is_untyped[0] && non_finite(text).as_ref() == Some(b) => true,
         (Value::Text(text), number) if is_number(number) && is_untyped[0] => {
             equal(&spelt_number(text)?, number)
         }

@@ -15,6 +15,11 @@ use crate::typing::Database;
 /// What is wrong, and what to write instead.
 type Refusal = (&'static str, &'static str);
 
+const ZERO_DATE: Refusal = (
+    "in a column that is NOT NULL, MySQL takes the zero date for NULL only outside an OR or an `IS TRUE`",
+    "write `= '0000-00-00'`",
+);
+
 pub fn check(Split { query, branches }: &Split, typing: &Typing, report: &mut Report) {
     // What a constant means is not known before the source is.
     let Some(database) = typing.database() else { return };
@@ -50,6 +55,7 @@ pub fn check(Split { query, branches }: &Split, typing: &Typing, report: &mut Re
             )),
             (Form::ListForRequest, Database::Postgres | Database::MySql) => list(&typing.of(value)),
             (Form::SimpleCase, Database::MySql) => simple_case(&typing.of(value)),
+            (Form::TruthTest, Database::MySql) if has_a_zero_null(&typing.of(value)) => Some(ZERO_DATE),
             _ => None,
         };
         if let Some((message, fix)) = refusal {
@@ -58,9 +64,7 @@ pub fn check(Split { query, branches }: &Split, typing: &Typing, report: &mut Re
     }
     for test in branches.iter().flat_map(|it| &it.tests) {
         if tests_a_zero_date(&typing.of(&test.value), Stake::True, branches.len() > 1) {
-            let message =
-                "in a column that is NOT NULL, MySQL takes the zero date for NULL only outside an OR";
-            report.error(Problem::new(test.span.clone(), message, "write `= '0000-00-00'`"));
+            report.error(Problem::new(test.span.clone(), ZERO_DATE.0, ZERO_DATE.1));
         }
         if database == Database::MySql && reads_a_constant_as_json(&typing.of(&test.value)) {
             let message = "MySQL takes a constant beside what `->` gives for a string, and queries for JSON";
@@ -89,17 +93,12 @@ fn tests_a_zero_date(test: &Typed, stake: Stake, is_nested: bool) -> bool {
     each.any(|(nth, it)| tests_a_zero_date(it, stake.of_argument(*function, operands, nth), is_nested))
 }
 
+fn has_a_zero_null(test: &Typed) -> bool {
+    [Stake::True, Stake::False].into_iter().any(|stake| tests_a_zero_date(test, stake, true))
+}
+
 fn list(test: &Typed) -> Option<Refusal> {
     let mut items = test.arguments.iter().skip(1);
-    if let Some(sought) = test.arguments.first().map(|it| it.of).filter(|it| !it.is_requested) {
-        // MySQL compares a list of several types as reals.
-        let is_wide =
-            sought.database == Database::MySql && sought.column.is_some_and(|it| it.is_wide_in_mysql());
-        return (is_wide && sought.sql == Sql::Decimal).then_some((
-            "if the request has text here, MySQL rounds every number in this list",
-            "write each `=` by itself, joined by OR",
-        ));
-    }
     let is_word = |it: &Typed| it.constant_text().is_some_and(|it| it.chars().any(char::is_alphabetic));
     let is_collated =
         items.clone().any(is_word) && items.clone().any(|it| it.of.text.inexact_collation().is_some());

@@ -11,7 +11,7 @@ use super::numbers::{AS_REAL, WIDENED};
 use super::spelling::{
     as_written, is_written_as_array, is_written_as_time, is_written_with_scale, respelt_uuid,
 };
-use crate::expr::{Function as F, Kind};
+use crate::expr::{Function as F, Kind, as_boolean};
 use crate::source_types::ValueOptions;
 
 pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>], options: ValueOptions) -> Entry<'t> {
@@ -43,6 +43,9 @@ pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>], options: ValueOption
     }
     let read = |nth| if is_choice(&nth) { conversion(&common, &operands[nth], options) } else { Read::AsIs };
     let entry = Entry::of_type(common).reading((0..operands.len()).map(read));
+    if let Some(json) = varying.iter().find(|it| it.of.is_quoted).filter(|_| types().count() > 1) {
+        return Entry { flaw: Some(Flaw::of(&json.of, Harm::OtherValue, QUOTED.0, QUOTED.1)), ..entry };
+    }
     // Postgres cuts such a constant to a date, and MySQL makes text of the choice.
     let is_no_date = |it: &&Operand| {
         it.text().is_some_and(|text| {
@@ -70,9 +73,17 @@ pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>], options: ValueOption
 pub fn selected_choice(choice: &Operand) -> Option<Flaw> {
     let has =
         |test: fn(Sql) -> bool| choice.choices.iter().any(|it| it.constant.is_none() && test(it.of.sql));
+    let spells_a_boolean =
+        |it: &Operand| it.text().is_some() && it.constant.is_some_and(|it| as_boolean(it).is_ok());
     let (what, fix) = match choice.of {
         of if of.is_quoted => QUOTED,
         of if of.is_of_mysql() && has(|it| it.is_time()) && has(|it| it.is_number()) => MIXED,
+        of if has(|it| it == Sql::Boolean)
+            && !of.is_of_mysql()
+            && choice.choices.iter().any(spells_a_boolean) =>
+        {
+            (MIXED.0, "write true or false without quotes")
+        }
         // Postgres drops the padding if it makes text of the choice.
         of if of.sql == Sql::Mixed
             && has(|it| matches!(it, Sql::Padded(_)))
@@ -114,6 +125,7 @@ fn beside<'t>(a: &Type<'t>, b: &Type<'t>) -> Option<Sql<'t>> {
         }
         // MySQL gives a member a collation of its own.
         (Untyped(Origin::Member), Text) if a.is_of_mysql() && b.text.collation.is_some() => return None,
+        (Untyped(_), Integer) if b.is_bits => return None,
         (Untyped(_), Text) if b.text.is_exact() => a.sql,
         (Untyped(_), Boolean | Integer | Real | Number) => a.sql,
         (Untyped(Origin::Claim | Origin::Parameter), Date) => Date,
@@ -131,6 +143,10 @@ fn beside_a_constant<'t>(
     use Sql::*;
     let text = match (common.sql, constant) {
         (Untyped(_), Value::Text(_) | Value::Integer(_) | Value::Real(_)) => return common.sql,
+        // Postgres would round it.
+        (Single, Value::Integer(integer)) if integer.unsigned_abs() > 1 << f32::MANTISSA_DIGITS => {
+            return Mixed;
+        }
         (Boolean, Value::Integer(0 | 1)) => return Boolean,
         (Numeric(_), Value::Integer(_) | Value::Real(_)) => return Numeric(None),
         (_, Value::Text(text)) => text,

@@ -1,5 +1,7 @@
 //! The table's rows for comparisons, by the types of their two sides.
 
+use itertools::Itertools;
+
 use super::super::types::{Case, Database, Origin, Sql, TextRules, Type};
 use super::advice::{self, Advice};
 use super::entry::{Comparison, Entry, Flaw, Harm, Method, Operand, Pair, Read, Tie, is_on_a_node};
@@ -64,10 +66,30 @@ pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>], options: ValueOption
     // MySQL compares a whole list under one collation.
     let of_list = operands.iter().fold(first.of.text, |rules, it| rules.with(it.of.text));
     let flaw = flaw.or_else(|| {
-        (function == F::InList && operands.len() > 2 && of_list.has_two_collations)
+        (function == F::InList && operands.len() > 2 && (of_list.has_two_collations || mixes_texts(operands)))
             .then(|| Flaw::of(&first.of, Harm::Strays, advice::TWO_COLLATIONS.0, advice::TWO_COLLATIONS.1))
     });
+    let is_real = |it: &Operand| matches!(it.of.sql, Sql::Single | Sql::Real);
+    let flaw = flaw.or_else(|| {
+        let is_exact =
+            matches!(first.of.sql, Sql::Integer | Sql::Decimal) && first.of.database == Database::Postgres;
+        (function == F::Nullif && is_exact && is_real(&operands[1])).then(|| {
+            Flaw::of(
+                &first.of,
+                Harm::OtherValue,
+                "of which this `nullif` makes a real",
+                "cast both to one type",
+            )
+        })
+    });
     Entry { pairs, flaw, ..Entry::of_type(gives) }
+}
+
+/// Whether MySQL would compare a constant under a collation that a member, a cast or a column elsewhere in the list brings along.
+fn mixes_texts(list: &[Operand]) -> bool {
+    let is_text = |it: &&Operand| matches!(it.of.sql, Sql::Text | Sql::Enum(_) | Sql::Untyped(_));
+    let texts = list.iter().filter(is_text).filter(|it| it.of.is_of_mysql());
+    !texts.map(|it| (matches!(it.of.sql, Sql::Untyped(_)), it.of.text.collation)).all_equal()
 }
 
 /// What is wrong with a value as a condition. An untyped one is a flag, which is set unless it plainly is not.
@@ -396,8 +418,8 @@ impl Sides<'_, '_, '_> {
                     false => reading(Read::NoBoolean, Read::AsIs),
                 }
             }
-            // Only a subject is sure to be a string.
-            (.., true) if a.is_quoted && !b.is_subject => None,
+            // MySQL compares JSON by its type, and by no collation. Only a subject is sure to be a string.
+            _ if a.is_quoted && self.b.constant.is_none() && !b.is_subject => None,
             // JSON and its text agree only on a word.
             _ if a.is_quoted
                 && (b.sql.is_number() || !(is_equality && self.b.text().is_none_or(spelling::is_a_word))) =>

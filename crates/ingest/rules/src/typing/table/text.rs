@@ -127,6 +127,12 @@ fn of_texts<'t>(function: F, texts: &[Operand<'_, 't>]) -> Option<Entry<'t>> {
     let mut rules = texts.iter().fold(TextRules::default(), |rules, it| rules.with(it.of.text));
     let mut reads = Vec::from_iter(texts.iter().map(|it| as_text(&it.of).unwrap_or_default()));
     let unlisted = texts.iter().find(|it| as_text(&it.of).is_none());
+    // A constant such as 5.0 has lost its zeros.
+    let has_a_fraction =
+        |it: &Operand| it.choices.iter().any(|it| matches!(it.constant, Some(Value::Real(_))));
+    if texts.iter().any(|it| matches!(it.of.sql, Sql::Numeric(_)) && has_a_fraction(it)) {
+        return None;
+    }
     let folds = rules.collation.is_some_and(|it| it.folding.ignores_case());
     match function {
         F::Instr | F::Replace | F::SplitPart if rules.case != Case::Exact => return None,

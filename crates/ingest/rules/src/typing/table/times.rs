@@ -120,8 +120,10 @@ fn ambiguity(function: F, operands: &[Operand]) -> Option<Flaw> {
 }
 
 fn cuts_text_to_a_date(operands: &[Operand]) -> bool {
+    let has_a_word =
+        |it: &Operand| it.of.sql == Sql::Mixed && it.choices.iter().any(|it| it.text().is_some());
     let has = |sql| operands.iter().any(|it| it.of.sql == sql && it.of.is_of_mysql());
-    has(Sql::TimestampText) && has(Sql::Date)
+    (has(Sql::TimestampText) || operands.iter().any(has_a_word)) && has(Sql::Date)
 }
 
 fn kind(constant: &Operand) -> Option<Kind> {
@@ -139,7 +141,9 @@ fn drops_a_time_of_day(operands: &[Operand]) -> bool {
     let has_an_offset =
         |it: &Operand| it.text().is_some_and(|it| micros(Time::parse(it)) != micros(Time::parse_local(it)));
     values().any(|it| it.of.sql == Sql::Date) && values().any(has_a_clock)
-        || values().any(|it| it.of.sql == Sql::Timestamp { is_zoned: false }) && values().any(has_an_offset)
+        || values().any(|it| {
+            it.of.sql == Sql::Timestamp { is_zoned: false } || it.function == Some(F::CastTimestamp)
+        }) && values().any(has_an_offset)
         || values().any(|it| it.of.is_of_mysql()) && values().any(is_cut)
 }
 
