@@ -283,6 +283,15 @@ impl Fitter<'_> {
             result(value).is_some_and(|(_, is_member)| is_member)
                 || extracts_a_value(value).and_then(result).is_some_and(|(of, _)| of.is_of_sql)
         };
+        // Where a match gives less, the member's text also matches the number that it spells.
+        if let (F::Loosely, [Expr::Call(_, sides), first, others, ..]) = (*function, &mut operands[..]) {
+            for (flag, sides) in [(first, &sides[..1]), (others, &sides[1..])] {
+                if sides.iter().any(|it| any_choice(it, &is_member)) {
+                    *flag = Expr::integer(1);
+                }
+            }
+            return sides.iter_mut().for_each(|it| self.fit_test(it, products));
+        }
         let is_equality = matches!(function, F::Equal | F::NotEqual | F::Is | F::InList)
             && operands.iter().any(|it| any_choice(it, &is_member));
         let count = operands.len();

@@ -403,6 +403,10 @@ impl Draw {
                 self.matched(family, place.grants, &Sql::same(text), [&value, &claim, &third])
             }
         };
+        // A member is text, so beside it a number is a claim of another type.
+        let is_member =
+            value.ours.contains("->>") && !value.ours.contains("::") && !value.ours.contains("CAST");
+        self.odd_claims += usize::from(is_member && family.claims.starts_with('0'));
         if self.odd_claims > odd_claims {
             (sql.least, self.if_lacking) =
                 ((!place.grants).to_string(), Some(Verdict::Excused(Excuse::ClaimOfAnotherType)));

@@ -11,7 +11,7 @@ async fn values_compare_by_their_bson_types_on_mongodb() {
         true | {"a": true} | a = true | none
         true | {"a": true} | a IN '[true]' | none
         true | {"a": {"$in": [1, true]}} | a IN (1, true) | none
-        true | {"a": {"$in": [1, true]}} | a = 1 OR a = true | none
+        true | {"a": {"$in": [1, true]}} | a = 1 OR a = true | refused
         true | {"a": true} | a = auth.parameter('yes') | none
         true | {"a": true} | (a = true) = auth.parameter('yes') | none
         1 | {"a": true} | a = auth.parameter('yes') | none
@@ -63,7 +63,7 @@ async fn a_scalar_of_jsonb_is_its_own_first_element() {
 async fn a_member_beside_a_number_is_exact_or_refused_on_mysql() {
     on_mysql(
         r#"json | '{"k": "7"}' | json_extract(a, '$.k') != 7 | none
-        json | '{"k": true}' | a ->> '$.k' = true | none
+        json | '{"k": true}' | a ->> '$.k' = true | refused
         json | '{"k": true}' | a ->> '$.k' = 1 | none
         json | '{"k": true}' | json_extract(a, '$.k') = true | none
         json | '{"k": 1}' | json_extract(a, '$.k') = true | none

@@ -287,16 +287,20 @@ impl<'a> Binder<'a> {
         let matched =
             selection.keys.iter().chain(selection.results()).chain(notes).filter(|_| selection.denies);
         let spelt = matched.enumerate().filter_map(|(nth, value)| {
-            if self.meets_only_requests(value) {
-                return None;
-            }
-            let value = self.expr(value).expr;
-            Some((nth, self.tester.other_spelling(&value)?))
+            let bound = self.expr(value).expr;
+            let other = match self.meets_only_requests(value) {
+                true if self.document.is_none() && is_member(value) => {
+                    Some(self.tester.fraction_or_text(&bound))
+                }
+                true => None,
+                false => self.tester.other_spelling(&bound),
+            };
+            Some((nth, other?))
         });
         spelt.collect()
     }
 
-    /// Whether it is a denial's key that needs no other spelling, since a node looks for each of the request's.
+    /// Whether it is a denial's key that needs few other spellings, since a node looks for each of the request's.
     fn meets_only_requests(&self, value: &Expr<Field>) -> bool {
         let Selection { keys, .. } = self.selection;
         keys.contains(value)

@@ -82,6 +82,13 @@ impl<'a> Tester<'a> {
         self.finished(if typed.of.is_quoted { lowered } else { member_text(lowered) })
     }
 
+    /// What else a denial's member is filed under, so that the claim 1 finds 1.0.
+    pub(super) fn fraction_or_text(&self, member: &Expr<Cell>) -> Expr<Cell> {
+        let is_real =
+            Expr::Call(F::Equal, vec![Expr::Call(F::Typeof, vec![self.key(member)]), Expr::text("real")]);
+        Expr::Call(F::Case, vec![is_real, self.key(member), self.text_key(member)])
+    }
+
     /// What else a SQL source's boolean is filed under, in buckets whose keys tell true from 1.
     pub(super) fn as_boolean_key(&self, value: &Expr<Cell>) -> Option<Expr<Cell>> {
         let tagged = || Expr::Call(F::Tagged, vec![self.key(value), Expr::integer(Tag::Boolean as i64)]);

@@ -8,6 +8,7 @@ mod documents;
 mod editions;
 mod expressions;
 mod fingerprints;
+mod fits;
 mod generate;
 mod groups;
 mod joins;

@@ -16,7 +16,7 @@ use crate::typing::Database;
 type Refusal = (&'static str, &'static str);
 
 const ZERO_DATE: Refusal = (
-    "in a column that is NOT NULL, MySQL takes the zero date for NULL only outside an OR or an `IS TRUE`",
+    "in a column that is NOT NULL, MySQL takes the zero date for NULL only in some places",
     "write `= '0000-00-00'`",
 );
 
@@ -61,6 +61,10 @@ pub fn check(Split { query, branches }: &Split, typing: &Typing, report: &mut Re
         if let Some((message, fix)) = refusal {
             report.error(Problem::new(span.clone(), message, fix));
         }
+    }
+    let inner = branches.iter().flat_map(|it| it.inner(&query.sources));
+    for test in inner.flat_map(|it| &it.branch.tests).filter(|it| has_a_zero_null(&typing.of(&it.value))) {
+        report.error(Problem::new(test.span.clone(), ZERO_DATE.0, ZERO_DATE.1));
     }
     for test in branches.iter().flat_map(|it| &it.tests) {
         if tests_a_zero_date(&typing.of(&test.value), Stake::True, branches.len() > 1) {

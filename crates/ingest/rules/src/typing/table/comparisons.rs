@@ -50,6 +50,10 @@ pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>], options: ValueOption
         (F::Nullif, Sql::Text | Sql::Quoted) => {
             Type { sql: Sql::Text, text: first.of.text.with(operands[1].of.text), ..first.of }
         }
+        (F::Nullif, Sql::Untyped(Origin::Member)) if !first.of.is_of_mysql() => {
+            let sorts_by_language = first.of.text.with(operands[1].of.text).sorts_by_language;
+            Type { text: TextRules { sorts_by_language, ..first.of.text }, ..first.of }
+        }
         (F::Nullif, _) => first.of,
         _ => Type::new(Sql::Boolean, 0),
     };
@@ -446,6 +450,8 @@ impl Sides<'_, '_, '_> {
             (Untyped(Element), Untyped(Member), true) => keeps_its_type(Harm::Misses),
             (Untyped(Element), _, true) if is_text || b.sql.is_number() => keeps_its_type(Harm::IsStricter),
             (_, _, true) if is_text && b.is_requested => keeps_its_type(Harm::IsStricter),
+            // MySQL would read any word as 0.
+            (_, _, true) if is_of_mysql && b.sql.is_number() => self.misses(advice::KEEPS_ITS_TYPE),
             (_, _, true) if is_text || b.sql.is_number() => keeps_its_type(Harm::Misses),
             (_, _, true) => None,
 
@@ -474,7 +480,7 @@ impl Sides<'_, '_, '_> {
             (Untyped(Member), ..) if is_text => {
                 let pair = self.texts().filter(|it| it.reads[0] == Read::AsIs)?;
                 // What `->>` gives has the collation `utf8mb4_bin`, which pads.
-                let pads = is_of_mysql && !a.is_quoted && is_equality && b.sql == Quoted;
+                let pads = is_of_mysql && !a.is_quoted && b.sql == Quoted;
                 let method = if pads {
                     Method::Collated(Collation { ignores_padding: true, ..Collation::default() })
                 } else {
@@ -575,7 +581,6 @@ impl Sides<'_, '_, '_> {
             }
             // MySQL compares one with text as a time or as text, depending on what else is in the query.
             (Time, Untyped(_)) if a.is_of_mysql() => None,
-            (Date | Time | Timestamp { .. }, Untyped(Origin::Parameter)) if how.is_order() => EXACT,
             (Date | Time | Timestamp { .. }, Untyped(Origin::Claim | Origin::Parameter)) => {
                 self.is_stricter(Harm::IsStricter, (advice::TIME_AS_TEXT, advice::for_time(a.sql)), None)
             }

@@ -190,7 +190,9 @@ fn of_one<'t>(function: F, value: &Operand<'_, 't>) -> Option<Entry<'t>> {
         (_, Decimal) if function != F::CastReal && has_lost_digits(value) => return None,
         // MySQL rounds each choice by the rule for its own type.
         (F::CastInteger, Single | Real)
-            if value.of.is_of_mysql() && value.choices.iter().any(|it| it.of.sql == Decimal) =>
+            if value.of.is_of_mysql()
+                && value.function == Some(F::Case)
+                && value.choices.iter().any(|it| it.of.sql == Decimal) =>
         {
             return None;
         }
