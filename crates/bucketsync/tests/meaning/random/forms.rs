@@ -143,6 +143,14 @@ async fn a_rare_form_or_a_selected_value_is_as_in_the_source_or_is_refused_on_my
         json | '{"k": "a"}' | a ->> '$.k' BETWEEN 0 AND '7' | joined by AND
         varchar(9) COLLATE utf8mb4_0900_bin, doc json | 'ab ', '{}' | ifnull(a, doc ->> '$.k') = 'ab' | cast each choice
         date | '2024-03-04' | CAST(a AS date) = CASE WHEN id > 1 THEN a ELSE '2024-3-4' END | 2024-03-06
+        json | '{"k": "ab "}' | a ->> '$.k' > 'ab' | same
+        json | '{"k": "ab "}' | lower(a ->> '$.k') != 'ab' | same
+        json | '{"k": null}' | json_extract(a, '$.k') = auth.user_id() | write `->>`
+        json | '{"k": "a"}' | id NOT IN (SELECT o.a ->> '$.k' FROM t AS o) | cast the member
+        date NOT NULL | '0000-00-00' | (a IS NULL) IS TRUE | '0000-00-00'
+        date NOT NULL | '0000-00-00' | NOT EXISTS (SELECT 1 FROM t AS o WHERE o.id = t.id AND o.a IS NOT NULL) | '0000-00-00'
+        int | 1 | a = coalesce(auth.parameter('none'), '1') | without quotes
+        time | '09:30' | a IN auth.parameter('ts') | AS text
         time | '09:30' | a IN ('09:30:00', NULL) | leave the NULL out
         datetime(6) | '2024-03-04 12:00:00.000123' | a > '2024-03-04 12:00:00' | timestamp_max_precision"#;
     let (mysql, mut surprises) = (MySql::start().unwrap(), Vec::new());
@@ -166,4 +174,7 @@ async fn a_json_null_is_its_own_first_element_in_edition_1() {
     let (copied, client) = (copy_table(&postgres).await, postgres.client().await.unwrap());
     let query = "SELECT id, CASE WHEN (a -> 'k') -> 0 IS NULL THEN id END AS v FROM t";
     assert_eq!(surprise(copied, Edition::One, client, query, "same").await, None);
+    let (copied, client) = (copy_table(&postgres).await, postgres.client().await.unwrap());
+    let test = "CASE a -> 'k' WHEN 'null' THEN false ELSE true END";
+    assert_eq!(surprise(copied, Edition::One, client, test, "write `->>`").await, None);
 }

@@ -6,12 +6,12 @@ use bucketsync_model::{FarTime, Subtyped, Tagged, Value, WideNumber};
 
 use super::calendar::Time;
 
-/// It equals only its own text. Against text that is no time, it lies beyond all.
+/// It equals only its own text. Against text that is no time, it lies beyond all but the empty one.
 #[cold]
 pub fn compare(far: FarTime, other: &Value) -> Ordering {
     let text = match (FarTime::of(other), other) {
         (Some(other), _) => other.text,
-        (None, Value::Text(text)) => text,
+        (None, Value::Text(text)) if !text.is_empty() => text,
         (None, Value::Blob(_)) => return Ordering::Less,
         (None, _) => return Ordering::Greater,
     };

@@ -75,11 +75,9 @@ impl<'a> Tester<'a> {
         Typed::new(value, self).as_typed_key(&tested).map_or_else(|| self.key(value), |it| self.finished(it))
     }
 
-    /// The same for a [member](crate::members). What MySQL's `json_extract` gives is no text there.
+    /// The same for a [member](crate::members).
     pub(super) fn text_key(&self, value: &Expr<Cell>) -> Expr<Cell> {
-        let typed = Typed::new(value, self);
-        let lowered = typed.lowered(Stake::Either, &tested);
-        self.finished(if typed.of.is_quoted { lowered } else { member_text(lowered) })
+        self.finished(member_text(Typed::new(value, self).lowered(Stake::Either, &tested)))
     }
 
     /// What else a denial's member is filed under, so that the claim 1 finds 1.0.

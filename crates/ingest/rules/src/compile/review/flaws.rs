@@ -2,10 +2,10 @@
 //! meant to be exact where it grants rows.
 
 use super::super::branch::Branch;
-use super::super::query::{Form, Query, Test};
+use super::super::query::{Form, Query, Scalar, Test};
 use super::super::report::{Problem, Report, Span};
 use super::types::{Sql, Typed, Typing};
-use crate::expr::{Function, Stake};
+use crate::expr::{Expr, Function, Stake};
 use crate::typing::{Flaw, Origin, Place, Purpose, Tie};
 
 pub struct Judge<'a, 'r> {
@@ -54,10 +54,15 @@ impl Judge<'_, '_> {
         }
     }
 
-    /// The constants true and false have become 1 and 0, so only the query's notes show their type.
+    /// Where all of it is constant, only the query's notes show that a part was true or false.
     fn check_appended_booleans(&mut self, value: &Typed, span: &Span) {
         let mut noted = self.query.notes.iter().filter(|(form, _)| *form == Form::AppendedBoolean);
-        if noted.any(|(_, noted)| value.expr.any_part(&|it| *it == noted.value)) {
+        let is_boolean = |it: &Scalar| matches!(it, Expr::Literal(it) if it.is_boolean());
+        let appends =
+            |it: &Scalar| matches!(it, Expr::Call(Function::Concat, parts) if parts.iter().any(is_boolean));
+        if value.expr.any_part(&appends)
+            || noted.any(|(_, noted)| value.expr.any_part(&|it| *it == noted.value))
+        {
             let message = "`||` appends a boolean as a digit, which the source does not";
             self.report.error(Problem::new(span.clone(), message, "put it in quotes"));
         }

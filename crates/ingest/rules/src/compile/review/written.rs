@@ -115,9 +115,10 @@ fn list(test: &Typed) -> Option<Refusal> {
 }
 
 fn simple_case(equality: &Typed) -> Option<Refusal> {
-    if equality.arguments.iter().any(|it| it.of.sql == Sql::TimestampText) {
+    let chooses = |it: &Typed| matches!(it.function(), Some(F::Case | F::Coalesce | F::Nullif));
+    if equality.arguments.iter().any(|it| it.of.sql.is_time() && chooses(it)) {
         return Some((
-            "MySQL makes text of a choice between a time and a constant, and `CASE … WHEN` compares it as that",
+            "MySQL can make text of a choice among times, and `CASE … WHEN` compares it as that",
             "write `CASE WHEN a = b`",
         ));
     }

@@ -43,7 +43,7 @@ pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>], options: ValueOption
     }
     let read = |nth| if is_choice(&nth) { conversion(&common, &operands[nth], options) } else { Read::AsIs };
     let entry = Entry::of_type(common).reading((0..operands.len()).map(read));
-    if let Some(json) = varying.iter().find(|it| it.of.is_quoted).filter(|_| types().count() > 1) {
+    if let Some(json) = varying.iter().find(|it| it.of.is_quoted) {
         return Entry { flaw: Some(Flaw::of(&json.of, Harm::OtherValue, QUOTED.0, QUOTED.1)), ..entry };
     }
     // Postgres cuts such a constant to a date, and MySQL makes text of the choice.
@@ -69,15 +69,16 @@ pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>], options: ValueOption
 }
 
 /// What is wrong with a choice whose value tablets get. They get it in the form that it has as a column, but MySQL makes other text of it
-/// if it is what `json_extract` gives, or a time beside a number. A constant that masks a time is left alone.
+/// if it is a time beside another type. A constant that masks a time is left alone.
 pub fn selected_choice(choice: &Operand) -> Option<Flaw> {
     let has =
         |test: fn(Sql) -> bool| choice.choices.iter().any(|it| it.constant.is_none() && test(it.of.sql));
     let spells_a_boolean =
         |it: &Operand| it.text().is_some() && it.constant.is_some_and(|it| as_boolean(it).is_ok());
     let (what, fix) = match choice.of {
-        of if of.is_quoted => QUOTED,
-        of if of.is_of_mysql() && has(|it| it.is_time()) && has(|it| it.is_number()) => MIXED,
+        of if of.is_of_mysql() && has(|it| it.is_time()) && has(|it| !it.is_time() && it != Sql::Null) => {
+            MIXED
+        }
         of if has(|it| it == Sql::Boolean)
             && !of.is_of_mysql()
             && choice.choices.iter().any(spells_a_boolean) =>
@@ -125,7 +126,11 @@ fn beside<'t>(a: &Type<'t>, b: &Type<'t>) -> Option<Sql<'t>> {
         }
         // MySQL gives a member a collation of its own.
         (Untyped(Origin::Member), Text) if a.is_of_mysql() && b.text.collation.is_some() => return None,
-        (Untyped(_), Integer) if b.is_bits => return None,
+        (Untyped(Origin::Member), Integer | Real | Number)
+            if a.is_of_mysql() && (b.is_bits || b.sql != Integer) =>
+        {
+            return None;
+        }
         (Untyped(_), Text) if b.text.is_exact() => a.sql,
         (Untyped(_), Boolean | Integer | Real | Number) => a.sql,
         (Untyped(Origin::Claim | Origin::Parameter), Date) => Date,

@@ -337,8 +337,13 @@ impl Sides<'_, '_, '_> {
         let constant = self.a.text().or(self.b.text());
         if self.how.is_order() {
             // Digits sort alike in every language.
+            let is_a_sign = |it: &Operand| {
+                it.text().is_some_and(|it| it.starts_with(|it: char| it.is_ascii_punctuation()))
+            };
             let sorts_by_bytes = !rules.sorts_by_language
-                || constant.is_some_and(|it| it.starts_with(|it: char| it.is_ascii_digit()) || it.is_empty());
+                || !self.a.choices.iter().chain(&self.b.choices).any(is_a_sign)
+                    && constant
+                        .is_some_and(|it| it.starts_with(|it: char| it.is_ascii_digit()) || it.is_empty());
             return match rules.collation {
                 _ if !sorts_by_bytes || rules.case != Case::Exact || rules.has_two_collations => None,
                 Some(collation) if collation.ignores_padding => reading(UNPADDED, UNPADDED),
@@ -396,7 +401,9 @@ impl Sides<'_, '_, '_> {
         let tests_presence = constant.is_empty() && self.a.has_choice("");
         let is_json =
             self.a.of.database == Database::Postgres && spelling::is_json_with_one_spelling(constant);
-        EXACT.filter(|_| tests_presence || is_json)
+        // Without `fixed_json_extract`, `->` gives NULL for a JSON null.
+        let is_lost = constant == "null" && self.a.function == Some(F::LegacyJsonField);
+        EXACT.filter(|_| tests_presence || is_json && !is_lost)
     }
 
     /// What `->>` gives of a column, or an element of a column's JSON.
@@ -422,8 +429,8 @@ impl Sides<'_, '_, '_> {
                     false => reading(Read::NoBoolean, Read::AsIs),
                 }
             }
-            // MySQL compares JSON by its type, and by no collation. Only a subject is sure to be a string.
-            _ if a.is_quoted && self.b.constant.is_none() && !b.is_subject => None,
+            // MySQL compares JSON by its type, and by no collation.
+            _ if a.is_quoted && self.b.constant.is_none() => None,
             // JSON and its text agree only on a word.
             _ if a.is_quoted
                 && (b.sql.is_number() || !(is_equality && self.b.text().is_none_or(spelling::is_a_word))) =>

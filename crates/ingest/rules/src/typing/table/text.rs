@@ -140,6 +140,14 @@ fn of_texts<'t>(function: F, texts: &[Operand<'_, 't>]) -> Option<Entry<'t>> {
             reads.fill(Read::Through(&[F::Lower]))
         }
         F::Instr if folds || rules.has_two_collations => return None,
+        // What MySQL casts to text has the collation of the session.
+        F::Instr
+            if rules.sorts_by_language
+                && rules.collation.is_none()
+                && texts.iter().any(|it| it.of.is_of_mysql()) =>
+        {
+            return None;
+        }
         _ => {}
     }
     let flaw = match unlisted.map(|it| it.of) {

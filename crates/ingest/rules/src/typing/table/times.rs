@@ -1,6 +1,7 @@
 //! The table's rows for functions of time. They parse their operands, so a time may be written in any way.
 
 use super::super::types::{Sql, Type};
+use super::advice::MIXED;
 use super::entry::{Entry, Flaw, Harm, Operand};
 use crate::expr::{Function as F, Kind, Time};
 
@@ -106,6 +107,12 @@ fn ambiguity(function: F, operands: &[Operand]) -> Option<Flaw> {
         let fix = "give them one type, as in `coalesce(a, b)::timestamp AT TIME ZONE …`";
         return Some(Flaw::new(Harm::Fails, "`AT TIME ZONE` is given times with and without a zone", fix));
     }
+    let is_text = |it: &Operand| {
+        it.of.is_of_mysql() && it.of.sql == Sql::Mixed && it.choices.iter().any(|it| it.text().is_some())
+    };
+    if let Some(choice) = operands.iter().find(|it| is_text(it)) {
+        return Some(Flaw::of(&choice.of, Harm::OtherValue, MIXED.0, MIXED.1));
+    }
     if function == F::CompareTimes && cuts_text_to_a_date(operands) {
         let message = "MySQL makes text of a choice with a constant, and beside a date drops its time of day";
         return Some(Flaw::new(Harm::OtherValue, message, "cast both sides to `date`, or neither"));
@@ -120,10 +127,8 @@ fn ambiguity(function: F, operands: &[Operand]) -> Option<Flaw> {
 }
 
 fn cuts_text_to_a_date(operands: &[Operand]) -> bool {
-    let has_a_word =
-        |it: &Operand| it.of.sql == Sql::Mixed && it.choices.iter().any(|it| it.text().is_some());
     let has = |sql| operands.iter().any(|it| it.of.sql == sql && it.of.is_of_mysql());
-    (has(Sql::TimestampText) || operands.iter().any(has_a_word)) && has(Sql::Date)
+    has(Sql::TimestampText) && has(Sql::Date)
 }
 
 fn kind(constant: &Operand) -> Option<Kind> {
