@@ -220,6 +220,7 @@ impl<'a> Search<'a> {
                 self.weigh(walk, key, outer)?;
                 for retyped in self.certain(walk.retyped_keys(key, outer)).unwrap_or_default() {
                     self.look_again(walk, step, (&(*definition, retyped.clone()), &retyped), outer)?;
+                    self.follow_loose_rows(walk, step, (*definition, &retyped), outer)?;
                 }
                 let Some(key) = self.certain(walk.key(key, outer)).flatten() else { return Ok(()) };
                 if walk.arguments.is_some() {

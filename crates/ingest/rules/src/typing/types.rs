@@ -383,6 +383,14 @@ impl<'t> Type<'t> {
         matches!(self.sql, Sql::Array(_))
     }
 
+    /// Whether it is text that MySQL makes of another type, and so has the collation of the session.
+    pub fn is_cast_in_mysql(&self) -> bool {
+        self.is_of_mysql()
+            && self.sql == Sql::Text
+            && self.text.sorts_by_language
+            && self.text.collation.is_none()
+    }
+
     pub(super) fn is_of_mysql(&self) -> bool {
         self.database == Database::MySql
     }

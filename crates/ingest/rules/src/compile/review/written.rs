@@ -36,6 +36,10 @@ pub fn check(Split { query, branches }: &Split, typing: &Typing, report: &mut Re
             (Form::Concat, Database::Postgres) if matches!(typing.of(value).of.sql, Sql::Padded(_)) => {
                 Some(("Postgres's `concat` keeps the padding of a `char`", "write `rtrim(…)`"))
             }
+            (Form::Concat, Database::Postgres) if typing.of(value).of.sql == Sql::Blob => Some((
+                "Postgres's `concat` writes a `bytea` in a form that depends on the session",
+                "write `hex(…)`",
+            )),
             (Form::Ilike, Database::Postgres) => ilike(&typing.of(value)),
             (Form::CastToReal, Database::Postgres) | (Form::CastToFloat, Database::MySql) => {
                 cast_to_32_bits(&typing.of(value))
@@ -104,11 +108,17 @@ fn has_a_zero_null(test: &Typed) -> bool {
 fn list(test: &Typed) -> Option<Refusal> {
     let mut items = test.arguments.iter().skip(1);
     let is_word = |it: &Typed| it.constant_text().is_some_and(|it| it.chars().any(char::is_alphabetic));
-    let is_collated =
-        items.clone().any(is_word) && items.clone().any(|it| it.of.text.inexact_collation().is_some());
+    let is_collated = items.clone().any(is_word)
+        && items.clone().any(|it| it.of.text.inexact_collation().is_some() || it.of.is_cast_in_mysql());
+    let is_respelt = |it: &Typed| {
+        it.constant_text().is_some_and(|it| uuid::Uuid::try_parse(it).is_ok_and(|id| id.to_string() != it))
+    };
+    let is_padded = |it: &Typed| it.of.database == Database::MySql && matches!(it.of.sql, Sql::Untyped(_));
+    let is_converted = items.clone().any(is_respelt) && items.clone().any(|it| it.of.sql == Sql::Uuid)
+        || items.clone().any(is_padded) && items.clone().any(|it| it.constant_text().is_some());
     let is_mixed =
         items.clone().any(|it| it.constant_text().is_some()) && items.any(|it| it.of.sql.is_number());
-    (is_collated || is_mixed).then_some((
+    (is_collated || is_converted || is_mixed).then_some((
         "the source gives the constants in this list the type and the collation of its column, and queries do not",
         "write each `=` by itself, joined by OR",
     ))

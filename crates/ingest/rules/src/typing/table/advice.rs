@@ -72,6 +72,8 @@ pub const ROUNDED: Advice = (
     "which has lost digits of a `bigint`, while a request's number keeps them",
     "leave the cast out, or cast both sides",
 );
+pub const YEAR: Advice =
+    ("beside which MySQL reads a number below 100 as a year", "write `CAST(COLUMN AS integer)`");
 pub const TOO_LARGE: Advice =
     ("a constant with over 15 digits loses some", "compare `CAST(… AS text)` with the digits in quotes");
 

@@ -11,7 +11,7 @@ use super::numbers::{AS_REAL, WIDENED};
 use super::spelling::{
     as_written, is_written_as_array, is_written_as_time, is_written_with_scale, respelt_uuid,
 };
-use crate::expr::{Function as F, Kind, as_boolean};
+use crate::expr::{Function as F, Kind, as_boolean, spelt_number};
 use crate::source_types::ValueOptions;
 
 pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>], options: ValueOptions) -> Entry<'t> {
@@ -84,6 +84,13 @@ pub fn selected_choice(choice: &Operand) -> Option<Flaw> {
             && choice.choices.iter().any(spells_a_boolean) =>
         {
             (MIXED.0, "write true or false without quotes")
+        }
+        of if of.sql == Sql::Mixed && has(|it| it == Sql::Blob) && has(|it| it != Sql::Blob) => MIXED,
+        of if !of.is_of_mysql()
+            && has(|it| it.is_number())
+            && choice.choices.iter().any(|it| it.text().and_then(spelt_number).is_some()) =>
+        {
+            (MIXED.0, "write a number without quotes")
         }
         // Postgres drops the padding if it makes text of the choice.
         of if of.sql == Sql::Mixed

@@ -54,6 +54,10 @@ pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>], options: ValueOption
             let sorts_by_language = first.of.text.with(operands[1].of.text).sorts_by_language;
             Type { text: TextRules { sorts_by_language, ..first.of.text }, ..first.of }
         }
+        // MySQL chooses between the member's collation and the column's.
+        (F::Nullif, Sql::Untyped(Origin::Member)) if operands[1].of.text.collation.is_some() => {
+            Type { sql: Sql::Mixed, ..first.of }
+        }
         (F::Nullif, _) => first.of,
         _ => Type::new(Sql::Boolean, 0),
     };
@@ -141,6 +145,10 @@ fn may_be_read_as_numbers(sides: [&Operand; 2]) -> bool {
     })
 }
 
+fn is_a_year(value: &Operand) -> bool {
+    value.function.is_none() && value.of.column.is_some_and(|it| it.type_name == "year")
+}
+
 /// Two values that are compared.
 #[derive(Clone, Copy)]
 struct Sides<'a, 'e, 't> {
@@ -218,6 +226,9 @@ impl Sides<'_, '_, '_> {
             _ if a.sql.is_number() && b.sql.is_number() => self.numbers(),
             // Whether the source rounds the claim to 32 bits depends on how it is asked.
             (Single, Untyped(Claim | Parameter)) if is_equality => None,
+            (Integer, Untyped(Claim | Parameter)) if !is_equality && is_a_year(self.a) => {
+                self.strays(advice::YEAR)
+            }
             // The source would round the claim too.
             (Real, Untyped(Claim | Parameter))
                 if self.a.function == Some(F::CastReal) && a.has_many_digits =>
@@ -304,9 +315,7 @@ impl Sides<'_, '_, '_> {
         let is_real = |it: &Operand| matches!(it.of.sql, Sql::Single | Sql::Real);
         let is_misread = |it: &Operand, other: &Operand| {
             // MySQL reads a constant below 100 as a year from 1970 to 2069.
-            let is_year =
-                other.function.is_none() && other.of.column.is_some_and(|it| it.type_name == "year");
-            is_year && it.constant.map(as_real).is_some_and(|it| 0.0 < it && it < 100.0)
+            is_a_year(other) && it.constant.map(as_real).is_some_and(|it| 0.0 < it && it < 100.0)
         };
         if is_misread(self.a, self.b) || is_misread(self.b, self.a) {
             return None;
@@ -369,6 +378,10 @@ impl Sides<'_, '_, '_> {
             _ if rules.has_two_collations => {
                 blamed.is_stricter(Harm::IsStricter, advice::TWO_COLLATIONS, None)
             }
+            // What MySQL casts to text has the collation of the session.
+            (_, None) if self.a.of.is_cast_in_mysql() || self.b.of.is_cast_in_mysql() => {
+                EXACT.filter(|_| constant.is_none_or(|it| !it.chars().any(is_letter)))
+            }
             (_, None) => EXACT,
             (_, Some(collation)) if !self.is_on_a_node => by(Method::Collated(collation)),
             (_, Some(collation)) if collation.folding.can_be_looked_up() => {
@@ -403,7 +416,8 @@ impl Sides<'_, '_, '_> {
             self.a.of.database == Database::Postgres && spelling::is_json_with_one_spelling(constant);
         // Without `fixed_json_extract`, `->` gives NULL for a JSON null.
         let is_lost = constant == "null" && self.a.function == Some(F::LegacyJsonField);
-        EXACT.filter(|_| tests_presence || is_json && !is_lost)
+        let has_one_spelling = self.a.choices.iter().filter_map(Operand::text).all(|it| !it.contains('\\'));
+        EXACT.filter(|_| tests_presence || is_json && has_one_spelling && !is_lost)
     }
 
     /// What `->>` gives of a column, or an element of a column's JSON.

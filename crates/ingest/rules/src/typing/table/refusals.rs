@@ -145,6 +145,10 @@ pub fn for_comparison(how: Comparison, a: &Operand, b: &Operand, options: ValueO
         (Sql::Json(_), _) => ("which queries compare as text", "compare one member, using `->>` or IN"),
         (Sql::Text, _) if is_text && a.of.text.case == Case::Loose => LOOSE,
         (Sql::Text, _) if is_text && a.of.text.case == Case::Ignored && !how.is_order() => CASELESS,
+        _ if !how.is_order() && is_text && (a.of.is_cast_in_mysql() || b.of.is_cast_in_mysql()) => (
+            "which has the collation of MySQL's session",
+            "compare the value itself, or put both sides in `hex(…)`",
+        ),
         (Sql::Padded(_), _) | (_, Sql::Padded(_)) if !how.is_order() && !b.of.sql.is_number() => PADDED,
         _ if how == Comparison::Pattern => {
             ("of which the source makes other text than queries do", "compare it with `=`, `<` or IN")
