@@ -135,7 +135,7 @@ async fn known_issue_a_string_matches_the_id_that_it_spells_in_another_document(
 #[ignore = "needs MySQL"]
 async fn a_denial_follows_its_collation_for_each_spelling_of_a_claim_on_mysql() {
     on_mysql(
-        "varchar(9), b varchar(9), n varchar(9) | 'Ann', 'ANN', '7' | NOT EXISTS (SELECT 1 FROM t AS o WHERE o.b = t.a AND o.n = auth.parameter('n') AND o.id = t.id) | none",
+        "varchar(9), b varchar(9), n varchar(9) | 'Ann', 'ANN', '7' | a NOT IN (SELECT o.b FROM t AS o WHERE o.n = auth.parameter('n')) | none",
     )
     .await;
 }
