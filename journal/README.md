@@ -99,6 +99,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [Selected values follow the source](selected-values-follow-the-source.md) | Current |
 | [Tags and shards in the compiler](tags-and-shards-in-the-compiler.md) | Current |
 | [The last rare forms](the-last-rare-forms.md) | Current |
+| [A JSON member meets a claim as text](a-member-meets-a-claim-as-text.md) | Current |
 
 ## The store and compaction
 
