@@ -142,7 +142,7 @@ async fn a_rare_form_or_a_selected_value_is_as_in_the_source_or_is_refused_on_my
         json | '{"k": 1}' | json_extract(a, '$.k') IN auth.parameter('ns') | write `->>`
         json | '{"k": "a"}' | a ->> '$.k' BETWEEN 0 AND '7' | joined by AND
         varchar(9) COLLATE utf8mb4_0900_bin, doc json | 'ab ', '{}' | ifnull(a, doc ->> '$.k') = 'ab' | cast each choice
-        date | '2024-03-04' | CAST(a AS date) = CASE WHEN id > 1 THEN a ELSE '2024-3-4' END | a date only with a date
+        date | '2024-03-04' | CAST(a AS date) = CASE WHEN id > 1 THEN a ELSE '2024-3-4' END | cast each choice
         json | '{"k": "ab "}' | a ->> '$.k' > 'ab' | same
         json | '{"k": "ab "}' | lower(a ->> '$.k') != 'ab' | same
         json | '{"k": null}' | json_extract(a, '$.k') = auth.user_id() | write `->>`
