@@ -8,3 +8,90 @@ One machine plays one node's share over loopback. It cannot show the network's c
 2. When one zone of 27 such nodes is cut off at the peak, with the leader in it, how soon are its tablets back through HAProxy, and what do the others notice?
 
 The p99 belongs to the slowest machines, and referrals move tablets between them, so a smaller fleet would answer neither.
+
+## The machines
+
+The build was 60b637a8. Each node was a two-core AMD EPYC virtual machine with a disk capped at 3,000 IOPS and 125 MiB/s, and 20,000 open files. A loop in Python took 0.52 to 1.35 s on them.
+Their network is a tunnel that runs on the same two cores. The load is Fieldline at full size, with a whole night of 87 million changes, and under the [real conditions](../docs/performance.md#a-fleet) but two:
+the tablets that are *away* were only a twentieth of a night further behind, and no stock SDK took part. `bucketsync-fleet machine` ran beside each node, and `wave` gave each tablet's legs.
+
+Every checksum held. Each whole run compared 2.98 million rows with Postgres, and none differed. In the second run of 30 s my script started the next writer too soon, so a fifth of that comparison was not made.
+
+## 300,000 tablets within 30 s, on twenty nodes
+
+| | Three runs | The limit |
+| --- | --- | --- |
+| Tablets finished a second | 7,480; 7,600; 7,040 | About 24,000 |
+| The last tablet was done after, s | 46.4; 50.9; 55.6 | 30, when the last is due |
+| Half of the nodes had finished after, s | 38.0; 37.5; 45.4 | |
+| Nine in ten had, s | 45.4; 45.1; 55.3 | |
+| The long tail, from there to the last, s | 1.0; 5.8; 0.3 | |
+| Half of the tablets were done after, s | 19.7; 20.4; 20.7 | 15 |
+| Nine in ten were, s | 35.7; 35.1; 37.0 | 27 |
+| **The typical tablet waited, s** | 3.6; 4.1; 4.3 | 0.01 |
+| of which for its session, and downloading | 3.5 and 0.003 in the first run | |
+| **The p99, s** | **15.7; 18.6; 22.7** | The target is 2 |
+| The slowest 1%, first run: referrals, waiting for a session, downloading, s | 1.9, 14.7, 0.003 | |
+| Commit to tablet p99, s | 1.6; 1.5; 1.6 | |
+| **A replica's two cores,** until nine tablets in ten were done | | |
+| Computing: catching tablets up | 0.47; 0.47; 0.46 | |
+| Computing: handshakes, requests and live updates | 0.35; 0.35; 0.34 | |
+| Computing: the log and the store | 0.13; 0.14; 0.13 | |
+| Sending: the tunnel and the kernel, outside the process | 0.58; 0.59; 0.56 | |
+| Waiting for the host, which had taken the core | 0.23; 0.23; 0.25 | |
+| Idle, with a read outstanding | 0.02; 0.02; 0.03 | |
+| Idle | 0.21; 0.20; 0.22 | |
+| The disk was busy for | 17% of the time, at 920 to 990 reads and 40 MB a second | |
+
+**How the limit is counted.** A cold tablet's [floor](one-nodes-share.md#the-floors) is 420 µs on the machine where the server takes 990. Here the server took 1,980 with no writes, so I doubled the floor to 840.
+A fit of the tunnel's cores against its traffic on three quick nodes gave 7 to 8.5 ms a megabyte and 5 to 12 µs a packet, which is 600 µs for a tablet's 70 kB. The leader takes two cores, and live updates and
+changes three more at their floors. That leaves 35 cores for 1,440 µs a tablet. It assumes that the host takes nothing. We are at 3.3 times that limit.
+
+**The machines were busy, so each must be given less to do.** Waiting for the disk or for each other is next to nothing. Only half of a core's time is the process's own, and what it sends decides the rest.
+So on such machines a cheaper compression that sends a quarter more bytes would lose.
+
+**The last were the slow machines.** In the first run:
+
+| Replica | Tablets | Their p99, s | Idle cores | Finished after, s |
+| --- | --- | --- | --- | --- |
+| The quickest | 16,646 | 0.7 | 0.72 | 30.7 |
+| The next | 16,397 | 1.0 | 0.44 | 30.7 |
+| The last but one | 12,807 | 15.9 | 0.11 | 45.1 |
+| The last | 12,952 | 16.2 | 0.10 | 46.4 |
+
+A machine's speed changes with its neighbours, so the loop in Python, 25 minutes earlier, foretold nothing: it took 1.12 s on the quickest and 0.52 on the last.
+Twelve of the nineteen nodes that served had 16,100 to 16,800 tablets, so I first took that for their limit on streams. That is 18,500.
+It is only an even share of what was not referred: past capacity, [referrals are rationed](../docs/overload.md#what-a-node-does), and a balancer that picks at random left the slow nodes about 13,000 each. As those connected, handshakes and live updates took more and more of a slow node:
+in one, catching up fell from 0.5 cores to 0.2 by the wave's end.
+
+## What else was run
+
+One run each.
+
+| Run | Wave p50; p99, s | Finished a second | Commit p99, s | Shows |
+| --- | --- | --- | --- | --- |
+| Within 60 s | 0.13; 0.98 | All 5,000 | 0.47 | Within capacity a tablet spends 126 of its 130 ms before the response's headers, on a round trip of 2 ms |
+| Within 30 s, and the balancer probes `/probes/room` | 4.9; 11.1 | 7,930 | 1.5 | Even work halves the p99. The quickest node then fills to its limit, and the others finish within 8 s of each other. |
+| Within 30 s, with 100 changes a second | 1.2; 8.1 | 9,010 | | Free live updates would not be enough. The cold tablet itself must get cheaper. |
+
+I had expected the disks to show, and they did not.
+
+## A zone is cut off at the peak
+
+27 nodes in three zones took the wave of 60 s, and after 45 s the leader's zone lost all of its packets. Each simulator's machine ran two HAProxies with deploy/haproxy.cfg, in `mode tcp`.
+
+| p99, s from the fault | First run | Second run | Target |
+| --- | --- | --- | --- |
+| The zone's tablets noticed | 2.0 to 2.5 | 2.1 | |
+| They were back | 27.8 to 29.5 | 27.7 | 9 |
+| The other tablets' wave | 15.4 to 17.0 | 14.7 | 2 |
+| Commit to tablet | 2.8 | 2.0 | |
+
+**These leave out five shards of 24 in each run.** With them, the first run's tablets were back in 68 s, and in the second they had not ended when I stopped them. Their HAProxies timed out on nodes that
+the others found sound, and cut those streams too. It was mostly the same machines, and raising HAProxy's priority did not help, so I suspect those machines' tunnels. I have not shown it. The lesson holds anyway:
+a balancer that is itself starved for 2 s cuts every stream that it has. The next run needs balancers on machines of their own. 48 of them also cost each node 0.1 cores in checks.
+
+**The wait is capacity.** Seventeen serving nodes owed 73,000 reconnects in one instant, and 75,000 more cold tablets within 15 s, and were full for 30 s. To be back within 9 s, the reconnects must take 2 s, or 470 µs each of
+the whole machine's time with nothing else running. Their floor here is about 440 before the tunnel. So no build meets both targets on 27 of these machines. Serving the reconnects first would only move the wait to the others.
+
+All of this took 106 core-hours, of which the night took 45.
