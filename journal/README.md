@@ -188,7 +188,8 @@ day. [The manual](../docs/README.md) describes today's.
 | [Crowds in which each tablet has its own subset](crowds-with-their-own-subsets.md) | Current |
 | [Laps are spaced only on a busy node](laps-only-when-busy.md) | Current |
 | [Always caching busy records](always-caching-busy-records.md) | Current |
-| [Delays that follow the load](delays-that-follow-the-load.md) | Current |
+| [Delays that follow the load](delays-that-follow-the-load.md) | Replaced by the next |
+| [One wait for a commit](one-wait-for-a-commit.md) | Current |
 
 ## The wire and the device
 

@@ -1,8 +1,7 @@
-//! How short of CPU this process and its peers are.
+//! How short of CPU this process is.
 //!
-//! A commit waits three times on purpose on its way to a tablet: Postgres is left unread, changes gather into an entry, and
-//! entries gather into a batch for the read replicas. Each wait saves CPU, which is worth nothing while there is CPU to
-//! spare. So the server measures the pressure, and each of those waits follows it. See journal/delays-that-follow-the-load.md.
+//! A leader that lacks CPU saves some by making fewer entries: it leaves Postgres unread for longer, and gathers several reads
+//! into an entry. The server measures the pressure, and those two waits follow it. See journal/one-wait-for-a-commit.md.
 //!
 //! Until the pressure has been measured, it counts as full.
 

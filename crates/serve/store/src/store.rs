@@ -251,6 +251,11 @@ impl Store {
         self.tree.followers.bytes() + self.files.head_bytes.load(SeqCst)
     }
 
+    /// The published head, if the bucket is followed. It reads nothing.
+    pub fn followed_head(&self, name: &str) -> Option<Head> {
+        self.tree.followers.head(&BucketKey::new(name), &self.snapshot())
+    }
+
     /// The fraction of the followed buckets that have more than one follower.
     pub fn shared_fraction(&self) -> f32 {
         self.tree.followers.shared_fraction()

@@ -4,7 +4,8 @@
 //! And Postgres hands each row to TCP on its own. While the receiver has room each leaves as a packet, which takes half of
 //! the walsender's time, and more of ours.
 //!
-//! So the reader stays behind the sender by a *delay*, which grows with the stream's rate. If that delay's bytes are twice
+//! So the reader stays behind the sender by a *delay*, which grows with the stream's rate. It is the only wait on a busy
+//! stream's way: each read becomes one entry, one delivery to each replica, and one lap of live updates. If that delay's bytes are twice
 //! what the receive buffer holds, the buffer is always full, and rows gather into full packets in the sender's kernel. The
 //! buffer is therefore made small for a steady stream, and large again when it would limit the rate.
 
@@ -32,10 +33,8 @@ const JITTER: Duration = Duration::from_millis(1);
 const MEMORY: Duration = Duration::from_secs(60);
 /// The reader catches up this often. It could not otherwise tell the time that a message was queued from its transit.
 const DRAIN_INTERVAL: Duration = Duration::from_millis(250);
-/// The delay grows in step with the rate up to this many bytes a second, which is about 25,000 changes.
-const BUSY_RATE: f64 = 8e6;
-/// The delay at that rate, while the cluster has CPU to spare.
-const DELAY_WITH_CPU_TO_SPARE: Duration = Duration::from_millis(8);
+/// The delay grows in step with the rate up to this many bytes a second, which is about 6,000 changes.
+const BUSY_RATE: f64 = 2e6;
 /// How long bytes are counted to give a rate.
 const RATE_WINDOW: Duration = Duration::from_millis(100);
 
@@ -69,7 +68,9 @@ struct Arrival {
 
 pub struct Pace {
     least: Duration,
-    most_when_busy: Duration,
+    /// With CPU to spare, and with none.
+    when_busy: (Duration, Duration),
+    /// While Postgres is behind.
     most: Duration,
     /// When the latest message was sent, by the server's clock.
     sent: SystemTime,
@@ -90,14 +91,14 @@ pub struct Pace {
 
 impl Pace {
     pub fn new(options: &StreamOptions, route: NetworkPath, now: Instant) -> Self {
+        let (when_busy, most) = match route {
+            NetworkPath::UnixSocket => ((options.pace, options.pace), options.pace),
+            _ => ((options.busy_pace, options.pressed_pace), options.catch_up_pace),
+        };
         Self {
             least: options.pace,
-            most_when_busy: options.busy_pace,
-            most: if route == NetworkPath::UnixSocket {
-                options.pace
-            } else {
-                options.catch_up_pace.max(options.busy_pace)
-            },
+            when_busy,
+            most,
             sent: SystemTime::UNIX_EPOCH,
             lag: Duration::ZERO,
             quickest: None,
@@ -143,7 +144,7 @@ impl Pace {
             self.drained_at = now;
         }
         // Only a quarter of the lag, so that a delay which holds Postgres back cannot feed on itself.
-        let delay = (self.lag / 4).max(self.for_rate).min(self.most).max(self.least);
+        let delay = (self.lag / 4).min(self.most).max(self.for_rate).max(self.least);
         self.wants_small_buffer &= queued <= 2 * delay;
         self.receive_buffer = self.receive_buffer.map(|size| match self.wants_small_buffer {
             true => (size - SHRINK_BYTES.min(bytes / 4)).max(SMALL_BUFFER_BYTES),
@@ -161,7 +162,7 @@ impl Pace {
         let (elapsed, total) = (now - self.window.0, self.window.1);
         if elapsed >= RATE_WINDOW {
             let rate = total as f64 / elapsed.as_secs_f64();
-            let when_busy = bucketsync_pressure::delay(DELAY_WITH_CPU_TO_SPARE, self.most_when_busy);
+            let when_busy = bucketsync_pressure::delay(self.when_busy.0, self.when_busy.1);
             self.for_rate = when_busy.mul_f64((rate / BUSY_RATE).min(1.0));
             self.wants_small_buffer =
                 SMALL_BUFFER_SPAN.contains(&((rate * self.for_rate.as_secs_f64()) as usize));
@@ -223,9 +224,9 @@ mod tests {
     fn the_delay_follows_the_rate_and_is_short_again_at_the_first_read_after_a_lull() {
         let (options, mut stream) = (StreamOptions::default(), Stream::new());
         let mut pause_after = |bytes, time| stream.pause_after(time, 0, time, bytes, true);
-        assert_eq!(pause_after(10_000, 100), options.pace);
-        assert_eq!(pause_after(200_000, 150), options.pace);
-        assert_eq!(pause_after(200_000, 200), ms(4));
+        assert_eq!(pause_after(1000, 100), options.pace);
+        assert_eq!(pause_after(20_000, 150), options.pace);
+        assert_eq!(pause_after(30_000, 200), ms(6));
         assert_eq!(pause_after(5_000_000, 300), options.busy_pace);
         assert_eq!(pause_after(100, 1000), options.pace);
     }

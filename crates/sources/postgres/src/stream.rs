@@ -32,8 +32,10 @@ const TICK: Duration = Duration::from_millis(50);
 pub struct StreamOptions {
     /// How long a message may be left unread, while others gather behind it. A quiet stream is read at once.
     pub pace: Duration,
-    /// That grows up to this with the stream's rate.
+    /// That grows up to this with the stream's rate. It trades the leader's CPU for a commit's time: see journal/one-wait-for-a-commit.md.
     pub busy_pace: Duration,
+    /// That in turn grows up to this as the node runs short of CPU.
+    pub pressed_pace: Duration,
     /// It grows up to this when Postgres is behind, since speed then matters and a few milliseconds do not.
     pub catch_up_pace: Duration,
     pub status_interval: Duration,
@@ -48,7 +50,8 @@ impl Default for StreamOptions {
     fn default() -> Self {
         Self {
             pace: Duration::from_millis(1),
-            busy_pace: Duration::from_millis(8),
+            busy_pace: Duration::from_millis(24),
+            pressed_pace: Duration::from_millis(24),
             catch_up_pace: Duration::from_millis(20),
             status_interval: Duration::from_secs(1),
             silence_limit: Duration::from_secs(15),
@@ -58,11 +61,14 @@ impl Default for StreamOptions {
 }
 
 impl StreamOptions {
-    /// Each read costs the same few hundred microseconds, so a machine with few cores makes fewer when it is busy.
+    /// Each read costs the same few hundred microseconds, so a machine with few cores makes fewer when it is short of CPU.
     /// Its 40 ms are twice what the small receive buffer holds of 25,000 changes a second.
     pub fn for_cores(cores: usize) -> Self {
         let usual = Self::default();
-        Self { busy_pace: usual.busy_pace * [5, 5, 5, 2, 1][cores.min(4)], ..usual }
+        Self {
+            pressed_pace: if cores <= 2 { Duration::from_millis(40) } else { usual.pressed_pace },
+            ..usual
+        }
     }
 }
 

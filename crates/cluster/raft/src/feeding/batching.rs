@@ -11,10 +11,8 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::tasks::until;
 
-/// At 25,000 changes a second, a batch holds 500. See journal/feeding-in-batches.md.
-const INTERVAL: Duration = Duration::from_millis(20);
-/// While no node is short of CPU.
-const SHORTEST_INTERVAL: Duration = Duration::from_millis(5);
+/// A busy source's entries come 24 ms apart, and have waited already, so they go at once. See journal/feeding-in-batches.md.
+const INTERVAL: Duration = Duration::from_millis(15);
 
 #[derive(Clone, Copy)]
 struct Batch {
@@ -55,7 +53,7 @@ impl Batching {
             // After a cold start the log can be shorter, so an old batch's end does not count.
             let is_new = end > last.end || end < last.end && now > last.next_at;
             if is_new {
-                *last = Batch { end, next_at: now + bucketsync_pressure::delay(SHORTEST_INTERVAL, INTERVAL) };
+                *last = Batch { end, next_at: now + INTERVAL };
             }
             is_new
         });
@@ -88,7 +86,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_release_ends_the_wait_at_once() {
-        let (batching, early) = (Batching::default(), INTERVAL / 4);
+        let (batching, early) = (Batching::default(), INTERVAL / 3);
         batching.release(10);
         let barrier = async {
             sleep(early).await;

@@ -39,17 +39,17 @@ pub async fn run(
 ) {
     let (gate, mut open_since) = (preparer.index.gate(), None);
     let chunks = futures::stream::try_unfold((chunks, unread), |(mut chunks, mut unread)| async {
-        let chunk = (chunks.next().await?, Instant::now());
+        let chunk = (chunks.next().await?, Instant::now(), chunks.has_commit());
         if unread.borrow().has_committed() {
             _ = unread.wait_for(|unread| !unread.has_committed()).await;
         }
         Ok::<_, Stop>(Some((chunk, (chunks, unread))))
     });
-    let prepared = chunks.map_ok(move |(messages, arrived)| {
+    let prepared = chunks.map_ok(move |(messages, arrived, is_followed)| {
         let (preparer, layouts) = (preparer.clone(), layouts.clone());
         blocking(&*host, move || {
             let layouts = layouts.borrow().clone();
-            Ok((preparer.changes(messages, layouts), arrived))
+            Ok((Changes { is_followed, ..preparer.changes(messages, layouts) }, arrived))
         })
     });
     let mut prepared = prepared.map(|work| async { work?.await }).buffered(workers).boxed();
@@ -132,6 +132,10 @@ impl Chunks {
             self.arrived.extend(events);
         }
         Ok(())
+    }
+
+    fn has_commit(&self) -> bool {
+        self.arrived.iter().any(Event::ends_transaction)
     }
 
     /// For each event that has arrived, whether the stream is within a transaction after it.

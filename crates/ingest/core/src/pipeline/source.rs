@@ -109,6 +109,7 @@ impl SourcePipeline {
     pub fn end_session(&mut self, writer: &mut SourceWriter, rules: &Rules, stop: &Stop) -> Vec<Proposal> {
         let reason = stop.to_string();
         writer.intake_mut().await_review();
+        writer.intake_mut().is_within_read = false;
         if self.outage.as_ref() != Some(&reason) {
             match writer.state().sources.are_several() {
                 true => tracing::warn!(source = writer.source().name, reason, "a source is not being read"),

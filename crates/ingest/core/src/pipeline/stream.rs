@@ -211,7 +211,8 @@ impl StreamReader {
             return Ok(());
         }
         if let Some((mut changes, mut next)) = self.unread.take_if(|_| !copies.holds_stream()) {
-            let Changes { messages, outputs, layouts, bulk } = &mut changes;
+            let is_followed = changes.is_followed;
+            let Changes { messages, outputs, layouts, bulk, .. } = &mut changes;
             // Short transactions must not wait for their checkpoint until a long one is over.
             let is_long = !messages.last().is_some_and(|(last, _)| last.ends_transaction());
             if next == 0 && is_long && writer.may_publish() {
@@ -319,6 +320,7 @@ impl StreamReader {
                 }
             }
             writer.intake_mut().has_had_large_commit |= self.unread.is_none() && self.changes_seen.is_some();
+            writer.intake_mut().is_within_read = is_followed || self.unread.is_some();
             actions.extend(self.readings.take_new_layouts().map(SourceAction::UseLayouts));
         }
         if writer.place_before_reading()? && self.unread.is_none() && self.order.allows_snapshots() {

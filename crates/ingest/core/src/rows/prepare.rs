@@ -74,6 +74,8 @@ pub struct Changes {
     pub outputs: Outputs,
     pub layouts: Arc<Layouts>,
     pub bulk: Option<Bulk>,
+    /// Whether further commits came in the same read of the stream, and are on their way.
+    pub is_followed: bool,
 }
 
 impl Changes {
@@ -160,7 +162,7 @@ impl Preparer {
         self.look_up(changes.flat_map(|it| {
             it.removed.as_deref_mut().into_iter().chain(it.written.iter_mut().map(|row| &mut row.probe))
         }));
-        let changes = Changes { messages: prepared, outputs, layouts, bulk };
+        let changes = Changes { messages: prepared, outputs, layouts, bulk, is_followed: false };
         self.read_unsorted(&changes);
         changes
     }

@@ -61,6 +61,9 @@ const ENTRY_BYTES: usize = 1 << 20;
 /// An entry costs every node a round of packets and thread switches, whatever its size. One with this much in it shows
 /// that the stream is busy, so it and the next wait for the busy interval.
 const BUSY_ENTRY_BYTES: usize = 128 << 10;
+/// How much longer an entry waits for commits that the node has in hand. If the first part of a read left alone, the rest
+/// would wait out a whole interval.
+const REST_OF_READ: Duration = Duration::from_millis(20);
 /// An entry that only moves the source position is in no hurry.
 const QUIET_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -465,8 +468,11 @@ impl Writer {
         if is_pressing || is_awaited {
             let is_busy =
                 self.batch.size().max(if is_awaited { 0 } else { self.sealed_bytes }) >= BUSY_ENTRY_BYTES;
-            let busy_interval = bucketsync_pressure::delay(2 * self.checkpoint_interval, self.busy_interval);
-            return Some(self.sealed_at + if is_busy { busy_interval } else { self.checkpoint_interval });
+            // With CPU to spare it is shorter than the time between two reads of a busy Postgres, so each read is sealed at once.
+            let busy_interval = bucketsync_pressure::delay(3 * self.checkpoint_interval, self.busy_interval);
+            let interval = if is_busy { busy_interval } else { self.checkpoint_interval };
+            let awaits_rest = !is_awaited && self.intakes.iter().any(|it| it.is_within_read);
+            return Some(self.sealed_at + interval + if awaits_rest { REST_OF_READ } else { Duration::ZERO });
         }
         let has_moved = self.intakes.iter().any(|it| it.progress != it.sealed_progress);
         let quiet = (has_moved || self.progress != self.sealed_progress || self.overlay.open_bytes() > 0)

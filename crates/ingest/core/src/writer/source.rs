@@ -34,6 +34,8 @@ pub struct Intake {
     pub was_reviewed: bool,
     /// Whether one of its commits has taken several turns at the writer, since the last checkpoint.
     pub has_had_large_commit: bool,
+    /// Whether the stream's last read has brought commits that are yet to be applied.
+    pub is_within_read: bool,
     /// Whether its rows are being removed, all at one checkpoint.
     pub is_leaving: bool,
     /// While all sources are verified together.
@@ -70,6 +72,7 @@ impl Intake {
             is_reviewed: false,
             was_reviewed: is_settled,
             has_had_large_commit: false,
+            is_within_read: false,
             is_leaving: state.is_leaving,
             since_verified: None,
             status,

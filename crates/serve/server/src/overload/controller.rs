@@ -16,13 +16,15 @@ use super::bandwidth::Bandwidth;
 use super::load::{Counts, Load};
 use super::meters::{LatenessMeter, TabletQueue, Usage, UsageMeter, WaitMeter};
 use super::referrals::{MANY_PEERS, NoRoom, OVERLOADED_WAIT, REFERRAL_COST, Referrals, Situation};
+use super::spare_cpu::CpuUse;
 use super::thread_times::Demand;
 
 /// How often the controller runs.
 pub const PERIOD: Duration = Duration::from_millis(100);
 
-/// A stock client spends about a millisecond on each line, and gains nothing from more than 50 updates a second.
-pub const LEAST_GAP: Duration = Duration::from_millis(20);
+/// A stock client spends about a millisecond on each line, and gains nothing from more updates than this allows. A busy
+/// source's checkpoints are 24 ms apart, so none of them waits.
+pub const LEAST_GAP: Duration = Duration::from_millis(15);
 /// While the node is short of CPU or bandwidth.
 const BUSY_GAP: Duration = Duration::from_millis(120);
 /// For how long a busy node parks its half of a handshake. It halves what the packets cost.
@@ -32,9 +34,12 @@ const LAP_PER_UPDATE: Duration = Duration::from_micros(100);
 /// Laps and the log's delays grow from their least to their most, as the share of the cores in use passes through this range.
 const PRESSING_USAGE: Range<f64> = 0.65..0.85;
 const LONGEST_LAP: Duration = Duration::from_millis(150);
-/// The most that a crowd's updates are held back within capacity, and past it. Commits then take under 0.5 s and 2 s.
+/// The most that a crowd's updates are held back as a rule, and if they are much of what keeps a node past its capacity.
+/// Commits then take under 0.5 s and 2 s.
 pub const SHORT_CROWD_DELAY: Duration = Duration::from_millis(200);
 const MOST_CROWD_DELAY: Duration = Duration::from_millis(1250);
+/// The most grows from the one to the other as those updates' share of the process's time passes through this range.
+const COSTLY_CROWDS: Range<f64> = 0.12..0.24;
 /// A log that is this late has lost that bound anyway.
 const FAR_BEHIND: Duration = Duration::from_secs(2);
 /// While live updates wait this long for their turn, downloads give up half of their threads.
@@ -75,10 +80,13 @@ pub struct Measurements {
     pub update_wait: Duration,
     /// Those that were called for, and go to no crowd.
     pub small_updates: u64,
+    /// The time that the other live updates took.
+    pub time_for_crowds: Duration,
     pub streams: usize,
     /// A limit that few more streams would reach.
     pub nearly_out_of: Option<Resource>,
     pub demand: Demand,
+    pub cpu: CpuUse,
     /// The time that downloads' threads spent in steps, computing or waiting for the disk.
     pub time_in_steps: Duration,
     pub download_bytes: u64,
@@ -115,9 +123,9 @@ pub struct Decisions {
     pub write_delay: Duration,
     pub download_threads: usize,
     pub download_bytes_per_second: Option<f64>,
-    /// Whether its threads run, or wait to, for nearly all of its cores' time.
+    /// Whether its threads ask for nearly all of its cores' time, and little of that is spare.
     pub lacks_cpu: bool,
-    /// For [`bucketsync_pressure`]. A peer that lacks CPU makes it full, since each entry of the log costs every node.
+    /// For [`bucketsync_pressure`].
     pub pressure: f64,
     /// Whether the node could spend several times the usual CPU on a download.
     pub has_headroom: bool,
@@ -157,12 +165,15 @@ impl Controller {
         let download_bytes_per_second =
             self.bandwidth.limit(now.elapsed, now.download_bytes as f64, now.link_delay);
         let fills_link = self.bandwidth.binds();
-        let lacks_cpu = usage.serving + usage.other > PRESSING_USAGE.end;
-        let is_busy = lacks_cpu || fills_link;
         let lateness = self.lateness.read(now);
+        // Once work is late, idle cores prove nothing. A quota of half a core keeps the process from them, for example.
+        let is_late = lasting_wait > REFERRAL_COST || now.update_wait > LATE_UPDATE || !lateness.is_zero();
+        let in_use = (usage.serving + usage.other).min(if is_late { 1.0 } else { usage.taken });
+        let (lacks_cpu, pressure) = (in_use > PRESSING_USAGE.end, ramp(in_use, PRESSING_USAGE));
+        let is_busy = lacks_cpu || fills_link;
 
         let (is_large, is_falling_behind) = (now.peers.len() >= MANY_PEERS, lacks_cpu && !lateness.is_zero());
-        (self.load.wait, self.load.lacks_cpu) = (wait, lacks_cpu);
+        self.load.wait = wait;
         self.load.add(now.tablets, self.referrals.are_rationed(), now.elapsed);
         let referrals = self.referrals.decide(&Situation {
             elapsed: now.elapsed,
@@ -185,7 +196,9 @@ impl Controller {
         };
         let threads = (now.cores as f64 / (1.0 - usage.blocked).max(0.01)).round() as usize;
         let threads = threads.clamp(now.cores, now.cores + RESERVE_THREADS);
-        let crowd_delay = if is_busy { crowd_delay(lasting_wait, lateness) } else { Duration::ZERO };
+        let crowds_cost = if fills_link { 1.0 } else { ramp(usage.crowds, COSTLY_CROWDS) };
+        let crowd_delay =
+            if is_busy { crowd_delay(lasting_wait, lateness, crowds_cost) } else { Duration::ZERO };
         Decisions {
             load: self.load,
             referred_share: referrals.share,
@@ -205,12 +218,12 @@ impl Controller {
             },
             live_gap: if is_busy { BUSY_GAP } else { LEAST_GAP },
             crowd_delay,
-            lap: lap(&usage),
+            lap: lap(&usage, pressure),
             write_delay: if is_busy { BUSY_WRITE_DELAY } else { Duration::ZERO },
             download_threads: if now.update_wait > LATE_UPDATE { threads.div_ceil(2) } else { threads },
             download_bytes_per_second,
             lacks_cpu,
-            pressure: if now.peers.iter().any(|peer| peer.lacks_cpu) { 1.0 } else { pressure(&usage) },
+            pressure,
             has_headroom: usage.serving + usage.other < 0.5 && wait < REFERRAL_COST,
             is_pressed: lacks_cpu || !lateness.is_zero() || wait > REFERRAL_COST,
             puts_off_merges: wait > REFERRAL_COST || now.is_leader && is_falling_behind,
@@ -221,26 +234,28 @@ impl Controller {
 
 /// Waiting saves CPU only if many updates gather meanwhile, and is worth the more, the less CPU is left. A crowd's updates
 /// do not count, since they are a batch already. So a bystander beside a crowd does not wait.
-fn lap(usage: &Usage) -> Duration {
-    LAP_PER_UPDATE.mul_f64(usage.update_rate * pressure(usage)).min(LONGEST_LAP)
+fn lap(usage: &Usage, pressure: f64) -> Duration {
+    LAP_PER_UPDATE.mul_f64(usage.update_rate * pressure).min(LONGEST_LAP)
 }
 
-/// From 0 for a node with CPU to spare, to 1 for one that lacks it.
-fn pressure(usage: &Usage) -> f64 {
-    let Range { start, end } = PRESSING_USAGE;
-    ((usage.serving + usage.other - start) / (end - start)).clamp(0.0, 1.0)
+/// From 0 at the start of the range to 1 at its end.
+fn ramp(value: f64, Range { start, end }: Range<f64>) -> f64 {
+    ((value - start) / (end - start)).clamp(0.0, 1.0)
 }
 
 /// Holding a crowd's update for h seconds saves a share 1 - 1 / (1 + rh) of a tablet's writes, where r is its crowds' changes
-/// a second. So a short queue buys little with it, and only a node at its capacity holds them for long.
+/// a second. So a short queue buys little with it, and neither does a node on which those writes are a small part of the work.
+/// Only one that is at its capacity holds them for long, and in step with their `cost`, from 0 to 1.
 ///
 /// A change that waited in the log has less time left to wait here. But far behind, it is writes that keep a node from
 /// catching up, and a tablet gains nothing from several a second that are each seconds old.
-fn crowd_delay(tablets_wait: Duration, lateness: Duration) -> Duration {
+fn crowd_delay(tablets_wait: Duration, lateness: Duration, cost: f64) -> Duration {
     if lateness > FAR_BEHIND {
         return FAR_BEHIND / 2;
     }
     let wanted =
         tablets_wait.min(SHORT_CROWD_DELAY) + 2 * tablets_wait.saturating_sub(OVERLOADED_WAIT * 2 / 3);
-    wanted.min(MOST_CROWD_DELAY.saturating_sub(lateness).max(SHORT_CROWD_DELAY))
+    wanted.min(
+        SHORT_CROWD_DELAY + (MOST_CROWD_DELAY - SHORT_CROWD_DELAY).saturating_sub(lateness).mul_f64(cost),
+    )
 }

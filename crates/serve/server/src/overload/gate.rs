@@ -54,6 +54,8 @@ struct Waiting<T> {
     lap_began: Instant,
     /// How many have been queued so far.
     small_updates: u64,
+    /// That of all turns for crowds so far.
+    time_for_crowds: Duration,
     alarm: Option<Instant>,
 }
 
@@ -138,6 +140,7 @@ impl<T> Gate<T> {
             lap: Duration::ZERO,
             lap_began: Instant::now(),
             small_updates: 0,
+            time_for_crowds: Duration::ZERO,
             alarm: None,
         };
         Arc::new(Self { waiting: waiting.into(), clock: Notify::new() })
@@ -156,6 +159,11 @@ impl<T> Gate<T> {
     /// How many have been called for so far.
     pub fn small_updates(&self) -> u64 {
         self.waiting.lock().small_updates
+    }
+
+    /// For how long turns have been held so far, by updates that a busy node holds back.
+    pub fn time_for_crowds(&self) -> Duration {
+        self.waiting.lock().time_for_crowds
     }
 
     pub fn set_lap(&self, lap: Duration) {
@@ -270,6 +278,9 @@ impl<T> Drop for Pass<T> {
         let weight = if self.receipt.class() == HANDSHAKES { HANDSHAKE_WEIGHT } else { 1 };
         self.gate.update(|waiting, now| {
             waiting.tickets.settle(self.receipt, weight * (now - self.began));
+            if self.is_for_crowd() {
+                waiting.time_for_crowds += now - self.began;
+            }
             waiting.is_gathering &= !self.is_gathering;
             waiting.free_turns += 1;
             assert!(waiting.free_turns <= waiting.turns, "a turn was given back twice");

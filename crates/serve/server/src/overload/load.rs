@@ -13,8 +13,6 @@ pub struct Load {
     pub wait: Duration,
     /// Whether it refers new tablets whatever the wait, as one does that is nearly full.
     pub is_closed: bool,
-    /// Whether its threads run, or wait to, for nearly all of its cores' time.
-    pub lacks_cpu: bool,
     /// Requests for a stream in the last ten seconds or so.
     pub arrivals: f32,
     /// Sessions opened in the last half minute or so.
@@ -51,8 +49,7 @@ impl Load {
     pub fn to_bytes(self) -> Vec<u8> {
         let millis = u32::try_from(self.wait.as_millis()).unwrap_or(u32::MAX);
         let sums = [self.arrivals, self.sessions, self.referrals].map(f32::to_le_bytes);
-        let flags = u8::from(self.is_closed) | u8::from(self.lacks_cpu) << 1;
-        [&millis.to_le_bytes()[..], &[flags], sums.as_flattened()].concat()
+        [&millis.to_le_bytes()[..], &[self.is_closed.into()], sums.as_flattened()].concat()
     }
 
     pub fn from_bytes(mut bytes: &[u8]) -> Option<Self> {
@@ -60,7 +57,6 @@ impl Load {
         Some(Self {
             wait: Duration::from_millis(millis.into()),
             is_closed: flags & 1 != 0,
-            lacks_cpu: flags & 2 != 0,
             arrivals: bytes.try_get_f32_le().ok()?,
             sessions: bytes.try_get_f32_le().ok()?,
             referrals: bytes.try_get_f32_le().ok()?,

@@ -16,6 +16,11 @@ pub struct Usage {
     pub serving: f64,
     /// The same for the log, ingest and the store.
     pub other: f64,
+    /// The share of the cores that was not spare, whoever used it.
+    pub taken: f64,
+    /// The time of live updates for crowds, over the process's CPU time. That leaves out the kernel's work on packets, which
+    /// is taken to be theirs in the same proportion.
+    pub crowds: f64,
     /// The share of downloads' time that was spent waiting for the disk.
     pub blocked: f64,
     /// Small live updates a second, for each core.
@@ -27,6 +32,9 @@ pub struct UsageMeter {
     time: Recent,
     serving: Recent,
     other: Recent,
+    spare: Recent,
+    own: Recent,
+    crowds: Recent,
     downloads_in_steps: Recent,
     downloads_runnable: Recent,
     small_updates: Recent,
@@ -42,6 +50,10 @@ impl UsageMeter {
         Usage {
             serving: add(&mut self.serving, now.demand.runtime + now.demand.downloads) / core_time,
             other: add(&mut self.other, now.demand.other) / core_time,
+            taken: 1.0
+                - add(&mut self.spare, now.elapsed.mul_f64(now.cpu.spare * now.cores as f64)) / core_time,
+            crowds: add(&mut self.crowds, now.time_for_crowds)
+                / add(&mut self.own, now.cpu.own).max(core_time / 10.0),
             // A few slow reads on a quiet node say nothing.
             blocked: (in_steps - runnable).max(0.0) / in_steps.max(core_time / 4.0),
             update_rate: self.small_updates.add(now.small_updates as f64, now.elapsed) / core_time,

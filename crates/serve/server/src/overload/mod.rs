@@ -20,6 +20,7 @@ pub mod priority;
 mod referrals;
 #[cfg(test)]
 mod simulation;
+mod spare_cpu;
 mod stage;
 #[cfg(test)]
 mod tests;
@@ -28,7 +29,7 @@ mod ticket;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bucketsync_wire::StreamRequest;
 use parking_lot::{Mutex, RwLock};
@@ -39,6 +40,7 @@ use self::fair_queue::FairQueue;
 pub use self::gate::Gate;
 use self::load::Counts;
 pub use self::load::Load;
+use self::spare_cpu::{CpuUse, SpareCpu};
 use self::stage::Openings;
 pub use self::stage::{Stage, StageQueue};
 use self::thread_times::{Demand, ThreadTimes};
@@ -81,6 +83,7 @@ struct Totals {
     downloads: catch_up::Totals,
     tablets: Counts,
     small_updates: u64,
+    time_for_crowds: Duration,
 }
 
 impl Totals {
@@ -89,6 +92,7 @@ impl Totals {
             at: Instant::now(),
             downloads: shared.catch_ups.totals(),
             small_updates: shared.overload.gate.small_updates(),
+            time_for_crowds: shared.overload.gate.time_for_crowds(),
             tablets: Counts {
                 arrivals: shared.metrics.streams_asked.load(Relaxed),
                 sessions: shared.metrics.streams_started.load(Relaxed),
@@ -103,11 +107,11 @@ pub async fn control(shared: &Shared) {
     // A thread takes its name only once it runs.
     tokio::time::sleep(PERIOD).await;
     let (mut controller, mut threads) = (Controller::default(), ThreadTimes::default());
-    let mut before = Totals::read(shared);
+    let (mut before, mut spare_cpu) = (Totals::read(shared), SpareCpu::default());
     loop {
         tokio::time::sleep(PERIOD).await;
         let now = Totals::read(shared);
-        let decisions = controller.decide(&measure(shared, &before, &now, threads.take()));
+        let decisions = controller.decide(&measure(shared, &before, &now, threads.take(), &mut spare_cpu));
         before = now;
 
         *shared.overload.decisions.write() = decisions;
@@ -125,15 +129,23 @@ pub async fn control(shared: &Shared) {
     }
 }
 
-fn measure(shared: &Shared, before: &Totals, now: &Totals, demand: Demand) -> Measurements {
+fn measure(
+    shared: &Shared,
+    before: &Totals,
+    now: &Totals,
+    demand: Demand,
+    spare_cpu: &mut SpareCpu,
+) -> Measurements {
+    let cores = shared.limits.catch_up_threads.max(1);
     let gate = &shared.overload.gate;
     let (streams, max_streams) = (shared.metrics.streams.get(), shared.descriptors.max_streams());
     Measurements {
         elapsed: (now.at - before.at).max(PERIOD),
-        cores: shared.limits.catch_up_threads.max(1),
+        cores,
         handshakes_waiting: gate.handshakes_waiting(),
         update_wait: gate.longest_update_wait(),
         small_updates: now.small_updates - before.small_updates,
+        time_for_crowds: now.time_for_crowds - before.time_for_crowds,
         applicants: shared.metrics.applicants.get(),
         tablets: Counts {
             arrivals: now.tablets.arrivals - before.tablets.arrivals,
@@ -148,6 +160,12 @@ fn measure(shared: &Shared, before: &Totals, now: &Totals, demand: Demand) -> Me
             shared.budget.is_nearly_full().then_some(Resource::Memory)
         },
         demand,
+        // A quiet node is spared the reading.
+        cpu: if demand == Demand::default() {
+            CpuUse { own: Duration::ZERO, spare: 1.0 }
+        } else {
+            spare_cpu.take(cores)
+        },
         time_in_steps: now.downloads.time_in_steps - before.downloads.time_in_steps,
         download_bytes: now.downloads.bytes - before.downloads.bytes,
         link_delay: shared.backend.link_delay(),

@@ -8,6 +8,7 @@ use rand::{Rng, SeedableRng};
 
 use super::controller::{Controller, Decisions, Measurements, PERIOD, Resource, SHORT_CROWD_DELAY};
 use super::load::{Counts, Load};
+use super::spare_cpu::CpuUse;
 use super::thread_times::Demand;
 
 pub const CORES: usize = 2;
@@ -186,6 +187,8 @@ impl Node {
         self.streams += count(&opened) - shed;
 
         let spent = (shaken * handshake + count(&opened) * opening + for_updates) / speed;
+        let runtime = Duration::from_secs_f64(spent);
+        let other = PERIOD.mul_f64(CORES as f64 * self.ingest + log / speed);
         self.decisions = self.controller.decide(&Measurements {
             elapsed: PERIOD,
             cores: CORES,
@@ -197,11 +200,9 @@ impl Node {
                 referrals: (count(&referred) + self.random.random::<f64>()) as u64,
             },
             streams: self.streams as usize,
-            demand: Demand {
-                runtime: Duration::from_secs_f64(spent),
-                other: PERIOD.mul_f64(CORES as f64 * self.ingest + log / speed),
-                ..Demand::default()
-            },
+            demand: Demand { runtime, other, ..Demand::default() },
+            cpu: CpuUse { own: runtime + other, spare: 0.0 },
+            time_for_crowds: Duration::from_secs_f64(for_updates * held / changes / speed),
             is_leader: self.ingest > 0.0,
             peers,
             ..Measurements::default()

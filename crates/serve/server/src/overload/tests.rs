@@ -10,14 +10,8 @@ use super::referrals::NoRoom;
 use super::simulation::*;
 use super::thread_times::Demand;
 
-const ROOMY: Load = Load {
-    wait: Duration::ZERO,
-    is_closed: false,
-    lacks_cpu: false,
-    arrivals: 1e4,
-    sessions: 0.0,
-    referrals: 0.0,
-};
+const ROOMY: Load =
+    Load { wait: Duration::ZERO, is_closed: false, arrivals: 1e4, sessions: 0.0, referrals: 0.0 };
 
 #[test]
 fn past_its_capacity_a_cluster_finishes_tablets_as_fast_and_hardly_refers() {
@@ -163,7 +157,7 @@ fn updates_are_held_back_for_a_late_log_only_if_the_node_is_busy_too() {
         });
         [decisions.live_gap, decisions.crowd_delay].map(|time| time.as_millis())
     };
-    assert_eq!([pace(0, 0), pace(0, 30)], [[20, 0]; 2]);
+    assert_eq!([pace(0, 0), pace(0, 30)], [[15, 0]; 2]);
     assert_eq!([pace(2, 0), pace(2, 30)], [[120, 0], [120, 1000]]);
 }
 
@@ -211,12 +205,11 @@ fn a_load_reads_back_from_its_bytes_and_from_a_longer_form() {
     let load = Load {
         wait: Duration::from_millis(70_000),
         is_closed: true,
-        lacks_cpu: true,
         arrivals: 2.0,
         sessions: 0.5,
         referrals: 8.0,
     };
-    let longer = [0x70, 0x11, 1, 0, 3, 0, 0, 0, 0x40, 0, 0, 0, 0x3f, 0, 0, 0, 0x41, 9];
+    let longer = [0x70, 0x11, 1, 0, 1, 0, 0, 0, 0x40, 0, 0, 0, 0x3f, 0, 0, 0, 0x41, 9];
     assert_eq!(load.to_bytes(), longer[..17]);
     assert_eq!([&longer[..], &[]].map(Load::from_bytes), [Some(load), None]);
 }
@@ -343,16 +336,21 @@ fn a_node_has_no_room_only_if_about_half_of_the_tablets_find_a_shorter_wait() {
 }
 
 #[test]
-fn crowds_are_held_back_for_long_only_at_capacity_and_less_as_the_log_is_late() {
-    let delay = |applicants, staleness| {
+fn crowds_are_held_back_for_long_only_if_they_weigh_on_a_node_at_capacity_and_less_as_the_log_is_late() {
+    let delay = |(applicants, staleness, crowds_share): (usize, u64, f64)| {
         let decisions = settled(|now| {
             (now.applicants, now.tablets.sessions, now.demand.runtime) = (CORES + applicants, 10, 2 * PERIOD);
             now.staleness = Duration::from_millis(staleness);
+            (now.time_for_crowds, now.cpu.own) = (PERIOD.mul_f64(crowds_share), PERIOD);
         });
-        decisions.crowd_delay.as_millis()
+        decisions.crowd_delay.as_secs_f64().mul_add(1e3, 0.5) as u64
     };
     // A hundred applicants are a second's work.
-    assert_eq!([delay(50, 0), delay(500, 0), delay(500, 900), delay(500, 1900)], [200, 1250, 750, 200]);
+    assert_eq!(
+        [(50, 0, 0.5), (500, 0, 0.5), (500, 900, 0.5), (500, 1900, 0.5)].map(delay),
+        [200, 1250, 750, 200]
+    );
+    assert_eq!([(500, 0, 0.1), (500, 0, 0.18)].map(delay), [200, 725]);
 }
 
 #[test]
@@ -383,11 +381,18 @@ fn a_lap_is_long_only_if_many_small_updates_gather_in_it_and_cpu_is_short() {
 }
 
 #[test]
-fn the_log_is_delayed_only_while_this_node_or_a_peer_is_short_of_cpu() {
-    let decide = |busy: f64, peers: &[Load]| {
-        settled(|now| (now.demand.runtime, now.peers) = (PERIOD.mul_f64(2.0 * busy), peers.to_vec()))
+fn threads_that_wait_for_each_other_on_idle_cores_delay_nothing_until_work_is_late() {
+    let decide = |(demand, spare_cpu, applicants): (f64, f64, usize)| {
+        let decisions = settled(|now| {
+            (now.demand.runtime, now.cpu.spare) = (PERIOD.mul_f64(2.0 * demand), spare_cpu);
+            (now.applicants, now.tablets.sessions) = (applicants, 10);
+        });
+        ((100.0 * decisions.pressure).round() as u32, decisions.live_gap == LEAST_GAP)
     };
-    let percent = |decisions: Decisions| (100.0 * decisions.pressure).round();
-    assert_eq!([0.6, 0.75, 0.9].map(|busy| percent(decide(busy, &[ROOMY]))), [0.0, 50.0, 100.0]);
-    assert_eq!(percent(decide(0.0, &[ROOMY, decide(0.9, &[]).load])), 100.0);
+    assert_eq!(
+        [(1.0, 0.6, 0), (1.0, 0.25, 0), (1.0, 0.1, 0)].map(decide),
+        [(0, true), (50, true), (100, false)]
+    );
+    assert_eq!(decide((0.3, 0.0, 0)), (0, true), "another process has the rest, and gives way");
+    assert_eq!(decide((1.0, 0.6, 500)), (100, false));
 }

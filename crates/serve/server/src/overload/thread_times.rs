@@ -20,7 +20,7 @@ const READINGS_PER_LISTING: u32 = 10;
 const WORTH_READING: Duration = Duration::from_millis(20);
 
 /// The time for which threads of each kind ran or were ready to.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Demand {
     /// Handshakes and live updates.
     pub runtime: Duration,

@@ -182,6 +182,10 @@ pub fn carries_floor(store: &Store, session: &Session, (user_id, client_id): (&s
 /// The client's record, and the op that wrote it. A store that cannot tell has stopped, and serves nobody.
 pub async fn record(store: &Arc<Store>, user_id: &str, client_id: &str) -> Option<(OpId, WriteCheckpoint)> {
     let (store, bucket) = (store.clone(), write_checkpoint_bucket(user_id, client_id));
+    // A session follows its record, so a fleet's first wave finds without a read or a thread that there is none.
+    if store.followed_head(&bucket).is_some_and(|head| head.live_rows == 0) {
+        return None;
+    }
     tokio::task::spawn_blocking(move || read_record(&store, &bucket)).await.ok()?
 }
 

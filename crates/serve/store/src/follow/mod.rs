@@ -18,9 +18,9 @@ use slab::Slab;
 
 pub use self::follower::{ChangeBit, ChangedBuckets, Follower};
 use self::name::{FollowedName, SharedPrefixes};
-use crate::BucketKey;
 use crate::head::{Head, Heads};
 use crate::key::hash_name;
+use crate::{BucketKey, CheckpointGuard};
 
 const SHARDS: usize = 256;
 /// Followers of different buckets of one definition that change together count as a crowd of one in this many. So an
@@ -293,6 +293,10 @@ impl Followers {
             .find(hash, |(other, _)| *other == hash)
             .inspect(|(_, topic)| crate::prefetch(&**topic))
             .is_some()
+    }
+
+    pub fn head(&self, key: &BucketKey, snapshot: &CheckpointGuard) -> Option<Head> {
+        self.with(key.hash, key.name(), |topic| topic.state.lock().heads().at(snapshot.checkpoint()))
     }
 
     /// Joins a bucket that has followers already.
