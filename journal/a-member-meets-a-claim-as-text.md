@@ -48,7 +48,7 @@ get them. And a numeric claim beside a bare member counts as one of another type
 
 ## What is left
 
-Each round of new seeds found forms that the last had not: 110 in 510,395 draws, then 14 in about 244,000, and 15 and 12 in two runs of about 328,000. Nearly all are choices or lists that mix types, since a row of the table admits a
+Each round of new seeds found forms that the last had not: 110 in 510,395 draws, then 14 in about 244,000, and 15 and 12 in two runs of about 328,000. The last run, on the seeds from 30000, had 7 in 501,850: 6 on MySQL, 1 on Postgres and none in 92,000 on MongoDB. Those are open. Most are choices or lists that mix types, since a row of the table admits a
 whole class of operands that was drawn only in part. Admitting a choice only if all of its values have one type would end that. It was not tried.
 
 On MongoDB a string still joins the ObjectId that it spells. Typed keys can now be built as members are, by position. But they would silently take rows from apps whose clients upload references as strings, and lift such apps' denials.
