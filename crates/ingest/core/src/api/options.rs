@@ -13,6 +13,8 @@ pub struct Options {
     pub largest_entry_bytes: usize,
     /// Descriptions of tables that change together are spread over several entries if they pass this.
     pub table_bytes_per_entry: usize,
+    /// With several sources, a commit enters the log only once all of it is in hand, or this much.
+    pub gathered_bytes: usize,
     /// How many connections a copy reads on.
     pub copy_connections: usize,
     pub copy_memory: CopyMemory,
@@ -102,6 +104,7 @@ impl Default for Options {
             in_flight_bytes: 8 << 20,
             largest_entry_bytes: 64 << 20,
             table_bytes_per_entry: 32 << 20,
+            gathered_bytes: 8 << 20,
             copy_connections: (cores / 2).clamp(1, 4),
             // 36 MB of keys. A billion rows make 640 files.
             copy_memory: CopyMemory { filter_bytes: 0, records_bytes: u64::MAX, seen_keys: 3 << 19 },

@@ -17,8 +17,6 @@ use crate::stop::{Result, Stop};
 
 /// A few milliseconds of work, and about a megabyte once prepared.
 pub const CHUNK_MESSAGES: usize = 1024;
-/// With several sources, a commit enters the log only once all of it is in hand, or this much.
-const GATHERED_BYTES: usize = 8 << 20;
 /// The stream lags once a transaction has spent this long in the node on its way to the ordered stage. As a rule that takes a few
 /// milliseconds. The source's clock is not used, since it may be wrong.
 const LAG: Duration = Duration::from_millis(100);
@@ -89,13 +87,13 @@ pub struct Chunks {
     arrived: VecDeque<Event>,
     /// Whether the last chunk ended within a transaction.
     is_within: bool,
-    /// Whether a transaction's first chunk waits for the rest, so that a source which fails seldom leaves a part of one in the log.
-    gathers: bool,
+    /// How much of a transaction its first chunk waits for, so that a source which fails seldom leaves a part of one in the log.
+    gathered_bytes: usize,
 }
 
 impl Chunks {
-    pub fn new(stream: Box<dyn ChangeStream>, gathers: bool) -> Self {
-        Self { stream, arrived: VecDeque::new(), is_within: false, gathers }
+    pub fn new(stream: Box<dyn ChangeStream>, gathered_bytes: usize) -> Self {
+        Self { stream, arrived: VecDeque::new(), is_within: false, gathered_bytes }
     }
 
     /// A chunk ends between transactions, where a checkpoint can go, or else has no commit in it at all. The
@@ -113,7 +111,7 @@ impl Chunks {
         {
             self.arrived.extend(self.stream.next().await?);
         }
-        if self.gathers && !self.is_within {
+        if self.gathered_bytes > 0 && !self.is_within {
             self.gather().await?;
         }
         let last_end = self.within().take(CHUNK_MESSAGES).positions(|is_within| !is_within).last();
@@ -125,7 +123,7 @@ impl Chunks {
     async fn gather(&mut self) -> bucketsync_source_api::Result<()> {
         let (mut is_whole, mut bytes) =
             (self.arrived.is_empty() || !self.within().all(|is_within| is_within), 0);
-        while !is_whole && bytes < GATHERED_BYTES {
+        while !is_whole && bytes < self.gathered_bytes {
             let events = self.stream.next().await?;
             is_whole = events.iter().any(Event::ends_transaction);
             bytes += events.iter().map(|it| size_of::<Event>() + row_bytes(it)).sum::<usize>();

@@ -57,6 +57,7 @@ pub struct LinkContext {
     pub status: Arc<SharedStatus>,
     /// Whether the cluster has other sources, whose tablets would wait for a commit that this one leaves unfinished.
     pub has_peers: bool,
+    pub gathered_bytes: usize,
 }
 
 pub struct SourceLink {
@@ -133,7 +134,7 @@ impl SourceLink {
         let (host, preparer, layouts) =
             (self.context.host.clone(), self.context.preparer.clone(), self.layouts.subscribe());
         let (workers, acknowledger) = (self.context.workers, self.acknowledger.clone());
-        let (key_columns, gathers) = (self.key_columns.subscribe(), self.context.has_peers);
+        let (key_columns, gathered_bytes) = (self.key_columns.subscribe(), self.context.gathered_bytes);
         let feed = async move {
             let mut stream = stream.await?;
             acknowledger.get_or_init(|| stream.acknowledger());
@@ -141,7 +142,7 @@ impl SourceLink {
             let read_ahead =
                 |it| read_ahead::run(it, host.clone(), preparer.index.clone(), key_columns, report);
             let read_ahead = OptionFuture::from(stream.previews().map(read_ahead));
-            let chunks = feed::Chunks::new(stream, gathers);
+            let chunks = feed::Chunks::new(stream, gathered_bytes);
             tokio::join!(feed::run(chunks, host, preparer, layouts, unread, workers, prepared), read_ahead);
             Ok(None)
         };

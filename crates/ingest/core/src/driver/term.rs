@@ -199,6 +199,7 @@ impl<'a> Term<'a> {
             },
             status: reader.status.clone(),
             has_peers,
+            gathered_bytes: if has_peers { options.gathered_bytes } else { 0 },
         };
         driver.take_requests(true);
         driver.acknowledged.inspect(|&slot| reader.acknowledgements.begin_session(slot));
