@@ -16,4 +16,7 @@
 
 My first scripted run passed without the fix. Its log had a higher epoch than I thought, because a leader that waits for a `deploy` beside a server with no slot counts one for each attempt to connect.
 
-**What is left.** A cold start beside an image of the given-up branch, on its own timeline, has the same bytes as old disks beside a server that was adopted.
+**A second form.** A cold start beside an image of the given-up branch, on its own timeline, was at first thought to have the same bytes as old disks beside a server that was adopted.
+The simulation met it again in one of its first 100 seeds with several sources. The two do differ: a later leader's ceiling of op ids is never below the log's, and the
+given-up branch's is, since the restore of both sides skipped 16 eras. So the wait is skipped only if the record's ceiling is no lower. If a wrong clock breaks that order,
+the cost is one needless `adopt`. The same test now has this form.

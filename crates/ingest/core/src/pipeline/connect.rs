@@ -102,15 +102,17 @@ impl Connecting<'_> {
         judge: impl FnOnce(&Evidence) -> Result<u64, String>,
     ) -> Result<Origin> {
         self.ensure_is_no_twin(facts)?;
-        let (Known { last_change, is_cold_start, .. }, mut is_missed) = (self.known(), false);
+        let (Known { last_change, is_cold_start, recorded, .. }, mut is_missed) = (self.known(), false);
+        let ceiling = |it: &Option<Reservations>| it.as_ref().map(|it| it.id_ceiling);
+        let has_later_ids = ceiling(&facts.reservations) >= ceiling(&recorded.reservations);
         let (writer, vetting) =
             (&mut self.pipeline.writer.of(self.id), &mut self.pipeline.sources[self.id].vetting);
         let origin = vetting.judge_source(writer, facts, |evidence| {
             let epoch = judge(evidence)?;
             // These disks are old, and a later leader has accepted this very server. A higher epoch alone does not show that: a
-            // backup from a branch that was given up can have one too.
+            // backup from a branch that was given up can have one too. But op ids go on rising from one branch to the next.
             let is_later = |it: Origin| it.epoch > evidence.known.epoch && it.database == facts.database;
-            let is_accepted = is_cold_start && evidence.recorded.is_some_and(is_later);
+            let is_accepted = is_cold_start && has_later_ids && evidence.recorded.is_some_and(is_later);
             let objection = last_change.objection(presence, evidence).filter(|_| !is_accepted);
             is_missed = objection.is_some();
             objection.map_or(Ok(epoch), Err)
