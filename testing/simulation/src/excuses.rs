@@ -87,6 +87,10 @@ impl Excuses {
         self.requests.push(request);
     }
 
+    pub fn knows(&self, record: &Owner) -> bool {
+        self.incarnations.contains(&record.incarnation)
+    }
+
     pub fn note_seeds(&mut self, seeds: Voters) {
         self.seeds.insert(seeds);
     }

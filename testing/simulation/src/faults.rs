@@ -20,6 +20,7 @@ use crate::excuses::Request;
 use crate::network::{Weather, address, node_named};
 use crate::node::Disks;
 use crate::postgres::Links;
+use crate::topology::FIRST;
 use crate::world::World;
 
 type Strike = fn(&mut Faults, &mut World, usize);
@@ -93,7 +94,7 @@ const SIDE_KINDS: [(&str, Strike); 13] = [
         faults.cut_off_from_witness(world, [node])
     }),
     ("fault: slow witness", |faults, world, _| {
-        world.around.postgres.lock().witness_links.delay = faults.rng.random_range(20..1500);
+        world.around.sources[FIRST].lock().witness_links.delay = faults.rng.random_range(20..1500);
         faults.cut_off_from_witness(world, []);
     }),
     ("fault: record lost", |faults, world, _| faults.replace_record(world, Record::default())),
@@ -118,7 +119,7 @@ const SIDE_KINDS: [(&str, Strike); 13] = [
         world.nodes[node].loses_power_at_failure = true;
     }),
     ("fault: power cut everywhere beside a laggard", Faults::cut_power_beside_laggard),
-    ("fault: source restarted", |_, world, _| world.around.postgres.lock().restart()),
+    ("fault: source restarted", |_, world, _| world.around.sources[FIRST].lock().restart()),
     ("fault: a laggard is the first back from a power cut", Faults::restart_laggard_first),
     ("fault: ever longer pauses", Faults::pause_ever_longer),
 ];
@@ -262,14 +263,14 @@ impl Faults {
 
     fn step_side(&mut self, world: &mut World) {
         if world.now >= self.witness_heal_at {
-            world.around.postgres.lock().witness_links = Links::default();
+            world.around.sources[FIRST].lock().witness_links = Links::default();
         }
         if world.now < self.side_next_at {
             return;
         }
         self.side_next_at = world.now + self.rng.random_range(0..6000);
         let node = self.rng.random_range(0..world.nodes.len());
-        let record = world.around.postgres.lock().record().clone();
+        let record = world.around.sources[FIRST].lock().record().clone();
         if let Some(&(name, strike)) = self.side_kinds.choose(&mut self.rng) {
             tracing::warn!(node, "{name}");
             world.count(name);
@@ -281,7 +282,7 @@ impl Faults {
     }
 
     fn cut_off_from_witness(&mut self, world: &mut World, nodes: impl IntoIterator<Item = usize>) {
-        world.around.postgres.lock().witness_links.cut_off.extend(nodes);
+        world.around.sources[FIRST].lock().witness_links.cut_off.extend(nodes);
         self.witness_heal_at = world.now + self.rng.random_range(200..5000);
     }
 
@@ -293,7 +294,7 @@ impl Faults {
 
     fn replace_record(&mut self, world: &mut World, record: Record) {
         if self.keeps_voters() {
-            world.around.postgres.lock().roll_back_record(record);
+            world.around.sources[FIRST].lock().roll_back_record(record);
             world.note_record_replaced();
             world.count("records lost or rolled back");
         }

@@ -1,11 +1,11 @@
-//! A whole deployment on one thread: the real cluster, witness, ingest, rules, store, row index and stream code, with a fake
-//! Postgres and a simulated network, disks, archive and clock. Everything follows from one seed, so a failure repeats.
+//! A whole deployment on one thread: the real cluster, witness, ingest, rules, store, row index and stream code, with fake
+//! Postgres servers and a simulated network, disks, archive and clock. Everything follows from one seed, so a failure repeats.
 //!
 //! A run is a stretch of random faults and then a calm, in which the cluster must recover, from that and from one last power cut.
 //!
 //! | Who acts | Who checks |
 //! | --- | --- |
-//! | `postgres`: the source and its application | `judge`: the log's order, and each checkpoint against the source's commits |
+//! | `topology`, `postgres`: the sources and their applications | `judge`: the log's order, and each checkpoint against the sources' commits |
 //! | `node`, `workload`, `machine`: a process and its state | `tablets`: their rows, and that neither commits nor configs go back |
 //! | `network`, `archive`, `rival`: what else a node meets | `audit`: that the archive can be restored |
 //! | `faults` and the `operator` | `excuses`: which losses the faults allow |
@@ -24,6 +24,7 @@ mod rival;
 #[cfg(test)]
 mod scenarios;
 mod tablets;
+mod topology;
 mod workload;
 mod world;
 
@@ -31,6 +32,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use rayon::prelude::*;
+
+pub use self::topology::Topology;
 
 /// Which faults a run has most of. Every mix runs the same code under the same judges.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,8 +60,8 @@ pub struct Outcome {
     pub entries_digest: u64,
 }
 
-pub fn run(mix: Mix, seed: u64) -> Outcome {
-    std::panic::catch_unwind(|| world::World::new(mix, seed).run()).unwrap_or_else(|_| Outcome {
+pub fn run(mix: Mix, topology: Topology, seed: u64) -> Outcome {
+    std::panic::catch_unwind(|| world::World::new(mix, topology, seed).run()).unwrap_or_else(|_| Outcome {
         seed,
         breach: Some("the run panicked".into()),
         counts: BTreeMap::new(),
@@ -68,8 +71,13 @@ pub fn run(mix: Mix, seed: u64) -> Outcome {
 }
 
 /// Runs the seeds on all cores, and returns the outcomes in order.
-pub fn run_all(mix: Mix, seeds: Range<u64>, finished: impl Fn(&Outcome) + Send + Sync) -> Vec<Outcome> {
-    seeds.into_par_iter().map(|seed| run(mix, seed)).inspect(finished).collect()
+pub fn run_all(
+    mix: Mix,
+    topology: Topology,
+    seeds: Range<u64>,
+    finished: impl Fn(&Outcome) + Send + Sync,
+) -> Vec<Outcome> {
+    seeds.into_par_iter().map(|seed| run(mix, topology, seed)).inspect(finished).collect()
 }
 
 /// Adds up the counts of several runs.

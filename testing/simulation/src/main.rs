@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use bucketsync_simulation::{Mix, Outcome, run_all};
+use bucketsync_simulation::{Mix, Outcome, Topology, run_all};
 use clap::Parser;
 use tracing_subscriber::EnvFilter;
 
@@ -28,6 +28,9 @@ struct Arguments {
     /// Also lose and restore the whole cluster and the source, beside an archive that fails, and serve without a majority.
     #[arg(long, conflicts_with = "ingest")]
     disasters: bool,
+    /// Read a directory and shards, in any of the three mixes.
+    #[arg(long)]
+    several: bool,
 }
 
 fn main() -> ExitCode {
@@ -53,7 +56,8 @@ fn main() -> ExitCode {
         Arguments { disasters: true, .. } => Mix::Disasters,
         _ => Mix::Nodes,
     };
-    let outcomes = run_all(mix, first..first.saturating_add(count), finished);
+    let topology = if arguments.several { Topology::SeveralSources } else { Topology::OneSource };
+    let outcomes = run_all(mix, topology, first..first.saturating_add(count), finished);
     for (what, total) in bucketsync_simulation::totals(&outcomes) {
         println!("{total:>12}  {what}");
     }

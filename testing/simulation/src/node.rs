@@ -27,6 +27,7 @@ use crate::judge::{Judge, Ledger};
 use crate::machine::SimMachine;
 use crate::network::{SimNetwork, address};
 use crate::postgres::{Client, Postgres, Purpose};
+use crate::topology::FIRST;
 use crate::workload::Workload;
 use crate::world::date;
 
@@ -104,7 +105,11 @@ pub struct Surroundings {
     pub peers: Option<Vec<String>>,
     pub tuning: Tuning,
     pub network: SimNetwork,
-    pub postgres: Postgres,
+    pub sources: Vec<Postgres>,
+    /// How many of them the nodes' settings list.
+    pub listed: usize,
+    /// As in ingest's options.
+    pub gathered_bytes: usize,
     /// The sync config in every node's file.
     pub config_file: Arc<str>,
     pub era_length: Duration,
@@ -159,7 +164,7 @@ impl Process {
         // It is set at each start, and then drifts and jumps with the process's own clock.
         let error = if around.fast_clocks.contains(&node) { 3_600_000 } else { 0 };
         let error = error + rng.random_range(0..around.clock_error + 1);
-        let (then, began) = (UNIX_EPOCH + date(around.postgres.lock().now + error), Instant::now());
+        let (then, began) = (UNIX_EPOCH + date(around.sources[FIRST].lock().now + error), Instant::now());
         let clock: WallClock = Arc::new(move || then + began.elapsed());
         let host = Host {
             dir: disks.log.root(),
@@ -170,14 +175,14 @@ impl Process {
             wall_clock: clock.clone(),
         };
         let peering = |peers| Peering { tls: false, ..Peering::new(address(node), peers, "simulated") };
-        let (ingest, postgres) = (LocalIngest::default(), &around.postgres);
+        let (ingest, postgres) = (LocalIngest::default(), &around.sources[FIRST]);
         let source = postgres.source(Client { node, purpose: Purpose::Witness });
         let options = Options {
             peering: peers.map(peering),
             witness: Arc::new(Witness::new(source, String::new(), machine.index.clone(), ingest.clone())),
             archiving: around.has_archive.then(|| Archiving {
                 archive: around.archive.connect(node),
-                source_address: postgres.address.into(),
+                source_address: postgres.address.clone(),
                 on_demand_from_bytes: if around.tuning.cache_bytes == 0 { 0 } else { u64::MAX },
             }),
             ..Options::new("log")

@@ -10,9 +10,11 @@ use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::judge::random_config;
+use crate::judge::Repertoire;
 use crate::network::address;
 use crate::node::{Disks, Process};
+use crate::postgres::Postgres;
+use crate::topology::FIRST;
 use crate::world::World;
 
 /// Between two looks at the leader's `status`, in milliseconds.
@@ -29,7 +31,8 @@ pub struct Deploy {
 /// What `status` may ask for.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Advice {
-    Adopt,
+    /// For the source in this place.
+    Adopt(usize),
     /// The nodes may have lost a config.
     DeployAgain,
     /// The config in the nodes' file was refused, as after a migration.
@@ -40,8 +43,7 @@ pub struct Operator {
     rng: SmallRng,
     /// The first is the config in the nodes' file.
     pub deploys: Vec<Deploy>,
-    /// Whether its configs have a definition that reads several tables.
-    is_mixing: bool,
+    repertoire: Repertoire,
     /// What the last look found. It acts on what it sees twice.
     advice: Option<Advice>,
     /// The highest write checkpoint that has been answered, and when it was asked for.
@@ -49,19 +51,26 @@ pub struct Operator {
 }
 
 impl Operator {
-    pub fn new(seed: u64) -> Self {
-        let (mut rng, is_mixing) = (SmallRng::seed_from_u64(seed.rotate_left(17)), seed.is_multiple_of(2));
-        let deploys = vec![Deploy { config: random_config(is_mixing, &mut rng), at: 0 }];
-        Self { rng, deploys, is_mixing, advice: None, last_write: Arc::default() }
+    pub fn new(seed: u64, sources: &[Postgres]) -> Self {
+        let (mut rng, repertoire) =
+            (SmallRng::seed_from_u64(seed.rotate_left(17)), Repertoire::new(seed, sources));
+        let deploys = vec![Deploy { config: repertoire.draw(&mut rng), at: 0 }];
+        Self { rng, deploys, repertoire, advice: None, last_write: Arc::default() }
     }
 }
 
-fn advice_in(status: &Status) -> Option<Advice> {
+fn advice_in(status: &Status, sources: &[Postgres]) -> Option<Advice> {
     let problems = status.problems.iter().map(|it| &it.message);
     let says = |words| problems.clone().chain(&status.stopped_because).any(|it| it.contains(words));
-    if says("run `bucketsync adopt") {
-        Some(Advice::Adopt)
-    } else if says("until you run `bucketsync deploy`") {
+    let refusals = status.problems.iter().filter(|it| it.message.contains("run `bucketsync adopt"));
+    let place = |id: Option<&str>| sources.iter().position(|it| Some(it.id) == id).unwrap_or(FIRST);
+    let wants_deploy = says("until you run `bucketsync deploy`");
+    // The others are not looked at again until the first is read.
+    let refused =
+        refusals.map(|it| place(it.source.as_deref())).min().filter(|it| *it == FIRST || !wants_deploy);
+    if let Some(source) = refused {
+        Some(Advice::Adopt(source))
+    } else if wants_deploy {
         Some(Advice::DeployAgain)
     } else {
         (status.phase == Phase::AwaitingConfig).then_some(Advice::DeployFirst)
@@ -85,29 +94,33 @@ impl World {
     /// Runs `adopt` or `deploy` if the leader's `status` asks for that.
     pub fn answer_leader(&mut self) {
         let status = self.ingest_status();
-        let advice = status.as_ref().and_then(advice_in);
+        let advice = status.as_ref().and_then(|it| advice_in(it, &self.around.sources));
         let is_lasting = std::mem::replace(&mut self.operator.advice, advice) == advice;
         let (Some(advice), Some(status), true) = (advice, status, is_lasting) else { return };
-        let (branch, has_forgotten, has_seemed_restored) = {
-            let server = self.around.postgres.lock();
-            (server.branch(), server.past.forgot_at.is_some(), server.past.has_seemed_restored)
+        let source = if let Advice::Adopt(source) = advice { source } else { FIRST };
+        let (branch, may_have_lost, has_seemed_restored) = {
+            let server = self.around.sources[source].lock();
+            let past = &server.past;
+            let may_have_lost =
+                past.forgot_at.is_some() || past.has_lacked_readers_slot || past.has_copied_old_primary;
+            (server.branch(), may_have_lost, past.has_seemed_restored)
         };
-        let has_lacked_slot = self.around.postgres.lock().past.has_lacked_readers_slot;
         let has_lost_disks = self.nodes.iter().any(|node| node.has_ever_forgotten);
         let (what, has_cause) = match advice {
-            Advice::Adopt => ("`adopt` when asked", has_forgotten || has_seemed_restored || has_lacked_slot),
+            Advice::Adopt(_) => ("`adopt` when asked", may_have_lost || has_seemed_restored),
             Advice::DeployAgain => ("`deploy` when asked", has_lost_disks || has_seemed_restored),
             Advice::DeployFirst => ("`deploy` to a cluster that had no config", true),
         };
         if !has_cause {
             return self.condemn(format!("an operator is needed without cause: {status:?}"));
         }
-        tracing::warn!(ms = self.now, status.stopped_because, "operator: {what}");
+        tracing::warn!(ms = self.now, source, status.stopped_because, "operator: {what}");
         self.count(what);
         self.operator.advice = None;
-        if advice == Advice::Adopt {
-            self.around.ledger.lock().adopted = Some(branch);
-            self.send(Request::Adopt);
+        if let Advice::Adopt(_) = advice {
+            self.around.ledger.lock().note_adoption(source, branch);
+            let id = self.around.sources[source].id.into();
+            self.send(if status.sources.is_empty() { Request::Adopt } else { Request::AdoptSource { id } });
         } else {
             let current = self.operator.deploys.last().expect("the file is the first").config.clone();
             self.deploy(current);
@@ -116,11 +129,11 @@ impl World {
 
     /// In a storm. `deploys` is the chance of one in this tick.
     pub fn keep_leader_busy(&mut self, deploys: f64) {
-        let Operator { rng, deploys: earlier, is_mixing, .. } = &mut self.operator;
+        let Operator { rng, deploys: earlier, repertoire, .. } = &mut self.operator;
         if rng.random_bool(deploys) {
             // Half of them go back to a recent config, which may be on standby.
             let recent = earlier.iter().rev().nth(rng.random_range(1..3)).filter(|_| rng.random());
-            let config = recent.map_or_else(|| random_config(*is_mixing, rng), |it| it.config.clone());
+            let config = recent.map_or_else(|| repertoire.draw(rng), |it| it.config.clone());
             self.deploy(config);
         }
         match self.operator.rng.random_range(0..750) {
@@ -155,26 +168,23 @@ impl World {
         let (Some(process), last) = (self.leading_process(), self.operator.last_write.clone()) else {
             return;
         };
-        let (branch, commit) = {
-            let server = self.around.postgres.lock();
-            (server.branch(), server.visible - 1)
-        };
+        // A source that this leader's settings lack is not written to yet.
+        let sources = self.around.sources[..process.workload.around.listed].iter().map(Postgres::lock);
+        let written = Vec::from_iter(sources.map(|server| (server.branch(), server.visible - 1)));
         let (now, (before, before_at), request) = (self.now, *last.lock(), WriteRequest::Assign);
         let request =
             Request::WriteCheckpoint { user_id: "user".into(), client_id: "client".into(), request };
         process.spawn(|workload| async move {
             let Ok(reply) = workload.request(request).await else { return };
             let around = &workload.around;
-            let (server, judge) = (&around.postgres.lock(), &mut around.judge.lock());
+            let (forgot_at, judge) = (around.sources[FIRST].lock().past.forgot_at, &mut around.judge.lock());
             // If the source has forgotten its ceiling, the disks may have too.
-            let is_forgotten = server.past.forgot_at >= Some(before_at) && judge.has_seen_disaster();
+            let is_forgotten = forgot_at >= Some(before_at) && judge.has_seen_disaster();
             match reply {
                 Reply::WriteCheckpoint(number) if number > before || is_forgotten => {
                     judge.count("write checkpoints");
-                    if server.branch() == branch {
-                        let entry = workload.machine.shared_chain().last.id;
-                        around.ledger.lock().demand_commit(entry, branch, commit, server, judge);
-                    }
+                    let entry = workload.machine.shared_chain().last.id;
+                    around.ledger.lock().demand_commits(entry, &written, judge);
                     let mut last = last.lock();
                     *last = if is_forgotten { (number, now) } else { (number, now).max(*last) };
                 }
@@ -185,7 +195,7 @@ impl World {
 
     /// The app stops writing. The last checkpoint must come to have exactly its rows, with nothing held or pending.
     pub fn settle(&mut self) {
-        self.app.writes = 0.0;
+        self.apps.iter_mut().for_each(|app| app.writes = 0.0);
         let (deadline, mut verification) = (self.now + SETTLING, None);
         while !self.is_condemned() {
             self.tick();
@@ -203,7 +213,7 @@ impl World {
 
     /// A cluster that has settled must be able to switch to a new config.
     pub fn deploy_once_more(&mut self) {
-        let config = random_config(self.operator.is_mixing, &mut self.operator.rng);
+        let config = self.operator.repertoire.draw(&mut self.operator.rng);
         if !self.is_condemned() {
             self.deploy(config.clone());
         }
@@ -230,7 +240,7 @@ impl World {
         let ledger = self.around.ledger.lock();
         let checkpoint = ledger.checkpoint_at(process.workload.machine.shared_chain().last.id);
         self.ingest_status().is_some_and(|it| it.deploy.is_none())
-            && checkpoint.is_some_and(|it| it.is_current(&self.around.postgres.lock()))
+            && checkpoint.is_some_and(|it| it.is_current(&self.around.sources))
     }
 
     /// Does as the manual says for a node that asks for an operator, which only great damage may cause.

@@ -21,15 +21,13 @@ pub struct Rival {
 }
 
 impl Rival {
-    /// Its source is a clone of the other's, or else a new one. Its operator keeps telling it to take that over.
+    /// Its sources are clones of the other's, or else new. Its operator keeps telling it to take that over.
     pub fn start(around: &Surroundings, is_clone: bool, until: u64, rng: &mut SmallRng) -> Self {
-        let postgres = match is_clone {
-            true => around.postgres.cloned("staging", rng.random()),
-            false => Postgres::new("staging", rng.random()),
-        };
-        let now = around.postgres.lock().now;
-        postgres.lock().advance_to(now);
-        let around = Surroundings { postgres, judge: Arc::default(), is_judged: false, ..around.clone() };
+        let copy = if is_clone { Postgres::cloned } else { Postgres::counterpart };
+        let sources = Vec::from_iter(around.sources.iter().map(|it| copy(it, "staging", rng.random())));
+        let now = around.judge.lock().now;
+        sources.iter().for_each(|it| it.lock().advance_to(now));
+        let around = Surroundings { sources, judge: Arc::default(), is_judged: false, ..around.clone() };
         let peers = Some(vec![address(RIVAL).to_string()]);
         let process =
             Process::start(RIVAL, &Disks::empty(), peers, &around, rng).expect("an empty node starts");
@@ -47,7 +45,7 @@ impl Rival {
 
     /// It may stop, as when the image that it is fetching is replaced.
     pub fn step(&mut self, time: Duration, around: &Surroundings, judge: &mut Judge) {
-        self.process.workload.around.postgres.lock().advance_to(judge.now);
+        self.process.workload.around.sources.iter().for_each(|it| it.lock().advance_to(judge.now));
         if self.process.step(time).is_some() {
             self.until = 0;
         }

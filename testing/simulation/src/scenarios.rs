@@ -5,7 +5,7 @@ mod forgetting;
 mod rivals;
 mod source;
 
-use bucketsync_cluster::{Error, Machine, Owner, Role};
+use bucketsync_cluster::{Error, Machine, Owner, Role, Tuning};
 use tokio::task::JoinHandle;
 
 use crate::Mix;
@@ -13,6 +13,7 @@ use crate::excuses::Request;
 use crate::network::{address, node_named};
 use crate::node::Disks;
 use crate::postgres::Links;
+use crate::topology::{FIRST, Topology};
 use crate::world::{TICK, World};
 
 const SEEDS: usize = 8;
@@ -20,14 +21,21 @@ const FOR_EVER: u64 = u64::MAX;
 
 /// Serving clusters of that size, which differ in their timing.
 fn clusters(voters: usize, replicas: usize) -> impl Iterator<Item = World> {
+    clusters_with(voters, replicas, |_| {})
+}
+
+fn clusters_with(voters: usize, replicas: usize, tune: impl Fn(&mut Tuning)) -> impl Iterator<Item = World> {
     let has_size =
         move |world: &World| world.excuses.voters.len() == voters && world.nodes.len() == voters + replicas;
-    (0..).map(|seed| World::new(Mix::Nodes, seed)).filter(has_size).take(SEEDS).map(|mut world| {
-        let all: Vec<_> = (0..world.nodes.len()).collect();
-        time_until(&mut world, |world| are_ready(world, &all));
-        time_until(&mut world, |world| world.now > 5000);
-        world
-    })
+    (0..).map(|seed| World::new(Mix::Nodes, Topology::OneSource, seed)).filter(has_size).take(SEEDS).map(
+        move |mut world| {
+            tune(&mut world.around.tuning);
+            let all: Vec<_> = (0..world.nodes.len()).collect();
+            time_until(&mut world, |world| are_ready(world, &all));
+            time_until(&mut world, |world| world.now > 5000);
+            world
+        },
+    )
 }
 
 fn are_ready(world: &World, nodes: &[usize]) -> bool {
@@ -176,7 +184,7 @@ fn emptied_voters_that_each_list_only_themselves_wait_for_their_peers_to_be_corr
             world.replace_disks(at, Disks::empty());
             world.nodes[at].lists_only_itself = true;
         }
-        world.around.postgres.lock().restart();
+        world.around.sources[FIRST].lock().restart();
         run_for(&mut world, 5000);
         assert_eq!(world.counted("incarnations"), 1);
         world.await_recovery();
@@ -315,10 +323,11 @@ fn each_node_learns_every_load_and_only_a_full_link_shows_a_queue() {
 
 #[test]
 fn a_replica_leaves_a_feeder_whose_link_is_full_but_stays_if_its_own_is() {
-    // The other voter's log must reach back to a replica that is a second behind.
-    let worlds = Vec::from_iter(clusters(3, 1).filter(|world| world.around.tuning.retain_bytes > 1 << 20));
-    assert!(!worlds.is_empty());
-    for mut world in worlds {
+    // The other voter's log must reach back to a replica that is seconds behind.
+    let Tuning { retain_bytes, retain_time, .. } = Tuning::default();
+    for mut world in
+        clusters_with(3, 1, |it| (it.retain_bytes, it.retain_time) = (retain_bytes, retain_time)).take(3)
+    {
         let upstream = |world: &World| world.nodes[3].process.as_ref().unwrap().status().upstream;
         let first = upstream(&world);
         let feeder = (0..3).find(|&at| first == Some(address(at).to_string())).unwrap();
@@ -474,11 +483,11 @@ fn disks_from_the_middle_of_a_change_of_voters_do_not_make_it_again_once_it_is_u
     for (nth, mut world) in clusters(3, 1).enumerate() {
         let changed = if nth % 2 == 0 { 3 } else { (world.leader().unwrap() + 1) % 3 };
         // The record is written between the two entries of a change.
-        world.around.postgres.lock().witness_links.delay = 100;
+        world.around.sources[FIRST].lock().witness_links.delay = 100;
         let command = toggle_voter(&mut world, changed);
         time_until(&mut world, |world| world.excuses.voters.len() != 3);
         let backups = Vec::from_iter(world.nodes.iter().map(|node| node.disks.copy()));
-        world.around.postgres.lock().witness_links = Links::default();
+        world.around.sources[FIRST].lock().witness_links = Links::default();
         time_until(&mut world, |world| command.is_finished() && world.leader().is_some());
         run_for(&mut world, 3000);
         let command = toggle_voter(&mut world, changed);

@@ -1,5 +1,5 @@
-//! Tablets that wander between nodes. At every checkpoint a tablet must have its user's rows of one commit of the source, and
-//! neither that commit nor the sync config may go back unasked.
+//! Tablets that wander between nodes. At every checkpoint a tablet must have its user's rows of one commit of each source, and
+//! neither those commits nor the sync config may go back unasked.
 
 use std::collections::BTreeMap;
 
@@ -17,6 +17,7 @@ use crate::judge::{Checkpoint, Judge};
 use crate::node::Process;
 use crate::operator::Deploy;
 use crate::postgres::FakeServer;
+use crate::topology::FIRST;
 use crate::workload::Workload;
 
 pub const USERS: u32 = 3;
@@ -58,7 +59,7 @@ pub struct Scene<'a> {
 }
 
 impl Tablet {
-    pub fn new(user: u32) -> Self {
+    pub fn new(user: u32, sources: usize) -> Self {
         let mut reader = Reader::new(user, Mode::Full);
         reader.user_id = user.to_string();
         Self {
@@ -66,7 +67,7 @@ impl Tablet {
             visit: None,
             offline_until: 0,
             completed: OpId::ZERO,
-            checkpoint: Checkpoint::default(),
+            checkpoint: Checkpoint::empty(sources),
             deploy: 0,
             has_skipped_barrier: false,
             verified_at: 0,
@@ -165,7 +166,7 @@ impl Tablet {
     fn read(&mut self, lines: usize, workload: &Workload) -> Result<Option<OpId>, Breach> {
         // Only a completed checkpoint shows in its requests, so after a loss on both sides nobody knows of one that was announced.
         let may_be_lower =
-            self.has_skipped_barrier || workload.around.postgres.lock().past.forgot_at.is_some();
+            self.has_skipped_barrier || workload.around.sources[FIRST].lock().past.forgot_at.is_some();
         match self.reader.read_unjudged(lines) {
             Err(Breach::WentBack(checkpoint)) if may_be_lower && checkpoint >= self.completed => {
                 self.reader.tablet.take_counters();
@@ -178,8 +179,7 @@ impl Tablet {
     /// The ledger has matched the checkpoint's buckets with a commit.
     fn judge(&mut self, id: OpId, workload: &Workload, deploys: &[Deploy]) -> Result<(), String> {
         let around = &workload.around;
-        let (ledger, server, judge) =
-            (&around.ledger.lock(), &around.postgres.lock(), &mut around.judge.lock());
+        let (ledger, judge) = (&around.ledger.lock(), &mut around.judge.lock());
         let checkpoint = ledger.checkpoint_named(id, workload.machine.shared_chain().last.id, judge);
         let checkpoint = checkpoint.ok_or_else(|| format!("no leader published checkpoint {id}"))?;
         let rows = self.reader.tablet.rows();
@@ -194,9 +194,15 @@ impl Tablet {
             ));
         }
         if !judge.descends(checkpoint.entry, self.checkpoint.entry) {
-            self.judge_commit(checkpoint, server, judge)?;
+            judge.count("tablets that had a lost checkpoint");
+            for (nth, source) in around.sources.iter().enumerate() {
+                self.judge_commit(checkpoint, nth, &source.lock(), judge)?;
+            }
         }
-        self.judge_config(checkpoint, deploys, server, judge)?;
+        if checkpoint.is_partial() {
+            judge.count("checkpoints served beside a part of a commit");
+        }
+        self.judge_config(checkpoint, deploys, &around.sources[FIRST].lock(), judge)?;
         self.checkpoint = checkpoint.clone();
         Ok(())
     }
@@ -205,15 +211,15 @@ impl Tablet {
     fn judge_commit(
         &self,
         checkpoint: &Checkpoint,
+        source: usize,
         server: &FakeServer,
         judge: &mut Judge,
     ) -> Result<(), String> {
-        judge.count("tablets that had a lost checkpoint");
-        let before = &self.checkpoint.reach;
-        if checkpoint.match_from(before, server).is_some() {
+        let (before, now) = (&self.checkpoint.shares[source].reach, &checkpoint.shares[source]);
+        if now.match_from(before, server).is_some() {
             return Ok(());
-        } else if before.is_on(checkpoint.reach.newest(server).0, server) {
-            return Err(format!("its rows went back from {before:?} to {:?}", checkpoint.reach));
+        } else if before.is_on(now.reach.newest(server).0, server) {
+            return Err(format!("its rows of source {source} went back from {before:?} to {:?}", now.reach));
         }
         judge.count("commits that both sides had lost");
         Ok(())

@@ -6,9 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bucketsync_cluster::{Cluster, Failure, Leader};
-use bucketsync_ingest::{
-    Deposed, Handle, Log, NamedSource, Options, Refusal, Reply, Request, config_hash, run_here,
-};
+use bucketsync_ingest::{Deposed, Handle, Log, Options, Refusal, Reply, Request, config_hash, run_here};
 use bucketsync_model::fenced_incarnation;
 use bucketsync_sim_disk::SimDisk;
 use bucketsync_witness::LocalIngest;
@@ -145,6 +143,7 @@ impl Workload {
             let options = Options {
                 workers: 2,
                 copy_connections: 1,
+                gathered_bytes: self.around.gathered_bytes,
                 era_length: self.around.era_length,
                 deferral: self.around.deferral,
                 standby_time: Duration::from_secs(10),
@@ -152,11 +151,13 @@ impl Workload {
                 archive_wal_bytes: self.around.has_archive.then_some(5000),
                 ..Options::default()
             };
+            let client = Client { node: self.node, purpose: Purpose::Ingest };
             let (handle, term) = run_here(bucketsync_ingest::Surroundings {
                 options,
-                sources: NamedSource::only(
-                    self.around.postgres.source(Client { node: self.node, purpose: Purpose::Ingest }),
-                ),
+                sources: self.around.sources[..self.around.listed]
+                    .iter()
+                    .map(|it| it.named(client))
+                    .collect(),
                 log: Arc::new(ChainedLog {
                     workload: self.clone(),
                     leader: leader.clone(),

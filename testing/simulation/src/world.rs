@@ -1,4 +1,4 @@
-//! Steps the source, the network, the nodes and the tablets, a tick at a time.
+//! Steps the sources, the network, the nodes and the tablets, a tick at a time.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,12 +15,14 @@ use crate::archive::SimArchive;
 use crate::audit::Audit;
 use crate::excuses::{Condition, Excuses};
 use crate::faults::Faults;
+use crate::judge::Ledger;
 use crate::network::{SimNetwork, address, node_named};
 use crate::node::{Disks, Process, Surroundings};
 use crate::operator::{LOOK_INTERVAL, Operator};
-use crate::postgres::{App, Links, Postgres};
+use crate::postgres::{App, Links};
 use crate::rival::Rival;
 use crate::tablets::{Scene, Tablet, USERS};
+use crate::topology::{FIRST, Topology};
 use crate::{Mix, Outcome};
 
 /// All times are in milliseconds.
@@ -80,7 +82,8 @@ pub struct World {
     pub nodes: Vec<Node>,
     pub excuses: Excuses,
     pub mix: Mix,
-    pub app: App,
+    /// One for each source.
+    pub apps: Vec<App>,
     pub operator: Operator,
     pub audit: Audit,
     pub rival: Option<Rival>,
@@ -90,8 +93,8 @@ pub struct World {
 }
 
 impl World {
-    /// Its source is well behaved until a run gives it faults.
-    pub fn new(mix: Mix, seed: u64) -> Self {
+    /// Its sources are well behaved until a run gives them faults.
+    pub fn new(mix: Mix, topology: Topology, seed: u64) -> Self {
         let mut rng = SmallRng::seed_from_u64(seed);
         let voters = *[1, 3, 3, 3, 3, 5, 5].choose(&mut rng).expect("there are choices");
         let count = voters + rng.random_range(0..3);
@@ -117,12 +120,18 @@ impl World {
             (tuning.segment_bytes, tuning.retain_bytes, tuning.replay_bytes) = (1 << 20, 16 << 20, 1 << 20);
             (tuning.cache_bytes, tuning.batch_bytes, tuning.chunk_bytes) = (1 << 20, 1 << 20, 4 << 10);
         }
-        let operator = Operator::new(seed);
+        let sources = topology.draw(seed);
+        let operator = Operator::new(seed, &sources);
+        let apps = (0..sources.len() as u64).map(|nth| App::new(!seed ^ nth << 48)).collect();
+        let tablets = (0..USERS).map(|user| Tablet::new(user, sources.len())).collect();
         let around = Surroundings {
             peers: (count > 1).then(|| (0..voters).map(|node| address(node).to_string()).collect()),
             tuning,
             network: SimNetwork::new(rng.random()),
-            postgres: Postgres::new("production", seed),
+            ledger: Arc::new(Ledger::new(sources.clone()).into()),
+            listed: sources.len(),
+            sources,
+            gathered_bytes: [0, 0, 1 << 10, 8 << 20][seed as usize / 2 % 4],
             config_file: operator.deploys[0].config.as_str().into(),
             era_length: Duration::from_secs(if seed.is_multiple_of(3) { 7 } else { 2 }),
             deferral: match seed % 11 < 4 {
@@ -134,7 +143,6 @@ impl World {
             has_archive: false,
             serve_stale: Duration::ZERO,
             judge: Arc::default(),
-            ledger: Arc::default(),
             is_judged: true,
             fast_clocks: BTreeSet::new(),
         };
@@ -167,12 +175,12 @@ impl World {
             nodes,
             excuses: Excuses::new((0..voters).collect()),
             mix,
-            app: App::new(!seed),
+            apps,
             operator,
             audit: Audit::new(),
             rival: None,
             entries: BTreeMap::new(),
-            tablets: (0..USERS).map(Tablet::new).collect(),
+            tablets,
         };
         if mix == Mix::Disasters {
             world.around.has_archive = world.rng.random_bool(0.8);
@@ -185,12 +193,12 @@ impl World {
 
     /// The cluster's part of the record in the source.
     pub fn record(&self) -> Option<Owner> {
-        self.around.postgres.lock().owner().cloned()
+        self.around.sources[FIRST].lock().owner().cloned()
     }
 
     /// As a fault of the source would.
     pub fn replace_record(&mut self, record: Option<Owner>) {
-        self.around.postgres.lock().replace_owner(record);
+        self.around.sources[FIRST].lock().replace_owner(record);
         self.note_record_replaced();
     }
 
@@ -284,7 +292,7 @@ impl World {
     pub fn tick(&mut self) {
         self.now += TICK;
         self.around.judge.lock().now = self.now;
-        self.step_source();
+        self.step_sources();
         self.around.network.advance_to(self.now);
         for node in 0..self.nodes.len() {
             let _span = tracing::info_span!("", ms = self.now, node).entered();
@@ -315,12 +323,15 @@ impl World {
         }
     }
 
-    fn step_source(&mut self) {
-        let (server, judge) = (&mut *self.around.postgres.lock(), &mut *self.around.judge.lock());
-        server.advance_to(self.now);
-        self.app.step(server);
-        server.events.drain(..).for_each(|what| judge.count(what));
-        server.breach.inspect(|breach| judge.condemn(breach));
+    fn step_sources(&mut self) {
+        for (source, app) in self.around.sources.iter().zip(&mut self.apps) {
+            let _span = tracing::info_span!("", ms = self.now, source.id).entered();
+            let (server, judge) = (&mut *source.lock(), &mut *self.around.judge.lock());
+            server.advance_to(self.now);
+            app.step(server);
+            server.events.drain(..).for_each(|what| judge.count(what));
+            server.breach.inspect(|breach| judge.condemn(breach));
+        }
     }
 
     fn review_archive(&mut self) {
@@ -335,7 +346,7 @@ impl World {
     }
 
     fn note_excuses(&mut self) {
-        let (now, witness) = (self.now, self.around.postgres.lock().witness_links.clone());
+        let (now, witness) = (self.now, self.around.sources[FIRST].lock().witness_links.clone());
         let (blocked, is_rough) = self.around.network.weather(|weather| {
             let blocked: BTreeSet<usize> =
                 weather.blocked.union(&weather.firewalled).flat_map(|&(from, to)| [from, to]).collect();
@@ -357,7 +368,9 @@ impl World {
             // That is no fault, and so excuses no loss by itself. But the node has nothing to bring.
             applied: if node.is_half_imported { 0 } else { node.applied },
         };
-        let record = self.record().map(|record| {
+        // A cold start may have written to an old primary.
+        let astray = self.around.sources[FIRST].lock().old_primary().and_then(|it| it.owner().cloned());
+        let record = astray.filter(|it| !self.excuses.knows(it)).or_else(|| self.record()).map(|record| {
             let voters = record.voters.iter().map(|name| node_named(name)).collect();
             (record, voters)
         });
@@ -403,8 +416,8 @@ impl World {
         // A node that has restarted shows less until it has replayed its log.
         let shown = process.workload.machine.shared_chain().last.id;
         node.applied = if is_in_sync { shown } else { node.applied.max(shown) };
-        let Surroundings { postgres, judge, ledger, .. } = &self.around;
-        ledger.lock().commit(shown, &postgres.lock(), &mut judge.lock());
+        let Surroundings { judge, ledger, .. } = &self.around;
+        ledger.lock().commit(shown, &mut judge.lock());
         if process.workload.handle().is_some()
             && self.now.is_multiple_of(TABLET_TICK)
             && process.workload.machine.has_scratch_files()

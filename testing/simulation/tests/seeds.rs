@@ -3,11 +3,16 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use bucketsync_simulation::{Mix, run, run_all, totals};
+use bucketsync_simulation::{Mix, Topology, run, run_all, totals};
 
 /// Fails unless every promise holds, and each of the `paths` is reached. Returns the counts.
-fn assert_sound(mix: Mix, seeds: Range<u64>, paths: &[&str]) -> BTreeMap<&'static str, u64> {
-    let outcomes = run_all(mix, seeds, |_| ());
+fn assert_sound(
+    mix: Mix,
+    topology: Topology,
+    seeds: Range<u64>,
+    paths: &[&str],
+) -> BTreeMap<&'static str, u64> {
+    let outcomes = run_all(mix, topology, seeds, |_| ());
     let broken: Vec<_> = outcomes.iter().filter_map(|it| Some((it.seed, it.breach.as_ref()?))).collect();
     assert!(broken.is_empty(), "docs/simulation.md says how to repeat a seed of {mix:?}: {broken:#?}");
     let totals = totals(&outcomes);
@@ -31,7 +36,7 @@ fn every_promise_holds_and_the_hard_paths_are_reached() {
         "recoveries",
         "source: failover that loses nothing",
     ];
-    let totals = assert_sound(Mix::Nodes, 0..48, &paths);
+    let totals = assert_sound(Mix::Nodes, Topology::OneSource, 0..48, &paths);
     assert!(totals["incarnations"] > 48, "no run had a cold start");
     assert!(totals["leaderships"] > totals["incarnations"], "no run had an election");
 }
@@ -49,7 +54,7 @@ fn every_promise_holds_through_disasters() {
         "second clusters refused",
         "tablets that had a lost checkpoint",
     ];
-    assert_sound(Mix::Disasters, 0..48, &paths);
+    assert_sound(Mix::Disasters, Topology::OneSource, 0..48, &paths);
 }
 
 #[test]
@@ -73,15 +78,37 @@ fn every_checkpoint_has_the_rows_of_one_commit_through_migrations_and_deploys() 
         "write checkpoints",
         "writes that were open while their table was published",
     ];
-    assert_sound(Mix::Ingest, 0..96, &paths);
+    assert_sound(Mix::Ingest, Topology::OneSource, 0..96, &paths);
+}
+
+#[test]
+fn with_several_sources_each_keeps_its_prefix_and_no_row_overtakes_a_revocation() {
+    let paths = [
+        "checkpoints held to the order of revocations",
+        "checkpoints served beside a part of a commit",
+        "fault: leader killed inside a commit",
+        "restarts with one more source",
+        "source: failover beside an old primary",
+        "source: slot lost",
+        "write checkpoints",
+    ];
+    assert_sound(Mix::Ingest, Topology::SeveralSources, 0..32, &paths);
+}
+
+#[test]
+fn with_several_sources_every_promise_holds_through_disasters() {
+    let paths =
+        ["commits taken back after `adopt`", "source: restored", "tablets that had a lost checkpoint"];
+    assert_sound(Mix::Disasters, Topology::SeveralSources, 0..32, &paths);
 }
 
 #[test]
 fn a_run_repeats_from_its_seed() {
-    for mix in [Mix::Nodes, Mix::Disasters, Mix::Ingest] {
-        let outcomes = run_all(mix, 96..99, |_| ());
+    let alone = [Mix::Nodes, Mix::Disasters, Mix::Ingest].map(|mix| (mix, Topology::OneSource));
+    for (mix, topology) in alone.into_iter().chain([(Mix::Ingest, Topology::SeveralSources)]) {
+        let outcomes = run_all(mix, topology, 96..99, |_| ());
         for outcome in &outcomes {
-            assert_eq!(*outcome, run(mix, outcome.seed));
+            assert_eq!(*outcome, run(mix, topology, outcome.seed));
         }
         assert_ne!(outcomes[0].digest, outcomes[1].digest);
     }
@@ -93,7 +120,7 @@ fn a_run_repeats_from_its_seed() {
 #[test]
 fn fixed_seeds_make_the_entries_that_were_recorded() {
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/ingest_digests.txt");
-    let outcomes = run_all(Mix::Ingest, 200..224, |_| ());
+    let outcomes = run_all(Mix::Ingest, Topology::OneSource, 200..224, |_| ());
     let digests: String =
         outcomes.iter().map(|it| format!("{} {:016x}\n", it.seed, it.entries_digest)).collect();
     if std::env::var_os("RECORD_GOLDEN").is_some() {

@@ -21,9 +21,9 @@ const KINDS: [(&str, Strike); 13] = [
         }
     }),
     ("disaster: every disk lost, and the source restored", |faults, world, _| {
-        if let Some(image) = faults.disasters.source_backup().filter(|_| faults.keeps_voters()) {
+        if faults.disasters.backup.is_some() && faults.keeps_voters() {
             (0..world.nodes.len()).for_each(|node| replace_disks(world, node, Disks::empty()));
-            faults.restore_source(world, image);
+            faults.restore_sources(world);
         }
     }),
     ("disaster: every disk restored", |faults, world, _| faults.restore_backup(world, false)),
@@ -70,13 +70,13 @@ const KINDS: [(&str, Strike); 13] = [
 pub struct Disasters {
     next_at: u64,
     archive_heal_at: u64,
-    /// Every disk and the source, at one moment.
-    backup: Option<(Vec<Disks>, Image)>,
+    /// Every disk and every source, at one moment.
+    backup: Option<(Vec<Disks>, Vec<Image>)>,
 }
 
 impl Disasters {
-    pub fn source_backup(&self) -> Option<Image> {
-        self.backup.as_ref().map(|(_, image)| image.clone())
+    pub fn source_backup(&self, source: usize) -> Option<Image> {
+        self.backup.as_ref().map(|(_, images)| images[source].clone())
     }
 }
 
@@ -97,7 +97,7 @@ impl Faults {
             (self.command.is_none() && (self.disasters.backup.is_none() || self.rng.random())).then(|| {
                 (
                     world.nodes.iter().map(|node| node.disks.copy()).collect(),
-                    world.around.postgres.lock().image(),
+                    world.around.sources.iter().map(|it| it.lock().image()).collect(),
                 )
             });
         let count = self.rng.random_range(1..=2);
@@ -116,10 +116,21 @@ impl Faults {
     }
 
     fn restore_backup(&mut self, world: &mut World, with_source: bool) {
-        let Some((disks, image)) = &self.disasters.backup else { return };
+        let Some((disks, _)) = &self.disasters.backup else { return };
         disks.iter().enumerate().for_each(|(node, disks)| replace_disks(world, node, disks.copy()));
         if with_source && self.keeps_voters() {
-            self.restore_source(world, image.clone());
+            self.restore_sources(world);
+        }
+    }
+
+    /// All of them, or some.
+    fn restore_sources(&mut self, world: &mut World) {
+        let count = world.around.sources.len();
+        let (all, one): (bool, _) = (self.rng.random(), self.rng.random_range(0..count));
+        for source in 0..count {
+            if all || source == one || self.rng.random() {
+                self.restore_source(world, source);
+            }
         }
     }
 }

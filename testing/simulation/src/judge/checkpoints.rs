@@ -1,26 +1,30 @@
-//! Replays the log into plain maps, and holds every checkpoint against the source's history.
+//! Replays the log into plain maps, and holds every checkpoint against the sources' histories.
 //!
-//! The definitions that a checkpoint does not hold must all have the rows of one commit. That is no earlier than the last
-//! checkpoint's, unless the source has lost that commit and an operator has since run `adopt`. A cold start may go on from any
-//! entry, so the entries form a tree, and each keeps its own [`Replay`].
+//! The buckets that are neither held nor touched must all have the rows of one commit of each source. A shard's commit must come with
+//! all that the directory had committed before it. A cold start may go on from any entry, so the entries form a tree, and each keeps its
+//! own [`Replay`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use bucketsync_model::codec::Reader;
 use bucketsync_model::{
     ANCESTRY_BUCKET, Ancestry, AncestryEntry, Batch, Branch, Catalog, Change, Event, Holds, OpId, Replaced,
     Row, bucket_prefix, fenced_incarnation,
 };
-use bucketsync_postgres_api::ObjectId;
 use bytes::Bytes;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::Judge;
-use super::configs::{LOOKUP, Part, granted_list, hash_of_op, parameters};
-use super::reach::Reach;
+use super::configs::{LOOKUP, Part, granted_list, hash_of_op, parameters, shards_wait};
+use super::share::{Retreat, Share};
+use super::touched::Touched;
 use crate::machine::Link;
-use crate::postgres::FakeServer;
-use crate::postgres::database::{Commit, NAMES, TAGS};
+use crate::postgres::Postgres;
+use crate::postgres::database::{NAMES, TAGS};
+use crate::topology::FIRST;
 
 /// Bucket, object type, object id and subkey.
 type RowKey = [String; 4];
@@ -30,6 +34,8 @@ struct Put {
     op: Replaced,
     /// As [`Part::expected`] makes it.
     hash: u64,
+    /// The place of the source that its subkey names.
+    source: usize,
     data: String,
 }
 
@@ -52,6 +58,7 @@ struct Replay {
     live: Arc<Rows>,
     events: Vec<Event>,
     ancestry: Ancestry,
+    touched: Arc<Touched>,
     published: Checkpoint,
 }
 
@@ -63,19 +70,18 @@ pub struct Checkpoint {
     rows: Arc<Rows>,
     pub catalog: Arc<Catalog>,
     holds: Holds,
-    pub reach: Reach,
-    /// The parts that tablets last had rows of, each with the table that those came from.
-    served: Arc<BTreeMap<(String, String), ObjectId>>,
+    touched: Arc<Touched>,
+    /// One for each source.
+    pub shares: Vec<Share>,
 }
 
 #[derive(Default)]
 pub struct Ledger {
     /// Of every entry, with its changes to the row index.
     pub digest: u64,
-    /// The source's branch when an operator last ran `adopt`.
-    pub adopted: Option<usize>,
-    /// Some log has published a checkpoint that is of no earlier branch of the source than this.
-    followed: usize,
+    sources: Vec<Postgres>,
+    /// One for each source.
+    retreats: Vec<Retreat>,
     /// By id less one.
     entries: Vec<Offered>,
     /// The entries that published each checkpoint. A restore may use an id again.
@@ -85,6 +91,14 @@ pub struct Ledger {
 }
 
 impl Ledger {
+    pub fn new(sources: Vec<Postgres>) -> Self {
+        Self { retreats: vec![Retreat::default(); sources.len()], sources, ..Self::default() }
+    }
+
+    pub fn note_adoption(&mut self, source: usize, branch: usize) {
+        self.retreats[source].adopted = Some(branch);
+    }
+
     pub fn offer(&mut self, link: Link, incarnation: u64, batch: &Bytes, changes: &Bytes) {
         assert_eq!(link.id, self.entries.len() as u64 + 1, "entries are offered in order");
         self.digest = xxh3_64_with_seed(changes, xxh3_64_with_seed(batch, self.digest));
@@ -96,7 +110,7 @@ impl Ledger {
     }
 
     /// Judges the entries up to one that a node has applied.
-    pub fn commit(&mut self, last: u64, server: &FakeServer, judge: &mut Judge) {
+    pub fn commit(&mut self, last: u64, judge: &mut Judge) {
         let (mut unjudged, mut entry) = (Vec::new(), last);
         while entry > 0 && self.replay(entry).is_none() {
             unjudged.push(entry);
@@ -104,7 +118,8 @@ impl Ledger {
         }
         for entry in unjudged.into_iter().rev() {
             let Offered { parent, incarnation, batch, .. } = &self.entries[entry as usize - 1];
-            let mut replay = self.replay(*parent).cloned().unwrap_or_default();
+            let first = || Replay { published: Checkpoint::empty(self.sources.len()), ..Replay::default() };
+            let mut replay = self.replay(*parent).cloned().unwrap_or_else(first);
             let batch = Batch::decode(batch).expect("ingest writes whole batches");
             replay.apply(&batch, judge);
             let confirms = |event: &Event| {
@@ -116,11 +131,14 @@ impl Ledger {
             {
                 judge.condemn(format!("incarnation {incarnation} serves with no branch of its own"));
             }
-            // Unless the source has forgotten its ceiling, a cold start uses no id again.
+            // Unless the source has forgotten its ceiling, a cold start uses no id again. It may revive a deposed leader's entry
+            // that confirms the incarnation before, in which nobody is served any more.
+            let is_earlier =
+                |other: &u64| *other < entry && self.entries[*other as usize - 1].incarnation != *incarnation;
+            let mut higher = self.publishers.range(replay.last_id.plus(1)..);
             if batch.events.iter().any(confirms)
-                && server.past.forgot_at.is_none()
-                && let Some((highest, _)) =
-                    self.publishers.last_key_value().filter(|it| *it.0 > replay.last_id)
+                && self.sources[FIRST].lock().past.forgot_at.is_none()
+                && let Some((highest, _)) = higher.rfind(|(_, entries)| entries.iter().any(is_earlier))
             {
                 judge.condemn(format!(
                     "a cold start serves from {}, though {highest} was published",
@@ -129,8 +147,7 @@ impl Ledger {
             }
             if batch.publishes {
                 replay.publish(entry, judge);
-                replay.published.place(self.adopted, self.followed, server, judge);
-                self.followed = self.followed.max(replay.published.reach.oldest_branch());
+                replay.published.place(&self.sources, &mut self.retreats, judge);
                 self.publishers.entry(replay.last_id).or_default().push(entry);
             }
             self.entries[entry as usize - 1].replay = Some(replay);
@@ -148,30 +165,20 @@ impl Ledger {
         self.checkpoint_at(*self.publishers.get(&id)?.iter().rfind(is_related)?)
     }
 
-    /// The checkpoint as of this entry must have that commit of that branch, as after a write checkpoint.
-    pub fn demand_commit(
-        &mut self,
-        entry: u64,
-        branch: usize,
-        commit: usize,
-        server: &FakeServer,
-        judge: &mut Judge,
-    ) {
-        self.commit(entry, server, judge);
-        let checkpoint =
+    /// The checkpoint as of this entry must have each source's commit, as after a write checkpoint, unless the source has lost
+    /// commits since. Each is given by its branch and its place.
+    pub fn demand_commits(&mut self, entry: u64, commits: &[(usize, usize)], judge: &mut Judge) {
+        self.commit(entry, judge);
+        let Checkpoint { id, shares, .. } =
             &mut self.entries[entry as usize - 1].replay.as_mut().expect("it is judged").published;
-        match checkpoint.match_from(&checkpoint.reach.at_least(branch, commit, server), server) {
-            Some(reach) => {
-                // A failover that loses only commits which changed no row takes nothing back.
-                let (parts, commits) = (checkpoint.unheld(), server.commits_of(branch));
-                let is_match = |nth: &usize| {
-                    parts.iter().all(|(part, sum)| checkpoint.may_serve(part, *sum, &commits[*nth..]))
-                };
-                let first = (0..=reach.newest(server).1).rev().take_while(is_match).last();
-                checkpoint.reach = checkpoint.reach.at_least(branch, first.unwrap_or(commit), server);
+        for ((source, share), &(branch, commit)) in self.sources.iter().zip(shares).zip(commits) {
+            let server = source.lock();
+            if server.branch() == branch && !share.demand_commit(branch, commit, &server) {
+                judge.condemn(format!(
+                    "checkpoint {id} answered a write, and lacks commit {commit} of {}",
+                    source.id
+                ));
             }
-            None => judge
-                .condemn(format!("checkpoint {} answered a write, and lacks commit {commit}", checkpoint.id)),
         }
     }
 }
@@ -182,7 +189,9 @@ impl Replay {
             judge.condemn(format!("ids went back from {} to {}", self.last_id, batch.after));
         }
         self.last_id = batch.last_id();
+        let mut buckets = Vec::new();
         for op in batch.ops().map(|op| op.expect("ingest writes whole ops")) {
+            buckets.push(op.bucket);
             let row = Row::decode(op.row).expect("ingest writes whole rows");
             let key = [op.bucket, row.object_type, row.object_id, row.subkey].map(str::to_owned);
             if op.change.replaces() != Arc::make_mut(&mut self.live).remove(&key).map(|put| put.op) {
@@ -205,9 +214,15 @@ impl Replay {
                 let put = Put {
                     op: Replaced { id: op.id, digest: op.digest, size: row.size() },
                     hash: hash_of_op(op.bucket, row.data),
+                    source: source_in(row.subkey).unwrap_or(FIRST),
                     data: row.data.to_owned(),
                 };
                 Arc::make_mut(&mut self.live).insert(key.into(), put.into());
+            }
+        }
+        for event in &batch.events {
+            if let Event::Open(sources) = event {
+                Arc::make_mut(&mut self.touched).note(sources, &buckets);
             }
         }
         self.events.extend(batch.events.iter().cloned());
@@ -242,17 +257,33 @@ impl Replay {
                 | Event::Open(_) => {}
             }
         }
-        self.last_used = self.last_id;
+        (self.last_used, self.published.touched) = (self.last_id, self.touched.clone());
         (self.published.entry, self.published.id, self.published.rows) =
             (entry, self.last_id, self.live.clone());
     }
 }
 
+/// A subkey begins with twice its table's id, plus a flag. That id leaves the source's number when it is divided by 128.
+fn source_in(subkey: &str) -> Option<usize> {
+    let table = Reader(&URL_SAFE_NO_PAD.decode(subkey).ok()?).varint().ok()?;
+    Some(table as usize / 2 % 128)
+}
+
 impl Checkpoint {
+    /// What comes before the first.
+    pub fn empty(sources: usize) -> Self {
+        Self { shares: vec![Share::default(); sources], ..Self::default() }
+    }
+
+    /// Whether it has a part of a commit.
+    pub fn is_partial(&self) -> bool {
+        !self.touched.is_empty()
+    }
+
     fn activate(&mut self, catalog: Catalog, judge: &mut Judge) {
         judge.count("deploys");
         let is_back = |prefix: &String| {
-            self.served.keys().any(|(it, _)| it == prefix)
+            self.shares.iter().any(|it| it.has_served(prefix))
                 && !self.catalog.prefixes.values().any(|it| it == prefix)
         };
         if catalog.prefixes.values().any(is_back) {
@@ -268,64 +299,50 @@ impl Checkpoint {
         self.catalog = catalog.into();
     }
 
-    /// Finds its commit, going on from that of the checkpoint before.
-    fn place(&mut self, adopted: Option<usize>, followed: usize, server: &FakeServer, judge: &mut Judge) {
-        judge.count("checkpoints judged");
-        let (id, (branch, commit)) = (self.id, self.reach.newest(server));
-        if let Some(reach) = self.match_from(&self.reach, server) {
-            self.reach = reach;
-        } else if let Some(reach) = self.match_from(&self.reach.taken_back(server), server) {
-            match adopted > Some(branch) {
-                true => judge.count("commits taken back after `adopt`"),
-                false if followed > branch => {
-                    judge.count("commits of old disks that had been taken back already")
-                }
-                false if server.past.hidden > Some(branch) => {
-                    judge.count("commits taken back after a hidden restore")
-                }
-                false => judge.condemn(format!("checkpoint {id} takes commit {commit} back unasked")),
-            }
-            self.reach = reach;
+    /// Finds each source's commit.
+    fn place(&mut self, sources: &[Postgres], retreats: &mut [Retreat], judge: &mut Judge) {
+        judge.count(if self.is_partial() {
+            "checkpoints with a part of a commit"
         } else {
-            let found = self.describe_mismatch(server);
-            return judge
-                .condemn(format!("checkpoint {id} has the rows of no commit from {commit} on: {found}"));
+            "checkpoints judged"
+        });
+        let parts = Part::all_of(&self.catalog);
+        for (nth, (source, retreat)) in sources.iter().zip(retreats).enumerate() {
+            let own = parts
+                .iter()
+                .filter(|part| source.tags.contains(&part.tag) && !self.holds.covers(&part.prefix));
+            let sums = own.map(|part| (part.clone(), self.sum(part, sources, nth))).collect();
+            let share = &mut self.shares[nth];
+            (share.sums, share.touched) = (sums, self.touched.clone());
+            if let Err(breach) = share.place(retreat, &source.lock(), judge) {
+                return judge.condemn(format!("of source {}, checkpoint {} {breach}", source.id, self.id));
+            }
         }
-        let (branch, commit) = self.reach.newest(server);
-        let mut served = (*self.served).clone();
-        for (part, sum) in self.unheld() {
-            match sum {
-                0 => served.remove(&part.key()),
-                _ => {
-                    served.insert(part.key(), server.commits_of(branch)[commit].state.tables[part.table].oid)
-                }
-            };
-        }
-        if served != *self.served {
-            self.served = served.into();
+        if shards_wait(&self.catalog) {
+            self.judge_order(sources, judge);
         }
     }
 
-    /// The first commits from `least` on that it has the rows of.
-    pub fn match_from(&self, least: &Reach, server: &FakeServer) -> Option<Reach> {
-        let parts = self.unheld();
-        least.advance(server, |commits| parts.iter().all(|(part, sum)| self.may_serve(part, *sum, commits)))
-    }
-
-    fn describe_mismatch(&self, server: &FakeServer) -> String {
-        let describe = |(part, sum): &(Part, u64)| {
-            let last =
-                (0..server.commits.len()).rfind(|&nth| self.may_serve(part, *sum, &server.commits[nth..]));
-            format!("{} ({}) was last right at {last:?}", part.prefix, part.query)
-        };
-        let parts = Vec::from_iter(self.unheld().iter().map(describe));
-        format!("{}; of {} commits", parts.join(", "), server.commits.len())
+    /// No row may overtake an earlier revocation.
+    fn judge_order(&self, sources: &[Postgres], judge: &mut Judge) {
+        judge.count("checkpoints held to the order of revocations");
+        for (shard, share) in sources.iter().zip(&self.shares).skip(1) {
+            let time = share.reach.time(&shard.lock());
+            if !self.shares[FIRST].is_complete_as_of(time, &sources[FIRST].lock()) {
+                let (id, own, directory) = (self.id, &share.reach, &self.shares[FIRST].reach);
+                judge.condemn(format!(
+                    "at checkpoint {id}, {own:?} of {} has overtaken the directory's {directory:?}",
+                    shard.id
+                ));
+            }
+        }
     }
 
     /// Whether nothing is held, and it has exactly the latest rows.
-    pub fn is_current(&self, server: &FakeServer) -> bool {
+    pub fn is_current(&self, sources: &[Postgres]) -> bool {
         self.holds.is_empty()
-            && self.unheld().iter().all(|(part, sum)| *sum == part.expected(server.latest()))
+            && !self.is_partial()
+            && self.shares.iter().zip(sources).all(|(share, source)| share.is_current(&source.lock()))
     }
 
     /// The rows of the buckets whose names begin so.
@@ -336,32 +353,14 @@ impl Checkpoint {
         rows.map(|(key, put)| (&**key, &**put))
     }
 
-    /// Each with the sum of its rows' hashes.
-    fn unheld(&self) -> Vec<(Part, u64)> {
-        let sum = |part: Part| {
-            let (start, (_, table)) = (format!("{}[", part.prefix), part.key());
-            let hashes = self.rows_under(&start).filter(|(key, _)| key[1] == table).map(|(_, put)| put.hash);
-            let sum = hashes.fold(0, u64::wrapping_add);
-            (part, sum)
-        };
-        Part::all_of(&self.catalog)
-            .into_iter()
-            .filter(|part| !self.holds.covers(&part.prefix))
-            .map(sum)
-            .collect()
-    }
-
-    /// At the first of the `commits`.
-    fn may_serve(&self, part: &Part, sum: u64, commits: &[Arc<Commit>]) -> bool {
-        // A definition may be deployed ahead of its table, and the last one of that name may have been dropped.
-        let has_no_table = |commit: &Arc<Commit>| {
-            let table = &commit.state.tables[part.table];
-            match self.served.get(&part.key()) {
-                Some(&oid) => ![oid, table.last_named].contains(&table.oid),
-                None => !commit.state.resolves(part.table),
-            }
-        };
-        sum == part.expected(&commits[0].state) || sum == 0 && commits.iter().any(has_no_table)
+    /// Of the hashes of one source's rows in a part. The first source with the part's tag also answers for any row of a source without it.
+    fn sum(&self, part: &Part, sources: &[Postgres], source: usize) -> u64 {
+        let (start, (_, table)) = (format!("{}[", part.prefix), part.key());
+        let has_tag = |nth: &usize| sources.get(*nth).is_some_and(|it| it.tags.contains(&part.tag));
+        let owner = |put: &Put| std::iter::once(put.source).chain(0..sources.len()).find(has_tag);
+        let rows =
+            self.rows_under(&start).filter(|(key, _)| key[1] == table && !self.touched.covers(&key[0]));
+        rows.filter(|(_, put)| owner(put) == Some(source)).fold(0, |sum, (_, put)| sum.wrapping_add(put.hash))
     }
 
     /// The rows that this user's app must show, by table and id, each with the hashes that it may have. Of a row in several
@@ -380,8 +379,9 @@ impl Checkpoint {
             _ => vec![bucket(part, part.is_by_list().then_some(user))],
         });
         let buckets = BTreeSet::from_iter(buckets);
-        if let Some(held) = buckets.iter().chain(&lookups).find(|bucket| self.holds.covers(bucket)) {
-            return Err(format!("it was served checkpoint {}, at which {held} is held", self.id));
+        let is_withheld = |bucket: &&String| self.holds.covers(bucket) || self.touched.covers(bucket);
+        if let Some(held) = buckets.iter().chain(&lookups).find(is_withheld) {
+            return Err(format!("it was served checkpoint {}, at which {held} is held or touched", self.id));
         }
         let mut rows = Vec::from_iter(buckets.iter().flat_map(|bucket| self.rows_under(bucket)));
         rows.sort_by_key(|(_, put)| put.op.id);

@@ -1,16 +1,21 @@
 //! The sync configs that a run deploys, and the rows that each of their queries must give. Those are worked out here, without the
 //! rules engine, and whatever a table or column is called at the time.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bucketsync_model::{Catalog, bucket_prefix};
 use rand::Rng;
 use rand::rngs::SmallRng;
+use serde_json::value::RawValue;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::postgres::database::{BODY, ID, ITEMS, LIST, NAMES, NOTES, State, TAGS};
+use super::touched::Touched;
+use crate::postgres::Postgres;
+use crate::postgres::database::{BODY, ID, ITEMS, LIST, NAMES, NOTES, Row, State, TAGS};
+use crate::topology::{DIRECTORY, FIRST, SHARD};
 
-/// Each with its table, and its text in a sync config.
+/// Each with its table, and its text in a sync config. A table that is marked with `@` is the directory's, if there is one.
 const DEFINITIONS: [(&str, usize, &str); 6] = [
     (
         "items",
@@ -20,13 +25,31 @@ const DEFINITIONS: [(&str, usize, &str); 6] = [
     (
         "listed",
         ITEMS,
-        "{parameters: SELECT list FROM tags WHERE id = request.user_id(), data: [\"SELECT list, id FROM items WHERE list = bucket.list\"]}",
+        "{parameters: SELECT list FROM @tags WHERE id = request.user_id(), data: [\"SELECT list, id FROM items WHERE list = bucket.list\"]}",
     ),
     ("ids", ITEMS, "{data: [SELECT id FROM items]}"),
     ("extras", ITEMS, "{data: [\"SELECT id, extra FROM items\"]}"),
     ("notes", NOTES, "{data: [\"SELECT id, body FROM notes WHERE ifnull(list, '') != '0'\"]}"),
-    ("tags", TAGS, "{priority: 1, data: [SELECT * FROM tags]}"),
+    ("tags", TAGS, "{priority: 1, data: [SELECT * FROM @tags]}"),
 ];
+
+/// The same for the streams that rank or count rows. Each names its own table on the tablet.
+const GROUPS: [(&str, usize, &str); 2] = [
+    (
+        RECENT,
+        ITEMS,
+        "SELECT id, list FROM @items AS recent WHERE list = auth.user_id() ORDER BY length(body) DESC LIMIT 3",
+    ),
+    (
+        TOTALS,
+        NOTES,
+        "SELECT list AS id, count(*) AS notes, sum(length(body)) AS bytes, max(length(body)) AS longest \
+         FROM @notes AS totals WHERE list = auth.user_id() GROUP BY list",
+    ),
+];
+const RECENT: &str = "recent";
+const TOTALS: &str = "totals";
+const IN_DIRECTORY: &str = "\"directory.public\".";
 
 /// The queries that the definition `mixed` gains and loses, each with its table. It has at most one on each.
 const EDITS: [(&str, usize, &str); 6] = [
@@ -41,39 +64,90 @@ const EDITS: [(&str, usize, &str); 6] = [
 /// The lookup of the definition `listed`, which says what lists a user has.
 pub const LOOKUP: &str = "lookup";
 
-/// Any of the definitions, and with `is_mixed` perhaps one that reads several tables.
-pub fn random_config(is_mixed: bool, rng: &mut SmallRng) -> String {
-    let chosen = rng.random_range(1..1 << DEFINITIONS.len());
-    let definitions = DEFINITIONS.iter().enumerate().filter(|(nth, _)| chosen >> nth & 1 == 1);
-    let mut config = String::from("bucket_definitions:\n");
-    config.extend(definitions.map(|(_, (name, _, text))| format!("  {name}: {text}\n")));
-    let choices = EDITS.chunk_by(|a, b| a.1 == b.1).filter(|_| is_mixed);
-    let queries = choices.filter_map(|choices| choices.get(rng.random_range(0..=choices.len())));
-    let queries = Vec::from_iter(queries.map(|(.., sql)| format!("\"{sql}\"")));
-    if !queries.is_empty() {
-        let parameters = "SELECT request.user_id() AS list";
-        config += &format!("  mixed: {{parameters: {parameters}, data: [{}]}}\n", queries.join(", "));
+/// What one run's configs are drawn from.
+#[derive(Clone, Copy)]
+pub struct Repertoire {
+    /// Whether a definition may read several tables.
+    is_mixed: bool,
+    has_groups: bool,
+    has_directory: bool,
+    has_several_sources: bool,
+}
+
+impl Repertoire {
+    pub fn new(seed: u64, sources: &[Postgres]) -> Self {
+        let (has_directory, has_several_sources) =
+            (sources[FIRST].tags.contains(&DIRECTORY), sources.len() > 1);
+        // Sharded tables cannot be ranked or counted.
+        let has_groups = seed % 5 < 2 && has_directory == has_several_sources;
+        Self { is_mixed: seed.is_multiple_of(2), has_groups, has_directory, has_several_sources }
     }
-    config
+
+    pub fn draw(self, rng: &mut SmallRng) -> String {
+        // Most configs for a directory have the definition that it grants.
+        let chosen =
+            rng.random_range(1..1 << DEFINITIONS.len()) | u32::from(self.has_directory && rng.random()) << 1;
+        let definitions = DEFINITIONS.iter().enumerate().filter(|(nth, _)| chosen >> nth & 1 == 1);
+        let mut config = String::from("bucket_definitions:\n");
+        config.extend(definitions.map(|(_, (name, _, text))| format!("  {name}: {text}\n")));
+        let choices = EDITS.chunk_by(|a, b| a.1 == b.1).filter(|_| self.is_mixed);
+        let queries = choices.filter_map(|choices| choices.get(rng.random_range(0..=choices.len())));
+        let queries = Vec::from_iter(queries.map(|(.., sql)| format!("\"{sql}\"")));
+        if !queries.is_empty() {
+            let parameters = "SELECT request.user_id() AS list";
+            config += &format!("  mixed: {{parameters: {parameters}, data: [{}]}}\n", queries.join(", "));
+        }
+        if self.has_groups {
+            let streams = GROUPS.iter().filter(|_| rng.random_bool(0.7));
+            let streams =
+                streams.map(|(name, _, sql)| format!("{name}: {{auto_subscribe: true, query: '{sql}'}}"));
+            config +=
+                &format!("config: {{edition: 2}}\nstreams: {{{}}}\n", Vec::from_iter(streams).join(", "));
+        }
+        if self.has_several_sources && (!self.has_directory || rng.random_bool(0.2)) {
+            config += &format!(
+                "sources: {{unordered: [{}]}}\n",
+                if self.has_directory { DIRECTORY } else { SHARD }
+            );
+        }
+        config.replace('@', if self.has_directory { IN_DIRECTORY } else { "" })
+    }
+}
+
+/// Whether the directory grants the shards' rows, and they must not overtake it.
+pub fn shards_wait(catalog: &Catalog) -> bool {
+    let says = |words| catalog.config.contains(words);
+    says("listed:") && says(IN_DIRECTORY) && !says("unordered")
 }
 
 /// The rows that one query puts in a definition's buckets.
 #[derive(Clone)]
 pub struct Part {
     pub prefix: String,
-    /// Its name in [`DEFINITIONS`] or [`EDITS`], or [`LOOKUP`], or "none" for a table of which the definition must have no row.
+    /// Its name in [`DEFINITIONS`], [`GROUPS`] or [`EDITS`], or [`LOOKUP`], or "none" for a table of which the definition must have no row.
     pub query: &'static str,
     pub table: usize,
+    /// Of the sources that it reads.
+    pub tag: &'static str,
 }
 
 impl Part {
     pub fn all_of(catalog: &Catalog) -> Vec<Self> {
-        let mut parts = Vec::new();
+        let (mut parts, has_directory) = (Vec::new(), catalog.config.contains(IN_DIRECTORY));
         for prefix in catalog.prefixes.values() {
-            let part = |query, table| Self { prefix: prefix.clone(), query, table };
-            match DEFINITIONS.iter().find(|(name, ..)| prefix.starts_with(&format!("{name}#"))) {
+            let part = |query, table| {
+                let is_directorys = has_directory && [LOOKUP, "tags", RECENT, TOTALS].contains(&query);
+                Self {
+                    prefix: prefix.clone(),
+                    query,
+                    table,
+                    tag: if is_directorys { DIRECTORY } else { SHARD },
+                }
+            };
+            let named = prefix.split(['#', '|']).next();
+            match DEFINITIONS.iter().chain(&GROUPS).find(|(name, ..)| named == Some(name)) {
                 Some(&(name, table, _)) => parts.push(part(name, table)),
-                None if prefix.starts_with("mixed#") => parts.extend([ITEMS, NOTES, TAGS].map(|table| {
+                None if named == Some("mixed") => parts.extend([ITEMS, NOTES, TAGS].map(|table| {
                     let is_listed = |sql| catalog.config.contains(&format!("\"{sql}\""));
                     let listed = EDITS.iter().find(|(_, of, sql)| *of == table && is_listed(sql));
                     part(listed.map_or("none", |(name, ..)| name), table)
@@ -86,16 +160,21 @@ impl Part {
 
     /// Its prefix and object type.
     pub fn key(&self) -> (String, String) {
-        (self.prefix.clone(), if self.query == LOOKUP { "" } else { NAMES[self.table] }.to_owned())
+        let object_type = match self.query {
+            LOOKUP => "",
+            RECENT | TOTALS => self.query,
+            _ => NAMES[self.table],
+        };
+        (self.prefix.clone(), object_type.to_owned())
     }
 
     /// Whether it has a bucket for each list.
     pub fn is_by_list(&self) -> bool {
-        ["items", "listed"].contains(&self.query) || self.prefix.starts_with("mixed#")
+        ["items", "listed", RECENT, TOTALS].contains(&self.query) || self.prefix.starts_with("mixed#")
     }
 
-    /// The sum of one hash for each of its rows. Identical source rows make one.
-    pub fn expected(&self, state: &State) -> u64 {
+    /// The sum of one hash for each of its rows, but for those in touched buckets. Identical source rows make one.
+    pub fn expected(&self, state: &State, touched: &Touched) -> u64 {
         let name = self.query;
         let passes = |list: &str| match name {
             "none" => false,
@@ -104,24 +183,41 @@ impl Part {
             "some items" => list != "2",
             _ => true,
         };
-        let rows =
-            BTreeSet::from_iter(state.tables[self.table].rows.iter().filter(|row| passes(&row[&LIST])));
+        let key = if name == LOOKUP { Some(ID) } else { self.is_by_list().then_some(LIST) };
+        let mut buckets = BTreeMap::<_, BTreeSet<&Row>>::new();
+        for row in state.tables[self.table].rows.iter().filter(|row| passes(&row[&LIST])) {
+            buckets.entry(key.map(|column| &*row[&column])).or_default().insert(row);
+        }
+        let buckets = buckets.into_iter().map(|(key, rows)| (parameters(key), rows));
+        let whole =
+            buckets.filter(|(it, _)| touched.is_empty() || !touched.covers(&format!("{}{it}", self.prefix)));
+        whole.fold(0, |sum, (parameters, rows)| sum.wrapping_add(self.sum_of_bucket(&parameters, rows)))
+    }
+
+    fn sum_of_bucket(&self, parameters: &str, rows: BTreeSet<&Row>) -> u64 {
+        let (name, mut rows) = (self.query, Vec::from_iter(rows));
+        if name == TOTALS {
+            let lengths = rows.iter().map(|row| row[&BODY].len());
+            let totals =
+                [rows.len(), lengths.clone().sum(), lengths.max().unwrap_or(0)].map(|it| it.to_string());
+            let totals = ["notes", "bytes", "longest"].into_iter().zip(totals.iter().map(String::as_str));
+            return hash(parameters, totals.chain([("id", &*rows[0][&LIST])]));
+        } else if name == RECENT {
+            rows.sort_by_key(|row| (Reverse(row[&BODY].len()), &row[&ID]));
+            rows.truncate(3);
+        }
         let hashes = rows.into_iter().map(|row| {
             let fields = row.iter().filter_map(|(&column, value)| match (column, name) {
                 (LIST, LOOKUP) => Some(("list", value)),
                 (_, LOOKUP) => None,
                 (ID, _) => Some(("id", value)),
                 (_, "ids") | (LIST, "notes") | (LIST | BODY, "extras") => None,
-                (BODY, "listed" | "all items" | "some items" | "bare notes") => None,
+                (BODY, "listed" | "all items" | "some items" | "bare notes" | RECENT) => None,
                 (BODY, _) => Some(("body", value)),
                 (LIST, _) => Some(("list", value)),
                 _ => ["items", "extras", "tags"].contains(&name).then_some(("extra", value)),
             });
-            let key = if name == LOOKUP { Some(ID) } else { self.is_by_list().then_some(LIST) };
-            hash(
-                &parameters(key.map(|column| &*row[&column])),
-                fields.map(|(column, value)| (column, &**value)),
-            )
+            hash(parameters, fields.map(|(column, value)| (column, &**value)))
         });
         hashes.fold(0, u64::wrapping_add)
     }
@@ -138,10 +234,15 @@ pub fn granted_list(data: &str) -> Option<&str> {
 }
 
 pub fn hash_of_op(bucket: &str, data: &str) -> u64 {
-    let fields: BTreeMap<&str, Option<&str>> =
-        serde_json::from_str(data).unwrap_or_else(|_| [("list", granted_list(data))].into());
-    let fields = fields.iter().filter_map(|(&column, &value)| Some((column, value?)));
-    hash(&bucket[bucket_prefix(bucket).len()..], fields)
+    let fields: Vec<_> = match serde_json::from_str::<BTreeMap<&str, Option<&RawValue>>>(data) {
+        // No text needs an escape.
+        Ok(fields) => fields
+            .into_iter()
+            .filter_map(|(column, it)| Some((column, it?.get().trim_matches('"'))))
+            .collect(),
+        Err(_) => granted_list(data).map(|list| ("list", list)).into_iter().collect(),
+    };
+    hash(&bucket[bucket_prefix(bucket).len()..], fields.into_iter())
 }
 
 /// The order of the fields does not matter. A value is known by its length and its start, which is random.

@@ -7,13 +7,15 @@
 mod checkpoints;
 mod configs;
 mod reach;
+mod share;
+mod touched;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::checkpoints::{Checkpoint, Ledger};
-pub use self::configs::random_config;
+pub use self::configs::Repertoire;
 use crate::machine::Link;
 
 #[derive(Clone, Copy, Debug)]
@@ -52,6 +54,8 @@ pub struct Judge {
     has_seen_disaster: bool,
     /// The entry that each cold start had to keep, and when the archive was found to hold it.
     demands: BTreeMap<u64, (u64, u64)>,
+    /// The incarnations that have met one. A record that changes in the tick of the first election repeats its demand.
+    compliant: BTreeSet<u64>,
 }
 
 impl Judge {
@@ -167,7 +171,9 @@ impl Judge {
                 && start.newest.is_none_or(|before| self.descends(link.id, before.link.id));
             if self.descends(link.id, archived) {
                 self.demands.remove(&incarnation);
-                self.count("cold starts held to the archive");
+                if self.compliant.insert(incarnation) {
+                    self.count("cold starts held to the archive");
+                }
             } else if !is_earlier {
                 self.condemn(format!(
                     "node {node} showed {link:?}, which lacks the archive's entry {archived}"

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use crate::postgres::FakeServer;
 use crate::postgres::database::Commit;
@@ -25,6 +26,21 @@ impl Reach {
     pub fn at_least(&self, branch: usize, commit: usize, server: &FakeServer) -> Self {
         let commit = self.on_every_branch(server).get(&branch).map_or(commit, |it| commit.max(*it));
         Self { earliest: [(branch, commit)].into(), known_branch: branch }
+    }
+
+    /// The same, or on each branch the commit that `least` picks if that is later.
+    pub fn raised(&self, server: &FakeServer, least: impl Fn(&[Arc<Commit>]) -> usize) -> Self {
+        let raise = |(branch, commit): (usize, usize)| (branch, commit.max(least(server.commits_of(branch))));
+        Self {
+            earliest: self.on_every_branch(server).into_iter().map(raise).collect(),
+            known_branch: server.branch(),
+        }
+    }
+
+    /// The earliest time at which its commit can have been made.
+    pub fn time(&self, server: &FakeServer) -> SystemTime {
+        let times = self.earliest.iter().map(|(&branch, &commit)| server.commits_of(branch)[commit].time);
+        times.min().expect("a checkpoint is of some commit")
     }
 
     /// The start of each later branch, which is where a checkpoint that takes commits back may be.

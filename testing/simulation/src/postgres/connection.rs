@@ -31,7 +31,7 @@ pub struct FakeSource {
 #[async_trait]
 impl Source for FakeSource {
     fn address(&self) -> String {
-        self.postgres.address.into()
+        self.postgres.address.clone()
     }
 
     fn slot_name(&self, history: u64) -> Result<String> {
@@ -60,6 +60,8 @@ pub struct Wire {
     pub id: u64,
     instance: String,
     has_probed: AtomicBool,
+    /// Whether it has found another server at the address.
+    is_left: AtomicBool,
 }
 
 impl Wire {
@@ -72,7 +74,8 @@ impl Wire {
             }
             (server.last_connection, server.instance())
         };
-        let wire = Self { source: source.clone(), history, id, instance, has_probed: false.into() };
+        let (has_probed, is_left) = Default::default();
+        let wire = Self { source: source.clone(), history, id, instance, has_probed, is_left };
         wire.travel().await.map(|()| wire)
     }
 
@@ -83,10 +86,13 @@ impl Wire {
         is_same.then_some(wire).ok_or_else(|| Error::Transient("another server has answered".into()))
     }
 
+    pub fn on_server<T>(&self, request: impl FnOnce(&mut FakeServer) -> T) -> T {
+        self.source.postgres.lock().serve(self.id, request)
+    }
+
     pub async fn travel(&self) -> Result<()> {
-        let FakeSource { postgres, client } = &self.source;
-        let delay = {
-            let server = &mut *postgres.lock();
+        let client = &self.source.client;
+        let delay = self.on_server(|server| {
             let links = server.links(client.purpose);
             let (is_cut_off, loss, delay) = (links.cut_off.contains(&client.node), links.loss, links.delay);
             if is_cut_off || server.rng.random_bool(loss) {
@@ -94,15 +100,15 @@ impl Wire {
             }
             server.claim.iter_mut().filter(|it| it.client == *client).for_each(|it| it.heard_at = server.now);
             server.rng.random_range(0..=delay)
-        };
+        });
         sleep(Duration::from_millis(delay)).await;
-        let is_alive = postgres.lock().connections.contains(&self.id);
+        let is_alive = self.on_server(|server| server.connections.contains(&self.id));
         is_alive.then_some(()).ok_or_else(|| Error::Transient("the connection broke".into()))
     }
 
     pub async fn call<T>(&self, request: impl FnOnce(&mut FakeServer) -> T) -> Result<T> {
         self.travel().await?;
-        let reply = request(&mut self.source.postgres.lock());
+        let reply = self.on_server(request);
         self.travel().await.map(|()| reply)
     }
 
@@ -116,7 +122,7 @@ impl Wire {
 
 impl Drop for Wire {
     fn drop(&mut self) {
-        self.source.postgres.lock().connections.remove(&self.id);
+        self.on_server(|server| server.connections.remove(&self.id));
     }
 }
 
@@ -136,9 +142,19 @@ impl Connection for Wire {
         Ok(self.instance.clone())
     }
 
-    /// A server that is replaced ends every connection, so one that answers is the primary.
     async fn confirm_primary(&self, _: IsGivenUp) -> Result<Confirmation> {
-        self.call(|_| Confirmation::Given).await
+        match Self::open(&self.source, self.history).await {
+            Ok(fresh) if fresh.instance == self.instance => Ok(Confirmation::Given),
+            Ok(_) => {
+                self.is_left.store(true, Ordering::Relaxed);
+                Err(Error::Transient("the address now leads to another server".into()))
+            }
+            Err(error) => Ok(Confirmation::Withheld(error.to_string())),
+        }
+    }
+
+    fn is_preferred(&self) -> bool {
+        !self.is_left.load(Ordering::Relaxed)
     }
 
     async fn clock(&self) -> Result<Duration> {

@@ -47,13 +47,23 @@ impl Default for Timelines {
     }
 }
 
+/// A server that has lost its address to a standby, and keeps the connections that it had. The application has left it.
+#[derive(Clone)]
+pub(super) struct OldPrimary {
+    server: FakeServer,
+    until: u64,
+}
+
 /// What has happened to the server, which no restore undoes. Only the judge looks at it.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Past {
     /// The commits of each branch but the present one.
     branches: Vec<Vec<Arc<Commit>>>,
     commit_count: u64,
     promotions: u32,
+    pub(super) snapshots: u64,
+    /// A snapshot has been taken on an old primary. Nothing shows that it had no commit which the successor lacks.
+    pub has_copied_old_primary: bool,
     /// When it last lost a commit or a write of the record.
     pub forgot_at: Option<u64>,
     /// When it last did so with no sign that tells it from a reboot or a failover.
@@ -154,6 +164,38 @@ impl FakeServer {
         if is_promotion {
             (self.past.has_seemed_restored, self.past.dropped_slots) = earlier_signs;
         }
+    }
+
+    /// A standby that lacks nothing is promoted, and this server runs on until then.
+    pub fn fail_over_unfenced(&mut self, has_slots: bool, until: u64) {
+        self.old_primary = None;
+        let mut server = self.clone();
+        // Its commits must not pass for its successor's.
+        server.past.commit_count += 500_000;
+        server.open.clear();
+        self.restore(self.image(), Recovery::Promotion { has_slots });
+        self.old_primary = Some(OldPrimary { server, until }.into());
+    }
+
+    pub fn old_primary(&self) -> Option<&Self> {
+        self.old_primary.as_ref().map(|old| &old.server)
+    }
+
+    pub(super) fn advance_old_primary(&mut self) {
+        self.old_primary.take_if(|old| self.now >= old.until);
+        self.old_primary.iter_mut().for_each(|old| old.server.advance_to(self.now));
+    }
+
+    /// Runs a request on the server that has this connection. What it writes to an old primary's record is forgotten.
+    pub(super) fn serve<T>(&mut self, connection: u64, request: impl FnOnce(&mut Self) -> T) -> T {
+        let old = self.old_primary.as_mut().map(|old| &mut old.server);
+        let Some(old) = old.filter(|old| old.connections.contains(&connection)) else { return request(self) };
+        let (revision, snapshots, reply) = (old.record.revision, old.past.snapshots, request(old));
+        self.past.has_copied_old_primary |= old.past.snapshots > snapshots;
+        if old.record.revision != revision {
+            (self.past.forgot_at, self.past.forgot_unseen_at) = (Some(self.now), Some(self.now));
+        }
+        reply
     }
 
     pub fn lose_slots(&mut self) {

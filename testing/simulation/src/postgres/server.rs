@@ -14,7 +14,7 @@ use rand::rngs::SmallRng;
 
 use super::database::{Change, Commit, FakeTable, OpenWrite, State, Transaction, end_of};
 use super::dead_entries::DeadEntries;
-use super::restarts::{Past, Timelines};
+use super::restarts::{OldPrimary, Past, Timelines};
 use crate::world::date;
 
 /// Whose a connection is.
@@ -58,7 +58,10 @@ pub(super) struct Claimant {
     pub heard_at: u64,
 }
 
+#[derive(Clone)]
 pub struct FakeServer {
+    /// Stands for the system id too.
+    pub(super) database: u32,
     /// The world's time, in milliseconds.
     pub now: u64,
     /// The first has the empty tables.
@@ -82,6 +85,12 @@ pub struct FakeServer {
     /// Where its WAL ended when it last started, unless that followed a clean shutdown.
     pub(super) recovered_to: Option<Position>,
     pub down_until: u64,
+    /// Until then, a stream stops in the middle of the next commit that has several changes.
+    pub stalls_until: u64,
+    /// When a stream was last stopped so.
+    pub stalled_at: Option<u64>,
+    /// The server that a failover has replaced, while it runs on.
+    pub(super) old_primary: Option<Box<OldPrimary>>,
     pub past: Past,
     /// The connections that are alive.
     pub connections: BTreeSet<u64>,
@@ -113,11 +122,12 @@ pub struct FakeServer {
 }
 
 impl FakeServer {
-    pub fn new(seed: u64) -> Self {
+    pub fn new(database: u32, seed: u64) -> Self {
         let mut rng = SmallRng::seed_from_u64(seed);
         let mut first = Transaction::begin(&State::new(), &[], &mut rng);
         first.mend();
         Self {
+            database,
             now: 0,
             commits: vec![first.commit(100).into()],
             visible: 1,
@@ -132,6 +142,9 @@ impl FakeServer {
             started_us: 1,
             recovered_to: None,
             down_until: 0,
+            stalls_until: 0,
+            stalled_at: None,
+            old_primary: None,
             past: Past::default(),
             connections: BTreeSet::new(),
             ingest_links: Links::default(),
@@ -171,6 +184,7 @@ impl FakeServer {
             self.saved_slots = self.slots.clone();
         }
         self.vacuum();
+        self.advance_old_primary();
     }
 
     pub fn links(&mut self, purpose: Purpose) -> &mut Links {
@@ -182,8 +196,8 @@ impl FakeServer {
 
     pub(super) fn identity(&self) -> Server {
         Server {
-            wal_id: WalId { system_id: 1, timeline: self.timelines.current },
-            database: 1,
+            wal_id: WalId { system_id: self.database.into(), timeline: self.timelines.current },
+            database: self.database,
             major_version: 15,
             started_us: self.started_us,
             wal_segment: Position(0),

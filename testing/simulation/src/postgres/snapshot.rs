@@ -24,8 +24,11 @@ pub struct FakeCopier(pub Arc<Wire>);
 #[async_trait]
 impl Copier for FakeCopier {
     async fn snapshot(self: Box<Self>, when_awaited: WhenAwaited) -> Result<Box<dyn Snapshot>> {
-        let (state, visibility, end) =
-            self.0.call(|server| (server.shown().0.clone(), server.shown().1, server.end())).await?;
+        let take = |server: &mut FakeServer| {
+            server.past.snapshots += 1;
+            (server.shown().0.clone(), server.shown().1, server.end())
+        };
+        let (state, visibility, end) = self.0.call(take).await?;
         let export = Arc::new(Mutex::new(Export { state, renewed_end: None }));
         Ok(Box::new(FakeSnapshot { wire: self.0, export, visibility, end, when_awaited }))
     }
@@ -94,6 +97,7 @@ impl Read {
     /// The unread rows that are unchanged still come. So may any other, having moved or being read again.
     fn renew(&mut self, server: &mut FakeServer) -> Result<()> {
         server.events.push("snapshots renewed");
+        server.past.snapshots += 1;
         *self.export.lock() = Export { state: server.shown().0.clone(), renewed_end: Some(server.end()) };
         let mut rows = self.select(server)?;
         // The last column can be dropped and added again, which moves no row.

@@ -76,7 +76,9 @@ impl Subscription for FakeSubscription {
             return Ok(Resumed::Diverged("it has other transactions than were read".into()));
         }
         let (acknowledger, decoded, declared, stale) = Default::default();
-        Ok(Resumed::Stream(Box::new(FakeStream { wire, acknowledger, next, decoded, declared, stale })))
+        let stream =
+            FakeStream { wire: wire.into(), acknowledger, next, decoded, within: 0, declared, stale };
+        Ok(Resumed::Stream(Box::new(stream)))
     }
 }
 
@@ -91,11 +93,13 @@ fn diverges(server: &FakeServer, confirmed: Position, position: Position, last: 
 }
 
 struct FakeStream {
-    wire: Wire,
+    wire: Arc<Wire>,
     acknowledger: Acknowledger,
     /// The next commit to decode.
     next: usize,
     decoded: VecDeque<Message>,
+    /// How many messages it has delivered of a transaction that has not ended.
+    within: usize,
     declared: BTreeMap<ObjectId, Arc<Relation>>,
     /// The tables that it wrongly takes for unpublished.
     stale: BTreeSet<ObjectId>,
@@ -127,6 +131,38 @@ impl FakeStream {
             self.decoded.extend(outline(messages));
         }
         self.decoded.push_back(Message::Commit { commit_lsn, end_lsn });
+    }
+
+    /// It may be empty.
+    fn next_batch(&mut self, server: &mut FakeServer) -> Result<Vec<Message>> {
+        let history = self.wire.history;
+        let is_reader = server.readers.get(&history).is_some_and(|(reader, _)| *reader == self.wire.id);
+        if !is_reader || !server.slots.contains_key(&history) {
+            return Err(Error::Transient("the slot was taken away".into()));
+        }
+        if self.acknowledger.acknowledged() > end_of(self.next.max(1) - 1) {
+            server.breach.get_or_insert("a position was acknowledged that this stream had not delivered");
+        }
+        server.slots.entry(history).and_modify(|slot| *slot = self.acknowledger.acknowledged().max(*slot));
+        let is_stalling = server.now < server.stalls_until;
+        if is_stalling && self.within > 3 {
+            server.stalled_at = Some(server.now);
+            return Ok(Vec::new());
+        } else if server.has_brittle_streams && !self.decoded.is_empty() && server.rng.random_bool(0.03) {
+            return Err(Error::Transient("the stream broke".into()));
+        }
+        for commit in server.commits[self.next..].iter().take(50) {
+            let may_outline = server.outlining > 0.0 && server.rng.random_bool(server.outlining);
+            self.decode(commit, server.has_old_sender, may_outline);
+        }
+        let len = if server.rng.random_bool(0.3) { server.rng.random_range(0..8) } else { usize::MAX };
+        let len = if is_stalling { 1 } else { len };
+        let batch: Vec<_> = self.decoded.drain(..len.min(self.decoded.len())).collect();
+        for message in &batch {
+            let is_between = matches!(message, Message::Commit { .. } | Message::Idle { .. });
+            self.within = if is_between { 0 } else { self.within + 1 };
+        }
+        Ok(batch)
     }
 }
 
@@ -177,28 +213,7 @@ impl Stream for FakeStream {
         loop {
             sleep(Duration::from_millis(2)).await;
             self.wire.travel().await?;
-            let (postgres, history) = (self.wire.source.postgres.clone(), self.wire.history);
-            let server = &mut *postgres.lock();
-            let is_reader = server.readers.get(&history).is_some_and(|(reader, _)| *reader == self.wire.id);
-            if !is_reader || !server.slots.contains_key(&history) {
-                return Err(Error::Transient("the slot was taken away".into()));
-            }
-            if server.has_brittle_streams && !self.decoded.is_empty() && server.rng.random_bool(0.03) {
-                return Err(Error::Transient("the stream broke".into()));
-            }
-            if self.acknowledger.acknowledged() > end_of(self.next.max(1) - 1) {
-                server.breach.get_or_insert("a position was acknowledged that this stream had not delivered");
-            }
-            server
-                .slots
-                .entry(history)
-                .and_modify(|slot| *slot = self.acknowledger.acknowledged().max(*slot));
-            for commit in server.commits[self.next..].iter().take(50) {
-                let may_outline = server.outlining > 0.0 && server.rng.random_bool(server.outlining);
-                self.decode(commit, server.has_old_sender, may_outline);
-            }
-            let len = if server.rng.random_bool(0.3) { server.rng.random_range(0..8) } else { usize::MAX };
-            let batch: Vec<_> = self.decoded.drain(..len.min(self.decoded.len())).collect();
+            let batch = self.wire.clone().on_server(|server| self.next_batch(server))?;
             if !batch.is_empty() {
                 return Ok(batch);
             }

@@ -3,8 +3,6 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use bucketsync_cluster::Tuning;
-
 use super::*;
 use crate::archive::Trouble;
 use crate::rival::Rival;
@@ -19,11 +17,13 @@ fn archived_with(voters: usize, replicas: usize, tune: fn(&mut Tuning)) -> impl 
             && world.excuses.voters.len() == voters
             && world.nodes.len() == voters + replicas
     };
-    (0..).map(|seed| World::new(Mix::Disasters, seed)).filter(has_size).take(SEEDS).map(move |mut world| {
-        tune(&mut world.around.tuning);
-        time_until(&mut world, |world| world.now > 5000 && world.audit.head().is_some());
-        world
-    })
+    (0..).map(|seed| World::new(Mix::Disasters, Topology::OneSource, seed)).filter(has_size).take(SEEDS).map(
+        move |mut world| {
+            tune(&mut world.around.tuning);
+            time_until(&mut world, |world| world.now > 5000 && world.audit.head().is_some());
+            world
+        },
+    )
 }
 
 /// Whether what that node waits for has these words.
@@ -98,8 +98,10 @@ fn one_voter_makes_the_images_whoever_leads_until_it_is_gone() {
 /// The record then names a cluster that never had a disk, or a leader.
 #[test]
 fn a_founding_that_was_cut_short_is_not_held_up_by_the_empty_archive() {
-    for mut world in
-        (0..).map(|seed| World::new(Mix::Disasters, seed)).filter(|it| it.around.has_archive).take(SEEDS)
+    for mut world in (0..)
+        .map(|seed| World::new(Mix::Disasters, Topology::OneSource, seed))
+        .filter(|it| it.around.has_archive)
+        .take(SEEDS)
     {
         time_until(&mut world, |world| world.record().is_some());
         if world.counted("leaderships") == 0 {
@@ -186,7 +188,7 @@ fn the_best_log_is_awaited_for_as_long_as_its_voter_waits_for_a_hung_archive() {
 
         world.cut_power(0);
         backup.into_iter().for_each(|(at, disks)| world.replace_disks(at, disks));
-        world.around.postgres.lock().restart();
+        world.around.sources[FIRST].lock().restart();
         let back = world.now + 8000;
         time_until(&mut world, |world| world.now > back);
         world.around.archive.trouble.lock().hangs = false;
@@ -226,12 +228,12 @@ fn an_archive_that_is_not_mounted_does_not_pass_for_an_empty_one() {
 /// Leaves the archive ahead of the record, and away. Returns the leader, and a backup of each disk that the record cannot tell from a current one.
 fn archive_past_the_marks(world: &mut World) -> (usize, Vec<Disks>) {
     let leader = world.leader().unwrap();
-    world.around.postgres.lock().witness_links.cut_off.extend(0..3);
+    world.around.sources[FIRST].lock().witness_links.cut_off.extend(0..3);
     run_for(world, 100);
     let backup = world.nodes.iter().map(|it| it.disks.copy()).collect();
     run_for(world, 4000);
     (0..3).for_each(|at| world.cut_power(at));
-    world.around.postgres.lock().witness_links = Links::default();
+    world.around.sources[FIRST].lock().witness_links = Links::default();
     world.around.archive.trouble.lock().cut_off.extend(0..3);
     (leader, backup)
 }
@@ -317,7 +319,7 @@ fn both_sides_that_are_restored_at_a_new_address_do_not_pass_over_the_archive() 
         let held = world.counted("cold starts held to the archive");
         backup.into_iter().enumerate().for_each(|(at, disks)| world.replace_disks(at, disks));
         world.replace_record(Some(Owner { may_be_copy: true, ..record }));
-        world.around.postgres.address = "restored";
+        world.around.sources[FIRST].address = "restored".into();
         time_until(&mut world, |world| {
             (0..3).any(|at| says(world, at, "empty the voters' data directories"))
         });

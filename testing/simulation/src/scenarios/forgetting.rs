@@ -42,7 +42,7 @@ fn the_record_and_a_majority_outweigh_two_wrong_clocks() {
 #[test]
 fn an_operator_chooses_the_branch_if_the_record_may_have_been_rolled_back() {
     for mut world in with_branches_in_the_wrong_order() {
-        world.around.postgres.lock().restart();
+        world.around.sources[FIRST].lock().restart();
         run_for(&mut world, 8000);
         assert!((0..3).all(|at| reason(&world, at).starts_with("an operator")), "{:#?}", statuses(&world));
         world.nodes[1].process.as_ref().unwrap().spawn(|it| async move { it.cluster.recover().await });
@@ -108,9 +108,9 @@ fn a_voter_that_has_applied_more_is_awaited_although_the_marks_show_no_loss() {
         time_until(&mut world, |world| world.record() != before);
         let (best, _, committed) = forget_beside_a_laggard(&mut world, 1000, false);
         world.nodes[best].idle_until = 0;
-        world.around.postgres.lock().witness_links.cut_off.insert(best);
+        world.around.sources[FIRST].lock().witness_links.cut_off.insert(best);
         run_for(&mut world, 15_000);
-        world.around.postgres.lock().witness_links = Links::default();
+        world.around.sources[FIRST].lock().witness_links = Links::default();
         serve_again(&mut world);
         assert!(world.record().unwrap().as_of.unwrap().index >= committed);
     }
@@ -123,7 +123,7 @@ fn a_voter_that_only_lagged_counts_after_a_power_cut() {
         keep_down(&mut world, (leader + 1) % 3);
         run_for(&mut world, 5000);
         (0..3).for_each(|at| world.cut_power(at));
-        world.around.postgres.lock().restart();
+        world.around.sources[FIRST].lock().restart();
         restart_without(&mut world, leader);
     }
 }
@@ -185,7 +185,7 @@ fn known_issue_a_former_voter_starts_a_second_cluster_if_its_disk_and_the_record
     }
     assert_eq!((&world.excuses.voters, world.leader()), (&BTreeSet::from([1]), Some(1)));
     world.around.network.weather(|weather| weather.blocked = [(0, 1), (1, 0)].into());
-    world.around.postgres.lock().witness_links.cut_off.insert(1);
+    world.around.sources[FIRST].lock().witness_links.cut_off.insert(1);
     world.replace_disks(0, disks);
     world.replace_record(record);
     let end = world.now + 10_000;

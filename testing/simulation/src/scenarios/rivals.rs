@@ -19,10 +19,10 @@ impl Region {
             .network
             .weather(|it| it.blocked = (0..3).flat_map(|at| [(at, FAR), (FAR, at)]).collect());
         keep_down(world, FAR);
-        let postgres = world.around.postgres.cloned("standby", 1);
+        let postgres = world.around.sources[FIRST].cloned("standby", 1);
         let mut region = Self {
             around: Surroundings {
-                postgres,
+                sources: vec![postgres],
                 judge: Default::default(),
                 is_judged: false,
                 ..world.around.clone()
@@ -50,7 +50,7 @@ impl Region {
     fn run_for(&mut self, world: &mut World, time: u64) {
         for _ in 0..time / TICK {
             world.tick();
-            self.around.postgres.lock().advance_to(world.now);
+            self.around.sources[FIRST].lock().advance_to(world.now);
             assert!(self.process.as_mut().unwrap().step(std::time::Duration::from_millis(TICK)).is_none());
         }
     }
@@ -68,13 +68,13 @@ fn a_recovered_learner_never_goes_back_to_the_region_that_was_given_up() {
         world.around.network.weather(|it| it.blocked.clear());
         region.run_for(&mut world, 2000);
         if nth & 2 == 2 {
-            region.around.postgres.lock().restart();
+            region.around.sources[FIRST].lock().restart();
         }
         // Without its source, it has only its own log to go by.
-        region.around.postgres.lock().witness_links.cut_off.extend((nth & 4 == 4).then_some(FAR));
+        region.around.sources[FIRST].lock().witness_links.cut_off.extend((nth & 4 == 4).then_some(FAR));
         region.restart(&mut world);
         region.run_for(&mut world, 3000);
-        region.around.postgres.lock().witness_links = Links::default();
+        region.around.sources[FIRST].lock().witness_links = Links::default();
         region.run_for(&mut world, 4000);
         let status = region.process().status();
         assert_eq!((status.role, status.voters), (Role::Leader, vec![address(FAR).to_string()]), "{nth}");

@@ -8,18 +8,18 @@ const TAKEN_BACK: &str = "commits taken back after `adopt`";
 
 /// Takes an image of the source, and lets tablets get later commits.
 fn back_up_source(world: &mut World) -> Image {
-    let image = world.around.postgres.lock().image();
+    let image = world.around.sources[FIRST].lock().image();
     run_for(world, 2000);
     image
 }
 
 fn restore_source(world: &mut World, image: Image, recovery: Recovery) {
-    world.around.postgres.lock().restore(image, recovery);
+    world.around.sources[FIRST].lock().restore(image, recovery);
     world.note_record_replaced();
 }
 
 fn fail_over(world: &mut World, has_slots: bool) {
-    let image = world.around.postgres.lock().image();
+    let image = world.around.sources[FIRST].lock().image();
     restore_source(world, image, Recovery::Promotion { has_slots });
 }
 
@@ -68,7 +68,7 @@ fn every_kind_of_loss_in_the_source_waits_for_adopt() {
 #[test]
 fn a_restore_of_both_sides_that_shows_undoes_no_deploy() {
     for (nth, mut world) in clusters(3, 0).take(4).enumerate() {
-        let image = world.around.postgres.lock().image();
+        let image = world.around.sources[FIRST].lock().image();
         let disks = Vec::from_iter(
             world.nodes.iter().map(|it| if nth < 2 { it.disks.copy() } else { Disks::empty() }),
         );
@@ -84,8 +84,8 @@ fn a_restore_of_both_sides_that_shows_undoes_no_deploy() {
 /// That branch's record has counted more epochs than the log, and yet no leader has taken this log's commits back.
 #[test]
 fn a_backup_from_a_branch_that_was_given_up_waits_for_adopt() {
-    for (nth, mut world) in clusters(1, 0).take(4).enumerate() {
-        let (trunk, disks) = (world.around.postgres.lock().image(), world.nodes[0].disks.copy());
+    for (nth, mut world) in clusters(1, 0).take(6).enumerate() {
+        let (trunk, disks) = (world.around.sources[FIRST].lock().image(), world.nodes[0].disks.copy());
         for _ in 0..12 {
             fail_over(&mut world, false);
             run_for(&mut world, 500);
@@ -96,16 +96,16 @@ fn a_backup_from_a_branch_that_was_given_up_waits_for_adopt() {
         run_for(&mut world, 4000);
         assert!(world.is_serving() && world.counted(ADOPTIONS) == 0);
 
-        if nth == 0 {
+        if nth % 2 == 0 {
             world.stop(0);
         }
         restore_source(
             &mut world,
             given_up,
-            if nth < 2 { Recovery::PointInTime } else { Recovery::BaseBackup },
+            [Recovery::PointInTime, Recovery::BaseBackup, Recovery::Crash][nth / 2],
         );
         settle(&mut world);
-        assert_eq!((world.counted(ADOPTIONS), world.counted(TAKEN_BACK)), (1, 1));
+        assert_eq!((world.counted(ADOPTIONS), world.counted(TAKEN_BACK)), (1, 1), "{nth}");
     }
 }
 

@@ -1,0 +1,34 @@
+//! The buckets that the log says hold a part of a commit. The judge holds every other bucket to a whole commit, and no tablet may
+//! complete a checkpoint with one of these.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bucketsync_model::OpenSource;
+
+#[derive(Clone, Default)]
+pub struct Touched {
+    /// By the number of each open source. `None` stands for all buckets.
+    open: BTreeMap<u32, Option<BTreeSet<String>>>,
+}
+
+impl Touched {
+    /// `buckets` has the bucket of each op in the entry.
+    pub fn note(&mut self, sources: &[OpenSource], buckets: &[&str]) {
+        let mut earlier = std::mem::take(&mut self.open);
+        for OpenSource { source, continues, touches_all, ops, .. } in sources {
+            let names = if *continues { earlier.remove(source).flatten() } else { Some(BTreeSet::new()) };
+            let mut names = names.filter(|_| !touches_all);
+            let written = ops.iter().flat_map(|&(from, to)| &buckets[from as usize..to as usize]);
+            names.iter_mut().for_each(|names| names.extend(written.clone().map(ToString::to_string)));
+            self.open.insert(*source, names);
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.open.is_empty()
+    }
+
+    pub fn covers(&self, bucket: &str) -> bool {
+        self.open.values().any(|names| names.as_ref().is_none_or(|names| names.contains(bucket)))
+    }
+}
