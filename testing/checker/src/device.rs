@@ -103,8 +103,13 @@ impl Device {
     /// What the clock reads in the app, and the bucket that it came in.
     pub fn clock(&self) -> Option<(Tick, Arc<str>)> {
         let row = (CLOCK_TABLE.into(), "1".into());
-        let tick = serde_json::from_str::<serde_json::Value>(self.shown(&row)?).ok()?["tick"].as_u64()?;
-        Some((tick, self.copies(&row).next()?.0.clone()))
+        Some((self.tick_in(CLOCK_TABLE, 1)?, self.copies(&row).next()?.0.clone()))
+    }
+
+    /// The `tick` that the app sees in a row.
+    pub fn tick_in(&self, table: &str, id: usize) -> Option<Tick> {
+        let data = self.shown(&(table.into(), id.to_string().into()))?;
+        serde_json::from_str::<serde_json::Value>(data).ok()?["tick"].as_u64()
     }
 
     pub fn receive(&mut self, text: &str) -> Effect {

@@ -12,6 +12,7 @@ pub mod record;
 mod recorder;
 mod rig;
 pub mod shapes;
+pub mod shards;
 pub mod source;
 
 pub use judge::{Period, Promise, Verdict, Violation, judge, judge_file};

@@ -82,6 +82,7 @@ impl Record {
         let signer = TokenSigner::es256(&self.jwt_secret);
         let target = Target {
             source: self.database.source,
+            shards: Default::default(),
             urls: self.url,
             signer,
             admin_token: self.admin_token,

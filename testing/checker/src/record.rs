@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::protocol::{Id, Position};
 use crate::shapes::Shapes;
+use crate::shards::Tenant;
 use crate::source::{Change, State, Tick, User};
 
 pub const VERSION: u32 = 3;
@@ -66,6 +67,10 @@ pub enum Event {
         tick: Tick,
         to: Tick,
     },
+    /// The beginning, a transaction, a commit, a rewind or the end of a tenant in the [shards](crate::shards), with that one's own ticks.
+    OfTenant(Tenant, Box<Event>),
+    /// A tenant has been given another home.
+    Moved,
     Connecting {
         tablet: TabletId,
         user: User,

@@ -37,6 +37,12 @@ pub struct Soak {
     /// Also run migrations and deploys, with Sync Streams and a table with no key
     #[arg(long)]
     migrations: bool,
+    /// Also read this many Postgres shards, whose rows the source grants. Faults of the source strike any of them too
+    #[arg(long, default_value_t = 0, value_parser = value_parser!(u8).range(..=4), conflicts_with = "fieldline")]
+    shards: u8,
+    /// Keep moving tenants between the shards
+    #[arg(long, requires = "shards", conflicts_with = "source")]
+    moves: bool,
     /// Fixes the faults and the transactions, but not their timing [default: random]
     #[arg(long)]
     seed: Option<u64>,
@@ -81,6 +87,8 @@ impl Soak {
             voters: self.voters.into(),
             replicas: self.replicas.into(),
             workload: Workload { seed, migrates: self.migrations, ..Workload::default() },
+            shards: self.shards.into(),
+            moves_tenants: self.moves,
             has_archive: self.disasters,
             serves_stale: self.disasters,
             customise: ClusterBuilder::host_names,
@@ -100,6 +108,9 @@ impl Soak {
                 (_, true) => Fault::random_round(&mut random, nodes),
                 _ => vec![Fault::random(&mut random, nodes)],
             };
+            if self.shards > 0 {
+                rig.struck_shard = random.random_range(0..=usize::from(self.shards)).checked_sub(1);
+            }
             println!("{:4} {round:?}", count + 1);
             rig.inflict_together(&round).await?;
         }

@@ -17,6 +17,7 @@ mod planted;
 mod postgres;
 mod processes;
 mod shapes;
+mod shards;
 mod together;
 mod voters;
 mod wide_rows;

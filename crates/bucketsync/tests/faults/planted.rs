@@ -139,6 +139,29 @@ const GRANT_BUGS: &[(&str, Promise, Plant)] = &[
     }),
 ];
 
+/// The same, for a run with shards.
+#[rustfmt::skip]
+const SHARD_BUGS: &[(&str, Promise, Plant)] = &[
+    ("a checkpoint holds only the start of a shard's transaction", Promise::Prefix, |record| {
+        edit_rows(record, "sharded_clocks", |_, row| row["tick"] = (row["tick"].as_u64().unwrap() + 1).into())
+    }),
+    ("a shard's update is lost, and its checksum kept", Promise::ExactRows, |record| {
+        edit_rows(record, "sharded_items", |op, row| if row["stamp"] != 0 { op["op"] = "MOVE".into() })
+    }),
+    ("a shard's rows overtake the directory", Promise::RevocationsFirst, |record| {
+        let last = record.iter().rposition(|it| matches!(it.event, Event::Committed { .. })).unwrap();
+        let late = record.iter().rposition(|it| matches!(&it.event, Event::OfTenant(_, it) if matches!(**it, Event::Transaction { .. })));
+        let Event::Committed { tick } = record[last].event else { unreachable!() };
+        record.insert(late.unwrap(), Entry { seconds: 0.0, event: Event::Committed { tick: tick + 1 } });
+    }),
+    ("a write checkpoint passes over a shard", Promise::WriteCheckpoints, |record| {
+        let asked = record.iter().position(|it| matches!(it.event, Event::WriteGranted { .. })).unwrap();
+        let asked = record[..asked].iter().rposition(|it| matches!(it.event, Event::WriteAsked { .. })).unwrap();
+        let written = Event::OfTenant(1, Event::Committed { tick: 1 << 30 }.into());
+        record.insert(asked, Entry { seconds: 0.0, event: written });
+    }),
+];
+
 fn edit_lines(record: &mut Record, mut edit: impl FnMut(&mut Value)) {
     for entry in record {
         if let Event::Received { line, .. } = &mut entry.event {
@@ -234,6 +257,16 @@ async fn the_judge_finds_each_planted_bug() {
     let rig = Setup { voters: 1, items: 1000, ..setup() }.start().await.unwrap();
     run_for(&rig, 400).await;
     assert_finds(rig, BUGS).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_judge_finds_each_bug_planted_in_a_shard() {
+    let mut setup = Setup { voters: 1, items: 1000, shards: 2, ..setup() };
+    // Only one of them writes.
+    setup.workload.roaming_tablets = 5;
+    let rig = setup.start().await.unwrap();
+    run_for(&rig, 400).await;
+    assert_finds(rig, SHARD_BUGS).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

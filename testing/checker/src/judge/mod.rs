@@ -8,6 +8,7 @@ mod oracle;
 mod pace;
 mod published;
 mod rows;
+mod tenants;
 mod verdict;
 mod writes;
 
@@ -22,6 +23,7 @@ use self::oracle::Oracle;
 use self::pace::Pace;
 use self::published::Published;
 use self::rows::Comparison;
+use self::tenants::{Completion, Share, TenantJudge};
 pub use self::verdict::{Period, Promise, Verdict, Violation};
 use self::writes::Writes;
 use crate::device::{Checkpoint, Device, RowId};
@@ -36,10 +38,21 @@ const UNFOLDED_SECONDS: f64 = 3600.0;
 
 type Breaches = Vec<(Promise, String)>;
 
-/// Reads the record twice. An error means that the record proves nothing, not that a promise was broken.
+/// Reads the record twice, and once more for each tenant. An error means that the record proves nothing, not that a promise was broken.
 pub fn judge<I: Iterator<Item = Result<Entry>>>(read: impl Fn() -> Result<I>) -> Result<Verdict> {
     let mut judge = Judge { oracle: Oracle::build(read()?)?, ..Judge::default() };
     let mut tablets = BTreeMap::new();
+    let is_beginning =
+        |entry: &Entry| matches!(&entry.event, Event::OfTenant(_, it) if matches!(**it, Event::Began { .. }));
+    for tenant in 0..read()?.map_while(Result::ok).skip(1).take_while(is_beginning).count() {
+        let own = read()?.filter_map(|entry| match entry {
+            Ok(Entry { seconds, event: Event::OfTenant(of, event) }) if of == tenant => {
+                Some(Ok(Entry { seconds, event: *event }))
+            }
+            other => other.err().map(Err),
+        });
+        judge.tenants.push(TenantJudge::new(tenant, Oracle::build(own)?));
+    }
     for entry in read()? {
         judge.hear(entry?, &mut tablets);
     }
@@ -54,6 +67,9 @@ pub fn judge_file(path: &Path) -> Result<Verdict> {
 #[derive(Default)]
 struct Judge {
     oracle: Oracle,
+    /// The last tick that is known to have committed.
+    committed: Tick,
+    tenants: Vec<TenantJudge>,
     published: Published,
     pace: Pace,
     verdict: Verdict,
@@ -75,6 +91,8 @@ struct Tablet {
     user: User,
     device: Device,
     writes: Writes,
+    /// One for each tenant, from its first connection on.
+    shares: Vec<Share>,
     /// Of its last completed checkpoint.
     tick: Option<Tick>,
     teams: BTreeSet<Team>,
@@ -123,9 +141,14 @@ impl Judge {
                 self.verdict.fresh_commits_under_faults.push(self.pace.fresh_commits_under_fault())
             }
             Event::Committed { tick } => {
-                self.verdict.commits += 1;
+                (self.verdict.commits, self.committed) = (self.verdict.commits + 1, tick);
                 self.pace.committed(tick, seconds);
             }
+            Event::OfTenant(tenant, event) => {
+                self.verdict.tenant_commits += u64::from(matches!(*event, Event::Committed { .. }));
+                self.tenants[tenant].hear(&event, self.committed);
+            }
+            Event::Moved => self.verdict.moves += 1,
             Event::Connecting { tablet, user, url, sends_streams, .. } => {
                 let tablet = tablets.entry(tablet).or_default();
                 tablet.user = user;
@@ -139,6 +162,8 @@ impl Judge {
                 };
                 tablet.device.connect(sends_streams);
                 tablet.writes.connect();
+                tablet.shares.resize(self.tenants.len(), Share::default());
+                self.tenants.iter().zip(&mut tablet.shares).for_each(|(it, share)| it.connect(share));
             }
             Event::Received { tablet: id, line } => {
                 let tablet = tablets.entry(id).or_default();
@@ -151,12 +176,19 @@ impl Judge {
                 self.verdict.cut_downloads += u64::from(connection.is_downloading);
             }
             Event::Wiped { tablet } => _ = tablets.insert(tablet, Tablet::default()),
-            Event::WriteAsked { tablet, tick } => tablets.entry(tablet).or_default().writes.ask(tick),
+            Event::WriteAsked { tablet, tick } => {
+                let tablet = tablets.entry(tablet).or_default();
+                tablet.writes.ask(tick);
+                self.tenants.iter().zip(&mut tablet.shares).for_each(|(it, share)| it.ask_write(share));
+            }
             Event::WriteGranted { tablet: id, number } => {
                 self.verdict.write_checkpoints += 1;
                 let tablet = tablets.entry(id).or_default();
-                let breach = tablet.writes.grant(number).err().map(|what| (Promise::WriteCheckpoints, what));
-                self.blame(id, tablet, breach);
+                let all = tablet.shares.iter_mut().map(|it| &mut it.writes).chain([&mut tablet.writes]);
+                let breaches = Vec::from_iter(
+                    all.filter_map(|it| Some((Promise::WriteCheckpoints, it.grant(number).err()?))),
+                );
+                self.blame(id, tablet, breaches);
             }
             Event::Allowed { id, allowance } => self.allowances.grant(id, allowance),
             Event::Lapsed { id } => self.allowances.lapse(id, seconds, self.pace.last_begun()),
@@ -168,7 +200,10 @@ impl Judge {
                         (Promise::Delivered, format!("ended at tick {:?} of {}", tablet.tick, source.tick))
                     });
                     let waiting = tablet.writes.end().err().map(|what| (Promise::WriteCheckpoints, what));
-                    self.blame(*id, tablet, behind.into_iter().chain(waiting));
+                    let of_tenants = Vec::from_iter(
+                        self.tenants.iter().zip(&tablet.shares).flat_map(|(it, share)| it.end(share)),
+                    );
+                    self.blame(*id, tablet, behind.into_iter().chain(waiting).chain(of_tenants));
                 }
             }
         }
@@ -287,13 +322,27 @@ impl Judge {
             self.team_prefixes.insert(prefix.to_owned());
             self.verdict.configs += 1;
         }
-        let comparison = Comparison { oracle: &self.oracle, device, user: *user, tick, teams: &teams };
+        let comparison =
+            Comparison { oracle: &self.oracle, device, user: *user, tick, teams: &teams, tenant: None };
         self.verdict.rows_compared += comparison.run(
             previous.filter(|_| teams == tablet.teams),
-            touched,
+            &touched,
             self.shapes.is_some(),
+            self.tenants.len(),
             breaches,
         );
+        let completion = Completion {
+            directory: comparison,
+            history: &history,
+            has_same_teams: teams == tablet.teams,
+            touched: &touched,
+            may_be_old: may_be_stale || ends_grant,
+        };
+        for (tenant, share) in self.tenants.iter_mut().zip(&mut tablet.shares) {
+            let (compared, found) = tenant.complete(share, &completion);
+            self.verdict.rows_compared += compared;
+            breaches.extend(found);
+        }
         if let Some(shapes) = self.shapes {
             let times = [self.begun_at.get(&tick).copied().unwrap_or(0.0), self.seconds];
             self.verdict.ended_grants +=

@@ -76,6 +76,13 @@ impl Oracle {
         bail!("the record has no end")
     }
 
+    /// The same tick, or if the source has lost that commit, the one that it went back to.
+    pub fn surviving(&self, tick: Tick) -> Tick {
+        self.rewinds
+            .iter()
+            .rfold(tick, |tick, &(found_at, to)| if tick < found_at { tick.min(to) } else { tick })
+    }
+
     pub fn has(&self, tick: Tick) -> bool {
         self.touched.contains_key(&tick)
     }

@@ -8,10 +8,12 @@ use super::Promise;
 use super::oracle::Oracle;
 use crate::device::{Device, RowId};
 use crate::shapes::{self, Shapes};
+use crate::shards::{self, IDS_PER_TENANT, Tenant};
 use crate::source::{
     CLOCK_TABLE, FIXED_BUCKETS, ITEM_TABLE, Item, ItemId, TALLIES, TALLY_TABLE, TEAMS, Team, Tick, User,
 };
 
+#[derive(Clone, Copy)]
 pub struct Comparison<'a> {
     pub oracle: &'a Oracle,
     pub device: &'a Device,
@@ -19,6 +21,8 @@ pub struct Comparison<'a> {
     pub tick: Tick,
     /// Those whose rows it should have.
     pub teams: &'a BTreeSet<Team>,
+    /// Whose items the oracle has, unless they are the directory's.
+    pub tenant: Option<Tenant>,
 }
 
 impl Comparison<'_> {
@@ -27,8 +31,9 @@ impl Comparison<'_> {
     pub fn run(
         &self,
         previous: Option<Tick>,
-        touched: HashSet<RowId>,
+        touched: &HashSet<RowId>,
         has_shapes: bool,
+        tenants: usize,
         breaches: &mut Vec<(Promise, String)>,
     ) -> u64 {
         let teams = self.teams;
@@ -39,24 +44,49 @@ impl Comparison<'_> {
         // Beside shapes the items' buckets have sealed names, and so are not the tallies'.
         let mut names = self.device.target().into_iter().flat_map(|it| it.listings.keys());
         let is_sealed = has_shapes && names.any(|it| it.contains("checker_team") && it.contains("[\""));
-        if listed != teams.len() * (1 + usize::from(is_sealed)) + FIXED_BUCKETS {
+        let sharded = if tenants > 0 { teams.len() + FIXED_BUCKETS } else { 0 };
+        if listed != teams.len() * (1 + usize::from(is_sealed)) + FIXED_BUCKETS + sharded {
             breaches.push((
                 Promise::Access,
                 format!("has {listed} buckets at tick {}, in teams {teams:?}", self.tick),
             ));
         }
-        let mut ids = self.oracle.changed(self.user, previous, self.tick);
         for (table, id) in touched {
-            match (&*table, id.parse()) {
-                (ITEM_TABLE, Ok(id)) => _ = ids.insert(id),
-                (CLOCK_TABLE, Ok(1)) | (TALLY_TABLE, Ok(0..TALLIES)) => {}
+            match (&**table, id.parse()) {
+                (ITEM_TABLE, Ok(_)) | (CLOCK_TABLE, Ok(1)) | (TALLY_TABLE, Ok(0..TALLIES)) => {}
+                (shards::ITEM_TABLE, Ok(id @ 0..)) if id / IDS_PER_TENANT < tenants as ItemId => {}
+                (shards::CLOCK_TABLE | shards::HOME_TABLE, Ok(id @ 0..)) if id < tenants as ItemId => {}
                 (table, Ok(1..=shapes::LAST_ITEM)) if table.starts_with(shapes::STREAM) => {}
                 _ => breaches.push((Promise::ExactRows, format!("got {table}/{id}, which never existed"))),
             }
         }
-        breaches.extend(ids.iter().filter_map(|id| self.compare(*id, teams)));
         breaches.extend(self.compare_tallies(teams));
+        self.run_items(previous, touched, breaches)
+    }
+
+    /// The same, of the items alone.
+    pub fn run_items(
+        &self,
+        previous: Option<Tick>,
+        touched: &HashSet<RowId>,
+        breaches: &mut Vec<(Promise, String)>,
+    ) -> u64 {
+        let (mut ids, (table, first_id)) =
+            (self.oracle.changed(self.user, previous, self.tick), self.place_of_items());
+        let touched =
+            touched.iter().filter(|(it, _)| **it == *table).filter_map(|(_, id)| id.parse::<ItemId>().ok());
+        ids.extend(
+            touched
+                .map(|id| id - first_id)
+                .filter(|id| self.tenant.is_none() || (0..IDS_PER_TENANT).contains(id)),
+        );
+        breaches.extend(ids.iter().filter_map(|id| self.compare(*id, self.teams)));
         ids.len() as u64
+    }
+
+    /// Their table on a tablet, and what their ids are raised by.
+    fn place_of_items(&self) -> (&'static str, ItemId) {
+        self.tenant.map_or((ITEM_TABLE, 0), |tenant| (shards::ITEM_TABLE, tenant as ItemId * IDS_PER_TENANT))
     }
 
     /// The times are those at which the tick was begun and the checkpoint completed. A grant that ended between them may be in it
@@ -113,7 +143,10 @@ impl Comparison<'_> {
     }
 
     fn compare(&self, id: ItemId, teams: &BTreeSet<Team>) -> Option<(Promise, String)> {
-        let row = (ITEM_TABLE.into(), id.to_string().into());
+        let (table, first_id) = self.place_of_items();
+        let parse =
+            |data: &str| serde_json::from_str(data).ok().map(|it: Item| Item { id: it.id - first_id, ..it });
+        let row = (table.into(), (first_id + id).to_string().into());
         let stored: Vec<_> = self.device.copies(&row).map(|(_, data)| data).collect();
         let shown = self.device.shown(&row);
         // Each of the user's buckets that the item is in must hold it, even if another would hide the lack.
@@ -153,8 +186,4 @@ impl Comparison<'_> {
         );
         Some((promise, what))
     }
-}
-
-fn parse(data: &str) -> Option<Item> {
-    serde_json::from_str(data).ok()
 }

@@ -34,6 +34,10 @@ pub enum Promise {
     NoRepeats,
     /// Every line is one that a stock client accepts.
     Protocol,
+    /// A shard's commit comes with all that the directory had committed before it.
+    RevocationsFirst,
+    /// A tablet sees a tenant's move only with the rows that the tenant then had.
+    WholeMoves,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -72,6 +76,9 @@ pub struct Verdict {
     pub began_unix_seconds: f64,
     pub commits: u64,
     pub migrations: u64,
+    /// Of the tenants in shards.
+    pub tenant_commits: u64,
+    pub moves: u64,
     /// How many sync configs tablets completed a checkpoint of, if they differ in the teams' buckets.
     pub configs: u64,
     pub checkpoints: u64,
@@ -146,6 +153,9 @@ impl fmt::Display for Verdict {
             out,
             "{terse_lines} terse lines, {referrals} referrals, {migrations} migrations, {configs} sync configs"
         )?;
+        if self.tenant_commits > 0 {
+            writeln!(out, "{} commits in shards, {} moves", self.tenant_commits, self.moves)?;
+        }
         for Violation { promise, seconds, tablet, url, what } in &self.violations {
             writeln!(out, "{promise:?} at {seconds:.3} s: tablet {tablet} on {url}: {what}")?;
         }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use crate::protocol::Id;
 use crate::source::Tick;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Writes {
     /// The write for which a number is being asked.
     asked: Tick,

@@ -1,6 +1,7 @@
 //! Runs the workload and the tablets, and records both. It judges nothing.
 
 mod http;
+mod mover;
 mod tablet;
 mod transactions;
 mod writer;
@@ -15,7 +16,7 @@ use anyhow::{Context, Result, ensure};
 use bucketsync_testkit::{TokenSigner, wait_for};
 use rand::prelude::*;
 use serde_json::json;
-use tokio::sync::{Mutex, watch};
+use tokio::sync::{Mutex, OwnedMutexGuard, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -26,7 +27,8 @@ use crate::migration::{self, Migration};
 use crate::protocol::Id;
 use crate::record::{self, Allowance, AllowanceId, Event, TabletId};
 use crate::shapes::Shapes;
-use crate::source::{self, Change, Tick};
+use crate::shards::{MAX_TENANTS, Shards, Tenant};
+use crate::source::{self, Change, ItemId, Tick};
 
 /// Only a hang should reach this, however busy the machine.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -39,6 +41,8 @@ const DEPLOY_PATIENCE: Duration = Duration::from_secs(3);
 pub struct Target {
     /// A database in which [`source::create`] has run.
     pub source: String,
+    /// Those in which [`Shards::create`] has run, if any.
+    pub shards: Shards,
     /// Every node, as `http://host:port`.
     pub urls: Vec<String>,
     pub signer: TokenSigner,
@@ -74,6 +78,9 @@ struct Progress {
     committed: Tick,
     /// The newest tick that any tablet has seen.
     seen: Tick,
+    /// The same two, of each tenant.
+    tenants_committed: [Tick; MAX_TENANTS],
+    tenants_seen: [Tick; MAX_TENANTS],
     /// How many migrations the source has confirmed.
     migrations: u64,
     is_writing: bool,
@@ -90,6 +97,9 @@ struct Run {
     record: record::Writer,
     progress: watch::Sender<Progress>,
     writer: Mutex<Writer>,
+    tenants: Vec<Mutex<Writer>>,
+    /// Held for each move of a tenant.
+    moving: Arc<Mutex<()>>,
     /// How many have been entered.
     allowances: AtomicU64,
     /// The tick of each tablet's last checkpoint.
@@ -147,14 +157,33 @@ impl Recorder {
         let state = source::connect(&target.source).await?.read().await;
         let state = state.context("cannot read the checker's tables; has `setup` run?")?;
         let mut seeds = StdRng::seed_from_u64(workload.seed);
+        let (record, shards) = (record::Writer::create(record, state.clone())?, &target.shards);
+        ensure!(shards.tenants() <= MAX_TENANTS, "there can be at most {MAX_TENANTS} tenants");
+        ensure!(!shards.has_moves || shards.uris.len() > 1, "tenants need two shards to move between");
+        let mut tenants = Vec::new();
+        for tenant in 0..shards.tenants() {
+            let uri = shards.uri_of(tenant, shards.first_home(tenant));
+            let source = source::connect(&uri).await?.read().await?;
+            let began = Event::Began { version: record::VERSION, unix_seconds: 0.0, source: source.clone() };
+            record.enter(Event::OfTenant(tenant, began.into()));
+            tenants.push(Writer::new(Some(tenant), uri, source, StdRng::from_rng(&mut seeds), false).into());
+        }
         let run = Arc::new(Run {
-            record: record::Writer::create(record, state.clone())?,
+            record,
+            tenants,
+            moving: Arc::default(),
             progress: watch::Sender::new(Progress {
                 committed: state.tick,
                 is_writing: true,
                 ..Progress::default()
             }),
-            writer: Mutex::new(Writer::new(state, StdRng::from_rng(&mut seeds), workload.migrates)),
+            writer: Mutex::new(Writer::new(
+                None,
+                target.source.clone(),
+                state,
+                StdRng::from_rng(&mut seeds),
+                workload.migrates,
+            )),
             allowances: Default::default(),
             ticks: Default::default(),
             configs: Default::default(),
@@ -162,7 +191,13 @@ impl Recorder {
             target,
         });
         let mut background = JoinSet::new();
-        background.spawn(writer::keep_writing(run.clone(), pause));
+        background.spawn(writer::keep_writing(run.clone(), None, pause));
+        for tenant in 0..run.tenants.len() {
+            background.spawn(writer::keep_writing(run.clone(), Some(tenant), pause * (2 + tenant as u32)));
+        }
+        if run.target.shards.has_moves {
+            background.spawn(mover::keep_moving(run.clone(), StdRng::from_rng(&mut seeds)));
+        }
         for url in &run.target.urls {
             background.spawn(keep_compacting(run.clone(), url.clone(), StdRng::from_rng(&mut seeds)));
         }
@@ -201,7 +236,19 @@ impl Recorder {
     /// Stops or resumes the random transactions. Returns once none is in flight.
     pub async fn set_writing(&self, is_writing: bool) {
         self.run.progress.send_modify(|progress| progress.is_writing = is_writing);
-        drop(self.run.writer.lock().await);
+        for writer in self.run.tenants.iter().chain([&self.run.writer]) {
+            drop(writer.lock().await);
+        }
+    }
+
+    /// No tenant moves until this is dropped.
+    pub async fn pause_moves(&self) -> OwnedMutexGuard<()> {
+        self.run.moving.clone().lock_owned().await
+    }
+
+    /// Commits one transaction that changes all of a tenant's items.
+    pub async fn sweep_tenant(&self, tenant: Tenant) {
+        self.run.tenants[tenant].lock().await.commit(&self.run, Some(Change::Sweep(ItemId::MAX))).await;
     }
 
     /// Commits one transaction that changes this many items, or all of them. Returns its tick.
@@ -286,15 +333,32 @@ impl Recorder {
         wait_for("tablets to catch up", async || tablets.clone().all(has).then_some(())).await
     }
 
-    /// Waits until a commit that has not begun yet has reached a tablet.
+    /// Waits until a commit that has not begun yet has reached a tablet, and one of each tenant too.
     pub async fn advance(&self) -> Result<()> {
-        self.wait_until_seen(self.committed() + 2).await
+        self.advance_without(None).await
+    }
+
+    async fn advance_without(&self, stuck: Option<Tenant>) -> Result<()> {
+        let Progress { committed, tenants_committed, .. } = self.run.progress();
+        self.wait_until_seen(committed + 2).await?;
+        for tenant in (0..self.run.tenants.len()).filter(|&it| Some(it) != stuck) {
+            let seen = self.run.until(|it| it.tenants_seen[tenant] >= tenants_committed[tenant] + 2);
+            timeout(PATIENCE, seen)
+                .await
+                .with_context(|| format!("no tablet got a new commit of tenant {tenant}"))?;
+        }
+        Ok(())
     }
 
     /// As [`advance`](Self::advance), while a fault is in force. The verdict says what tablets got meanwhile.
     pub async fn advance_under_fault(&self) -> Result<()> {
+        self.advance_under_fault_of(None).await
+    }
+
+    /// The same, while this tenant's shard is away.
+    pub async fn advance_under_fault_of(&self, stuck: Option<Tenant>) -> Result<()> {
         self.run.record.enter(Event::Struck);
-        self.advance().await?;
+        self.advance_without(stuck).await?;
         self.run.record.enter(Event::Withstood);
         Ok(())
     }
@@ -306,17 +370,22 @@ impl Recorder {
         self.release_tablets();
         let run = self.run.clone();
         let last_commit = async {
+            let unmoved = self.pause_moves().await;
             self.set_writing(false).await;
-            run.writer.lock().await.commit(&run, None).await
+            for tenant in &run.tenants {
+                tenant.lock().await.commit(&run, None).await;
+            }
+            (run.writer.lock().await.commit(&run, None).await, unmoved)
         };
-        let last = timeout(PATIENCE, last_commit).await.context("the source takes no writes")?;
+        let (last, _unmoved) = timeout(PATIENCE, last_commit).await.context("the source takes no writes")?;
         run.progress.send_modify(|progress| progress.last = Some(last));
         self.add_residents();
         let _ = timeout(PATIENCE, async { while self.tablets.join_next().await.is_some() {} }).await;
         self.tablets.shutdown().await;
         self.background.shutdown().await;
-        let source = source::connect(&run.target.source).await?.read().await?;
-        run.record.enter(Event::Ended { source });
+        for writer in run.tenants.iter().chain([&run.writer]) {
+            writer.lock().await.end(&run).await?;
+        }
         run.record.close()
     }
 
@@ -353,7 +422,7 @@ async fn keep_deploying(run: Arc<Run>, shapes: Option<Shapes>, mut random: StdRn
         sleep(Duration::from_millis(random.random_range(0..6000))).await;
         let (url, body) = (
             &urls[random.random_range(0..urls.len())],
-            json!({ "config": migration::sync_config(&run.target.source, others, variant, shapes) }),
+            json!({ "config": run.target.shards.extend_config(migration::sync_config(&run.target.source, others, variant, shapes)) }),
         );
         let _ = timeout(DEPLOY_PATIENCE, http::call(&format!("{url}/admin/deploy"), token, Some(body))).await;
     }

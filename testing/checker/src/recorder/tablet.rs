@@ -8,12 +8,13 @@ use rand::prelude::*;
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
-use super::Run;
 use super::http::{self, Lines};
+use super::{Progress, Run};
 use crate::device::{Device, Effect};
 use crate::migration;
 use crate::protocol::Id;
 use crate::record::{Event, TabletId};
+use crate::shards::{self, MAX_TENANTS};
 use crate::source::{self, Tick, USERS, User};
 
 /// A roaming tablet leaves a node that is silent for this long. A resident waits for its node to let it go.
@@ -51,6 +52,7 @@ pub struct Tablet {
     random: StdRng,
     device: Device,
     tick: Option<Tick>,
+    tenant_ticks: [Tick; MAX_TENANTS],
     awaited_write: Option<Id>,
     seen_write: Option<Id>,
 }
@@ -67,6 +69,7 @@ impl Tablet {
             random,
             device: Device::default(),
             tick: None,
+            tenant_ticks: [0; MAX_TENANTS],
             awaited_write: None,
             seen_write: None,
         }
@@ -94,7 +97,13 @@ impl Tablet {
     }
 
     fn is_done(&self) -> bool {
-        self.is_ending() && self.tick == self.run.progress().last && self.seen_write >= self.awaited_write
+        self.has_all_of(&self.run.progress())
+    }
+
+    fn has_all_of(&self, progress: &Progress) -> bool {
+        progress.last.is_some()
+            && (self.tick, self.tenant_ticks) == (progress.last, progress.tenants_committed)
+            && self.seen_write >= self.awaited_write
     }
 
     async fn between_connections(&mut self) {
@@ -140,10 +149,9 @@ impl Tablet {
         let token = self.token();
         let mut lines = timeout(silence, Lines::open(&url, &token, request, self.random.random())).await??;
         for count in 1.. {
-            let tick = self.tick.filter(|_| self.seen_write >= self.awaited_write);
             let line = tokio::select! {
                 line = timeout(silence, lines.next()) => line??.context("the node ended the stream")?,
-                () = run.until(|progress| tick.is_some() && progress.last == tick) => break,
+                () = run.until(|progress| self.has_all_of(progress)) => break,
             };
             let Effect { completed, renews_token, row_ops, .. } = self.receive(line)?;
             let is_complete = completed.is_some();
@@ -176,6 +184,8 @@ impl Tablet {
         if effect.completed.is_some() {
             self.tick = self.device.clock().map(|(tick, _)| tick);
             self.seen_write = self.device.target().and_then(|target| target.write_checkpoint);
+            self.tenant_ticks =
+                std::array::from_fn(|it| self.device.tick_in(shards::CLOCK_TABLE, it).unwrap_or(0));
             let tick = self.tick.unwrap_or(0);
             self.run.ticks.lock().insert(self.id, tick);
             self.run
@@ -183,9 +193,10 @@ impl Tablet {
                 .lock()
                 .extend(self.device.target().and_then(migration::config_of).map(str::to_owned));
             self.run.progress.send_if_modified(|progress| {
-                let is_newest = tick > progress.seen;
+                let before = (progress.seen, progress.tenants_seen);
                 progress.seen = progress.seen.max(tick);
-                is_newest
+                progress.tenants_seen = std::array::from_fn(|it| before.1[it].max(self.tenant_ticks[it]));
+                before != (progress.seen, progress.tenants_seen)
             });
         }
         Ok(effect)

@@ -19,12 +19,14 @@ pub struct Generator {
     /// Ids are used again after a delete, so there are never more items than this.
     last_id: ItemId,
     migrates: bool,
+    /// A tenant has only items.
+    has_members: bool,
 }
 
 impl Generator {
     pub fn new(state: &State, random: StdRng, migrates: bool) -> Self {
         let last_id = state.items.keys().next_back().map_or(0, |id| *id).max(UNTOUCHED_ITEMS + HOT_ITEMS);
-        Self { random, last_id, migrates }
+        Self { random, last_id, migrates, has_members: !state.members.is_empty() }
     }
 
     pub fn change(&mut self, state: &State) -> Change {
@@ -36,7 +38,7 @@ impl Generator {
             let is_removed = self.random.random_range(0..3) < state.tallies.get(&id).copied().unwrap_or(0);
             return if is_removed { Change::RemoveTally(id) } else { Change::AddTally(id) };
         }
-        if self.random.random_ratio(1, 100) {
+        if self.has_members && self.random.random_ratio(1, 100) {
             let (user, team) = (self.random.random_range(0..USERS), self.random.random_range(0..TEAMS));
             let is_member = state.members.contains(&(user, team));
             return if is_member { Change::Leave(user, team) } else { Change::Join(user, team) };

@@ -13,11 +13,15 @@ use tokio::time::{MissedTickBehavior, interval, sleep};
 use super::Run;
 use super::transactions::Generator;
 use crate::record::Event;
+use crate::shards::Tenant;
 use crate::source::{self, Change, Session, State, Tick, Transaction};
 
-const RETRY: Duration = Duration::from_millis(100);
+pub const RETRY: Duration = Duration::from_millis(100);
 
 pub struct Writer {
+    /// Unless it writes the checker's own database.
+    tenant: Option<Tenant>,
+    uri: String,
     state: State,
     /// What the source's clock reads. It differs from the state's tick only after a rewind.
     clock: Tick,
@@ -31,12 +35,12 @@ enum Outcome {
     Rewound(State),
 }
 
-pub async fn keep_writing(run: Arc<Run>, pause: Duration) {
+pub async fn keep_writing(run: Arc<Run>, tenant: Option<Tenant>, pause: Duration) {
     let mut turns = interval(pause);
     turns.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         turns.tick().await;
-        let mut writer = run.writer.lock().await;
+        let mut writer = tenant.map_or(&run.writer, |it| &run.tenants[it]).lock().await;
         if run.progress().is_writing {
             writer.commit(&run, None).await;
         }
@@ -44,8 +48,28 @@ pub async fn keep_writing(run: Arc<Run>, pause: Duration) {
 }
 
 impl Writer {
-    pub fn new(state: State, random: StdRng, migrates: bool) -> Self {
-        Self { clock: state.tick, generator: Generator::new(&state, random, migrates), state, client: None }
+    pub fn new(tenant: Option<Tenant>, uri: String, state: State, random: StdRng, migrates: bool) -> Self {
+        let generator = Generator::new(&state, random, migrates);
+        Self { tenant, uri, clock: state.tick, generator, state, client: None }
+    }
+
+    /// Its tenant has moved there.
+    pub fn turn_to(&mut self, uri: String) {
+        (self.uri, self.client) = (uri, None);
+    }
+
+    /// Enters what the database holds now.
+    pub(super) async fn end(&self, run: &Run) -> Result<()> {
+        let source = source::connect(&self.uri).await?.read().await?;
+        self.enter(run, Event::Ended { source });
+        Ok(())
+    }
+
+    fn enter(&self, run: &Run, event: Event) {
+        run.record.enter(match self.tenant {
+            Some(tenant) => Event::OfTenant(tenant, event.into()),
+            None => event,
+        })
     }
 
     pub fn state(&self) -> &State {
@@ -61,19 +85,21 @@ impl Writer {
             let undoes = self.generator.random.random_ratio(1, 20);
             let transaction = Transaction { clock: self.clock, tick, changes: changes.clone(), undoes };
             let migrations = changes.iter().filter(|it| matches!(it, Change::Migrate(_))).count() as u64;
-            run.record.enter(Event::Transaction { tick, changes });
-            match self.send_until_known(&run.target.source, &transaction).await {
+            self.enter(run, Event::Transaction { tick, changes });
+            match self.send_until_known(&transaction).await {
                 Outcome::Committed => {
                     self.clock = tick;
-                    run.record.enter(Event::Committed { tick });
+                    self.enter(run, Event::Committed { tick });
                     run.progress.send_modify(|progress| {
-                        progress.committed = tick;
+                        *self
+                            .tenant
+                            .map_or(&mut progress.committed, |it| &mut progress.tenants_committed[it]) = tick;
                         progress.migrations += migrations;
                     });
                     return tick;
                 }
                 Outcome::Rewound(state) => {
-                    run.record.enter(Event::Rewound { tick: tick + 1, to: state.tick });
+                    self.enter(run, Event::Rewound { tick: tick + 1, to: state.tick });
                     (self.clock, self.state) = (state.tick, State { tick: tick + 1, ..state });
                 }
             }
@@ -90,20 +116,20 @@ impl Writer {
         (0..count).map(next).collect()
     }
 
-    async fn send_until_known(&mut self, uri: &str, transaction: &Transaction) -> Outcome {
+    async fn send_until_known(&mut self, transaction: &Transaction) -> Outcome {
         loop {
-            match self.attempt(uri, transaction).await {
+            match self.attempt(transaction).await {
                 Ok(outcome) => return outcome,
                 Err(_) => sleep(RETRY).await,
             }
         }
     }
 
-    async fn attempt(&mut self, uri: &str, transaction: &Transaction) -> Result<Outcome> {
+    async fn attempt(&mut self, transaction: &Transaction) -> Result<Outcome> {
         let mut client = match self.client.take() {
             Some(client) => client,
             None => {
-                let mut client = source::connect(uri).await?;
+                let mut client = source::connect(&self.uri).await?;
                 match client.read_clock().await? {
                     clock if clock == self.clock => client,
                     clock if clock == self.state.tick => return Ok(Outcome::Committed),

@@ -10,8 +10,9 @@ mod shim;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use bucketsync_testkit::{Cluster, ClusterBuilder, Node, Postgres, wait_for};
+use bucketsync_testkit::{Cluster, ClusterBuilder, Node, Postgres, Source, wait_for};
 use rand::prelude::*;
+use serde_json::Value;
 use tempfile::TempDir;
 
 pub use self::archive::ArchiveFault;
@@ -20,6 +21,7 @@ pub use self::disk::{Damage, Part};
 pub use self::fault::{Fault, Victims};
 pub use self::server::Server;
 pub use self::shim::{DiskTrouble, Shim};
+use crate::shards::{self, Shards};
 use crate::source::{self, ItemId};
 use crate::{Recorder, Target, Verdict, Workload, judge_file, migration};
 
@@ -31,6 +33,9 @@ pub struct Setup<S = Postgres> {
     pub voters: usize,
     pub replicas: usize,
     pub items: ItemId,
+    /// How many Postgres servers are [shards](crate::shards). Each tenant has a quarter as many items.
+    pub shards: usize,
+    pub moves_tenants: bool,
     pub workload: Workload,
     /// A database that already holds another load, and that load's bucket definitions.
     pub beside: Option<(S, String)>,
@@ -50,6 +55,8 @@ impl<S: Server> Setup<S> {
             voters: 3,
             replicas: 0,
             items: 4000,
+            shards: 0,
+            moves_tenants: false,
             workload,
             beside: None,
             nodes_uri: None,
@@ -66,13 +73,19 @@ impl<S: Server> Setup<S> {
             None => (S::launch().await?, "bucket_definitions:\n".into()),
         };
         source::create(&database.url(), self.items).await?;
+        let servers = (0..self.shards).map(|_| Postgres::start()).collect::<Result<Vec<_>>>()?;
+        let shards =
+            Shards { uris: servers.iter().map(Postgres::url).collect(), has_moves: self.moves_tenants };
+        shards.create(&database.url(), self.items / 4).await?;
         let dir = tempfile::Builder::new().prefix("bucketsync-checker-").tempdir()?;
         let shim = Shim::compile(dir.path())?;
         let config = match self.workload.migrates {
             true => migration::sync_config(&database.url(), &rules, 0, self.workload.shapes),
             false => format!("{rules}{}", source::DEFINITIONS),
         };
-        let builder = Cluster::builder(&self.server, &database, &config);
+        let builder = Cluster::builder(&self.server, &database, &shards.extend_config(config));
+        let builder =
+            builder.configure(|config| list_shards(&mut config["replication"]["connections"], &servers));
         let mut builder = shim.preload(builder).voters(self.voters).replicas(self.replicas);
         let archive = self.has_archive.then(|| Folder::create(dir.path())).transpose()?;
         if let Some(archive) = &archive {
@@ -87,6 +100,7 @@ impl<S: Server> Setup<S> {
         let cluster = (self.customise)(builder).build()?;
         let target = Target {
             source: database.url(),
+            shards,
             urls: cluster.urls(),
             signer: cluster.signer().clone(),
             admin_token: Some(cluster.admin_token().into()),
@@ -100,6 +114,9 @@ impl<S: Server> Setup<S> {
             recorder,
             cluster,
             source: database,
+            shards: servers,
+            struck_shard: None,
+            moves_tenants: self.moves_tenants,
             shim,
             dir,
             random,
@@ -123,12 +140,16 @@ pub struct Rig<S = Postgres> {
     pub recorder: Recorder,
     pub cluster: Cluster,
     pub source: S,
+    pub shards: Vec<Postgres>,
+    /// The shard that faults of the source strike, in place of the directory.
+    pub struck_shard: Option<usize>,
     pub random: StdRng,
     /// The program that restores the archive at the end, and runs any second cluster.
     pub server: PathBuf,
     shim: Shim,
     dir: TempDir,
     voters: usize,
+    moves_tenants: bool,
     archive: Option<Folder>,
     serves_stale: bool,
 }
@@ -242,7 +263,7 @@ impl<S: Server> Rig<S> {
             self.await_archive().await.with_context(|| self.evidence())?;
             self.verify_archive().await?;
         }
-        let Self { recorder, cluster, source: _source, dir, .. } = self;
+        let Self { recorder, cluster, source: _source, shards: _shards, dir, .. } = self;
         recorder.finish().await?;
         let record = dir.path().join(RECORD);
         let verdict = judge_file(&record)?;
@@ -267,6 +288,16 @@ impl<S: Server> Rig<S> {
 
     fn backup_of(&self, node: &Node) -> PathBuf {
         self.dir.path().join(format!("backup{}", node.index()))
+    }
+}
+
+fn list_shards(connections: &mut Value, shards: &[Postgres]) {
+    let Some(connections) = connections.as_array_mut().filter(|_| !shards.is_empty()) else { return };
+    (connections[0]["id"], connections[0]["tag"]) = ("directory".into(), "directory".into());
+    for (shard, server) in shards.iter().enumerate() {
+        let mut connection = server.connection();
+        connection["id"] = shards::id_of(shard).into();
+        connections.push(connection);
     }
 }
 

@@ -6,7 +6,7 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use bucketsync_testkit::{Node, wait_for};
+use bucketsync_testkit::{Node, Postgres, wait_for};
 use rand::prelude::*;
 use tokio::time::sleep;
 
@@ -24,6 +24,7 @@ struct Prepared<S: Server> {
     victims: Vec<usize>,
     /// What the source will go back to.
     past: Option<S::Past>,
+    shard_past: Option<Postgres>,
 }
 
 #[derive(Clone, Copy)]
@@ -43,14 +44,20 @@ impl<S: Server> Rig<S> {
     /// As [`inflict`](Self::inflict), for a round such as [`Fault::random_round`] draws. Nodes may be started again
     /// while the source is still away, or the network still broken.
     pub async fn inflict_together(&mut self, faults: &[Fault]) -> Result<()> {
-        let name = faults.iter().map(|fault| format!("{fault:?}")).collect::<Vec<_>>().join(" + ");
+        let name = |fault: &Fault| match self.struck_shard.filter(|_| fault.is_of_source()) {
+            Some(shard) => format!("{fault:?} of shard {shard}"),
+            None => format!("{fault:?}"),
+        };
+        let name = faults.iter().map(name).collect::<Vec<_>>().join(" + ");
         self.recorder.note(&name);
+        let goes_back = faults.iter().any(|it| matches!(it, Fault::FailOverSource | Fault::RestoreSource));
+        // A source that lost a step of a move would lose the tenant.
+        let _unmoved = if goes_back { Some(self.recorder.pause_moves().await) } else { None };
         let _permits =
             self.allow_for(faults).await.with_context(|| format!("before {name}{}", self.evidence()))?;
         let outcome = self.run_round(faults).await;
         outcome.with_context(|| format!("during {name}{}", self.evidence()))?;
         self.recorder.release_tablets();
-        let goes_back = faults.iter().any(|it| matches!(it, Fault::FailOverSource | Fault::RestoreSource));
         tokio::select! {
             healed = self.heal() => healed.with_context(|| format!("after {name}")),
             never = self.adopt_when_asked(), if goes_back => match never {},
@@ -120,7 +127,10 @@ impl<S: Server> Rig<S> {
             match prepared.fault {
                 Fault::Archive(fault) => second_clusters.extend(self.strike_archive(fault).await?),
                 Fault::Strand(_) => self.strand(&prepared.victims).await?,
-                fault if fault.is_of_source() => self.source.strike(fault, prepared.past.take()).await?,
+                fault if fault.is_of_source() => match self.struck_shard {
+                    Some(shard) => self.shards[shard].strike(fault, prepared.shard_past.take()).await?,
+                    None => self.source.strike(fault, prepared.past.take()).await?,
+                },
                 _ => self.strike_nodes(prepared, &mut random).await?,
             }
             if is_combined {
@@ -131,6 +141,10 @@ impl<S: Server> Rig<S> {
         let victims: BTreeSet<_> = round.iter().flat_map(|prepared| &prepared.victims).collect();
         if victims.len() <= 1 && self.voters >= 3 && !faults.iter().any(|fault| fault.is_of_source()) {
             self.recorder.advance_under_fault().await?;
+        } else if let ([Fault::CrashSource | Fault::FreezeSource], Some(_)) = (faults, self.struck_shard)
+            && !self.moves_tenants
+        {
+            self.recorder.advance_under_fault_of(self.struck_shard).await?;
         }
 
         let mut endings = [Ending::Source, Ending::Surroundings, Ending::Nodes];
@@ -140,9 +154,12 @@ impl<S: Server> Rig<S> {
         for ending in endings {
             match ending {
                 Ending::Source => {
-                    match faults.iter().find(|it| [Fault::CrashSource, Fault::FreezeSource].contains(it)) {
-                        Some(&fault) => self.source.end(fault).await?,
-                        None => continue,
+                    let lasting =
+                        faults.iter().find(|it| [Fault::CrashSource, Fault::FreezeSource].contains(it));
+                    match (lasting, self.struck_shard) {
+                        (Some(&fault), Some(shard)) => self.shards[shard].end(fault).await?,
+                        (Some(&fault), None) => self.source.end(fault).await?,
+                        (None, _) => continue,
                     }
                 }
                 Ending::Surroundings => self.reconnect()?,
@@ -191,12 +208,15 @@ impl<S: Server> Rig<S> {
             }
             _ => {}
         }
-        let past = self.source.prepare(fault).await?;
-        if past.is_some() {
+        let (past, shard_past) = match self.struck_shard {
+            Some(shard) => (None, self.shards[shard].prepare(fault).await?),
+            None => (self.source.prepare(fault).await?, None),
+        };
+        if past.is_some() || shard_past.is_some() {
             // Tablets get commits that the new server will never have.
             self.recorder.advance().await?;
         }
-        Ok(Prepared { fault, victims, past })
+        Ok(Prepared { fault, victims, past, shard_past })
     }
 
     async fn strike_nodes(&self, prepared: &Prepared<S>, random: &mut StdRng) -> Result<()> {

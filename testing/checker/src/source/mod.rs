@@ -7,7 +7,7 @@
 
 mod mongodb;
 mod mysql;
-mod postgres;
+pub(crate) mod postgres;
 mod sql;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -117,7 +117,7 @@ pub struct State {
 
 impl State {
     /// What a source is filled with, if it cannot make the rows itself.
-    fn first(items: ItemId) -> Self {
+    pub(crate) fn first(items: ItemId) -> Self {
         let item = |id| {
             let note =
                 format!("{id:016x}").repeat(if id % 7 == 0 { TOASTED_NOTE_BYTES / 16 } else { 4 }).into();
