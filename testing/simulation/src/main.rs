@@ -31,6 +31,9 @@ struct Arguments {
     /// Read a directory and shards, in any of the three mixes.
     #[arg(long)]
     several: bool,
+    /// The same, with tenants that keep moving between the shards.
+    #[arg(long, conflicts_with = "several")]
+    tenants: bool,
 }
 
 fn main() -> ExitCode {
@@ -56,7 +59,11 @@ fn main() -> ExitCode {
         Arguments { disasters: true, .. } => Mix::Disasters,
         _ => Mix::Nodes,
     };
-    let topology = if arguments.several { Topology::SeveralSources } else { Topology::OneSource };
+    let topology = match arguments {
+        Arguments { several: true, .. } => Topology::SeveralSources,
+        Arguments { tenants: true, .. } => Topology::Tenants,
+        _ => Topology::OneSource,
+    };
     let outcomes = run_all(mix, topology, first..first.saturating_add(count), finished);
     for (what, total) in bucketsync_simulation::totals(&outcomes) {
         println!("{total:>12}  {what}");

@@ -14,7 +14,8 @@ use crate::judge::Repertoire;
 use crate::network::address;
 use crate::node::{Disks, Process};
 use crate::postgres::Postgres;
-use crate::topology::FIRST;
+use crate::postgres::database::UPLOADER;
+use crate::topology::{FIRST, Topology};
 use crate::world::World;
 
 /// Between two looks at the leader's `status`, in milliseconds.
@@ -51,9 +52,9 @@ pub struct Operator {
 }
 
 impl Operator {
-    pub fn new(seed: u64, sources: &[Postgres]) -> Self {
+    pub fn new(seed: u64, topology: Topology, sources: &[Postgres]) -> Self {
         let (mut rng, repertoire) =
-            (SmallRng::seed_from_u64(seed.rotate_left(17)), Repertoire::new(seed, sources));
+            (SmallRng::seed_from_u64(seed.rotate_left(17)), Repertoire::new(seed, topology, sources));
         let deploys = vec![Deploy { config: repertoire.draw(&mut rng), at: 0 }];
         Self { rng, deploys, repertoire, advice: None, last_write: Arc::default() }
     }
@@ -173,7 +174,7 @@ impl World {
         let written = Vec::from_iter(sources.map(|server| (server.branch(), server.visible - 1)));
         let (now, (before, before_at), request) = (self.now, *last.lock(), WriteRequest::Assign);
         let request =
-            Request::WriteCheckpoint { user_id: "user".into(), client_id: "client".into(), request };
+            Request::WriteCheckpoint { user_id: UPLOADER.into(), client_id: "client".into(), request };
         process.spawn(|workload| async move {
             let Ok(reply) = workload.request(request).await else { return };
             let around = &workload.around;

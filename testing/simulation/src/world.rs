@@ -121,8 +121,12 @@ impl World {
             (tuning.cache_bytes, tuning.batch_bytes, tuning.chunk_bytes) = (1 << 20, 1 << 20, 4 << 10);
         }
         let sources = topology.draw(seed);
-        let operator = Operator::new(seed, &sources);
-        let apps = (0..sources.len() as u64).map(|nth| App::new(!seed ^ nth << 48)).collect();
+        let operator = Operator::new(seed, topology, &sources);
+        let mut apps = Vec::from_iter((0..sources.len() as u64).map(|nth| App::new(!seed ^ nth << 48)));
+        if topology == Topology::Tenants {
+            apps[FIRST]
+                .house_tenants(sources[1..].iter().map(|it| it.id).collect(), &mut sources[FIRST].lock());
+        }
         let tablets = (0..USERS).map(|user| Tablet::new(user, sources.len())).collect();
         let around = Surroundings {
             peers: (count > 1).then(|| (0..voters).map(|node| address(node).to_string()).collect()),

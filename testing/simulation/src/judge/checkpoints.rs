@@ -18,12 +18,15 @@ use bytes::Bytes;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::Judge;
-use super::configs::{LOOKUP, Part, granted_list, hash_of_op, parameters, shards_wait};
+use super::configs::{
+    HOME, LOOKUP, Part, granted_list, has_tenants, hash_of_op, list_in, parameters, shards_wait,
+};
 use super::share::{Retreat, Share};
-use super::touched::Touched;
+use super::tenants::Homes;
+use super::touched::{Scope, Touched};
 use crate::machine::Link;
 use crate::postgres::Postgres;
-use crate::postgres::database::{NAMES, TAGS};
+use crate::postgres::database::{LISTS, NAMES, TAGS};
 use crate::topology::FIRST;
 
 /// Bucket, object type, object id and subkey.
@@ -73,6 +76,7 @@ pub struct Checkpoint {
     touched: Arc<Touched>,
     /// One for each source.
     pub shares: Vec<Share>,
+    homes: Homes,
 }
 
 #[derive(Default)]
@@ -306,16 +310,30 @@ impl Checkpoint {
         } else {
             "checkpoints judged"
         });
-        let parts = Part::all_of(&self.catalog);
+        let mut parts = Part::all_of(&self.catalog);
+        parts.retain(|part| !self.holds.covers(&part.prefix));
+        let homes = has_tenants(&self.catalog).then(|| LISTS.map(|tenant| self.home_of(tenant, &parts)));
         for (nth, (source, retreat)) in sources.iter().zip(retreats).enumerate() {
-            let own = parts
-                .iter()
-                .filter(|part| source.tags.contains(&part.tag) && !self.holds.covers(&part.prefix));
-            let sums = own.map(|part| (part.clone(), self.sum(part, sources, nth))).collect();
-            let share = &mut self.shares[nth];
-            (share.sums, share.touched) = (sums, self.touched.clone());
-            if let Err(breach) = share.place(retreat, &source.lock(), judge) {
+            let residents = |homes: &[_; 3]| {
+                LISTS
+                    .into_iter()
+                    .zip(homes)
+                    .filter(|(_, it)| **it == Some(Some(source.id.to_owned())))
+                    .map(|it| it.0)
+                    .collect()
+            };
+            self.shares[nth] =
+                self.share(&parts, sources, nth, homes.as_ref().filter(|_| nth != FIRST).map(residents));
+            if let Err(breach) = self.shares[nth].place(retreat, &source.lock(), judge) {
                 return judge.condemn(format!("of source {}, checkpoint {} {breach}", source.id, self.id));
+            }
+        }
+        for (tenant, home) in LISTS.into_iter().zip(homes.into_iter().flatten()) {
+            let alone = Vec::from_iter(
+                (1..sources.len()).map(|nth| self.share(&parts, sources, nth, Some(vec![tenant]))),
+            );
+            if let Err(breach) = self.homes.judge(tenant, home, &self.shares, &alone, sources, judge) {
+                return judge.condemn(format!("of tenant {tenant}, checkpoint {} {breach}", self.id));
             }
         }
         if shards_wait(&self.catalog) {
@@ -353,14 +371,39 @@ impl Checkpoint {
         rows.map(|(key, put)| (&**key, &**put))
     }
 
-    /// Of the hashes of one source's rows in a part. The first source with the part's tag also answers for any row of a source without it.
-    fn sum(&self, part: &Part, sources: &[Postgres], source: usize) -> u64 {
-        let (start, (_, table)) = (format!("{}[", part.prefix), part.key());
-        let has_tag = |nth: &usize| sources.get(*nth).is_some_and(|it| it.tags.contains(&part.tag));
-        let owner = |put: &Put| std::iter::once(put.source).chain(0..sources.len()).find(has_tag);
-        let rows =
-            self.rows_under(&start).filter(|(key, _)| key[1] == table && !self.touched.covers(&key[0]));
-        rows.filter(|(_, put)| owner(put) == Some(source)).fold(0, |sum, (_, put)| sum.wrapping_add(put.hash))
+    /// The shard that tablets are shown as a tenant's home, if any. `None` while that row is held or touched.
+    fn home_of(&self, tenant: &str, parts: &[Part]) -> Option<Option<String>> {
+        let bucket = parts.iter().find(|it| it.query == HOME)?.prefix.clone() + &parameters(Some(tenant));
+        let home = self.rows_under(&bucket).find_map(|(_, put)| list_in(&put.data).map(str::to_owned));
+        (!self.touched.covers(&bucket)).then_some(home)
+    }
+
+    /// One source's rows, or else these tenants', with that source's last place. The first source with a part's tag also answers
+    /// for any row of a source without it.
+    fn share(
+        &self,
+        parts: &[Part],
+        sources: &[Postgres],
+        source: usize,
+        tenants: Option<Vec<&'static str>>,
+    ) -> Share {
+        let scope = Scope { touched: self.touched.clone(), tenants };
+        let sum = |part: &Part| {
+            let (start, (_, table)) = (format!("{}[", part.prefix), part.key());
+            let has_tag = |nth: &usize| sources.get(*nth).is_some_and(|it| it.tags.contains(&part.tag));
+            let is_own = |put: &Put| match scope.tenants {
+                Some(_) => list_in(&put.data).is_none_or(|list| scope.has_list(list)),
+                None => std::iter::once(put.source).chain(0..sources.len()).find(has_tag) == Some(source),
+            };
+            let rows =
+                self.rows_under(&start).filter(|(key, _)| key[1] == table && !self.touched.covers(&key[0]));
+            rows.filter(|(_, put)| is_own(put)).fold(0, |sum: u64, (_, put)| sum.wrapping_add(put.hash))
+        };
+        let own = parts.iter().filter(|part| sources[source].tags.contains(&part.tag));
+        let mut share = self.shares[source].clone();
+        share.sums = own.map(|part| (part.clone(), sum(part))).collect();
+        share.scope = scope;
+        share
     }
 
     /// The rows that this user's app must show, by table and id, each with the hashes that it may have. Of a row in several
@@ -376,7 +419,7 @@ impl Checkpoint {
         let buckets = parts.iter().flat_map(|part| match part.query {
             LOOKUP => Vec::new(),
             "listed" => lists.iter().map(|list| bucket(part, Some(list))).collect(),
-            _ => vec![bucket(part, part.is_by_list().then_some(user))],
+            _ => vec![bucket(part, part.parameter().map(|_| user))],
         });
         let buckets = BTreeSet::from_iter(buckets);
         let is_withheld = |bucket: &&String| self.holds.covers(bucket) || self.touched.covers(bucket);

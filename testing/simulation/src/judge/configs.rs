@@ -10,10 +10,10 @@ use rand::rngs::SmallRng;
 use serde_json::value::RawValue;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::touched::Touched;
+use super::touched::Scope;
 use crate::postgres::Postgres;
-use crate::postgres::database::{BODY, ID, ITEMS, LIST, NAMES, NOTES, Row, State, TAGS};
-use crate::topology::{DIRECTORY, FIRST, SHARD};
+use crate::postgres::database::{BODY, HOMES, ID, ITEMS, LIST, NAMES, NOTES, Row, State, TAGS};
+use crate::topology::{DIRECTORY, FIRST, SHARD, Topology};
 
 /// Each with its table, and its text in a sync config. A table that is marked with `@` is the directory's, if there is one.
 const DEFINITIONS: [(&str, usize, &str); 6] = [
@@ -47,6 +47,18 @@ const GROUPS: [(&str, usize, &str); 2] = [
          FROM @notes AS totals WHERE list = auth.user_id() GROUP BY list",
     ),
 ];
+/// Only a run with tenants has these two. Its first shows each user the home of the list that has the user's name.
+const TENANT_DEFINITIONS: [(&str, usize, &str); 2] = [
+    (
+        HOME,
+        HOMES,
+        "{parameters: SELECT request.user_id() AS id, data: [\"SELECT id, list FROM @notes WHERE id = bucket.id\"]}",
+    ),
+    ("lists", ITEMS, "{data: [\"SELECT id, list FROM items\"]}"),
+];
+const TENANTS: &str = "sources: {tenants: {column: list, homes: 'SELECT id, list FROM @notes', \
+    of_user: 'SELECT id FROM @notes WHERE body = auth.user_id()'}}\n";
+pub const HOME: &str = "home";
 const RECENT: &str = "recent";
 const TOTALS: &str = "totals";
 const IN_DIRECTORY: &str = "\"directory.public\".";
@@ -71,16 +83,16 @@ pub struct Repertoire {
     is_mixed: bool,
     has_groups: bool,
     has_directory: bool,
-    has_several_sources: bool,
+    topology: Topology,
 }
 
 impl Repertoire {
-    pub fn new(seed: u64, sources: &[Postgres]) -> Self {
-        let (has_directory, has_several_sources) =
-            (sources[FIRST].tags.contains(&DIRECTORY), sources.len() > 1);
+    pub fn new(seed: u64, topology: Topology, sources: &[Postgres]) -> Self {
+        let has_directory = sources[FIRST].tags.contains(&DIRECTORY);
         // Sharded tables cannot be ranked or counted.
-        let has_groups = seed % 5 < 2 && has_directory == has_several_sources;
-        Self { is_mixed: seed.is_multiple_of(2), has_groups, has_directory, has_several_sources }
+        let has_groups = seed % 5 < 2
+            && (topology == Topology::OneSource || has_directory && topology == Topology::SeveralSources);
+        Self { is_mixed: seed.is_multiple_of(2), has_groups, has_directory, topology }
     }
 
     pub fn draw(self, rng: &mut SmallRng) -> String {
@@ -88,9 +100,18 @@ impl Repertoire {
         let chosen =
             rng.random_range(1..1 << DEFINITIONS.len()) | u32::from(self.has_directory && rng.random()) << 1;
         let definitions = DEFINITIONS.iter().enumerate().filter(|(nth, _)| chosen >> nth & 1 == 1);
+        let (mut definitions, has_tenants) =
+            (Vec::from_iter(definitions.map(|it| it.1)), self.topology == Topology::Tenants);
+        if has_tenants {
+            // The judge must see which tenant each row is of.
+            definitions.retain(|(name, ..)| ["items", "listed", "tags"].contains(name));
+            definitions.extend(&TENANT_DEFINITIONS[..1 + usize::from(rng.random_bool(0.3))]);
+        }
         let mut config = String::from("bucket_definitions:\n");
-        config.extend(definitions.map(|(_, (name, _, text))| format!("  {name}: {text}\n")));
-        let choices = EDITS.chunk_by(|a, b| a.1 == b.1).filter(|_| self.is_mixed);
+        config.extend(definitions.into_iter().map(|(name, _, text)| format!("  {name}: {text}\n")));
+        // A tenant's table needs a key.
+        let choices =
+            EDITS.chunk_by(|a, b| a.1 == b.1).filter(|it| self.is_mixed && !(has_tenants && it[0].1 == TAGS));
         let queries = choices.filter_map(|choices| choices.get(rng.random_range(0..=choices.len())));
         let queries = Vec::from_iter(queries.map(|(.., sql)| format!("\"{sql}\"")));
         if !queries.is_empty() {
@@ -104,7 +125,9 @@ impl Repertoire {
             config +=
                 &format!("config: {{edition: 2}}\nstreams: {{{}}}\n", Vec::from_iter(streams).join(", "));
         }
-        if self.has_several_sources && (!self.has_directory || rng.random_bool(0.2)) {
+        if has_tenants {
+            config += TENANTS;
+        } else if self.topology == Topology::SeveralSources && (!self.has_directory || rng.random_bool(0.2)) {
             config += &format!(
                 "sources: {{unordered: [{}]}}\n",
                 if self.has_directory { DIRECTORY } else { SHARD }
@@ -117,7 +140,11 @@ impl Repertoire {
 /// Whether the directory grants the shards' rows, and they must not overtake it.
 pub fn shards_wait(catalog: &Catalog) -> bool {
     let says = |words| catalog.config.contains(words);
-    says("listed:") && says(IN_DIRECTORY) && !says("unordered")
+    has_tenants(catalog) || says("listed:") && says(IN_DIRECTORY) && !says("unordered")
+}
+
+pub fn has_tenants(catalog: &Catalog) -> bool {
+    catalog.config.contains("tenants:")
 }
 
 /// The rows that one query puts in a definition's buckets.
@@ -136,7 +163,7 @@ impl Part {
         let (mut parts, has_directory) = (Vec::new(), catalog.config.contains(IN_DIRECTORY));
         for prefix in catalog.prefixes.values() {
             let part = |query, table| {
-                let is_directorys = has_directory && [LOOKUP, "tags", RECENT, TOTALS].contains(&query);
+                let is_directorys = has_directory && [LOOKUP, HOME, "tags", RECENT, TOTALS].contains(&query);
                 Self {
                     prefix: prefix.clone(),
                     query,
@@ -145,13 +172,20 @@ impl Part {
                 }
             };
             let named = prefix.split(['#', '|']).next();
-            match DEFINITIONS.iter().chain(&GROUPS).find(|(name, ..)| named == Some(name)) {
+            match DEFINITIONS
+                .iter()
+                .chain(&GROUPS)
+                .chain(&TENANT_DEFINITIONS)
+                .find(|(name, ..)| named == Some(name))
+            {
                 Some(&(name, table, _)) => parts.push(part(name, table)),
                 None if named == Some("mixed") => parts.extend([ITEMS, NOTES, TAGS].map(|table| {
                     let is_listed = |sql| catalog.config.contains(&format!("\"{sql}\""));
                     let listed = EDITS.iter().find(|(_, of, sql)| *of == table && is_listed(sql));
                     part(listed.map_or("none", |(name, ..)| name), table)
                 })),
+                // No tablet reads the lookups that `tenants` makes.
+                None if has_tenants(catalog) && named != Some("listed.tags") => {}
                 None => parts.push(part(LOOKUP, TAGS)),
             }
         }
@@ -168,22 +202,26 @@ impl Part {
         (self.prefix.clone(), object_type.to_owned())
     }
 
-    /// Whether it has a bucket for each list.
-    pub fn is_by_list(&self) -> bool {
-        ["items", "listed", RECENT, TOTALS].contains(&self.query) || self.prefix.starts_with("mixed#")
+    /// The column for each value of which it has a bucket.
+    pub fn parameter(&self) -> Option<i16> {
+        match self.query {
+            LOOKUP | HOME => Some(ID),
+            "items" | "listed" | RECENT | TOTALS => Some(LIST),
+            _ => self.prefix.starts_with("mixed#").then_some(LIST),
+        }
     }
 
-    /// The sum of one hash for each of its rows, but for those in touched buckets. Identical source rows make one.
-    pub fn expected(&self, state: &State, touched: &Touched) -> u64 {
-        let name = self.query;
+    /// The sum of one hash for each of its rows, within the scope. Identical source rows make one.
+    pub fn expected(&self, state: &State, scope: &Scope) -> u64 {
+        let (name, touched) = (self.query, &scope.touched);
         let passes = |list: &str| match name {
             "none" => false,
             "notes" | "open notes" | "bare notes" => list != "0",
             "some notes" => list == "1",
             "some items" => list != "2",
             _ => true,
-        };
-        let key = if name == LOOKUP { Some(ID) } else { self.is_by_list().then_some(LIST) };
+        } && scope.has_list(list);
+        let key = self.parameter();
         let mut buckets = BTreeMap::<_, BTreeSet<&Row>>::new();
         for row in state.tables[self.table].rows.iter().filter(|row| passes(&row[&LIST])) {
             buckets.entry(key.map(|column| &*row[&column])).or_default().insert(row);
@@ -212,7 +250,9 @@ impl Part {
                 (_, LOOKUP) => None,
                 (ID, _) => Some(("id", value)),
                 (_, "ids") | (LIST, "notes") | (LIST | BODY, "extras") => None,
-                (BODY, "listed" | "all items" | "some items" | "bare notes" | RECENT) => None,
+                (BODY, "listed" | "all items" | "some items" | "bare notes" | "lists" | HOME | RECENT) => {
+                    None
+                }
                 (BODY, _) => Some(("body", value)),
                 (LIST, _) => Some(("list", value)),
                 _ => ["items", "extras", "tags"].contains(&name).then_some(("extra", value)),
@@ -231,6 +271,11 @@ pub fn parameters(value: Option<&str>) -> String {
 /// A lookup's row is the parameters of the bucket that it grants.
 pub fn granted_list(data: &str) -> Option<&str> {
     serde_json::from_str::<[&str; 1]>(data).ok().map(|[list]| list)
+}
+
+/// Of a row that has one.
+pub fn list_in(data: &str) -> Option<&str> {
+    data.split_once("\"list\":\"")?.1.split('"').next()
 }
 
 pub fn hash_of_op(bucket: &str, data: &str) -> u64 {

@@ -8,6 +8,7 @@ mod checkpoints;
 mod configs;
 mod reach;
 mod share;
+mod tenants;
 mod touched;
 
 use std::collections::{BTreeMap, BTreeSet};

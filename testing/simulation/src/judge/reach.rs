@@ -43,6 +43,15 @@ impl Reach {
         times.min().expect("a checkpoint is of some commit")
     }
 
+    /// The earliest time since which every commit up to its own can have passed the test.
+    pub fn time_since(&self, server: &FakeServer, is_so: impl Fn(&Commit) -> bool) -> SystemTime {
+        let since = |(&branch, &commit): (&usize, &usize)| {
+            let run = server.commits_of(branch)[..=commit].iter().rev().take_while(|it| is_so(it));
+            run.last().map_or(SystemTime::UNIX_EPOCH, |it| it.time)
+        };
+        self.earliest.iter().map(since).min().expect("a checkpoint is of some commit")
+    }
+
     /// The start of each later branch, which is where a checkpoint that takes commits back may be.
     pub fn taken_back(&self, server: &FakeServer) -> Self {
         let later = self.newest(server).0 + 1..=server.branch();

@@ -11,7 +11,7 @@ use bucketsync_postgres_api::ObjectId;
 use super::Judge;
 use super::configs::Part;
 use super::reach::Reach;
-use super::touched::Touched;
+use super::touched::Scope;
 use crate::postgres::FakeServer;
 use crate::postgres::database::Commit;
 
@@ -20,8 +20,7 @@ pub struct Share {
     pub reach: Reach,
     /// The parts that read this source and are not held, each with the sum of the hashes of this source's rows in it.
     pub(super) sums: Arc<[(Part, u64)]>,
-    /// These buckets are left out of the sums.
-    pub(super) touched: Arc<Touched>,
+    pub(super) scope: Scope,
     /// The parts that tablets last had rows of, each with the table that those came from.
     served: Arc<BTreeMap<(String, String), ObjectId>>,
 }
@@ -69,7 +68,7 @@ impl Share {
         let mut served = (*self.served).clone();
         for (part, sum) in self.sums.iter() {
             match sum {
-                0 if !self.touched.is_empty() => None,
+                0 if !self.scope.touched.is_empty() => None,
                 0 => served.remove(&part.key()),
                 _ => {
                     served.insert(part.key(), server.commits_of(branch)[commit].state.tables[part.table].oid)
@@ -107,7 +106,7 @@ impl Share {
     }
 
     pub fn is_current(&self, server: &FakeServer) -> bool {
-        self.sums.iter().all(|(part, sum)| *sum == part.expected(server.latest(), &self.touched))
+        self.sums.iter().all(|(part, sum)| *sum == part.expected(server.latest(), &self.scope))
     }
 
     fn describe_mismatch(&self, server: &FakeServer) -> String {
@@ -134,6 +133,6 @@ impl Share {
                 None => !commit.state.resolves(part.table),
             }
         };
-        sum == part.expected(&commits[0].state, &self.touched) || sum == 0 && commits.iter().any(has_no_table)
+        sum == part.expected(&commits[0].state, &self.scope) || sum == 0 && commits.iter().any(has_no_table)
     }
 }

@@ -2,6 +2,7 @@
 //! complete a checkpoint with one of these.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bucketsync_model::OpenSource;
 
@@ -11,15 +12,33 @@ pub struct Touched {
     open: BTreeMap<u32, Option<BTreeSet<String>>>,
 }
 
+/// The rows that one comparison is of.
+#[derive(Clone, Default)]
+pub struct Scope {
+    /// These buckets are left out.
+    pub touched: Arc<Touched>,
+    /// So are the rows of all other lists, if it names any.
+    pub tenants: Option<Vec<&'static str>>,
+}
+
+impl Scope {
+    pub fn has_list(&self, list: &str) -> bool {
+        self.tenants.as_ref().is_none_or(|tenants| tenants.contains(&list))
+    }
+}
+
 impl Touched {
     /// `buckets` has the bucket of each op in the entry.
     pub fn note(&mut self, sources: &[OpenSource], buckets: &[&str]) {
-        let mut earlier = std::mem::take(&mut self.open);
-        for OpenSource { source, continues, touches_all, ops, .. } in sources {
-            let names = if *continues { earlier.remove(source).flatten() } else { Some(BTreeSet::new()) };
+        let earlier = std::mem::take(&mut self.open);
+        for OpenSource { source, continues, touches_all, ops, names: further, inherits } in sources {
+            let heritage = if *continues { Some(*source) } else { *inherits };
+            let names = heritage.map_or(Some(BTreeSet::new()), |from| earlier.get(&from).cloned().flatten());
             let mut names = names.filter(|_| !touches_all);
             let written = ops.iter().flat_map(|&(from, to)| &buckets[from as usize..to as usize]);
-            names.iter_mut().for_each(|names| names.extend(written.clone().map(ToString::to_string)));
+            names.iter_mut().for_each(|names| {
+                names.extend(written.clone().map(ToString::to_string).chain(further.clone()))
+            });
             self.open.insert(*source, names);
         }
     }

@@ -1,9 +1,12 @@
 //! The application: it writes, keeps some transactions open, and migrates.
 
+use std::ops::RangeInclusive;
+
 use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use super::database::{ITEMS, OpenWrite, TAGS, Transaction};
+use super::database::{ITEMS, LISTS, OpenWrite, TAGS, Transaction};
 use super::server::FakeServer;
 
 /// Each chance is for one tick.
@@ -18,20 +21,66 @@ pub struct App {
     pub mends: f64,
     /// Whether some values take kilobytes, and a few fill an entry.
     pub has_large_values: bool,
+    /// Those that it writes at random.
+    tables: RangeInclusive<usize>,
+    /// In a directory of tenants: the shards' ids, and the chance of a move in each transaction.
+    shards: Vec<&'static str>,
+    moves: f64,
 }
 
 impl App {
     /// It only writes small rows, in about 30 transactions a second.
     pub fn new(seed: u64) -> Self {
         let rng = SmallRng::seed_from_u64(seed);
-        Self { rng, writes: 0.12, migrations: 0.0, overlaps: 0.0, mends: 0.0, has_large_values: false }
+        let (migrations, overlaps, mends, has_large_values, shards, moves) = Default::default();
+        Self {
+            rng,
+            writes: 0.12,
+            migrations,
+            overlaps,
+            mends,
+            has_large_values,
+            tables: ITEMS..=TAGS,
+            shards,
+            moves,
+        }
+    }
+
+    /// Makes this the application of a directory. Every shard goes on writing to every tenant, and nobody copies a row. So a move
+    /// changes all of a tenant's rows, and a change that is heard from another shard than the home shows at once.
+    pub fn house_tenants(&mut self, shards: Vec<&'static str>, server: &mut FakeServer) {
+        (self.tables, self.moves) =
+            (TAGS..=TAGS, *[0.01, 0.05, 0.2].choose(&mut self.rng).expect("there are choices"));
+        let mut transaction = Transaction::begin(server.latest(), &[], &mut self.rng);
+        LISTS
+            .iter()
+            .zip(shards.iter().cycle())
+            .for_each(|(tenant, shard)| transaction.set_home(tenant, Some(shard)));
+        let commit = transaction.commit(server.next_xid());
+        server.commit(commit);
+        self.shards = shards;
+    }
+
+    /// Mostly none. Some tenants lose their home for a while.
+    fn draw_moves(&mut self) -> Vec<(&'static str, Option<&'static str>)> {
+        if self.shards.is_empty() || !self.rng.random_bool(self.moves) {
+            return Vec::new();
+        }
+        let rng = &mut self.rng;
+        let count = if rng.random_bool(0.8) { 1 } else { 2 };
+        let tenants = LISTS.choose_multiple(rng, count);
+        tenants
+            .map(|tenant| (*tenant, self.shards.choose(rng).copied().filter(|_| rng.random_bool(0.9))))
+            .collect()
     }
 
     pub fn step(&mut self, server: &mut FakeServer) {
         if server.now < server.down_until {
             return;
         }
-        self.overlap(server);
+        if self.shards.is_empty() {
+            self.overlap(server);
+        }
         if server.dead_entries.is_some() && self.rng.random_bool(self.migrations / 2.0) {
             self.pass_filter(server);
         }
@@ -40,9 +89,10 @@ impl App {
         }
     }
 
-    /// From now on every name resolves, and no transaction stays open.
+    /// From now on every name resolves, no transaction stays open, and no tenant moves.
     pub fn stop_migrating(&mut self, server: &mut FakeServer) {
         (self.migrations, self.overlaps, self.mends) = (0.0, 0.0, 0.0);
+        self.moves = 0.0;
         server.open.clear();
         let mut transaction = Transaction::begin(server.latest(), &[], &mut self.rng);
         transaction.mend();
@@ -56,11 +106,16 @@ impl App {
         let is_ddl: Vec<_> =
             (0..steps).map(|_| has_ddl && self.rng.random_bool(1.5 / f64::from(steps + 1))).collect();
         let (xid, latest) = (server.next_xid(), server.latest().clone());
+        let moves = self.draw_moves();
         let mut transaction = Transaction::begin(&latest, &server.open, &mut self.rng);
+        for (tenant, shard) in moves {
+            server.events.push("moves of tenants");
+            transaction.set_home(tenant, shard);
+        }
         for is_ddl in is_ddl {
             match is_ddl {
                 true => server.events.push(transaction.migrate()),
-                false => transaction.write(self.has_large_values),
+                false => transaction.write(self.tables.clone(), self.has_large_values),
             }
         }
         if mends {
@@ -75,7 +130,7 @@ impl App {
         let (table, xid) = (self.rng.random_range(ITEMS..=TAGS), server.next_xid());
         let writes = self.rng.random_range(1..4);
         let mut transaction = Transaction::begin(server.latest(), &server.open, &mut self.rng);
-        (0..writes).for_each(|_| transaction.write(self.has_large_values));
+        (0..writes).for_each(|_| transaction.write(self.tables.clone(), self.has_large_values));
         let mut commit = transaction.commit(xid);
         let hidden = commit.state.tables[table].oid;
         commit.changes.retain(|(relation, _)| relation.as_ref().is_none_or(|it| it.oid != hidden));

@@ -1,6 +1,7 @@
 //! The fake source's contents: three tables, their catalog, and every commit with the state that it left.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -17,6 +18,13 @@ pub const NOTES: usize = 1;
 /// It has no key, and may have identical rows.
 pub const TAGS: usize = 2;
 pub const NAMES: [&str; 3] = ["items", "notes", "tags"];
+
+/// The values of the column `list`. In a run with tenants, each is one.
+pub const LISTS: [&str; 3] = ["0", "1", "2"];
+/// In that run, this table of the directory has a row for each tenant, with its shard for a list and [`UPLOADER`] for a body.
+pub const HOMES: usize = NOTES;
+/// The user who may write to every tenant. No rewrite changes a body that has this value.
+pub const UPLOADER: &str = "secret";
 
 /// Column numbers. Any higher one is the column `extra`, which comes and goes.
 pub const ID: i16 = 1;
@@ -179,7 +187,7 @@ impl FakeTable {
             type_modifier: -1,
             type_name: "text".into(),
             ty: Type::Text,
-            not_null: false,
+            not_null: column.number == LIST,
             is_backfilled: column.backfill.is_some(),
             version: Some(column.version),
             type_versions: BTreeMap::new(),
@@ -277,6 +285,10 @@ impl State {
         self.tables[table].entry.is_some() && self.has_own_name(table)
     }
 
+    pub fn home_of(&self, tenant: &str) -> Option<&str> {
+        self.tables[HOMES].rows.iter().find(|row| *row[&ID] == *tenant).map(|row| &*row[&LIST])
+    }
+
     pub fn has_own_name(&self, table: usize) -> bool {
         self.tables[table].name == NAMES[table]
     }
@@ -307,8 +319,8 @@ impl<'r> Transaction<'r> {
     }
 
     /// Inserts, updates or deletes a row.
-    pub fn write(&mut self, may_be_large: bool) {
-        let (nth, rng) = (self.rng.random_range(ITEMS..=TAGS), &mut *self.rng);
+    pub fn write(&mut self, tables: RangeInclusive<usize>, may_be_large: bool) {
+        let (nth, rng) = (self.rng.random_range(tables), &mut *self.rng);
         let table = &mut self.state.tables[nth];
         let id: Arc<str> = rng.random_range(0..if table.has_key { 30 } else { 3 }).to_string().into();
         let is_taken = table.has_key && table.rows.iter().any(|row| row[&ID] == id);
@@ -345,6 +357,24 @@ impl<'r> Transaction<'r> {
             table.rows.push(row.into());
         }
         self.stream(nth, message);
+    }
+
+    /// Gives a tenant this home, or none.
+    pub fn set_home(&mut self, tenant: &str, shard: Option<&str>) {
+        let table = &mut self.state.tables[HOMES];
+        let old = table.rows.extract_if(.., |row| *row[&ID] == *tenant).next();
+        let new = shard
+            .map(|shard| Row::from([(ID, tenant.into()), (LIST, shard.into()), (BODY, UPLOADER.into())]));
+        let message = match (&old, &new) {
+            (None, None) => return,
+            (Some(old), None) => Message::Delete { table: table.oid, old: table.old_tuple(old) },
+            (None, Some(new)) => Message::Insert { table: table.oid, new: table.tuple(new, None) },
+            (Some(_), Some(new)) => {
+                Message::Update { table: table.oid, old: None, new: table.tuple(new, None) }
+            }
+        };
+        table.rows.extend(new.map(Arc::new));
+        self.stream(HOMES, message);
     }
 
     /// Runs one piece of DDL, and says which.
