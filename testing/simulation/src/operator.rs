@@ -16,6 +16,7 @@ use crate::node::{Disks, Process};
 use crate::postgres::Postgres;
 use crate::postgres::database::UPLOADER;
 use crate::topology::{FIRST, Topology};
+use crate::workload::Workload;
 use crate::world::World;
 
 /// Between two looks at the leader's `status`, in milliseconds.
@@ -89,7 +90,13 @@ impl World {
     }
 
     fn send(&self, request: Request) {
-        self.leading_process().map(|process| process.spawn(|it| async move { it.request(request).await }));
+        let ask = |workload: Workload| async move {
+            workload
+                .request(request)
+                .await
+                .inspect_err(|refusal| tracing::warn!("operator: refused: {refusal}"))
+        };
+        self.leading_process().map(|process| process.spawn(ask));
     }
 
     /// Runs `adopt` or `deploy` if the leader's `status` asks for that.

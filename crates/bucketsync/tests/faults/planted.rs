@@ -155,10 +155,11 @@ const SHARD_BUGS: &[(&str, Promise, Plant)] = &[
         record.insert(late.unwrap(), Entry { seconds: 0.0, event: Event::Committed { tick: tick + 1 } });
     }),
     ("a write checkpoint passes over a shard", Promise::WriteCheckpoints, |record| {
-        let asked = record.iter().position(|it| matches!(it.event, Event::WriteGranted { .. })).unwrap();
-        let asked = record[..asked].iter().rposition(|it| matches!(it.event, Event::WriteAsked { .. })).unwrap();
         let written = Event::OfTenant(1, Event::Committed { tick: 1 << 30 }.into());
-        record.insert(asked, Entry { seconds: 0.0, event: written });
+        for entry in std::mem::take(record) {
+            if matches!(entry.event, Event::WriteAsked { .. }) { record.push(Entry { event: written.clone(), ..entry }) }
+            record.push(entry);
+        }
     }),
 ];
 
@@ -261,10 +262,7 @@ async fn the_judge_finds_each_planted_bug() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_judge_finds_each_bug_planted_in_a_shard() {
-    let mut setup = Setup { voters: 1, items: 1000, shards: 2, ..setup() };
-    // Only one of them writes.
-    setup.workload.roaming_tablets = 5;
-    let rig = setup.start().await.unwrap();
+    let rig = Setup { voters: 1, items: 1000, shards: 2, ..setup() }.start().await.unwrap();
     run_for(&rig, 400).await;
     assert_finds(rig, SHARD_BUGS).await;
 }

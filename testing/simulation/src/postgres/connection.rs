@@ -43,7 +43,7 @@ impl Source for FakeSource {
             // Restored disks can bring back a history whose slot a successor has dropped.
             let FakeServer { past, slots, .. } = &mut *self.postgres.lock();
             past.has_lacked_readers_slot |=
-                past.dropped_slots.get(&history) == Some(&true) && !slots.contains_key(&history);
+                past.has_restarted && past.dropped_slots.contains(&history) && !slots.contains_key(&history);
         }
         Ok(Arc::new(Wire::open(self, history).await?))
     }
@@ -274,7 +274,7 @@ impl Connection for Wire {
     async fn drop_slot(&self, history: u64) -> Result<()> {
         self.call(|server| {
             if server.slots.remove(&history).is_some() && history != self.history {
-                server.past.dropped_slots.insert(history, false);
+                server.past.dropped_slots.insert(history);
             }
             server.readers.remove(&history);
         })

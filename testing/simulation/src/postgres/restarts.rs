@@ -1,6 +1,6 @@
 //! Restarts, failovers and restores. Each that loses commits begins a new *branch* of the server's history, and the old one is kept for the judge.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bucketsync_postgres_api::{Continuity, Position, Record, WalId};
@@ -76,8 +76,10 @@ pub struct Past {
     pub has_seemed_restored: bool,
     /// A history has come back to find that it was restarted without that history's slot.
     pub has_lacked_readers_slot: bool,
-    /// The histories whose slots a successor has dropped, each with whether the server has restarted since. A promotion is no restart.
-    pub(super) dropped_slots: BTreeMap<u64, bool>,
+    /// The histories whose slots a successor has dropped.
+    pub(super) dropped_slots: BTreeSet<u64>,
+    /// A promotion is no restart. Nodes that have been away cannot tell whether one came before such a drop.
+    pub(super) has_restarted: bool,
 }
 
 impl Past {
@@ -113,7 +115,7 @@ impl FakeServer {
             }
         }
         self.past.has_seemed_restored |= self.slots.is_empty();
-        self.past.dropped_slots.values_mut().for_each(|has_restarted| *has_restarted = true);
+        self.past.has_restarted = true;
         self.past.hidden = self.past.hidden.max(self.past.rewritten);
         let record = std::mem::take(&mut self.record);
         self.set_record(record);
@@ -149,7 +151,7 @@ impl FakeServer {
         if loses_commits {
             self.saved_slots.clear();
         }
-        let earlier_signs = (self.past.has_seemed_restored, self.past.dropped_slots.clone());
+        let earlier_signs = (self.past.has_seemed_restored, self.past.has_restarted);
         self.restart();
         if loses_commits {
             // The image may be of a branch that had been given up, and have other commits at the positions that were read.
@@ -162,7 +164,7 @@ impl FakeServer {
             self.recovered_to = Some(self.end());
         }
         if is_promotion {
-            (self.past.has_seemed_restored, self.past.dropped_slots) = earlier_signs;
+            (self.past.has_seemed_restored, self.past.has_restarted) = earlier_signs;
         }
     }
 
