@@ -178,14 +178,18 @@ async fn one_nodes_share_is_measured_beside_its_floors_although_the_leader_is_ki
 #[tokio::test(flavor = "multi_thread")]
 async fn every_job_of_the_grown_load_is_timed_and_its_tablets_are_judged() {
     let report = run_as_given(
-        "grown --rows 600000 --rate 250 --only replica,commit,verify,deploy,repair --seconds 90",
+        "grown --rows 600000 --rate 250 --only replica,batches,commit,verify,deploy,repair --seconds 90",
     )
     .await;
 
     let grown = |name: &str| figure(&report, &format!("grown.{name}"));
-    for name in
-        ["first_copy.rows_per_s", "new_replica.served_s", "large_update.longest_wait_s", "repair.served_s"]
-    {
+    for name in [
+        "first_copy.rows_per_s",
+        "new_replica.served_s",
+        "backfill.readers_wait_s",
+        "large_update.longest_wait_s",
+        "repair.served_s",
+    ] {
         assert!(grown(name) > 0.0, "{name}");
     }
     assert_eq!(["verify", "deploy", "repair"].map(|job| grown(&format!("{job}.has_ended"))), [1.0; 3]);

@@ -8,8 +8,10 @@ pub enum Class {
     Commit,
     /// A tablet that is being served.
     Tablet,
-    /// Nobody in particular, as for a copy, a merge or a scrub.
+    /// Nobody in particular, as for a merge or a scrub.
     Background,
+    /// The same, for a copy. It has many threads and makes work for merges, so it has a share of its own.
+    Copy,
 }
 
 thread_local! {
@@ -19,6 +21,11 @@ thread_local! {
 impl Class {
     pub fn current() -> Self {
         CURRENT.get()
+    }
+
+    /// Whether it gives way to the others.
+    pub fn is_background(self) -> bool {
+        matches!(self, Self::Background | Self::Copy)
     }
 
     /// Puts the calling thread in this class until `work` returns.

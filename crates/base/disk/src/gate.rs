@@ -1,8 +1,10 @@
 //! Makes background work give way on the disk, to the stream of changes and to tablets.
 //!
 //! A cloud volume serves requests in order, so a merge or a copy at full speed puts megabytes in front of everyone. The gate is open
-//! until somebody is kept waiting. It then limits all [background](Class::Background) work to one rate, which halves for as long as the stream
+//! until somebody is kept waiting. It then limits all [background](Class::is_background) work to one rate, which halves for as long as the stream
 //! lags, and doubles each second after that. The rate has a floor, so every job ends. No other class ever waits here.
+//!
+//! Copies queue apart from all other background work. While both queues are in use, each has half of the rate.
 //!
 //! `journal/one-gate-for-the-disk.md` has the figures.
 
@@ -24,6 +26,8 @@ const OPEN_RATE: f64 = 1e9;
 const CUT_INTERVAL: Duration = Duration::from_millis(100);
 /// Nothing that is asked for at once is charged more, so that one wide row does not hold up every other job.
 const LONGEST_CHARGE: Duration = Duration::from_secs(1);
+/// A queue that has asked for nothing in this long leaves its half to the other.
+const IDLE_AFTER: Duration = Duration::from_millis(20);
 
 /// No cached read takes this long, and an idle volume answers in about a millisecond.
 const SLOW_READ: Duration = Duration::from_millis(4);
@@ -46,8 +50,8 @@ impl Gate {
     /// Comes before work that moves about this much to or from the disk. A background thread sleeps until its turn, so it must hold no
     /// lock that another class needs. A [`File`](crate::File) calls this itself.
     pub fn pass(self, bytes: u64) {
-        if let Some(share) = self.0.filter(|_| Class::current() == Class::Background) {
-            let wait = share.lock().reserve(bytes, Instant::now());
+        if let Some(share) = self.0.filter(|_| Class::current().is_background()) {
+            let wait = share.lock().reserve(Class::current(), bytes, Instant::now());
             std::thread::sleep(wait);
         }
     }
@@ -99,13 +103,14 @@ struct Share {
     limit: Option<(f64, Instant)>,
     cut_at: Option<Instant>,
     tablet_waited_at: Option<Instant>,
-    /// When all that has been let through is paid for.
-    paid_at: Option<Instant>,
+    /// When all that has been let through is paid for: of other work, and of copies.
+    paid_at: [Option<Instant>; 2],
     bytes: u64,
 }
 
 impl Share {
-    const OPEN: Self = Self { limit: None, cut_at: None, tablet_waited_at: None, paid_at: None, bytes: 0 };
+    const OPEN: Self =
+        Self { limit: None, cut_at: None, tablet_waited_at: None, paid_at: [None; 2], bytes: 0 };
 
     fn rate(&self, now: Instant) -> f64 {
         self.limit.map_or(f64::INFINITY, |(rate, at)| rate * (now - at).as_secs_f64().exp2())
@@ -123,15 +128,18 @@ impl Share {
         self.tablet_waited_at = Some(now);
     }
 
-    /// Returns how long to wait. Turns are given in order, so no job starves another.
-    fn reserve(&mut self, bytes: u64, now: Instant) -> Duration {
+    /// Returns how long to wait. Each queue gives turns in order.
+    fn reserve(&mut self, class: Class, bytes: u64, now: Instant) -> Duration {
         self.bytes += bytes;
         let rate = self.rate(now);
         if rate >= OPEN_RATE {
             return Duration::ZERO;
         }
-        let turn = self.paid_at.map_or(now, |at| at.max(now));
-        self.paid_at = Some(turn + Duration::from_secs_f64(bytes as f64 / rate).min(LONGEST_CHARGE));
+        let own = usize::from(class == Class::Copy);
+        let is_shared = self.paid_at[1 - own].is_some_and(|at| now < at + IDLE_AFTER);
+        let cost = Duration::from_secs_f64(bytes as f64 / if is_shared { rate / 2.0 } else { rate });
+        let turn = self.paid_at[own].map_or(now, |at| at.max(now));
+        self.paid_at[own] = Some(turn + cost.min(LONGEST_CHARGE));
         turn - now
     }
 }
@@ -149,7 +157,7 @@ mod tests {
         {
             note(&mut share, second, now);
             // The disk gives 2 GB a second.
-            now += share.reserve(200_000, now) + Duration::from_micros(100);
+            now += share.reserve(Class::Background, 200_000, now) + Duration::from_micros(100);
             moved[second] += 200_000;
         }
         moved.map(|bytes| bytes / 1_000_000)
@@ -173,6 +181,24 @@ mod tests {
             share.note_tablet_wait(now);
         });
         assert!(matches!(both, [_, 16..=17]), "{both:?}");
+    }
+
+    #[test]
+    fn a_merge_has_half_of_the_rate_beside_a_copy_with_many_threads_and_large_requests() {
+        let (mut share, start, mut moved) = (Share::OPEN, Instant::now(), [0; 2]);
+        // When each thread next asks. The first is the merge's.
+        let mut threads = [start; 17];
+        while let Some((nth, now)) = threads.iter_mut().enumerate().min_by_key(|(_, at)| **at)
+            && *now < start + Duration::from_secs(100)
+        {
+            let (class, bytes) =
+                if nth == 0 { (Class::Background, 256_000) } else { (Class::Copy, 1_700_000) };
+            share.note_lag(*now);
+            *now += share.reserve(class, bytes, *now) + Duration::from_millis(2);
+            moved[nth.min(1)] += bytes;
+        }
+        let rates = moved.map(|bytes| bytes / 100_000_000);
+        assert!(matches!(rates, [8..=9, 8..=9]), "{rates:?} MB a second");
     }
 
     #[test]

@@ -6,7 +6,7 @@
 //!
 //! A [`FileSet`] is state that can be copied as files, and a [`Fill`] lets those be read before they have arrived.
 //!
-//! Each thread is in a [`Class`], and the [`Gate`] makes background work give way to the other two.
+//! Each thread is in a [`Class`], and the [`Gate`] makes background work give way to the stream and to tablets.
 
 mod class;
 mod dir;

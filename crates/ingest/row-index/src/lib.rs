@@ -438,7 +438,7 @@ impl RowIndex {
             run.look_up(&mut lookups, &self.tree.allowance, on_miss, answers)?;
         }
         lookups.into_iter().for_each(|lookup| answers.give(lookup.place, Some(&[])));
-        if let Some((hot, ticket)) = hot.zip(ticket).filter(|_| Class::current() != Class::Background) {
+        if let Some((hot, ticket)) = hot.zip(ticket).filter(|_| !Class::current().is_background()) {
             let found = open.iter().filter_map(|&place| Some((keys[place], answers.values[place].as_ref()?)));
             note_misses(&hot, ticket, found.filter(|(_, value)| !value.is_empty()), keys.len());
         }

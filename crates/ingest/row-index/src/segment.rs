@@ -6,7 +6,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use bucketsync_disk::paged::{IndexMemory, Priority};
-use bucketsync_disk::{Dir, Mode};
+use bucketsync_disk::{Class, Dir, Mode};
 use bucketsync_model::filter::Signature;
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -252,6 +252,12 @@ impl Segment {
         on_miss: OnMiss,
         claimed: &mut Option<u64>,
     ) -> Result<Option<Vec<u8>>, IndexError> {
+        // A copy has mostly had its blocks fetched, and would pay the gate for them again.
+        if Class::current().is_background()
+            && let Some(framed) = self.file.file.read_cached(block.start, (block.end - block.start) as usize)
+        {
+            return Ok(Some(framed));
+        }
         let parts = block.start / PART_BYTES..=(block.end - 1) / PART_BYTES;
         for part in
             parts.clone().filter(|&part| self.residency.try_lock().is_some_and(|mut it| it.claim(part)))

@@ -22,12 +22,13 @@ use tokio::time::{Instant, interval, sleep, sleep_until};
 use tokio_postgres::Client;
 
 use self::crowd::{Crowd, CrowdRuntime};
-use self::file::CLOCK_TABLE;
+pub(crate) use self::file::CLOCK_TABLE;
 pub use self::file::Scenario;
+pub(crate) use self::tablet::ScenarioTablet;
 use crate::bench::{Meter, Source};
 use crate::{Latencies, clock};
 
-const BEAT: Duration = Duration::from_millis(100);
+pub(crate) const BEAT: Duration = Duration::from_millis(100);
 const NOW_US: &str = "(extract(epoch FROM clock_timestamp()) * 1e6)::bigint";
 
 /// CPU times are the node's, and include the bystander's ten changes a second.

@@ -11,7 +11,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use bucketsync_disk::Class;
+use bucketsync_disk::{Class, Gate};
 use bucketsync_model::codec::{Reader, put_varint};
 use bucketsync_row_index::{Key, RowIndex};
 use bucketsync_source_api::Tuple;
@@ -25,22 +25,26 @@ use crate::stop::{Result, Stop};
 const PART_BYTES: u64 = 8 << 20;
 /// A part's rows are written, and later compared, in pieces of about this size.
 const PIECE_BYTES: RangeInclusive<u64> = 64 << 10..=256 << 10;
+/// A spool need not be durable. But the kernel would write it in bursts, and the log's syncs would wait behind each.
+const SYNC_BYTES: u64 = 2 << 20;
 
 pub struct Plan {
-    /// In order, and with no gaps.
+    /// In order.
     parts: Vec<RangeInclusive<Key>>,
     piece_bytes: usize,
-    /// The table's records. A spool takes half as much, so that a table of usual rows needs about three.
+    /// The table's records. A spool takes up to twice as much, so that a table of usual rows needs only one.
     index_bytes: u64,
 }
 
 impl Plan {
     /// `None` if the records fit in `memory_bytes`. Rows that wait to be written take an eighth of that.
-    pub fn of(index: &RowIndex, keys: RangeInclusive<Key>, memory_bytes: u64) -> Option<Self> {
-        let index_bytes = Some(index.bytes_in(&keys)).filter(|&bytes| bytes > memory_bytes)?;
+    pub fn of(index: &RowIndex, keys: &[RangeInclusive<Key>], memory_bytes: u64) -> Option<Self> {
+        let index_bytes = Some(keys.iter().map(|it| index.bytes_in(it)).sum::<u64>())
+            .filter(|&bytes| bytes > memory_bytes)?;
         let count = index_bytes.div_ceil(PART_BYTES).min(memory_bytes / 8 / PIECE_BYTES.start()).max(2);
+        let parts = |keys| index.split(keys, (index.bytes_in(keys) * count).div_ceil(index_bytes) as usize);
         let piece_bytes = (memory_bytes / 8 / count).clamp(*PIECE_BYTES.start(), *PIECE_BYTES.end()) as usize;
-        Some(Self { parts: index.split(&keys, count as usize), piece_bytes, index_bytes })
+        Some(Self { parts: keys.iter().flat_map(parts).collect(), piece_bytes, index_bytes })
     }
 
     /// A key that is below them all, as an integer is, goes to the first.
@@ -68,6 +72,7 @@ pub struct Spool {
     plan: Arc<Plan>,
     /// It has no name, and goes when it is closed.
     file: File,
+    gate: Gate,
     len: AtomicU64,
     most_bytes: u64,
     parts: Vec<Mutex<Part>>,
@@ -76,9 +81,9 @@ pub struct Spool {
 impl Spool {
     pub fn create(plan: Arc<Plan>, index: &RowIndex) -> Result<Self> {
         let file = tempfile::tempfile_in(index.directory()).map_err(Stop::scratch)?;
-        let most_bytes = (plan.index_bytes / 2).min(index.free_bytes()? / 4);
+        let most_bytes = (plan.index_bytes * 2).min(index.free_bytes()? / 4);
         let parts = plan.parts.iter().map(|_| Mutex::default()).collect();
-        Ok(Self { plan, file, len: 0.into(), most_bytes, parts })
+        Ok(Self { plan, file, gate: index.gate(), len: 0.into(), most_bytes, parts })
     }
 
     pub fn is_full(&self) -> bool {
@@ -101,13 +106,18 @@ impl Spool {
         compressor.include_checksum(true)?;
         let packed = compressor.compress(&plain)?;
         let offset = self.len.fetch_add(packed.len() as u64, Relaxed);
+        self.gate.pass(packed.len() as u64);
         self.file.write_all_at(&packed, offset)?;
+        if offset / SYNC_BYTES < (offset + packed.len() as u64) / SYNC_BYTES {
+            self.file.sync_data()?;
+        }
         part.lock().pieces.push(Piece { offset, len: packed.len(), plain_len: plain.len() });
         Ok(())
     }
 
     fn read(&self, piece: Piece) -> io::Result<Vec<u8>> {
         let mut packed = vec![0; piece.len];
+        self.gate.pass(piece.len as u64);
         self.file.read_exact_at(&mut packed, piece.offset)?;
         zstd::bulk::decompress(&packed, piece.plain_len)
     }
@@ -128,7 +138,7 @@ impl Spool {
                 let (spool, index, unwritten) = (spool.clone(), index.clone(), unwritten.take());
                 blocking(&*host, move || {
                     let plain = match piece {
-                        Some(piece) => spool.read(piece).map_err(Stop::scratch)?,
+                        Some(piece) => class.run(|| spool.read(piece)).map_err(Stop::scratch)?,
                         None => {
                             let ahead =
                                 spool.plan.parts.iter().take(nth + 2).skip(nth + usize::from(nth > 0));
@@ -171,20 +181,19 @@ mod tests {
         index.apply(1, &changes.finish()).unwrap();
         index.flush().unwrap();
         assert!(
-            Plan::of(&index, table.hashed_records(), 40 << 20).is_none()
-                && Plan::of(&index, TableId(2).hashed_records(), 1 << 20).is_none()
+            Plan::of(&index, &[table.hashed_records()], 40 << 20).is_none()
+                && Plan::of(&index, &[TableId(2).hashed_records()], 1 << 20).is_none()
         );
 
-        let plan = Arc::new(Plan::of(&index, table.hashed_records(), 2 << 20).unwrap());
+        let plan = Arc::new(Plan::of(&index, &[table.hashed_records()], 2 << 20).unwrap());
         assert_eq!(plan.parts.len(), 4);
         let fill = || {
             let spool = Spool::create(plan.clone(), &index).unwrap();
             ids.iter().for_each(|id| spool.add(key(id), &Tuple::from_fields([Field::Text(id)])).unwrap());
             Arc::new(spool)
         };
-        let read = |spool: Arc<Spool>| {
-            spool.into_rows(index.clone(), Arc::new(System), 2, Class::Background).try_concat()
-        };
+        let read =
+            |spool: Arc<Spool>| spool.into_rows(index.clone(), Arc::new(System), 2, Class::Copy).try_concat();
         let id_of = |tuple: &Tuple| match tuple.fields().exactly_one().ok().unwrap().unwrap() {
             Field::Text(id) => id.to_owned(),
             other => panic!("{other:?}"),

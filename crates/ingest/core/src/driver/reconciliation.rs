@@ -1,19 +1,20 @@
 //! A reconciliation's reader. It reads the snapshot and the row index, and leaves all writing to the pipeline.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use bucketsync_disk::Class;
 use bucketsync_row_index::Key;
 use bucketsync_source_api::{Position, RowScope, Selection, Snapshot, Snapshotter, Tuple, WhenAwaited};
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use itertools::{EitherOrBoth, Itertools};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::arrivals::Arrivals;
 use super::by_key::{Plan, Spool};
@@ -21,7 +22,7 @@ use super::host::{Host, blocking, blocking_chunks};
 use super::seen::{Seen, Sorted};
 use super::{migration, unchanged};
 use crate::index::record::RowRecord;
-use crate::reconcile::{Job, Keys, Readable, ReconciliationId, Step, TableStep};
+use crate::reconcile::{Job, Keys, Readable, ReconciliationId, Step, Sums, TableStep, Tally};
 use crate::rows::layout::Layout;
 use crate::rows::prepare::Preparer;
 use crate::shared_status::PATIENCE;
@@ -33,13 +34,13 @@ use crate::{CopyMemory, Deposed};
 const KEYS_PER_STEP: usize = 2048;
 /// What a record takes of the row index is surely more.
 const LEAST_RECORD_BYTES: u64 = 8;
-/// About what a copied row moves to and from the disk, besides its data. The log, the row index and the store write it later, on
-/// threads that the stream needs too, so the copy waits at the gate on their behalf.
-const DISK_BYTES_PER_ROW: usize = 400;
-/// The same for each byte of its data.
-const DISK_BYTES_PER_BYTE: usize = 4;
+/// About what the log, the row index and the store write for a row that has changed, besides its new data. They do so on threads that the
+/// stream needs too, so the copy waits at the gate on their behalf. Merges wait there themselves.
+const DISK_BYTES_PER_ROW: usize = 300;
 /// How often unchanged rows are reported.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(20);
+
+type Tuples = BoxStream<'static, Result<Vec<Tuple>>>;
 
 pub struct Task {
     pub reconciliation: ReconciliationId,
@@ -96,7 +97,7 @@ impl Task {
         self.ask(Step::Connected).await?;
         let snapshot = snapshotter.snapshot(self.when_awaited).await?;
         let (contents, end) = (snapshot.contents(), snapshot.end());
-        let jobs = self.ask(|arrival| Step::Snapshot { contents, end, arrival }).await?;
+        let (jobs, scans) = self.ask(|arrival| Step::Snapshot { contents, end, arrival }).await?;
 
         let whole = jobs.iter().flat_map(|job| &job.readable).filter(|it| it.extent == RowScope::Whole);
         let whole = whole.map(|it| &*it.description).collect_vec();
@@ -117,17 +118,35 @@ impl Task {
         };
         let last_with_files =
             jobs.iter().zip(&spooled).rposition(|(job, &is_spooled)| is_spooled || has_many_ids(job));
-        for (nth, (job, is_spooled)) in jobs.iter().zip(spooled).enumerate() {
-            self.report_scratch(&mut reading, Some(nth) <= last_with_files).await?;
-            let read = self.read(&mut reading, job, is_spooled);
-            if let Some(outcome) = job.withdrawn.run_until_cancelled(read).await {
-                self.send(Step::Table(
-                    job.table,
-                    outcome.map_or_else(TableStep::Failed, |()| TableStep::Read),
-                ))
-                .await?;
+        let (mut scanned, scans): (BTreeMap<_, _>, Vec<_>) = (scans.into_iter())
+            .map(|(table, scan)| {
+                let (sender, outcome) = oneshot::channel();
+                ((table, outcome), (table, scan, sender))
+            })
+            .unzip();
+        // They do not wait for their tables' turns, since each keeps files that merges have replaced.
+        let scan_all = async {
+            for (table, scan, outcome) in scans {
+                let job = jobs.iter().find(|it| it.table == table).expect("each scan is a job's");
+                let steps = scan.map_ok(|()| None::<()>);
+                let steps = blocking_chunks(self.host.clone(), Class::Copy, steps, 8 * KEYS_PER_STEP);
+                let scan = steps.boxed().try_for_each(|_| std::future::ready(Ok(())));
+                job.withdrawn.run_until_cancelled(scan).await.map(|it| outcome.send(it));
             }
-        }
+            Ok(())
+        };
+        let read_all = async {
+            for (nth, (job, is_spooled)) in jobs.iter().zip(spooled).enumerate() {
+                self.report_scratch(&mut reading, Some(nth) <= last_with_files).await?;
+                let read = self.read(&mut reading, job, is_spooled, scanned.remove(&job.table));
+                if let Some(outcome) = job.withdrawn.run_until_cancelled(read).await {
+                    let step = outcome.map_or_else(TableStep::Failed, |()| TableStep::Read);
+                    self.send(Step::Table(job.table, step)).await?;
+                }
+            }
+            Ok::<_, Stop>(())
+        };
+        try_join(scan_all, read_all).await?;
         Ok(snapshot)
     }
 
@@ -140,12 +159,28 @@ impl Task {
         Ok(())
     }
 
-    async fn read(&self, reading: &mut Reading<'_>, job: &Job, is_spooled: bool) -> Result {
+    async fn read(
+        &self,
+        reading: &mut Reading<'_>,
+        job: &Job,
+        is_spooled: bool,
+        scanned: Option<oneshot::Receiver<Result>>,
+    ) -> Result {
         let (id, index) = (job.table, self.preparer.index.clone());
         let extent = job.readable.as_ref().map_or(&RowScope::Whole, |readable| &readable.extent);
         let is_whole = *extent == RowScope::Whole;
         let has_records =
             !is_whole || blocking(&*self.host, move || Ok(index.records(id).next().is_some())).await?;
+        let sums = match (&job.sums, &job.readable, scanned) {
+            (Some(sums), Some(readable), Some(scanned)) => {
+                self.add_up(reading, job, readable, sums, scanned).await?.then_some(sums)
+            }
+            _ => None,
+        };
+        let doubted = sums.map(|it| it.doubted());
+        if doubted.as_ref().is_some_and(Vec::is_empty) {
+            return Ok(());
+        }
         // A first copy has nothing to remove, and nor has a copy of some partitions.
         let mut seen = (is_whole && has_records || job.is_counted)
             .then(|| Seen::new(self.preparer.index.directory(), self.memory.seen_keys));
@@ -153,10 +188,14 @@ impl Task {
             if layout.order == RecordOrder::Migrating && has_records && !matches!(extent, RowScope::Keys(_)) {
                 self.migrate(reading, job, readable).await?;
             }
-            let keys = layout.order.hashed_records(id);
-            let plan = Plan::of(&self.preparer.index, keys, self.memory.records_bytes).filter(|_| is_spooled);
+            let keys = doubted.clone().unwrap_or_else(|| vec![layout.order.hashed_records(id)]);
+            let plan =
+                Plan::of(&self.preparer.index, &keys, self.memory.records_bytes).filter(|_| is_spooled);
             let selection = Selection { table: description, needed: layout.needed_columns(), extent };
             let mut copy = reading.snapshot.read(&selection, self.connections).await?.err_into().boxed();
+            if let Some(sums) = sums {
+                copy = self.keep_doubted(copy, layout, sums);
+            }
             if let RowScope::Keys(_) = extent {
                 while let Some(tuples) = copy.try_next().await? {
                     self.pass_renewal(reading).await?;
@@ -170,12 +209,71 @@ impl Task {
             }
             self.pass_renewal(reading).await?;
         }
+        if let Some(sums) = sums {
+            self.send(Step::Table(id, TableStep::Summed(sums.take_corrections()))).await?;
+        }
         let Some(seen) = seen else { return Ok(()) };
         let seen = blocking(&*self.host, move || Ok(seen.sort())).await?;
         let has_key = job.readable.as_ref().is_some_and(|it| it.layout.has_unique_key());
-        let parts = seen.split(id.records(), self.workers.div_ceil(4));
-        try_join_all(parts.into_iter().map(|keys| self.recount(job, keys, &seen, is_whole, has_key))).await?;
+        let at_once = self.workers.div_ceil(4);
+        for parts in doubted.unwrap_or_else(|| seen.split(id.records(), at_once)).chunks(at_once) {
+            try_join_all(parts.iter().map(|keys| self.recount(job, keys.clone(), &seen, is_whole, has_key)))
+                .await?;
+        }
         if job.is_counted { self.count_touched(job, &seen).await } else { Ok(()) }
+    }
+
+    /// Adds the snapshot's rows to the sums, and waits until the records have been `scanned`. Returns false if that was of no use.
+    async fn add_up(
+        &self,
+        reading: &mut Reading<'_>,
+        job: &Job,
+        Readable { description, layout, extent }: &Readable,
+        sums: &Arc<Sums>,
+        mut scanned: oneshot::Receiver<Result>,
+    ) -> Result<bool> {
+        let selection = Selection { table: description, needed: layout.needed_columns(), extent };
+        let (host, layout, shared) = (self.host.clone(), layout.clone(), sums.clone());
+        let add = move |tuples: Vec<Tuple>| {
+            let (layout, sums) = (layout.clone(), shared.clone());
+            blocking(&*host, move || sums.add(&layout, &tuples))
+        };
+        let copy = reading.snapshot.read(&selection, self.connections).await?.err_into();
+        let mut tallies = copy.map_ok(add).try_buffered(self.workers + 1).boxed();
+        let (mut all, mut reported, mut reported_at) = (Tally::default(), 0, Instant::now());
+        while let Some(tally) = tallies.try_next().await? {
+            all.merge(tally);
+            self.pass_renewal(reading).await?;
+            if !sums.is_of_use() {
+                return Ok(false);
+            }
+            if reported_at.elapsed() >= PROGRESS_INTERVAL {
+                let rows = all.rows - std::mem::replace(&mut reported, all.rows);
+                self.send(Step::Table(job.table, TableStep::Unchanged(rows as u64))).await?;
+                reported_at = Instant::now();
+            }
+        }
+        self.send(Step::Table(job.table, TableStep::Unchanged((all.rows - reported) as u64))).await?;
+        self.pass_renewal(reading).await?;
+        loop {
+            match timeout(PATIENCE / 4, &mut scanned).await {
+                Ok(outcome) => break outcome.map_err(|_| Deposed)??,
+                Err(_) => self.show_progress(job, &mut reported_at).await?,
+            }
+        }
+        if sums.is_of_use() {
+            self.send(Step::Table(job.table, TableStep::Summed(all))).await?;
+        }
+        Ok(sums.is_of_use())
+    }
+
+    fn keep_doubted(&self, copy: Tuples, layout: &Arc<Layout>, sums: &Arc<Sums>) -> Tuples {
+        let (host, layout, sums) = (self.host.clone(), layout.clone(), sums.clone());
+        let keep = move |tuples| {
+            let (layout, sums) = (layout.clone(), sums.clone());
+            blocking(&*host, move || sums.keep_doubted(&layout, tuples))
+        };
+        copy.map_ok(keep).try_buffered(self.workers).boxed()
     }
 
     /// Has the records of all these rows moved. The stream moves those that it writes meanwhile, so any snapshot will do.
@@ -223,7 +321,7 @@ impl Task {
     async fn compare_by_key(
         &self,
         reading: &mut Reading<'_>,
-        copy: BoxStream<'static, Result<Vec<Tuple>>>,
+        copy: Tuples,
         (job, layout): (&Job, &Arc<Layout>),
         plan: Arc<Plan>,
         seen: &mut Option<Seen>,
@@ -237,12 +335,11 @@ impl Task {
                 && let Some(tuples) = copy.try_next().await?
             {
                 let (spool, layout) = (spool.clone(), layout.clone());
-                let (class, gate) = (job.class, index.gate());
+                let class = job.class;
                 adding.push_back(blocking(&*self.host, move || {
-                    class.run(|| gate.pass(tuples.iter().map(Tuple::byte_len).sum::<usize>() as u64));
                     let add =
                         |tuple| spool.add(layout.key(&layout.fields(tuple)?), tuple).map_err(Stop::scratch);
-                    tuples.iter().try_for_each(add)
+                    class.run(|| tuples.iter().try_for_each(add))
                 }));
                 if adding.len() > self.workers
                     && let Some(oldest) = adding.pop_front()
@@ -261,7 +358,7 @@ impl Task {
     async fn compare(
         &self,
         reading: &mut Reading<'_>,
-        copy: BoxStream<'static, Result<Vec<Tuple>>>,
+        copy: Tuples,
         (job, layout): (&Job, &Arc<Layout>),
         are_new: bool,
         seen: &mut Option<Seen>,
@@ -274,14 +371,14 @@ impl Task {
             let (preparer, layout) = (preparer.clone(), shared.clone());
             let are_new = are_new.load(Ordering::Relaxed);
             blocking(&*host, move || {
-                let cost = |tuple: &Tuple| DISK_BYTES_PER_ROW + DISK_BYTES_PER_BYTE * tuple.byte_len();
-                let mut rows = class.run(|| {
-                    preparer.index.gate().pass(tuples.iter().map(cost).sum::<usize>() as u64);
-                    preparer.rows(tuples, &layout, are_new)
-                })?;
+                let mut rows = class.run(|| preparer.rows(tuples, &layout, are_new))?;
                 let keys = rows.rows.iter().map(|(key, _)| *key).collect_vec();
                 if !wants_every_row && !are_new {
                     unchanged::remove_from(&mut rows);
+                }
+                if !wants_every_row && class != Class::Commit {
+                    let bytes = rows.rows.len() * DISK_BYTES_PER_ROW + unchanged::new_data_bytes(&rows);
+                    class.run(|| preparer.index.gate().pass(bytes as u64));
                 }
                 Ok((rows, keys))
             })

@@ -12,6 +12,19 @@ pub fn remove_from(Rows { rows, outputs, .. }: &mut Rows) {
     rows.retain(|(_, row)| !row.as_ref().is_ok_and(|row| is_unchanged(row, outputs)));
 }
 
+/// About how much data these rows are going to put. It is written twice, at under half of its size.
+pub fn new_data_bytes(Rows { rows, outputs, .. }: &Rows) -> usize {
+    let of_row = |PreparedRow { probe, evaluated }: &PreparedRow| {
+        let stored = probe.value().and_then(|it| RowRecord::decode(it).ok()).unwrap_or_default();
+        let new = compare(&stored, outputs.get(evaluated.outputs.clone())).map(|it| match it {
+            Comparison::Added(output) | Comparison::Changed(_, output) => output.row.data.len(),
+            Comparison::Same(..) | Comparison::Gone(_) => 0,
+        });
+        new.sum::<usize>() + if stored.kept.is_none() { evaluated.kept.len() } else { 0 }
+    };
+    rows.iter().map(|(_, row)| row.as_ref().map_or_else(|tuple| tuple.byte_len(), of_row)).sum()
+}
+
 /// Only for a row that has outputs and nothing else.
 fn is_unchanged(PreparedRow { probe, evaluated }: &PreparedRow, outputs: &Outputs) -> bool {
     let (

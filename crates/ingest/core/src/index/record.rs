@@ -49,7 +49,7 @@ impl<'a> Name<'a> {
         }
     }
 
-    fn as_bytes(&self) -> &[u8] {
+    pub fn as_bytes(&self) -> &[u8] {
         match self {
             Self::Borrowed(text) => text.as_bytes(),
             Self::Expanded { text, len, .. } => &text[..usize::from(*len)],

@@ -141,7 +141,7 @@ impl Pipeline {
             let markers = Markers::new(rng.random(), options.heartbeat_interval, own_status, now.instant);
             let connection = writer.state().place_in(listed, id);
             let vetting = Vetting::new(connection.map_or(String::new(), |nth| connections[nth].address()));
-            let copies = Copies::new(options.copy_connections);
+            let copies = Copies::new(options.copy_connections, options.copy_memory.records_bytes);
             SourcePipeline::new(index.clone(), connection, vetting, markers, copies, options)
         });
         let cluster = ClusterParts {

@@ -41,8 +41,7 @@ pub struct SourcePipeline {
     /// Those that the driver has yet to take.
     pub actions: Vec<SourceAction>,
     pub index: Arc<RowIndex>,
-    /// How much of the row index fits in memory. `None` if no table is kept in key order.
-    records_bytes: Option<u64>,
+    keeps_key_order: bool,
     /// Where the stream last could not be decoded, and how often.
     undecodable: (Position, u32),
 }
@@ -80,7 +79,7 @@ impl SourcePipeline {
             outage,
             actions,
             index,
-            records_bytes: options.keeps_key_order.then_some(options.copy_memory.records_bytes),
+            keeps_key_order: options.keeps_key_order,
             undecodable,
         }
     }
@@ -152,7 +151,7 @@ impl SourcePipeline {
                     index_gc,
                 });
                 self.outage = None;
-                if self.records_bytes.is_none() {
+                if !self.keeps_key_order {
                     writer.source_mut().tables.hashes_new_tables = true;
                 }
             }
@@ -272,7 +271,9 @@ impl SourcePipeline {
             self.actions.extend(self.copies.take_outrun_tables(writer).map(SourceAction::CompleteRows));
             let started = self.copies.start_reconciliations(writer, postponed);
             self.actions.extend(started.into_iter().map(SourceAction::StartReconciliation));
-            self.records_bytes.inspect(|&bytes| self.copies.start_migrations(writer, &self.index, bytes));
+            if self.keeps_key_order {
+                self.copies.start_migrations(writer);
+            }
         }
     }
 

@@ -36,6 +36,8 @@ const TABLES_SHOWN: usize = 100;
 pub struct Copies {
     /// How many connections the reconciliations may share.
     pub(super) connections: usize,
+    /// How much of the row index fits in memory.
+    pub(super) records_bytes: u64,
     pub(super) rules: Arc<Rules>,
     pub(super) scratch: Scratch,
     pub(super) trace: Trace,
@@ -92,8 +94,8 @@ pub(super) struct Wait {
 }
 
 impl Copies {
-    pub fn new(connections: usize) -> Self {
-        Self { connections, ..Self::default() }
+    pub fn new(connections: usize, records_bytes: u64) -> Self {
+        Self { connections, records_bytes, ..Self::default() }
     }
 
     /// Ends every reconciliation, since each evaluates rows by the earlier rules. Call it before any other in a session.
@@ -114,7 +116,10 @@ impl Copies {
     pub fn end_session(&mut self, reason: &str) {
         self.end_reconciliations();
         self.verifications.drain(..).for_each(|verification| verification.refuse(reason));
-        *self = Self { trace: std::mem::take(&mut self.trace), ..Self::new(self.connections) };
+        *self = Self {
+            trace: std::mem::take(&mut self.trace),
+            ..Self::new(self.connections, self.records_bytes)
+        };
     }
 
     /// The op id that a marker has to name before some repair can end.

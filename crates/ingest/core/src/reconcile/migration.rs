@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use bucketsync_row_index::{RowIndex, TableId};
+use bucketsync_row_index::TableId;
 use itertools::Itertools;
 
 use super::Copies;
@@ -19,8 +19,7 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const MEMORY_DIVISOR: u64 = 8;
 
 impl Copies {
-    /// Records fit in memory if they take no more than `memory_bytes`.
-    pub fn start_migrations(&mut self, writer: &mut SourceWriter, index: &RowIndex, memory_bytes: u64) {
+    pub fn start_migrations(&mut self, writer: &mut SourceWriter) {
         // Nothing may hold a row's key in memory when that changes.
         let is_settled = !writer.intake().is_within_commit() && !writer.has_deletes();
         if !is_settled
@@ -29,6 +28,7 @@ impl Copies {
             return;
         }
         self.migrations_checked_at = Some(writer.now.instant);
+        let (index, memory_bytes) = (writer.index(), self.records_bytes);
         let is_large = index.disk_bytes() > memory_bytes;
         let is_idle = |id: TableId, table: &SyncedTable| {
             table.urgency().is_none()

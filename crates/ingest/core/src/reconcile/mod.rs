@@ -24,7 +24,7 @@
 //! | `renewal` | How a copy goes on under a later snapshot |
 //! | `tenants` | A reconciliation of the tenants that move to this source |
 //! | `trace` | When a repair may be shown |
-//! | `verify` | A reconciliation that only reports |
+//! | `verify`, `sums` | A reconciliation that only reports, and how it spares a large table the lookups |
 
 mod copies;
 mod incomplete;
@@ -36,6 +36,7 @@ mod renewal;
 mod schedule;
 mod step;
 mod steps;
+mod sums;
 mod tenants;
 mod touched;
 mod trace;
@@ -43,6 +44,7 @@ mod verify;
 
 pub use copies::Copies;
 pub use step::{Job, Keys, Readable, ReconciliationId, Start, Step, TableStep};
+pub use sums::{RecordScan, Sums, Tally};
 pub use touched::Write;
 
 pub use self::presumed_key::ask_for_presumed_key;

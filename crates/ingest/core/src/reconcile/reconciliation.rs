@@ -10,7 +10,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use super::step::{Job, Readable};
+use super::step::{Jobs, Readable};
 use super::touched::{Notes, Touched};
 use super::verify::Verification;
 use crate::shared_status::PATIENCE;
@@ -36,7 +36,7 @@ pub enum Stage {
         unseen: Vec<u32>,
     },
     /// Commits that the snapshot holds are still to come, all of them before `end`.
-    Approaching { contents: Arc<dyn Contents>, end: End, arrival: oneshot::Sender<Vec<Job>> },
+    Approaching { contents: Arc<dyn Contents>, end: End, arrival: oneshot::Sender<Jobs> },
     /// Every further commit is newer than the snapshot.
     Reading,
 }

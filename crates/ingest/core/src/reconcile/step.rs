@@ -8,6 +8,7 @@ use bucketsync_source_api::{Contents, Position, RowScope, Table, Tuple, WhenAwai
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
+use super::{RecordScan, Sums, Tally};
 use crate::rows::layout::Layout;
 use crate::rows::prepare::Rows;
 use crate::stop::{Result, Stop};
@@ -23,6 +24,8 @@ pub struct Start {
     pub when_awaited: WhenAwaited,
 }
 
+pub type Jobs = (Vec<Job>, Vec<(TableId, RecordScan)>);
+
 /// What a reader sends, in this order. The reader ends if a sender in a step is dropped.
 pub enum Step {
     /// Whether the reader has, or is going to have, the snapshot's rows or keys in scratch files. It may come at any time.
@@ -30,11 +33,11 @@ pub enum Step {
     Scratch(bool, oneshot::Sender<()>),
     /// The reader is ready to take its snapshot. Answer once the stream waits.
     Connected(oneshot::Sender<()>),
-    /// The snapshot is taken. Answer once the row index holds every commit in it.
+    /// The snapshot is taken. Answer once the row index holds every commit in it, with a scan for each job that has [`Job::sums`].
     Snapshot {
         contents: Arc<dyn Contents>,
         end: Option<Position>,
-        arrival: oneshot::Sender<Vec<Job>>,
+        arrival: oneshot::Sender<Jobs>,
     },
     Estimated {
         rows: u64,
@@ -54,6 +57,8 @@ pub enum TableStep {
     Rows(Rows),
     /// How many more rows a worker has found to be as their records say.
     Unchanged(u64),
+    /// What the rows that a verification has summed add to its report.
+    Summed(Tally),
     /// Rows that were asked for by key.
     Fetched(Vec<Tuple>),
     /// Keys of which the snapshot has another number of rows than the record says, and that number.
@@ -82,6 +87,7 @@ pub struct Job {
     pub is_counted: bool,
     /// Whether unchanged rows have to be sent too.
     pub wants_every_row: bool,
+    pub sums: Option<Arc<Sums>>,
     /// Background, unless the stream waits for these rows or no tablet is served without them.
     pub class: Class,
     pub withdrawn: CancellationToken,

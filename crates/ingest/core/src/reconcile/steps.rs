@@ -7,14 +7,15 @@ use bucketsync_row_index::{Key, TableId};
 use bucketsync_source_api::{CommitId, Error, Position, RowScope};
 use itertools::Itertools;
 
-use super::Copies;
 use super::reconciliation::{End, Purpose, Reconciliation, ReconciliationTable, Stage};
 use super::schedule::{require, watch_transient_objects};
 use super::step::{Job, Readable, ReconciliationId, Step, TableStep};
 use super::touched::Notes;
 use super::verify::SnapshotRow;
+use super::{Copies, RecordScan, Sums};
 use crate::index::marks::Marks;
 use crate::index::record::RowRecord;
+use crate::rows::layout::Layout;
 use crate::rows::outputs::{Output, Outputs};
 use crate::rows::prepare::{PreparedRow, Rows};
 use crate::state::PublishGate;
@@ -97,6 +98,9 @@ impl Copies {
             }
             TableStep::Rows(rows) => self.compare_rows(writer, id, table, rows)?,
             TableStep::Unchanged(rows) => self.count_copied(writer, id, rows),
+            TableStep::Summed(tally) => {
+                self.reconciliation(id).verification().into_iter().for_each(|it| it.add(&tally))
+            }
             TableStep::Fetched(tuples) => self.accept_fetched(writer, id, table, tuples)?,
             TableStep::Recounts(counts) => {
                 let rest =
@@ -178,15 +182,38 @@ impl Copies {
             readable: it.readable.clone(),
             is_counted: it.is_counted,
             wants_every_row: !matches!(reconciliation.purpose, Purpose::Copy),
-            class: if is_awaited { Class::Commit } else { Class::Background },
+            sums: None,
+            class: if is_awaited { Class::Commit } else { Class::Copy },
             withdrawn: it.withdrawn.clone(),
         });
         let mut jobs = jobs.collect_vec();
         if is_refetch {
             self.begin_refetch(writer, &mut jobs);
         }
-        _ = arrival.send(jobs);
+        let scans = if is_verification { self.begin_sums(writer, id, &mut jobs)? } else { Vec::new() };
+        _ = arrival.send((jobs, scans));
         self.begin_verification(writer, id)
+    }
+
+    /// For the tables that would otherwise be spooled. The row index holds the snapshot, and the few commits that the stream has noted since.
+    fn begin_sums(
+        &mut self,
+        writer: &SourceWriter,
+        id: ReconciliationId,
+        jobs: &mut [Job],
+    ) -> Result<Vec<(TableId, RecordScan)>> {
+        let (index, memory_bytes, mut scans) = (writer.index(), self.records_bytes, Vec::new());
+        let Reconciliation { touched, uses_scratch, .. } = self.reconciliation(id);
+        for job in jobs.iter_mut().filter(|job| index.bytes_in(&job.table.hashed_records()) > memory_bytes) {
+            let suits = |layout: &Layout| layout.has_unique_key() && layout.order != RecordOrder::Migrating;
+            // An erasure has to wait for the files that a scan keeps open.
+            if *uses_scratch && job.readable.as_ref().is_some_and(|it| suits(&it.layout)) {
+                let (sums, scan) = Sums::begin(index, job.table, touched.keys(job.table)?.try_collect()?);
+                job.sums = Some(sums);
+                scans.push((job.table, scan));
+            }
+        }
+        Ok(scans)
     }
 
     /// The totals are of the checkpoint that has just been published, so the few rows that are newer there than in the

@@ -12,6 +12,7 @@ use bucketsync_source_api::TableName;
 use foldhash::HashSet;
 use tokio::time::Instant;
 
+use super::Tally;
 use super::touched::SET;
 use crate::api::request::Responder;
 use crate::index::marks::Marks;
@@ -146,6 +147,14 @@ impl Verification {
             self.add_record(&record);
         }
         Ok(())
+    }
+
+    pub(super) fn add(&mut self, tally: &Tally) {
+        let Pass { report, totals, .. } = &mut self.pass;
+        report.rows_checked = report.rows_checked.wrapping_add_signed(tally.rows);
+        for (definition, total) in totals {
+            tally.totals.get(definition).inspect(|it| total.merge(it));
+        }
     }
 
     fn add_record(&mut self, record: &RowRecord) {

@@ -215,7 +215,7 @@ impl Preparer {
     }
 }
 
-fn is_wide(tuple: &Tuple) -> bool {
+pub fn is_wide(tuple: &Tuple) -> bool {
     tuple.byte_len() > MAX_ROW_BYTES
 }
 

@@ -316,6 +316,11 @@ impl Writer {
         Ok(self.overlay.read_ahead(keys, self.applied())?)
     }
 
+    /// It lacks the entries that are in flight.
+    pub fn index(&self) -> &RowIndex {
+        self.overlay.index()
+    }
+
     pub fn scratch_space(&self) -> &ScratchSpace {
         self.overlay.scratch_space()
     }

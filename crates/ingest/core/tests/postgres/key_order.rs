@@ -166,7 +166,7 @@ async fn a_migration_goes_on_beside_writes_and_changes_of_leader() {
     let (client, mut next) = (rig.postgres.client().await.unwrap(), ROWS + 1);
     for _ in 0..4 {
         let left = unsorted(&rig);
-        while left > 0 && left - unsorted(&rig) < 3000.min(left) {
+        while unsorted(&rig) > left.saturating_sub(3000) {
             for _ in 0..10 {
                 let (n, list) = (random.random_range(1..=ROWS), random.random_range(0..7));
                 let rows = format!("n BETWEEN {n} AND {n} + 3");
@@ -187,6 +187,7 @@ async fn a_migration_goes_on_beside_writes_and_changes_of_leader() {
                 client.batch_execute(&change).await.unwrap();
                 next += 1;
             }
+            rig.catch_up().await;
         }
         rig.change_leader().await;
     }

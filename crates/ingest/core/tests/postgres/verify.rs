@@ -179,3 +179,87 @@ async fn a_verification_whose_caller_has_gone_is_dropped() {
     rig.unstall();
     assert_eq!(rig.verify(false).await.rows_checked, 21);
 }
+
+/// Its records take 2 MB. `lists` is small, and so is compared row by row.
+async fn large_table(config: &str) -> Rig {
+    let schema = "CREATE TABLE items (id uuid PRIMARY KEY, list text, body text); CREATE TABLE lists (id text PRIMARY KEY, owner text);
+        INSERT INTO items SELECT md5(n::text)::uuid, n % 7, n FROM generate_series(1, 50000) n;
+        INSERT INTO lists SELECT n, 'user' || n % 3 FROM generate_series(0, 6) n;
+        CREATE PUBLICATION powersync FOR TABLE items, lists";
+    let mut rig = Rig::start(schema, config).await;
+    rig.options.copy_memory.records_bytes = 1 << 19;
+    rig.change_leader().await;
+    rig.catch_up().await;
+    rig.disks.index.flush().unwrap();
+    rig
+}
+
+/// Gives the report, and how many times over the rows were compared.
+async fn verify_counting(rig: &Rig) -> (bucketsync_ingest::VerifyReport, f64) {
+    let copied = async || {
+        rig.catch_up().await;
+        rig.status_until("the copy to end", |it| it.copy.is_none()).await.counters.rows_copied as f64
+    };
+    let before = copied().await;
+    let report = rig.verify(false).await;
+    (report, (copied().await - before) / 50_000.0)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_table_is_verified_by_sums_and_only_the_ranges_that_differ_are_compared() {
+    let mut rig = large_table(BY_LIST).await;
+    let (sound, passes) = verify_counting(&rig).await;
+    assert_eq!((sound.rows_checked, sound.rows_differing, passes), (50_000, 0, 1.0));
+
+    // Postgres does not stream the changes of a table that its catalog calls unlogged.
+    let persistence =
+        |kind| format!("UPDATE pg_class SET relpersistence = '{kind}' WHERE relname = 'items';");
+    let unseen = "UPDATE items SET body = 'unseen' WHERE body = '1'; UPDATE items SET list = 'moved' WHERE body = '2';
+        DELETE FROM items WHERE body = '3'; INSERT INTO items VALUES ('00000000-0000-0000-0000-000000000000', 'a', 'first');";
+    rig.sql(&format!("BEGIN; {} {unseen} {} COMMIT;", persistence('u'), persistence('p')));
+    let (summed, passes) = verify_counting(&rig).await;
+    assert_eq!((summed.rows_checked, summed.rows_differing), (50_000, 4));
+    assert!(1.0 < passes && passes < 1.5, "{passes}");
+
+    rig.options.copy_memory.records_bytes = u64::MAX;
+    rig.change_leader().await;
+    rig.catch_up().await;
+    let compared = rig.verify(false).await;
+    assert_eq!(compared.totals, summed.totals);
+    assert!(compared.differences.iter().all(|it| summed.differences.contains(it)));
+    assert_ne!(compared.totals, sound.totals);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sums_are_exact_beside_writes() {
+    let rig = large_table(BY_LIST).await;
+    let client = rig.postgres.client().await.unwrap();
+    let writes = async {
+        for n in 1.. {
+            let change = format!(
+                "UPDATE items SET list = 'moved' WHERE id = md5('{n}')::uuid; DELETE FROM items WHERE id = md5((50001 - {n})::text)::uuid;
+                 INSERT INTO items VALUES (gen_random_uuid(), 'new', 'new')"
+            );
+            client.batch_execute(&change).await.unwrap();
+        }
+    };
+    let verify = async {
+        for _ in 0..5 {
+            let (report, passes) = verify_counting(&rig).await;
+            assert_eq!((report.rows_checked, report.rows_differing, passes), (50_000, 0, 1.0));
+            assert_eq!(report.totals.iter().map(|it| it.live_rows).sum::<u64>(), 50_000);
+        }
+    };
+    tokio::select! {
+        () = verify => {}
+        () = writes => {}
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_table_with_a_join_is_compared_row_by_row() {
+    let config = "{config: {edition: 3}, streams: {owned: {query: SELECT * FROM items WHERE list IN (SELECT id FROM lists WHERE owner = auth.user_id())}}}";
+    let (report, passes) = verify_counting(&large_table(config).await).await;
+    assert_eq!((report.rows_checked, report.rows_differing), (50_007, 0));
+    assert!(passes < 1.5, "{passes}");
+}

@@ -1,7 +1,7 @@
-//! The cold part of the data: one table that no writer changes, and no simulated tablet reads.
+//! The cold part of the data: one table that only bulk jobs change, and only [one tablet](super::reader) reads.
 //!
 //! Its text is made of enum labels, which Postgres stores in four bytes and prints whole. So a row of 320 bytes takes 84 of
-//! the source's disk. Its ids rise, which makes the primary key quick to build and means nothing to a node, since it hashes them.
+//! the source's disk. Its ids are random, so the order of its heap is not that of its keys.
 
 use std::ops::Range;
 
@@ -12,7 +12,10 @@ use rand::rngs::SmallRng;
 
 use crate::Database;
 use crate::fieldline::Content;
+use crate::scenario::CLOCK_TABLE;
 
+/// It has no tenant, and is above every range that a job changes.
+pub const CLOCK_ROW: &str = "ffffffff-ffff-ffff-ffff-ffffffffffff";
 const CONNECTIONS: u64 = 20;
 const PHRASES: usize = 4096;
 /// With a serial number, which keeps them distinct.
@@ -34,6 +37,16 @@ impl Archive {
         )
     }
 
+    /// The same for the row whose number is the time.
+    pub fn clock_definition() -> String {
+        format!(
+            "  {CLOCK_TABLE}:
+    parameters: SELECT request.jwt() ->> 'clock' AS clock WHERE request.jwt() ->> 'clock' IS NOT NULL
+    data:
+      - SELECT id, n AS us FROM archive AS {CLOCK_TABLE} WHERE tenant IS NULL AND id = bucket.clock\n"
+        )
+    }
+
     pub async fn load(&self, database: &Database) -> Result<()> {
         let mut random = SmallRng::seed_from_u64(database.layout().seed);
         let phrase = |number| {
@@ -46,6 +59,7 @@ impl Archive {
              CREATE TABLE archive (
                  id uuid NOT NULL, tenant uuid, n int8, site phrase, finding phrase, remedy phrase, remark phrase
              ) WITH (autovacuum_enabled = off);
+             INSERT INTO archive (id, n) VALUES ('{CLOCK_ROW}', 1);
              ALTER PUBLICATION powersync ADD TABLE archive"
         );
         client.batch_execute(&table).await?;
@@ -65,7 +79,7 @@ impl Archive {
         let phrase = |nth| format!("phrases[(hashint8extended(n, {nth}) & {})::int + 1]", PHRASES - 1);
         format!(
             "INSERT INTO archive
-             SELECT (lpad(to_hex(n), 8, '0') || substr(md5(n::text), 9))::uuid,
+             SELECT md5('row' || n)::uuid,
                     md5(floor({} * ((hashint8(n) & 2147483647) / 2147483648::float8) ^ 3)::int8::text)::uuid, n, {}
              FROM (SELECT generate_series({}, {}::int8 - 1)) numbers (n), (SELECT enum_range(NULL::phrase) OFFSET 0) labels (phrases)",
             self.rows / ROWS_PER_TENANT,
@@ -75,9 +89,9 @@ impl Archive {
         )
     }
 
-    /// Of the rows with these numbers.
-    pub fn update(numbers: Range<u64>) -> String {
-        let id = |number: u64| format!("'{number:08x}{:024}'", 0);
-        format!("UPDATE archive SET n = -n WHERE id >= {} AND id < {}", id(numbers.start), id(numbers.end))
+    /// A condition on about the rows that have these places in the order of the primary key.
+    pub fn in_key_order(&self, places: Range<u64>) -> String {
+        let id = |place: u64| format!("'{:016x}{:016}'", place.min(self.rows) * (u64::MAX / self.rows), 0);
+        format!("id >= {} AND id < {}", id(places.start), id(places.end))
     }
 }

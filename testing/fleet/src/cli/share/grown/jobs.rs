@@ -5,7 +5,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result};
 use bucketsync_testkit::Node;
 use serde_json::Value;
-use tokio::time::{sleep, timeout};
+use tokio::time::{interval, sleep, timeout};
 
 use super::super::super::{HEAD_START, history, step};
 use super::super::company::Company;
@@ -13,7 +13,8 @@ use super::super::costs::Costs;
 use super::super::stage::Stage;
 use super::super::{Share, finish};
 use super::archive::Archive;
-use super::machine::{Machines, disk_reads};
+use super::machine::{DiskWork, Machines};
+use super::reader::Reader;
 use super::{Grown, Part};
 use crate::bench::{Bench, Figure, Phase, Shard};
 use crate::{Device, Pace, Writer};
@@ -25,6 +26,7 @@ const BYSTANDERS: u64 = 100;
 /// The large commit has as many rows as the writes of this many seconds, and the replica misses those of this many.
 const COMMIT_SECONDS: u64 = 40;
 const ABSENCE_SECONDS: u64 = 120;
+const BATCH_INTERVAL: Duration = Duration::from_millis(100);
 const POLL: Duration = Duration::from_millis(100);
 
 pub struct Jobs<'a> {
@@ -48,6 +50,7 @@ impl<'a> Jobs<'a> {
                 Part::Ingest => self.ingest().await?,
                 Part::Replica => self.replica().await?,
                 Part::Wave => self.wave().await?,
+                Part::Batches => self.batches().await?,
                 Part::Commit => self.commit().await?,
                 Part::Verify => self.verify().await?,
                 Part::Deploy => self.deploy().await?,
@@ -99,8 +102,12 @@ impl<'a> Jobs<'a> {
         self.stage.launched.cluster.node(0)
     }
 
+    fn disk_work(&self) -> Option<DiskWork> {
+        self.voter().data_dir().ancestors().find_map(DiskWork::under)
+    }
+
     async fn first_copy(&mut self) -> Result<()> {
-        let started = SystemTime::now();
+        let (started, before) = (SystemTime::now(), self.disk_work());
         self.stage.restart_on(self.voter(), VOTER_CORES)?;
         step("first copy", self.bench.first_copy(started)).await?;
         let seconds = self.bench.report.sections.remove(&Phase::FirstCopy).map(|section| {
@@ -121,28 +128,36 @@ impl<'a> Jobs<'a> {
         );
         self.note("first_copy.kept_mb", (kept >> 20) as f64);
         self.note("first_copy.written_over_kept", written as f64 / kept as f64);
+        if let Some((after, before)) = self.disk_work().zip(before) {
+            self.note("first_copy.moved_over_kept", (after.bytes - before.bytes) as f64 / kept as f64);
+        }
         self.note("first_copy.peak_mb", (peak >> 20) as f64);
         Ok(())
     }
 
     /// Does the job under writes. Notes the longest that any reached a tablet in, and judges the tablets' rows.
-    async fn beside_writes<T>(
-        &mut self,
-        name: &str,
-        rate: u64,
-        job: impl Future<Output = Result<T>>,
-    ) -> Result<T> {
+    async fn beside_writes<T>(&mut self, name: &str, job: impl Future<Output = Result<T>>) -> Result<T> {
         let layout = &self.company.layout;
         let fleet =
             self.bench.attend(Shard::first_of(layout.tablets / BYSTANDERS).devices(layout, 1.0)).await?;
         let writer =
-            Writer::start(&self.bench.database, Pace::steady(rate as f64), Writer::CONNECTIONS).await?;
-        let outcome = step(name, job).await?;
+            Writer::start(&self.bench.database, Pace::steady(self.options.rate as f64), Writer::CONNECTIONS)
+                .await?;
+        let reader = Reader::new(&self.bench.service, &self.bench.database).await?;
+        let (began, before) = (Instant::now(), self.disk_work());
+        let (outcome, wait) = step(name, reader.beside(job, self.bench.patience)).await?;
+        let (seconds, work) = (began.elapsed().as_secs_f64(), self.disk_work().zip(before));
         fleet.wait_for_change(self.bench.patience).await?;
         let written = writer.stop().await?;
         fleet.wait_for_fence(written.fence, self.bench.patience).await?;
         let waits = fleet.tally().from_commit_once_synced;
         self.note(&format!("{name}.longest_wait_s"), waits.quantile(1.0).unwrap_or_default().as_secs_f64());
+        self.note(&format!("{name}.readers_wait_s"), wait);
+        self.note(&format!("{name}.readers_rows_checked"), reader.judge().await? as f64);
+        if let Some((after, before)) = work {
+            self.note(&format!("{name}.disk_reads_per_s"), (after.reads - before.reads) as f64 / seconds);
+            self.note(&format!("{name}.disk_mb_per_s"), (after.bytes - before.bytes) as f64 / 1e6 / seconds);
+        }
         // Postgres may not have taken them at the rate asked for.
         self.note(&format!("{name}.changes_per_s"), written.changes as f64 / written.seconds());
         self.bench.settle(Phase::Sync, &fleet).await?;
@@ -167,22 +182,17 @@ impl<'a> Jobs<'a> {
     }
 
     async fn steady(&mut self, name: &str) -> Result<()> {
-        let (time, directory) = (self.options.seconds / 3, self.voter().data_dir());
-        let count_reads = async {
-            let before = disk_reads(&directory);
+        let time = self.options.seconds / 3;
+        let wait = async {
             sleep(time).await;
-            Ok(disk_reads(&directory).zip(before).map(|(after, before)| after - before))
+            Ok(())
         };
-        if let Some(reads) = self.beside_writes(name, self.options.rate, count_reads).await? {
-            self.note(&format!("{name}.disk_reads_per_s"), reads as f64 / time.as_secs_f64());
-        }
-        Ok(())
+        self.beside_writes(name, wait).await
     }
 
     async fn replica(&mut self) -> Result<()> {
         let stage = self.stage;
-        let [served, filled] =
-            self.beside_writes("new_replica", self.options.rate, self.start_replica()).await?;
+        let [served, filled] = self.beside_writes("new_replica", self.start_replica()).await?;
         self.note("new_replica.served_s", served);
         self.note("new_replica.filled_s", filled);
         stage.replica().kill();
@@ -243,20 +253,44 @@ impl<'a> Jobs<'a> {
         self.restart(VOTER_CORES).await.map(drop)
     }
 
+    /// As an ORM's `in_batches` does it. Each has rows of its own, above those of the large update.
+    async fn batches(&mut self) -> Result<()> {
+        let (archive, client) = (self.archive, self.bench.database.connect().await?);
+        let (size, count) =
+            (self.options.rate * 2 / 25, (self.options.seconds / 3).div_duration_f64(BATCH_INTERVAL) as u64);
+        let jobs = [("backfill", "UPDATE archive SET n = n + 1"), ("purge", "DELETE FROM archive")];
+        for ((name, statement), third) in jobs.into_iter().zip(1..) {
+            let job = async {
+                let (began, mut ticks, mut rows) = (Instant::now(), interval(BATCH_INTERVAL), 0);
+                for first in (0..count).map(|nth| archive.rows * third / 3 + nth * size) {
+                    ticks.tick().await;
+                    let sql = format!("{statement} WHERE {}", archive.in_key_order(first..first + size));
+                    rows += client.execute(&sql, &[]).await?;
+                }
+                Ok(rows as f64 / began.elapsed().as_secs_f64())
+            };
+            let pace = self.beside_writes(name, job).await?;
+            self.note(&format!("{name}.rows_per_s"), pace);
+        }
+        Ok(())
+    }
+
     async fn commit(&mut self) -> Result<()> {
         self.restart(COMMIT_CORES).await?;
-        let (rate, first) = (self.options.rate, self.archive.rows);
-        let (rows, client) = ((rate * COMMIT_SECONDS).min(first), self.bench.database.connect().await?);
+        let (first, client) = (self.archive.rows, self.bench.database.connect().await?);
+        let rows = (self.options.rate * COMMIT_SECONDS).min(first);
+        let update = |rows: &str| format!("UPDATE archive SET n = n + 1 WHERE {rows}");
         for (name, sql) in [
+            ("large_update", update(&self.archive.in_key_order(0..rows))),
+            ("random_update", update(&format!("n < {rows} AND tenant IS NOT NULL"))),
             ("large_insert", self.archive.insert(first..first + rows)),
-            ("large_update", Archive::update(0..rows)),
         ] {
             let commit = async {
                 client.batch_execute(&sql).await?;
                 sleep(HEAD_START).await;
                 Ok(())
             };
-            self.beside_writes(name, rate / 25, commit).await?;
+            self.beside_writes(name, commit).await?;
         }
         self.restart(VOTER_CORES).await.map(drop)
     }
@@ -286,7 +320,7 @@ impl<'a> Jobs<'a> {
 
     async fn verify(&mut self) -> Result<()> {
         let verify = self.watch(Part::Verify, self.stage.launched.admin(self.voter(), &["verify"]));
-        let pace = self.beside_writes("verify", self.options.rate, verify).await?;
+        let pace = self.beside_writes("verify", verify).await?;
         self.note_pace("verify", pace);
         // Nothing else stops it.
         if pace.1 { Ok(()) } else { self.restart(VOTER_CORES).await.map(drop) }
@@ -297,7 +331,7 @@ impl<'a> Jobs<'a> {
         std::fs::write(&file, self.rules.clone() + &Archive::definition("numbers", "id, n"))?;
         let words = ["deploy", "--yes", &file.path().to_string_lossy()];
         let deploy = self.watch(Part::Deploy, launched.admin(voter, &words));
-        let pace = self.beside_writes("deploy", self.options.rate, deploy).await?;
+        let pace = self.beside_writes("deploy", deploy).await?;
         self.note_pace("deploy", pace);
         Ok(())
     }

@@ -109,10 +109,25 @@ fn make_cgroup() -> Result<PathBuf> {
     Ok(cgroup)
 }
 
-/// How many reads the disk under `path` has done, for anybody. `None` if that is no block device.
-pub fn disk_reads(path: &Path) -> Option<u64> {
-    let device = fs::metadata(path).ok()?.dev();
-    let stat =
-        format!("/sys/dev/block/{}:{}/stat", nix::sys::stat::major(device), nix::sys::stat::minor(device));
-    fs::read_to_string(stat).ok()?.split_whitespace().next()?.parse().ok()
+/// What a disk has done so far, for anybody.
+#[derive(Clone, Copy)]
+pub struct DiskWork {
+    pub reads: u64,
+    /// Read and written.
+    pub bytes: u64,
+}
+
+impl DiskWork {
+    /// `None` if no block device is under `path`.
+    pub fn under(path: &Path) -> Option<Self> {
+        let device = fs::metadata(path).ok()?.dev();
+        let stat = format!(
+            "/sys/dev/block/{}:{}/stat",
+            nix::sys::stat::major(device),
+            nix::sys::stat::minor(device)
+        );
+        let stat = fs::read_to_string(stat).ok()?;
+        let field = |nth| stat.split_whitespace().nth(nth)?.parse::<u64>().ok();
+        Some(Self { reads: field(0)?, bytes: 512 * (field(2)? + field(6)?) })
+    }
 }

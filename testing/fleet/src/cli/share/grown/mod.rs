@@ -3,6 +3,7 @@
 mod archive;
 mod jobs;
 mod machine;
+mod reader;
 
 use std::fs;
 use std::path::PathBuf;
@@ -36,7 +37,9 @@ enum Part {
     Replica,
     /// One node's share of the wave, on that replica
     Wave,
-    /// A commit of a million rows, on four cores
+    /// A backfill and a purge in key order, 2,000 rows to a commit
+    Batches,
+    /// Commits of a million rows, on four cores
     Commit,
     Verify,
     /// A new definition over the archive
@@ -54,7 +57,7 @@ pub struct Grown {
     #[arg(long, value_name = "PATH")]
     bucketsync: Option<PathBuf>,
     /// What to measure after the first copy, in this order
-    #[arg(long, value_delimiter = ',', default_value = "ingest,replica,commit,verify,repair,deploy")]
+    #[arg(long, value_delimiter = ',', default_value = "ingest,replica,batches,commit,verify,repair,deploy")]
     only: Vec<Part>,
     /// Each node's memory, with its page cache [default: 24 bytes a row, or 256]
     #[arg(long)]
@@ -62,10 +65,10 @@ pub struct Grown {
     /// Give each node a disk of 3,000 IOPS and 125 MiB/s, and have the kernel hold it to its memory. It needs root
     #[arg(long)]
     capped: bool,
-    /// Changes a second. The large commit and the replica's absence grow with it
+    /// Changes a second. The bulk jobs and the replica's absence grow with it
     #[arg(long, default_value_t = 25_000, value_parser = clap::value_parser!(u64).range(25..))]
     rate: u64,
-    /// The longest that `verify` is watched, and the deploy or the repair if it comes last. Steady writes last a third of it
+    /// The longest that `verify` is watched, and the deploy or the repair if it comes last. Steady writes, the backfill and the purge each last a third of it
     #[arg(long, value_parser = seconds, default_value = "60")]
     seconds: Duration,
     #[arg(long, default_value_t = 1)]
@@ -90,7 +93,9 @@ impl Grown {
         let (stage, mut bench) = Stage::prepare(&share, &company).await?;
         step(format!("loading {} cold rows", archive.rows), archive.load(&bench.database)).await?;
         let cluster = &stage.launched.cluster;
-        let rules = company.layout.rules(Rules::Buckets).to_owned() + &Archive::definition("archive", "*");
+        let rules = company.layout.rules(Rules::Buckets).to_owned()
+            + &Archive::definition("archive", "*")
+            + &Archive::clock_definition();
         fs::write(cluster.sync_config_path(), &rules)?;
         let mut config: Value = serde_json::from_slice(&fs::read(cluster.config_path())?)?;
         config["tuning"]["memory_mb"] = memory_mb.into();
