@@ -32,7 +32,7 @@ pub struct Tree {
     root: Vec<u8>,
 }
 
-/// The pages of one group's trees. Those on the way of a change stay here, at least until the caller stores them.
+/// The pages of one group's trees. Those on the way of a change stay here until the caller stores them.
 #[derive(Clone, Debug)]
 pub struct Pages {
     group: Key,
@@ -48,8 +48,6 @@ struct Page {
     /// None if the page is gone.
     bytes: Vec<u8>,
     has_changed: bool,
-    /// Whether a change has passed through it since the pages were last stored.
-    is_used: bool,
 }
 
 impl Pages {
@@ -61,17 +59,6 @@ impl Pages {
         let changed =
             self.open.iter().filter(|(_, it)| it.has_changed).sorted_unstable_by_key(|(number, _)| **number);
         changed.map(|(number, it)| (self.group.page(*number), &*it.bytes))
-    }
-
-    /// Call it once the changed pages are stored. Keeps those that the next change is likely to need too, and returns their memory.
-    pub fn keep_used(&mut self) -> usize {
-        self.changed_bytes = 0;
-        self.open.retain(|_, page| {
-            page.has_changed = false;
-            std::mem::take(&mut page.is_used) && !page.bytes.is_empty()
-        });
-        self.open.shrink_to(2 * self.open.len());
-        self.open.values().map(|it| it.bytes.capacity() + 2 * size_of::<Page>()).sum()
     }
 
     fn get(&self, number: u64, read: Read) -> Result<Cow<'_, [u8]>> {
@@ -95,7 +82,7 @@ impl Pages {
         if has_changed && !std::mem::replace(&mut page.has_changed, true) {
             self.changed_bytes += bytes.len().max(PAGE_BYTES);
         }
-        (page.bytes, page.is_used) = (bytes, true);
+        page.bytes = bytes;
     }
 
     /// Stores a page that has grown, in two halves if it is full. Returns the parent's item for the second half.

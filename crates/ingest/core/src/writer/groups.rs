@@ -151,7 +151,7 @@ impl SourceWriter<'_> {
     pub fn unsound_groups(&self, rules: &Rules, row: Key, marks: &Marks) -> Result<Vec<DefinitionId>> {
         let (read, mut unsound) = (&|key: Key| self.overlay.get(key.into()), Vec::new());
         for member in &marks.memberships {
-            let mut group = self.groups.load(member.group, read)?.ok_or(NO_GROUP)?;
+            let mut group = self.groups.get(member.group, read)?.ok_or(NO_GROUP)?.into_owned();
             if !rules.target(group.definition).is_some_and(|it| it.is_active) {
                 continue;
             }
