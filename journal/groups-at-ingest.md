@@ -60,6 +60,35 @@ the CPU, and a first copy 4 to 7 times as long as one of every row, or about 10 
 The profile is flat: no symbol has over a twentieth of the ordered stage, which does all of the placing on one thread. A joined row was measured at two to five times a plain one, and pays the same
 toll. The next step is to encode a row's drafts and marks on the workers, and to bulk-load a copy's trees from a sort.
 
+## On a release build
+
+These are three runs of `benches/groups.rs 500000 1000`, at a load of 100 on 32 cores, so only CPU times count. The two builds ran side by side.
+
+| CPU | First copy, s | An insert, µs | A row of a large delete, µs |
+| --- | --- | --- | --- |
+| Every row, plain (one run, under `perf`) | 3.2 | 10.6 | 5.6 |
+| The same rows by a plain column | 0.83 to 0.95 | 6.2 to 6.8 | 3.6 to 5.4 |
+| The last 50 | 6.7 to 8.2 | 31 to 41 | 14 to 17 |
+| The last 50, with groups cached | 7.9 to 8.4 | 35 to 47 | 15 to 17 |
+| Totals | 7.5 to 8.0 | 21 to 30 | 7.6 to 9.4 |
+| Totals, with groups cached | 6.6 to 7.1 | 26 to 29 | 6.2 to 10 |
+
+**Optimising does not close the gap.** Against the plain column, an insert takes 4 to 6 times the CPU and a first copy 8 times. That column drops nine rows in ten on the workers, and a group has to store
+them all. Against every row, the ratios are 3 and 2.5.
+
+A flat profile put a quarter of the ordered stage in reads of the row index, and the guess was that each entry read its groups again. The commit "Keep busy groups decoded between entries" cached them with
+their last pages. It saved a tenth of a first copy of totals and nothing else, so the next commit removed it. Call graphs of that build showed why. Of the ordered stage, which is 58% of the node's CPU for the last 50:
+
+| Part | Share |
+| --- | --- |
+| Settling, which is mostly showing or hiding one member at a time | 34% |
+| Inserts into the trees | 15% |
+| Sealing entries, half of it writing groups | 13% |
+| Point reads, within the above and for each row's record | 25% |
+
+The call graphs put most reads in the records and drafts of rows that change sides, and in pages that the last entry had not used. No part is large enough to reach twice by itself. What stands in the way is that all
+of it runs a row at a time on one thread. A copy would have to sort its members and bulk-load the trees, and settling would have to read a group's turns together.
+
 ## What is refused, and why
 
 - **A grant that cuts through a group.** One group serves all its readers, so each key of the bucket must be decided by the group, or have one value for a request. The sides of an OR must pick the same rows.
