@@ -33,7 +33,8 @@ async fn the_names_that_an_earlier_release_left_are_sealed() {
     let schema =
         "CREATE TABLE bans (author text PRIMARY KEY); CREATE TABLE reports (id int PRIMARY KEY, author text);
         INSERT INTO reports VALUES (1, 'bob@'), (2, 'bob@')";
-    let config = "config: {edition: 3}\nstreams:\n  s:\n    auto_subscribe: true
+    // Earlier releases kept no denial at ingest.
+    let config = "config: {edition: 3}\nstreams:\n  s:\n    auto_subscribe: true\n    join_at_ingest: false
     query: SELECT id FROM reports WHERE NOT EXISTS (SELECT 1 FROM bans WHERE bans.author = reports.author)";
     let mut rig = start_unsealed(schema, config).await;
     assert!(names(&rig).first().unwrap().contains("bob@"));
