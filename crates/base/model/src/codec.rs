@@ -80,15 +80,35 @@ impl<'a> Reader<'a> {
     // Always, or the reader lives in memory rather than in registers for the whole of a decoding loop.
     #[inline(always)]
     pub fn varint(&mut self) -> Result<u64, Malformed> {
+        if let Some((&byte @ ..0x80, rest)) = self.0.split_first() {
+            self.0 = rest;
+            return Ok(byte.into());
+        }
+        // A loop would end unpredictably, so up to eight bytes are joined as one word.
+        if let Some(word) = self.0.first_chunk().map(|word| u64::from_le_bytes(*word))
+            && let ends @ 1.. = !word & 0x8080_8080_8080_8080
+        {
+            self.0 = &self.0[ends.trailing_zeros() as usize / 8 + 1..];
+            let sevens = word & (ends ^ (ends - 1));
+            let pairs = sevens & 0x007f_007f_007f_007f | (sevens & 0x7f00_7f00_7f00_7f00) >> 1;
+            let fours = pairs & 0x0000_3fff_0000_3fff | (pairs & 0x3fff_0000_3fff_0000) >> 2;
+            return Ok(fours & 0x0fff_ffff | (fours & 0x0fff_ffff_0000_0000) >> 4);
+        }
+        let (value, rest) = Self::long_varint(self.0)?;
+        self.0 = rest;
+        Ok(value)
+    }
+
+    /// For one of over eight bytes, or near the end.
+    fn long_varint(bytes: &[u8]) -> Result<(u64, &[u8]), Malformed> {
         let mut value = 0;
-        for (at, &byte) in self.0.iter().take(MAX_VARINT_LEN).enumerate() {
+        for (at, &byte) in bytes.iter().take(MAX_VARINT_LEN).enumerate() {
             value |= u64::from(byte & 0x7f) << (7 * at);
             if byte < 0x80 {
-                self.0 = &self.0[at + 1..];
-                return Ok(value);
+                return Ok((value, &bytes[at + 1..]));
             }
         }
-        Err(Malformed(if self.0.len() < MAX_VARINT_LEN { "it ends early" } else { "a varint is too long" }))
+        Err(Malformed(if bytes.len() < MAX_VARINT_LEN { "it ends early" } else { "a varint is too long" }))
     }
 
     #[inline(always)]
@@ -96,23 +116,23 @@ impl<'a> Reader<'a> {
         self.varint()?.try_into().map_err(|_| Malformed("a number is too large"))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn bytes(&mut self) -> Result<&'a [u8], Malformed> {
         let len = self.varint32()?;
         self.take(len as usize)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn str(&mut self) -> Result<&'a str, Malformed> {
         as_text(self.bytes()?).ok_or(Malformed("text is not UTF-8"))
     }
 }
 
-/// Checks that the bytes are UTF-8. The libraries go byte by byte through a short text, such as a row's type, id and subkey.
+/// Checks that the bytes are UTF-8. The libraries go byte by byte through a short text, and copy the end of a long one.
 #[inline(always)]
 #[allow(unsafe_code, reason = "stable Rust has no safe way from ASCII to text")]
 fn as_text(bytes: &[u8]) -> Option<&str> {
-    if let (Some(last), ..64) = (bytes.last_chunk(), bytes.len()) {
+    if let (Some(last), ..1024) = (bytes.last_chunk(), bytes.len()) {
         let any = bytes
             .as_chunks()
             .0

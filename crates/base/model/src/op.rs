@@ -37,6 +37,7 @@ impl<'a> Row<'a> {
         }
     }
 
+    #[inline]
     pub fn decode(bytes: &'a [u8]) -> Result<Self, Malformed> {
         let mut reader = Reader(bytes);
         Ok(Self {

@@ -74,6 +74,12 @@ pub fn push_keys<'a, E>(
 
 /// Reads a JSON array of what [`push_value`] writes.
 pub fn read_tuple(text: &str) -> Result<Vec<Value<'_>>, Failure> {
+    // Most lookups grant one id, whose text needs no parser.
+    if let Some(only) = text.strip_prefix("[\"").and_then(|rest| rest.strip_suffix("\"]"))
+        && !has_special(only)
+    {
+        return Ok(vec![Value::Text(only.into())]);
+    }
     let mut values = Vec::new();
     json::children(text, |_, child| {
         values.push(match child.strip_prefix(r#"{"hex":""#).and_then(|rest| rest.strip_suffix(r#""}"#)) {
@@ -103,12 +109,20 @@ fn push_real(out: &mut String, real: f64) {
     }
 }
 
+/// Whether JSON escapes it.
+fn is_special(byte: u8) -> bool {
+    (byte < 0x20) | (byte == b'"') | (byte == b'\\')
+}
+
+/// With no early exit this check is vectorised, and most text passes it.
+fn has_special(text: &str) -> bool {
+    text.bytes().fold(false, |found, byte| found | is_special(byte))
+}
+
 /// Escapes as serde_json does, but onto a `String`, so that the row need not be checked as UTF-8 again.
 pub fn push_string(out: &mut String, mut text: &str) {
-    let is_special = |byte: u8| (byte < 0x20) | (byte == b'"') | (byte == b'\\');
     out.push('"');
-    // With no early exit this check is vectorised, and most text passes it.
-    if text.bytes().fold(false, |found, byte| found | is_special(byte)) {
+    if has_special(text) {
         while let Some(at) = text.bytes().position(is_special) {
             out.push_str(&text[..at]);
             match text.as_bytes()[at] {

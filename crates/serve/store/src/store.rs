@@ -227,7 +227,11 @@ impl Store {
 
     /// Does the reads that following these buckets would do, in far less time than one by one. The store learns from it
     /// which buckets are read together.
-    pub fn prefetch<'a>(&self, buckets: impl Iterator<Item = &'a BucketKey>) -> Result<Prefetched> {
+    pub fn prefetch<'a>(
+        &self,
+        buckets: impl Iterator<Item = &'a BucketKey>,
+        into: &Prefetched,
+    ) -> Result<()> {
         let (version, buckets) = (self.tree.version(), buckets.collect::<Vec<_>>());
         let affinities: Vec<_> = buckets.iter().map(|bucket| version.seed.affinity(bucket.name())).collect();
         let keys = self.note(version.placement.keys(&affinities))?;
@@ -237,9 +241,9 @@ impl Store {
             is_scattered = reading.is_scattered && version.schedule.is_scattered;
             self.tree.readings.lock().add_session(&reading);
         }
-        let unfollowed =
-            buckets.into_iter().zip(keys).filter(|(bucket, _)| !self.tree.followers.prefetch(bucket.hash));
-        self.note(Prefetched::of(version, &unfollowed.collect::<Vec<_>>(), is_scattered))
+        let is_wanted = |bucket: &BucketKey| !self.tree.followers.prefetch(bucket.hash);
+        let buckets = buckets.into_iter().zip(keys).map(|(bucket, key)| (bucket, key, is_wanted(bucket)));
+        self.note(into.add(&version, &buckets.collect::<Vec<_>>(), is_scattered))
     }
 
     pub fn unfollow(&self, followed: Followed) {
@@ -483,17 +487,22 @@ impl Store {
     }
 
     /// Stops the store if the error leaves its contents in doubt, and makes room if it is for want of that.
+    #[inline(always)]
     pub(crate) fn note<T>(&self, result: Result<T>) -> Result<T> {
-        if result.as_ref().is_err_and(Error::is_for_want_of_room) {
+        result.inspect_err(|error| self.note_error(error))
+    }
+
+    #[cold]
+    fn note_error(&self, error: &Error) {
+        if error.is_for_want_of_room() {
             self.tend_reserve();
         }
-        if let Some(failure) = result.as_ref().err().and_then(Error::failure) {
+        if let Some(failure) = error.failure() {
             self.failure.lock().get_or_insert_with(|| {
                 tracing::error!(%failure, "the bucket store has stopped");
                 failure
             });
         }
-        result
     }
 
     pub(crate) fn tend_reserve(&self) {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::Dictionary;
 use crate::disk::files::{DataFile, Files, Urgency};
-use crate::disk::find::{OpenBlocks, Probe};
+use crate::disk::find::{OpenBlocks, Place, Probe};
 use crate::disk::head_index::Indexed;
 use crate::disk::page::Weight;
 use crate::disk::record::BucketRecord;
@@ -153,12 +153,11 @@ impl Version {
 
     /// A bucket's records, oldest first.
     pub fn records(&self, bucket: &str) -> Result<Vec<BucketRecord>> {
-        let mut records = Vec::new();
+        let (mut blocks, mut places) = (OpenBlocks::default(), Vec::new());
         if let Some(name) = self.prefixes.pack(bucket) {
-            let probe = self.probe(self.key_of(bucket)?, &name);
-            self.find(&probe, &[], &mut OpenBlocks::default(), &mut records)?;
+            self.find(&self.probe(self.key_of(bucket)?, &name), &[], &mut blocks, &mut places)?;
         }
-        Ok(records)
+        blocks.records(&places)
     }
 
     /// `name` is packed.
@@ -173,27 +172,37 @@ impl Version {
         self.lanes[probe.key.lane()].segments_of(probe.key)
     }
 
-    /// Appends a bucket's records, oldest first. The `upcoming` probes, in order, may share its reads.
+    /// Appends the places of a bucket's records, oldest first, and returns their heads as of the [sealed](Version::sealed)
+    /// checkpoint. The `upcoming` probes, in order, may share its reads.
     pub fn find(
         &self,
         probe: &Probe,
         upcoming: &[Probe],
         blocks: &mut OpenBlocks,
-        records: &mut Vec<BucketRecord>,
-    ) -> Result<()> {
-        let (first, name) = (records.len(), self.has_stand_ins.then(|| stand_in(probe.name)));
-        let erased = name.as_ref().map(|name| self.probe(probe.key, name));
+        places: &mut Vec<Place>,
+    ) -> Result<Heads> {
+        let (first, name) = (places.len(), self.has_stand_ins.then(|| stand_in(probe.name)));
+        let (erased, mut later) = (name.as_ref().map(|name| self.probe(probe.key, name)), Heads::default());
         for (depth, segment) in self.segments_of(probe) {
-            records.extend(match (segment.find(probe, upcoming, blocks.at(depth))?, &erased) {
-                (None, Some(erased)) => segment.find(erased, &[], blocks.at(depth))?,
-                (found, _) => found,
-            });
-            if records[first..].last().is_some_and(|record| record.header.is_whole) {
+            let found = if probe.is_ruled_out(depth) {
+                None
+            } else {
+                segment.find(probe, upcoming, depth, blocks)?
+            };
+            let found = match (found, &erased) {
+                (None, Some(erased)) => segment.find(erased, &[], depth, blocks)?,
+                _ => found,
+            };
+            let Some(place) = found else { continue };
+            let (heads, is_whole) = blocks.heads(place)?;
+            places.push(place);
+            later = heads.then(&later, self.sealed());
+            if is_whole {
                 break;
             }
         }
-        records[first..].reverse();
-        Ok(())
+        places[first..].reverse();
+        Ok(later)
     }
 
     /// The head of all of a bucket's records, if that takes no read and they hold no unpublished op.
@@ -215,11 +224,17 @@ impl Version {
         Some(later)
     }
 
-    /// Pulls what the probes need of the filters into the processor's cache. In a plain loop the misses overlap.
-    pub fn warm_filters(&self, probes: &[Probe]) {
-        let matches =
-            |probe: &Probe| self.segments_of(probe).filter(|(_, segment)| segment.may_hold(probe)).count();
-        std::hint::black_box(probes.iter().map(matches).sum::<usize>());
+    /// Asks every run's filter about these probes, which are in order. In a plain loop the cache misses overlap.
+    pub fn sift(&self, probes: &mut [Probe]) {
+        for probes in probes.chunk_by_mut(|a, b| a.key.lane() == b.key.lane()) {
+            for (depth, run) in self.lanes[probes[0].key.lane()].runs.iter().rev().enumerate() {
+                for probe in &mut *probes {
+                    if let Some(slice) = run.slice_of(probe.key) {
+                        probe.sift(depth, &run.slices()[slice].segment);
+                    }
+                }
+            }
+        }
     }
 
     /// Whether a record that a scan has found is of a bucket that has been neither moved nor dropped.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bucketsync_model::{BatchBuilder, Catalog, Change, Era, Event, OpId, Row};
-use bucketsync_store::{BucketKey, Follower, Options, Store};
+use bucketsync_store::{BucketKey, Follower, Options, Prefetched, Store};
 use tempfile::TempDir;
 
 const DEPOTS: u32 = 60;
@@ -68,7 +68,9 @@ impl Node {
     }
 
     fn open_session(&self, buckets: impl Iterator<Item = String>) {
-        self.store.prefetch(buckets.map(BucketKey::new).collect::<Vec<_>>().iter()).unwrap();
+        self.store
+            .prefetch(buckets.map(BucketKey::new).collect::<Vec<_>>().iter(), &Prefetched::default())
+            .unwrap();
     }
 
     fn settle(&self) {
@@ -93,7 +95,12 @@ impl Node {
         self.restart();
         (0..USERS).step_by(7).fold((0, 0), |(reads, bytes), user| {
             let store = Store::open(&self.home, options()).unwrap();
-            store.prefetch(buckets_of(user).map(BucketKey::new).collect::<Vec<_>>().iter()).unwrap();
+            store
+                .prefetch(
+                    buckets_of(user).map(BucketKey::new).collect::<Vec<_>>().iter(),
+                    &Prefetched::default(),
+                )
+                .unwrap();
             (store.stats().reads.max(reads), store.stats().bytes_read.max(bytes))
         })
     }
@@ -208,7 +215,8 @@ fn where_readers_do_not_cluster_a_head_takes_no_read() {
     let (follower, mut reads_for_heads) = (Follower::new(), Vec::new());
     for user in 0..20 {
         let keys: Vec<_> = friends_of(user).chain([vans]).map(van).map(BucketKey::new).collect();
-        let (before, prefetched) = (store.stats().reads, store.prefetch(keys.iter()).unwrap());
+        let (before, prefetched) = (store.stats().reads, Prefetched::default());
+        store.prefetch(keys.iter(), &prefetched).unwrap();
         let followed: Vec<_> =
             keys.iter().map(|key| store.follow(key.clone(), &follower, &prefetched).unwrap()).collect();
         reads_for_heads.push(store.stats().reads - before);

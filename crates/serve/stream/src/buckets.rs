@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use bucketsync_model::WireId;
 use bucketsync_rules::{Limits, REFERENCE_BYTES, Reference};
 use bucketsync_store::{
-    BucketKey, ChangeBit, ChangedBuckets, CheckpointGuard, Follower, Head, Prefetched, TabletPosition, View,
-    Withheld, prefetch,
+    BucketKey, ChangeBit, ChangedBuckets, CheckpointGuard, Follower, Head, TabletPosition, View, Withheld,
+    prefetch,
 };
 use bucketsync_wire::{BucketEntry, BucketPosition, DEFAULT_PRIORITY, LiveRows, Reason};
 
@@ -58,8 +58,8 @@ impl Bucket {
     pub fn describe(&self, recipe: &mut Recipe) {
         let Head { last_op, checksum, live_rows, digest, .. } = self.watched.head;
         let sums = u64::from(checksum.0) << 32 | u64::from(live_rows);
-        recipe.add(&[self.watched.id() as u64, last_op.0, sums, digest.0]);
-        recipe.add(&self.position.words());
+        let [id, holds, first_aim] = self.position.words();
+        recipe.add(&[self.watched.id() as u64, last_op.0, sums, digest.0, id, holds, first_aim]);
     }
 
     /// Whether the tablet has all of it, and has nothing to hear of it.
@@ -97,8 +97,6 @@ pub(crate) struct Buckets {
     reasons: Vec<Box<[Reason]>>,
     /// The request's positions, until the first checkpoint makes the tablet drop the rest.
     claims: foldhash::HashMap<String, WireId>,
-    /// What following new buckets has read, until the end of the session's next step.
-    pub prefetched: Prefetched,
     /// For the names and references of the granted buckets.
     granted_bytes: usize,
     wants_live_rows: bool,
@@ -117,7 +115,6 @@ impl Buckets {
             unsettled: Vec::new(),
             reasons: Vec::new(),
             claims,
-            prefetched: Prefetched::default(),
             granted_bytes: 0,
             wants_live_rows,
             has_outlines: false,
@@ -238,8 +235,7 @@ impl Buckets {
         while !new.is_empty() {
             let last = new.drain(new.len().saturating_sub(PREFETCHED_BUCKETS)..);
             let keys = last.as_slice().iter().map(|(key, _)| key);
-            self.prefetched = following.hub.store().prefetch(keys.clone())?;
-            let mut known = following.watch_known(keys, view, &self.prefetched).into_iter();
+            let mut known = following.watch_many(keys, view)?.into_iter();
             let added = last.zip(&mut known).try_for_each(|((key, terms), watched)| {
                 self.new_bucket(key, terms, watched, following, view).map(|bucket| self.all.push(bucket))
             });
@@ -322,7 +318,7 @@ impl Buckets {
     ) -> Result<Bucket, Error> {
         let claim = self.claims.get(key.name()).copied();
         let position = claim.map_or(TabletPosition::EMPTY, TabletPosition::claimed);
-        let watched = watched.map_or_else(|| following.watch_prefetched(key, view, &self.prefetched), Ok)?;
+        let watched = watched.map_or_else(|| following.watch(key, view), Ok)?;
         Ok(Bucket { watched, position, priority, meter, reasons, paths, is_listed: false, is_changed: true })
     }
 

@@ -1,7 +1,7 @@
 //! One bucket's part of a round: reads its short lines, and sends them one by one or joined as long ones.
 
 use bucketsync_model::OpId;
-use bucketsync_store::{BucketKey, Cursor, DataLine, Prefetched, Step, TabletPosition};
+use bucketsync_store::{BucketKey, Cursor, DataLine, Step, TabletPosition};
 
 use crate::Error;
 use crate::buckets::Bucket;
@@ -37,12 +37,7 @@ impl Download {
     }
 
     /// Sends one data line, as a rule. Also returns the number of ops sent.
-    pub fn send_next(
-        &mut self,
-        bucket: &mut Bucket,
-        prefetched: &Prefetched,
-        sender: &mut Sender,
-    ) -> Result<(Sent, usize), Error> {
+    pub fn send_next(&mut self, bucket: &mut Bucket, sender: &mut Sender) -> Result<(Sent, usize), Error> {
         if !std::mem::replace(&mut self.has_begun, true)
             && let Some(op_count) = sender.send_again(&self.key, &bucket.watched, bucket.position)
         {
@@ -59,7 +54,7 @@ impl Download {
                 let found;
                 (found, vacancy) = sender.find_long(&self.key, slot);
                 if let Some(line) = found
-                    && let Some(after) = self.after(line.parts(), prefetched, sender)?
+                    && let Some(after) = self.after(line.parts(), sender)?
                 {
                     if !after.cursor.position().has(&bucket.watched.head) {
                         sender.note_aim();
@@ -73,16 +68,21 @@ impl Download {
         }
 
         let mut long = LongLine::default();
-        let outcome = self.read(bucket, prefetched, sender, to_make, &mut long)?;
+        let outcome = self.read(bucket, sender, to_make, &mut long)?;
         sender.send_long(&self.key, long, vacancy.filter(|_| matches!(outcome.0, Sent::Part)));
         Ok(outcome)
     }
 
     /// What the download would be after its next short lines, if they are the ones with these fingerprints. No row is read.
-    fn after(&self, parts: &[u128], prefetched: &Prefetched, sender: &Sender) -> Result<Option<Self>, Error> {
+    fn after(&self, parts: &[u128], sender: &Sender) -> Result<Option<Self>, Error> {
         let (mut after, mut parts) = (self.clone(), parts);
         for _ in 0..STEPS_PER_LONG_LINE {
-            let step = after.cursor.step_if(sender.following.hub.store(), &self.key, prefetched, |_| true)?;
+            let step = after.cursor.step_if(
+                sender.following.hub.store(),
+                &self.key,
+                &sender.following.prefetched,
+                |_| true,
+            )?;
             sender.following.ensure_not_rewound()?;
             match step {
                 Some(Step::Line(line)) if parts.split_off_first() == Some(&line.fingerprint()) => {
@@ -102,7 +102,6 @@ impl Download {
     fn read(
         &mut self,
         bucket: &mut Bucket,
-        prefetched: &Prefetched,
         sender: &mut Sender,
         slot: Option<Slot>,
         long: &mut LongLine,
@@ -115,7 +114,8 @@ impl Download {
                 (needed, fits) = (COPIES * encoded_bytes(line), long.can_take(line));
                 fits && sender.has_room_for(COPIES * long.bytes() + needed)
             };
-            let step = self.cursor.step_if(following.hub.store(), &self.key, prefetched, accept)?;
+            let step =
+                self.cursor.step_if(following.hub.store(), &self.key, &following.prefetched, accept)?;
             following.ensure_not_rewound()?;
             match step {
                 Some(Step::Line(line)) => {

@@ -16,6 +16,8 @@ pub(crate) struct Following {
     pub follower: Arc<Follower>,
     pub checkpoint: OpId,
     pub rewinds: u64,
+    /// What the session has read, until the end of its step.
+    pub prefetched: Prefetched,
 }
 
 /// A bucket that a session follows, and its head at the session's checkpoint.
@@ -86,7 +88,8 @@ impl Watched {
 
 impl Following {
     pub fn new(hub: Arc<Hub>) -> Self {
-        Self { rewinds: hub.store().rewinds(), hub, follower: Follower::new(), checkpoint: OpId::ZERO }
+        let (rewinds, prefetched) = (hub.store().rewinds(), Prefetched::default());
+        Self { rewinds, hub, follower: Follower::new(), checkpoint: OpId::ZERO, prefetched }
     }
 
     /// Fails if anything that the session has read from the store so far may be of another history.
@@ -94,19 +97,10 @@ impl Following {
         if self.hub.store().rewinds() == self.rewinds { Ok(()) } else { Err(Error::Rewound) }
     }
 
-    pub fn watch(&self, key: BucketKey, view: &View) -> Result<Watched, Error> {
-        self.watch_prefetched(key, view, &Prefetched::default())
-    }
-
     /// Follows first and reads the head second, so that no change falls between the two. It may read the disk.
-    pub fn watch_prefetched(
-        &self,
-        key: BucketKey,
-        view: &View,
-        prefetched: &Prefetched,
-    ) -> Result<Watched, Error> {
+    pub fn watch(&self, key: BucketKey, view: &View) -> Result<Watched, Error> {
         let store = self.hub.store();
-        let followed = store.follow(key, &self.follower, prefetched)?;
+        let followed = store.follow(key, &self.follower, &self.prefetched)?;
         let head = store.snapshot().head(&followed);
         if head.last_op <= view.checkpoint() {
             return Ok(Watched { followed, head });
@@ -123,15 +117,15 @@ impl Following {
         }
     }
 
-    /// Those of the buckets that take no read, which are nearly all that have been prefetched.
-    pub fn watch_known<'a>(
+    /// Reads the buckets' heads together. `None` stands for one of the few that are left to [`Following::watch`].
+    pub fn watch_many<'a>(
         &self,
-        keys: impl Iterator<Item = &'a BucketKey>,
+        keys: impl Iterator<Item = &'a BucketKey> + Clone,
         view: &View,
-        prefetched: &Prefetched,
-    ) -> Vec<Option<Watched>> {
-        let known = self.hub.store().follow_known(keys, &self.follower, prefetched, view);
-        known.into_iter().map(|known| known.map(|(followed, head)| Watched { followed, head })).collect()
+    ) -> Result<Vec<Option<Watched>>, Error> {
+        self.hub.store().prefetch(keys.clone(), &self.prefetched)?;
+        let known = self.hub.store().follow_known(keys, &self.follower, &self.prefetched, view);
+        Ok(known.into_iter().map(|known| known.map(|(followed, head)| Watched { followed, head })).collect())
     }
 
     pub fn unwatch(&self, watched: Watched) {
@@ -140,6 +134,6 @@ impl Following {
 
     /// Visits the bucket's rows at the session's checkpoint, which `view` is of.
     pub fn read(&self, watched: &Watched, view: &View, visit: impl FnMut(Row)) -> Result<(), Error> {
-        Ok(view.rows(self.hub.store(), &watched.key(), watched.head, visit)?)
+        Ok(view.prefetched_rows(self.hub.store(), (&watched.key(), watched.head), &self.prefetched, visit)?)
     }
 }

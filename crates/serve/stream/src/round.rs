@@ -155,7 +155,7 @@ impl Round {
         }
         let download =
             self.download.get_or_insert_with(|| Download::new(bucket, sender.following.checkpoint));
-        let sent = download.send_next(bucket, &buckets.prefetched, sender)?;
+        let sent = download.send_next(bucket, sender)?;
         self.has_split_bucket |= bucket.is_behind();
         Ok(sent)
     }

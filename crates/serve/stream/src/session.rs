@@ -129,7 +129,7 @@ impl Session {
 
     /// Before any wait, since it keeps blocks and files alive.
     pub(crate) fn drop_prefetched(&mut self) {
-        self.buckets.prefetched = Default::default();
+        self.following.prefetched = Default::default();
     }
 
     fn take_steps(&mut self, body: &mut Body, allowance: Allowance) -> Result<Progress, Error> {

@@ -5,21 +5,23 @@ use std::ops::Range;
 use bucketsync_model::codec::{DECIMAL_ROOM, Malformed, Reader, UUID_LEN, write_decimal};
 
 use super::long_text;
+use super::shape::{Literal, SHORT_LITERAL};
 use super::symbols::Symbols;
 use super::value::{
     BucketContext, DECIMAL, ESCAPE, INTEGER, LONG, NEGATIVE, NEGATIVE_DECIMAL, NULL, PARAMETER, ROW_ID,
     SYMBOLS, TEXT, UUID, VERBATIM, ZSTD,
 };
 
-/// The room that a [`Decoder`] needs beyond its text, since it writes symbols and numbers at a fixed size.
-pub const SLACK: usize = DECIMAL_ROOM;
+/// The room that a [`Decoder`] needs beyond its text, since it writes whatever is short at a fixed size.
+pub const SLACK: usize = 48;
+const _: () = assert!(SLACK >= DECIMAL_ROOM && SLACK >= SHORT_LITERAL);
 
 const TOO_LONG: Malformed = Malformed("a row is longer than its entry");
 
 /// Writes one row. Its methods are inlined, and no closure borrows it, so that its place stays in a register.
 pub struct Decoder<'a, F> {
     pub packed: Reader<'a>,
-    pub context: BucketContext,
+    pub context: &'a BucketContext,
     pub symbols: &'a Symbols,
     /// Is told each symbol's code.
     pub note_code: F,
@@ -48,6 +50,22 @@ impl<'a, F: FnMut(u8)> Decoder<'a, F> {
             4..8 => copy_ends::<4>(bytes, out),
             _ => out.copy_from_slice(bytes),
         }
+        Ok(())
+    }
+
+    /// The next `N` bytes of the output, which do not count as written yet.
+    #[inline(always)]
+    fn room<const N: usize>(&mut self) -> Result<&mut [u8; N], Malformed> {
+        self.out.get_mut(self.len..).and_then(<[u8]>::first_chunk_mut).ok_or(TOO_LONG)
+    }
+
+    #[inline(always)]
+    pub fn literal(&mut self, literal: &Literal) -> Result<(), Malformed> {
+        if literal.len() > SHORT_LITERAL {
+            return self.put(literal);
+        }
+        *self.room()? = literal.padded;
+        self.len += literal.len();
         Ok(())
     }
 
@@ -104,7 +122,13 @@ impl<'a, F: FnMut(u8)> Decoder<'a, F> {
                 self.uuid(uuid.try_into().expect("it has 16 bytes"))
             }
             PARAMETER => {
-                self.uuid(self.context.parameter.ok_or(Malformed("a bucket has no parameter"))?.as_bytes())
+                self.put(self.context.parameter.as_ref().ok_or(Malformed("a bucket has no parameter"))?)
+            }
+            ROW_ID if self.row_id.len() <= SLACK => {
+                let id = self.out.get(self.row_id.start..).and_then(<[u8]>::first_chunk::<SLACK>);
+                *self.room()? = *id.ok_or(TOO_LONG)?;
+                self.len += self.row_id.len();
+                Ok(())
             }
             ROW_ID => {
                 let start = self.len;
@@ -156,13 +180,13 @@ impl<'a, F: FnMut(u8)> Decoder<'a, F> {
         if matches!(kind, NEGATIVE | NEGATIVE_DECIMAL) {
             self.put(b"-")?;
         }
-        let room = self.out.get_mut(self.len..).and_then(<[u8]>::first_chunk_mut).ok_or(TOO_LONG)?;
+        let scale = if kind < DECIMAL { 0 } else { usize::from(self.packed.u8()?) };
+        let room = self.room()?;
         let len = write_decimal(number, room);
         if kind < DECIMAL {
             self.len += len;
             return Ok(());
         }
-        let scale = usize::from(self.packed.u8()?);
         if let (Some(whole @ 1..=12), ..=8) = (len.checked_sub(scale), scale) {
             room.copy_within(whole..whole + 8, whole + 1);
             room[whole] = b'.';

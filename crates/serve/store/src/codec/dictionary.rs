@@ -67,6 +67,17 @@ impl Dictionary {
         context: BucketContext,
         out: &mut Vec<u8>,
     ) -> Result<(), Malformed> {
+        append(out, len, |room| self.unpack_to(packed, len, &context, room))
+    }
+
+    /// Writes it at the start of `out`, which must have [`SLACK`] more bytes. Those are overwritten with anything.
+    pub fn unpack_to(
+        &self,
+        packed: &[u8],
+        len: usize,
+        context: &BucketContext,
+        out: &mut [u8],
+    ) -> Result<(), Malformed> {
         self.unpack_noting(packed, len, context, out, |_| {})
     }
 
@@ -103,7 +114,7 @@ impl Dictionary {
     ) -> Result<(), Malformed> {
         let Some(number) = Reader(packed).varint32()?.checked_sub(1) else { return Ok(()) };
         let codes = usage.0.entry(number).or_default();
-        self.unpack_noting(packed, len, context, out, |code| codes.insert(code))
+        append(out, len, |room| self.unpack_noting(packed, len, &context, room, |code| codes.insert(code)))
     }
 
     #[inline(always)]
@@ -111,25 +122,20 @@ impl Dictionary {
         &self,
         packed: &[u8],
         len: usize,
-        context: BucketContext,
-        out: &mut Vec<u8>,
+        context: &BucketContext,
+        out: &mut [u8],
         note_code: impl FnMut(u8),
     ) -> Result<(), Malformed> {
-        let (mut packed, start) = (Reader(packed), out.len());
+        let (mut packed, out) = (Reader(packed), &mut out[..len + SLACK]);
         let written = match (packed.varint32()? as usize).checked_sub(1) {
             None => {
-                out.extend_from_slice(packed.0);
+                out.get_mut(..packed.0.len()).into_iter().for_each(|out| out.copy_from_slice(packed.0));
                 packed.0.len()
             }
             Some(number) => {
                 let Entry { shape, symbols } = self.get(number).ok_or(UNKNOWN_SHAPE)?;
-                out.resize(start + len + SLACK, 0);
-                let text = &mut out[start..];
-                let decoder =
-                    Decoder { packed, context, symbols, note_code, out: text, len: 0, row_id: 0..0 };
-                let written = unpack_values(shape, decoder, len);
-                out.truncate(start + len);
-                written?
+                let decoder = Decoder { packed, context, symbols, note_code, out, len: 0, row_id: 0..0 };
+                unpack_values(shape, decoder, len)?
             }
         };
         if written == len { Ok(()) } else { Err(Malformed("a row has another length than its entry")) }
@@ -162,6 +168,15 @@ impl Dictionary {
     }
 }
 
+/// Has `write` fill `len` more bytes, with [`SLACK`] after them.
+fn append<T>(out: &mut Vec<u8>, len: usize, write: impl FnOnce(&mut [u8]) -> T) -> T {
+    let start = out.len();
+    out.resize(start + len + SLACK, 0);
+    let outcome = write(&mut out[start..]);
+    out.truncate(start + len);
+    outcome
+}
+
 /// Returns how much it wrote, which should be `len`.
 #[inline(always)]
 fn unpack_values(
@@ -178,14 +193,16 @@ fn unpack_values(
 
     // The data and the varint with its length fill what is left.
     let left = len.saturating_sub(decoder.len);
-    let fits = (1..=5).filter_map(|bytes| left.checked_sub(bytes)).find(|len| len + varint_len(*len) == left);
+    let longest = varint_len(left);
+    let mut lengths = [longest, longest - 1].into_iter().filter_map(|bytes| left.checked_sub(bytes));
+    let fits = lengths.find(|len| len + varint_len(*len) == left);
     decoder.put_varint(fits.ok_or(Malformed("a row is longer than its entry"))?)?;
 
     let (last, before_values) = shape.literals.split_last().expect("a shape has a literal");
     for literal in before_values {
-        decoder.put(literal)?;
+        decoder.literal(literal)?;
         decoder.json()?;
     }
-    decoder.put(last)?;
+    decoder.literal(last)?;
     Ok(decoder.len)
 }

@@ -40,7 +40,7 @@ impl Encoder<'_> {
             return out.push(ROW_ID);
         }
         if let Some(uuid) = parse_uuid(text) {
-            if self.context.parameter == Some(uuid) {
+            if self.context.parameter.is_some_and(|parameter| parameter == *text) {
                 return out.push(PARAMETER);
             }
             out.push(UUID);

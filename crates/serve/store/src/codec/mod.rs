@@ -24,6 +24,7 @@ mod shape;
 mod symbols;
 mod value;
 
+pub(crate) use decoder::SLACK;
 pub(crate) use dictionary::{Dictionary, Usage};
 pub(crate) use entry::EntryPackers;
 pub(crate) use excerpt::{Excerpt, Renumbering};

@@ -9,7 +9,31 @@ const MAX_VALUES: usize = 4096;
 pub struct Shape {
     pub object_type: Box<[u8]>,
     /// The text before each value, and after the last: `{"id":`, `,"name":` and `}`.
-    pub literals: Vec<Box<[u8]>>,
+    pub literals: Vec<Literal>,
+}
+
+/// A literal of up to this length is written with one copy of a fixed size.
+pub const SHORT_LITERAL: usize = 32;
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Literal {
+    text: Box<[u8]>,
+    /// Its start, padded with zeros.
+    pub padded: [u8; SHORT_LITERAL],
+}
+
+impl From<&[u8]> for Literal {
+    fn from(text: &[u8]) -> Self {
+        Self { text: text.into(), padded: std::array::from_fn(|at| text.get(at).copied().unwrap_or(0)) }
+    }
+}
+
+impl std::ops::Deref for Literal {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.text
+    }
 }
 
 impl Shape {
@@ -37,7 +61,7 @@ impl Shape {
 
     /// Stands in the dictionary's file where a number is free. No table has this name, which is not UTF-8.
     pub fn of_no_row() -> Self {
-        Self { object_type: [0xff].into(), literals: vec![Box::default()] }
+        Self { object_type: [0xff].into(), literals: vec![Literal::default()] }
     }
 
     /// Whether its last columns' names are values, so that it fits any row with as many.
@@ -70,7 +94,7 @@ impl Shape {
 
     pub fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
         let object_type = reader.bytes()?.into();
-        let literals = (0..=reader.varint32()?).map(|_| reader.bytes().map(Box::from));
+        let literals = (0..=reader.varint32()?).map(|_| reader.bytes().map(Literal::from));
         Ok(Self { object_type, literals: literals.collect::<Result<_, _>>()? })
     }
 }

@@ -33,16 +33,17 @@ pub const ESCAPE: u8 = fsst::ESCAPE_CODE;
 /// What all rows of one bucket can refer to.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct BucketContext {
-    pub(super) parameter: Option<Uuid>,
+    /// The start of its first parameter, as far as a UUID would reach.
+    pub(super) parameter: Option<[u8; UUID_LEN]>,
 }
 
 impl BucketContext {
     /// Unpacks a row of any bucket, though not to its true text.
-    pub(super) const ANY: Self = Self { parameter: Some(Uuid::nil()) };
+    pub(super) const ANY: Self = Self { parameter: Some([b'0'; UUID_LEN]) };
 
     pub fn of(bucket: &str) -> Self {
         let first = split_name(bucket).1.as_bytes().strip_prefix(b"[\"");
-        Self { parameter: first.and_then(|text| parse_uuid(text.get(..UUID_LEN)?)) }
+        Self { parameter: first.and_then(<[u8]>::first_chunk).copied() }
     }
 }
 

@@ -117,7 +117,7 @@ impl Block {
             return Err(Malformed("a block fails its CRC"));
         }
         let (mut reader, mut key) = (Reader(body), extent.first_key);
-        let mut records = Vec::with_capacity(body.len() / 256);
+        let mut records = Vec::with_capacity(body.len() / 192);
         while !reader.is_empty() {
             let distance = reader.varint()?;
             if !records.is_empty() {
@@ -147,12 +147,18 @@ impl Block {
         self.records.partition_point(|(other, _)| *other < key)
     }
 
-    pub fn find(&self, key: Key, name: &[u8]) -> Option<Bytes> {
+    /// The index of a bucket's record.
+    pub fn find(&self, key: Key, name: &[u8]) -> Option<usize> {
         let name_at = |place: &Range<u32>| name_of(self.record(place)).unwrap_or_default();
+        // Few buckets share a key, and a search by key alone has no branch and reads no record.
+        let first = self.seek(key);
+        let (_, place) = self.records.get(first).filter(|(other, _)| *other == key)?;
+        if name_at(place) == name {
+            return Some(first);
+        }
         let by_key_and_name =
             |(other, place): &(Key, _)| other.cmp(&key).then_with(|| name_at(place).cmp(name));
-        let index = self.records.binary_search_by(by_key_and_name).ok()?;
-        Some(self.share(self.record(&self.records[index].1)))
+        Some(first + self.records[first..].binary_search_by(by_key_and_name).ok()?)
     }
 }
 

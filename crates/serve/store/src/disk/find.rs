@@ -7,13 +7,14 @@ use bucketsync_model::filter::Signature;
 use smallvec::SmallVec;
 
 use super::block::{Block, Extent, PIECE_BYTES, Piece};
-use super::files::Urgency;
+use super::files::{DataFile, Urgency};
 use super::footer::{BlockRef, Index};
 use super::head_index::Indexed;
-use super::record::BucketRecord;
+use super::record::{BucketRecord, Header};
 use super::segment::Segment;
 use super::segment_writer::MOST_BLOCK_BYTES;
 use crate::error::{At, Result};
+use crate::head::Heads;
 use crate::key::{Key, Seed};
 
 /// On a cloud volume a read costs as much as 42 kB, so one goes on over this many pieces that nobody wants.
@@ -28,13 +29,25 @@ pub struct Probe<'a> {
     signature: Signature,
     /// Whether the rest of its group is likely to be read next.
     wants_group: bool,
+    /// A bit for each of the lane's newest runs, which is set once its filter has ruled the bucket out.
+    ruled_out: u64,
 }
 
 impl<'a> Probe<'a> {
     /// `name` is packed.
     pub fn new(key: Key, name: &'a [u8], seed: Seed, wants_group: bool) -> Self {
         let name_hash = seed.hash(name);
-        Self { key, name, name_hash, signature: Signature::of(name_hash), wants_group }
+        Self { key, name, name_hash, signature: Signature::of(name_hash), wants_group, ruled_out: 0 }
+    }
+
+    /// Asks the filter of the run at this depth, and keeps its answer.
+    #[inline]
+    pub fn sift(&mut self, depth: usize, segment: &Segment) {
+        self.ruled_out |= u64::from(!segment.may_hold(self)).unbounded_shl(depth as u32);
+    }
+
+    pub fn is_ruled_out(&self, depth: usize) -> bool {
+        self.ruled_out.unbounded_shr(depth as u32) & 1 == 1
     }
 
     /// Whether a block of this length is read whole, wherever in it the bucket is.
@@ -47,19 +60,24 @@ impl<'a> Probe<'a> {
     }
 }
 
-/// What was last searched in each of a lane's runs. The next bucket of a group is in the same blocks.
+/// The blocks that one reader has searched. The next bucket of a group is in the same ones.
 #[derive(Default)]
-pub struct OpenBlocks(SmallVec<[OpenBlock; 8]>);
+pub struct OpenBlocks {
+    all: Vec<Opened>,
+    /// For each of a lane's runs, the newest first: which was searched last.
+    last: SmallVec<[u32; 12]>,
+    bytes: usize,
+}
 
-#[derive(Default)]
-pub struct OpenBlock {
-    last: Option<Opened>,
-    bytes_opened: usize,
+/// Where a record is among some [`OpenBlocks`].
+#[derive(Clone, Copy)]
+pub struct Place {
+    block: u32,
+    record: u32,
 }
 
 struct Opened {
-    /// Of the run.
-    serial: u64,
+    file: Arc<DataFile>,
     /// Those that the whole block would hold.
     keys: RangeInclusive<Key>,
     /// The first piece that was read, and the one after the last. `None` at an end of the block.
@@ -77,13 +95,30 @@ impl Opened {
 }
 
 impl OpenBlocks {
-    pub fn at(&mut self, depth: usize) -> &mut OpenBlock {
-        self.0.resize_with(self.0.len().max(depth + 1), OpenBlock::default);
-        &mut self.0[depth]
+    pub fn bytes(&self) -> usize {
+        self.bytes
     }
 
-    pub fn bytes_opened(&self) -> usize {
-        self.0.iter().map(|open| open.bytes_opened).sum()
+    #[inline]
+    fn at(&self, place: Place) -> (&Opened, &[u8]) {
+        let opened = &self.all[place.block as usize];
+        (opened, opened.block.get(place.record as usize).expect("it was found there").1)
+    }
+
+    /// The record's heads, and whether it is whole.
+    #[inline]
+    pub fn heads(&self, place: Place) -> Result<(Heads, bool)> {
+        let (Opened { file, .. }, encoded) = self.at(place);
+        Header::heads_of(encoded).at(file.path())
+    }
+
+    pub fn records(&self, places: &[Place]) -> Result<Vec<BucketRecord>> {
+        let mut records = Vec::with_capacity(places.len());
+        for &place in places {
+            let (Opened { file, block, .. }, encoded) = self.at(place);
+            records.push(BucketRecord::decode(block.share(encoded), file)?);
+        }
+        Ok(records)
     }
 }
 
@@ -143,6 +178,7 @@ impl<'i> Pieces<'i> {
 
 impl Segment {
     /// As far as is known with no read.
+    #[inline]
     pub fn may_hold(&self, probe: &Probe) -> bool {
         self.matches_in_memory(probe.signature) != Some(false)
     }
@@ -155,32 +191,32 @@ impl Segment {
         self.heads.get().map_or(Indexed::Unknown, |heads| heads.get(probe.key, probe.name_hash))
     }
 
-    /// `upcoming` is the probes that follow this one, in order.
+    /// `upcoming` is the probes that follow this one, in order. `depth` counts the lane's newer runs.
+    #[inline]
     pub fn find(
         &self,
         probe: &Probe,
         upcoming: &[Probe],
-        open: &mut OpenBlock,
-    ) -> Result<Option<BucketRecord>> {
+        depth: usize,
+        open: &mut OpenBlocks,
+    ) -> Result<Option<Place>> {
         if !self.matches(probe.signature)? {
             return Ok(None);
         }
-        let opened = match &mut open.last {
-            Some(opened) if opened.serial == self.file.serial && opened.covers(probe) => opened,
-            last => {
-                let Some((opened, bytes)) = self.open_block(probe, upcoming)? else { return Ok(None) };
-                open.bytes_opened += bytes;
-                last.insert(opened)
-            }
-        };
-        opened
-            .block
-            .find(probe.key, probe.name)
-            .map(|encoded| BucketRecord::decode(encoded, &self.file))
-            .transpose()
+        let last = open.last.get(depth).and_then(|&last| open.all.get(last as usize));
+        if !last.is_some_and(|last| Arc::ptr_eq(&last.file, &self.file) && last.covers(probe)) {
+            let Some((opened, bytes)) = self.open_block(probe, upcoming)? else { return Ok(None) };
+            open.last.resize(open.last.len().max(depth + 1), u32::MAX);
+            (open.last[depth], open.bytes) = (open.all.len() as u32, open.bytes + bytes);
+            open.all.push(opened);
+        }
+        let block = open.last[depth];
+        let record = open.all[block as usize].block.find(probe.key, probe.name);
+        Ok(record.map(|record| Place { block, record: record as u32 }))
     }
 
     /// The block that would hold the bucket, with its size.
+    #[inline(never)]
     fn open_block(&self, probe: &Probe, upcoming: &[Probe]) -> Result<Option<(Opened, usize)>> {
         let Some(page) = self.page_of(probe.key) else { return Ok(None) };
         let index = self.index(page)?;
@@ -191,7 +227,10 @@ impl Segment {
         let (serial, keys, whole) =
             (file.serial, blocks[number].first_key..=Key(end), blocks[number].extent());
         if let Some(block) = cache.get((serial, whole.offset, whole.len)) {
-            return Ok(Some((Opened { serial, keys, bounds: [None, None], block }, whole.len as usize)));
+            return Ok(Some((
+                Opened { file: file.clone(), keys, bounds: [None, None], block },
+                whole.len as usize,
+            )));
         }
         let upcoming = upcoming
             .iter()
@@ -208,6 +247,6 @@ impl Segment {
             Block::decode(bytes, &extent).at(file.path())
         };
         let block = cache.get_or_load((serial, extent.offset, extent.len), load)?;
-        Ok(Some((Opened { serial, keys, bounds, block }, extent.len as usize)))
+        Ok(Some((Opened { file: file.clone(), keys, bounds, block }, extent.len as usize)))
     }
 }

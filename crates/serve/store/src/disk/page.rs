@@ -172,12 +172,8 @@ impl PageRef {
         let (mut entries, mut row_ends) = (Vec::new(), Vec::new());
         append_directory(directory, start, end, rows_len, &mut entries, &mut row_ends)
             .at(self.file.path())?;
-        Ok(Page {
-            start,
-            end,
-            entries,
-            body: Body::Stored { page: self, urgency, row_ends, rows: OnceCell::new() },
-        })
+        let rest = Rest::Listed(Box::new(Listed { page: self, urgency, rows: OnceCell::new() }));
+        Ok(Page { start, end, entries, body: Body::Stored { row_ends, rest } })
     }
 
     /// Loads the sections from one through another, with one read.
@@ -218,7 +214,56 @@ pub struct Page {
 #[derive(Debug)]
 enum Body {
     Tail(Vec<TailRow>),
-    Stored { page: PageRef, urgency: Urgency, row_ends: Vec<u32>, rows: OnceCell<Bytes> },
+    Stored { row_ends: Vec<u32>, rest: Rest },
+}
+
+/// A stored page's rows and markers.
+#[derive(Debug)]
+enum Rest {
+    /// Both, as they lie in their record.
+    Inline {
+        file: Arc<DataFile>,
+        bytes: Bytes,
+        rows_len: usize,
+    },
+    Listed(Box<Listed>),
+}
+
+#[derive(Debug)]
+struct Listed {
+    page: PageRef,
+    urgency: Urgency,
+    rows: OnceCell<Bytes>,
+}
+
+impl Rest {
+    /// The first call may read them.
+    #[inline]
+    fn rows(&self) -> Result<&[u8]> {
+        match self {
+            Self::Inline { bytes, .. } => Ok(bytes),
+            Self::Listed(listed) => {
+                if let Some(rows) = listed.rows.get() {
+                    return Ok(rows);
+                }
+                let read = listed.page.section(Part::Rows, listed.urgency)?;
+                Ok(listed.rows.get_or_init(|| read))
+            }
+        }
+    }
+
+    #[inline]
+    fn with_markers<T>(&self, read: impl FnOnce(&[u8]) -> Result<T, Malformed>) -> Result<T> {
+        let section;
+        let (markers, file) = match self {
+            Self::Inline { file, bytes, rows_len } => (&bytes[*rows_len..], file),
+            Self::Listed(listed) => {
+                section = listed.page.section(Part::Markers, listed.urgency)?;
+                (&section[..], &listed.page.file)
+            }
+        };
+        read(markers).at(file.path())
+    }
 }
 
 /// A row in a memtable.
@@ -256,36 +301,46 @@ impl Page {
         Self { start, end, entries, body: Body::Tail(rows) }
     }
 
+    /// `rest` is the rows, and then the markers.
+    #[inline]
+    pub fn of_inline(
+        file: &Arc<DataFile>,
+        (start, end): (Point, Point),
+        directory: &[u8],
+        rest: Bytes,
+        rows_len: usize,
+    ) -> Result<Self> {
+        let (mut entries, mut row_ends) = (Vec::new(), Vec::new());
+        append_directory(directory, start, end, rows_len, &mut entries, &mut row_ends).at(file.path())?;
+        let rest = Rest::Inline { file: file.clone(), bytes: rest, rows_len };
+        Ok(Self { start, end, entries, body: Body::Stored { row_ends, rest } })
+    }
+
     pub fn markers(&self) -> Result<Vec<Marker>> {
-        let Body::Stored { page, urgency, .. } = &self.body else { return Ok(Vec::new()) };
-        let (section, mut markers) = (page.section(Part::Markers, *urgency)?, Vec::new());
-        append_markers(&section, self.start, self.end, &mut markers).at(page.file.path())?;
+        let mut markers = Vec::new();
+        if let Body::Stored { rest, .. } = &self.body {
+            rest.with_markers(|section| append_markers(section, self.start, self.end, &mut markers))?;
+        }
         Ok(markers)
     }
 
     /// The first call reads them all.
+    #[inline]
     pub fn row(&self, index: usize) -> Result<StoredRow<'_>> {
-        let (page, urgency, ends, rows) = match &self.body {
-            Body::Tail(rows) => {
-                return Ok(match &rows[index] {
-                    TailRow { bytes, dictionary: None } => StoredRow::Plain(bytes),
-                    TailRow { bytes, dictionary } => StoredRow::Packed(bytes, dictionary.as_deref()),
-                });
+        Ok(match &self.body {
+            Body::Tail(rows) => match &rows[index] {
+                TailRow { bytes, dictionary: None } => StoredRow::Plain(bytes),
+                TailRow { bytes, dictionary } => StoredRow::Packed(bytes, dictionary.as_deref()),
+            },
+            Body::Stored { row_ends, rest } => {
+                let end = row_ends[index] as usize;
+                StoredRow::Packed(&rest.rows()?[end - self.packed_len(index)..end], None)
             }
-            Body::Stored { page, urgency, row_ends, rows } => (page, *urgency, row_ends, rows),
-        };
-        let rows = match (&page.sections[Part::Rows as usize], rows.get()) {
-            (Section::Loaded(rows), _) | (_, Some(rows)) => rows,
-            _ => {
-                let read = page.section(Part::Rows, urgency)?;
-                rows.get_or_init(|| read)
-            }
-        };
-        let end = ends[index] as usize;
-        Ok(StoredRow::Packed(&rows[end - self.packed_len(index)..end], None))
+        })
     }
 
     /// Zero in a tail.
+    #[inline]
     pub fn packed_len(&self, index: usize) -> usize {
         let Body::Stored { row_ends: ends, .. } = &self.body else { return 0 };
         (ends[index] - index.checked_sub(1).map_or(0, |before| ends[before])) as usize
@@ -304,15 +359,17 @@ impl Page {
         let (earlier, later) = self.entries.split_at(self.entries.partition_point(|entry| entry.id <= id));
         let mut point = earlier.last().map_or(self.start, Entry::point);
         let next = later.first().map_or(self.end.id, |entry| entry.id);
-        let Body::Stored { page, urgency, .. } = &self.body else { return Ok((point, next)) };
-        for marker in read_markers(&page.section(Part::Markers, *urgency)?, self.start, self.end) {
-            let stripped = marker.at(page.file.path())?.point;
-            if stripped.id > id {
-                return Ok((point, next.min(stripped.id)));
+        let Body::Stored { rest, .. } = &self.body else { return Ok((point, next)) };
+        rest.with_markers(|section| {
+            for marker in read_markers(section, self.start, self.end) {
+                let stripped = marker?.point;
+                if stripped.id > id {
+                    return Ok((point, next.min(stripped.id)));
+                }
+                point = if stripped.id > point.id { stripped } else { point };
             }
-            point = if stripped.id > point.id { stripped } else { point };
-        }
-        Ok((point, next))
+            Ok((point, next))
+        })
     }
 }
 

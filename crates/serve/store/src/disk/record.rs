@@ -14,7 +14,7 @@ use bucketsync_model::{Checksum, Digest, Era, OpId};
 use bytes::Bytes;
 
 use super::files::DataFile;
-use super::page::{PageRef, Point, Section, Weight, before};
+use super::page::{Page, PageRef, Point, Section, Weight, before};
 use super::page_builder::Built;
 use crate::error::{At, Result};
 use crate::head::{Head, Heads};
@@ -122,12 +122,26 @@ impl Header {
         }
     }
 
-    /// Returns it with its flags.
-    fn decode(reader: &mut Reader) -> Result<(Self, u8), Malformed> {
+    /// The heads of an encoded record, and whether it is whole.
+    #[inline]
+    pub fn heads_of(record: &[u8]) -> Result<(Heads, bool), Malformed> {
+        Self::decode_heads(&mut Reader(record)).map(|(heads, flags)| (heads, flags & IS_WHOLE != 0))
+    }
+
+    /// Returns them with the record's flags.
+    #[inline(always)]
+    fn decode_heads(reader: &mut Reader) -> Result<(Heads, u8), Malformed> {
         reader.bytes()?;
         let flags = reader.u8()?;
         let newest = read_head(reader)?;
         let settled = if flags & HAS_UNPUBLISHED != 0 { read_head(reader)? } else { newest };
+        Ok((Heads { newest, settled }, flags))
+    }
+
+    /// Returns it with its flags.
+    #[inline(always)]
+    fn decode(reader: &mut Reader) -> Result<(Self, u8), Malformed> {
+        let (Heads { newest, settled }, flags) = Self::decode_heads(reader)?;
         let row_bytes = newest.live_bytes.wrapping_add_signed(read_signed(reader)?);
         let mut weight = Weight { row_bytes, ..Weight::default() };
         if flags & HAS_HISTORY != 0 {
@@ -183,6 +197,7 @@ pub struct BucketRecord {
 }
 
 impl BucketRecord {
+    #[inline]
     pub fn decode(encoded: Bytes, file: &Arc<DataFile>) -> Result<Self> {
         let mut reader = Reader(&encoded);
         let (header, flags) = Header::decode(&mut reader).at(file.path())?;
@@ -243,6 +258,14 @@ impl BucketRecord {
         Point { sum: start.sum + self.header.end().sum, ..self.header.end() }
     }
 
+    /// Its one page, if it is inline and follows the point `start` of its bucket.
+    #[inline]
+    pub fn inline_page(&self, start: Point) -> Result<Page> {
+        let [directory, rows, markers] = self.inline_sections()?.expect("it is inline");
+        let rest = self.encoded.slice(self.encoded.len() - markers.len() - rows.len()..);
+        Page::of_inline(&self.file, (start, self.end(start)), directory, rest, rows.len())
+    }
+
     /// Its pages that hold ops above `after`, for a record that follows the point `start` of its bucket.
     pub fn pages(&self, start: Point, after: OpId) -> impl Iterator<Item = Result<PageRef>> {
         let shift = move |point: Point| Point { id: point.id, sum: start.sum + point.sum };
@@ -299,6 +322,7 @@ fn put_head(out: &mut Vec<u8>, head: &Head) {
     }
 }
 
+#[inline(always)]
 fn read_head(reader: &mut Reader) -> Result<Head, Malformed> {
     let first = reader.varint()?;
     let mut head = Head { last_op: OpId(first >> 1), checksum: Checksum(reader.u32()?), ..Head::default() };
@@ -314,6 +338,7 @@ fn put_signed(out: &mut Vec<u8>, number: i64) {
     put_varint(out, (number << 1 ^ number >> 63).cast_unsigned());
 }
 
+#[inline(always)]
 fn read_signed(reader: &mut Reader) -> Result<i64, Malformed> {
     reader.varint().map(|zigzag| (zigzag >> 1).cast_signed() ^ -(zigzag & 1).cast_signed())
 }

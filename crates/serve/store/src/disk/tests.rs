@@ -11,7 +11,7 @@ use proptest::sample::Index;
 use tempfile::TempDir;
 
 use super::files::{Files, Urgency};
-use super::find::{OpenBlock, Probe};
+use super::find::{OpenBlocks, Probe};
 use super::page::{Page, Part, Point};
 use super::record::{BucketRecord, Header, Horizons, Pages};
 use super::root::FORMAT;
@@ -213,12 +213,12 @@ fn run_of(home: &TempDir, buckets: &[(Key, [u8; 4])]) -> Segment {
 
 /// Finds them together, and returns the reads and bytes that it took.
 fn cost_of_finding(run: &Segment, buckets: &[(Key, [u8; 4])]) -> (u64, u64) {
-    let (counters, mut open) = (&run.file.files.counters, OpenBlock::default());
+    let (counters, mut open) = (&run.file.files.counters, OpenBlocks::default());
     let before = (counters.reads.get(), counters.bytes_read.get());
     let probes: Vec<_> = buckets.iter().map(|(key, name)| Probe::new(*key, name, Seed(0), false)).collect();
     for (at, (_, name)) in buckets.iter().enumerate() {
-        let record = run.find(&probes[at], &probes[at + 1..], &mut open).unwrap().expect("it is there");
-        assert_eq!(record.name(), name);
+        let place = run.find(&probes[at], &probes[at + 1..], 0, &mut open).unwrap().expect("it is there");
+        assert_eq!(open.records(&[place]).unwrap()[0].name(), name);
     }
     (counters.reads.get() - before.0, counters.bytes_read.get() - before.1)
 }
@@ -241,7 +241,7 @@ fn a_bucket_costs_one_small_read_however_many_share_its_parameters_or_its_group(
     assert_eq!(cost_of_finding(&run, &of_one_group).0, 1);
     assert_eq!(cost_of_finding(&run, &[of_one_group[0], of_one_group[499]]).0, 2);
     let absent = Probe::new(key(0, 5), &[0, 0, 9, 9, 9], Seed(0), false);
-    assert!(run.find(&absent, &[], &mut OpenBlock::default()).unwrap().is_none());
+    assert!(run.find(&absent, &[], 0, &mut OpenBlocks::default()).unwrap().is_none());
 
     // As a release that knows no pieces reads it.
     let run = std::sync::Arc::new(run);
@@ -262,7 +262,7 @@ fn damage_to_any_piece_is_noticed_by_a_reader_of_that_piece() {
         bytes[piece.offset as usize + 100] ^= 1;
         fs::write(run.file.path(), bytes).unwrap();
         let probe = Probe::new(piece.first_key, &piece.first_name, Seed(0), false);
-        assert!(matches!(run.find(&probe, &[], &mut OpenBlock::default()), Err(Error::Damaged(_))));
+        assert!(matches!(run.find(&probe, &[], 0, &mut OpenBlocks::default()), Err(Error::Damaged(_))));
     }
 }
 

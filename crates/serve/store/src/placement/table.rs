@@ -13,6 +13,7 @@ use bucketsync_disk::paged::{
     PAGE_BYTES, PAGE_WORDS, Priority, Words, WordsOutline, put_outline, read_outline,
 };
 use bucketsync_model::codec::{Malformed, Reader};
+use smallvec::SmallVec;
 
 use super::directory::Directory;
 use crate::disk::files::{DataFile, Files, PageReader, Urgency};
@@ -197,11 +198,14 @@ impl Table {
     }
 
     pub fn warm(&self, affinities: &[Affinity]) {
-        for (page, guess) in affinities.iter().filter_map(|affinity| self.place(*affinity)) {
-            if let Some(words) = self.words.resident.get(page) {
-                crate::cpu_cache::prefetch(&words[guess.saturating_sub(12)..words.len().min(guess + 12)]);
-            }
-        }
+        // The places come first. Working one out may mispredict a branch, and fewer misses would overlap.
+        let near = |affinity: &Affinity| {
+            let (page, guess) = self.place(*affinity)?;
+            let words = self.words.resident.get(page)?;
+            Some([guess.saturating_sub(8), guess, (guess + 8).min(words.len() - 1)].map(|at| &words[at]))
+        };
+        let near: SmallVec<[_; 64]> = affinities.iter().filter_map(near).collect();
+        near.as_flattened().iter().for_each(|word| crate::cpu_cache::prefetch_line(*word));
     }
 
     pub fn key(&self, affinity: Affinity) -> Result<Key> {

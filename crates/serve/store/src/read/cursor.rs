@@ -82,7 +82,7 @@ impl Cursor {
 
     /// Does a bounded amount of work, unless it [is about to scan](Cursor::is_about_to_scan).
     pub fn step(&mut self, store: &Store, key: &BucketKey) -> Result<Step> {
-        self.step_in(store, &store.tree.layers(), key)
+        self.step_in(store, &store.tree.layers(), key, &Prefetched::default())
     }
 
     /// As [`Cursor::step`], unless the step is a line that `accept` turns down. That line is then still to come.
@@ -103,8 +103,14 @@ impl Cursor {
         Ok(Some(step))
     }
 
-    pub(super) fn step_in(&mut self, store: &Store, layers: &Layers, key: &BucketKey) -> Result<Step> {
-        store.note(self.try_step(store, layers, key, &Prefetched::default()))
+    pub(super) fn step_in(
+        &mut self,
+        store: &Store,
+        layers: &Layers,
+        key: &BucketKey,
+        prefetched: &Prefetched,
+    ) -> Result<Step> {
+        store.note(self.try_step(store, layers, key, prefetched))
     }
 
     fn try_step(
@@ -208,8 +214,8 @@ impl Cursor {
     ) -> Result<DataLine> {
         let picks = Vec::with_capacity(pages.iter().map(|page| page.entries.len()).sum::<usize>().min(256));
         let mut line = DataLine { name_hash: key.hash, picks, ..DataLine::default() };
-        let scanned_before = self.scanned.id;
-        let line_bytes = self.line_bytes(store, &pages);
+        let (scanned_before, read) = (self.scanned.id, pages.len());
+        let mut line_bytes = None;
         for number in 0.. {
             if number == pages.len() {
                 let Some(page) = unread.next() else { break };
@@ -224,7 +230,11 @@ impl Cursor {
                 }
             }
             self.scanned = if page.end.id <= self.head.last_op { page.end } else { self.end_within(page)? };
-            if line.row_bytes >= line_bytes {
+            if line.row_bytes >= store.options.line_bytes
+                && line.row_bytes
+                    >= *line_bytes
+                        .get_or_insert_with(|| self.line_bytes(store, line.row_bytes, number, &pages[..read]))
+            {
                 pages.truncate(number + 1);
                 break;
             }
@@ -237,15 +247,17 @@ impl Cursor {
     }
 
     /// All that the tablet lacks is one line if it fits in two. Such a line moves no bookmark, and other tablets can be sent it
-    /// with no read.
-    fn line_bytes(&self, store: &Store, read: &[Page]) -> usize {
+    /// with no read. `picked` is what it lacks of the pages through `number`.
+    fn line_bytes(&self, store: &Store, picked: usize, number: usize, read: &[Page]) -> usize {
         let usual = store.options.line_bytes;
-        let lacking = read.iter().flat_map(|page| &page.entries).filter(|entry| self.needs(entry));
+        let later = read.iter().skip(number + 1).flat_map(|page| &page.entries);
+        let lacking = later.filter(|entry| self.needs(entry));
         let fits = matches!(read, [_, .., last] if last.end.id >= self.head.last_op)
-            && lacking.map(|entry| entry.row_len as usize).sum::<usize>() / 2 < usual;
+            && (picked + lacking.map(|entry| entry.row_len as usize).sum::<usize>()) / 2 < usual;
         if fits { usize::MAX } else { usual }
     }
 
+    #[inline]
     fn needs(&self, entry: &Entry) -> bool {
         if entry.id <= self.scanned.id || entry.id > self.head.last_op {
             false

@@ -19,7 +19,7 @@ use crate::error::Result;
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Dead {
     /// Sorted. For a short stretch, this is far quicker to make than bitmaps.
-    few: SmallVec<[OpId; 4]>,
+    few: SmallVec<[OpId; 8]>,
     many: Vec<Arc<RoaringTreemap>>,
 }
 
@@ -30,8 +30,10 @@ fn victim(entry: &Entry, after: OpId, through: OpId) -> Option<OpId> {
 impl Dead {
     /// For a stretch that lies within `pages`.
     pub fn among(pages: &[Page], after: OpId, through: OpId) -> Self {
-        let entries = pages.iter().flat_map(|page| &page.entries);
-        let mut few: SmallVec<_> = entries.filter_map(|entry| victim(entry, after, through)).collect();
+        let mut few = SmallVec::new();
+        for page in pages {
+            page.entries.iter().filter_map(|entry| victim(entry, after, through)).for_each(|id| few.push(id));
+        }
         few.sort_unstable();
         Self { few, many: Vec::new() }
     }
@@ -54,6 +56,7 @@ impl Dead {
         Ok(Self { few: SmallVec::new(), many })
     }
 
+    #[inline]
     pub fn contains(&self, id: OpId) -> bool {
         self.few.binary_search(&id).is_ok() || self.many.iter().any(|victims| victims.contains(id.0))
     }

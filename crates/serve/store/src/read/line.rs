@@ -9,7 +9,7 @@ use bucketsync_model::{Checksum, OpId, Row, WireId, WireOp};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use crate::Store;
-use crate::codec::{BucketContext, Dictionary};
+use crate::codec::{BucketContext, Dictionary, SLACK};
 use crate::disk::page::{Entry, Page, StoredRow};
 use crate::error::{Error, Result};
 
@@ -30,7 +30,7 @@ pub struct DataLine {
     /// For the rows that came from runs.
     pub(super) dictionary: Option<Arc<Dictionary>>,
     pub(super) context: BucketContext,
-    /// The packed rows back to back, once they are unpacked.
+    /// It starts with the packed rows back to back, once they are unpacked.
     pub(super) unpacked: OnceCell<Unpacked>,
     /// Each PUT and REMOVE, as indexes of a page and of an entry in it.
     pub(super) picks: Vec<(usize, usize)>,
@@ -109,13 +109,15 @@ impl DataLine {
         if let Some(rows) = self.unpacked.get() {
             return Ok(&rows.0);
         }
-        let mut rows = Unpacked::with_capacity(self.row_bytes + 64);
+        let (mut rows, mut len) = (Unpacked::with_room(self.row_bytes + SLACK), 0);
         for &(page, index) in &self.picks {
             let (entry, row) = (&self.pages[page].entries[index], self.pages[page].row(index)?);
             if let StoredRow::Packed(row, dictionary) = row {
                 let dictionary = dictionary.or(self.dictionary.as_deref()).expect("it has read runs");
-                let unpacked = dictionary.unpack(row, entry.row_len as usize, self.context, &mut rows.0);
+                let unpacked =
+                    dictionary.unpack_to(row, entry.row_len as usize, &self.context, &mut rows.0[len..]);
                 unpacked.map_err(|reason| damaged(entry, reason))?;
+                len += entry.row_len as usize;
             }
         }
         Ok(&self.unpacked.get_or_init(|| rows).0)
@@ -131,10 +133,11 @@ thread_local! {
 }
 
 impl Unpacked {
-    fn with_capacity(bytes: usize) -> Self {
+    /// What it holds is left over from earlier lines.
+    fn with_room(bytes: usize) -> Self {
         let mut buffer = SPARE.take();
-        buffer.clear();
-        buffer.reserve(bytes);
+        buffer.reserve_exact(bytes.saturating_sub(buffer.len()));
+        buffer.resize(buffer.len().max(bytes), 0);
         Self(buffer)
     }
 }

@@ -1,7 +1,6 @@
 //! One bucket's ops, across the runs and the memtables. Pages are found by id, so a boundary that compaction has moved
 //! means nothing to the caller.
 
-use std::borrow::Cow;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -24,38 +23,47 @@ const READ_ROWS_AHEAD: usize = 64 << 10;
 
 pub(crate) struct BucketLog<'a> {
     pub key: &'a BucketKey,
-    records: Cow<'a, [BucketRecord]>,
+    records: Vec<BucketRecord>,
     /// The ops in these follow `tail_start`.
     memtables: &'a [Arc<Layer>],
     tail_start: Point,
 }
 
 /// The first pages of a range of ids.
-pub(crate) struct Stretch {
-    stored: SmallVec<[PageRef; 4]>,
+pub(crate) struct Stretch<'a> {
+    stored: SmallVec<[Unread<'a>; 4]>,
     /// What follows `stored`.
-    tail: Option<Page>,
+    tail: Option<Box<Page>>,
     /// Whether it reaches the end of the range.
     pub is_whole: bool,
 }
 
-impl Stretch {
+enum Unread<'a> {
+    /// With the point that it follows.
+    Inline(&'a BucketRecord, Point),
+    Listed(Box<PageRef>),
+}
+
+impl Stretch<'_> {
     pub fn len(&self) -> usize {
         self.stored.len() + usize::from(self.tail.is_some())
     }
 
     pub fn pages(self) -> impl Iterator<Item = Result<Page>> {
-        let load = |page: PageRef| {
-            let is_small = page.sections[Part::Rows as usize].len() <= READ_ROWS_AHEAD;
-            page.load(if is_small { Part::Rows } else { Part::Directory }, Urgency::Tablet)
+        let load = |page| match page {
+            Unread::Inline(record, start) => record.inline_page(start),
+            Unread::Listed(page) => {
+                let is_small = page.sections[Part::Rows as usize].len() <= READ_ROWS_AHEAD;
+                page.load(if is_small { Part::Rows } else { Part::Directory }, Urgency::Tablet)
+            }
         };
-        self.stored.into_iter().map(load).chain(self.tail.map(Ok))
+        self.stored.into_iter().map(load).chain(self.tail.into_iter().map(|tail| Ok(*tail)))
     }
 }
 
 impl<'a> BucketLog<'a> {
     /// All of it. This may read the disk.
-    pub fn whole(layers: &'a Layers, key: &'a BucketKey, prefetched: &'a Prefetched) -> Result<Self> {
+    pub fn whole(layers: &'a Layers, key: &'a BucketKey, prefetched: &Prefetched) -> Result<Self> {
         let records = prefetched.records(&layers.version, key)?;
         let tail_start = records.iter().fold(Point::default(), |start, record| record.end(start));
         Ok(Self { key, records, memtables: layers.unflushed(), tail_start })
@@ -74,7 +82,7 @@ impl<'a> BucketLog<'a> {
                 let (memtables, tail_start) = (&layers.memtables[at..], Point { id: from.id, sum });
                 return (last_seen == Some(from.id)).then(|| Self {
                     key,
-                    records: Cow::default(),
+                    records: Vec::new(),
                     memtables,
                     tail_start,
                 });
@@ -104,14 +112,27 @@ impl<'a> BucketLog<'a> {
     }
 
     /// `None` if the bucket has no op after `after`.
-    pub fn stretch(&self, after: OpId, through: OpId, page_bytes: usize) -> Result<Option<Stretch>> {
+    pub fn stretch(&self, after: OpId, through: OpId, page_bytes: usize) -> Result<Option<Stretch<'_>>> {
         let mut stretch = Stretch { stored: SmallVec::new(), tail: None, is_whole: false };
-        for page in self.records().flat_map(|(start, record)| record.pages(start, after)) {
-            let page = page?;
-            stretch.is_whole = page.end.id >= through;
-            stretch.stored.push(page);
-            if stretch.is_whole || stretch.stored.len() == STEP_PAGES {
-                return Ok(Some(stretch));
+        for (start, record) in self.records().filter(|(_, record)| record.header.end().id > after) {
+            // Returns whether the stretch ends with that page.
+            let mut add = |page, end: Point| {
+                stretch.stored.push(page);
+                stretch.is_whole = end.id >= through;
+                stretch.is_whole || stretch.stored.len() == STEP_PAGES
+            };
+            if record.is_inline() {
+                if add(Unread::Inline(record, start), record.header.end()) {
+                    return Ok(Some(stretch));
+                }
+                continue;
+            }
+            for page in record.pages(start, after) {
+                let page = Box::new(page?);
+                let end = page.end;
+                if add(Unread::Listed(page), end) {
+                    return Ok(Some(stretch));
+                }
             }
         }
         let (mut start, mut entries, mut rows, mut bytes) = (None, Vec::new(), Vec::new(), 0);
@@ -122,7 +143,7 @@ impl<'a> BucketLog<'a> {
             bytes += entry.row_len as usize;
             if bytes < page_bytes { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         });
-        stretch.tail = start.map(|start| Page::of_tail(start, entries, rows));
+        stretch.tail = start.map(|start| Box::new(Page::of_tail(start, entries, rows)));
         stretch.is_whole = stretch.tail.as_ref().is_some_and(|tail| tail.end.id >= through);
         Ok((stretch.tail.is_some() || !stretch.stored.is_empty()).then_some(stretch))
     }

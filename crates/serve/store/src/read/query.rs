@@ -42,11 +42,8 @@ impl View {
     }
 
     /// Visits the rows that make up `head`, the bucket's head in this view.
-    pub fn rows(&self, store: &Store, key: &BucketKey, head: Head, mut visit: impl FnMut(Row)) -> Result<()> {
-        self.rows_while(store, key, head, |row| {
-            visit(row);
-            true
-        })
+    pub fn rows(&self, store: &Store, key: &BucketKey, head: Head, visit: impl FnMut(Row)) -> Result<()> {
+        self.prefetched_rows(store, (key, head), &Prefetched::default(), visit)
     }
 
     /// As [`View::rows`], until `visit` returns false.
@@ -60,17 +57,41 @@ impl View {
         self.puts_while(store, key, head, |_, row| visit(row))
     }
 
+    /// As [`View::rows`], with no search for what has been prefetched.
+    pub fn prefetched_rows(
+        &self,
+        store: &Store,
+        (key, head): (&BucketKey, Head),
+        prefetched: &Prefetched,
+        mut visit: impl FnMut(Row),
+    ) -> Result<()> {
+        self.visit_puts(store, (key, head), prefetched, |_, row| {
+            visit(row);
+            true
+        })
+    }
+
     /// As [`View::rows_while`], with the id of each row's PUT.
     pub fn puts_while(
         &self,
         store: &Store,
         key: &BucketKey,
         head: Head,
+        visit: impl FnMut(OpId, Row) -> bool,
+    ) -> Result<()> {
+        self.visit_puts(store, (key, head), &Prefetched::default(), visit)
+    }
+
+    fn visit_puts(
+        &self,
+        store: &Store,
+        (key, head): (&BucketKey, Head),
+        prefetched: &Prefetched,
         mut visit: impl FnMut(OpId, Row) -> bool,
     ) -> Result<()> {
         let (mut cursor, mut goes_on) = (Cursor::new(TabletPosition::EMPTY, head, self.checkpoint), true);
         while goes_on {
-            match cursor.step_in(store, &self.layers, key)? {
+            match cursor.step_in(store, &self.layers, key, prefetched)? {
                 Step::Line(line) => line.ops(store, |op| {
                     if let WireOp::Put { id, row, .. } = op {
                         goes_on = goes_on && visit(id.op(), row);
