@@ -157,7 +157,7 @@ fn escape_with_vectors(out: &mut Vec<u8>, text: &[u8]) -> bool {
     }
 
     // SAFETY: the processor has every feature that the function enables.
-    vector::is_supported() && unsafe { escape(out, text) }
+    vector::has_avx512() && unsafe { escape(out, text) }
 }
 
 #[cfg(not(target_arch = "x86_64"))]

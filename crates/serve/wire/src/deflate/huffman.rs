@@ -12,13 +12,16 @@ pub struct Code {
 pub fn codes<const N: usize>(counts: [u32; N], max_bits: u8) -> [Code; N] {
     const SYMBOL_BITS: u32 = 9;
     // The symbols in use, the rarest first. Each is its count and then its number.
-    let (mut leaves, mut used) = ([0; N], 0);
+    let (mut leaves, mut others, mut rare, mut common) = ([0; N], [0; N], 0, 0);
     for (symbol, &count) in counts.iter().enumerate() {
-        leaves[used] = count << SYMBOL_BITS | symbol as u32;
-        used += usize::from(count > 0 || used + (N - symbol) <= 2);
+        // Most of a sample's symbols count once, and those need no sorting.
+        let is_used = count > 0 || rare + common + (N - symbol) <= 2;
+        (leaves[rare], others[common]) = [count << SYMBOL_BITS | symbol as u32; 2].into();
+        (rare, common) = (rare + usize::from(is_used & (count <= 1)), common + usize::from(count > 1));
     }
-    let leaves = &mut leaves[..used];
-    leaves.sort_unstable();
+    others[..common].sort_unstable();
+    let (used, leaves) = (rare + common, &mut leaves[..rare + common]);
+    leaves[rare..].copy_from_slice(&others[..common]);
 
     // No code can be as long as the rarest symbols deserve. Raising their counts brings nearly all of them within the limit.
     let least_count = counts.iter().sum::<u32>() >> max_bits;

@@ -5,9 +5,11 @@
 //! whole input, tries one candidate for each word, and has 16 kB of state to clear.
 //!
 //! It works a block at a time, in two passes: find the [`matches`], then write the [`tokens`] in a Huffman [`code`]
-//! that suits them. For a slow link, a search for the [`cheapest`] tokens replaces the first pass. A processor that has AVX-512 does both
-//! quick passes with vectors. On one machine, the output depends on nothing but the input and the effort.
+//! that suits them. For a slow link, a search for the [`cheapest`] tokens replaces the first pass. A processor that has AVX2 does the
+//! first quick pass with vectors, and one that has AVX-512 both. On one machine, the output depends on nothing but the input and the effort.
 
+#[cfg(target_arch = "x86_64")]
+mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod avx512;
 mod bits;
@@ -24,14 +26,34 @@ use self::tokens::Tokens;
 use crate::Effort;
 
 pub struct Deflater {
-    /// It makes the quick blocks, if the processor can run it.
-    #[cfg(target_arch = "x86_64")]
-    vectors: Option<avx512::Encoder>,
-    matcher: Matcher,
+    quick: Quick,
     tokens: Box<tokens::Buffer>,
     /// Room for one compressed block. A token takes at most 15 bits for each byte that it stands for, and a block's
     /// header under 600 bytes.
     output: Box<[u8; 2 * MAX_BLOCK_BYTES]>,
+}
+
+/// What makes the quick blocks.
+enum Quick {
+    Portable(Matcher),
+    #[cfg(target_arch = "x86_64")]
+    Avx2(avx2::Encoder),
+    #[cfg(target_arch = "x86_64")]
+    Avx512(avx512::Encoder),
+}
+
+impl Quick {
+    /// Those that this processor can run, the fastest first.
+    fn supported() -> impl Iterator<Item = Self> {
+        let makers: &[fn() -> Option<Self>] = &[
+            #[cfg(target_arch = "x86_64")]
+            || avx512::Encoder::new().map(Self::Avx512),
+            #[cfg(target_arch = "x86_64")]
+            || avx2::Encoder::new().map(Self::Avx2),
+            || Some(Self::Portable(Matcher::new())),
+        ];
+        makers.iter().filter_map(|make| make())
+    }
 }
 
 /// Text that is compressed in parts, each of which may refer to those before it.
@@ -44,30 +66,19 @@ pub struct Piece<'a> {
 
 impl Deflater {
     pub fn new() -> Self {
-        Self {
-            #[cfg(target_arch = "x86_64")]
-            vectors: avx512::Encoder::new(),
-            ..Self::portable()
-        }
+        Self::with(Quick::supported().next().expect("one is portable"))
     }
 
-    /// One whose output is the same on every processor.
-    pub fn portable() -> Self {
-        Self {
-            #[cfg(target_arch = "x86_64")]
-            vectors: None,
-            matcher: Matcher::new(),
-            tokens: zeroed(),
-            output: zeroed(),
-        }
-    }
-
-    /// Begins a piece of text that is not all JSON. There a UUID follows no quote, and is found by the words after its
-    /// hyphens.
+    /// For text that is not all JSON. There a UUID follows no quote, and is found by the words after its hyphens. Its output is
+    /// the same on every processor.
     pub fn for_records() -> Self {
-        let mut deflater = Self::portable();
-        deflater.matcher.last_break = b'-';
-        deflater
+        let mut matcher = Matcher::new();
+        matcher.last_break = b'-';
+        Self::with(Quick::Portable(matcher))
+    }
+
+    fn with(quick: Quick) -> Self {
+        Self { quick, tokens: zeroed(), output: zeroed() }
     }
 
     pub fn piece(&mut self, effort: Effort) -> Piece<'_> {
@@ -79,22 +90,30 @@ impl Piece<'_> {
     /// `plain` is all of the piece so far. For what is new in it, this appends blocks that are not final, and that end with an
     /// empty stored block.
     pub fn compress(&mut self, plain: &[u8], out: &mut Vec<u8>) {
-        let Deflater { matcher, tokens, output, .. } = self.deflater;
+        let Deflater { quick, tokens, output, .. } = self.deflater;
         for start in (self.done..plain.len()).step_by(MAX_BLOCK_BYTES) {
             let so_far = &plain[..plain.len().min(start + MAX_BLOCK_BYTES)];
-            #[cfg(target_arch = "x86_64")]
-            if let (Some(vectors), None) = (&mut self.deflater.vectors, &self.search) {
-                out.extend_from_slice(vectors.write_block(so_far, start, &mut output[..]));
-                continue;
-            }
-            let (tokens, effort) = match &mut self.search {
-                Some(search) => (search.spell(so_far, start, tokens), Effort::Thorough),
-                None => (matcher.spell(so_far, start, Tokens::new(tokens)), Effort::Quick),
-            };
-            out.extend_from_slice(code::write_block(tokens, effort, &mut output[..]));
+            let output = &mut output[..];
+            out.extend_from_slice(match (&mut self.search, &mut *quick) {
+                (Some(search), _) => {
+                    write_block(search.spell(so_far, start, tokens), Effort::Thorough, output)
+                }
+                (None, Quick::Portable(matcher)) => {
+                    write_block(matcher.spell(so_far, start, Tokens::new(tokens)), Effort::Quick, output)
+                }
+                #[cfg(target_arch = "x86_64")]
+                (None, Quick::Avx2(encoder)) => encoder.write_block(so_far, start, tokens, output),
+                #[cfg(target_arch = "x86_64")]
+                (None, Quick::Avx512(encoder)) => encoder.write_block(so_far, start, output),
+            });
         }
         self.done = plain.len();
     }
+}
+
+/// [`code::write_block`], compiled for any processor.
+fn write_block<'a>(tokens: &[tokens::Token], effort: Effort, output: &'a mut [u8]) -> &'a [u8] {
+    code::write_block(tokens, effort, output)
 }
 
 fn zeroed<T: Clone + Default, const N: usize>() -> Box<[T; N]> {
@@ -108,14 +127,15 @@ mod tests {
 
     use super::*;
 
-    /// The portable encoder, and the one that this processor gets.
-    fn deflaters() -> [Deflater; 2] {
-        [Deflater::portable(), Deflater::new()]
+    /// Each that this processor can run. The last is the portable one.
+    fn deflaters() -> Vec<Deflater> {
+        Quick::supported().map(Deflater::with).collect()
     }
 
     /// Returns the largest of the sizes from each encoder and effort. The input goes in twice, to show that a piece ends where another can
     /// start, and through two unrelated decoders.
-    fn assert_round_trip(deflaters: &mut [Deflater; 2], plain: &[u8]) -> usize {
+    fn assert_round_trip(deflaters: &mut [Deflater], plain: &[u8]) -> usize {
+        let ways = (0..deflaters.len()).map(|nth| (nth, Effort::Quick)).chain([(0, Effort::Thorough)]);
         let size_at = |(nth, effort): (usize, _)| {
             let mut packed = Vec::new();
             deflaters[nth].piece(effort).compress(plain, &mut packed);
@@ -126,11 +146,7 @@ mod tests {
             assert!(miniz_oxide::inflate::decompress_to_vec(&stream).unwrap() == unpacked);
             packed.len()
         };
-        [(0, Effort::Quick), (1, Effort::Quick), (1, Effort::Thorough)]
-            .map(size_at)
-            .into_iter()
-            .max()
-            .unwrap()
+        ways.map(size_at).max().unwrap()
     }
 
     fn noise(len: usize, seed: u64) -> Vec<u8> {
@@ -238,12 +254,14 @@ mod tests {
     fn no_processor_sends_over_a_twentieth_more_than_the_portable_encoder() {
         for (count, columns) in [(5, 8), (300, 8), (2000, 3), (100, 200)] {
             let plain = rows(count, columns, 7);
-            let [portable, own] = deflaters().map(|mut deflater| {
+            let sizes = deflaters().into_iter().map(|mut deflater| {
                 let mut packed = Vec::new();
                 deflater.piece(Effort::Quick).compress(&plain, &mut packed);
                 packed.len()
             });
-            assert!(own <= portable + portable / 20, "{own} bytes for {portable}, with {columns} columns");
+            let sizes = Vec::from_iter(sizes);
+            let most = sizes[sizes.len() - 1] * 21 / 20;
+            assert!(sizes.iter().all(|&size| size <= most), "{sizes:?} bytes, with {columns} columns");
         }
     }
 

@@ -33,7 +33,7 @@ pub struct Encoder {
 
 impl Encoder {
     pub fn new() -> Option<Self> {
-        vector::is_supported().then(|| Self { matcher: Matcher::new(), writer: Writer::new() })
+        vector::has_avx512().then(|| Self { matcher: Matcher::new(), writer: Writer::new() })
     }
 
     /// Writes `plain` from `start` on as one block, and then an empty stored block. The blocks of a piece come in order.
