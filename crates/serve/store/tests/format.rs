@@ -187,7 +187,7 @@ mod formats_3_and_4 {
             while store.compact_step().unwrap() {}
             store.erase(&bucketsync_store::Erasure::new(Era::FIRST, None)).unwrap();
             check(&Store::open(&home, options()).unwrap());
-            assert_eq!(stored_format(), 5);
+            assert_eq!(stored_format(), 6);
         }
     }
 

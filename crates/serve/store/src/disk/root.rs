@@ -16,8 +16,9 @@ use crate::version::Schedule;
 
 pub const NAME: &str = "root";
 
-/// Covers every file of the store. Format 4 added [`RootLane::cuts`], and 5 [stand-ins](crate::stand_in).
-pub const FORMAT: u32 = 5;
+/// Covers every file of the store. Format 4 added [`RootLane::cuts`], 5 [stand-ins](crate::stand_in), and 6
+/// [`Timeline::openings`].
+pub const FORMAT: u32 = 6;
 /// The first format that opens with no conversion.
 pub const UNCUT_FORMAT: u32 = 3;
 
