@@ -20,10 +20,11 @@ pub fn format(headers: &HeaderMap) -> Format {
     if liking(Format::Bson) > liking(Format::Ndjson) { Format::Bson } else { Format::Ndjson }
 }
 
-pub fn encoding(headers: &HeaderMap) -> Encoding {
+/// zstd takes twice the time of gzip, for a tenth fewer bytes. So it wins a tie only on a node that is not crowded.
+pub fn encoding(headers: &HeaderMap, is_crowded: bool) -> Encoding {
     let liking = |encoding: Encoding| quality(headers, &ACCEPT_ENCODING, encoding.name());
     let (zstd, gzip) = (liking(Encoding::Zstd), liking(Encoding::Gzip));
-    if zstd > 0.0 && zstd >= gzip {
+    if zstd > gzip || zstd > 0.0 && zstd == gzip && !is_crowded {
         Encoding::Zstd
     } else if gzip > 0.0 {
         Encoding::Gzip
@@ -111,13 +112,16 @@ mod tests {
         ] {
             assert_eq!(format(&headers(ACCEPT, accept)), expected, "{accept}");
         }
-        for (accept, expected) in [
-            ("gzip, deflate, br, zstd", Encoding::Zstd),
-            ("GZIP, deflate", Encoding::Gzip),
-            ("zstd;q=0, gzip", Encoding::Gzip),
-            ("gzip;q=0, br", Encoding::Identity),
+        for (accept, usually, in_a_crowd) in [
+            ("gzip, deflate, br, zstd", Encoding::Zstd, Encoding::Gzip),
+            ("gzip;q=0.5, zstd", Encoding::Zstd, Encoding::Zstd),
+            ("GZIP, deflate", Encoding::Gzip, Encoding::Gzip),
+            ("zstd;q=0, gzip", Encoding::Gzip, Encoding::Gzip),
+            ("gzip;q=0, br", Encoding::Identity, Encoding::Identity),
         ] {
-            assert_eq!(encoding(&headers(ACCEPT_ENCODING, accept)), expected, "{accept}");
+            let chosen =
+                [false, true].map(|is_crowded| encoding(&headers(ACCEPT_ENCODING, accept), is_crowded));
+            assert_eq!(chosen, [usually, in_a_crowd], "{accept}");
         }
     }
 }

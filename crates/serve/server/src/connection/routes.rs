@@ -180,7 +180,8 @@ async fn stream(shared: &Shared, request: Request, address: SocketAddr) -> Resul
     let admission = opening::admit(shared).await?;
     let identity = shared.credentials.authenticate(text(headers, header::AUTHORIZATION)).await?;
     let (request, charge) = json_body(shared, body, &identity).await?;
-    let (format, encoding) = (negotiate::format(headers), negotiate::encoding(headers));
+    let (format, encoding) =
+        (negotiate::format(headers), negotiate::encoding(headers, shared.downloads.is_crowded()));
     let asked = Box::new(Asked { admission, origin, identity, request, charge, format, encoding });
     Ok(Handoff::Stream { asked, version: head.version })
 }
@@ -193,7 +194,8 @@ async fn snapshot(shared: &Shared, request: Request) -> Result<Handoff, Refusal>
     let identity = shared.credentials.authenticate(text(&head.headers, header::AUTHORIZATION)).await?;
     let wanted = json_body(shared, body, &identity).await?;
     let snapshot =
-        snapshot::build(shared, admission, identity, wanted, negotiate::encoding(&head.headers)).await?;
+        snapshot::build(shared, admission, identity, wanted, negotiate::encoding(&head.headers, false))
+            .await?;
     Ok(Handoff::Snapshot { snapshot: snapshot.into(), version: head.version })
 }
 

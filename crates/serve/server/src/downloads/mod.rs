@@ -19,6 +19,9 @@ use crate::{Limits, Timeouts};
 /// A step that makes a long line takes up to 50 MB and a tenth of a second.
 const MAX_LONG_STEPS: usize = 4;
 
+/// So many steps that wait are about a tenth of a second of a core.
+const CROWD: usize = 128;
+
 pub struct Downloads {
     threads: Arc<CatchUps>,
     overload: Arc<Overload>,
@@ -58,6 +61,11 @@ impl Downloads {
         // Headroom is measured over a while, and a queue shows at once that a wave has begun.
         let has_time = || self.overload.decisions().has_headroom && self.threads.waiting() == 0;
         if is_link_slow && has_time() { Effort::Thorough } else { Effort::Quick }
+    }
+
+    /// Whether downloads queue for the threads, as in a herd.
+    pub fn is_crowded(&self) -> bool {
+        self.threads.waiting() >= CROWD
     }
 
     pub fn has_room_for_long_lines(&self) -> bool {
