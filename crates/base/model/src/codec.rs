@@ -151,6 +151,21 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_varint_of_any_length_reads_back_whatever_follows_it() {
+        let numbers = (0..64).flat_map(|bits| [1 << bits, (1 << bits) - 1, 0xa5c3_96e1_d2b4_78f9 >> bits]);
+        for (number, rest) in
+            numbers.flat_map(|number| [&[][..], &[0xff; 9], &[0; 3]].map(|rest| (number, rest)))
+        {
+            let mut bytes = Vec::new();
+            put_varint(&mut bytes, number);
+            assert!(Reader(&bytes[..bytes.len() - 1]).varint().is_err());
+            bytes.extend_from_slice(rest);
+            let mut reader = Reader(&bytes);
+            assert_eq!((reader.varint(), reader.0), (Ok(number), rest));
+        }
+    }
+
+    #[test]
     fn one_bad_byte_at_any_place_of_a_text_is_refused() {
         for len in 1..80 {
             let mut bytes = vec![b'a'; len];

@@ -6,11 +6,15 @@
 //!
 //! A large block is indexed by [`Piece`], so that a reader who wants little of it reads little.
 
+use std::hash::BuildHasher;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bucketsync_model::codec::{Malformed, Reader, put_bytes, put_varint};
 use bytes::Bytes;
+use foldhash::quality::FixedState;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
@@ -174,14 +178,24 @@ impl Weighter<Address, Arc<Block>> for Size {
     }
 }
 
-/// Lets a tablet's buckets share one read and one check of each block. What is read again later is the page cache's
+/// A block counts as wanted again if fewer than about this many others were read meanwhile.
+const RECENT_BLOCKS: usize = 512;
+
+/// Lets the readers of a popular block share one read and one check of it. What is read again later is the page cache's
 /// business.
-pub struct BlockCache(Cache<Address, Arc<Block>, Size, foldhash::fast::RandomState>);
+///
+/// Most blocks have one reader, so a block is kept only from its second read on. The next block then gets the same memory,
+/// which is still in the processor's cache.
+pub struct BlockCache {
+    kept: Cache<Address, Arc<Block>, Size, foldhash::fast::RandomState>,
+    /// Hashes of the addresses that were read lately.
+    recent: Box<[AtomicU64]>,
+}
 
 impl BlockCache {
     pub fn new(bytes: u64) -> Self {
         let mut options = quick_cache::OptionsBuilder::new();
-        // Most blocks are wanted for a few milliseconds and never again, so the cold share must hold those of all the
+        // Many blocks are wanted for a few milliseconds and never again, so the cold share must hold those of all the
         // downloads in progress.
         options
             .weight_capacity(bytes)
@@ -189,19 +203,43 @@ impl BlockCache {
             .shards(4)
             .hot_allocation(0.3);
         let options = options.build().expect("the options are complete");
-        Self(Cache::with_options(options, Size, Default::default(), Default::default()))
+        let kept = Cache::with_options(options, Size, Default::default(), Default::default());
+        Self { kept, recent: (0..RECENT_BLOCKS).map(|_| 0.into()).collect() }
     }
 
     pub fn bytes(&self) -> u64 {
-        self.0.weight()
+        self.kept.weight()
     }
 
     pub fn get(&self, address: Address) -> Option<Arc<Block>> {
-        self.0.get(&address)
+        self.kept.get(&address)
     }
 
-    /// Readers that want the same block at once wait for one `load`.
+    /// Readers that want a popular block at once wait for one `load`.
     pub fn get_or_load(&self, address: Address, load: impl FnOnce() -> Result<Block>) -> Result<Arc<Block>> {
-        self.0.get_or_insert_with(&address, || load().map(Arc::new))
+        let hash = FixedState::default().hash_one(address);
+        if self.recent[hash as usize % RECENT_BLOCKS].swap(hash, Relaxed) == hash {
+            return self.kept.get_or_insert_with(&address, || load().map(Arc::new));
+        }
+        self.get(address).map_or_else(|| load().map(Arc::new), Ok)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_block_is_kept_from_its_second_read_on() {
+        let (cache, mut loads) = (BlockCache::new(1 << 20), 0);
+        let kept = [(); 4].map(|()| {
+            let load = || {
+                loads += 1;
+                Ok(Block::default())
+            };
+            cache.get_or_load((1, 2, 3), load).unwrap();
+            cache.bytes() > 0
+        });
+        assert_eq!((kept, loads), ([false, true, true, true], 2));
     }
 }
