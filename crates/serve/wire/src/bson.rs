@@ -23,14 +23,20 @@ impl<'a> Bson<'a> {
         self.0.extend_from_slice(bytes.as_ref());
     }
 
+    /// Begins a field with the first bytes of its value. Each append checks for room, so they are joined first.
     #[inline(always)]
-    fn field(&mut self, kind: u8, key: Key) {
-        self.0.push(kind);
-        self.put(key.bson);
+    fn field<const N: usize>(&mut self, kind: u8, key: Key, value: [u8; N]) {
+        let (mut joined, name_end) = ([kind; 32], 1 + key.bson.len());
+        joined[1..name_end].copy_from_slice(key.bson.as_bytes());
+        joined[name_end..name_end + N].copy_from_slice(&value);
+        self.put(&joined[..name_end + N]);
     }
 
     #[inline(always)]
     fn item(&mut self, kind: u8, index: usize) {
+        if index < 10 {
+            return self.put([kind, b'0' + index as u8, 0]);
+        }
         self.0.push(kind);
         put_decimal(self.0, index as u64);
         self.0.push(0);
@@ -62,15 +68,15 @@ impl Document for Bson<'_> {
 
     #[inline(always)]
     fn word(&mut self, key: Key, value: impl AsRef<[u8]>) {
-        self.field(STRING, key);
-        self.string(value.as_ref());
+        self.field(STRING, key, (value.as_ref().len() as u32 + 1).to_le_bytes());
+        self.put(value);
+        self.0.push(0);
     }
 
     #[inline(always)]
     fn decimal(&mut self, key: Key, value: u64) {
-        self.field(STRING, key);
-        let start = self.0.len();
-        self.put([0; 4]);
+        self.field(STRING, key, [0; 4]);
+        let start = self.0.len() - 4;
         self.0[start] = put_decimal(self.0, value) as u8 + 1;
         self.0.push(0);
     }
@@ -78,29 +84,26 @@ impl Document for Bson<'_> {
     #[inline(always)]
     fn integer(&mut self, key: Key, value: i64) {
         if let Ok(small) = i32::try_from(value) {
-            self.field(INT32, key);
-            self.put(small.to_le_bytes());
+            self.field(INT32, key, small.to_le_bytes());
         } else {
-            self.field(INT64, key);
-            self.put(value.to_le_bytes());
+            self.field(INT64, key, value.to_le_bytes());
         }
     }
 
     #[inline(always)]
     fn boolean(&mut self, key: Key, value: bool) {
-        self.field(BOOLEAN, key);
-        self.0.push(value.into());
+        self.field(BOOLEAN, key, [value.into()]);
     }
 
     #[inline(always)]
     fn object(&mut self, key: Key, fields: impl FnOnce(&mut Self)) {
-        self.field(OBJECT, key);
+        self.field(OBJECT, key, []);
         self.nested(fields);
     }
 
     #[inline(always)]
     fn objects<T>(&mut self, key: Key, items: &[T], mut fields: impl FnMut(&mut Self, &T)) {
-        self.field(ARRAY, key);
+        self.field(ARRAY, key, []);
         self.nested(|bson| {
             for (index, item) in items.iter().enumerate() {
                 bson.item(OBJECT, index);
@@ -110,7 +113,7 @@ impl Document for Bson<'_> {
     }
 
     fn texts(&mut self, key: Key, items: &[&str]) {
-        self.field(ARRAY, key);
+        self.field(ARRAY, key, []);
         self.nested(|bson| {
             for (index, item) in items.iter().enumerate() {
                 bson.item(STRING, index);

@@ -3,6 +3,8 @@
 use std::io::Write;
 
 use crate::document::{Document, Key, put_decimal};
+#[cfg(target_arch = "x86_64")]
+use crate::escape::escape_with_vectors;
 use crate::mask::{STRIDE, mask};
 
 pub struct Json<'a>(&'a mut Vec<u8>);
@@ -116,48 +118,6 @@ fn escape_portably(out: &mut Vec<u8>, text: &str) {
     } else {
         escape_line_breaks(out, text);
     }
-}
-
-/// Escapes quotes and backslashes with AVX-512. Returns false, having appended nothing, if the processor lacks that, or if
-/// the text may have anything else to escape.
-#[cfg(target_arch = "x86_64")]
-#[allow(unsafe_code, reason = "the instructions are chosen when the program runs")]
-fn escape_with_vectors(out: &mut Vec<u8>, text: &[u8]) -> bool {
-    use std::arch::x86_64::*;
-
-    use crate::vector::{self, BYTES, load_padded, store};
-
-    #[target_feature(enable = "avx512bw,avx512vbmi2,bmi2,popcnt")]
-    fn escape(out: &mut Vec<u8>, text: &[u8]) -> bool {
-        /// The bytes of the text, once each follows a backslash.
-        const ODD: u64 = 0xaaaa_aaaa_aaaa_aaaa;
-        let (start, mut len, all) = (out.len(), out.len(), |byte: u8| _mm512_set1_epi8(byte as i8));
-        for at in (0..text.len()).step_by(BYTES) {
-            let (stride, count) = (load_padded(text, at), (text.len() - at).min(BYTES));
-            let is = |byte| _mm512_cmpeq_epi8_mask(stride, all(byte));
-            // Unicode's other line breaks start with one of these two bytes.
-            if _bzhi_u64(_mm512_cmplt_epu8_mask(stride, all(b' ')) | is(0xc2) | is(0xe2), count as u32) != 0 {
-                out.truncate(start);
-                return false;
-            }
-            let (specials, end) = (is(b'"') | is(b'\\'), len + count);
-            out.truncate(len);
-            out.extend_from_slice(&[0; 2 * BYTES]);
-            let halves = [_mm512_castsi512_si256(stride), _mm512_extracti64x4_epi64::<1>(stride)];
-            for (half, specials) in halves.into_iter().zip([specials as u32, (specials >> 32) as u32]) {
-                let pairs = _mm512_shldi_epi16::<8>(_mm512_cvtepu8_epi16(half), all(b'\\'));
-                let kept = ODD | _pdep_u64(specials.into(), !ODD);
-                store(&mut out[len..], _mm512_maskz_compress_epi8(kept, pairs));
-                len += kept.count_ones() as usize;
-            }
-            len = end + specials.count_ones() as usize;
-        }
-        out.truncate(len);
-        true
-    }
-
-    // SAFETY: the processor has every feature that the function enables.
-    vector::has_avx512() && unsafe { escape(out, text) }
 }
 
 #[cfg(not(target_arch = "x86_64"))]

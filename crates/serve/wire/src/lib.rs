@@ -8,6 +8,8 @@ mod bson;
 mod compress;
 mod deflate;
 mod document;
+#[cfg(target_arch = "x86_64")]
+mod escape;
 mod json;
 mod line;
 mod mask;

@@ -172,9 +172,9 @@ impl Encoder {
                 |test: &dyn Fn(__m256i) -> __m256i| byte_mask(test(low)) | byte_mask(test(high)) << BYTES;
             let breaks =
                 mask(&|half| _mm256_cmpgt_epi8(each(LAST_BREAK + 1), _mm256_add_epi8(half, each(SHIFT))));
-            // What follows a name is matched together with that name.
+            // The colon between a name and its string would find nothing that those two do not.
             let colons = mask(&|half| _mm256_cmpeq_epi8(half, each(b':'.cast_signed())));
-            let mut starts = (breaks << 1 | carry) & !(breaks | colons);
+            let mut starts = (breaks << 1 | carry) & !(breaks | colons & breaks >> 1);
             if starts == 0 {
                 // Text with no words is looked up where its own bytes say, so that a repeat is looked up at the same places.
                 starts = mask(&|half| _mm256_cmpeq_epi8(_mm256_and_si256(half, each(7)), each(0))) | 1;

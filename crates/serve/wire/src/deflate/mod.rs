@@ -91,6 +91,8 @@ impl Piece<'_> {
     /// empty stored block.
     pub fn compress(&mut self, plain: &[u8], out: &mut Vec<u8>) {
         let Deflater { quick, tokens, output, .. } = self.deflater;
+        // Rows shrink to about a third, and growing copies all that is there.
+        out.reserve((plain.len() - self.done) / 3);
         for start in (self.done..plain.len()).step_by(MAX_BLOCK_BYTES) {
             let so_far = &plain[..plain.len().min(start + MAX_BLOCK_BYTES)];
             let output = &mut output[..];
