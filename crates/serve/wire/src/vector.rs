@@ -85,25 +85,19 @@ pub fn store_256<T: Integer>(to: &mut [T], vector: __m256i) {
     unsafe { _mm256_storeu_si256(to.as_mut_ptr().cast(), vector) }
 }
 
-/// A constant array of 64 bytes, whose byte number `$at` is `$byte`.
-macro_rules! byte_array {
-    (|$at:ident| $byte:expr) => {
-        const {
-            let (mut bytes, mut $at) = ([0u8; 64], 0u8);
-            while $at < 64 {
-                bytes[$at as usize] = $byte;
-                $at += 1;
-            }
-            bytes
-        }
-    };
-}
-pub(crate) use byte_array;
-
-/// The same as a vector.
+/// A constant whose byte number `$at` is `$byte`.
 macro_rules! bytes {
     (|$at:ident| $byte:expr) => {
-        $crate::vector::load(&$crate::vector::byte_array!(|$at| $byte))
+        $crate::vector::load(
+            &const {
+                let (mut bytes, mut $at) = ([0u8; 64], 0u8);
+                while $at < 64 {
+                    bytes[$at as usize] = $byte;
+                    $at += 1;
+                }
+                bytes
+            },
+        )
     };
 }
 pub(crate) use bytes;

@@ -124,7 +124,7 @@ impl Search {
         let mut at = 0;
         while let Some(&Match { length, distance }) = choices.get(at) {
             match length {
-                0 => tokens.literals(&block[at..], 1),
+                0 => tokens.literals::<16>(&block[at..], 1),
                 _ => tokens.repeat(length.into(), distance.into()),
             }
             at += usize::from(length.max(1));

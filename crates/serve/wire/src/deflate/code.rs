@@ -13,6 +13,7 @@ pub const DISTANCE_SYMBOLS: usize = 30;
 
 /// With more tokens than this, a quick block's code is made for a sample of them.
 const COUNTED_TOKENS: usize = 8 << 10;
+const ONE_IN: usize = 7;
 /// A code of the block's own takes about 50 bytes to describe, which a block with fewer tokens never earns.
 pub const TINY_BLOCK_TOKENS: usize = 64;
 /// About 8 kB of rows. A longer block always gets a code of its own.
@@ -151,6 +152,7 @@ fn spellings(symbols: &[Code], distances: &[Code]) -> Spellings {
 }
 
 /// Writes the tokens as a block in the code that suits them, and then an empty stored block, which ends on a byte.
+#[inline(always)]
 pub fn write_block<'a>(tokens: &[Token], effort: Effort, output: &'a mut [u8]) -> &'a [u8] {
     let is_short = tokens.len() < SHORT_BLOCK_TOKENS;
     let fixed_bits = if is_short { FIXED.bits(tokens) } else { usize::MAX };
@@ -163,7 +165,7 @@ pub fn write_block<'a>(tokens: &[Token], effort: Effort, output: &'a mut [u8]) -
             ready = &USUAL;
         }
     } else if tokens.len() >= TINY_BLOCK_TOKENS {
-        let one_in = if effort == Effort::Quick && tokens.len() > COUNTED_TOKENS { 5 } else { 1 };
+        let one_in = if effort == Effort::Quick && tokens.len() > COUNTED_TOKENS { ONE_IN } else { 1 };
         let BlockCode { symbols, distances } = BlockCode::made_for(tokens, one_in);
         let mut out = Bits::new(output);
         write_header(&symbols, &distances, |value, bits| out.put(value, bits));

@@ -59,11 +59,11 @@ impl Matcher {
             }
             let before = ((word(here, 0) ^ word(there, 0)) | 1).leading_zeros() as usize / 8;
             let (from, to) = (spelled.max(at - before), at + common_len(&here[MARGIN..], &there[MARGIN..]));
-            tokens.literals(&plain[spelled..], from - spelled);
+            tokens.literals::<16>(&plain[spelled..], from - spelled);
             tokens.repeat(to - from, distance);
             (spelled, next) = (to, to - OVERLAP);
         }
-        tokens.literals(&plain[spelled..], plain.len() - spelled);
+        tokens.literals::<16>(&plain[spelled..], plain.len() - spelled);
         tokens.finish()
     }
 

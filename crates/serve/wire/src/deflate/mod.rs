@@ -5,20 +5,21 @@
 //! whole input, tries one candidate for each word, and has 16 kB of state to clear.
 //!
 //! It works a block at a time, in two passes: find the [`matches`], then write the [`tokens`] in a Huffman [`code`]
-//! that suits them. For a slow link, a search for the [`cheapest`] tokens replaces the first pass. A processor that has AVX2 or AVX-512
-//! does both quick passes with vectors. On one machine, the output depends on nothing but the input and the effort.
+//! that suits them. For a slow link, a search for the [`cheapest`] tokens replaces the first pass. A processor that has AVX2 does the
+//! first quick pass with vectors, and one that has AVX-512 both. On one machine, the output depends on nothing but the input and the effort.
 
+#[cfg(target_arch = "x86_64")]
+mod avx2;
+#[cfg(target_arch = "x86_64")]
+mod avx512;
 mod bits;
 mod cheapest;
 mod code;
 mod huffman;
 mod matches;
 mod tokens;
-#[cfg(target_arch = "x86_64")]
-mod vectors;
 
 use self::cheapest::Search;
-use self::code::write_block;
 use self::matches::Matcher;
 pub use self::tokens::MAX_BLOCK_BYTES;
 use self::tokens::Tokens;
@@ -36,7 +37,9 @@ pub struct Deflater {
 enum Quick {
     Portable(Matcher),
     #[cfg(target_arch = "x86_64")]
-    Vectors(Box<vectors::Encoder>),
+    Avx2(avx2::Encoder),
+    #[cfg(target_arch = "x86_64")]
+    Avx512(avx512::Encoder),
 }
 
 impl Quick {
@@ -44,9 +47,9 @@ impl Quick {
     fn supported() -> impl Iterator<Item = Self> {
         let makers: &[fn() -> Option<Self>] = &[
             #[cfg(target_arch = "x86_64")]
-            || vectors::Encoder::with_avx512().map(Box::new).map(Self::Vectors),
+            || avx512::Encoder::new().map(Self::Avx512),
             #[cfg(target_arch = "x86_64")]
-            || vectors::Encoder::with_avx2().map(Box::new).map(Self::Vectors),
+            || avx2::Encoder::new().map(Self::Avx2),
             || Some(Self::Portable(Matcher::new())),
         ];
         makers.iter().filter_map(|make| make())
@@ -101,11 +104,18 @@ impl Piece<'_> {
                     write_block(matcher.spell(so_far, start, Tokens::new(tokens)), Effort::Quick, output)
                 }
                 #[cfg(target_arch = "x86_64")]
-                (None, Quick::Vectors(encoder)) => encoder.write_block(so_far, start, output),
+                (None, Quick::Avx2(encoder)) => encoder.write_block(so_far, start, tokens, output),
+                #[cfg(target_arch = "x86_64")]
+                (None, Quick::Avx512(encoder)) => encoder.write_block(so_far, start, output),
             });
         }
         self.done = plain.len();
     }
+}
+
+/// [`code::write_block`], compiled for any processor.
+fn write_block<'a>(tokens: &[tokens::Token], effort: Effort, output: &'a mut [u8]) -> &'a [u8] {
+    code::write_block(tokens, effort, output)
 }
 
 fn zeroed<T: Clone + Default, const N: usize>() -> Box<[T; N]> {

@@ -19,10 +19,10 @@ pub const FIRST_BITS: usize = 768;
 /// The number of distinct tokens. It is a power of two, so that masking a token proves it to be in bounds.
 pub const KINDS: usize = 1024;
 
-/// Literals are copied this many at a time.
-const RUN: usize = 16;
+/// Literals are copied up to this many at a time.
+const LONGEST_RUN: usize = 48;
 
-pub type Buffer = [Token; MAX_BLOCK_BYTES + RUN];
+pub type Buffer = [Token; MAX_BLOCK_BYTES + LONGEST_RUN];
 
 /// A distance's symbol, and how many extra bits follow that.
 #[inline(always)]
@@ -46,21 +46,24 @@ impl<'a> Tokens<'a> {
         &self.buffer[..self.len]
     }
 
+    /// Appends the first `count` of these.
     #[inline(always)]
-    fn put<const N: usize>(&mut self, tokens: [Token; N], count: usize) {
-        self.buffer[self.len..][..N].copy_from_slice(&tokens);
+    pub fn put<const N: usize>(&mut self, tokens: [Token; N], count: usize) {
+        self.buffer[self.len..self.len + N].copy_from_slice(&tokens);
         self.len += count;
     }
 
-    /// Appends the first `count` bytes of `text` as literals.
+    /// Appends the first `count` bytes of `text` as literals, `RUN` at a time.
     #[inline(always)]
-    pub fn literals(&mut self, mut text: &[u8], mut count: usize) {
+    pub fn literals<const RUN: usize>(&mut self, mut text: &[u8], mut count: usize) {
         while let Some((run, rest)) = text.split_first_chunk::<RUN>() {
-            self.put::<RUN>(std::array::from_fn(|at| run[at].into()), count.min(RUN));
+            let room = &mut self.buffer[self.len..self.len + RUN];
+            room.iter_mut().zip(run).for_each(|(token, &byte)| *token = byte.into());
             if count <= RUN {
+                self.len += count;
                 return;
             }
-            (text, count) = (rest, count - RUN);
+            (text, count, self.len) = (rest, count - RUN, self.len + RUN);
         }
         text[..count].iter().for_each(|&byte| self.put([byte.into()], 1));
     }

@@ -14,8 +14,7 @@
 use std::arch::x86_64::*;
 
 use crate::deflate::matches::WINDOW;
-use crate::deflate::tokens::MAX_LENGTH;
-use crate::deflate::vectors::Matches;
+use crate::deflate::tokens::{MAX_BLOCK_BYTES, MAX_LENGTH, MIN_LENGTH};
 use crate::deflate::zeroed;
 use crate::vector::{BYTES, LANES, bytes, load, load_padded, store};
 
@@ -33,6 +32,16 @@ const BEHIND: usize = 20;
 const LEAST_GAIN: usize = 4;
 /// A match is dropped if that leaves at most this many bytes to be literals.
 const SLACK: usize = 2;
+/// The most matches that a block can have, and room for a vector after the last.
+const CAPACITY: usize = MAX_BLOCK_BYTES / MIN_LENGTH + LANES + 1;
+
+/// A block's matches in order. Match `n` covers `starts[n]..ends[n]` of the piece.
+pub struct Matches {
+    pub len: usize,
+    pub starts: Box<[u32; CAPACITY]>,
+    pub ends: Box<[u32; CAPACITY]>,
+    pub distances: Box<[u32; CAPACITY]>,
+}
 
 /// A word is the low 16 bits of its place, above 16 bits of its hash.
 type Word = u32;
@@ -200,6 +209,10 @@ impl Matcher {
 }
 
 impl Matches {
+    fn new() -> Self {
+        Self { len: 0, starts: zeroed(), ends: zeroed(), distances: zeroed() }
+    }
+
     /// Stores the matches of the `kept` lanes from index `at` on, and returns the index after them.
     #[inline]
     #[target_feature(enable = "avx512f,popcnt")]
@@ -248,8 +261,13 @@ impl Matches {
             }
             let mut from = [0u32; LANES];
             store(&mut from, starts);
-            for (from, at) in from.into_iter().zip(at..self.len) {
-                count = cut.put_in_parts(count, from, self.ends[at], self.distances[at]);
+            for (mut from, at) in from.into_iter().zip(at..self.len) {
+                while self.ends[at] - from >= MIN_LENGTH as u32 {
+                    let to = self.ends[at].min(from + MAX_LENGTH as u32);
+                    (cut.starts[count], cut.ends[count], cut.distances[count]) =
+                        (from, to, self.distances[at]);
+                    (count, from) = (count + 1, to);
+                }
             }
         }
         cut.len = count;

@@ -1,24 +1,77 @@
-//! Lays a block out as [tokens](crate::deflate::vectors::tokens), and packs 64 of them at a time.
+//! Writes a block's literals and matches in a Huffman code.
+//!
+//! It first lays them out as a list of tokens of at most 12 bits each, and then packs 64 tokens at a time. A token has a
+//! low byte and a high byte, which are kept in two arrays. A literal is its own low byte, with a high byte of zero, so a
+//! run of literals is one copy. A match is cut into tokens whose high bytes hold a number of bits above the top four bits.
 
 use std::arch::x86_64::*;
 
+use super::matches::Matches;
 use crate::deflate::bits::Bits;
-use crate::deflate::tokens::MAX_LENGTH;
-use crate::deflate::vectors::Matches;
-use crate::deflate::vectors::tokens::{Tables, Tokens};
+use crate::deflate::huffman::Code;
+use crate::deflate::tokens::{MAX_BLOCK_BYTES, MAX_LENGTH};
+use crate::deflate::zeroed;
 use crate::vector::{BYTES, LANES, bytes, load, load_padded, store};
 
-impl Tokens {
+/// The longest code that a token can hold.
+pub const MAX_CODE_BITS: u8 = 12;
+const _: () = assert!(crate::deflate::code::READY_CODE_BITS <= MAX_CODE_BITS);
+/// A match has at most four tokens, and at least as many bytes. A copy may overrun the list by a vector.
+const CAPACITY: usize = MAX_BLOCK_BYTES + 2 * BYTES;
+
+/// A block's code, in the form that vectors look things up in.
+pub struct Tables {
+    /// The low and the high byte of each literal's token.
+    literals: [[u8; 256]; 2],
+    /// For each symbol, its number of bits above its 16 bits of code.
+    lengths: [u32; 32],
+    distances: [u32; 32],
+}
+
+impl Tables {
+    pub fn new(symbols: &[Code], distances: &[Code]) -> Self {
+        let token = |byte: usize| (u16::from(symbols[byte].bits) << 12 | symbols[byte].value).to_le_bytes();
+        let table = |codes: &[Code]| {
+            std::array::from_fn(|at| {
+                codes.get(at).map_or(0, |code| u32::from(code.bits) << 16 | u32::from(code.value))
+            })
+        };
+        Self {
+            literals: [0, 1].map(|half| std::array::from_fn(|byte| token(byte)[half])),
+            lengths: table(&symbols[257..]),
+            distances: table(distances),
+        }
+    }
+}
+
+pub struct Writer {
+    low: Box<[u8; CAPACITY]>,
+    /// Packing leaves it all zeros, as the next block needs it.
+    high: Box<[u8; CAPACITY]>,
+    /// Whether a block was begun and not packed. A thread's encoder outlives a panic, which must not spoil the next stream.
+    is_dirty: bool,
+}
+
+impl Writer {
+    pub fn new() -> Self {
+        Self { low: zeroed(), high: zeroed(), is_dirty: false }
+    }
+
+    /// Writes the block that is `plain` from `start` on.
+    #[target_feature(enable = "avx512bw,avx512cd,avx512vbmi,avx512vbmi2,bmi1,bmi2,lzcnt,popcnt")]
+    pub fn write(&mut self, plain: &[u8], start: usize, matches: &Matches, tables: &Tables, out: &mut Bits) {
+        if std::mem::replace(&mut self.is_dirty, true) {
+            self.high.fill(0);
+        }
+        let count = self.lay_out(plain, start, matches, tables);
+        self.pack(count, tables, out);
+        self.is_dirty = false;
+    }
+
     /// Fills the list of tokens, and returns their number.
     #[inline(never)]
     #[target_feature(enable = "avx512bw,avx512cd,avx512vbmi,avx512vbmi2,bmi1,bmi2,lzcnt,popcnt")]
-    pub fn lay_out_avx512(
-        &mut self,
-        plain: &[u8],
-        mut done: usize,
-        matches: &Matches,
-        tables: &Tables,
-    ) -> usize {
+    fn lay_out(&mut self, plain: &[u8], mut done: usize, matches: &Matches, tables: &Tables) -> usize {
         let (low, high, mut count) = (&mut *self.low, &mut *self.high, 0);
         for first in (0..matches.len).step_by(LANES) {
             let [starts, ends, distances] =
@@ -44,7 +97,7 @@ impl Tokens {
 
     #[inline(never)]
     #[target_feature(enable = "avx512bw,avx512cd,avx512vbmi,avx512vbmi2,bmi1,bmi2,lzcnt,popcnt")]
-    pub fn pack_avx512(&mut self, count: usize, tables: &Tables, out: &mut Bits) {
+    fn pack(&mut self, count: usize, tables: &Tables, out: &mut Bits) {
         let quarters =
             |table: &[u8; 256]| [load(table), load(&table[64..]), load(&table[128..]), load(&table[192..])];
         let (low_table, high_table) = (quarters(&tables.literals[0]), quarters(&tables.literals[1]));

@@ -1,17 +1,25 @@
-//! Finds the repeats in a block, in the passes of the [AVX-512 matcher](crate::deflate::vectors::avx512::Matcher).
+//! The quick encoder for processors with AVX2 and without AVX-512 VBMI2, such as AMD's before Zen 4.
 //!
-//! AVX2 cannot pack the chosen bytes of a vector together. So words are listed and hashed one by one, though with no branch,
-//! and lanes are packed by a table.
+//! The [portable matcher](super::matches) asks at each word whether there is a match, and the processor often guesses the
+//! answer wrong. This one makes the passes of the [AVX-512 one](super::avx512) over each chunk of text, and branches on
+//! the text only for a long match or a long run of literals:
+//!
+//! 1. List the words.
+//! 2. Swap each word with the latest one that had its slot. A word whose whole hash was seen is a candidate.
+//! 3. Compare the text around each candidate with that around its earlier place.
+//! 4. List the matches that reach farther than all those before them, and drop those that are needless.
+//! 5. Spell them as the portable encoder's [tokens](super::tokens), which that encoder then writes.
 
 use std::arch::x86_64::*;
 
-use super::{BYTES, LANES, all, byte_mask};
-use crate::deflate::matches::WINDOW;
-use crate::deflate::tokens::{MAX_LENGTH, MIN_LENGTH};
-use crate::deflate::vectors::Matches;
-use crate::deflate::zeroed;
-use crate::vector::{load_256 as load, load_three_256 as load_three, store_256 as store};
+use super::matches::WINDOW;
+use super::tokens::{self, FIRST_BITS, FIRST_DISTANCE, FIRST_LENGTH, MAX_LENGTH, Token, Tokens};
+use super::{code, zeroed};
+use crate::Effort;
+use crate::vector::{has_avx2, load_256 as load, load_three_256 as load_three, store_256 as store};
 
+const BYTES: usize = 32;
+const LANES: usize = 8;
 const HASHED_BYTES: usize = 6;
 const SLOTS: usize = 1 << 13;
 /// A piece this short uses only so many slots. Clearing them all would take as long as a live update's search.
@@ -21,8 +29,6 @@ const SHORT_SLOTS: usize = 1 << 10;
 const STRIDE: usize = 2 * BYTES;
 /// A chunk's text and lists stay in the first-level cache.
 const CHUNK_BYTES: usize = 4 << 10;
-/// A stride's words are listed this many at a time, whether or not there are as many. Few strides of rows have more.
-const LISTED_TOGETHER: usize = 10;
 /// No two words start at neighbouring bytes.
 const MOST_WORDS: usize = CHUNK_BYTES / 2;
 /// A list of matches has one more at each end, and its last store may overrun it by a vector.
@@ -32,7 +38,7 @@ const BEHIND: usize = BYTES;
 const AHEAD: usize = 2 * BYTES;
 const COMPARED: usize = BEHIND + AHEAD;
 /// A match must end this far past those before it.
-const LEAST_GAIN: usize = MIN_LENGTH;
+const LEAST_GAIN: usize = tokens::MIN_LENGTH;
 /// A match is dropped if that leaves at most this many bytes to be literals.
 const SLACK: usize = 2;
 
@@ -50,52 +56,75 @@ static SET_BITS: [[u8; 8]; 256] = {
     table
 };
 
+/// The first four of those, in 16 bits each.
+static FIRST_SET_BITS: [u64; 256] = {
+    let (mut table, mut mask) = ([0; 256], 0);
+    while mask < 256 {
+        let [a, b, c, d, ..] = SET_BITS[mask];
+        table[mask] = u64::from_le_bytes([a, 0, b, 0, c, 0, d, 0]);
+        mask += 1;
+    }
+    table
+};
+
+/// Multiplying by it copies a number to each 16 bits of a word.
+const FOUR_TIMES: u64 = 0x0001_0001_0001_0001;
+
 type List = [u32; LIST_LEN];
 
-pub struct Matcher {
+/// One exists only on a processor that has its instructions.
+pub struct Encoder {
     /// For each value of a hash's low bits, the latest word that had it: the low 16 bits of its place, above its hash.
     seen: Box<[u32; SLOTS]>,
-    /// Where a chunk's words start in it.
-    offsets: Box<List>,
+    /// Where a chunk's words start in it, as pairs of bytes.
+    offsets: Box<[u8; 2 * (LIST_LEN + STRIDE)]>,
     /// First each word less the one that it replaced in `seen`. Then each candidate's distance, above its offset.
     candidates: Box<List>,
     /// How many bytes match before each candidate, and from it on.
     behind: Box<List>,
     ahead: Box<List>,
     /// These may overlap, and be of any length. Their ends rise.
-    found: ChunkMatches,
-    needed: ChunkMatches,
-    /// The block's matches as they are written.
-    cut: Matches,
+    found: Matches,
+    needed: Matches,
 }
 
-/// Match `n`, from 1 to `len`, covers `starts[n]..ends[n]` of the piece. `ends[0]` is how much was covered before them.
-struct ChunkMatches {
+/// Match `n`, from 1 to `len`, covers `starts[n]..ends[n]` of the piece. `ends[0]` is how much was spelled before them.
+struct Matches {
     len: usize,
     starts: Box<List>,
     ends: Box<List>,
     distances: Box<List>,
 }
 
-impl Matcher {
-    pub fn new() -> Self {
-        Self {
+impl Encoder {
+    pub fn new() -> Option<Self> {
+        has_avx2().then(|| Self {
             seen: zeroed(),
             offsets: zeroed(),
             candidates: zeroed(),
             behind: zeroed(),
             ahead: zeroed(),
-            found: ChunkMatches::new(),
-            needed: ChunkMatches::new(),
-            cut: Matches::new(),
-        }
+            found: Matches::new(),
+            needed: Matches::new(),
+        })
     }
 
-    /// Searches one block, which is `plain` from `start` on. The blocks of a piece come in order.
+    /// Writes `plain` from `start` on as one block, and then an empty stored block. The blocks of a piece come in order.
+    #[allow(unsafe_code, reason = "the instructions are chosen when the program runs")]
+    pub fn write_block<'a>(
+        &mut self,
+        plain: &[u8],
+        start: usize,
+        tokens: &mut tokens::Buffer,
+        output: &'a mut [u8],
+    ) -> &'a [u8] {
+        // SAFETY: `new` found every feature that the functions enable.
+        unsafe { write(self.spell(plain, start, Tokens::new(tokens)), output) }
+    }
+
     #[target_feature(enable = "avx2,bmi1,bmi2,lzcnt,popcnt")]
-    pub fn find(&mut self, plain: &[u8], start: usize) -> &Matches {
+    fn spell<'a>(&mut self, plain: &[u8], start: usize, mut tokens: Tokens<'a>) -> &'a [Token] {
         let (slots, mut done) = (self.prepare_table(start, plain.len()), start);
-        self.cut.len = 0;
         // A word is hashed from eight bytes.
         let last = plain.len().saturating_sub(8);
         for chunk in (start.max(BEHIND)..last).step_by(CHUNK_BYTES) {
@@ -105,10 +134,11 @@ impl Matcher {
             self.compare(plain, chunk, candidates, done);
             self.list_matches(plain, chunk, candidates, done);
             self.found.keep_needed(&mut self.needed);
-            self.needed.cut_into(&mut self.cut);
+            tokens = self.needed.spell(plain, tokens);
             done = self.needed.ends[self.needed.len] as usize;
         }
-        &self.cut
+        tokens.literals::<BYTES>(&plain[done..], plain.len() - done);
+        tokens.finish()
     }
 
     /// Returns how many slots a piece of this length uses.
@@ -150,19 +180,16 @@ impl Matcher {
                 starts = mask(&|half| _mm256_cmpeq_epi8(_mm256_and_si256(half, each(7)), each(0))) | 1;
                 starts &= !(starts << 1);
             }
-            let mut starts = _bzhi_u64(starts, (end - first).min(STRIDE) as u32);
-            let mut at = count;
-            (count, carry) = (count + starts.count_ones() as usize, breaks >> (STRIDE - 1));
-            loop {
-                for offset in &mut offsets[at..][..LISTED_TOGETHER] {
-                    *offset = (first - chunk) as u32 + starts.trailing_zeros();
-                    starts &= starts.wrapping_sub(1);
-                }
-                at += LISTED_TOGETHER;
-                if starts == 0 {
-                    break;
-                }
+            let starts = _bzhi_u64(starts, (end - first).min(STRIDE) as u32);
+            let mut bases = (first - chunk) as u64 * FOUR_TIMES;
+            // Bits that are not neighbours are at most half of the room, but the compiler sees only that they are at most all.
+            let (room, mut listed) = (&mut offsets[2 * count..][..2 * STRIDE + 8], 0);
+            for eight in starts.to_le_bytes() {
+                let four = bases + FIRST_SET_BITS[usize::from(eight)];
+                room[2 * listed..2 * listed + 8].copy_from_slice(&four.to_le_bytes());
+                (listed, bases) = (listed + eight.count_ones() as usize, bases + 8 * FOUR_TIMES);
             }
+            (count, carry) = (count + listed, breaks >> (STRIDE - 1));
         }
         count
     }
@@ -171,7 +198,8 @@ impl Matcher {
     #[target_feature(enable = "avx2,bmi1,bmi2,lzcnt,popcnt")]
     fn swap_words(&mut self, plain: &[u8], chunk: usize, words: usize, slots: usize) {
         let (seen, text, mask) = (&mut *self.seen, &plain[chunk..], (slots - 1) % SLOTS);
-        let offsets = self.offsets[..words].iter().map(|&offset| offset as usize);
+        let offsets =
+            self.offsets.as_chunks().0[..words].iter().map(|pair| usize::from(u16::from_le_bytes(*pair)));
         for (offset, difference) in offsets.zip(&mut self.candidates[..words]) {
             let bytes = u64::from_le_bytes(text[offset..offset + 8].try_into().expect("it has eight bytes"));
             let hash = (bytes.wrapping_mul(0x9e37_79b9_7f4a_7c15 << (64 - 8 * HASHED_BYTES)) >> 48) as usize;
@@ -187,7 +215,7 @@ impl Matcher {
         let mut count = 0;
         for at in (0..words).step_by(LANES) {
             let differences = load(&self.candidates[at..]);
-            let offsets = load(&self.offsets[at..]);
+            let offsets = _mm256_cvtepu16_epi32(_mm256_castsi256_si128(load(&self.offsets[2 * at..])));
             // Hashes that differ make this far larger than the window. A place that is over 64 kB back wraps to a nearer one,
             // where the bytes will simply differ.
             let distances =
@@ -256,7 +284,7 @@ impl Matcher {
     }
 }
 
-impl ChunkMatches {
+impl Matches {
     fn new() -> Self {
         Self { len: 0, starts: zeroed(), ends: zeroed(), distances: zeroed() }
     }
@@ -291,35 +319,68 @@ impl ChunkMatches {
         (needed.len, needed.ends[0]) = (len, self.ends[0]);
     }
 
-    /// Appends the matches to `cut`, each starting where the one before it ends, and none longer than deflate allows.
+    /// Appends the matches, each starting no sooner than the one before it ends, and the literals between them.
     #[inline(never)]
     #[target_feature(enable = "avx2,bmi1,bmi2,lzcnt,popcnt")]
-    fn cut_into(&self, cut: &mut Matches) {
-        let mut len = cut.len;
+    fn spell<'a>(&self, plain: &[u8], mut tokens: Tokens<'a>) -> Tokens<'a> {
         for at in (0..self.len).step_by(LANES) {
-            let starts = _mm256_max_epu32(load(&self.starts[at + 1..]), load(&self.ends[at..]));
-            let (ends, count) = (load(&self.ends[at + 1..]), LANES.min(self.len - at));
-            if lane_mask(_mm256_cmpgt_epi32(_mm256_sub_epi32(ends, starts), all(MAX_LENGTH)))
-                & first_lanes(count)
-                == 0
-            {
-                store(&mut cut.starts[len..], starts);
-                store(&mut cut.ends[len..], ends);
-                store(&mut cut.distances[len..], load(&self.distances[at + 1..]));
-                len += count;
-                continue;
-            }
-            for at in at + 1..=at + count {
-                len = cut.put_in_parts(
-                    len,
-                    self.starts[at].max(self.ends[at - 1]),
-                    self.ends[at],
-                    self.distances[at],
-                );
+            let (done, distances) = (load(&self.ends[at..]), load(&self.distances[at + 1..]));
+            let starts = _mm256_max_epu32(load(&self.starts[at + 1..]), done);
+            let lengths = _mm256_sub_epi32(load(&self.ends[at + 1..]), starts);
+            let (mut literals, mut spelled) = ([0u32; LANES], [[0u64; 4]; 2]);
+            store(&mut literals, _mm256_sub_epi32(starts, done));
+            let [low, high] = match_tokens(lengths, distances);
+            store(&mut spelled[0], low);
+            store(&mut spelled[1], high);
+            let long = lane_mask(_mm256_cmpgt_epi32(lengths, all(MAX_LENGTH)));
+            let (done, count) = (&self.ends[at..][..LANES + 1], LANES.min(self.len - at));
+            for lane in 0..count {
+                let (from, literals) = (done[lane] as usize, literals[lane] as usize);
+                // A UUID, and a few bytes beside it, take one copy.
+                tokens.literals::<48>(&plain[from..], literals);
+                if long == 0 {
+                    let four = spelled.as_flattened()[lane];
+                    tokens.put([0, 16, 32, 48].map(|shift| (four >> shift) as Token), 4);
+                } else {
+                    let length = done[lane + 1] as usize - from - literals;
+                    tokens.repeat(length, self.distances[at + 1 + lane] as usize);
+                }
             }
         }
-        cut.len = len;
+        tokens
     }
+}
+
+/// What [`Tokens::repeat`] gives for each of eight matches that are not too long, in order.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn match_tokens(lengths: __m256i, distances: __m256i) -> [__m256i; 2] {
+    let offsets = _mm256_sub_epi32(distances, all(1));
+    // A float's exponent is its logarithm, plus 127.
+    let float = _mm256_castps_si256(_mm256_cvtepi32_ps(_mm256_or_si256(offsets, all(2))));
+    let extra_bits = _mm256_sub_epi32(_mm256_srli_epi32::<23>(float), all(128));
+    let symbols =
+        _mm256_add_epi32(_mm256_slli_epi32::<1>(extra_bits), _mm256_srlv_epi32(offsets, extra_bits));
+    let marked = |bits| {
+        let mark = _mm256_sllv_epi32(all(1), bits);
+        _mm256_or_si256(_mm256_and_si256(offsets, _mm256_sub_epi32(mark, all(1))), mark)
+    };
+    let half = _mm256_srli_epi32::<1>(extra_bits);
+    let pair = |low, high, firsts| {
+        _mm256_add_epi32(_mm256_or_si256(low, _mm256_slli_epi32::<16>(high)), all(firsts))
+    };
+    let heads = pair(lengths, symbols, FIRST_DISTANCE << 16 | (FIRST_LENGTH - 3));
+    let extras =
+        pair(marked(half), _mm256_srlv_epi32(marked(extra_bits), half), FIRST_BITS << 16 | FIRST_BITS);
+    let (low, high) = (_mm256_unpacklo_epi32(heads, extras), _mm256_unpackhi_epi32(heads, extras));
+    [_mm256_permute2x128_si256::<0x20>(low, high), _mm256_permute2x128_si256::<0x31>(low, high)]
+}
+
+/// The portable writer, with shifts that take one instruction.
+#[inline(never)]
+#[target_feature(enable = "avx2,bmi1,bmi2,lzcnt,popcnt")]
+fn write<'a>(tokens: &[Token], output: &'a mut [u8]) -> &'a [u8] {
+    code::write_block(tokens, Effort::Quick, output)
 }
 
 /// Where a match ends that has reached these two places. That may be past the end of `plain`.
@@ -356,6 +417,12 @@ fn compress(kept: u8, lanes: __m256i) -> __m256i {
 
 #[inline]
 #[target_feature(enable = "avx2")]
+fn byte_mask(bytes: __m256i) -> u64 {
+    _mm256_movemask_epi8(bytes).cast_unsigned().into()
+}
+
+#[inline]
+#[target_feature(enable = "avx2")]
 fn lane_mask(lanes: __m256i) -> u8 {
     _mm256_movemask_ps(_mm256_castsi256_ps(lanes)) as u8
 }
@@ -364,4 +431,10 @@ fn lane_mask(lanes: __m256i) -> u8 {
 #[inline(always)]
 fn first_lanes(left: usize) -> u8 {
     ((1u32 << left.min(LANES)) - 1) as u8
+}
+
+#[inline]
+#[target_feature(enable = "avx2")]
+fn all(value: usize) -> __m256i {
+    _mm256_set1_epi32(value as i32)
 }
