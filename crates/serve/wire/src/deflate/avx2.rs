@@ -29,6 +29,8 @@ const SHORT_SLOTS: usize = 1 << 10;
 const STRIDE: usize = 2 * BYTES;
 /// A chunk's text and lists stay in the first-level cache.
 const CHUNK_BYTES: usize = 4 << 10;
+/// A stride's words are listed this many at a time, whether or not there are as many. Few strides of rows have more.
+const LISTED_TOGETHER: usize = 10;
 /// No two words start at neighbouring bytes.
 const MOST_WORDS: usize = CHUNK_BYTES / 2;
 /// A list of matches has one more at each end, and its last store may overrun it by a vector.
@@ -56,28 +58,14 @@ static SET_BITS: [[u8; 8]; 256] = {
     table
 };
 
-/// The first four of those, in 16 bits each.
-static FIRST_SET_BITS: [u64; 256] = {
-    let (mut table, mut mask) = ([0; 256], 0);
-    while mask < 256 {
-        let [a, b, c, d, ..] = SET_BITS[mask];
-        table[mask] = u64::from_le_bytes([a, 0, b, 0, c, 0, d, 0]);
-        mask += 1;
-    }
-    table
-};
-
-/// Multiplying by it copies a number to each 16 bits of a word.
-const FOUR_TIMES: u64 = 0x0001_0001_0001_0001;
-
 type List = [u32; LIST_LEN];
 
 /// One exists only on a processor that has its instructions.
 pub struct Encoder {
     /// For each value of a hash's low bits, the latest word that had it: the low 16 bits of its place, above its hash.
     seen: Box<[u32; SLOTS]>,
-    /// Where a chunk's words start in it, as pairs of bytes.
-    offsets: Box<[u8; 2 * (LIST_LEN + STRIDE)]>,
+    /// Where a chunk's words start in it.
+    offsets: Box<List>,
     /// First each word less the one that it replaced in `seen`. Then each candidate's distance, above its offset.
     candidates: Box<List>,
     /// How many bytes match before each candidate, and from it on.
@@ -180,16 +168,19 @@ impl Encoder {
                 starts = mask(&|half| _mm256_cmpeq_epi8(_mm256_and_si256(half, each(7)), each(0))) | 1;
                 starts &= !(starts << 1);
             }
-            let starts = _bzhi_u64(starts, (end - first).min(STRIDE) as u32);
-            let mut bases = (first - chunk) as u64 * FOUR_TIMES;
-            // Bits that are not neighbours are at most half of the room, but the compiler sees only that they are at most all.
-            let (room, mut listed) = (&mut offsets[2 * count..][..2 * STRIDE + 8], 0);
-            for eight in starts.to_le_bytes() {
-                let four = bases + FIRST_SET_BITS[usize::from(eight)];
-                room[2 * listed..2 * listed + 8].copy_from_slice(&four.to_le_bytes());
-                (listed, bases) = (listed + eight.count_ones() as usize, bases + 8 * FOUR_TIMES);
+            let mut starts = _bzhi_u64(starts, (end - first).min(STRIDE) as u32);
+            let mut at = count;
+            (count, carry) = (count + starts.count_ones() as usize, breaks >> (STRIDE - 1));
+            loop {
+                for offset in &mut offsets[at..][..LISTED_TOGETHER] {
+                    *offset = (first - chunk) as u32 + starts.trailing_zeros();
+                    starts &= starts.wrapping_sub(1);
+                }
+                at += LISTED_TOGETHER;
+                if starts == 0 {
+                    break;
+                }
             }
-            (count, carry) = (count + listed, breaks >> (STRIDE - 1));
         }
         count
     }
@@ -198,8 +189,7 @@ impl Encoder {
     #[target_feature(enable = "avx2,bmi1,bmi2,lzcnt,popcnt")]
     fn swap_words(&mut self, plain: &[u8], chunk: usize, words: usize, slots: usize) {
         let (seen, text, mask) = (&mut *self.seen, &plain[chunk..], (slots - 1) % SLOTS);
-        let offsets =
-            self.offsets.as_chunks().0[..words].iter().map(|pair| usize::from(u16::from_le_bytes(*pair)));
+        let offsets = self.offsets[..words].iter().map(|&offset| offset as usize);
         for (offset, difference) in offsets.zip(&mut self.candidates[..words]) {
             let bytes = u64::from_le_bytes(text[offset..offset + 8].try_into().expect("it has eight bytes"));
             let hash = (bytes.wrapping_mul(0x9e37_79b9_7f4a_7c15 << (64 - 8 * HASHED_BYTES)) >> 48) as usize;
@@ -215,7 +205,7 @@ impl Encoder {
         let mut count = 0;
         for at in (0..words).step_by(LANES) {
             let differences = load(&self.candidates[at..]);
-            let offsets = _mm256_cvtepu16_epi32(_mm256_castsi256_si128(load(&self.offsets[2 * at..])));
+            let offsets = load(&self.offsets[at..]);
             // Hashes that differ make this far larger than the window. A place that is over 64 kB back wraps to a nearer one,
             // where the bytes will simply differ.
             let distances =

@@ -63,7 +63,8 @@ pub fn run(size: &Size) -> Result<()> {
                 largest = store.stats().disk_bytes.max(largest);
                 if technicians > 0 && rng.random_ratio(1, 32) {
                     let keys = buckets_of(rng.random_range(0..technicians)).map(bucket_name);
-                    store.prefetch(keys.map(BucketKey::new).collect::<Vec<_>>().iter())?;
+                    store
+                        .prefetch(keys.map(BucketKey::new).collect::<Vec<_>>().iter(), &Default::default())?;
                     tablets += 1;
                 }
                 let due = Duration::from_secs(changes).checked_div(size.rate).unwrap_or_default();

@@ -74,7 +74,7 @@ pub fn run(size: &Size) -> Result<()> {
     let began = cpu(ClockId::ThreadCPUTime);
     for _ in 0..TABLETS {
         let keys = buckets_of(rng.random_range(0..technicians)).map(bucket_name);
-        replica.store.prefetch(keys.map(BucketKey::new).collect::<Vec<_>>().iter())?;
+        replica.store.prefetch(keys.map(BucketKey::new).collect::<Vec<_>>().iter(), &Default::default())?;
     }
     println!("finding a tablet's buckets: {:.0?} of CPU", (cpu(ClockId::ThreadCPUTime) - began) / TABLETS);
 
