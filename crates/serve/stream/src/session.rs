@@ -123,6 +123,9 @@ impl Session {
     /// of any long scan, which the next call then begins with.
     pub fn advance(&mut self, body: &mut Body, allowance: Allowance) -> Result<Progress, Error> {
         let progress = self.take_steps(body, allowance);
+        if matches!(progress, Ok(Progress::More | Progress::NeedsMemory(_))) {
+            self.following.prefetched.keep_blocks();
+        }
         self.drop_prefetched();
         progress
     }

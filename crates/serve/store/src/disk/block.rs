@@ -167,7 +167,7 @@ impl Block {
 }
 
 /// A file's serial number, and the offset and length of an extent in it.
-type Address = (u64, u64, u32);
+pub type Address = (u64, u64, u32);
 
 #[derive(Clone)]
 struct Size;
@@ -213,6 +213,10 @@ impl BlockCache {
 
     pub fn get(&self, address: Address) -> Option<Arc<Block>> {
         self.kept.get(&address)
+    }
+
+    pub fn keep(&self, address: Address, block: Arc<Block>) {
+        self.kept.insert(address, block);
     }
 
     /// Readers that want a popular block at once wait for one `load`.

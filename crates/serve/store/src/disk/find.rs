@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bucketsync_model::filter::Signature;
 use smallvec::SmallVec;
 
-use super::block::{Block, Extent, PIECE_BYTES, Piece};
+use super::block::{Address, Block, Extent, PIECE_BYTES, Piece};
 use super::files::{DataFile, Urgency};
 use super::footer::{BlockRef, Index};
 use super::head_index::Indexed;
@@ -78,6 +78,7 @@ pub struct Place {
 
 struct Opened {
     file: Arc<DataFile>,
+    address: Address,
     /// Those that the whole block would hold.
     keys: RangeInclusive<Key>,
     /// The first piece that was read, and the one after the last. `None` at an end of the block.
@@ -97,6 +98,11 @@ impl Opened {
 impl OpenBlocks {
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    /// Puts them all in the cache.
+    pub fn keep(&self) {
+        self.all.iter().for_each(|opened| opened.file.files.cache.keep(opened.address, opened.block.clone()));
     }
 
     #[inline]
@@ -226,11 +232,12 @@ impl Segment {
         let end = next.map_or(u64::MAX, |next| next.0.saturating_sub(1));
         let (serial, keys, whole) =
             (file.serial, blocks[number].first_key..=Key(end), blocks[number].extent());
-        if let Some(block) = cache.get((serial, whole.offset, whole.len)) {
-            return Ok(Some((
-                Opened { file: file.clone(), keys, bounds: [None, None], block },
-                whole.len as usize,
-            )));
+        let opened = |address: Address, keys, bounds, block| {
+            Some((Opened { file: file.clone(), address, keys, bounds, block }, address.2 as usize))
+        };
+        let address = (serial, whole.offset, whole.len);
+        if let Some(block) = cache.get(address) {
+            return Ok(opened(address, keys, [None, None], block));
         }
         let upcoming = upcoming
             .iter()
@@ -246,7 +253,7 @@ impl Segment {
             let bytes = file.read(extent.offset, extent.len as usize, Urgency::Tablet)?;
             Block::decode(bytes, &extent).at(file.path())
         };
-        let block = cache.get_or_load((serial, extent.offset, extent.len), load)?;
-        Ok(Some((Opened { file: file.clone(), keys, bounds, block }, extent.len as usize)))
+        let address = (serial, extent.offset, extent.len);
+        Ok(opened(address, keys, bounds, cache.get_or_load(address, load)?))
     }
 }

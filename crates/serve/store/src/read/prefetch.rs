@@ -191,6 +191,11 @@ impl Prefetched {
         found.buckets[found.index_of(key)?].heads
     }
 
+    /// For a download that goes on in a later step: leaves its blocks in the cache.
+    pub fn keep_blocks(&self) {
+        self.found.lock().iter().for_each(|found| found.blocks.keep());
+    }
+
     /// Layers that hold the checkpoint. Taking them anew for each bucket would write to memory that all threads share.
     pub(crate) fn layers(&self, store: &Store, checkpoint: OpId) -> Cow<'_, Arc<Layers>> {
         match self.view.get_or_init(|| store.view()) {
