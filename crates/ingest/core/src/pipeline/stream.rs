@@ -160,6 +160,7 @@ impl StreamReader {
     }
 
     pub fn offer(&mut self, changes: Changes, arrived: Instant) {
+        changes.warm();
         self.arrived = Some(arrived);
         if self.changes_seen.is_none() && changes.messages.len() < CAUGHT_UP_MESSAGES {
             self.busiest = BusiestTable::default();

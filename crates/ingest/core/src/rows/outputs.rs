@@ -81,6 +81,12 @@ impl Outputs {
         Self { text, spans: Vec::with_capacity(rows), scratch: Vec::new() }
     }
 
+    /// Brings them from the worker's core into this one's cache. The loads overlap here, and would not row by row.
+    pub fn warm(&self) {
+        let text = self.text.as_bytes().iter().step_by(64).fold(0, |sum, byte| sum ^ byte);
+        std::hint::black_box((text, self.spans.iter().fold(0, |sum, it| sum ^ it.cuts[0])));
+    }
+
     pub fn count(&self) -> usize {
         self.spans.len()
     }

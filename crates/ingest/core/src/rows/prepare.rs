@@ -84,6 +84,13 @@ impl Changes {
         self.probes().map(|probe| probe.key)
     }
 
+    /// As [`Outputs::warm`], for the records too.
+    pub fn warm(&self) {
+        self.outputs.warm();
+        let ends = self.probes().filter_map(|probe| probe.value()?.first().zip(probe.value()?.last()));
+        std::hint::black_box(ends.fold(0, |sum, (first, last)| sum ^ first ^ last));
+    }
+
     fn probes(&self) -> impl Iterator<Item = &Probe> {
         let changes = self.messages.iter().filter_map(|(_, change)| change.as_ref());
         changes

@@ -123,8 +123,8 @@ pub struct Decisions {
     pub write_delay: Duration,
     pub download_threads: usize,
     pub download_bytes_per_second: Option<f64>,
-    /// Whether its threads ask for nearly all of its cores' time, and little of that is spare.
-    pub lacks_cpu: bool,
+    /// Whether handshakes and read barriers wait to share their packets. No commit waits for that, so it begins early.
+    pub saves_packets: bool,
     /// For [`bucketsync_pressure`].
     pub pressure: f64,
     /// Whether the node could spend several times the usual CPU on a download.
@@ -219,10 +219,10 @@ impl Controller {
             live_gap: if is_busy { BUSY_GAP } else { LEAST_GAP },
             crowd_delay,
             lap: lap(&usage, pressure),
-            write_delay: if is_busy { BUSY_WRITE_DELAY } else { Duration::ZERO },
+            write_delay: if is_busy || pressure > 0.0 { BUSY_WRITE_DELAY } else { Duration::ZERO },
             download_threads: if now.update_wait > LATE_UPDATE { threads.div_ceil(2) } else { threads },
             download_bytes_per_second,
-            lacks_cpu,
+            saves_packets: pressure > 0.0,
             pressure,
             has_headroom: usage.serving + usage.other < 0.5 && wait < REFERRAL_COST,
             is_pressed: lacks_cpu || !lateness.is_zero() || wait > REFERRAL_COST,

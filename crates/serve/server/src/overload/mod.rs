@@ -123,7 +123,7 @@ pub async fn control(shared: &Shared) {
         // A crowd's wait for its lap is part of its hold.
         shared.overload.gate.delay_crowds(decisions.crowd_delay.saturating_sub(decisions.lap));
         bucketsync_pressure::set(decisions.pressure);
-        shared.backend.set_busy(decisions.lacks_cpu);
+        shared.backend.set_busy(decisions.saves_packets);
         shared.backend.report_load(shared.readiness().is_ok().then_some(decisions.load));
         shared.registry.dismiss_some(decisions.streams_to_shed, End::Referred);
     }

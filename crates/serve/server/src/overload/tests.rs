@@ -394,5 +394,8 @@ fn threads_that_wait_for_each_other_on_idle_cores_delay_nothing_until_work_is_la
         [(0, true), (50, true), (100, false)]
     );
     assert_eq!(decide((0.3, 0.0, 0)), (0, true), "another process has the rest, and gives way");
+    let saves_packets =
+        |spare| settled(|now| (now.demand.runtime, now.cpu.spare) = (2 * PERIOD, spare)).saves_packets;
+    assert_eq!([0.4, 0.3].map(saves_packets), [false, true]);
     assert_eq!(decide((1.0, 0.6, 500)), (100, false));
 }
