@@ -29,8 +29,8 @@ A throwaway build noted the time of each read, entry, sync, delivery and lap, on
 
 ## The design
 
-- **A commit waits once, in Postgres's socket.** A busy stream is read every 24 ms. The entry stays open while the node has more of that read in hand, for 20 ms at most. The least intervals of entries, of the feed and of a tablet's updates
-  are 15 ms, so they hold nothing back from such a stream, and still gather those of other sources.
+- **A commit waits once, in Postgres's socket.** A busy stream is read every 24 ms. The entry stays open while the node has more of that read in hand, for 20 ms at most. The least interval of busy entries is 20 ms, and that of the feed and of a tablet's updates
+  15, so they hold nothing back from such a stream, and still gather those of other sources.
 - **Idle cores are not short.** CPU in use is now the lesser of the threads' demand and the share of the cores that was not idle, by `/proc/stat`. Idle time also shows the kernel's network stack and a host's stolen time, for which the demand had been chosen.
   A quota can keep a process from idle cores, so its own CPU time limits the spare share too, and once work is late only the demand counts.
 - **A busy peer no longer slows the leader.** It would be spared 17 deliveries a second, under 1% of a core. A two-core leader that itself lacks CPU goes back to 0.4.1's 40 ms, since only that [fills Postgres's packets](full-packets-at-the-rated-load.md).

@@ -474,7 +474,7 @@ impl Writer {
             let is_busy =
                 self.batch.size().max(if is_awaited { 0 } else { self.sealed_bytes }) >= BUSY_ENTRY_BYTES;
             // With CPU to spare it is shorter than the time between two reads of a busy Postgres, so each read is sealed at once.
-            let busy_interval = bucketsync_pressure::delay(3 * self.checkpoint_interval, self.busy_interval);
+            let busy_interval = bucketsync_pressure::delay(4 * self.checkpoint_interval, self.busy_interval);
             let interval = if is_busy { busy_interval } else { self.checkpoint_interval };
             let awaits_rest = !is_awaited && self.intakes.iter().any(|it| it.is_within_read);
             return Some(self.sealed_at + interval + if awaits_rest { REST_OF_READ } else { Duration::ZERO });
