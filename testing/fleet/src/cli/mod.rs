@@ -41,6 +41,9 @@ pub enum Command {
     /// Lose one of three zones at the peak of a wave, behind HAProxy, and time its tablets from the fault
     #[cfg(target_os = "linux")]
     Zone(Box<share::Zone>),
+    /// Time one cluster on a directory and its shards: idle, under uneven writes, and in a wave while tenants move
+    #[cfg(target_os = "linux")]
+    Shards(Box<share::Shards>),
     /// Mount a disk that is as slow as a default cloud volume at DIR/mount, until it is interrupted. It needs root
     #[cfg(target_os = "linux")]
     Disk(disk::Disk),
@@ -100,6 +103,8 @@ impl Command {
             Self::Grown(grown) => Box::pin(grown.run()).await?,
             #[cfg(target_os = "linux")]
             Self::Zone(zone) => Box::pin(zone.run()).await?,
+            #[cfg(target_os = "linux")]
+            Self::Shards(shards) => Box::pin(shards.run()).await?,
             #[cfg(target_os = "linux")]
             Self::Disk(disk) => disk.run().await?,
             Self::Scenario(scenarios) => scenarios.run().await?,

@@ -34,7 +34,7 @@ impl Cores {
             vec![set_of(&free)?; voters]
         };
         nodes.extend(for_replicas.chunks(for_each).map(set_of).collect::<Result<Vec<_>>>()?);
-        move_process(&set_of(&free)?)?;
+        move_process("self", &set_of(&free)?)?;
         Ok(Self { all, nodes })
     }
 
@@ -47,7 +47,7 @@ impl Cores {
 
 impl Drop for Cores {
     fn drop(&mut self) {
-        let _ = move_process(&self.all);
+        let _ = move_process("self", &self.all);
     }
 }
 
@@ -70,8 +70,13 @@ fn set_of(cores: &[usize]) -> Result<CpuSet> {
     Ok(set)
 }
 
-fn move_process(cores: &CpuSet) -> Result<()> {
-    for thread in fs::read_dir("/proc/self/task")? {
+/// Moves another process to this thread's cores.
+pub fn join_the_load(process: u32) -> Result<()> {
+    move_process(&process.to_string(), &sched_getaffinity(THIS_THREAD)?)
+}
+
+fn move_process(process: &str, cores: &CpuSet) -> Result<()> {
+    for thread in fs::read_dir(format!("/proc/{process}/task"))? {
         // The thread may have ended.
         let _ = sched_setaffinity(Pid::from_raw(thread?.file_name().to_string_lossy().parse()?), cores);
     }
