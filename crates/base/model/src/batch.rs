@@ -56,7 +56,7 @@ pub enum Event {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OpenSource {
-    /// Above the sources' numbers, it stands for some tenants' moves.
+    /// Above the sources' numbers, it stands for a shard that is kept open, or for some tenants' moves.
     pub source: u32,
     /// Whether the same commit was open before this batch.
     pub continues: bool,

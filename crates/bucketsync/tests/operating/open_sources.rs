@@ -6,7 +6,9 @@ use std::time::Duration;
 use bucketsync_testkit::{Cluster, ClusterBuilder, Node, Postgres, Proxy, Source, wait_for};
 use serde_json::{Value, json};
 
+use crate::sharding::{await_report, replace_leader};
 use crate::support::*;
+use crate::write_checkpoints::try_choose;
 
 const CONFIG: &str = r#"
 config: {edition: 3}
@@ -140,4 +142,88 @@ async fn a_migration_that_breaks_a_tie_between_sources_holds_its_readers_until_b
             .unwrap();
     };
     within("the hold never ended", async { _ = tokio::join!(reads, migrates) }).await;
+}
+
+/// Fails if the tablet completes a checkpoint within a second.
+async fn assert_waits(device: &mut Device, node: &Node) {
+    let completes = async {
+        let mut connection = device.connect(&node.url()).await?;
+        device.complete(&mut connection).await
+    };
+    assert!(tokio::time::timeout(Duration::from_secs(1), completes).await.ok().flatten().is_none());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_shard_that_is_migrating_or_being_copied_stops_only_its_own_readers_under_any_leader() {
+    let (directory, north, south) = (postgres(), shard("north"), shard("south"));
+    south.sql("UPDATE jobs SET title = 'old'").unwrap();
+    let cluster = with_shards(&directory, north.connection(), south.connection()).start().await.unwrap();
+    let (mut ada, mut bo) = (Device::new(&cluster), Device::with_token(cluster.token("bo")));
+    read_until(&mut bo, cluster.node(0), "1", "old").await;
+
+    // The first half of the commit is read, and the second cannot be.
+    let migration = "BEGIN; UPDATE jobs SET title = 'new' WHERE id = 1; ALTER TABLE jobs ADD team text; UPDATE jobs SET team = crew;
+        ALTER TABLE jobs DROP crew; UPDATE jobs SET title = 'new' WHERE id = 399; COMMIT";
+    south.sql(migration).unwrap();
+    for title in ["first leader", "second leader"] {
+        let leader = if title == "first leader" {
+            cluster.leader().await.unwrap()
+        } else {
+            replace_leader(&cluster).await
+        };
+        await_report(leader, "in source `south`").await;
+        north.sql(&format!("UPDATE jobs SET title = '{title}' WHERE id = 2")).unwrap();
+        within(title, read_until(&mut ada, leader, "2", title)).await;
+        assert_waits(&mut bo, leader).await;
+    }
+    assert_eq!(try_choose(&cluster, "bo", 5).await, None);
+
+    let leader = cluster.leader().await.unwrap();
+    south.sql("ALTER TABLE jobs RENAME team TO crew").unwrap();
+    within("the hold never ended", read_until(&mut bo, leader, "1", "new")).await;
+    wait_for("a write checkpoint", async || try_choose(&cluster, "bo", 6).await).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cold_start_waits_for_a_shard_that_is_down_only_if_lost_entries_may_have_read_it() {
+    let (directory, north, mut south) = (postgres(), shard("north"), shard("south"));
+    south.sql("UPDATE jobs SET title = 'old'").unwrap();
+    let cluster =
+        with_shards(&directory, north.connection(), south.connection()).voters(1).start().await.unwrap();
+    let (node, mut ada, mut bo) =
+        (cluster.node(0), Device::new(&cluster), Device::with_token(cluster.token("bo")));
+    read_until(&mut bo, node, "1", "old").await;
+
+    south.crash().unwrap();
+    wait_for("the absence", async || node.log().contains("a source is away").then_some(())).await.unwrap();
+    north.sql("UPDATE jobs SET title = 'before' WHERE id = 2").unwrap();
+    within("the others go on", read_until(&mut ada, node, "2", "before")).await;
+    node.kill();
+    let old_disk = tempfile::tempdir().unwrap();
+    assert!(
+        Command::new("cp")
+            .arg("-a")
+            .arg(node.data_dir())
+            .arg(old_disk.path().join("data"))
+            .status()
+            .unwrap()
+            .success()
+    );
+    node.start().unwrap();
+    north.sql("UPDATE jobs SET title = 'after' WHERE id = 2").unwrap();
+    node.wait_ready().await.unwrap();
+    within("the cold start", read_until(&mut ada, node, "2", "after")).await;
+
+    south.restart().unwrap();
+    south.sql("UPDATE jobs SET title = 'new'").unwrap();
+    within("the shard's return", read_until(&mut bo, node, "1", "new")).await;
+    node.kill();
+    south.crash().unwrap();
+    node.set_data_dir(old_disk.path().join("data"));
+    node.start().unwrap();
+    await_report(node, "must catch up with every source").await;
+    assert!(!node.is_ready().await);
+    south.restart().unwrap();
+    node.wait_ready().await.unwrap();
+    within("the restore", read_until(&mut Device::with_token(cluster.token("bo")), node, "1", "new")).await;
 }

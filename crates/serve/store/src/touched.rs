@@ -163,13 +163,18 @@ impl Openings {
         {
             let known = self.all.iter().position(|it| it.is_open && it.source == source);
             let at = known.unwrap_or_else(|| {
-                let has_all = continues || inherited == Some(None);
-                let set = TouchedSet { has_all, names: inherited.flatten().unwrap_or_default() }.into();
+                let set = TouchedSet { has_all: continues, ..TouchedSet::default() }.into();
                 self.all.push(Opening { source, set, is_open: true, is_published: false });
                 self.all.len() - 1
             });
             let mut set = self.all[at].set.0.write();
-            set.has_all |= touches_all;
+            set.has_all |= touches_all || inherited == Some(None);
+            for (prefix, hashes) in inherited.flatten().into_iter().flatten() {
+                match (set.names.entry(prefix).or_insert_with(|| Some(Hashes::default())), hashes) {
+                    (Some(own), Some(hashes)) => own.0.extend(hashes.0),
+                    (own, _) => *own = None,
+                }
+            }
             set.add(&names);
         }
     }

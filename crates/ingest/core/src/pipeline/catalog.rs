@@ -127,6 +127,13 @@ pub fn review(
     if !before.is_empty() && before != described_for_others(writer.state(), writer.id) {
         writer.intakes.iter_mut().for_each(Intake::await_review);
     }
+    // Its keys may no longer match another source's, though no bucket has changed.
+    if writer.source().tables.values().any(|it| {
+        it.evolution.faulty_readers.iter().any(|&id| rules.target(id).is_some_and(|it| it.is_active))
+    }) {
+        let id = writer.id;
+        writer.hold_whole(id);
+    }
     writer.report(ProblemKind::MissingTable, outcome.missing_tables);
     outcome.outdated.into_iter().for_each(|id| copies.abandon_reconciliation_with(writer, id));
     outcome.grown.into_iter().for_each(|id| copies.note_new_partition(writer, id));

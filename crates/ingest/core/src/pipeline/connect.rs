@@ -290,6 +290,8 @@ impl Connecting<'_> {
         // No lost log can have had commits of a source that has just been added.
         if self.id == SourceId::FIRST || !self.source().vetting.is_newcomer {
             self.pipeline.cluster.recorder.note_new_slot(&mut self.pipeline.writer);
+        } else {
+            self.writer().intake_mut().is_newcomer = true;
         }
         let mut writer = self.writer();
         writer.source_mut().slot = slot;

@@ -45,6 +45,8 @@ struct Content {
     committed: Option<(u64, OpId)>,
     /// With the incarnation.
     trail: Option<(u64, TrailMark)>,
+    /// The numbers of the sources that were [away](super::absence), and are about to be read again.
+    returning: Vec<u32>,
 }
 
 impl Content {
@@ -52,12 +54,15 @@ impl Content {
         let committed = self.committed.map(|(history, id)| format!(" {history} {}", id.0));
         let trail =
             self.trail.map(|(of, it)| format!(" {of} {} {} {}", it.checkpoint.0, it.position.0, it.sum));
-        let rest: String = committed.into_iter().chain(trail).collect();
+        let returning = self.returning.iter().map(|it| format!(" s{it}"));
+        let rest: String = committed.into_iter().chain(trail).chain(returning).collect();
         format!("{} {} {}{rest}", self.nonce, self.number, self.sent.as_micros())
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
-        let mut words = str::from_utf8(bytes).ok()?.split(' ').map(|word| word.parse::<u64>().ok());
+        let words = str::from_utf8(bytes).ok()?.split(' ');
+        let returning = words.clone().filter_map(|it| it.strip_prefix('s')?.parse().ok()).collect();
+        let mut words = words.map(|word| word.parse::<u64>().ok());
         let mut next = || words.next().flatten();
         let (nonce, number, sent) = (next()?, next()?, Duration::from_micros(next()?));
         let committed = next().zip(next().map(OpId));
@@ -67,7 +72,7 @@ impl Content {
                 TrailMark { checkpoint: OpId(next()?), position: Position(next()?), sum: next()? },
             ))
         };
-        Some(Self { nonce, number, sent, committed, trail: trail() })
+        Some(Self { nonce, number, sent, committed, trail: trail(), returning })
     }
 }
 
@@ -108,6 +113,7 @@ pub struct Markers {
     awaited: Option<Instant>,
     /// Why the last check of the primary confirmed nothing, until that has been passed on.
     doubt: Option<String>,
+    returning: Vec<u32>,
 }
 
 /// What has come of a marker in the stream.
@@ -138,6 +144,7 @@ impl Markers {
             complete_as_of: None,
             awaited: None,
             doubt: None,
+            returning: Vec::new(),
         }
     }
 
@@ -168,6 +175,12 @@ impl Markers {
     /// Whether a marker of this term has come through.
     pub fn has_passed_one(&self) -> bool {
         self.passed.1 > 0
+    }
+
+    /// Has markers say that these sources are back.
+    pub fn announce_returns(&mut self, sources: Vec<u32>) {
+        self.is_wanted |= sources.iter().any(|it| !self.returning.contains(it));
+        self.returning = sources;
     }
 
     pub fn take_doubt(&mut self) -> Option<String> {
@@ -239,8 +252,14 @@ impl Markers {
         (self.named, self.marked) = (committed, writer.trail_mark());
         let trail = self.marked.map(|mark| (incarnation, mark));
         let committed = Some((writer.state().identity.history, committed));
-        let content =
-            Content { nonce: self.nonce, number: self.last, sent: now - self.started, committed, trail };
+        let content = Content {
+            nonce: self.nonce,
+            number: self.last,
+            sent: now - self.started,
+            committed,
+            trail,
+            returning: self.returning.clone(),
+        };
         let content = content.encode().into_bytes();
         let keep = std::mem::take(&mut self.has_unmarked).then(|| SourceAction::KeepMarker(content.clone()));
         Some(keep.into_iter().chain([SourceAction::SendMarker(content)]))
@@ -276,11 +295,18 @@ impl Markers {
         copies: &mut Copies,
         content: &[u8],
     ) -> Result<Passage> {
-        let Some(Content { nonce, number, sent, committed, trail }) = Content::decode(content) else {
+        let Some(Content { nonce, number, sent, committed, trail, returning }) = Content::decode(content)
+        else {
             return Ok(Passage::Passed(self.passed.1));
         };
         if let Some((history, id)) = committed {
             recorder.note_marker(writer, history, id);
+        }
+        if !returning.is_empty()
+            && committed.is_some_and(|(history, _)| history == writer.state().identity.history)
+        {
+            let sources = writer.state_mut().sources.iter_mut();
+            sources.for_each(|it| it.is_away &= !returning.contains(&it.tables.source_number()));
         }
         if let Some((incarnation, mark)) = trail {
             writer.compare_trail(incarnation, mark);

@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use super::Pipeline;
 use crate::api::sources::SourceId;
 use crate::placement::MAX_PARENTS;
+use crate::shared_status::PATIENCE;
 use crate::stop::Result;
 use crate::write_checkpoints::Pending;
 use crate::writer::Stage;
@@ -44,12 +45,7 @@ impl Meeting {
 impl Pipeline {
     /// Hands the first source what the others are done with.
     pub(super) fn tend_meeting(&mut self, have_moves_changed: bool) -> Result {
-        // A lost log may have ended the moves that the first source's backlog opens.
-        let skipped = usize::from(self.writer.tenants().is_none());
-        if self.meeting.awaits_catch_up
-            && self.sources.iter().skip(skipped).all(|it| it.markers.has_passed_one())
-            && !self.writer.moves.are_under_way()
-        {
+        if self.meeting.awaits_catch_up && self.may_serve() {
             self.meeting.awaits_catch_up = false;
             self.sources.first_mut().markers.await_catch_up();
         }
@@ -59,7 +55,7 @@ impl Pipeline {
         }
         for (&id, (seen, writes)) in &mut self.meeting.for_sources {
             let source = &mut self.sources[id];
-            let complete = source.markers.complete_as_of();
+            let complete = source.complete_as_of;
             if std::mem::replace(seen, complete) != complete {
                 due.extend(writes.extract_if(.., |(asked, _)| complete > Some(*asked)));
             }
@@ -67,16 +63,36 @@ impl Pipeline {
             if let Some(why) = source.markers.take_doubt().or_else(|| source.outage.clone()) {
                 let why = format!("source `{}`: {why}", self.writer.state().sources[id].name);
                 writes.drain(..).for_each(|(_, pending)| pending.refuse(&why));
+            } else if self.writer.is_kept_open(id)
+                && writes.first().is_some_and(|it| it.0 + PATIENCE <= self.writer.now.instant)
+            {
+                let why = format!(
+                    "source `{}` is held; see `bucketsync status`",
+                    self.writer.state().sources[id].name
+                );
+                writes.drain(..).for_each(|(_, pending)| pending.refuse(&why));
             }
         }
         self.meeting.for_sources.retain(|_, (_, writes)| !writes.is_empty());
         due.into_iter().try_for_each(|(asked, pending)| self.await_sources(asked, pending))
     }
 
+    /// Whether a cold start lacks only the first source's last marker.
+    fn may_serve(&self) -> bool {
+        // A lost log may have ended moves, and then the source of `homes` has a marker that shows it.
+        let are_moves_safe = self.writer.tenants().is_none_or(|it| {
+            self.sources[it.directory].markers.has_passed_one()
+                && (self.is_nothing_lost() || !self.writer.moves.are_under_way())
+        });
+        are_moves_safe && self.sources.other_ids().all(|id| self.has_caught_up(id))
+    }
+
     /// Sends a write checkpoint to wait for the next thing that it needs. That is worked out afresh each time, since the write may have
     /// given its user a tenant.
     pub(super) fn await_sources(&mut self, asked: Instant, pending: Pending) -> Result {
         let (mut needed, mut is_moving) = (BTreeSet::from_iter(self.sources.other_ids()), false);
+        // Its last marker passes even while it is kept open.
+        needed.extend(Some(SourceId::FIRST).filter(|&it| self.writer.state().is_shard(it)));
         if let Some(tenants) = self.writer.tenants().filter(|it| it.are_served).cloned() {
             let plan = |id| self.cluster.deploys.rules_of(id).active_plan();
             let is_only_a_shard =
@@ -102,7 +118,7 @@ impl Pipeline {
                 });
             }
         }
-        needed.retain(|&id| self.sources[id].markers.complete_as_of() <= Some(asked));
+        needed.retain(|&id| self.sources[id].complete_as_of <= Some(asked));
         needed.iter().for_each(|&id| self.sources[id].markers.complete_after(asked));
         let down = needed.iter().find(|&&id| self.sources[id].outage.is_some());
         match down.or(needed.first()) {

@@ -33,6 +33,7 @@
 //! changes, and the source's progress says where the next one resumes. Several sources take `turns` at the writer, in an `order` that
 //! lets no row overtake a revocation.
 
+mod absence;
 mod catalog;
 mod connect;
 mod deferral;
@@ -351,6 +352,7 @@ impl Pipeline {
             actions.extend(revocations.map(SourceAction::WriteRevocations));
         }
         self.follow_rules();
+        self.tend_absences();
         self.tend_eras()?;
         for id in self.sources.ids() {
             if let SourcePipeline { session: Some(_), copies, .. } = &mut self.sources[id] {
@@ -402,7 +404,7 @@ impl Pipeline {
     fn track_full_repair(&mut self) {
         let state = self.writer.state();
         let has_failure = self.sources.iter().any(|it| it.copies.failures().next().is_some());
-        let is_full = state.repairs_all(self.writer.held()) && !has_failure;
+        let is_full = state.repairs_all(self.writer.held_at_nodes()) && !has_failure;
         if is_full != state.is_in_full_repair {
             self.writer.state_mut().is_in_full_repair = is_full;
         }

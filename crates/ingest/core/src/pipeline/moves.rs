@@ -109,7 +109,9 @@ impl Pipeline {
                 Home::At(home) => Stage::Approaching(home),
                 Home::Unclear(homes) => Stage::Stuck(homes),
             },
-            Stage::Approaching(home) if sources[home].markers.complete_as_of() > Some(*since) => {
+            Stage::Approaching(home)
+                if sources[home].complete_as_of > Some(*since) && !writer.is_kept_open(home) =>
+            {
                 Stage::Copying(home)
             }
             Stage::Approaching(home) => {
@@ -123,6 +125,8 @@ impl Pipeline {
                     None => Stage::Closing(home, None),
                 }
             }
+            // Its copy may have left out what a query cannot read there.
+            Stage::Closing(Some(home), _) if writer.is_kept_open(home) => Stage::Approaching(home),
             Stage::Closing(home, written) => {
                 let (mut through, directory) = (written, &mut sources[tenants.directory].copies);
                 if directory.is_traced(&mut writer.of(tenants.directory), &mut through) {

@@ -57,9 +57,8 @@ impl Pipeline {
         let (source, status) = (&self.sources[id], &self.writer.intakes[id].status);
         let awaited = source.session.as_ref().and_then(|it| it.stream.order.awaited);
         let awaited = awaited.filter(|&moment| moment + LONG_WAIT <= self.writer.now.instant);
-        let is_awaited = |other: &&SourceId| {
-            awaited.is_some() && self.sources[**other].markers.complete_as_of() <= awaited
-        };
+        let is_awaited =
+            |other: &&SourceId| awaited.is_some() && self.sources[**other].complete_as_of <= awaited;
         let others = self.cluster.deploys.dependencies(id).iter().filter(is_awaited);
         status.waits_for(others.map(|&other| self.name(other).to_owned()).collect());
         status.roster(Vec::from_iter(self.writer.state().why_unread(id)));
@@ -77,7 +76,7 @@ impl Pipeline {
             let (source, intake) = (&self.sources[id], &self.writer.intakes[id]);
             let outage = source.outage.as_ref()?;
             let cause = match gate {
-                _ if self.meeting.is_catching_up() && !source.markers.has_passed_one() => {
+                _ if self.meeting.is_catching_up() && !self.has_caught_up(id) => {
                     "a cluster that starts must catch up with every source"
                 }
                 _ if state.configs.active.is_none() => "the first sync config needs every source",

@@ -31,6 +31,11 @@ pub struct SourcePipeline {
     pub connection: Option<usize>,
     pub vetting: Vetting,
     pub markers: Markers,
+    /// The writer has all that the source had committed before this moment. It is [`Markers::complete_as_of`], but stands still
+    /// while the source is [kept open](crate::writer::Writer::is_kept_open).
+    pub complete_as_of: Option<Instant>,
+    /// Since when it has had no session, once one has ended or failed to begin.
+    pub down_since: Option<Instant>,
     /// How far its markers had come when no tenant was last moving.
     pub complete_before_moves: Option<Instant>,
     pub copies: Copies,
@@ -72,6 +77,8 @@ impl SourcePipeline {
             connection,
             vetting,
             markers,
+            complete_as_of: None,
+            down_since: None,
             complete_before_moves: None,
             copies,
             schema,
@@ -126,6 +133,7 @@ impl SourcePipeline {
             abandon_slot(writer, rules, &reason);
         }
         self.outage = Some(reason);
+        self.down_since.get_or_insert(writer.now.instant);
         self.session.take().into_iter().flat_map(|session| session.catalog.into_proposals()).collect()
     }
 
@@ -150,7 +158,7 @@ impl SourcePipeline {
                     stream,
                     index_gc,
                 });
-                self.outage = None;
+                (self.outage, self.down_since) = (None, None);
                 if !self.keeps_key_order {
                     writer.source_mut().tables.hashes_new_tables = true;
                 }

@@ -45,13 +45,15 @@ impl Pipeline {
     /// For each source, how far its markers have come and whether it is open.
     fn what_sources_wait_for(&self) -> Vec<(Option<Instant>, bool)> {
         let both = self.sources.iter().zip(self.writer.intakes.iter());
-        both.map(|(source, intake)| (source.markers.complete_as_of(), intake.is_within_commit())).collect()
+        both.map(|(source, intake)| (source.complete_as_of, intake.is_within_commit())).collect()
     }
 
     fn take_turn(&mut self, id: SourceId) -> Result<(), Failure> {
         let (own, intake) = (|stop| (id, stop), &self.writer.intakes[id]);
         if intake.is_leaving {
             return self.remove_rows(id).map_err(own);
+        } else if self.writer.state().sources[id].is_away && self.sources[id].session.is_some() {
+            return Ok(());
         } else if intake.is_reviewed {
             let (clearance, may_begin) = (self.clearance(id), self.may_begin_commit(id));
             let Self { writer, cluster, sources, .. } = self;
@@ -67,8 +69,12 @@ impl Pipeline {
             self.tend_eras()?;
             let postponed = self.postponed_tables(id);
             self.sources[id].start_copies(&mut self.writer.of(id), &self.cluster, &postponed);
+            let source = &mut self.sources[id];
+            if !self.writer.is_kept_open(id) {
+                source.complete_as_of = source.markers.complete_as_of();
+            }
             if self.writer.moves.all.is_empty() {
-                self.sources[id].complete_before_moves = self.sources[id].markers.complete_as_of();
+                source.complete_before_moves = source.complete_as_of;
             }
         } else if intake.is_settled() && self.sources.are_several() && self.is_owner {
             // The rows that its last commit has moved would keep a source that is down open.
@@ -85,7 +91,7 @@ impl Pipeline {
         let tenants = self.writer.tenants().filter(|it| it.are_served && !it.shards.contains(&id));
         let complete = dependencies.map(|other| match tenants.filter(|it| it.shards.contains(other)) {
             Some(_) if !self.writer.moves.all.is_empty() => self.sources[*other].complete_before_moves,
-            _ => self.sources[*other].markers.complete_as_of(),
+            _ => self.sources[*other].complete_as_of,
         });
         complete.min().map_or(Clearance::Free, Clearance::Before)
     }

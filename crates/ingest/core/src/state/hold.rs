@@ -9,6 +9,7 @@ use bucketsync_row_index::TableId;
 use itertools::Itertools;
 
 use super::State;
+use crate::api::sources::SourceId;
 use crate::config::deployed::definition_name;
 use crate::index::record::DefinitionId;
 use crate::table::{CopyReason, Readers};
@@ -73,6 +74,11 @@ impl Hold {
 
 impl State {
     pub fn held(&self) -> Held {
+        self.held_except(|_| false)
+    }
+
+    /// Leaves out each whole definition that a source's tables call for, if `is_left_out` says so of that source.
+    pub fn held_except(&self, mut is_left_out: impl FnMut(SourceId) -> bool) -> Held {
         let (active, mut held) = (self.configs.active_definitions(), Held::new());
         let mut hold = |hold, mut readers: Readers| {
             readers.retain(|id| active.contains_key(&id));
@@ -81,7 +87,20 @@ impl State {
         for (&id, why) in &self.suspended {
             hold(Hold::Suspended { why: why.clone() }, Readers::from_iter([id]));
         }
-        for source in self.sources.iter() {
+        for (of, source) in self.sources.ids().zip(self.sources.iter()) {
+            let mut hold = |mut kind: Hold, mut readers: Readers| {
+                let is_whole =
+                    readers.iter().any(|(id, pattern)| pattern.is_all() && active.contains_key(id));
+                if is_whole && !matches!(kind, Hold::UnrecordedMask | Hold::Clocks) && is_left_out(of) {
+                    readers = readers.into_iter().filter(|(_, pattern)| !pattern.is_all()).collect();
+                }
+                if let Hold::Unresolved { why } | Hold::Repair { why, .. } = &mut kind
+                    && self.sources.are_several()
+                {
+                    *why = format!("in source `{}`, {why}", source.name);
+                }
+                hold(kind, readers)
+            };
             for (id, patterns, why) in
                 source.schema.unresolved().filter(|it| !self.suspended.contains_key(&it.0))
             {

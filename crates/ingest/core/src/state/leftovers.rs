@@ -33,6 +33,8 @@ impl State {
                      own_identity: _,
                      awaits_deploy: _,
                      is_leaving: _,
+                     is_away: _,
+                     is_held_whole: _,
                      slot: _,
                      servers: _,
                      left_out: _,

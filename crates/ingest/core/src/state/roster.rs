@@ -108,6 +108,9 @@ impl State {
             (source.name, source.tags) = (first.id.into(), first.tags.clone());
             source.tables.take_share(0, used);
         }
+        // The rows that its holds hide have been published.
+        let others = Vec::from_iter(self.sources.ids().filter(|&it| !self.is_shard(it)));
+        others.into_iter().for_each(|it| self.sources[it].is_held_whole = true);
         let history = xxh3_64_with_seed(new.id.as_bytes(), self.identity.history);
         let mut source = SourceState {
             name: new.id.into(),

@@ -27,6 +27,12 @@ pub struct SourceState {
     /// Whether an operator has removed it. It stays until its rows are gone.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_leaving: bool,
+    /// Whether it has been down, and no marker has announced its return.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_away: bool,
+    /// Whether this shard's holds cover their definitions, because keeping it open would not hide all that may be wrong.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_held_whole: bool,
     /// Absent for the first source, which has the cluster's [identity](crate::identity::Identity).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub own_identity: Option<OwnIdentity>,
@@ -57,6 +63,12 @@ pub struct OwnIdentity {
 }
 
 impl State {
+    /// Whether another source has each of its tags, and so feeds the same definitions.
+    pub fn is_shard(&self, id: SourceId) -> bool {
+        let is_shared = |tag| self.sources.iter().filter(|it| it.tags.contains(tag)).nth(1).is_some();
+        self.sources.are_several() && self.sources[id].tags.iter().all(is_shared)
+    }
+
     /// Names a source's slot.
     pub fn history(&self, id: SourceId) -> u64 {
         self.sources[id].own_identity.as_ref().map_or(self.identity.history, |it| it.history)

@@ -15,6 +15,7 @@ mod earlier_records;
 mod groups;
 mod marks;
 mod moves;
+mod open_shards;
 mod placing;
 mod rows;
 mod sorting;
@@ -24,6 +25,7 @@ mod touches;
 mod trail;
 mod window;
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -116,6 +118,11 @@ pub struct Writer {
 /// Worked out once for each change of the state.
 struct Summary {
     held: Held,
+    /// The same without what [open shards](open_shards) stand in for, if that differs.
+    held_at_nodes: Option<Held>,
+    /// The shards that have such a hold, and those that can be kept open for one.
+    held_shards: BTreeSet<SourceId>,
+    may_stay_open: BTreeSet<SourceId>,
     holds: Result<Holds, PublishGate>,
     awaits_fetch: bool,
     needs: Sources<Needs>,
@@ -151,7 +158,7 @@ impl Writer {
         status.problems(state.problems());
         // A replay takes several sources' commits in another order than the lost log did, so it proves nothing.
         let trail = trail.filter(|_| !intakes.are_several());
-        Ok(Self {
+        let mut writer = Self {
             progress: Progress { trail, ..progress },
             intakes,
             moves,
@@ -186,7 +193,9 @@ impl Writer {
             draining_through: 0,
             status,
             scratch: Default::default(),
-        })
+        };
+        writer.inherit_open_shards();
+        Ok(writer)
     }
 
     pub fn state(&self) -> &State {
@@ -206,7 +215,9 @@ impl Writer {
             Ok(_) if !self.are_all_settled() => PublishGate::AwaitCatalog,
             Ok(_) if self.summary().awaits_fetch && !self.fetch_wait.is_over => PublishGate::AwaitFetch,
             Ok(_)
-                if self.intakes.iter().any(Intake::is_within_commit) || self.open_sets().next().is_some() =>
+                if self.intakes.iter().any(Intake::is_within_commit)
+                    || self.open_sets().next().is_some()
+                    || self.keeps_any_open() =>
             {
                 PublishGate::AwaitCommit
             }
@@ -231,6 +242,10 @@ impl Writer {
         &self.summary().held
     }
 
+    pub fn held_at_nodes(&self) -> &Held {
+        self.summary().held_at_nodes.as_ref().unwrap_or(self.held())
+    }
+
     /// The tables of all sources that have to be copied, or have incomplete rows.
     pub fn all_tables_in_need(&self) -> impl Iterator<Item = (TableId, &SyncedTable)> + Clone {
         let sources = self.summary().needs.iter().zip(self.state.sources.iter());
@@ -244,7 +259,8 @@ impl Writer {
 
     /// One must be in a session, since a leader takes up the record before it has any.
     fn are_all_settled(&self) -> bool {
-        self.intakes.iter().all(Intake::is_settled) && self.intakes.iter().any(|it| it.is_reviewed)
+        self.intakes.ids().all(|id| self.intakes[id].is_settled() || self.is_kept_open(id))
+            && self.intakes.iter().any(|it| it.is_reviewed)
     }
 
     /// They must be the newest, since no op may name a retired definition. No row is read until its source has been reviewed under them.
@@ -265,11 +281,23 @@ impl Writer {
 
     fn summary(&self) -> &Summary {
         self.summary.get_or_init(|| {
-            let held = self.state.held();
+            let (state, mut held_shards) = (&self.state, BTreeSet::new());
+            let shards = BTreeSet::from_iter(state.sources.ids().filter(|&id| state.is_shard(id)));
+            let may_stay_open =
+                BTreeSet::from_iter(shards.iter().copied().filter(|&id| !state.sources[id].is_held_whole));
+            let held = state.held_except(|id| {
+                held_shards.extend(shards.get(&id));
+                false
+            });
+            let held_at_nodes = (!held_shards.is_disjoint(&may_stay_open))
+                .then(|| state.held_except(|id| may_stay_open.contains(&id)));
             Summary {
-                holds: self.state.holds_to_publish(&held),
-                awaits_fetch: self.state.awaits_fetch(&held),
+                holds: state.holds_to_publish(held_at_nodes.as_ref().unwrap_or(&held)),
+                awaits_fetch: state.awaits_fetch(held_at_nodes.as_ref().unwrap_or(&held)),
                 held,
+                held_at_nodes,
+                held_shards,
+                may_stay_open,
                 needs: self.state.sources.map(Needs::of),
             }
         })
@@ -521,8 +549,9 @@ impl Writer {
         }
         if is_cleared {
             self.fetch_wait = FetchWait::default();
+            self.end_whole_holds();
         }
-        if is_whole {
+        if is_cleared && !self.intakes.iter().any(Intake::is_within_commit) {
             self.intakes.iter_mut().for_each(|it| it.has_had_large_commit = false);
         }
         let publishes = is_cleared && self.progress.unpublished;

@@ -28,6 +28,8 @@ use crate::schema::tables::MAX_SOURCES;
 use crate::stop::Result;
 use crate::table::CopyReason;
 
+/// Each source has two touched sets of its own.
+const FIRST_SET: u32 = 2 * MAX_SOURCES;
 /// About 30 MB.
 const MOST_CACHED_HOMES: usize = 1 << 20;
 
@@ -110,7 +112,6 @@ pub struct Moves {
     pub(super) sets: BTreeMap<u32, MoveSet>,
     /// The set of the row that is being written.
     pub(super) current: Option<u32>,
-    /// Sets are numbered above the sources.
     last_set: u32,
     rounds: u64,
     /// Of tenants that are not moving.
@@ -119,7 +120,7 @@ pub struct Moves {
 
 impl Moves {
     pub(super) fn load(index: &RowIndex, now: Instant) -> Result<Self> {
-        let mut moves = Self { last_set: MAX_SOURCES, ..Self::default() };
+        let mut moves = Self { last_set: FIRST_SET, ..Self::default() };
         for entry in index.range(TenantId::moves()) {
             let bytes = entry?.1;
             let (mut reader, mut sets) = (Reader(&bytes), Vec::new());
@@ -145,7 +146,7 @@ impl Moves {
     }
 
     pub(super) fn add_set(&mut self, set: MoveSet) -> u32 {
-        self.last_set = self.last_set.checked_add(1).unwrap_or(MAX_SOURCES);
+        self.last_set = self.last_set.checked_add(1).unwrap_or(FIRST_SET);
         self.sets.insert(self.last_set, set);
         self.last_set
     }

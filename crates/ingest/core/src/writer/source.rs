@@ -46,6 +46,9 @@ pub struct Intake {
     pub(super) sealed_progress: SourceProgress,
     /// Only if there are several sources.
     pub(super) opening: Option<super::Opening>,
+    pub(super) written: super::open_shards::Written,
+    /// Whether no earlier log can have had any of its rows.
+    pub is_newcomer: bool,
     /// What the row index has of it, for a source that is not stored by every entry.
     stored: Vec<u8>,
     /// By which the backlog is placed.
@@ -81,6 +84,8 @@ impl Intake {
             source_clock: None,
             sealed_progress: progress,
             opening: None,
+            written: Default::default(),
+            is_newcomer: false,
             backlog: Backlog::load(index, Key::changed_links_of(number))?,
             unmoved: None,
             earlier_records: Weak::new(),

@@ -26,12 +26,12 @@ const MOST_NAMED: usize = 1 << 16;
 pub(super) struct Opening {
     since: Instant,
     /// Whether an earlier entry has left it open.
-    continues: bool,
+    pub continues: bool,
     /// Whether buckets that it has not written may differ from the source's last commit.
     touches_all: bool,
-    has_ops: bool,
+    pub has_ops: bool,
     /// Its ops in the open entry.
-    ops: Vec<(u32, u32)>,
+    pub ops: Vec<(u32, u32)>,
     /// The set of the moves that it has opened, which gets its ops too.
     moves: Option<u32>,
 }
@@ -131,8 +131,8 @@ impl SourceWriter<'_> {
         let is_right = self.incomplete_tables().is_empty()
             && self.tables_as_urgent_as(CopyReason::Check).next().is_none()
             && self.source().schema.unseen().is_empty();
-        let earlier = self.intake_mut().opening.replace(Opening::new(now, !is_right));
-        self.touches.has_news |= earlier.is_some_and(|it| it.has_ops);
+        self.touches.has_news |= self.intake_mut().end_opening();
+        self.intake_mut().opening = Some(Opening::new(now, !is_right));
     }
 
     /// The op that was last pushed is this source's.
@@ -146,7 +146,10 @@ impl SourceWriter<'_> {
         touches.attributed = end;
         match &mut intakes[id].opening {
             Some(opening) => opening.add(end - 1, end),
-            None => touches.has_news |= moves.current.is_none(),
+            None => {
+                intakes[id].written.add(end - 1, end);
+                touches.has_news |= moves.current.is_none();
+            }
         }
         for set in [moves.current, intakes[id].opening.as_ref().and_then(|it| it.moves)].into_iter().flatten()
         {
@@ -228,8 +231,12 @@ impl Writer {
         for set in self.open_sets() {
             due = due.max(Some(Some(&set.opening).filter(|it| !it.touches_all)?.since));
         }
-        for intake in self.intakes.iter().filter(|it| it.is_within_commit()) {
-            due = due.max(Some(intake.opening.as_ref().filter(|it| !it.touches_all)?.since + PATIENCE));
+        for (id, intake) in self.intakes.ids().zip(self.intakes.iter()) {
+            if self.is_kept_open(id) {
+                due = due.max(Some(self.sealed_at));
+            } else if intake.is_within_commit() {
+                due = due.max(Some(intake.opening.as_ref().filter(|it| !it.touches_all)?.since + PATIENCE));
+            }
         }
         due.filter(|_| self.state.identity.recorded.has_reserved(self.next_id()))
     }
@@ -239,6 +246,7 @@ impl Writer {
         let due = self.partial_checkpoints_from()?;
         let is_wanted = self.touches.has_news
             || self.intakes.iter().any(Intake::has_ended_opening)
+            || self.intakes.ids().any(|id| self.intakes[id].written.was_kept_open && !self.is_kept_open(id))
             || !self.awaiting_checkpoint.is_empty()
             || self.new_holds().is_some();
         is_wanted.then_some(due)
@@ -248,8 +256,21 @@ impl Writer {
     pub(super) fn note_event(&mut self, event: &Event) {
         self.touches.has_news = true;
         // These vouch for all of a source's buckets as they are now.
-        if matches!(event, Event::Activate(_) | Event::ConfirmIncarnation { .. }) {
-            self.intakes.iter_mut().flat_map(|it| &mut it.opening).for_each(|it| it.touches_all = true);
+        for id in self.intakes.ids() {
+            let (intake, is_away) = (&self.intakes[id], self.state.sources[id].is_away);
+            let is_in_doubt = match event {
+                Event::Activate(_) => true,
+                // A lost log may have placed the rows that the last commit of a source which is away has moved.
+                Event::ConfirmIncarnation { .. } if is_away => {
+                    intake.is_within_commit() && intake.progress.transaction.is_none()
+                }
+                Event::ConfirmIncarnation { .. } => !intake.is_newcomer,
+                _ => false,
+            };
+            if is_in_doubt {
+                self.intakes[id].opening.iter_mut().for_each(|it| it.touches_all = true);
+                self.hold_whole(id);
+            }
         }
     }
 
@@ -276,14 +297,17 @@ impl Writer {
         }
         self.attribute_strays(self.batch.op_count());
         let (mut open, now) = (Vec::new(), self.now.instant);
-        for (intake, state) in self.intakes.iter_mut().zip(self.state.sources.iter()) {
-            if !intake.is_within_commit() {
-                self.touches.has_news |= intake.opening.take().is_some_and(|it| it.has_ops);
-                continue;
+        for id in self.intakes.ids() {
+            let (is_kept_open, intake) = (self.is_kept_open(id), &mut self.intakes[id]);
+            if is_kept_open || !intake.is_within_commit() {
+                self.touches.has_news |= intake.end_opening();
+            } else {
+                // A repair, or the passing of time, can move rows outside any transaction.
+                let opening = intake.opening.get_or_insert_with(|| Opening::new(now, true));
+                open.push(opening.announce(self.state.sources[id].tables.source_number()));
             }
-            // A repair, or the passing of time, can move rows outside any transaction.
-            let opening = intake.opening.get_or_insert_with(|| Opening::new(now, true));
-            open.push(opening.announce(state.tables.source_number()));
+            self.touches.has_news |= self.intakes[id].written.was_kept_open && !is_kept_open;
+            open.extend(self.announce_written(id, is_cleared));
         }
         let are_served = self.open_sets().next().is_some();
         for (&id, MoveSet { opening, inherits, names, .. }) in &mut self.moves.sets {

@@ -15,7 +15,7 @@ use super::names::{is_identity, is_of_few_rows};
 use super::order::are_equally_narrow;
 use super::query::{Dependency, Scalar, SourceId, Sources, Term, is_null};
 use crate::expr::{Expr, Function};
-use crate::selection::{Selection, Shape};
+use crate::selection::{Field, Selection, Shape};
 use crate::{Revision, Role};
 
 /// Each table of shares in a chain doubles the ways to its rows.
@@ -50,6 +50,8 @@ struct Tie {
     is_identity: bool,
     /// Whether the names suggest that each value is for a few of the joined rows.
     is_of_few_rows: bool,
+    /// Whether the name of the row's table decides its value.
+    is_tenant: bool,
 }
 
 #[derive(Clone)]
@@ -119,13 +121,17 @@ impl Joined {
     }
 
     fn next_parent(&self, policy: Policy) -> Option<(Self, bool)> {
-        let mut to_parents = self.ties.iter().filter(|tie| self.leads_to_parent(tie, policy));
+        let mut to_parents =
+            self.ties.iter().filter(|tie| tie.may_be_joined(policy) && self.leads_to_parent(tie, policy));
         to_parents.find_map(|tie| self.join(self.table_of(tie)?, false, policy))
     }
 
     fn share(&self, policy: Policy) -> Option<Self> {
         let joins_more = policy.revision >= Revision::Deadlines;
-        let mut to_others = self.ties.iter().filter(|tie| joins_more || !self.leads_to_parent(tie, policy));
+        let mut to_others = self
+            .ties
+            .iter()
+            .filter(|tie| tie.may_be_joined(policy) && (joins_more || !self.leads_to_parent(tie, policy)));
         to_others.find_map(|tie| {
             let (mut joined, regroups) = self.join(self.table_of(tie)?, true, policy)?;
             let outer = &joined.ties[joined.settled..];
@@ -202,8 +208,16 @@ impl Tie {
         Self {
             is_identity: is_identity(own, sources),
             is_of_few_rows: is_of_few_rows(own, &other, sources),
+            is_tenant: !own.any_leaf(|it| {
+                !matches!(it, Term::Field(_, Field::Schema | Field::TableName | Field::TableSuffix))
+            }) && own.any_leaf(|_| true),
             other,
         }
+    }
+
+    /// A whole table's rows are worth a bucket, whatever leads to them. A join would also make one tenant's hold everyone's.
+    fn may_be_joined(&self, policy: Policy) -> bool {
+        !self.is_tenant || policy.revision < Revision::Current || policy.joining == Joining::All
     }
 }
 

@@ -270,6 +270,13 @@ fn shards_that_are_each_right_by_themselves_must_agree_if_rows_match_across_them
     assert_eq!(is_refused(json!({"unordered": "default"}), ColumnType::BigInteger), [false; 2]);
     assert_eq!(is_refused(json!({"same_shard": true}), ColumnType::Text), [false; 2]);
 
+    let plan = compile(&[query], json!({"unordered": "default"}), &usual()).unwrap().of_source(&usual(), 1);
+    let others = [shard(ColumnType::Integer), shard(ColumnType::Text)].concat();
+    assert!(
+        !plan.faults_across(&own, &others).is_empty(),
+        "with two shards of each type, none holds the query"
+    );
+
     // A shard is not blamed for what is wrong in another alone.
     let [rows, _] = shard(ColumnType::Uuid);
     let plan = compile(&[query], json!({"same_shard": true}), &usual()).unwrap().of_source(&usual(), 1);

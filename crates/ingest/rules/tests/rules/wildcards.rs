@@ -125,3 +125,16 @@ fn under_the_collation_c_a_name_may_change_its_case_only_within_ascii() {
         }
     }
 }
+
+#[test]
+fn a_lookup_of_tenants_is_not_joined_whatever_its_table_is_called() {
+    for (lookup, is_joined) in [
+        ("j.schema() IN (SELECT name FROM acl WHERE who = auth.user_id())", false),
+        ("j.schema() IN (SELECT id FROM tenants WHERE owner = auth.user_id())", false),
+        ("j.id IN (SELECT job FROM acl WHERE who = auth.user_id())", true),
+    ] {
+        let plan =
+            Plan::compile_joined(&stream(&format!(r#"SELECT * FROM "t_%".jobs j WHERE {lookup}"#))).unwrap();
+        assert_eq!(plan.definitions().iter().any(|it| it.is_joined()), is_joined, "{lookup}");
+    }
+}

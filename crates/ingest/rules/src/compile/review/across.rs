@@ -14,6 +14,9 @@ use crate::expr::Function;
 use crate::selection::Field;
 use crate::typing::{Database, Origin};
 
+pub const SHARDS_DIFFER: &str =
+    "this matches rows across shards, and the shards give these columns different types";
+
 pub fn check(Split { query, branches }: &Split, typing: &Typing, report: &mut Report) {
     if !typing.has_several_sources() {
         return;
@@ -58,11 +61,9 @@ fn check_shards(query: &Query, branch: &Branch, typing: &Typing, report: &mut Re
         });
         let tags = HashSet::<_>::from_iter(mixed.iter().map(|id| tag(*id)));
         if mixed.len() > 1 && !(tags.len() == 1 && tags.is_subset(&in_one_shard)) {
-            let message =
-                "this matches rows across shards, and the shards give these columns different types";
             report.error(Problem::new(
                 test.span.clone(),
-                message,
+                SHARDS_DIFFER,
                 "give each column one type in every shard",
             ));
         }

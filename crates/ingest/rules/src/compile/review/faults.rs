@@ -38,8 +38,11 @@ impl Plan {
         }
         let apart = [own, others].map(|tables| self.faults_of_queries(tables.iter().collect()));
         let mut faults = self.faults_of_queries(own.iter().chain(others).collect());
+        // Where several shards have each type, each of them finds that the others differ among themselves.
         faults.retain(|fault| {
-            !fault.tables.is_empty() && apart.iter().flatten().all(|it| it.error != fault.error)
+            let is_shared = fault.error.message == super::across::SHARDS_DIFFER;
+            !fault.tables.is_empty()
+                && (is_shared || apart.iter().flatten().all(|it| it.error != fault.error))
         });
         faults
     }

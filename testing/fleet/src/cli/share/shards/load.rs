@@ -94,7 +94,8 @@ impl Databases {
     pub async fn rows(&self, load: &Load, tenant: usize) -> Result<Vec<(String, String)>> {
         let client = self.shards[load.tenants[tenant].home.load(Relaxed)].client().await?;
         let rows = client
-            .query("SELECT id::text, to_json(i)::text FROM items i WHERE org = $1", &[&(tenant as i32)]).await?;
+            .query("SELECT id::text, to_json(i)::text FROM items i WHERE org = $1", &[&(tenant as i32)])
+            .await?;
         Ok(rows.iter().map(|row| (row.get(0), row.get(1))).collect())
     }
 }

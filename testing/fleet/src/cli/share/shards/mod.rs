@@ -121,7 +121,10 @@ impl Shards {
         let is_over = Arc::new(AtomicBool::new(false));
         let mut writers = load.write(&run.databases, self.rate, &is_over).await?;
         sleep(self.seconds / 4).await;
-        let steady = async |_: &Databases| Ok(sleep(self.seconds).await);
+        let steady = async |_: &Databases| {
+            sleep(self.seconds).await;
+            Ok(())
+        };
         step("steady writes", run.phase("steady", &load, None, steady)).await?;
 
         let (frozen, first_of_wave) = (usize::from(self.shards) / 2, run.tablets.len());
