@@ -55,7 +55,6 @@ fails if rows move outside any transaction, and if a config is activated meanwhi
 
 **A wrong guess.** The first run of the test with real processes showed half of a commit. Its script had run as three transactions.
 
-## Not built: keeping a shard open during a repair
+## A shard's holds
 
-A repair of one shard's table still holds the definition, for the readers of every shard. Keeping the shard open instead would let untouched tablets go on. But a row that the repair has yet to reach touches nothing, so no write
-checkpoint could pass that shard until the repair ends, even for tablets that read other definitions. The set would also have to begin at the shard's last published checkpoint, and not at a commit.
+A shard that is being repaired is kept open in the same way: [One shard's trouble](one-shards-trouble.md).
