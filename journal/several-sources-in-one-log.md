@@ -70,4 +70,3 @@ up each source's ops from the moment of its count.
 - A cold start waits for every source that was not [already down](one-shards-trouble.md#a-cold-start). A marker in the first source names the log's end only once a second, so only each source itself can show that nothing of it was lost.
 - Without the first source, the others stop when the reserved op ids are used up.
 - A replay after a restore interleaves the sources differently from the lost log, so it proves nothing, and tablets that were ahead download again.
-- A dry run of a deploy is refused, and the simulation has one source.

@@ -3,6 +3,7 @@
 
 mod dashboard;
 mod other_source;
+mod shards;
 
 use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
@@ -31,6 +32,9 @@ struct Options {
     /// The database to sync from. MySQL and MongoDB get a smaller load, and 30 roaming tablets at most
     #[arg(long, value_enum, default_value_t = Source::Postgres)]
     source: Source,
+    /// Sync from a Postgres directory and this many shards, between which a tenant moves each second
+    #[arg(long, conflicts_with = "source", value_parser = clap::value_parser!(u8).range(2..=32))]
+    shards: Option<u8>,
     /// How many tablets sync
     #[arg(long, default_value_t = 300, value_parser = clap::value_parser!(u64).range(1..=10_000))]
     tablets: u64,
@@ -194,6 +198,9 @@ async fn main() -> Result<()> {
         Some(binary) => binary.clone(),
         None => std::env::current_exe()?.with_file_name("bucketsync"),
     };
+    if let Some(count) = options.shards {
+        return shards::run(count.into(), binary, &options, ctrl_c).await;
+    }
     match options.source {
         Source::Mysql => return other_source::run::<MySql>("MySQL", binary, &options, ctrl_c).await,
         Source::Mongodb => return other_source::run::<MongoDb>("MongoDB", binary, &options, ctrl_c).await,

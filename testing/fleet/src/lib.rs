@@ -34,6 +34,7 @@ mod fieldline;
 mod histogram;
 mod open_files;
 pub mod scenario;
+pub mod shards;
 mod simulator;
 
 pub use fieldline::{

@@ -264,19 +264,27 @@ fn may_keep_rows(problem: &Problem) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use bucketsync_ingest::Reading;
+
     use super::*;
 
     /// Whether it has settled, by a status at this second which is a second stale.
     fn judge(settling: &mut Settling, second: u64, status: Status) -> Verdict {
         let time = Duration::from_secs(second);
-        settling.judge(&Status { staleness_ms: Some(1000), ..status }, time, time)
+        settling.judge(
+            &Status { reading: Reading { staleness_ms: Some(1000), ..status.reading }, ..status },
+            time,
+            time,
+        )
     }
 
     #[test]
     fn it_waits_out_a_reconnect_but_not_a_stop_that_lasts() {
         let settling = &mut Settling::default();
-        let stopped =
-            || Status { phase: Phase::Stopped, stopped_because: Some("why".into()), ..Status::default() };
+        let stopped = || {
+            Reading { phase: Phase::Stopped, stopped_because: Some("why".into()), ..Reading::default() }
+                .into()
+        };
         assert_eq!(judge(settling, 0, stopped()), Verdict::Waits("why".into()));
         judge(settling, 1, Status::default());
         assert_eq!(judge(settling, 10, stopped()), Verdict::Waits("why".into()));

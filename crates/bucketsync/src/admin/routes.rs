@@ -96,7 +96,7 @@ async fn compact(
 ) -> Answer<bucketsync_store::Report> {
     let Json(CompactRequest { fold_all }) = request.unwrap_or_default();
     if fold_all {
-        if let Some(why) = node.source_status().await.and_then(|source| source.stopped_because) {
+        if let Some(why) = node.source_status().await.and_then(|source| source.reading.stopped_because) {
             return Err(Refused::unavailable(format!(
                 "no era can be opened while ingest has stopped: {why}"
             )));

@@ -233,7 +233,7 @@ fn once_for_all_nodes(own: &Report, nodes: &[Member], messages: fn(&Report) -> &
 }
 
 fn describe_trouble(source: &ingest::SourceStatus) -> Option<String> {
-    let ingest::SourceStatus { id, stopped_because, waits_for, .. } = source;
+    let ingest::SourceStatus { id, waits_for, reading: ingest::Reading { stopped_because, .. }, .. } = source;
     let waiting = || {
         format!("source `{id}` waits for `{}`, whose revocations must come first", waits_for.join("` and `"))
     };

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use bucketsync_ingest::{Phase, SourceStatus};
+use bucketsync_ingest::{Phase, Reading, SourceStatus};
 use clap::Args;
 use reqwest::Url;
 use tokio::time::sleep;
@@ -47,8 +47,7 @@ impl Adopt {
         let next = loop {
             let source = client.status().await?.source.unwrap_or_default();
             let own = source.sources.into_iter().find(|it| Some(&it.id) == id.as_ref());
-            let (phase, stopped_because) =
-                own.map_or((source.phase, source.stopped_because), |it| (it.phase, it.stopped_because));
+            let Reading { phase, stopped_because, .. } = own.map_or(source.reading, |it| it.reading);
             if matches!(phase, Phase::Copying | Phase::Streaming) {
                 break "Tablets get the differences once its tables have been compared.".into();
             }

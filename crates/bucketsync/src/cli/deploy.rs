@@ -149,7 +149,7 @@ async fn await_version(client: &Client, version: u64) -> Result<()> {
             newest <= version,
             "sync config {newest} was deployed meanwhile, and replaced this one; the leader's log says if it was refused"
         );
-        match source.deploy.and_then(|deploy| deploy.error).or(source.stopped_because) {
+        match source.deploy.and_then(|deploy| deploy.error).or(source.reading.stopped_because) {
             Some(why) if well_at.elapsed() > STUCK_LIMIT => {
                 ensure!(
                     active != version,
@@ -160,7 +160,7 @@ async fn await_version(client: &Client, version: u64) -> Result<()> {
             Some(_) => {}
             None => well_at = Instant::now(),
         }
-        progress.show_copy(source.copy.as_ref());
+        progress.show_copy(source.reading.copy.as_ref());
         sleep(POLL).await;
     }
 }

@@ -47,15 +47,17 @@ pub struct RowSecurity {
 impl RowSecurity {
     /// Gives what it found in the sync config, and a summary.
     pub async fn check(&self, config: &Config, plan: &Plan) -> Result<(Vec<Diagnostic>, String)> {
-        anyhow::ensure!(
-            config.connections.len() == 1,
-            "--against-rls cannot compare several sources, since policies see only their own"
-        );
         let postgres = config.first_source().postgres().context("only Postgres has row-level security")?;
         let (role, users) = (&self.role, self.users(postgres, plan).await?);
         let now = jiff::Timestamp::now().as_microsecond();
-        let report =
-            compare_with_row_security(&*sources::open(config, None), plan, role, &users, now).await?;
+        let report = compare_with_row_security(
+            (&sources::open_all(config, None), &config.layout()),
+            plan,
+            role,
+            &users,
+            now,
+        )
+        .await?;
         ensure!(report.compared > 0, "the sync config gives these users no row, so nothing was compared");
 
         let by_line = plan.by_line()?;

@@ -26,7 +26,7 @@ impl Verify {
             loop {
                 sleep(POLL).await;
                 let source = client.status().await.ok().and_then(|status| status.source);
-                progress.show_copy(source.and_then(|source| source.copy).as_ref());
+                progress.show_copy(source.and_then(|source| source.reading.copy).as_ref());
             }
         };
         let verdict: Verdict = tokio::select! {

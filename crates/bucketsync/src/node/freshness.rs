@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use bucketsync_ingest::{Reply, Request, Status};
+use bucketsync_ingest::{Reading, Reply, Request, Status};
 use bucketsync_model::OpId;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -92,7 +92,7 @@ impl Freshness {
         let from =
             source.as_ref().map(|it| if it.source_time.is_some() { asked } else { asked + FIRST_HEARTBEAT });
         known.has_time_from = known.has_time_from.into_iter().chain(from).min();
-        if let Some(Status { checkpoint, staleness_ms, sources, .. }) = &source {
+        if let Some(Status { checkpoint, reading: Reading { staleness_ms, .. }, sources, .. }) = &source {
             known.of_all.add(*checkpoint, *staleness_ms, asked);
             let least = sources.iter().filter_map(|it| it.staleness_ms).min();
             known.of_best.add(*checkpoint, least.or(*staleness_ms), asked);
@@ -176,12 +176,16 @@ mod tests {
         }
     }
 
+    fn aged(milliseconds: u64) -> Reading {
+        Reading { staleness_ms: Some(milliseconds), ..Reading::default() }
+    }
+
     #[test]
     fn a_shard_that_is_down_makes_the_data_stale_but_not_the_node_late() {
         let (freshness, now) = (Freshness::default(), Instant::now());
-        let source = |age| bucketsync_ingest::SourceStatus { staleness_ms: Some(age), ..Default::default() };
+        let source = |age| bucketsync_ingest::SourceStatus { reading: aged(age), ..Default::default() };
         let sources = vec![source(0), source(30_000)];
-        freshness.hear(Some(Status { staleness_ms: Some(30_000), sources, ..Status::default() }), now);
+        freshness.hear(Some(Status { sources, ..aged(30_000).into() }), now);
         assert!(freshness.staleness(OpId::ZERO).unwrap() >= Duration::from_secs(30));
         assert!(freshness.own_staleness(OpId::ZERO).unwrap() <= now.elapsed());
     }
@@ -189,8 +193,7 @@ mod tests {
     #[test]
     fn a_node_that_stops_applying_stays_stale_however_fresh_the_leader_is() {
         let (freshness, now) = (Freshness::default(), Instant::now());
-        let leader =
-            |id, age| Some(Status { checkpoint: OpId(id), staleness_ms: Some(age), ..Status::default() });
+        let leader = |id, age| Some(Status { checkpoint: OpId(id), ..aged(age).into() });
         let half_minute = Duration::from_secs(30);
         freshness.hear(leader(10, 30_000), now);
         freshness.hear(leader(20, 0), now);

@@ -16,7 +16,7 @@ fn fewer_columns() -> String {
     RULES.replace("[SELECT *", "['SELECT id, title").replace("bucket.crew]", "bucket.crew']")
 }
 
-fn saved(config: &str) -> NamedTempFile {
+pub fn saved(config: &str) -> NamedTempFile {
     let file = NamedTempFile::new().unwrap();
     std::fs::write(&file, config).unwrap();
     file

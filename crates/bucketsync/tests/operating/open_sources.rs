@@ -27,11 +27,14 @@ fn shard(crew: &str) -> Postgres {
 }
 
 fn with_shards(directory: &Postgres, north: Value, south: Value) -> ClusterBuilder {
+    with_rules(CONFIG, directory, north, south)
+}
+
+fn with_rules(rules: &str, directory: &Postgres, north: Value, south: Value) -> ClusterBuilder {
     let mut all = [directory.connection(), north, south];
     all.iter_mut().zip(["directory", "north", "south"]).for_each(|(it, id)| it["id"] = id.into());
     all[0]["tag"] = "directory".into();
-    Cluster::builder(BINARY, directory, CONFIG)
-        .configure(|it| it["replication"] = json!({"connections": all}))
+    Cluster::builder(BINARY, directory, rules).configure(|it| it["replication"] = json!({"connections": all}))
 }
 
 async fn within(what: &str, work: impl Future<Output = ()>) {
@@ -102,7 +105,6 @@ async fn validate_and_generate_read_every_source() {
     assert_eq!(schema["tables"]["jobs"], json!([["crew", "text"], ["title", "text"], ["due", "text"]]));
     assert_eq!(schema["tables"]["notices"], json!([["title", "text"]]));
     assert_eq!(schema["streams"]["notices"]["id"], "number");
-    assert_has(&failure(run(&["validate", "--against-rls"])), "cannot compare several sources");
 
     // Each source is right by itself.
     south.sql("ALTER TABLE jobs ALTER crew TYPE int USING 1").unwrap();
@@ -157,12 +159,20 @@ async fn assert_waits(device: &mut Device, node: &Node) {
 async fn a_shard_that_is_migrating_or_being_copied_stops_only_its_own_readers_under_any_leader() {
     let (directory, north, south) = (postgres(), shard("north"), shard("south"));
     south.sql("UPDATE jobs SET title = 'old'").unwrap();
-    let cluster = with_shards(&directory, north.connection(), south.connection()).start().await.unwrap();
+    for shard in [&north, &south] {
+        shard.sql("CREATE TABLE tasks (id int PRIMARY KEY, crew text, title text)").unwrap();
+    }
+    let tasks = r#"SELECT * FROM tasks WHERE crew IN (SELECT crew FROM "directory.public".members WHERE user_id = auth.user_id())"#;
+    let rules = format!("{CONFIG}  tasks: {{auto_subscribe: true, query: '{tasks}'}}\n");
+    let cluster =
+        with_rules(&rules, &directory, north.connection(), south.connection()).start().await.unwrap();
     let (mut ada, mut bo) = (Device::new(&cluster), Device::with_token(cluster.token("bo")));
     read_until(&mut bo, cluster.node(0), "1", "old").await;
 
-    // The first half of the commit is read, and the second cannot be.
-    let migration = "BEGIN; UPDATE jobs SET title = 'new' WHERE id = 1; ALTER TABLE jobs ADD team text; UPDATE jobs SET team = crew;
+    // The commit's task is read, and its jobs cannot be.
+    let migration =
+        "BEGIN; INSERT INTO tasks VALUES (1, 'south', 'new'); UPDATE jobs SET title = 'new' WHERE id = 1;
+        ALTER TABLE jobs ADD team text; UPDATE jobs SET team = crew;
         ALTER TABLE jobs DROP crew; UPDATE jobs SET title = 'new' WHERE id = 399; COMMIT";
     south.sql(migration).unwrap();
     for title in ["first leader", "second leader"] {

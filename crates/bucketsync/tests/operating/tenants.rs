@@ -1,13 +1,15 @@
 //! Tenants move between shards, while tablets judge every checkpoint.
 
 use std::collections::BTreeMap;
+use std::process::Command;
 use std::time::Duration;
 
 use bucketsync_testkit::{Cluster, Node, Postgres, Proxy, wait_for};
 use rand::prelude::*;
 
+use crate::deploys::saved;
 use crate::sharding::{await_report, connection, replace_leader, start};
-use crate::support::{Device, assert_has, json, refused};
+use crate::support::{BINARY, Device, assert_has, failure, json, refused};
 use crate::write_checkpoints::try_choose;
 
 /// Jobs are in one bucket for each tenant, and notes in one for each job. A note is there for a time, so it is placed.
@@ -204,6 +206,42 @@ impl Judge {
 
 async fn assert_verifies(node: &Node) {
     assert_eq!(json(node, &["verify"]).await["source"]["rows_differing"], 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dry_run_and_row_security_read_each_tenant_at_its_home() {
+    let fleet = Fleet::new(2);
+    fleet.copy(0, 1);
+    let rules = [STREAMS, TENANTS].concat();
+    let cluster = fleet.start(1, &rules, None).await;
+    Judge::new(&cluster, 0).reach(&cluster, 0).await;
+
+    let narrower = saved(&rules.replace("jobs WHERE", "jobs WHERE id % 10000 > 10 AND"));
+    let preview = json(cluster.node(0), &["deploy", "--dry-run", narrower.path().to_str().unwrap()]).await;
+    let definitions = preview["definitions"].as_array().unwrap();
+    assert_eq!(
+        definitions.iter().map(|it| it["rows_removed"].as_u64().unwrap()).sum::<u64>(),
+        20,
+        "{preview}"
+    );
+    assert_eq!(preview["fleet"]["rows_lost"], 10, "{preview}");
+
+    for database in fleet.shards.iter().chain([&fleet.directory]) {
+        database
+            .sql("CREATE ROLE authenticated; GRANT SELECT ON ALL TABLES IN SCHEMA public TO authenticated")
+            .unwrap();
+    }
+    let validate = || {
+        let args = ["validate", "--against-rls", "--user", "u0", "--user", "u1", "--config"];
+        Command::new(BINARY).args(args).arg(cluster.config_path()).output().unwrap()
+    };
+    let hide = |ids: &str| {
+        format!("DROP POLICY IF EXISTS own ON jobs; CREATE POLICY own ON jobs USING (id NOT IN ({ids}))")
+    };
+    fleet.shards[1].sql(&format!("ALTER TABLE jobs ENABLE ROW LEVEL SECURITY; {}", hide("5"))).unwrap();
+    assert!(validate().status.success(), "{:?}", validate());
+    fleet.shards[1].sql(&hide("5, 10005")).unwrap();
+    assert_has(&failure(validate()), "1 of 2 users rows of s1:public.jobs that Postgres keeps from them");
 }
 
 #[tokio::test(flavor = "multi_thread")]

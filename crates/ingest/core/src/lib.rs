@@ -68,7 +68,7 @@ pub use api::refusal::Refusal;
 pub use api::request::{
     DefinitionTotal, DeployReply, Difference, DifferenceKind, Reply, Request, RevokeRequest, VerifyReport,
 };
-pub use api::status::{Accepted, CopyStatus, Counters, DeployStatus, Phase, SourceStatus, Status};
+pub use api::status::{Accepted, CopyStatus, Counters, DeployStatus, Phase, Reading, SourceStatus, Status};
 pub use bucketsync_row_index::{IndexError, RowIndex};
 pub use config::deployed::config_hash;
 pub use config::history::{ConfigHistory, ConfigVersion};

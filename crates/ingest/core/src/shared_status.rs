@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use crate::api::sources::Sources;
 use crate::delay::Delay;
 use crate::index::progress::Progress;
-use crate::{Counters, Problem, SourceStatus, Status};
+use crate::{Counters, Problem, Reading, SourceStatus, Status};
 
 /// A wait that should end by itself is overdue after this long.
 pub const PATIENCE: Duration = Duration::from_secs(10);
@@ -92,8 +92,11 @@ impl SharedStatus {
             }),
             warnings: [&figures.findings[..], &figures.blockers, &figures.unconfirmed, &figures.roster]
                 .concat(),
-            lag_bytes: figures.source_lsn.map(|lsn| lsn.saturating_sub(figures.status.committed_lsn)),
-            staleness_ms: figures.fresh_as_of.map(|then| then.elapsed().as_millis() as u64),
+            reading: Reading {
+                lag_bytes: figures.source_lsn.map(|lsn| lsn.saturating_sub(figures.status.committed_lsn)),
+                staleness_ms: figures.fresh_as_of.map(|then| then.elapsed().as_millis() as u64),
+                ..status.reading
+            },
             ..status
         }
     }
@@ -104,10 +107,10 @@ impl SharedStatus {
 
     pub fn committed(&self, progress: &Progress, positions: &Sources<Position>, counters: Counters) {
         let Figures { status, sources, .. } = &mut *self.0.lock();
-        (status.checkpoint, status.committed_lsn, status.counters) =
+        (status.checkpoint, status.reading.committed_lsn, status.counters) =
             (progress.checkpoint, positions.first().0, counters);
         for ((.., own), position) in sources.iter().zip(positions.iter()) {
-            own.update(|status| status.committed_lsn = position.0);
+            own.update(|status| status.reading.committed_lsn = position.0);
         }
     }
 
@@ -127,7 +130,7 @@ impl SharedStatus {
     pub fn heartbeat(&self, sent: Instant) {
         let mut figures = self.0.lock();
         figures.fresh_as_of = Some(sent);
-        figures.status.heartbeat_latency_ms = Some(sent.elapsed().as_secs_f64() * 1000.0);
+        figures.status.reading.heartbeat_latency_ms = Some(sent.elapsed().as_secs_f64() * 1000.0);
     }
 
     pub fn source_time(&self, time: SourceTime, now: Instant) {
@@ -141,8 +144,8 @@ impl SharedStatus {
     pub fn retention(&self, retention: Option<Retention>) {
         let mut figures = self.0.lock();
         figures.source_lsn = retention.map(|it| it.end);
-        figures.status.retained_wal_bytes = retention.map(|it| it.retained_bytes);
-        figures.status.safe_wal_bytes = retention.and_then(|it| it.safe_bytes);
+        figures.status.reading.retained_wal_bytes = retention.map(|it| it.retained_bytes);
+        figures.status.reading.safe_wal_bytes = retention.and_then(|it| it.safe_bytes);
     }
 
     /// Replaces what is known to be wrong with the source, and logs what is new.
@@ -180,32 +183,20 @@ impl SharedStatus {
 /// Adds a source's `own` figures to the cluster's, and lists them under its name.
 fn add_source(cluster: &mut Status, named: SourceStatus, own: Status) {
     let name = |text: &String| format!("source `{}`: {text}", named.id);
+    let (all, its) = (&mut cluster.reading, &own.reading);
     if cluster.sources.is_empty() {
-        (cluster.slot, cluster.accepted) = (own.slot.clone(), own.accepted);
-        (cluster.staleness_ms, cluster.heartbeat_latency_ms) = (Some(0), Some(0.0));
+        (all.slot, cluster.accepted) = (its.slot.clone(), own.accepted);
+        (all.staleness_ms, all.heartbeat_latency_ms) = (Some(0), Some(0.0));
     }
     cluster.warnings.extend(own.warnings.iter().map(name));
     cluster.late_because = cluster.late_because.take().or(own.late_because.as_ref().map(name));
-    cluster.copy = cluster.copy.take().or(own.copy.clone());
-    cluster.lag_bytes = cluster.lag_bytes.max(own.lag_bytes);
-    cluster.retained_wal_bytes = cluster.retained_wal_bytes.max(own.retained_wal_bytes);
-    cluster.safe_wal_bytes = cluster.safe_wal_bytes.into_iter().chain(own.safe_wal_bytes).min();
-    cluster.staleness_ms = cluster.staleness_ms.zip(own.staleness_ms).map(|(a, b)| a.max(b));
-    cluster.heartbeat_latency_ms =
-        cluster.heartbeat_latency_ms.zip(own.heartbeat_latency_ms).map(|(a, b)| a.max(b));
-    cluster.sources.push(SourceStatus {
-        phase: own.phase,
-        stopped_because: own.stopped_because,
-        slot: own.slot,
-        copy: own.copy,
-        committed_lsn: own.committed_lsn,
-        lag_bytes: own.lag_bytes,
-        retained_wal_bytes: own.retained_wal_bytes,
-        safe_wal_bytes: own.safe_wal_bytes,
-        heartbeat_latency_ms: own.heartbeat_latency_ms,
-        staleness_ms: own.staleness_ms,
-        ..named
-    });
+    all.copy = all.copy.take().or(its.copy.clone());
+    all.lag_bytes = all.lag_bytes.max(its.lag_bytes);
+    all.retained_wal_bytes = all.retained_wal_bytes.max(its.retained_wal_bytes);
+    all.safe_wal_bytes = all.safe_wal_bytes.into_iter().chain(its.safe_wal_bytes).min();
+    all.staleness_ms = all.staleness_ms.zip(its.staleness_ms).map(|(a, b)| a.max(b));
+    all.heartbeat_latency_ms = all.heartbeat_latency_ms.zip(its.heartbeat_latency_ms).map(|(a, b)| a.max(b));
+    cluster.sources.push(SourceStatus { reading: own.reading, ..named });
 }
 
 fn replace(shown: &mut Vec<String>, warnings: Vec<String>) {

@@ -24,6 +24,12 @@ impl<T> Sources<T> {
         Self(vec![first])
     }
 
+    /// It must not be empty.
+    pub fn from_list(all: Vec<T>) -> Self {
+        assert!(!all.is_empty());
+        Self(all)
+    }
+
     /// For work on the cluster's record, which the first source keeps.
     pub fn first(&self) -> &T {
         &self[SourceId::FIRST]

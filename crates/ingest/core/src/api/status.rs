@@ -1,5 +1,7 @@
 //! What ingest is doing, for operators.
 
+use std::ops::{Deref, DerefMut};
+
 use bucketsync_model::{OpId, SourceTime};
 use serde::{Deserialize, Serialize};
 
@@ -15,15 +17,14 @@ pub enum Phase {
     /// Copying tables whose buckets cannot be published until that is done.
     Copying,
     Streaming,
-    /// See [`Status::stopped_because`]. Ingest keeps trying, unless it was torn down.
+    /// See [`Reading::stopped_because`]. Ingest keeps trying, unless it was torn down.
     Stopped,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
-    pub phase: Phase,
-    /// Why no checkpoint is being published, if none is.
-    pub stopped_because: Option<String>,
+    #[serde(flatten)]
+    pub reading: Reading,
     /// Why some tablets wait for a copy while checkpoints go on, if any do.
     #[serde(default)]
     pub held_because: Option<String>,
@@ -39,13 +40,43 @@ pub struct Status {
     /// What is wrong with the source, short of that.
     pub warnings: Vec<String>,
     pub term: u64,
-    pub slot: Option<String>,
     /// The version of the active sync config, or 0 before the first.
     pub config_version: u64,
     pub deploy: Option<DeployStatus>,
-    pub copy: Option<CopyStatus>,
     /// The last checkpoint that this leader published.
     pub checkpoint: OpId,
+    /// Known while heartbeats return. Nodes check their clocks against it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source_time: Option<SourceTime>,
+    pub counters: Counters,
+    /// Each source's own figures, if there are several. [`Self::reading`] then sums them up: the slot and the position are the first
+    /// source's, and each other figure is the worst.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sources: Vec<SourceStatus>,
+    /// The database that the last connection was allowed to read.
+    #[serde(skip)]
+    pub accepted: Option<Accepted>,
+}
+
+/// One of several sources.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SourceStatus {
+    pub id: String,
+    pub tags: Vec<String>,
+    /// The sources whose markers its commits have been waiting for, once that has taken long.
+    pub waits_for: Vec<String>,
+    #[serde(flatten)]
+    pub reading: Reading,
+}
+
+/// How far one source has been read, or all together. Its fields are read as those of the status that has it, in Rust as in JSON.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Reading {
+    pub phase: Phase,
+    /// Why no checkpoint is being published, if none is.
+    pub stopped_because: Option<String>,
+    pub slot: Option<String>,
+    pub copy: Option<CopyStatus>,
     /// The source position that the log holds, as a number of WAL bytes.
     pub committed_lsn: u64,
     /// How much WAL the source has written beyond that.
@@ -58,36 +89,34 @@ pub struct Status {
     pub heartbeat_latency_ms: Option<f64>,
     /// The published checkpoint holds all that the source had committed this long ago.
     pub staleness_ms: Option<u64>,
-    /// Known while heartbeats return. Nodes check their clocks against it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub source_time: Option<SourceTime>,
-    pub counters: Counters,
-    /// Each source's own figures, if there are several. Those above then sum them up: the slot and the position are the first
-    /// source's, and each other figure is the worst.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub sources: Vec<SourceStatus>,
-    /// The database that the last connection was allowed to read.
-    #[serde(skip)]
-    pub accepted: Option<Accepted>,
 }
 
-/// One of several sources. Its fields mean what those of [`Status`] do.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct SourceStatus {
-    pub id: String,
-    pub tags: Vec<String>,
-    pub phase: Phase,
-    pub stopped_because: Option<String>,
-    /// The sources whose markers its commits have been waiting for, once that has taken long.
-    pub waits_for: Vec<String>,
-    pub slot: Option<String>,
-    pub copy: Option<CopyStatus>,
-    pub committed_lsn: u64,
-    pub lag_bytes: Option<u64>,
-    pub retained_wal_bytes: Option<u64>,
-    pub safe_wal_bytes: Option<u64>,
-    pub heartbeat_latency_ms: Option<f64>,
-    pub staleness_ms: Option<u64>,
+impl Deref for Status {
+    type Target = Reading;
+
+    fn deref(&self) -> &Reading {
+        &self.reading
+    }
+}
+
+impl DerefMut for Status {
+    fn deref_mut(&mut self) -> &mut Reading {
+        &mut self.reading
+    }
+}
+
+impl Deref for SourceStatus {
+    type Target = Reading;
+
+    fn deref(&self) -> &Reading {
+        &self.reading
+    }
+}
+
+impl From<Reading> for Status {
+    fn from(reading: Reading) -> Self {
+        Self { reading, ..Self::default() }
+    }
 }
 
 /// One run of one database, which the leader takes for its source.

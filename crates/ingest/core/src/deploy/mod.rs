@@ -31,7 +31,7 @@ use itertools::Itertools;
 use rand::rngs::StdRng;
 use tokio::time::Instant;
 
-use self::source_rules::SourceRules;
+pub use self::source_rules::SourceRules;
 use self::takeover::Takeovers;
 use crate::api::request::Responder;
 use crate::api::sources::{SourceId, Sources};

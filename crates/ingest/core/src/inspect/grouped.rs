@@ -3,11 +3,10 @@
 use std::collections::BTreeSet;
 
 use bucketsync_rules::{GroupMember, Groups, Output};
-use bucketsync_source_api::Table;
 use itertools::Itertools;
 
-use super::preview::Comparison;
 use super::readers::Side;
+use super::scan::{Compared, Comparison, TableOf};
 use super::tally::Tally;
 use crate::Refusal;
 
@@ -17,11 +16,11 @@ pub struct GroupedRows([Option<Groups>; 2]);
 impl GroupedRows {
     pub async fn read(
         comparison: &Comparison<'_>,
-        tables: &[&Table],
+        tables: &[TableOf<'_>],
         memory_bytes: usize,
     ) -> Result<Self, Refusal> {
         let (mut all, mut wanted) = (Self([None, None]), BTreeSet::new());
-        for &(side, plan, _) in &comparison.plans {
+        for &Compared { side, plan, .. } in &comparison.plans {
             all.0[side as usize] = Some(Groups::new(plan));
             wanted.extend(plan.definitions().iter().filter(|it| it.is_grouped()).map(|it| it.fingerprint));
         }
@@ -31,7 +30,7 @@ impl GroupedRows {
                 all.0[side as usize].iter_mut().for_each(|groups| _ = groups.add(&output));
             }
         };
-        for table in tables {
+        for &table in tables {
             comparison.scan(table, |it| wanted.contains(&it), &mut all, add, |_, _| {}).await?;
         }
         fits(&all).then_some(all).ok_or_else(|| {
@@ -55,7 +54,7 @@ impl GroupedRows {
         let sides = comparison
             .plans
             .iter()
-            .filter_map(|&(side, plan, _)| Some((side, plan, self.0[side as usize].as_ref()?)));
+            .filter_map(|&Compared { side, plan, .. }| Some((side, plan, self.0[side as usize].as_ref()?)));
         let rows = sides.flat_map(|(side, plan, groups)| {
             groups.totals().map(move |(output, data)| (side, plan, output, data))
         });

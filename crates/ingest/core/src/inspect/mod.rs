@@ -14,6 +14,7 @@ mod row;
 mod row_security;
 mod sample;
 mod savings;
+mod scan;
 mod tally;
 
 use std::sync::Arc;

@@ -1,4 +1,4 @@
-//! A deploy's dry run: the active config and another, run side by side on one snapshot of the source.
+//! A deploy's dry run: the active config and another, run side by side on one snapshot of each source.
 //!
 //! A sample of real tablets' requests is resolved under both. Only the lookups that they reach are kept, so memory
 //! follows the sample, which is thinned until it fits. Then the tables whose rows would go anywhere else are read once, and counted.
@@ -6,11 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use bucketsync_model::{Fingerprint, Value};
-use bucketsync_rules::{Asker, Limits, Output, Plan, Role, Schema, Scratch, StarLimit};
-use bucketsync_source_api::{RowScope, Selection, Snapshot, Table, Tuple, WhenAwaited};
+use bucketsync_model::Fingerprint;
+use bucketsync_rules::{Asker, Limits, Output, Plan, Role, Schema, StarLimit};
+use bucketsync_source_api::WhenAwaited;
 use foldhash::HashMap;
-use futures::TryStreamExt;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tokio::task::yield_now;
@@ -19,13 +18,14 @@ use super::gains::stranger;
 use super::grouped::GroupedRows;
 use super::readers::{Readers, STRANGER, Side, Tablets};
 use super::regrouping::Regrouping;
+use super::scan::{Compared, Comparison, Scanned, TableOf};
 use super::tally::{Preview, Tally};
-use super::{ClientSchema, Inspector, Queries};
+use super::{ClientSchema, Inspector};
 use crate::Refusal;
 use crate::api::sources::{SourceId, Sources};
-use crate::rows::rules::{ReaderIndex, Rules, wanted_by};
-use crate::schema::source_tables::source_tables;
-use crate::schema::{Schemas, SourceSchema};
+use crate::deploy::SourceRules;
+use crate::rows::rules::{Rules, wanted_by};
+use crate::schema::Schemas;
 use crate::state::State;
 use crate::validate::admission::{self, IfMissing};
 
@@ -78,23 +78,6 @@ struct Pass {
     memory: Option<usize>,
 }
 
-/// The configs that are compared, the active one first if there is one.
-pub(super) struct Comparison<'a> {
-    pub plans: Sides<'a>,
-    pub schema: Arc<SourceSchema>,
-    pub snapshot: Box<dyn Snapshot>,
-    pub now: i64,
-    /// By table, for the renamed columns that the active config follows.
-    pub evolutions: HashMap<bucketsync_source_api::ObjectId, &'a crate::table::Evolution>,
-}
-
-pub(super) type Sides<'a> = Vec<(Side, &'a Plan, ReaderIndex)>;
-
-pub(super) fn sides<'a>(old: Option<&'a Plan>, new: &'a Plan) -> Sides<'a> {
-    let plans = old.into_iter().map(|old| (Side::Old, old)).chain([(Side::New, new)]);
-    plans.map(|(side, plan)| (side, plan, ReaderIndex::new(plan))).collect()
-}
-
 impl Inspector {
     pub async fn preview(&self, mut request: PreviewRequest) -> Result<Preview, Refusal> {
         let busy =
@@ -102,42 +85,63 @@ impl Inspector {
         let _turn = self.previewing.try_lock().map_err(busy)?;
         request.sample.truncate(SAMPLED_TABLETS);
         let state = self.state().await?;
-        if state.sources.are_several() {
-            return Err(Refusal::Invalid(
-                "a dry run cannot read several sources yet; check the config with `bucketsync validate`"
-                    .into(),
-            ));
-        }
-        let new = admission::compile(&state.configs, &request.config, &Default::default())?;
+        let (layout, in_use) = (state.layout(), state.layout_in_use());
+        let new = admission::compile(&state.configs, &request.config, &layout)?;
         let old = state.configs.active.as_ref().map(Plan::compile_stored).transpose();
         let old =
             old.map_err(|why| Refusal::Unavailable(format!("the active config does not compile: {why}")))?;
-        let connection = self.connect(&state, SourceId::FIRST).await?;
-        let schema =
-            connection.describe(&wanted_by(old.iter().chain([&new]).flat_map(Plan::definitions))).await?;
-        let schema = Arc::new(schema);
-        let schemas = Schemas { each: Sources::new(schema.clone()), layout: state.layout() };
+        let wanting = [
+            old.as_ref().map(|it| Compared::new(Side::Old, it, &in_use)),
+            Some(Compared::new(Side::New, &new, &layout)),
+        ];
+        let (mut connections, mut described) = (Vec::new(), Vec::new());
+        for id in state.sources.ids() {
+            let wanted = wanted_by(wanting.iter().flatten().flat_map(|it| it.part(id).definitions()));
+            connections.push(self.connect(&state, id).await?);
+            described.push(Arc::new(connections[id.nth()].describe(&wanted).await?));
+        }
+        drop(wanting);
+        let schemas = Schemas { each: state.sources.map_ids(|id| described[id.nth()].clone()), layout };
         let new = schemas.fitted(admission::replan(&state.configs, &schemas, &new).unwrap_or(new));
         // Its names go to nobody, so any key will do.
         let new = state.configs.seal(new, &mut <rand::rngs::StdRng as rand::SeedableRng>::seed_from_u64(0));
         let if_missing = if request.before_migration { IfMissing::Wait } else { IfMissing::Refuse };
-        let rules = Rules::compile(&state.configs).map_err(Refusal::Unavailable)?;
-        let warnings =
-            admission::admit((&state, &Sources::new(rules.into())), Some(&schemas), &new, if_missing)?;
+        let whole = Arc::new(Rules::compile(&state.configs).map_err(Refusal::Unavailable)?);
+        let served = SourceRules::compile(&state, &whole);
+        served.admit(&state, &whole, &new)?;
+        let warnings = admission::admit((&state, &served.rules), Some(&schemas), &new, if_missing)?;
 
         let (old_unjoined, new_unjoined) = (old.as_ref().and_then(Plan::unjoined), new.unjoined());
-        let mut joined = old_unjoined.as_ref().or(new_unjoined.as_ref()).map(|_| sides(old.as_ref(), &new));
+        let both = old.iter().map(|old| (Side::Old, old, old_unjoined.as_ref(), &in_use));
+        let both = both.chain([(Side::New, &new, new_unjoined.as_ref(), &schemas.layout)]).collect_vec();
+        let mut joined = old_unjoined.as_ref().or(new_unjoined.as_ref()).map(|_| {
+            both.iter().map(|&(side, plan, _, layout)| Compared::new(side, plan, layout)).collect_vec()
+        });
+        let plans = both.into_iter().map(|(side, plan, unjoined, layout)| match unjoined {
+            Some(it) => {
+                Compared::derived(side, it, layout, || plan.unjoined().expect("it has compiled once"))
+            }
+            None => Compared::new(side, plan, layout),
+        });
+        let plans = plans.collect_vec();
         let regrouping =
             old.as_ref().map(|old| Regrouping::new(old, &new, new_unjoined.as_ref().unwrap_or(&new)));
         let (old, new) = (old_unjoined.as_ref().or(old.as_ref()), new_unjoined.as_ref().unwrap_or(&new));
-        let plans = sides(old, new);
 
-        let snapshot = connection.snapshotter().await?.snapshot(WhenAwaited::GiveUp).await?;
-        let renamed = state.sources.first().tables.values().filter(|it| !it.evolution.renames.is_empty());
-        let evolutions =
-            renamed.filter_map(|it| Some((it.description.as_ref()?.id, &it.evolution))).collect();
-        let mut comparison =
-            Comparison { plans, schema, snapshot, now: self.now(&state, SourceId::FIRST).await?, evolutions };
+        let mut sources = Vec::new();
+        for (id, connection) in state.sources.ids().zip(&connections) {
+            let renamed = state.sources[id].tables.values().filter(|it| !it.evolution.renames.is_empty());
+            sources.push(Scanned {
+                id: state.sources[id].name.clone(),
+                schema: schemas.each[id].clone(),
+                snapshot: connection.snapshotter().await?.snapshot(WhenAwaited::GiveUp).await?,
+                now: self.now(&state, id).await?,
+                evolutions: renamed
+                    .filter_map(|it| Some((it.description.as_ref()?.id, &it.evolution)))
+                    .collect(),
+            });
+        }
+        let mut comparison = Comparison::new(plans, Sources::from_list(sources)).await?;
 
         let (readers, limited) = loop {
             let resolved = match &mut joined {
@@ -150,16 +154,18 @@ impl Inspector {
                 (None, _) => request.sample = request.sample.into_iter().step_by(THINNING).collect(),
             }
         };
-        let limits = star_limits(&state, &comparison)?;
-        let tables = source_tables(comparison.schema.tables());
+        let limits =
+            state.sources.ids().flat_map(|id| star_limits(&state, id, &served.rules[id], &comparison));
+        let (limits, tables) = (limits.dedup().collect_vec(), schemas.source_tables());
         let mut tally = Tally::new(old, new, readers, Schema { tables: &tables, limits: &limits });
         tally.regrouping = regrouping.unwrap_or_default();
-        let differs = |table: &&Table| {
-            comparison.plans.iter().any(|(_, plan, readers)| {
-                readers.of(table.names()).iter().any(|&it| tally.differs(plan.definitions()[it].fingerprint))
+        let differs = |&(id, table): &TableOf| {
+            comparison.plans.iter().any(|it| {
+                let readers = it.readers(id).of(table.names());
+                readers.iter().any(|&reader| tally.differs(it.plan.definitions()[reader].fingerprint))
             })
         };
-        let differing = comparison.schema.tables().filter(differs).collect_vec();
+        let differing = comparison.tables().filter(differs).collect_vec();
         let groups = GroupedRows::read(&comparison, &differing, self.memory_bytes).await?;
         for table in differing {
             let add = |tally: &mut Tally, side, definition, output: Output| {
@@ -169,16 +175,24 @@ impl Inspector {
             tally.end_table();
         }
         groups.add_totals(&comparison, &mut tally);
-        let schema = |plan| ClientSchema::of(plan, comparison.schema.tables());
-        let new_columns = schema(new).columns_added_to(&old.map(schema).unwrap_or_default());
+        let schema = |side| {
+            let Some(compared) = comparison.plans.iter().find(|it| it.side == side) else {
+                return ClientSchema::default();
+            };
+            let of = |id| ClientSchema::of(compared.part(id), schemas.each[id].tables());
+            ClientSchema::merged(state.sources.ids().map(of).collect())
+        };
+        let new_columns = schema(Side::New).columns_added_to(&schema(Side::Old));
         let mut preview =
             tally.finish(&request, limited.refused, new_columns, [warnings, limited.warnings].concat());
         // The rows that the active config has of a renamed table were not read.
-        let mut renamed =
-            state.sources.first().tables.values().flat_map(|it| &it.description).flat_map(|it| it.renamed());
-        let active = || comparison.plans.iter().filter(|(side, ..)| *side == Side::Old);
-        preview.takes_rows_away |= renamed
-            .any(|(former, _)| active().any(|(.., readers)| !readers.of([former].into_iter()).is_empty()));
+        for active in comparison.plans.iter().filter(|it| it.side == Side::Old) {
+            preview.takes_rows_away |= state.sources.ids().any(|id| {
+                let described = state.sources[id].tables.values().flat_map(|it| &it.description);
+                let mut renamed = described.flat_map(|it| it.renamed());
+                renamed.any(|(former, _)| !active.readers(id).of([former].into_iter()).is_empty())
+            });
+        }
         Ok(preview)
     }
 }
@@ -198,19 +212,18 @@ fn out_of_memory(bytes: usize) -> Refusal {
 }
 
 /// Those of both configs, as the deploy would set them.
-fn star_limits(state: &State, comparison: &Comparison) -> Result<Vec<StarLimit>, Refusal> {
-    let Some(reservations) = &state.identity.recorded.reservations else { return Ok(Vec::new()) };
-    let served =
-        (&state.sources.first().tables, &Rules::compile(&state.configs).map_err(Refusal::Unavailable)?);
-    let definitions = comparison.plans.iter().flat_map(|(_, plan, _)| plan.definitions());
-    let limits = state.sources.first().schema.masks.clone().limits(
-        definitions,
-        served,
-        &crate::schema::masks::described_names(&state.sources.first().tables),
-        &comparison.schema,
+fn star_limits(state: &State, id: SourceId, served: &Rules, comparison: &Comparison) -> Vec<StarLimit> {
+    let (source, Some(reservations)) = (&state.sources[id], &state.recorded(id).reservations) else {
+        return Vec::new();
+    };
+    let limits = source.schema.masks.clone().limits(
+        comparison.plans.iter().flat_map(|it| it.part(id).definitions()),
+        (&source.tables, served),
+        &crate::schema::masks::described_names(&source.tables),
+        &comparison.sources[id].schema,
         reservations.origin.database,
     );
-    Ok(limits.into_iter().map(|(_, limit)| limit).dedup().collect())
+    limits.into_iter().map(|(_, limit)| limit).collect()
 }
 
 impl<'a> Comparison<'a> {
@@ -218,7 +231,7 @@ impl<'a> Comparison<'a> {
     async fn resolve_unjoined(
         &mut self,
         request: &PreviewRequest,
-        joined: &mut Sides<'a>,
+        joined: &mut Vec<Compared<'a>>,
         memory_bytes: usize,
     ) -> Result<Option<([Readers; 2], Limited)>, Refusal> {
         std::mem::swap(&mut self.plans, joined);
@@ -239,8 +252,7 @@ impl<'a> Comparison<'a> {
         request: &PreviewRequest,
         memory_bytes: usize,
     ) -> Result<Option<([Readers; 2], Limited)>, Refusal> {
-        let (mut known, stranger) =
-            (Lookups::default(), stranger(self.plans.iter().map(|(_, plan, _)| *plan)));
+        let (mut known, stranger) = (Lookups::default(), stranger(self.plans.iter().map(|it| it.plan)));
         let (mut whole, mut passes, mut room) =
             (BTreeSet::new(), 0, Some(MAX_WHOLE_BYTES.min(memory_bytes / 2)));
         let mut memory = Some(memory_bytes);
@@ -249,9 +261,9 @@ impl<'a> Comparison<'a> {
             let (mut missed, mut reader_bytes) = (Lookups::default(), 0);
             let (mut failed, mut warnings) = ([0; 2], BTreeMap::new());
             for (nth, asker) in request.sample.iter().enumerate().chain([(SAMPLED_TABLETS, &stranger)]) {
-                for &(side, plan, _) in &self.plans {
+                for &Compared { side, plan, .. } in &self.plans {
                     let fingerprint = |definition: usize| plan.definitions()[definition].fingerprint;
-                    let mut querier = asker.querier(plan, self.now);
+                    let mut querier = asker.querier(plan, self.sources.first().now);
                     let resolved = querier.reach_within_limits(
                         plan,
                         request.limits,
@@ -335,7 +347,7 @@ impl<'a> Comparison<'a> {
                     rows.insert(output.data.to_owned());
                 }
             };
-            for table in self.schema.tables() {
+            for table in self.tables() {
                 self.scan(table, |fingerprint| wanted.contains(&fingerprint), &mut pass, keep, |_, _| {})
                     .await?;
             }
@@ -355,46 +367,5 @@ impl<'a> Comparison<'a> {
                 .chain(pass.others)
                 .for_each(|(lookup, keys)| known.entry(lookup).or_default().extend(keys));
         }
-    }
-
-    /// Gives each row's outputs in the wanted definitions, and then ends the row.
-    pub async fn scan<T>(
-        &self,
-        table: &Table,
-        is_wanted: impl Fn(Fingerprint) -> bool,
-        state: &mut T,
-        visit: impl Fn(&mut T, Side, Fingerprint, Output),
-        end_row: impl Fn(&mut T, &Tuple),
-    ) -> Result<(), Refusal> {
-        let mut sides = Vec::new();
-        let renamed = self.evolutions.get(&table.id).map_or_else(Vec::new, |it| it.renamed(table));
-        for &(side, plan, ref readers) in &self.plans {
-            let queries = Queries::following(plan, readers, table, &renamed, |it| {
-                is_wanted(plan.definitions()[it].fingerprint)
-            });
-            sides.extend((!queries.bound.is_empty()).then_some((side, plan, queries)));
-        }
-        if sides.is_empty() {
-            return Ok(());
-        }
-        let needed = (0..table.columns.len()).map(|it| sides.iter().any(|(.., queries)| queries.reads(it)));
-        let selection = Selection { table, needed: &needed.collect_vec(), extent: &RowScope::Whole };
-        let (mut chunks, mut scratch) = (self.snapshot.read(&selection, 1).await?, Scratch::at(self.now));
-        while let Some(tuples) = chunks.try_next().await? {
-            for tuple in &tuples {
-                for (side, plan, queries) in &sides {
-                    let row: Vec<Value> = queries.decode(table, tuple)?;
-                    for bound in &queries.bound {
-                        // An output that fails is left out, as it would be from its bucket.
-                        _ = bound.evaluate(&row, &mut scratch, |output| {
-                            visit(state, *side, plan.definitions()[output.definition].fingerprint, output);
-                        });
-                    }
-                }
-                end_row(state, tuple);
-            }
-            yield_now().await;
-        }
-        Ok(())
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bucketsync_model::Layout;
 use bucketsync_rules::{Asker, Limits, Output, Plan};
 use bucketsync_source_api::{TableName, Tuple, WhenAwaited};
 use foldhash::HashMap;
@@ -9,10 +10,12 @@ use itertools::Itertools;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::describe;
-use super::preview::{Comparison, MAX_PARENTS, PreviewRequest, SAMPLED_TABLETS, sides};
+use super::preview::{MAX_PARENTS, PreviewRequest, SAMPLED_TABLETS};
 use super::readers::{STRANGER, Side, Tablets};
-use crate::Refusal;
-use crate::source::SourceClient;
+use super::scan::{Compared, Comparison, Scanned};
+use crate::api::sources::Sources;
+use crate::schema::Schemas;
+use crate::{NamedSource, Refusal};
 
 #[derive(Debug, Default)]
 pub struct SecurityReport {
@@ -40,27 +43,31 @@ struct Given {
     readers: Tablets,
 }
 
-/// Both sides are read from one snapshot. It takes up to [`SAMPLED_TABLETS`] users, and memory for their rows of one table.
+/// Both sides are read from one snapshot of each source, whose own policies judge its rows.
+/// It takes up to [`SAMPLED_TABLETS`] users, and memory for their rows of one table.
 pub async fn compare_with_row_security(
-    source: &dyn SourceClient,
+    (sources, layout): (&[NamedSource], &Layout),
     plan: &Plan,
     role: &str,
     users: &[Asker],
     now: i64,
 ) -> Result<SecurityReport, Refusal> {
     assert!(users.len() <= SAMPLED_TABLETS);
-    let plan = plan.by_line().map_err(|errors| Refusal::Invalid(errors.to_string()))?;
-    let connection = source.connect(0).await?;
-    let schema = describe(&*connection, &plan).await?;
-    let plan = &schema.fitted(plan);
-    let snapshot = connection.snapshotter().await?.snapshot(WhenAwaited::GiveUp).await?;
-    let comparison = Comparison {
-        plans: sides(None, plan),
-        schema: schema.into(),
-        snapshot,
-        now,
-        evolutions: Default::default(),
-    };
+    let by_line = || plan.by_line().map_err(|errors| Refusal::Invalid(errors.to_string()));
+    let mut scanned = Vec::new();
+    for (nth, NamedSource { id, source, .. }) in sources.iter().enumerate() {
+        let connection = source.connect(0).await?;
+        let schema = describe(&*connection, &by_line()?.of_source(layout, nth)).await?.into();
+        let snapshot = connection.snapshotter().await?.snapshot(WhenAwaited::GiveUp).await?;
+        scanned.push(Scanned { id: id.clone(), schema, snapshot, now, evolutions: Default::default() });
+    }
+    let scanned = Sources::from_list(scanned);
+    let each_schema = scanned.map(|it| it.schema.clone());
+    let fit = Schemas { each: each_schema, layout: layout.clone() }.best_fit(&by_line()?);
+    let again = || by_line().expect("it has compiled once").fitted(fit);
+    let plan = &again();
+    let comparison =
+        Comparison::new(vec![Compared::derived(Side::New, plan, layout, again)], scanned).await?;
     let limits = Limits { buckets: MAX_PARENTS, lookup_results: MAX_PARENTS };
     let request = PreviewRequest {
         config: String::new(),
@@ -80,8 +87,9 @@ pub async fn compare_with_row_security(
     let lines = HashMap::from_iter(lines);
     let claims = users.iter().map(|it| serde_json::Value::from(it.claims.clone()).to_string()).collect_vec();
     let mut report = SecurityReport { unchecked: lines.values().copied().collect(), ..Default::default() };
-    for table in comparison.schema.tables() {
-        let queries = plan.definitions().iter().flat_map(|it| it.synced_queries());
+    for (id, table) in comparison.tables() {
+        let source = &comparison.sources[id];
+        let queries = comparison.plans[0].part(id).definitions().iter().flat_map(|it| it.synced_queries());
         let named: HashMap<_, _> = queries
             .filter_map(|query| {
                 Some((
@@ -104,7 +112,7 @@ pub async fn compare_with_row_security(
             let mut permit = |user: usize, row: &Tuple| {
                 *permitted.entry((name, digest(row, |_| true))).or_default() |= 1 << user
             };
-            comparison.snapshot.read_as(role, &claims, table, name, &key, &mut permit).await?;
+            source.snapshot.read_as(role, &claims, table, name, &key, &mut permit).await?;
         }
 
         let note = |(given, _): &mut (Vec<Given>, &mut SecurityReport), _, definition, output: Output| {
@@ -127,30 +135,28 @@ pub async fn compare_with_row_security(
                 let under = |name| permitted.get(&(name, row)).copied().unwrap_or(0);
                 report.add_row(std::mem::take(given), |line| {
                     let name = named.get(&line).copied().unwrap_or(root);
-                    (name, under(name) & under(root))
+                    let place = if layout.is_single() { String::new() } else { format!("{}:", source.id) };
+                    (format!("{place}{name}"), under(name) & under(root))
                 });
             }
         };
         let is_read = |definition| readers[Side::New as usize].contains_key(&definition);
-        comparison.scan(table, is_read, &mut (Vec::new(), &mut report), note, judge).await?;
+        comparison.scan((id, table), is_read, &mut (Vec::new(), &mut report), note, judge).await?;
     }
     Ok(report)
 }
 
 impl SecurityReport {
     /// `of_line` gives a query's table, and who may read the row there.
-    fn add_row<'t>(&mut self, given: Vec<Given>, of_line: impl Fn(usize) -> (&'t TableName, Tablets)) {
+    fn add_row(&mut self, given: Vec<Given>, of_line: impl Fn(usize) -> (String, Tablets)) {
         self.compared += u64::from(given.iter().fold(0, |all, it| all | it.readers).count_ones());
         for (line, copies) in given.into_iter().into_group_map_by(|it| it.line) {
             self.unchecked.remove(&line);
             let (table, permitted) = of_line(line);
             let Some(first) = copies.iter().find(|it| it.readers & !permitted != 0) else { continue };
             let example = ((first.readers & !permitted).trailing_zeros() as usize, first.id.clone());
-            let exposure = self.exposures.entry((line, table.to_string())).or_insert(Exposure {
-                rows: 0,
-                users: 0,
-                example,
-            });
+            let exposure =
+                self.exposures.entry((line, table)).or_insert(Exposure { rows: 0, users: 0, example });
             exposure.rows += 1;
             exposure.users |= copies.iter().fold(0, |all, it| all | it.readers) & !permitted;
         }

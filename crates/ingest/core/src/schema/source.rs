@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bucketsync_model::{Fit, Layout};
-use bucketsync_rules::{Plan, TablePattern};
+use bucketsync_rules::{Plan, SourceTable, TablePattern};
 use bucketsync_source_api::{Absence, ObjectId, Table, TableName};
 
 use super::source_tables::source_tables;
@@ -57,6 +57,20 @@ impl Schemas {
     ) -> Sources<T> {
         let parts = if self.layout.is_single() { Vec::new() } else { plan.of_each_source(&self.layout) };
         self.each.map_ids(|id| ask(id, &self.each[id], parts.get(id.nth()).unwrap_or(plan)))
+    }
+
+    /// Each kind of table once, under each tag of its source.
+    pub fn source_tables(&self) -> Vec<SourceTable> {
+        let mut all = Vec::new();
+        for id in self.each.ids() {
+            let tables = source_tables(self.each[id].tables());
+            let Some(source) = self.layout.sources.get(id.nth()) else { return tables };
+            for tag in &source.tags {
+                let tagged = tables.iter().map(|it| SourceTable { tag: Some(tag.clone()), ..it.clone() });
+                all.extend(Vec::from_iter(tagged.filter(|it| !all.contains(it))));
+            }
+        }
+        all
     }
 
     /// If the sources need different fits, the check of each refuses the queries that would be wrong on it.

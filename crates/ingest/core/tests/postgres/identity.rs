@@ -108,7 +108,7 @@ async fn restarts_use_no_era_unless_they_lose_checkpoints_and_keep_bucket_names_
 async fn a_loss_is_found_although_the_slot_has_gone_back_too_and_assumed_if_the_slot_is_gone() {
     for keeps_slot in [true, false] {
         let mut rig = start().await;
-        let (slot, before) = (rig.handle().status().slot.unwrap(), names(&rig));
+        let (slot, before) = (rig.handle().status().reading.slot.unwrap(), names(&rig));
         rig.sql(&format!("SELECT pg_copy_logical_replication_slot('{slot}', 'earlier')"));
         let backup = back_up(&rig);
         rig.sql("UPDATE items SET body = 'lost'");
@@ -203,7 +203,7 @@ async fn an_era_opens_with_no_spare_slot() {
 #[tokio::test]
 async fn the_era_mark_of_the_first_release_is_passed_and_dropped() {
     let mut rig = start().await;
-    let slot = rig.handle().status().slot.unwrap();
+    let slot = rig.handle().status().reading.slot.unwrap();
     rig.stop().await;
     rig.sql(&format!("SELECT pg_create_physical_replication_slot('{slot}_e77')"));
     let disks = back_up(&rig);

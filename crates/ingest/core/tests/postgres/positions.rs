@@ -126,7 +126,7 @@ async fn what_a_crashed_postgres_offers_again_is_not_appended_again() {
     rig.postgres_mut().restart().unwrap();
     rig.assert_serves("by_list", ITEMS_BY_LIST).await;
     let status = rig.handle().status();
-    assert_eq!((rig.ops(), status.counters.rows_copied, status.stopped_because), (500, 100, None));
+    assert_eq!((rig.ops(), status.counters.rows_copied, status.reading.stopped_because), (500, 100, None));
 }
 
 #[tokio::test]
@@ -260,7 +260,7 @@ async fn connections_that_break_in_mid_transaction_lose_and_repeat_nothing() {
 #[tokio::test]
 async fn publishing_stops_when_op_ids_run_out() {
     let mut rig = with_items(1).await;
-    let slot = rig.handle().status().slot.unwrap();
+    let slot = rig.handle().status().reading.slot.unwrap();
     rig.stop().await;
     rig.sql(&format!("SELECT pg_create_physical_replication_slot('{slot}_e{}')", Era::LAST.0));
     rig.at_every_checkpoint(|_| panic!("nothing may be published"));

@@ -42,8 +42,9 @@ fn served(rig: &Rig) -> usize {
 
 /// Returns once ingest holds a change back, or has published it.
 async fn assert_holds_back(rig: &Rig) {
-    let is_waiting =
-        || rig.handle().status().stopped_because.is_some_and(|why| why.contains("synchronous standby"));
+    let is_waiting = || {
+        rig.handle().status().reading.stopped_because.is_some_and(|why| why.contains("synchronous standby"))
+    };
     rig.until("the change", async || (served(rig) > 2 || is_waiting()).then_some(())).await;
     assert_eq!(served(rig), 2, "a commit that the standby lacks was published");
 }
@@ -293,8 +294,13 @@ async fn a_crash_beside_an_asynchronous_standby_takes_nothing_back() {
         // The link fails a moment before the primary does.
         standby.crash().unwrap();
         rig.sql(&insert_items(2, 2));
-        let is_waiting =
-            || rig.handle().status().stopped_because.is_some_and(|why| why.contains("a standby lacks it"));
+        let is_waiting = || {
+            rig.handle()
+                .status()
+                .reading
+                .stopped_because
+                .is_some_and(|why| why.contains("a standby lacks it"))
+        };
         rig.until("the change", async || (served(&rig) > 1 || is_waiting()).then_some(())).await;
         assert_eq!(served(&rig), 1, "a commit that the standby lacks was published");
         fail_over(&mut rig, standby).await;

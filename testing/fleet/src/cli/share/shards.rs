@@ -1,9 +1,6 @@
 //! One cluster on a directory and many shards: what an idle source costs, steady writes, and a wave while a shard is frozen and
 //! tenants move.
 
-mod load;
-mod tablet;
-
 use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -11,29 +8,24 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use bucketsync_client::{Encoding, Endpoint, Format, Mode, Transport};
+use anyhow::{Context, Result, ensure};
+use bucketsync_client::Mode;
 use bucketsync_testkit::{Cluster, Node};
 use clap::Args;
 use serde_json::{Map, Value, json};
-use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-use self::load::{Databases, Load, RULES};
-use self::tablet::TenantTablet;
 use super::super::flags::{positive, seconds};
 use super::super::launch::server_binary;
 use super::super::step;
 use super::cores::{self, Cores};
 use super::threads::Threads;
+use crate::Latencies;
 use crate::bench::number_after;
-use crate::simulator::first_difference;
-use crate::{Latencies, clock};
+use crate::shards::{Databases, Load, RULES, Tablets};
 
 /// Every tenant whose number is a multiple of this has its rows judged. Those are also the ones that move.
 const SAMPLE_STEP: usize = 23;
-const TRANSPORT: Transport = Transport::Http(Format::Ndjson, Encoding::Identity);
-const PATIENCE: Duration = Duration::from_secs(120);
 
 #[derive(Args)]
 pub struct Shards {
@@ -72,8 +64,7 @@ pub struct Shards {
 
 /// What a run has set up, and has found so far.
 struct Run {
-    tablets: Vec<Arc<TenantTablet>>,
-    tasks: JoinSet<Result<()>>,
+    tablets: Tablets,
     figures: Map<String, Value>,
     // The nodes must end before their sources do.
     cluster: Cluster,
@@ -91,14 +82,7 @@ impl Shards {
             .configure(|config| config["replication"]["connections"] = databases.connections(1))
             .voters(self.voters.into())
             .build()?;
-        let mut run = Run {
-            tablets: Vec::new(),
-            tasks: JoinSet::new(),
-            figures: Map::new(),
-            cluster,
-            databases,
-            cores,
-        };
+        let mut run = Run { tablets: Tablets::default(), figures: Map::new(), cluster, databases, cores };
         let outcome = self.measure(&mut run).await;
         run.figures.iter().for_each(|(name, value)| println!("{name:<32} {value}"));
         self.out.iter().try_for_each(|path| fs::write(path, Value::from(run.figures.clone()).to_string()))?;
@@ -116,8 +100,9 @@ impl Shards {
         run.note("idle.mb_per_source", (all.1 - few.1) / added);
 
         let load = Load::fill(&run.databases, self.tenants as usize)?;
-        run.connect(self.tablets, load.tenants.len(), Duration::from_secs(1))?;
-        step("syncing the tablets", run.await_arrivals()).await?;
+        let mode = |tenant: usize| if tenant.is_multiple_of(SAMPLE_STEP) { Mode::Full } else { Mode::Light };
+        run.tablets.connect(&run.cluster, &load, (self.tablets, Duration::from_secs(1)), mode)?;
+        step("syncing the tablets", run.tablets.await_arrivals()).await?;
         let is_over = Arc::new(AtomicBool::new(false));
         let mut writers = load.write(&run.databases, self.rate, &is_over).await?;
         sleep(self.seconds / 4).await;
@@ -127,29 +112,34 @@ impl Shards {
         };
         step("steady writes", run.phase("steady", &load, None, steady)).await?;
 
-        let (frozen, first_of_wave) = (usize::from(self.shards) / 2, run.tablets.len());
+        let (frozen, first_of_wave) = (usize::from(self.shards) / 2, run.tablets.all.len());
         run.databases.shards[frozen].freeze()?;
-        run.connect(self.wave, load.tenants.len(), self.seconds)?;
-        let schedule =
-            (Duration::from_secs_f64(1.0 / self.moves), clock::now() + self.seconds.as_micros() as u64);
-        let moves =
-            async |databases: &Databases| load.keep_moving(databases, schedule, frozen, SAMPLE_STEP).await;
+        run.tablets.connect(&run.cluster, &load, (self.wave, self.seconds), mode)?;
+        let moves = async |databases: &Databases| {
+            let has_ended = AtomicBool::new(false);
+            let end = async {
+                sleep(self.seconds).await;
+                has_ended.store(true, Relaxed);
+            };
+            let schedule = (Duration::from_secs_f64(1.0 / self.moves), &has_ended);
+            tokio::join!(load.keep_moving(databases, schedule, Some(frozen), SAMPLE_STEP), end).0
+        };
         step("a wave, with a frozen shard and moves", run.phase("wave", &load, Some(frozen), moves)).await?;
-        run.await_arrivals().await?;
+        run.tablets.await_arrivals().await?;
         let mut arrivals = Latencies::default();
-        for tablet in &run.tablets[first_of_wave..] {
+        for tablet in &run.tablets.all[first_of_wave..] {
             arrivals.record(tablet.arrived_us.load(Relaxed).saturating_sub(tablet.due_us));
         }
         run.note_waits("wave.arrival", &arrivals);
         run.note("wave.moves", load.moves.load(Relaxed) as f64);
-        run.note("retries", run.tablets.iter().map(|it| it.retries.load(Relaxed)).sum::<u64>() as f64);
+        run.note("retries", run.tablets.all.iter().map(|it| it.retries.load(Relaxed)).sum::<u64>() as f64);
 
         is_over.store(true, Relaxed);
         run.databases.shards[frozen].thaw()?;
         while let Some(writer) = writers.join_next().await {
             writer??;
         }
-        let rows = step("judging", run.judge(&load)).await?;
+        let rows = step("judging", run.tablets.judge(&run.databases, &load)).await?;
         run.note("rows_judged", rows as f64);
         Ok(())
     }
@@ -192,43 +182,6 @@ impl Run {
         Ok((cpu / time.as_secs_f64(), kilobytes.context("the leader's memory is unknown")? / 1e3))
     }
 
-    /// They arrive evenly over this time, and take the tenants and the nodes in turn.
-    fn connect(&mut self, count: usize, tenants: usize, time: Duration) -> Result<()> {
-        let (start_us, nodes) = (clock::now(), self.cluster.nodes());
-        for nth in 0..count {
-            let number = self.tablets.len();
-            // A stride that is prime to nearly any count spreads a few tablets over busy and quiet tenants.
-            let (tenant, due_us) =
-                (number * 7919 % tenants, start_us + (time.as_micros() as usize * nth / count) as u64);
-            let mode = if tenant.is_multiple_of(SAMPLE_STEP) { Mode::Full } else { Mode::Light };
-            let tablet = Arc::new(TenantTablet::new(
-                number,
-                tenant,
-                self.cluster.token(&format!("u{tenant}")),
-                mode,
-                due_us,
-            ));
-            let endpoint: Endpoint = nodes[number % nodes.len()].url().parse().map_err(anyhow::Error::msg)?;
-            self.tablets.push(tablet.clone());
-            self.tasks.spawn(async move { tablet.sync(&endpoint, TRANSPORT).await });
-        }
-        Ok(())
-    }
-
-    async fn await_arrivals(&mut self) -> Result<()> {
-        let deadline = Instant::now() + PATIENCE;
-        while let Some(late) = self.tablets.iter().find(|it| it.arrived_us.load(Relaxed) == 0) {
-            self.tasks.try_join_next().transpose()?.transpose()?;
-            ensure!(
-                Instant::now() < deadline,
-                "a tablet of tenant {} has no rows after {PATIENCE:?}",
-                late.tenant
-            );
-            sleep(Duration::from_millis(50)).await;
-        }
-        Ok(())
-    }
-
     /// Notes the figures of the time that `work` takes.
     async fn phase(
         &mut self,
@@ -239,7 +192,7 @@ impl Run {
     ) -> Result<()> {
         let leader = self.leader().await?;
         let (threads, changes, start) = (Threads::read(leader), load.changes.load(Relaxed), Instant::now());
-        self.tablets.iter().for_each(|it| *it.waits.lock() = Latencies::default());
+        self.tablets.all.iter().for_each(|it| *it.waits.lock() = Latencies::default());
         work(&self.databases).await?;
         let (cpu, time) =
             (threads.and_then(Threads::since).context("the leader has died")?, start.elapsed().as_secs_f64());
@@ -253,7 +206,7 @@ impl Run {
             self.note(&format!("{name}.leader_cores.{thread}"), seconds / time)
         });
         let (mut others, mut moved) = (Latencies::default(), Latencies::default());
-        for (tablet, tenant) in self.tablets.iter().map(|it| (it, &load.tenants[it.tenant])) {
+        for (tablet, tenant) in self.tablets.all.iter().map(|it| (it, &load.tenants[it.tenant])) {
             if Some(tenant.home.load(Relaxed)) != frozen {
                 if tenant.has_moved.load(Relaxed) { &mut moved } else { &mut others }
                     .merge(&tablet.waits.lock());
@@ -263,24 +216,6 @@ impl Run {
         self.note_waits(&format!("{name}.commit"), &others);
         self.note_waits(&format!("{name}.moved_commit"), &moved);
         ensure!(self.leader().await? == leader, "the leader has changed");
-        self.tasks.try_join_next().transpose()?.unwrap_or(Ok(()))
-    }
-
-    /// Waits until each tablet that keeps its rows has those of its tenant's home. Returns how many rows that is.
-    async fn judge(&mut self, load: &Load) -> Result<usize> {
-        let (deadline, mut judged) = (Instant::now() + PATIENCE, 0);
-        for each in self.tablets.iter().filter(|it| it.tablet.lock().mode() == Mode::Full) {
-            let rows = self.databases.rows(load, each.tenant).await?;
-            let truth = || rows.iter().map(|(id, row)| (("items", id.as_str()), row.as_str())).collect();
-            while let Some(difference) = { first_difference(&each.tablet.lock(), truth()) } {
-                self.tasks.try_join_next().transpose()?.transpose()?;
-                if Instant::now() > deadline {
-                    bail!("tenant {} has wrong rows: {difference}", each.tenant);
-                }
-                sleep(Duration::from_millis(100)).await;
-            }
-            judged += rows.len();
-        }
-        Ok(judged)
+        self.tablets.ensure_right()
     }
 }

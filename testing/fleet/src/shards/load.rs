@@ -190,27 +190,27 @@ impl Load {
         Ok(())
     }
 
-    /// Moves a tenant at each interval until a time, among all shards but the `spared` one. Only every `step`th tenant moves.
+    /// Moves a tenant at each interval until `is_over`, among all shards but the `spared` one. Only every `step`th tenant moves.
     pub async fn keep_moving(
         &self,
         databases: &Databases,
-        (interval, until): (Duration, u64),
-        spared: usize,
+        (interval, is_over): (Duration, &AtomicBool),
+        spared: Option<usize>,
         step: usize,
     ) -> Result<()> {
         let (directory, mut shards, mut random) =
             (databases.directory.client().await?, Vec::new(), StdRng::from_os_rng());
-        for (_, shard) in databases.shards.iter().enumerate().filter(|(nth, _)| *nth != spared) {
+        for (_, shard) in databases.shards.iter().enumerate().filter(|(nth, _)| Some(*nth) != spared) {
             shards.push(shard.client().await?);
         }
-        let client = |shard: usize| &shards[shard - usize::from(shard > spared)];
+        let client = |shard: usize| &shards[shard - usize::from(spared.is_some_and(|it| shard > it))];
         let mut ticks = tokio::time::interval(interval);
-        while clock::now() < until {
+        while !is_over.load(Relaxed) {
             let tenant = random.random_range(..self.tenants.len()) / step * step;
             let (from, to) =
                 (self.tenants[tenant].home.load(Relaxed), random.random_range(..self.residents.len()));
             ticks.tick().await;
-            if from == to || [from, to].contains(&spared) {
+            if from == to || [Some(from), Some(to)].contains(&spared) {
                 ticks.reset_immediately();
                 continue;
             }
