@@ -224,7 +224,7 @@ impl Reader {
     async fn run(&mut self, out: &mpsc::Sender<Result<Vec<Message>>>) -> Result<()> {
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut read_at = Instant::now();
+        let (mut read_at, mut is_dozing) = (Instant::now(), false);
         // Messages may have come along with the answer to the command.
         let mut batch = Vec::new();
         self.parse_received(&mut batch)?;
@@ -249,9 +249,15 @@ impl Reader {
                     if !batch.is_empty() {
                         self.heard_at = Instant::now();
                     }
+                    let is_acknowledged = self.acknowledger.acknowledged() >= self.delivered;
                     self.report().await?;
                     self.check_silence().await?;
                     self.parse_received(&mut batch)?;
+                    // Ticks were a quarter of what an idle source cost.
+                    is_dozing = is_acknowledged && batch.is_empty() && self.heard_at.elapsed() >= TICK;
+                    if is_dozing {
+                        ticks.reset_after(TICK.max(self.report_interval() / 2));
+                    }
                 }
                 permits = out.reserve_many(places), if !batch.is_empty() => {
                     let Some(permit) = permits.ok().and_then(|mut it| it.next()) else { return Ok(()) };
@@ -262,11 +268,18 @@ impl Reader {
                 }
                 received = self.connection.receive_up_to(self.pace.read_limit()), if batch.is_empty() => {
                     self.heard_at = Instant::now();
+                    if std::mem::take(&mut is_dozing) {
+                        ticks.reset();
+                    }
                     let (bytes, is_socket_empty) = self.fill(received?, &mut batch)?;
                     read_at = self.heard_at + self.pace.pause(bytes, is_socket_empty, Instant::now());
                 }
             }
         }
+    }
+
+    fn report_interval(&self) -> Duration {
+        self.options.status_interval.min(self.options.silence_limit / 4)
     }
 
     fn size_receive_buffer(&mut self) -> Result<()> {
@@ -405,7 +418,7 @@ impl Reader {
 
     /// Sends a status update if one is due. After a quiet spell it asks for an answer, to show that the link works.
     async fn report(&mut self) -> Result<()> {
-        let interval = self.options.status_interval.min(self.options.silence_limit / 4);
+        let interval = self.report_interval();
         let is_due = self.reply_due || self.reported_at.elapsed() >= interval;
         let (acknowledged, limit) = (self.acknowledger.acknowledged(), *self.feedback_limit.borrow());
         let updates = self.feedback.updates(self.delivered, acknowledged, limit, is_due, Instant::now());
