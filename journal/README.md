@@ -122,6 +122,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [Packing a row once, on the leader](packing-on-the-leader.md) | Current |
 | [Touched sets](touched-sets.md) | Current |
 | [Tenants and their moves](tenants-and-their-moves.md) | Current |
+| [One shard's trouble](one-shards-trouble.md) | Current |
 | [One gate for the disk](one-gate-for-the-disk.md) | Current |
 
 ## The cluster
@@ -294,6 +295,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A clone dropped production's slot, and a failed `teardown` stopped replication](bug-a-clone-drops-productions-slot.md)
 - [A cluster gave itself away](bug-a-cluster-gives-itself-away.md)
 - [A copy from a hung disk never ended](bug-a-copy-from-a-hung-disk.md)
+- [A denial missed across shards of two types](bug-a-denial-missed-across-shards-of-two-types.md)
 - [A deploy left the wrong query on top](bug-a-deploy-left-the-wrong-query-on-top.md)
 - [A deploy that came while Postgres was away was never refused](bug-a-deploy-with-no-source-is-unchecked.md)
 - [A deposed leader's op ids were used twice](bug-a-deposed-leaders-ids.md)
