@@ -11,6 +11,7 @@ A shard with a hold is treated like one that is inside a commit (`writer/open_sh
 - A row that the repair has yet to reach touches nothing. So the shard must count as down for all that rests on its markers: write checkpoints, the sources that depend on it, and moves to it.
   With `tenants` that stops only its own users' write checkpoints. Without, it stops everyone's, where it used to stop those of the table's readers.
 - The old hold on the definition is the fallback whenever untouched buckets may be wrong too: after an activation, a cold start, or a new leader that finds unpublished entries, and when types differ between shards.
+- A shard's bulk changes are never deferred. Its later commits would be touched, and so gain nothing, and shards that fall behind in turn leave a tablet that reads them all no checkpoint.
 
 Rejected: waiting only if a bucket is touched *and* its definition is held. It would spare the shard's readers of other tables. But a tablet that reads an untouched bucket of the held table, and a touched one
 of another, would see the shard at two moments.

@@ -120,7 +120,8 @@ struct Summary {
     held: Held,
     /// The same without what [open shards](open_shards) stand in for, if that differs.
     held_at_nodes: Option<Held>,
-    /// The shards that have such a hold, and those that can be kept open for one.
+    /// All shards, those that have such a hold, and those that can be kept open for one.
+    shards: BTreeSet<SourceId>,
     held_shards: BTreeSet<SourceId>,
     may_stay_open: BTreeSet<SourceId>,
     holds: Result<Holds, PublishGate>,
@@ -296,6 +297,7 @@ impl Writer {
                 awaits_fetch: state.awaits_fetch(held_at_nodes.as_ref().unwrap_or(&held)),
                 held,
                 held_at_nodes,
+                shards,
                 held_shards,
                 may_stay_open,
                 needs: self.state.sources.map(Needs::of),
@@ -327,11 +329,6 @@ impl Writer {
     /// The number that the open entry will have.
     pub fn open_entry(&self) -> EntryNumber {
         self.overlay.last_sealed() + 1
-    }
-
-    /// Whether a table may begin to fall behind the stream.
-    pub fn allows_deferrals(&self) -> bool {
-        self.no_deferrals_until.is_none_or(|until| until <= self.now.instant)
     }
 
     /// Replaces the deferred change of this record's row. An empty one is none.

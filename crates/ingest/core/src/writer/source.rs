@@ -279,6 +279,13 @@ impl SourceWriter<'_> {
         needs.urgencies.iter().filter(move |(_, urgency)| *urgency >= least).map(|(id, _)| (*id, &tables[id]))
     }
 
+    /// Whether a table may begin to fall behind the stream. A shard's never does. Its later commits would wait all the same, since it would
+    /// be [kept open](super::open_shards), and shards that are behind in turn would leave their common readers no checkpoint.
+    pub fn allows_deferrals(&self) -> bool {
+        !self.summary().shards.contains(&self.id)
+            && self.no_deferrals_until.is_none_or(|until| until <= self.now.instant)
+    }
+
     /// Has a table copied in place of its deferred changes, if it has any.
     pub fn void_deferral(&mut self, id: TableId, reason: &str) {
         if self.source().tables.get(&id).is_some_and(SyncedTable::has_sound_deferral) {
