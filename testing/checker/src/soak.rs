@@ -43,6 +43,9 @@ pub struct Soak {
     /// Keep moving tenants between the shards
     #[arg(long, requires = "shards", conflicts_with = "source")]
     moves: bool,
+    /// Also put an import, a backfill or a purge into a transaction every few seconds
+    #[arg(long, conflicts_with_all = ["source", "fieldline", "shards"])]
+    bulk: bool,
     /// Fixes the faults and the transactions, but not their timing [default: random]
     #[arg(long)]
     seed: Option<u64>,
@@ -72,6 +75,12 @@ impl Soak {
                     load.spawn(keep_writing(fleet, postgres.url(), rate));
                     beside = Some((postgres, rules));
                 }
+                if self.bulk {
+                    // Before version 17, Postgres would send these transactions only after their commits.
+                    let postgres = Postgres::start()?;
+                    postgres.sql("ALTER ROLE ALL SET logical_decoding_work_mem = '4MB'")?;
+                    beside = Some((postgres, "bucket_definitions:\n".into()));
+                }
                 self.run_on(beside, load).await
             }
             Kind::Mysql => self.run_on::<MySql>(None, JoinSet::new()).await,
@@ -86,9 +95,14 @@ impl Soak {
         let setup = Setup {
             voters: self.voters.into(),
             replicas: self.replicas.into(),
-            workload: Workload { seed, migrates: self.migrations, ..Workload::default() },
             shards: self.shards.into(),
             moves_tenants: self.moves,
+            workload: Workload {
+                seed,
+                migrates: self.migrations,
+                has_bulk_jobs: self.bulk,
+                ..Workload::default()
+            },
             has_archive: self.disasters,
             serves_stale: self.disasters,
             customise: ClusterBuilder::host_names,

@@ -62,13 +62,22 @@ pub struct Workload {
     /// Whether to add [migrations and deploys](crate::migration), Sync Streams and a table with no key. The nodes must
     /// start with [`migration::sync_config`].
     pub migrates: bool,
+    /// Whether some transactions also change 100,000 items that no tablet syncs. Only on Postgres.
+    pub has_bulk_jobs: bool,
     /// More streams, for a run that migrates.
     pub shapes: Option<Shapes>,
 }
 
 impl Default for Workload {
     fn default() -> Self {
-        Self { seed: 1, transactions_per_second: 100.0, roaming_tablets: 10, migrates: false, shapes: None }
+        Self {
+            seed: 1,
+            transactions_per_second: 100.0,
+            roaming_tablets: 10,
+            migrates: false,
+            has_bulk_jobs: false,
+            shapes: None,
+        }
     }
 }
 
@@ -182,7 +191,7 @@ impl Recorder {
                 target.source.clone(),
                 state,
                 StdRng::from_rng(&mut seeds),
-                workload.migrates,
+                workload,
             )),
             allowances: Default::default(),
             ticks: Default::default(),

@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use rand::prelude::*;
 
+use super::Workload;
 use crate::migration::Migration;
-use crate::source::{Change, Item, ItemId, State, TALLIES, TEAMS, TOASTED_NOTE_BYTES, USERS, User};
+use crate::source::{Bulk, Change, Item, ItemId, State, TALLIES, TEAMS, TOASTED_NOTE_BYTES, USERS, User};
 
 /// The first items never change but in a sweep. They are the old live rows that compaction must keep.
 pub const UNTOUCHED_ITEMS: ItemId = 24;
@@ -13,27 +14,32 @@ pub const UNTOUCHED_ITEMS: ItemId = 24;
 const HOT_ITEMS: ItemId = 40;
 /// At the default rate, a migration comes about every two seconds.
 const CHANGES_PER_MIGRATION: u32 = 1000;
+const CHANGES_PER_BULK_JOB: u32 = 2000;
 
 pub struct Generator {
     pub random: StdRng,
     /// Ids are used again after a delete, so there are never more items than this.
     last_id: ItemId,
-    migrates: bool,
+    workload: Workload,
     /// A tenant has only items.
     has_members: bool,
 }
 
 impl Generator {
-    pub fn new(state: &State, random: StdRng, migrates: bool) -> Self {
+    pub fn new(state: &State, random: StdRng, workload: Workload) -> Self {
         let last_id = state.items.keys().next_back().map_or(0, |id| *id).max(UNTOUCHED_ITEMS + HOT_ITEMS);
-        Self { random, last_id, migrates, has_members: !state.members.is_empty() }
+        Self { random, last_id, workload, has_members: !state.members.is_empty() }
     }
 
     pub fn change(&mut self, state: &State) -> Change {
-        if self.migrates && self.random.random_ratio(1, CHANGES_PER_MIGRATION) {
+        if self.workload.has_bulk_jobs && self.random.random_ratio(1, CHANGES_PER_BULK_JOB) {
+            let jobs = [Bulk::Reload, Bulk::Reload, Bulk::Stamp, Bulk::Stamp, Bulk::Purge];
+            return Change::Bulk(jobs[self.random.random_range(0..jobs.len())]);
+        }
+        if self.workload.migrates && self.random.random_ratio(1, CHANGES_PER_MIGRATION) {
             return Change::Migrate(self.migration(state));
         }
-        if self.migrates && self.random.random_ratio(1, 8) {
+        if self.workload.migrates && self.random.random_ratio(1, 8) {
             let id = self.random.random_range(0..TALLIES);
             let is_removed = self.random.random_range(0..3) < state.tallies.get(&id).copied().unwrap_or(0);
             return if is_removed { Change::RemoveTally(id) } else { Change::AddTally(id) };

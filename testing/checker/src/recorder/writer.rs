@@ -10,8 +10,8 @@ use anyhow::Result;
 use rand::prelude::*;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
-use super::Run;
 use super::transactions::Generator;
+use super::{Run, Workload};
 use crate::record::Event;
 use crate::shards::Tenant;
 use crate::source::{self, Change, Session, State, Tick, Transaction};
@@ -48,8 +48,14 @@ pub async fn keep_writing(run: Arc<Run>, tenant: Option<Tenant>, pause: Duration
 }
 
 impl Writer {
-    pub fn new(tenant: Option<Tenant>, uri: String, state: State, random: StdRng, migrates: bool) -> Self {
-        let generator = Generator::new(&state, random, migrates);
+    pub fn new(
+        tenant: Option<Tenant>,
+        uri: String,
+        state: State,
+        random: StdRng,
+        workload: Workload,
+    ) -> Self {
+        let generator = Generator::new(&state, random, workload);
         Self { tenant, uri, clock: state.tick, generator, state, client: None }
     }
 

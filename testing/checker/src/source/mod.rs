@@ -94,12 +94,22 @@ pub enum Change {
     Sweep(ItemId),
     /// Changes every item up to this id, and changes it back. Its ops are superseded, but no comparison finds a difference.
     Flicker(ItemId),
+    /// A huge change to the *ballast*: items of teams that have no member. Only on Postgres.
+    Bulk(Bulk),
     Join(User, Team),
     Leave(User, Team),
     AddTally(TallyId),
     /// Deletes one of the identical rows.
     RemoveTally(TallyId),
     Migrate(Migration),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Bulk {
+    Reload,
+    Stamp,
+    Purge,
 }
 
 /// The tables after one commit.
@@ -169,6 +179,7 @@ impl State {
                 self.items.remove(&id);
                 vec![id]
             }
+            Change::Bulk(_) => Vec::new(),
             Change::Sweep(last) => self.stamp(last),
             Change::Flicker(last) => self.items.range(..=last).map(|(id, _)| *id).collect(),
             Change::AddTally(id) => {

@@ -1,6 +1,6 @@
 //! The checker's tables as MongoDB collections. Each document has an `id` beside its own `_id`, which no query sends.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use async_trait::async_trait;
 use futures::TryStreamExt;
 use mongodb::bson::{Bson, Document, deserialize_from_document, doc};
@@ -114,6 +114,7 @@ impl MongoDb {
             Change::Sweep(last) | Change::Migrate(Migration::DropKeyAndAddItBack(last)) => {
                 self.update(ITEM_TABLE, up_to(last), stamp).await?;
             }
+            Change::Bulk(_) => bail!("bulk jobs are only for Postgres"),
             Change::Flicker(last) => {
                 for _ in 0..2 {
                     self.update(

@@ -59,7 +59,9 @@ impl Session for Client {
         let members = "SELECT number, team FROM checker_members JOIN checker_users ON id = user_id";
         let mut state = State { tick: self.read_clock().await?, ..State::default() };
         state.members = self.query(members, &[]).await?.iter().map(|row| (row.get(0), row.get(1))).collect();
-        for row in self.query("SELECT row_to_json(item)::text FROM checker_items item", &[]).await? {
+        for row in
+            self.query("SELECT row_to_json(item)::text FROM checker_items item WHERE team >= 0", &[]).await?
+        {
             let item: Item = serde_json::from_str(row.get(0))?;
             state.items.insert(item.id, item);
         }

@@ -1,9 +1,13 @@
 //! Transactions as Postgres's SQL, nearly all of which suits MySQL too.
 
-use super::{Change, Item, TEAMS, Tick, Transaction, User, user_id};
+use super::{Bulk, Change, Item, TEAMS, Tick, Transaction, User, user_id};
 
 const UNDONE: &str =
     "SAVEPOINT undone; UPDATE checker_items SET note = 'undone' WHERE id < 9; ROLLBACK TO undone;";
+
+const PURGE: &str = "DELETE FROM checker_items WHERE team < 0;";
+/// Enough for the service to let later commits go first.
+const BALLAST: u32 = 105_000;
 
 impl Transaction {
     pub(super) fn sql(&self, of_change: fn(&Change, Tick) -> String) -> String {
@@ -38,6 +42,12 @@ impl Change {
             Self::Flicker(last) => {
                 format!("UPDATE checker_items SET stamp = -1 - stamp WHERE id <= {last};").repeat(2)
             }
+            Self::Bulk(Bulk::Reload) => format!(
+                "{PURGE} INSERT INTO checker_items (id, team, stamp, note)
+                 SELECT 1000000000 + n, -1 - n % 500, n % 10 * {tick}, '' FROM generate_series(1, {BALLAST}) n;"
+            ),
+            Self::Bulk(Bulk::Stamp) => format!("{update} WHERE team < 0;"),
+            Self::Bulk(Bulk::Purge) => PURGE.into(),
             Self::Join(user, team) => {
                 format!("INSERT INTO checker_members VALUES ('{}', {team});", user_id(*user))
             }

@@ -1,5 +1,6 @@
 //! The reads for changes that are applied behind the stream: the steps of a pass, and a spooled commit.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bucketsync_disk::Class;
@@ -12,7 +13,7 @@ use tokio::sync::{mpsc, watch};
 use super::feed::CHUNK_MESSAGES;
 use super::host::{Host, blocking, blocking_chunks};
 use crate::index::overlay::Probe;
-use crate::pipeline::{PassRead, PassStep};
+use crate::pipeline::PassStep;
 use crate::rows::prepare::{Changes, Layouts, Preparer};
 use crate::stop::Result;
 
@@ -26,12 +27,12 @@ const LEAST_CHANGES: usize = 512;
 const BYTES_PER_READ: u64 = 40 << 10;
 
 /// It blocks on the disk.
-pub fn read_step(Preparer { index, applied, .. }: &Preparer, read: PassRead) -> Result<PassStep> {
+pub fn read_step(Preparer { index, applied, .. }: &Preparer, range: RangeInclusive<Key>) -> Result<PassStep> {
     let applied = *applied.borrow();
-    let (mut found, mut end) = index.scan(read.keys.clone(), FOUND_AT_ONCE)?;
+    let (mut found, mut end) = index.scan(range.clone(), FOUND_AT_ONCE)?;
     let keys = found.iter().map(|(key, _)| key.noted_record()).collect_vec();
-    let mut records = keys.iter().copied().map(Probe::from).collect_vec();
-    if read.needs_records && !keys.is_empty() {
+    let mut records = Vec::new();
+    if !keys.is_empty() {
         let (mut count, span) = (keys.len(), |count: usize| keys[0]..=keys[count - 1]);
         while count > LEAST_CHANGES && index.bytes_in(&span(count)) > STEP_BYTES {
             count = LEAST_CHANGES.max(count / 2);
@@ -47,7 +48,7 @@ pub fn read_step(Preparer { index, applied, .. }: &Preparer, read: PassRead) -> 
         }
     }
     let changes = found.into_iter().map(|(key, change)| Probe::found(key, change, applied));
-    let rest = (end < *read.keys.end()).then(|| Key::next(end)..=*read.keys.end());
+    let rest = (end < *range.end()).then(|| end.next()..=*range.end());
     Ok(PassStep { rows: changes.zip(records).collect(), rest })
 }
 

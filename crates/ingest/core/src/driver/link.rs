@@ -239,9 +239,9 @@ impl SourceLink {
                     deferred::read_spooled(reader, host.clone(), preparer.clone(), layouts, *workers, out);
                 self.calls.spawn(read.map_ok(|()| None));
             }
-            SourceAction::ReadPass(read) => {
+            SourceAction::ReadPass(keys) => {
                 let preparer = self.context.preparer.clone();
-                let step = blocking(&*self.context.host, move || deferred::read_step(&preparer, read));
+                let step = blocking(&*self.context.host, move || deferred::read_step(&preparer, keys));
                 self.call(step.map_ok(SourceEvent::PassStep));
             }
             SourceAction::UseKeyColumns(columns) => _ = self.key_columns.send_replace(columns),

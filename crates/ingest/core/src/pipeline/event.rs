@@ -1,5 +1,6 @@
 //! All that goes into the [`Pipeline`](super::Pipeline), and all that comes out.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,7 +8,7 @@ use bucketsync_row_index::Key;
 use bucketsync_source_api::{CommitId, Confirmation, ObjectId, Position, Spooled, Wanted};
 use tokio::time::Instant;
 
-use super::deferral::{PassRead, PassStep};
+use super::deferral::PassStep;
 use super::tracker::{Probe, SchemaTracker};
 use crate::Request;
 use crate::api::log::Sealed;
@@ -90,7 +91,8 @@ pub enum SourceAction {
     UseLayouts(Arc<Layouts>),
     /// Have the workers prepare this commit's changes, by these layouts or else by the stream's. The last one has been read to its end.
     ReadSpooled(Spooled, Option<Arc<Layouts>>),
-    ReadPass(PassRead),
+    /// Read the first of the deferred changes under these keys, and their records.
+    ReadPass(RangeInclusive<Key>),
     /// Find the rows of open transactions by these.
     UseKeyColumns(Arc<KeyColumns>),
     /// Have the stream bring these rules' tables, and check the source against them for operators.

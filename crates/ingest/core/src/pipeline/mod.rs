@@ -65,7 +65,7 @@ use tokio::time::Instant;
 
 pub use self::catalog::review;
 pub use self::connect::{Connecting, Known};
-pub use self::deferral::{PassRead, PassStep};
+pub use self::deferral::PassStep;
 pub use self::event::{Action, Event, SourceAction, SourceEvent};
 use self::joint_verify::JointVerification;
 use self::markers::Markers;

@@ -412,10 +412,7 @@ impl StreamReader {
             {
                 let outcome =
                     self.apply_change(writer, copies, change, &mut None, &outputs, (&layouts, None))?;
-                assert!(
-                    outcome == Outcome::Applied,
-                    "only a bulk change or a table that is set aside has to wait"
-                );
+                assert!(outcome == Outcome::Applied, "only a bulk change has to wait");
             }
             self.newly_unprepared = None;
         }

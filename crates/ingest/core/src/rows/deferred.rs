@@ -9,8 +9,10 @@ use bucketsync_source_api::Field;
 use super::layout::{Fields, Layout};
 
 pub const DELETED: &[u8] = &[0];
-const SMALL_ROW: u8 = 1;
-const LARGE_ROW: u8 = 2;
+/// The row has no change here, but has to follow a link or the clock once its table has none in a spool.
+pub const UNPLACED: &[u8] = &[1];
+const SMALL_ROW: u8 = 2;
+const LARGE_ROW: u8 = 3;
 /// A wider row is looked up at once, which is little beside its other costs.
 const MOST_ROW_BYTES: usize = 8 << 10;
 

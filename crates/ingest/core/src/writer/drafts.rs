@@ -14,6 +14,7 @@ use crate::groups::{Admission, Group};
 use crate::index::marks::{Mark, Marks};
 use crate::index::record::{DefinitionId, RowRecord};
 use crate::placement::{Draft, Placement, Placer};
+use crate::rows::deferred;
 use crate::rows::left_out::Omission;
 use crate::rows::new_row::NewRow;
 use crate::rows::outputs::Output;
@@ -232,7 +233,20 @@ impl SourceWriter<'_> {
 
     /// Brings a row up to date with its links, the clock and the rules, from its drafts alone. Returns how many marks it has.
     pub fn place_again(&mut self, rules: &Rules, key: Key) -> Result<usize> {
-        self.place_again_in(rules, key, |_| true)
+        if self.defer_placing(key)? { Ok(0) } else { self.place_again_in(rules, key, |_| true) }
+    }
+
+    /// Returns whether a pass will place the row. Drafts that may be out of date must not follow a newer link, or the row could be put where
+    /// it never belonged.
+    fn defer_placing(&mut self, key: Key) -> Result<bool> {
+        let deferral = self.source().tables.get(&key.table()).and_then(|it| it.deferral);
+        let Some(deferral) = deferral.filter(|it| !it.is_void) else { return Ok(false) };
+        let is_waiting = !self.get(key.deferred())?.is_empty();
+        if deferral.is_spooled && !is_waiting {
+            self.defer(key, deferred::UNPLACED);
+            self.intake_mut().unplaced.insert(key.table());
+        }
+        Ok(is_waiting || deferral.is_spooled)
     }
 
     /// The row leaves the definitions that are not `kept`.

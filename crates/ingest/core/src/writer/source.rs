@@ -1,5 +1,6 @@
 //! The writer as one source sees it. Code that is lent a [`SourceWriter`] reads and changes that source's state, and no other's.
 
+use std::collections::BTreeSet;
 use std::ops::{Deref, DerefMut};
 use std::sync::{Arc, Weak};
 
@@ -38,6 +39,8 @@ pub struct Intake {
     pub is_within_read: bool,
     /// Whether its rows are being removed, all at one checkpoint.
     pub is_leaving: bool,
+    /// The deferred tables that have had a row [left unplaced](crate::rows::deferred::UNPLACED), until a pass is planned for that.
+    pub unplaced: BTreeSet<TableId>,
     /// While all sources are verified together.
     pub since_verified: Option<Drift>,
     pub status: Arc<SharedStatus>,
@@ -77,6 +80,7 @@ impl Intake {
             has_had_large_commit: false,
             is_within_read: false,
             is_leaving: state.is_leaving,
+            unplaced: BTreeSet::new(),
             since_verified: None,
             status,
             stored: Vec::new(),

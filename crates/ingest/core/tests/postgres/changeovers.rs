@@ -220,6 +220,8 @@ async fn writes_cost_no_copy_after_ddl_that_the_sender_has_missed() {
 #[tokio::test]
 async fn a_transaction_that_a_new_sender_decodes_otherwise_is_not_resumed_by_count() {
     let mut rig = start(Postgres::builder(), ITEMS, "TABLE notes").await;
+    rig.set_nothing_aside().await;
+    rig.catch_up().await;
     let writer = begin(&rig, "INSERT INTO items VALUES (300, 'a')").await;
     rig.sql("ALTER PUBLICATION powersync ADD TABLE items; UPDATE items SET body = 'later' WHERE id = 1");
     assert_notes_go_on(&rig).await;

@@ -127,6 +127,75 @@ async fn the_next_leader_copies_a_table_whose_huge_commit_was_only_in_the_spool(
 }
 
 #[tokio::test]
+async fn an_update_that_leaves_out_a_value_of_a_huge_commit_overtakes_it_too() {
+    let mut rig = start(1000).await;
+    rig.sql(&format!("UPDATE items SET body = {} WHERE id IN ('7', '8')", large(4, "id")));
+    rig.catch_up().await;
+    rig.stop().await;
+    let rewrite = format!("UPDATE items SET body = {} WHERE id = '7'", large(4, "'again'"));
+    rig.sql(&stamped(&format!("{} {rewrite}", insert_items(ROWS + 1, 4 * ROWS))));
+    rig.sql(&stamped(
+        "UPDATE items SET n = 1 WHERE id = '7'; UPDATE items SET n = 2, id = 'moved' WHERE id = '8'",
+    ));
+    rig.sql(&stamped("UPDATE items SET n = n + 1 WHERE id IN ('7', 'moved')"));
+    let overtaking = Arc::new(AtomicU32::new(0));
+    let count = overtaking.clone();
+    rig.at_every_checkpoint_held_or_not(move |it| {
+        let is_later = it.served("notes").any(|(_, note)| note["sum"] == 5);
+        count.fetch_add(u32::from(is_later && it.rows.len() < 4 * ROWS as usize - 100), Relaxed);
+    });
+    rig.lead();
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+    assert!(overtaking.load(Relaxed) > 0);
+    assert!(rig.handle().status().counters.rows_copied <= 4);
+}
+
+/// Round `k` sets every line's `n` to `k`, and then moves the orders to crew `k`. So a line has never been with a crew above its `n`.
+#[tokio::test]
+async fn a_row_whose_change_is_waiting_does_not_follow_its_parent_to_where_it_never_belonged() {
+    for huge in [u64::MAX, 1000] {
+        let mut rig = Rig::new(
+            "CREATE TABLE orders (id int PRIMARY KEY, crew text); INSERT INTO orders SELECT generate_series(0, 9), '0';
+             CREATE TABLE lines (id int PRIMARY KEY, parent int, n int); CREATE TABLE notes (id int PRIMARY KEY);
+             INSERT INTO lines SELECT id, id % 10, 0 FROM generate_series(1, 6000) id",
+        );
+        (rig.options.deferral, rig.options.in_flight_bytes) = (DeferralOptions::always_from(100), 64 << 10);
+        // Its changes then wait only in the spool.
+        if huge < u64::MAX {
+            rig.options.deferral.slow_lookup = std::time::Duration::MAX;
+        }
+        rig.source.stream.spooling.as_mut().unwrap().outlined_changes = huge;
+        rig.change_leader().await;
+        let query = "SELECT * FROM lines WHERE parent IN (SELECT id FROM orders WHERE crew = auth.user_id())";
+        let streams =
+            format!("streams:\n  lines: {{query: {query}}}\n  notes: {{query: SELECT * FROM notes}}");
+        rig.deploy(&format!("config: {{edition: 3}}\n{streams}")).await;
+        let held = Arc::new(AtomicU32::new(0));
+        let count = held.clone();
+        rig.at_every_checkpoint_held_or_not(move |it| {
+            count.fetch_add(it.is_held("lines").into(), Relaxed);
+            for (crew, line) in it.served("lines") {
+                let crew: i64 = crew.trim_matches(['[', '"', ']']).parse().unwrap();
+                assert!(
+                    crew <= line["n"].as_i64().unwrap() || line["id"].to_string().contains("77"),
+                    "{line} is with crew {crew}"
+                );
+            }
+        });
+        for round in 1..=3 {
+            rig.stop().await;
+            rig.sql(&format!("UPDATE lines SET n = {round} WHERE id::text NOT LIKE '%77%'; UPDATE orders SET crew = '{round}'"));
+            rig.lead();
+            let expected =
+                "SELECT jsonb_build_array(crew), to_jsonb(l) FROM lines l JOIN orders ON orders.id = parent";
+            rig.assert_serves("lines", expected).await;
+        }
+        assert!(held.load(Relaxed) > 0);
+        assert_eq!(rig.handle().status().counters.rows_copied, 0);
+    }
+}
+
+#[tokio::test]
 async fn a_huge_reload_sends_only_the_rows_that_differ() {
     let rig = start(1000).await;
     let before = rig.ops();

@@ -38,9 +38,9 @@ const SKIPS_EMPTY: u32 = 150_000;
 /// with a savepoint for each row then takes minutes, so we do not make the buffer smaller than the server has it.
 const EVICTS_QUICKLY: u32 = 170_000;
 const PIECE_BYTES: u64 = 8 << 20;
-/// Ingest writes out this many changes, or this much, in about half a second of four cores.
+/// Ingest writes out this many changes in about half a second of four cores. Wide ones count once for each of these lengths.
 const OUTLINED_CHANGES: u64 = 100_000;
-const OUTLINED_BYTES: u64 = 48 << 20;
+const BYTES_PER_CHANGE: u64 = 500;
 const BATCH_BYTES: usize = 512 << 10;
 
 /// Where, and whether, a database's streams spool. Clones share the latter.
@@ -298,8 +298,8 @@ impl Spool {
         let unchecked = transaction.starts.iter().map(|&(id, _)| id).filter(|&id| id != xid).collect();
         let commit = Message::Commit { commit_lsn, end_lsn };
         transaction.has_committed.store(true, Ordering::Relaxed);
-        let is_huge = transaction.outline.changes() >= self.options.outlined_changes
-            || transaction.messages.len() >= OUTLINED_BYTES;
+        let weight = transaction.outline.changes().max(transaction.messages.len() / BYTES_PER_CHANGE);
+        let is_huge = weight >= self.options.outlined_changes;
         let (mut first, mut transaction) = (VecDeque::from([begin]), Some(transaction));
         if let Some(huge) = transaction.take_if(|it| is_huge && it.outline.stands_for_the_whole()) {
             first.extend(huge.into_outline(self.options.suspended_below.clone(), end_lsn));

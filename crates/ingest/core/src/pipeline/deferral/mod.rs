@@ -21,8 +21,8 @@ use bucketsync_row_index::{Key, TableId};
 use tokio::time::Instant;
 
 use self::catch_up::CatchUp;
+pub use self::passes::PassStep;
 use self::passes::Passes;
-pub use self::passes::{PassRead, PassStep};
 use self::set_aside::SetAside;
 pub use self::set_aside::{Readers, Turn};
 use super::event::SourceAction;
@@ -46,6 +46,8 @@ pub struct Deferrals {
     passes: Passes,
     set_aside: SetAside,
     catch_up: CatchUp,
+    /// The last one.
+    slice: Slice,
     bytes: Vec<u8>,
 }
 
@@ -59,6 +61,26 @@ struct Lag {
     /// How many changes have been deferred, and how many of them have since been applied or replaced, roughly.
     deferred: u64,
     done: u64,
+}
+
+/// One stretch of background work. The stream has its turn after a few rows that may each have waited for the disk.
+#[derive(Default)]
+struct Slice {
+    slow_rows: usize,
+    /// Whether the stream may have been waiting for something that has just ended.
+    wakes_stream: bool,
+}
+
+impl Slice {
+    const MOST_SLOW_ROWS: usize = 32;
+
+    fn note(&mut self, may_have_waited: bool) {
+        self.slow_rows += usize::from(may_have_waited);
+    }
+
+    fn has_time(&self) -> bool {
+        self.slow_rows < Self::MOST_SLOW_ROWS
+    }
 }
 
 /// What is to become of one of the stream's changes.
@@ -89,7 +111,7 @@ impl Deferrals {
             }
         }
         for &id in self.tables.keys() {
-            if writer.source().tables.get(&id).is_some_and(|it| !is_read_plainly(rules, it)) {
+            if writer.source().tables.get(&id).is_some_and(|it| !is_leaf(rules, it)) {
                 writer.void_deferral(id, "a deploy came while a bulk change was applied");
             }
         }
@@ -110,7 +132,7 @@ impl Deferrals {
     }
 
     pub fn alarm(&self, now: Instant) -> Option<Instant> {
-        if self.set_aside.has_yielded { Some(now) } else { self.catch_up.alarm(now) }
+        if self.slice.wakes_stream || !self.slice.has_time() { Some(now) } else { self.catch_up.alarm(now) }
     }
 
     pub fn accept_step(&mut self, step: PassStep) {
@@ -169,8 +191,17 @@ impl Deferrals {
             return Ok(Route::Taken);
         }
         let change = layout.change(row.old, row.new)?;
-        if !self.set_aside.overtake(writer, layout, &change) {
-            return Ok(Route::Later);
+        if !self.set_aside.overtake(writer, layout, &change)? {
+            self.store(
+                writer,
+                copies,
+                layout,
+                &RowChange { removed: change.removed, written: None, fields: Default::default() },
+            );
+            // Any change that its row has waiting is older than what will be fetched.
+            change.written.inspect(|&key| writer.defer(key, &[]));
+            copies.refetch(writer, layout, row.new.expect("only a row that is written lacks values"))?;
+            return Ok(Route::Taken);
         }
         if is_slow && self.may_defer(writer, copies, rules, layout) && deferred::fits(layout, &change.fields)
         {
@@ -195,6 +226,9 @@ impl Deferrals {
 
     /// Puts a change into the row index, in place of any that its row has there. It reads nothing.
     fn store(&mut self, writer: &mut SourceWriter, copies: &mut Copies, layout: &Layout, change: &RowChange) {
+        if keys_of(change).next().is_none() {
+            return;
+        }
         change.removed.inspect(|&key| writer.defer(key, deferred::DELETED));
         if let Some(key) = change.written {
             self.bytes.clear();
@@ -221,7 +255,7 @@ impl Deferrals {
             let builds_on_them = !layout.holes(&change.fields).is_empty() || writer.may_be_replay();
             for key in keys_of(change) {
                 match builds_on_them {
-                    true => self.passes.apply(writer, rules, key.deferred().into(), key.into())?,
+                    true => _ = self.passes.apply(writer, rules, key.deferred().into(), key.into())?,
                     false => writer.defer(key, &[]),
                 }
             }
@@ -239,20 +273,23 @@ impl Deferrals {
     ) -> Result {
         let now = writer.now.instant;
         self.catch_up.note_time(now);
-        self.set_aside.has_yielded = false;
+        self.slice = Slice::default();
         if self.is_idle() || !writer.is_reviewed() {
             return Ok(());
         }
         let has_ended_commit = self.apply_set_aside(writer, copies, &mut readers, actions)?;
-        let has_ended_pass = self.passes.advance(writer, readers.rows.rules(), &mut self.tables, actions)?;
+        let has_ended_pass =
+            self.passes.advance(writer, readers.rows.rules(), &mut self.tables, &mut self.slice, actions)?;
+        for id in std::mem::take(&mut writer.intake_mut().unplaced) {
+            self.tables.entry(id).and_modify(|lag| lag.unread = Some(writer.open_entry()));
+        }
         if !writer.intake().is_within_commit() {
             self.release(writer);
         }
         match self.tables.values().map(|it| it.since).min() {
-            // The stream may have been waiting for this.
             None => {
                 self.catch_up.end(now);
-                self.set_aside.has_yielded = true;
+                self.slice.wakes_stream = true;
             }
             Some(_) if !writer.allows_deferrals() => self.catch_up.insist(),
             Some(since) if has_ended_commit || has_ended_pass => {
@@ -286,18 +323,16 @@ impl Deferrals {
 fn is_deferrable(writer: &SourceWriter, rules: &Rules, table: &SyncedTable) -> bool {
     let is_held_whole = |id| table.readers.patterns(id).any(|it| it.is_all());
     table.description.as_ref().is_some_and(|it| it.identity.key().is_some() && !it.is_key_presumed)
-        && is_read_plainly(rules, table)
+        && is_leaf(rules, table)
         && !writer.state().configs.active_definitions().into_keys().all(is_held_whole)
 }
 
-/// Whether a row's buckets follow from the row alone. A link that is out of date, a deleted row whose time comes, or a tenant that has
-/// moved meanwhile could put a row in a bucket where it never belonged.
-fn is_read_plainly(rules: &Rules, table: &SyncedTable) -> bool {
+/// Whether no other row's buckets depend on this table's rows. A link or a group that is out of date, or a tenant that has moved meanwhile,
+/// could put a row in a bucket where it never belonged.
+fn is_leaf(rules: &Rules, table: &SyncedTable) -> bool {
     let mut readers = table.readers.ids().filter_map(|id| rules.definition(id));
-    readers.all(|(_, it)| {
-        let is_of_tenants = it.is_by_tenant() || it.locates_tenants();
-        !it.is_joined() && it.role().is_none() && !it.is_grouped() && !it.reads_clock() && !is_of_tenants
-    })
+    readers
+        .all(|(_, it)| it.role().is_none() && !it.is_grouped() && !it.is_by_tenant() && !it.locates_tenants())
 }
 
 /// Whether an update changes no value that is read, of a row that is right or has its latest change waiting.

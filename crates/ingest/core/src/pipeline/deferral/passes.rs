@@ -8,7 +8,7 @@ use bucketsync_row_index::{Key, TableId};
 use bucketsync_rules::Scratch;
 use tokio::time::Instant;
 
-use super::Lag;
+use super::{Lag, Slice};
 use crate::index::overlay::{EntryNumber, Probe};
 use crate::index::record::RowRecord;
 use crate::pipeline::event::SourceAction;
@@ -19,12 +19,6 @@ use crate::rows::outputs::Outputs;
 use crate::rows::rules::Rules;
 use crate::stop::Result;
 use crate::writer::SourceWriter;
-
-/// Read the first of the changes that wait under these keys.
-pub struct PassRead {
-    pub keys: RangeInclusive<Key>,
-    pub needs_records: bool,
-}
 
 pub struct PassStep {
     /// Each change, and its row's record.
@@ -101,7 +95,7 @@ impl Passes {
             rows: Default::default(),
             found: 0,
         });
-        pass.ask(writer, actions);
+        pass.ask(actions);
         (self.awaited, self.stored) = (None, 0);
     }
 
@@ -116,15 +110,16 @@ impl Passes {
         writer: &mut SourceWriter,
         rules: &Rules,
         lags: &mut BTreeMap<TableId, Lag>,
+        slice: &mut Slice,
         actions: &mut Vec<SourceAction>,
     ) -> Result<bool> {
-        while let Some(pass) = &mut self.pass {
+        while let Some(pass) = self.pass.as_mut().filter(|_| slice.has_time()) {
             if pass.rows.len() > 0 {
                 if !writer.make_spare_room()? {
                     break;
                 }
                 let (change, record) = pass.rows.next().expect("they were counted");
-                self.apply(writer, rules, change, record)?;
+                slice.note(self.apply(writer, rules, change, record)?);
             } else if let Some(PassStep { rows, rest }) = pass.arrived.take() {
                 if let Some(lag) = rows.first().and_then(|(change, _)| lags.get_mut(&change.key.table())) {
                     lag.done += rows.len() as u64;
@@ -132,7 +127,7 @@ impl Passes {
                 writer.warm(rows.iter().flat_map(|(change, record)| [change.key, record.key]));
                 (pass.found, pass.rows) = (pass.found + rows.len() as u64, rows.into_iter());
                 pass.unasked.extend(rest);
-                pass.ask(writer, actions);
+                pass.ask(actions);
             } else if pass.is_reading {
                 break;
             } else {
@@ -147,37 +142,45 @@ impl Passes {
     }
 
     /// Applies the change that waits for a record's row, if one still does. It is dropped if its table is to be copied, or has gone.
+    /// Returns whether the row may have read links, and so the disk.
     pub fn apply(
         &mut self,
         writer: &mut SourceWriter,
         rules: &Rules,
         change: Probe,
         record: Probe,
-    ) -> Result {
+    ) -> Result<bool> {
         let (key, change) = (record.key, writer.get(change)?);
         if change.is_empty() {
-            return Ok(());
+            return Ok(false);
         }
+        let bytes = writer.get(record)?;
+        let (stored, is_change) = (RowRecord::decode(&bytes)?, *change != *deferred::UNPLACED);
+        let written = if is_change { self.write(writer, rules, key, &change, &stored)? } else { None };
         // A lost log may have applied it.
-        if !self.write(writer, rules, &change, record)? && writer.may_be_replay() {
+        if is_change && written.is_none() && writer.may_be_replay() {
             assume_loss(writer);
         }
         writer.defer(key, &[]);
-        Ok(())
+        if written.is_none() && !stored.marks.is_empty() {
+            writer.place_again(rules, key)?;
+        }
+        Ok(written == Some(true) || !stored.marks.is_empty())
     }
 
-    /// Returns false if the change is of no use.
+    /// Returns whether the row has drafts, or `None` if the change is of no use.
     fn write(
         &mut self,
         writer: &mut SourceWriter,
         rules: &Rules,
+        key: Key,
         change: &[u8],
-        record: Probe,
-    ) -> Result<bool> {
-        let (key, id, tables) = (record.key, record.key.table(), &writer.source().tables);
+        stored: &RowRecord,
+    ) -> Result<Option<bool>> {
+        let (id, tables) = (key.table(), &writer.source().tables);
         let table = tables.get(&id).filter(|it| it.has_sound_deferral());
         let Some((table, description)) = table.and_then(|it| Some((it, it.description.as_ref()?))) else {
-            return Ok(false);
+            return Ok(None);
         };
         if std::mem::replace(&mut self.layout_version, tables.layout_version()) != self.layout_version {
             self.layouts.clear();
@@ -190,32 +193,28 @@ impl Passes {
         let is_lost = |&place: &usize| layout.columns[place].is_read_by_active || !table.needs_whole_copy();
         if fields.iter().flat_map(|it| &it.missing).any(is_lost) {
             writer.void_deferral(id, "a query came to read another column while a bulk change was applied");
-            return Ok(false);
+            return Ok(None);
         }
         let mut outputs = Outputs::default();
         let evaluated = fields.map(|it| layout.evaluate(key, &it, &mut self.scratch, &mut outputs));
-        let bytes = writer.get(record)?;
-        let stored = RowRecord::decode(&bytes)?;
         match evaluated.as_ref().map(|it| it.row(&outputs, 1)) {
-            None => writer.remove(rules, &layout.name.name, key, &stored)?,
+            None => writer.remove(rules, &layout.name.name, key, stored)?,
             Some(mut row) => {
                 // A lost log may have superseded the row in the lapsed definitions too.
                 if writer.may_be_replay() {
                     row.lapsed = &[];
                 }
-                writer.write(rules, &layout.name.name, key, &stored, row)?
+                writer.write(rules, &layout.name.name, key, stored, row)?
             }
         };
-        Ok(true)
+        Ok(Some(outputs.are_conditional(0..outputs.count())))
     }
 }
 
 impl Pass {
-    fn ask(&mut self, writer: &SourceWriter, actions: &mut Vec<SourceAction>) {
+    fn ask(&mut self, actions: &mut Vec<SourceAction>) {
         if let Some(keys) = self.unasked.pop() {
-            let table = writer.source().tables.get(&keys.start().table());
-            let needs_records = table.is_some_and(|it| it.has_sound_deferral());
-            actions.push(SourceAction::ReadPass(PassRead { keys, needs_records }));
+            actions.push(SourceAction::ReadPass(keys));
             self.is_reading = true;
         }
     }

@@ -27,8 +27,6 @@ use crate::writer::SourceWriter;
 
 /// The stream waits once this many are set aside.
 const MOST_COMMITS: usize = 8;
-/// A row that no worker has prepared may cost a read of the disk. The stream has a turn after this many.
-const UNPREPARED_AT_ONCE: usize = 16;
 /// About what a change costs on four cores.
 const CHANGE_TIME: Duration = Duration::from_micros(3);
 const UNFOLLOWED: &str = "a huge commit changed it in a way that cannot be applied after later commits";
@@ -63,8 +61,6 @@ pub struct SetAside {
     /// How many of them change each table.
     tables: BTreeMap<TableId, usize>,
     changes_left: u64,
-    /// Whether there is more to do at once.
-    pub has_yielded: bool,
     /// Whether the stream has waited for them.
     pub is_awaited: bool,
 }
@@ -86,18 +82,15 @@ impl SetAside {
         CHANGE_TIME.mul_f64(self.changes_left as f64)
     }
 
-    /// Notes a change of the stream. Returns false if it has to wait, because it lacks a value that one of the commits may have written.
-    pub fn overtake(&mut self, writer: &SourceWriter, layout: &Layout, change: &RowChange) -> bool {
-        if !self.has(layout.table) {
-            return true;
-        } else if !layout.holes(&change.fields).is_empty() {
-            self.is_awaited = true;
-            return false;
-        }
+    /// Notes a change of the stream. Returns false if its row has to be fetched, because it lacks a value that one of the commits may have written.
+    pub fn overtake(&mut self, writer: &SourceWriter, layout: &Layout, change: &RowChange) -> Result<bool> {
+        let Some(last) = self.commits.back().filter(|_| self.has(layout.table)) else { return Ok(true) };
+        let earlier = change.removed.or(change.written).filter(|_| !layout.holes(&change.fields).is_empty());
+        let is_known = earlier.map_or(Ok(true), |key| self.is_overtaken(key, last.position))?;
         let position = writer.progress().transaction.expect("a change is within a transaction").position;
         let overtaken = self.overtaken.get_or_insert_with(|| writer.scratch_space().map());
         keys_of(change).for_each(|key| overtaken.put(key, &position.0.to_le_bytes()));
-        true
+        Ok(is_known)
     }
 
     fn is_overtaken(&self, key: Key, position: Position) -> Result<bool> {
@@ -185,19 +178,15 @@ impl Deferrals {
         let has_ended = matches!(self.set_aside.arrived, Some(None));
         match self.set_aside.arrived.take() {
             Some(Some((mut changes, mut next))) => {
-                let mut unprepared = 0;
-                while next < changes.messages.len()
-                    && unprepared < UNPREPARED_AT_ONCE
-                    && writer.make_spare_room()?
-                {
+                while next < changes.messages.len() && self.slice.has_time() && writer.make_spare_room()? {
                     let (message, prepared) = &mut changes.messages[next];
                     if let Some(row) = RowMessage::of(message) {
                         let prepared = prepared.take().map(|it| (it, &changes.outputs));
-                        unprepared += usize::from(self.apply_late(writer, copies, readers, row, prepared)?);
+                        let may_have_waited = self.apply_late(writer, copies, readers, row, prepared)?;
+                        self.slice.note(may_have_waited);
                     }
                     next += 1;
                 }
-                self.set_aside.has_yielded = unprepared == UNPREPARED_AT_ONCE;
                 self.set_aside.arrived = (next < changes.messages.len()).then_some(Some((changes, next)));
             }
             Some(None) => self.end_commit(writer),
@@ -220,8 +209,7 @@ impl Deferrals {
                 writer.source_mut().tables.edit(id).deferral.iter_mut().for_each(|it| it.is_spooled = false);
             }
         }
-        // The stream may have been waiting for this.
-        (aside.is_reading, aside.is_awaited, aside.has_yielded) = (false, false, true);
+        (aside.is_reading, aside.is_awaited, self.slice.wakes_stream) = (false, false, true);
         if aside.commits.is_empty() {
             (aside.overtaken, aside.changes_left) = (None, 0);
         }
@@ -258,12 +246,16 @@ impl Deferrals {
         writer.counters.changes += 1;
         let prepared = prepared.filter(|(change, _)| is_current && change.removed.is_none());
         let written = prepared.as_ref().and_then(|(change, _)| change.written.as_ref());
+        let has_drafts = |(change, outputs): &(PreparedChange, &Outputs)| {
+            change.written.iter().any(|it| outputs.are_conditional(it.evaluated.outputs.clone()))
+        };
+        let may_wait = prepared.as_ref().is_none_or(has_drafts);
         if let Some(key) = written.map(|it| it.probe.key).filter(|_| !lag.has_stored) {
             if !self.set_aside.is_overtaken(key, position)? {
                 let is_new = row.is_insert && self.takes_new_keys(writer, &layout);
                 readers.rows.write(writer, copies, &layout, row, prepared, is_new)?;
             }
-            return Ok(false);
+            return Ok(may_wait);
         } else if is_needless(writer, &layout, row) {
             return Ok(false);
         }
@@ -298,8 +290,7 @@ impl Deferrals {
         let change = RowChange { removed: None, written: Some(key), ..change };
         self.clear_the_way(writer, readers.rows.rules(), &layout, &change)?;
         let row = RowMessage { old: row.old.filter(|_| !is_moved), ..row };
-        let is_unprepared = prepared.is_none();
         readers.rows.write(writer, copies, &layout, row, prepared, false)?;
-        Ok(is_unprepared)
+        Ok(may_wait)
     }
 }

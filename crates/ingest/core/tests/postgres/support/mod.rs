@@ -131,6 +131,12 @@ impl Rig {
         self.leader.lead_on(self.as_source());
     }
 
+    /// Changes the leader, and has later commits wait for a huge one, as they do if its table cannot be deferred.
+    pub async fn set_nothing_aside(&mut self) {
+        self.source.stream.spooling.iter_mut().for_each(|it| it.outlined_changes = u64::MAX);
+        self.change_leader().await;
+    }
+
     pub async fn change_leader(&mut self) {
         self.stop().await;
         self.lead();
