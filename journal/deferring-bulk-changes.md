@@ -1,11 +1,14 @@
-# Deferring bulk changes to cold tables
+# Letting a table fall behind during a bulk job
 
 ## The problem
 
-An update or delete needs its row's record, and each cold record was one random read on the commit's path. At 3,000 IOPS, a backfill of 200,000 rows in commits of 2,000 stopped every tablet for 23 s in 0.4.1, and an update of a million for 24 s.
-The floor for a million random reads is 11 s at 20 million rows and 333 s at a billion, and no scheduler changes that. So the reads have to leave the path.
+The stream is one queue, so any slow work in it delays every tablet. A bulk job brings two kinds.
 
-## Options
+- **Cold records.** An update or delete needs its row's record. At 3,000 IOPS, a backfill of 200,000 rows in commits of 2,000 stopped every tablet for 23 s in 0.4.1, and an update of a million for 24 s.
+  The floor for a million random reads is 11 s at 20 million rows and 333 s at a billion, and no scheduler changes that.
+- **Size.** A row costs about 8 µs of CPU after its commit, so a million take 2 s of four cores even in memory.
+
+## Options for cold records
 
 Only the last was built. The others were judged on paper.
 
@@ -14,51 +17,65 @@ Only the last was built. The others were judged on paper.
 | Shrink records until they fit in memory | About 20 GB at a billion rows |
 | Publish from the old image, and find the replaced op later | Helps the table's readers too, but needs `REPLICA IDENTITY FULL`. An op names the op that it replaces, and no image has that id. |
 | Hold the table, and copy it | Reads a billion rows because 200,000 changed |
-| Queue the changes in a scratch file, behind a hold | No bytes in the log. But the slot is acknowledged past them, so a change of leader would cost a copy of the table. |
-| **Write each change into the row index under a key of its own, behind a hold** | Each row passes through the log twice. In return any leader can finish, the last change to a row replaces the earlier ones, and the index does the sorting. |
+| Queue the changes in order, behind a hold | It would suit every table, even the parents of joins. But a sweep can then serve only as many changes as memory can sort. At a billion rows that is no better than random reads, and a job of 100 million holds its readers for 9 hours. |
+| **Write each change into the row index under a key of its own, behind a hold** | Each row passes through the log twice. In return any leader can finish, the last change to a row replaces the earlier ones, and the index sorts any number of them. |
+
+## The first attempt, and why it was switched off
+
+It is commit c85e1af9. A model that had not written it found no wrong row through 38 kills of the leader, but three faults.
+
+| Fault | Cause | Now |
+| --- | --- | --- |
+| On a quick disk, a steady job left the table's readers with a gap of 75 s | It went by the table's size, and a hold ended only after a pass in which nothing was deferred | Two samples of 32 lookups are timed. The stream stops to let a table catch up. |
+| Columns that no query reads reached the log and the archive | It stored the whole tuple | It stores the values that are read, by column number. After a deploy, the outputs that need another are left to that deploy's copy. |
+| `erase` was refused for as long as a job ran | It waits for a moment with no hold | It first has the stream wait for every table |
+
+Its passes also read the disk in the ordered stage, for up to 130 ms between two chunks of the stream. That would have capped the stream at 8,000 changes a second. The driver now reads each step.
+
+## Options for size
+
+| Option | Verdict |
+| --- | --- |
+| Store a huge commit's rows as above | It was tried: 5.6 s for a million, since they still pass through the one queue |
+| Put an open transaction's rows into the log, while nobody waits | Any leader could finish. But rows that are rolled back reach the archive, and which columns are read is known only at the commit. |
+| Keep the source's position at the huge commit, and read ahead of it | Every proof of continuity assumes one position |
+| Keep the slot behind the huge commit, and read it again after a failover | It spares the copy, but needs a second slot and sender, or else everyone waits while Postgres decodes it again. It is the next thing to build. |
+| **Leave it in the spool, and note in the log that the table has changes there** | The stream brings an outline. The commit's small tables are applied at once, so a job that also updates one row of a table that everyone reads holds nobody for that. A session that ends meanwhile costs a copy of the table. |
+
+A later commit's row wins over the huge commit's, as the stream's does over a copy's. An update that leaves out a large value may need the huge commit's, so its row is fetched.
+The huge commit's deletes are always stored, so a table that is emptied and filled again still sends only what differs.
+
+## Somebody has to wait for a job that never pauses
+
+A stock client has one `last_op_id`, so a reader of the table needs a checkpoint at which every table is at one commit. If the job outruns the disk, a pass always ends with another pass's worth waiting. Only stopping the stream gives such a checkpoint,
+and the stop takes a whole pass. We stop it whenever the work should take under 1 s or a thirtieth of the readers' wait. So others wait under 2 s for the first minute of any hold, and for a thirtieth of the time after that.
+
+A session aims only at the newest checkpoint. So a table is not held again for 300 ms, or its readers would sleep through their chance.
+
+## Joins
+
+A change that is applied late is its row's latest, and meets the present links, so it is right. The danger is the other way round: a parent moves, and its child's old drafts follow. That puts a version of the row where it never belonged,
+and tablets can be sent superseded ops. So a row that has a change waiting is not placed again. While its table has a commit in the spool, we cannot know which rows have, and each is noted for a pass.
+Parents, shares and groups decide other rows' buckets, and are not deferred.
 
 ## Figures
 
-6 million rows with random UUIDs, 256 MB of memory, 3,000 IOPS and 125 MiB/s. Each is one run of a development build, on a machine whose load was about three times its cores. They need repeating on a quiet one.
-
-| Job | Wait of another table's tablet, s | Wait of the table's reader after the last commit, s |
-| --- | --- | --- |
-| A backfill of 200,000 rows in batches | 25.2 and 33.8 before; 0.3 and 0.8 after | 25.3 before; 11.1 after |
-| A purge of 200,000 in batches | 0.3 after | |
-| One commit of 25,000 | 4.2 before; 0.3 and 0.7 after | 4.3 before; **9.6** after |
-| One commit of a million | 24 in 0.4.1; **5.6** after | |
-
-A pass reads a whole stretch of the index if 1,024 changes lie within 16 MB of it, and otherwise 32 records at a step. With 32 MB, the reader of the 25,000 waited 6.7 s and the reader of the backfill 12.1, but the other
-tablet waited 0.9 and 1.4 s. 16 MB was kept for its margin to the target of 2 s.
-
-## What it costs, and what is missed
-
-- **The table's readers can be worse off.** They get no checkpoint while the hold lasts, even if they are new, where before they had late ones. After a minute, new transactions are looked up at once until the hold has ended.
-  If every definition reads the table, nothing is deferred. But ingest cannot know whether every *tablet* does.
-- **A million rows in one commit still take over 2 s.** The stream is one queue, so they must all be read from the spool and written to the log before the next commit. Only letting later commits overtake would cure that.
-- **It does not replace the read-ahead.** Tables with joins, groups or conditions on the clock are not deferred. A link that is out of date, or a deleted row whose time comes, could put a row in a bucket where it never belonged, and
-  tablets can be sent superseded ops. Nor are tables of MySQL and MongoDB, whose columns have no lasting numbers.
-- Passes run in the ordered stage, a step of at most about 130 ms at a time.
+FIGURES
 
 ## Traps
 
-- A deferred row is stored with its columns' numbers, so that a column which is added meanwhile costs no copy. Any migration that needs a copy makes the changes void. No copy starts until they are gone, since a copy leaves alone the rows that the stream has written.
-- With several sources, a checkpoint can be published inside a commit. That commit may have replaced an earlier one's deferred change, so a hold ends only between commits.
-- The limit of a minute first applied within a transaction too, which would have sent the rest of a huge one back to random reads.
+- Any migration that needs a copy makes the waiting changes void. No copy starts until they are gone, since a copy leaves alone the rows that the stream has written.
+- With several sources, a checkpoint can be published inside a commit. That commit may have replaced an earlier one's stored change, so a hold ends only between commits.
+- A commit that is set aside must end in the entry that has its small tables. A new stream resumes by counting changes, and might not spool.
+- Whether large values are kept depends on the whole row's size, so a stored change says whether its row was large.
 
-Tests: `deferrals.rs` in ingest's Postgres tests. One compares every checkpoint with Postgres's own count and sum, while leaders, migrations, truncations and deploys follow bulk changes at random. The simulation defers nothing yet.
+## What it costs
 
-## Why it is switched off
+The table's readers get no checkpoint while the hold lasts, even if they are new, where before they had late ones. So only transactions of 100 rows count as a job: a cold start or a burst of ordinary writes holds nobody.
+If every definition reads the table, nothing is deferred. But ingest cannot know whether every *tablet* does.
 
-A model that had not written it tried it with `memory_mb: 128` and 100,000 rows, on an uncapped disk. It found no wrong row through 38 kills of the leader, 20 kinds of DDL, deploys and restores. But it found three faults, each in one run.
+With no job, a change costs two more tests of a flag.
 
-| Fault | Figures | The likely mend |
-| --- | --- | --- |
-| A steady job of 600-row commits starves the table's readers, and their revocations. A hold ends only after a pass in which nothing was deferred. | In 12 s, 1 checkpoint where 0.4.1 gave 152. In 135 s, a gap of 74.8 s. | Defer only while lookups are measured to be slow. The table's size does not show that. |
-| `Deferrals::defer` stores the whole tuple, so columns that no query reads reach the log, the row index and the archive | A column of secrets was found in all three | Store only what is read, and copy the table if a deploy comes in between |
-| `erase` is refused for as long as such a job runs | | It follows from the first |
+## Tests
 
-The second breaks what the manual promises of unsynced columns, so nodes do not defer. Ingest's own tests still turn it on by `Options::cold_table_bytes`.
-
-A change is deferred only on Postgres, for a table with a key that is not one integer, that no query joins, groups or reads the clock on, and that some definition does not read. Its transaction must have changed about 500 of its rows,
-and the row must be under 4 kB, keep its key and have no value left out. Commit c85e1af9 has the manual's section.
+`deferrals.rs` in ingest's Postgres tests, seven seeds in eleven of the simulation, and `bucketsync-checker soak --bulk`.

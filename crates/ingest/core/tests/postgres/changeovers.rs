@@ -221,12 +221,12 @@ async fn writes_cost_no_copy_after_ddl_that_the_sender_has_missed() {
 async fn a_transaction_that_a_new_sender_decodes_otherwise_is_not_resumed_by_count() {
     let mut rig = start(Postgres::builder(), ITEMS, "TABLE notes").await;
     rig.set_nothing_aside().await;
-    rig.catch_up().await;
+    assert_notes_go_on(&rig).await;
     let writer = begin(&rig, "INSERT INTO items VALUES (300, 'a')").await;
     rig.sql("ALTER PUBLICATION powersync ADD TABLE items; UPDATE items SET body = 'later' WHERE id = 1");
     assert_notes_go_on(&rig).await;
     rig.depose_when(|model| model.unpublished_ops() > 1000);
-    writer.batch_execute("INSERT INTO notes SELECT generate_series(1, 100000); COMMIT").await.unwrap();
+    writer.batch_execute("INSERT INTO notes SELECT generate_series(2, 100001); COMMIT").await.unwrap();
     rig.deposed().await;
     rig.lead();
     rig.assert_serves("notes", "SELECT '[]'::jsonb, to_jsonb(n) FROM notes n").await;

@@ -9,8 +9,8 @@ use std::time::Duration;
 use bucketsync_row_index::TableId;
 use tokio::time::Instant;
 
-/// The limit is this, or this fraction of the readers' wait if that is more. It passes 2 s after a minute.
-const LEAST_LIMIT: Duration = Duration::from_millis(500);
+/// The limit is 1 s, or this fraction of the readers' wait if that is more. It passes 2 s after a minute.
+const LEAST_LIMIT: Duration = Duration::from_secs(1);
 const WAIT_DIVISOR: u32 = 30;
 /// The stream runs for this long, and for this many times as long as its last stop, before the next.
 const LEAST_RUN: Duration = Duration::from_millis(500);

@@ -156,7 +156,7 @@ impl Passes {
         }
         let bytes = writer.get(record)?;
         let (stored, is_change) = (RowRecord::decode(&bytes)?, *change != *deferred::UNPLACED);
-        let written = if is_change { self.write(writer, rules, key, &change, &stored)? } else { None };
+        let written = if is_change { self.write(writer, rules, key, &change, &bytes)? } else { None };
         // A lost log may have applied it.
         if is_change && written.is_none() && writer.may_be_replay() {
             assume_loss(writer);
@@ -175,7 +175,7 @@ impl Passes {
         rules: &Rules,
         key: Key,
         change: &[u8],
-        stored: &RowRecord,
+        stored: &[u8],
     ) -> Result<Option<bool>> {
         let (id, tables) = (key.table(), &writer.source().tables);
         let table = tables.get(&id).filter(|it| it.has_sound_deferral());
@@ -197,6 +197,7 @@ impl Passes {
         }
         let mut outputs = Outputs::default();
         let evaluated = fields.map(|it| layout.evaluate(key, &it, &mut self.scratch, &mut outputs));
+        let stored = &RowRecord::decode(stored)?;
         match evaluated.as_ref().map(|it| it.row(&outputs, 1)) {
             None => writer.remove(rules, &layout.name.name, key, stored)?,
             Some(mut row) => {
