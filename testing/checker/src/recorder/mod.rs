@@ -175,7 +175,10 @@ impl Recorder {
             let source = source::connect(&uri).await?.read().await?;
             let began = Event::Began { version: record::VERSION, unix_seconds: 0.0, source: source.clone() };
             record.enter(Event::OfTenant(tenant, began.into()));
-            tenants.push(Writer::new(Some(tenant), uri, source, StdRng::from_rng(&mut seeds), false).into());
+            tenants.push(
+                Writer::new(Some(tenant), uri, source, StdRng::from_rng(&mut seeds), Workload::default())
+                    .into(),
+            );
         }
         let run = Arc::new(Run {
             record,
