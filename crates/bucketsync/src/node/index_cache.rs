@@ -13,8 +13,9 @@ use super::blocking;
 
 /// How soon a table that the stream keeps missing is noticed, or a new run, which is then still in the page cache.
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+const SHED_STEPS: usize = 8;
 
-/// Never returns. The cache grows only while the process takes less than `resident_limit`. While this node copies tables from
+/// Never returns. The cache grows only while the process takes less than `resident_limit`, and shrinks while it takes more. While this node copies tables from
 /// the source, only what the stream needs is read.
 pub async fn keep_filled(index: &Arc<RowIndex>, resident_limit: usize, is_copying: impl Fn() -> bool) {
     loop {
@@ -22,6 +23,8 @@ pub async fn keep_filled(index: &Arc<RowIndex>, resident_limit: usize, is_copyin
         let step = move || {
             let resident = bucketsync_server::resident_bytes().unwrap_or(0);
             index.set_spare_memory(resident_limit.saturating_sub(resident));
+            // The allocator takes seconds to give pages back, so each step frees only a part.
+            index.shed_memory(resident.saturating_sub(resident_limit) / SHED_STEPS);
             // A read that fails is left for a lookup or a scrub to report.
             index.fill_cache(is_copying).unwrap_or(false)
         };

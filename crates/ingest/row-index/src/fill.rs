@@ -33,6 +33,12 @@ impl RowIndex {
         self.tree.allowance.set_spare(bytes);
     }
 
+    /// Frees about this much of the cache of single records.
+    pub fn shed_memory(&self, bytes: usize) {
+        let hot = self.tree.layers.read().hot.clone();
+        hot.inspect(|hot| hot.shed(bytes));
+    }
+
     /// The stream is waiting for these records, so this is not background work.
     fn read_missed_table(&self, hot: &HotRecords) -> Result<bool, IndexError> {
         let mut missed = hot.missed.lock();

@@ -62,11 +62,19 @@ impl HotRecords {
         find(&set, key).map(|entry| Value::from_slice(&set[entry][HEADER_BYTES..]))
     }
 
-    /// Takes a write of the frozen buffer.
-    pub fn put(&self, key: Key, value: &[u8]) {
+    /// Takes a write of the frozen buffer. A record that it lacks is added only if it `admits` such.
+    pub fn put(&self, key: Key, value: &[u8], admits: bool) {
         let set = &mut *self.set(key).lock();
         let was_cached = find(set, key).map(|entry| set.drain(entry)).is_some();
-        self.insert(set, if was_cached { 0 } else { boundary(set, PROBATION) }, key, value);
+        if was_cached || admits {
+            self.insert(set, if was_cached { 0 } else { boundary(set, PROBATION) }, key, value);
+        }
+    }
+
+    /// Frees this much, if it has it. The same sets go first each time, so that the others stay warm.
+    pub fn shed(&self, bytes: usize) {
+        let freed = self.sets.iter().map(|set| std::mem::take(&mut *set.lock()));
+        freed.filter(|set| set.capacity() > 0).take(bytes.div_ceil(SET_BYTES)).for_each(drop);
     }
 
     pub fn note_freeze(&self) {
@@ -213,7 +221,7 @@ mod tests {
         let hot = HotRecords::new(0, &[], Arc::default());
         let ticket = hot.ticket();
         hot.note_freeze();
-        hot.put(key(1), &[]);
+        hot.put(key(1), &[], true);
         hot.admit(ticket, key(1), b"old", Rank::Busy);
         assert_eq!(hot.get(key(1)), None);
     }
@@ -277,6 +285,29 @@ mod tests {
         let _frozen = index.tree.freeze();
         while index.fill_cache(true).unwrap() {}
         assert_eq!([200, 201].map(|row| cached(&index, [busy_key(row)].into_iter())), [0, 1]);
+    }
+
+    #[test]
+    fn an_import_is_not_cached_and_still_replaces_what_is() {
+        let directory = tempfile::tempdir().unwrap();
+        let index = two_tables(&directory);
+        look_up(&index, (0..100).map(key));
+        write(
+            &index,
+            (0..50).map(|row| (row, vec![2; 50])).chain((60_000..70_000).map(|row| (row, vec![1; 50]))),
+        );
+        index.flush().unwrap();
+        assert_eq!(cached(&index, (50..70_000).map(key)), 50);
+        assert_eq!(*index.get(key(0)).unwrap(), [2; 50]);
+    }
+
+    #[test]
+    fn it_gives_memory_back() {
+        let directory = tempfile::tempdir().unwrap();
+        let index = two_tables(&directory);
+        look_up(&index, (0..2000).map(key));
+        index.shed_memory(200_000);
+        assert!((800..1200).contains(&cached(&index, (0..2000).map(key))));
     }
 
     #[test]

@@ -119,7 +119,11 @@ impl Merged {
 /// Whether merges can wait after a buffer like this, as during a first copy: its keys replace nothing, and few lookups
 /// have to pass the runs' filters. The index is then written once during the copy, and once after it.
 pub fn can_wait(newest: &Listing, lookups: u64, runs: usize) -> bool {
-    newest.new_keys * 4 > newest.keys * 3 && lookups * 4 < newest.keys && runs < MOST_UNMERGED_RUNS
+    is_mostly_new(newest) && lookups * 4 < newest.keys && runs < MOST_UNMERGED_RUNS
+}
+
+pub fn is_mostly_new(run: &Listing) -> bool {
+    run.new_keys * 4 > run.keys * 3
 }
 
 /// How many of these runs, counted from the newest, are due to be merged. `includes_oldest` says that nothing lies under

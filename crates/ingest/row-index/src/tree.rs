@@ -128,13 +128,15 @@ impl Tree {
                     std::hint::black_box(ends.flatten().fold(0, |sum, byte| sum ^ byte));
                     entries.iter().try_for_each(|(key, value)| run.put(*key, value))?;
                 }
-                let hot = self.layers.read().hot.clone();
-                hot.iter().for_each(|hot| entries.iter().for_each(|(key, value)| hot.put(*key, value)));
+                run.note_new_keys(self.count_new(entries.iter().map(|(key, _)| *key))?);
+                // A first copy or an import would fill the cache with rows that nobody changes.
+                let (hot, admits) = (self.layers.read().hot.clone(), !merge::is_mostly_new(&run.listing));
+                hot.iter()
+                    .for_each(|hot| entries.iter().for_each(|(key, value)| hot.put(*key, value, admits)));
                 let ahead = self.layers.read().ahead.clone();
                 if ahead.is_some_and(|ahead| !ahead.note_written(entries.iter().map(|(key, _)| *key))) {
                     self.forget_read_ahead();
                 }
-                run.note_new_keys(self.count_new(entries.iter().map(|(key, _)| *key))?);
                 Ok(())
             };
             let write = || self.write_segment(depth, buffer.len() as u64, fill);
