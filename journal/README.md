@@ -124,6 +124,8 @@ day. [The manual](../docs/README.md) describes today's.
 | [Tenants and their moves](tenants-and-their-moves.md) | Current |
 | [One shard's trouble](one-shards-trouble.md) | Current |
 | [One gate for the disk](one-gate-for-the-disk.md) | Current |
+| [The row index in key order](the-row-index-in-key-order.md) | Current |
+| [Verifying by sums](verifying-by-sums.md) | Current |
 
 ## The cluster
 
@@ -689,6 +691,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A test's bucket had arrived before its peer was paused](bug-a-shelf-had-arrived-before-its-peer-was-paused.md)
 - [Documents were compared as they are synced](bug-documents-compared-as-they-are-synced.md)
 - [Grants missed rows that are spelt otherwise](bug-grants-missed-other-spellings.md)
+- [A first copy outgrew a small budget](bug-a-first-copy-outgrew-a-small-budget.md)
 - [A filling replica waited longer for each dead peer](bug-a-filling-replica-waited-longer-for-each-dead-peer.md)
 - [A tenant's name changed its case beyond ASCII](bug-a-tenants-name-changed-case-beyond-ascii.md)
 - [An ephemeral replica between feeders kept its disk](bug-an-ephemeral-replica-between-feeders-kept-its-disk.md)

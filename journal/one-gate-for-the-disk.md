@@ -60,19 +60,19 @@ The cache gives most of the gain beside a deploy. Beside `verify`, the runs vary
 ## What is left
 
 - Background reads do not drop their pages. Busy and idle records share pages, and the scrub after a start is what warms a small index.
-- A copy's scratch files are paid for with its rows, but their writes are not synced in pieces, and the spools of open transactions count as the commit's path.
+- A copy's files of keys are not synced in pieces, and the spools of open transactions count as the commit's path.
 - Copies to and from peers, and the archive, do not go through the gate.
 - A copy that held tablets wait for gives way like any other. That favours the tablets that are still served.
 - A read of a file that is still being filled from a peer is charged twice.
 - The floor is in bytes. On a fast disk a stream that is short of processors also cuts jobs to 16 MB/s, which is slower than need be.
 
-## The row index in key order
+## A merge starved beside a copy
 
-Not built. In a prototype, a backfill of 200,000 rows in the order of a UUID key kept others waiting for 0.0 s in place of 48, with the UUID's first 32 bits at the top of the record's key. What a real one has to settle:
+Turns were given in order, one for each request. A copy has up to 16 threads, each of which asked for 1.7 MB at a time, and a merge has one that asks for 256 kB. In a model of the gate at its floor, the merge got 0.15 of 16 MB a second,
+while the copy made runs for it to merge. It then fell behind until it was promoted, and took the whole disk from the stream.
 
-- A subkey is the low 56 bits of the key's hash, so those bits must stay. With the bit that marks a hash, that leaves 39 bits for order. That is too few for a UUID of version 7, whose time has 48, unless the high bits are dropped.
-  It also leaves only 56 bits to tell apart rows with the same prefix, such as all of one tenant's under a composite key, where there are now 95. So keys probably have to grow.
-- A record has only the hash of its row's key, and the row's id only if that is what tablets get. So the files alone cannot be migrated: each table needs a copy from the source, with both keys in use meanwhile.
-  Keys are in the log's entries, so the change has to be an entry too.
-- Kept values, drafts, readers of links, deadlines and noted deletes all derive their keys from the record's.
-- Fences are searched by interpolation, and a copy in key order cuts the keys into equal parts. Both assume that keys are spread evenly.
+Copies now have a queue of their own, and each queue has half of the rate while both are in use. In the same model the merge gets 8. A share for each thread would have left it a seventeenth.
+
+A copy used to pay for merges too, which also pay for themselves. It now pays [only for the rows that it writes](verifying-by-sums.md), and for its spool as that is written and read. The spool is synced every 2 MB.
+
+[The row index in key order](the-row-index-in-key-order.md) has an entry of its own.

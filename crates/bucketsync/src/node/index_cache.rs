@@ -15,16 +15,18 @@ use super::blocking;
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const SHED_STEPS: usize = 8;
 
-/// Never returns. The cache grows only while the process takes less than `resident_limit`, and shrinks while it takes more. While this node copies tables from
+/// Never returns. The cache grows only while the process takes less than `resident_limit`, and shrinks while it takes well more. While this node copies tables from
 /// the source, only what the stream needs is read.
 pub async fn keep_filled(index: &Arc<RowIndex>, resident_limit: usize, is_copying: impl Fn() -> bool) {
+    // New streams are refused at the limit. So with a margin, they cannot push the cache out bit by bit.
+    let margin = resident_limit / 16;
     loop {
         let (index, is_copying) = (index.clone(), is_copying());
         let step = move || {
             let resident = bucketsync_server::resident_bytes().unwrap_or(0);
             index.set_spare_memory(resident_limit.saturating_sub(resident));
             // The allocator takes seconds to give pages back, so each step frees only a part.
-            index.shed_memory(resident.saturating_sub(resident_limit) / SHED_STEPS);
+            index.shed_memory(resident.saturating_sub(resident_limit + margin) / SHED_STEPS);
             // A read that fails is left for a lookup or a scrub to report.
             index.fill_cache(is_copying).unwrap_or(false)
         };

@@ -1,0 +1,11 @@
+# A first copy outgrew a small budget
+
+**Seen.** With a budget of 256 MB that a cgroup enforced, the kernel killed the node in the first copy of 8 or 10 million rows, in six runs of six. The cause is in no release.
+
+**Cause.** The [cache of busy records](always-caching-busy-records.md) took in all that the log wrote. A first copy filled its 64 MB within seconds, while the process still had room. Filters, fences and a merge's buffers grew later, and the cache never shrank.
+
+**Wrong guess.** That the larger keys of [key order](the-row-index-in-key-order.md) were to blame. The build before them grew alike, side by side.
+
+**Fix.** A buffer whose keys are mostly new adds nothing to the cache. And the cache gives memory back above 93% of the budget. That is above the limit at which streams are refused, or a wave would push the whole cache out.
+
+**Tests.** `an_import_is_not_cached_and_still_replaces_what_is` and `it_gives_memory_back`.
