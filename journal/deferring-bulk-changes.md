@@ -50,6 +50,9 @@ The huge commit's deletes are always stored, so a table that is emptied and fill
 A stock client has one `last_op_id`, so a reader of the table needs a checkpoint at which every table is at one commit. If the job outruns the disk, a pass always ends with another pass's worth waiting. Only stopping the stream gives such a checkpoint,
 and the stop takes a whole pass. We stop it whenever the work should take under 1 s or a thirtieth of the readers' wait. So others wait under 2 s for the first minute of any hold, and for a thirtieth of the time after that.
 
+**A wrong guess.** That rule first covered huge commits too. A tester sent 130,000 rows to each of two tables every 3 s, and their readers waited 100 s, where in order they waited under 10. The work is then CPU, which no sorting saves, and the queue only grows.
+So from a table's third such commit in one hold, and while more keep coming, a stop may last as long as the readers have waited.
+
 A session aims only at the newest checkpoint. So a table is not held again for 300 ms, or its readers would sleep through their chance.
 
 ## Joins
@@ -60,7 +63,33 @@ Parents, shares and groups decide other rows' buckets, and are not deferred.
 
 ## Figures
 
-FIGURES
+The longest wait of a tablet that does not read the table. The cold table has 6 million rows with random UUIDs, in 256 MB of memory on 3,000 IOPS and 125 MiB/s. Each figure is one run, before the row index was in key order,
+on 32 cores with a load of 65 to 135. The earlier ones are from other runs. All need repeating on a quiet machine.
+
+| Job | 0.4.1, s | First attempt, s | Now, s |
+| --- | --- | --- | --- |
+| A cold backfill of 200,000 rows in batches; a purge | 23 | 0.3 and 0.8; 0.3 | 0.3; 0.8 |
+| One cold commit of 25,000 | 6.4 for 20,000 | 0.3 and 0.7 | 0.5 |
+| A million cold rows inserted; updated; deleted | 16; 24; 40 | 5.6 for the update | 1.0; 0.9; 1.7 |
+| A million inserted; updated, in memory | 2.1; 2.8 | | 0.4; 0.5 |
+| Filling an unread column in 5 million rows | 26 | | 1.2 |
+| An import of 10 million narrow rows | 36 | | **10.4** |
+| The leader dies in an update; an import of 2 million, with no cap | | | **3.1; 5.8** |
+
+So storing changes gives the gain for batches, and overtaking that for large commits.
+
+| A steady cold job, rows/s | For, s | The reader's longest wait, s | Another tablet's, s |
+| --- | --- | --- | --- |
+| 1,200 | 20 | 0.7 | 0.3 |
+| 2,400 | 20 | 1.0 | 0.4 |
+| 6,000 | 40 | 44 | 0.4 |
+| 6,000, with the cap lifted but the same modelled disk | 15 | 11 | 0.6 |
+| 20,000 | 40; 75 | 49; not measured | **7.5**; 0.3 |
+
+We did not find the cause of the 7.5 s. The limit of a stop was 0.5 s in these runs, and was raised for the 11 s.
+
+**What stands in the way of the import** is probably Postgres's one sender. With no bucketsync, `pg_recvlogical` was 15 s behind at the commit of 4 million such rows, which had taken 6 s to insert. The sender used 3.4 µs of CPU a row.
+Every later commit is behind those rows in the WAL. A new sender must read them again too, which is the likely cause of the waits after a failover.
 
 ## Traps
 
@@ -74,7 +103,8 @@ FIGURES
 The table's readers get no checkpoint while the hold lasts, even if they are new, where before they had late ones. So only transactions of 100 rows count as a job: a cold start or a burst of ordinary writes holds nobody.
 If every definition reads the table, nothing is deferred. But ingest cannot know whether every *tablet* does.
 
-With no job, a change costs two more tests of a flag.
+With no job, a change costs a few more tests of a flag. Over a backlog of 400,000 changes, in five alternating runs, the ordered stage took 0.70 to 0.82 as much CPU as the log's thread before, and 0.72 to 0.79 after.
+The whole node took 7.3 to 9.5 µs a change before and 8.1 to 10.6 after, so that machine could not have shown a cost of a tenth.
 
 ## Tests
 

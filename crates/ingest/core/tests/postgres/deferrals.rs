@@ -196,6 +196,18 @@ async fn a_row_whose_change_is_waiting_does_not_follow_its_parent_to_where_it_ne
 }
 
 #[tokio::test]
+async fn what_a_huge_commit_has_rolled_back_is_neither_applied_nor_copied() {
+    let rig = start(1000).await;
+    rig.at_every_checkpoint_held_or_not(|it| assert_eq!(it.served("notes").count(), 1));
+    rig.catch_up().await;
+    let copied = rig.handle().status().counters.rows_copied;
+    let undone = format!("INSERT INTO notes VALUES (2, 0, 0); {}", insert_items(ROWS + 1, 2 * ROWS));
+    rig.sql(&stamped(&format!("UPDATE items SET n = 1; SAVEPOINT undone; {undone} ROLLBACK TO undone")));
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+    assert_eq!(rig.handle().status().counters.rows_copied, copied);
+}
+
+#[tokio::test]
 async fn a_huge_reload_sends_only_the_rows_that_differ() {
     let rig = start(1000).await;
     let before = rig.ops();

@@ -37,9 +37,10 @@ impl CatchUp {
             || matches!(self.stop, Some(Stop::Limited { until, .. }) if now < until)
     }
 
-    /// Stops the stream if the work that is left, which should take `needed`, fits the limit.
-    pub fn consider(&mut self, now: Instant, held_since: Instant, needed: Duration) {
-        let limit = LEAST_LIMIT.max((now - held_since) / WAIT_DIVISOR);
+    /// Stops the stream if the work that is left, which should take `needed`, fits the limit. While ingest `is_outrun` by huge commits,
+    /// the limit is all of the readers' wait. That work only piles up, and the stream would soon have to wait for it in any case.
+    pub fn consider(&mut self, now: Instant, held_since: Instant, needed: Duration, is_outrun: bool) {
+        let limit = LEAST_LIMIT.max((now - held_since) / if is_outrun { 1 } else { WAIT_DIVISOR });
         let is_due = self.not_before.is_none_or(|it| it <= now) && held_since + LEAST_RUN <= now;
         if self.stop.is_none() && is_due && needed <= limit {
             self.stop = Some(Stop::Limited { since: now, until: now + limit });
@@ -88,9 +89,19 @@ mod tests {
         let at = |second| start + Duration::from_secs(second);
         let mut stops_at = |second| {
             catch_up.note_time(at(second));
-            catch_up.consider(at(second), start, Duration::from_secs(2));
+            catch_up.consider(at(second), start, Duration::from_secs(2), false);
             catch_up.is_under_way(at(second))
         };
         assert_eq!([59, 60, 61, 62, 67, 68].map(&mut stops_at), [false, true, true, false, false, true]);
+    }
+
+    #[test]
+    fn under_a_run_of_huge_commits_a_stop_may_be_as_long_as_the_readers_wait() {
+        let (start, mut catch_up) = (Instant::now(), CatchUp::default());
+        let stops = [5, 6].map(|second| start + Duration::from_secs(second)).map(|now| {
+            catch_up.consider(now, start, Duration::from_secs(6), true);
+            catch_up.is_under_way(now + Duration::from_secs(5))
+        });
+        assert_eq!(stops, [false, true]);
     }
 }

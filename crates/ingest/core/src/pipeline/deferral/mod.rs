@@ -61,6 +61,8 @@ struct Lag {
     /// How many changes have been deferred, and how many of them have since been applied or replaced, roughly.
     deferred: u64,
     done: u64,
+    /// How many commits of it have been set aside.
+    commits: u32,
 }
 
 /// One stretch of background work. The stream has its turn after a few rows that may each have waited for the disk.
@@ -104,7 +106,7 @@ impl Deferrals {
         let left = writer.source().tables.deferred().filter(|id| !self.tables.contains_key(id));
         for id in Vec::from_iter(left) {
             let (since, unread) = (writer.now.instant, Some(writer.seal()));
-            self.tables.insert(id, Lag { since, has_stored: true, unread, deferred: 0, done: 0 });
+            self.tables.insert(id, Lag { since, has_stored: true, unread, deferred: 0, done: 0, commits: 0 });
             if writer.source().tables.get(&id).and_then(|it| it.deferral).is_some_and(|it| it.is_spooled) {
                 writer
                     .void_deferral(id, "the connection to the source ended while a huge commit was applied");
@@ -220,7 +222,14 @@ impl Deferrals {
     fn begin(&mut self, writer: &mut SourceWriter, id: TableId) -> &mut Lag {
         self.tables.entry(id).or_insert_with(|| {
             writer.source_mut().tables.begin_deferral(id);
-            Lag { since: writer.now.instant, has_stored: false, unread: None, deferred: 0, done: 0 }
+            Lag {
+                since: writer.now.instant,
+                has_stored: false,
+                unread: None,
+                deferred: 0,
+                done: 0,
+                commits: 0,
+            }
         })
     }
 
@@ -293,10 +302,12 @@ impl Deferrals {
             }
             Some(_) if !writer.allows_deferrals() => self.catch_up.insist(),
             Some(since) if has_ended_commit || has_ended_pass => {
-                self.catch_up.consider(now, since, self.passes.time_needed() + self.set_aside.time_needed())
+                let needed = self.passes.time_needed() + self.set_aside.time_needed();
+                self.catch_up.consider(now, since, needed, self.set_aside.is_outrun)
             }
             Some(_) => {}
         }
+        self.set_aside.is_outrun &= !has_ended_commit;
         // A pass within a transaction would miss most of it, and remove the rows that it is about to insert again.
         if !writer.intake().is_within_commit() {
             let ready = self.tables.iter().filter(|(id, _)| !self.set_aside.has(**id));

@@ -27,6 +27,8 @@ use crate::writer::SourceWriter;
 
 /// The stream waits once this many are set aside.
 const MOST_COMMITS: usize = 8;
+/// This many in one hold of a table show that they come faster than they are applied.
+const OUTRUN_COMMITS: u32 = 3;
 /// About what a change costs on four cores.
 const CHANGE_TIME: Duration = Duration::from_micros(3);
 const UNFOLLOWED: &str = "a huge commit changed it in a way that cannot be applied after later commits";
@@ -61,6 +63,8 @@ pub struct SetAside {
     /// How many of them change each table.
     tables: BTreeMap<TableId, usize>,
     changes_left: u64,
+    /// Whether, since the last one ended, another has come for a table that has not caught up after several.
+    pub is_outrun: bool,
     /// Whether the stream has waited for them.
     pub is_awaited: bool,
 }
@@ -150,7 +154,9 @@ impl Deferrals {
             writer.void_deferral(id, "it was truncated");
         }
         for (table, layout) in spooled.tables.iter().filter_map(|it| Some((it, layouts.get(&it.id)?))) {
-            self.begin(writer, layout.table).deferred += table.changes;
+            let lag = self.begin(writer, layout.table);
+            (lag.deferred, lag.commits) = (lag.deferred + table.changes, lag.commits + 1);
+            self.set_aside.is_outrun |= lag.commits >= OUTRUN_COMMITS;
             writer.source_mut().tables.edit(layout.table).deferral.get_or_insert_default().is_spooled = true;
             *self.set_aside.tables.entry(layout.table).or_default() += 1;
             self.set_aside.changes_left += table.changes;
