@@ -456,7 +456,9 @@ async fn an_open_transaction_keeps_no_file_and_still_commits_whole() {
     let postgres = postgres();
     // Before Postgres 17, the server's own setting decides when an open transaction is sent.
     postgres.sql("ALTER ROLE ALL SET logical_decoding_work_mem = '8MB'").unwrap();
-    let cluster = builder(&postgres, 1).start().await.unwrap();
+    // A table that every definition reads is not deferred, and so is read ahead.
+    let rules = "bucket_definitions:\n  north:\n    data: [SELECT * FROM jobs WHERE crew = 'north']\n";
+    let cluster = Cluster::builder(BINARY, &postgres, rules).voters(1).start().await.unwrap();
     let (node, session) = (cluster.node(0), postgres.client().await.unwrap());
     let nameless_files = || {
         let open = fs::read_dir(format!("/proc/{}/fd", node.process_id().unwrap())).unwrap().flatten();
