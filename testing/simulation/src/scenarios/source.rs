@@ -66,6 +66,19 @@ fn every_kind_of_loss_in_the_source_waits_for_adopt() {
 }
 
 #[test]
+fn an_adopt_that_is_repeated_does_not_cover_the_next_restore() {
+    let mut world = clusters(1, 0).next().unwrap();
+    for restores in 1..=2 {
+        let image = back_up_source(&mut world);
+        restore_source(&mut world, image, Recovery::Crash);
+        world.await_recovery();
+        assert_eq!((world.counted(ADOPTIONS), world.counted(TAKEN_BACK)), (restores, restores));
+        let leader = world.nodes[0].process.as_ref().unwrap();
+        leader.spawn(|it| async move { it.request(bucketsync_ingest::Request::Adopt).await });
+    }
+}
+
+#[test]
 fn a_restore_of_both_sides_that_shows_undoes_no_deploy() {
     for (nth, mut world) in clusters(3, 0).take(4).enumerate() {
         let image = world.around.sources[FIRST].lock().image();

@@ -44,7 +44,7 @@ pub struct Vetting {
     address: String,
     /// Whether the last two connections were to different databases, and both were refused.
     has_rival_refusals: bool,
-    /// The database that was last refused, and the one that an operator has since adopted.
+    /// The database that was last refused, until one is taken up, and the one that an operator has since adopted.
     refused: Option<Database>,
     adopted: Option<Database>,
     /// This node's, once it has connected, and whether most voters have the same.
@@ -159,6 +159,7 @@ impl Vetting {
         }
         let is_upgraded =
             writer.source().slot.is_some_and(|it| it.timeline.system_id != origin.database.id().0);
+        self.refused = None;
         match self.adopted.take() == Some(origin.database) {
             true => Some("an operator adopted another database"),
             false if has_new_prefix => Some("the slot prefix was changed"),
