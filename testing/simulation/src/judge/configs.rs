@@ -52,7 +52,7 @@ const TENANT_DEFINITIONS: [(&str, usize, &str); 2] = [
     (
         HOME,
         HOMES,
-        "{parameters: SELECT request.user_id() AS id, data: ['SELECT id, list FROM @notes WHERE id = bucket.id']}",
+        "{parameters: SELECT request.user_id() AS id, data: ['SELECT id, list FROM @notes WHERE id = bucket.id AND length(list) > 0']}",
     ),
     ("lists", ITEMS, "{data: [\"SELECT id, list FROM items\"]}"),
 ];

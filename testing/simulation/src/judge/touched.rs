@@ -32,8 +32,14 @@ impl Touched {
     pub fn note(&mut self, sources: &[OpenSource], buckets: &[&str]) {
         let earlier = std::mem::take(&mut self.open);
         for OpenSource { source, continues, touches_all, ops, names: further, inherits } in sources {
-            let heritage = if *continues { Some(*source) } else { *inherits };
-            let names = heritage.map_or(Some(BTreeSet::new()), |from| earlier.get(&from).cloned().flatten());
+            let heritage = continues
+                .then_some(source)
+                .into_iter()
+                .chain(inherits)
+                .map(|from| earlier.get(from)?.clone());
+            let names = heritage
+                .collect::<Option<Vec<_>>>()
+                .map(|sets| BTreeSet::from_iter(sets.into_iter().flatten()));
             let mut names = names.filter(|_| !touches_all);
             let written = ops.iter().flat_map(|&(from, to)| &buckets[from as usize..to as usize]);
             names.iter_mut().for_each(|names| {
