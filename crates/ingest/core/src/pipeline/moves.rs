@@ -30,7 +30,8 @@ impl Pipeline {
     /// Returns whether it has looked at them.
     pub(super) fn tend_moves(&mut self) -> Result<bool> {
         let (tenants, now) = (self.writer.tenants().cloned(), self.writer.now.instant);
-        if self.writer.state().homes != tenants.as_ref().map(|it| it.homes) {
+        let has_stale_moves = tenants.is_none() && !self.writer.moves.all.is_empty();
+        if has_stale_moves || self.writer.state().homes != tenants.as_ref().map(|it| it.homes) {
             self.follow_homes(tenants.as_deref());
         }
         let Some(tenants) = tenants.filter(|_| !self.writer.moves.all.is_empty()) else {
@@ -42,6 +43,9 @@ impl Pipeline {
             return Ok(false);
         }
         self.next_look_at_moves = now + PAUSE + PAUSE_PER_MOVE * self.writer.moves.all.len() as u32;
+        if !self.writer.knows_homes() {
+            return Ok(false);
+        }
         for &id in &tenants.shards {
             for (tenant, (_, round)) in std::mem::take(&mut self.sources[id].copies.tenants.copied) {
                 if let Some(copied) = self.writer.moves.all.get_mut(&tenant).filter(|it| it.round == round) {
@@ -67,7 +71,7 @@ impl Pipeline {
         if let Some(tenants) = tenants.filter(|it| it.are_served && writer.state().homes.is_some()) {
             return writer.set_homes(Some(tenants.homes));
         }
-        if writer.state().homes.is_some() {
+        if writer.state().homes.is_some() || tenants.is_none() {
             writer.moves.all.keys().copied().collect_vec().into_iter().for_each(|it| writer.end_move(it));
             writer.set_homes(None);
         }

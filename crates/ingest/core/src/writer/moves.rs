@@ -161,7 +161,7 @@ impl Writer {
         self.tenants.as_ref()
     }
 
-    /// Whether the row index has all of `homes`. Until then no tenant has a home, and none moves.
+    /// Whether the row index has all of `homes`. Until then no tenant has a home, and no move advances.
     pub fn knows_homes(&self) -> bool {
         self.tenants.as_ref().is_some_and(|it| self.state.homes == Some(it.homes))
     }
@@ -185,6 +185,12 @@ impl Writer {
         Ok(Link::decode(&self.get(Key::link(self.state.link_seed(source), definition, key))?)?)
     }
 
+    fn shard_named(&self, name: &str) -> Option<SourceId> {
+        let is_named =
+            |id: &SourceId| self.state.sources[*id].name == name && !self.state.sources[*id].is_leaving;
+        self.tenants.as_ref()?.shards.iter().copied().find(is_named)
+    }
+
     /// What `homes` says now.
     pub fn find_home(&self, name: &str) -> Result<Home> {
         let Some(tenants) = self.tenants.as_ref().filter(|_| self.knows_homes()) else {
@@ -192,12 +198,8 @@ impl Writer {
         };
         let link = self.link(tenants.directory, tenants.homes, &home_key(name))?;
         let homes = link.results.iter().filter_map(|(result, _)| read_home(result)?.1).collect_vec();
-        let is_named = |id: &&SourceId| {
-            let source = &self.state.sources[**id];
-            homes == [&*source.name] && !source.is_leaving
-        };
-        Ok(match tenants.shards.iter().find(is_named) {
-            Some(&id) => Home::At(id),
+        Ok(match homes.iter().exactly_one().ok().and_then(|home| self.shard_named(home)) {
+            Some(id) => Home::At(id),
             None if homes.is_empty() => Home::Nowhere,
             None => Home::Unclear(homes.iter().take(3).map(|it| format!("`{it:.64}`")).join(" and ")),
         })
@@ -235,10 +237,13 @@ impl Writer {
 impl SourceWriter<'_> {
     /// Call it when a link of this definition has gained or lost this result.
     pub(super) fn note_link_result(&mut self, definition: DefinitionId, result: &str) {
-        let Some((name, _)) = (self.state.homes == Some(definition)).then(|| read_home(result)).flatten()
-        else {
+        let is_known = self.state.homes == Some(definition);
+        let is_of_homes = is_known || self.tenants.as_ref().is_some_and(|it| it.homes == definition);
+        let Some((name, home)) = is_of_homes.then(|| read_home(result)).flatten() else { return };
+        // The shards' first copies bring each tenant that has a home among them. Any other would seem to have no rows.
+        if !is_known && home.is_none_or(|home| self.shard_named(&home).is_some()) {
             return;
-        };
+        }
         // The shards have been heard by homes that were wrong, so any of their buckets may be.
         let is_repair =
             self.tables_as_urgent_as(CopyReason::Check).any(|(_, it)| it.readers.contains(definition));
