@@ -1,17 +1,15 @@
 //! What it takes to implement [`Source`] directly, for a source whose stream does not say where its DDL is. Any other needs
 //! only a [`Connector`](bucketsync_source_api::Connector).
 
-pub use crate::driver::{Driver, Following, Monitor, Session, Source, record};
-pub use crate::identity::{
-    ABANDONED, Database, Evidence, LastChange, Origin, Reservations, Settings, SlotOrigin, SourcePoint,
-    Timeline,
-};
+pub use crate::driver::record::{has_moved_to, is_given_up};
+pub use crate::driver::{Approach, Following, Monitor, Resumed, Resumption, Session, Source, Start};
+pub use crate::identity::{Database, LastChange, Settings, SlotOrigin, SourceFacts, SourcePoint, Timeline};
 pub use crate::index::record::{DefinitionId, RowRecord};
 pub use crate::pipeline::{
     Declared, Known, Probe, Reading, SchemaTracker, review, stored_table, track_vanished,
 };
 pub use crate::reconcile::{Copies, watch_transient_objects};
-pub use crate::recorder::{SourceFacts, assume_loss};
+pub use crate::recorder::assume_loss;
 pub use crate::rows::layout::Layout;
 pub use crate::rows::outputs::Target;
 pub use crate::rows::prepare::RowMessage;

@@ -4,11 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use bucketsync_ingest::extension::is_given_up;
 use bucketsync_postgres_api::{Claim, Confirmation, Connection, MARKER_PREFIX, Record, Result};
 use bucketsync_source_api::ControlStore;
 use serde_json::Value;
-
-use crate::identity;
 
 #[derive(Clone)]
 pub struct Control(pub Arc<dyn Connection>);
@@ -40,7 +39,7 @@ impl ControlStore for Control {
     }
 
     async fn confirm_primary(&self) -> Result<Confirmation> {
-        self.0.confirm_primary(identity::is_given_up).await
+        self.0.confirm_primary(is_given_up).await
     }
 
     async fn clock(&self) -> Result<Duration> {

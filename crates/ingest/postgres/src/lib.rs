@@ -1,5 +1,5 @@
 //! Postgres as a source of ingest. Its DDL is not in its stream, and it keeps its changes in a slot, so it has a schema
-//! `tracker` and a way to `connect` of its own, where a connector has ingest's.
+//! `tracker` of its own, where a connector has ingest's. Ingest decides whether a server may be read, by what `connect` reports.
 //!
 //! It reaches the server only through the traits of `bucketsync-postgres-api`, so all of it runs in the simulation.
 
@@ -9,7 +9,6 @@ mod connect;
 mod control;
 mod drift;
 mod evolution;
-mod identity;
 mod partition_names;
 mod presence;
 mod probes;
@@ -27,8 +26,8 @@ mod unseen_names;
 mod values;
 
 use bucketsync_ingest::extension::{
-    Driver, Following, OwnForm, SilentHosts, Source, SourceClient, SourceConnection, SourceSchema, Stop,
-    record,
+    Approach, Known, OwnForm, SharedStatus, SilentHosts, Source, SourceClient, SourceConnection, SourceFacts,
+    SourceSchema, Stop, has_moved_to,
 };
 use std::sync::Arc;
 
@@ -36,12 +35,9 @@ use async_trait::async_trait;
 use bucketsync_postgres_api::{self as postgres, OtherHost, Snapshots};
 use bucketsync_rules::Plan;
 use bucketsync_source_api::{ControlStore, Finding, Result, Snapshotter, Wanted};
-use tokio::time::Instant;
 
 use self::control::Control;
 use self::schema::{WholeTable, described, description, schema_of};
-use self::session::SlotSession;
-use self::tracker::CatalogTracker;
 
 pub fn postgres(source: impl postgres::Source) -> Arc<dyn Source> {
     Arc::new(Postgres(Arc::new(source)))
@@ -79,15 +75,15 @@ impl Source for Postgres {
         self.0.prepare();
     }
 
-    async fn follow(&self, driver: &mut Driver) -> Result<Following, Stop> {
-        let (connection, stream) = connect::connect(&*self.0, driver).await?;
-        let (control, history) = (Control(connection.clone()), driver.known().history);
-        Ok(Following {
-            connection: Arc::new(Connection { source: self.0.clone(), control, history }),
-            session: Arc::new(SlotSession { connection, rank: driver.connection_rank() }),
-            stream: Box::new(stream),
-            tracker: Box::new(CatalogTracker::new(driver.catalog_interval, Instant::now())),
-        })
+    async fn approach(
+        &self,
+        known: &Known,
+        rank: u64,
+        status: &SharedStatus,
+    ) -> Result<(Box<dyn Approach>, SourceFacts), Stop> {
+        let slot = self.0.slot_name(known.history)?;
+        status.update(|status| status.slot = Some(slot));
+        Ok(connect::approach(self.0.clone(), known, rank).await?)
     }
 }
 
@@ -117,13 +113,10 @@ impl SourceConnection for Connection {
         if others.is_empty() {
             return Ok(());
         }
-        let reservations = |it: &_| record::reservations(it).ok().flatten();
-        let ours = reservations(&connection.record().await?);
-        let is_later = |other: &_| ours.as_ref().is_none_or(|ours| identity::is_later(other, ours));
-        let mut doubt = None;
+        let (ours, mut doubt) = (connection.record().await?, None);
         for other in others {
             match other {
-                OtherHost::Primary(it) if reservations(&it).is_some_and(|it| is_later(&it)) => {
+                OtherHost::Primary(it) if has_moved_to(&it, &ours) => {
                     connection.pass_over();
                     let why = format!("{address} is an old primary: another host has taken over");
                     return Err(postgres::Error::Lasting(why));

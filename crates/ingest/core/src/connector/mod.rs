@@ -17,11 +17,11 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use self::names::DefaultSchema;
 use self::tracker::StreamTracker;
-use crate::driver::{Driver, Following, Session, Source, record};
-use crate::identity::{ABANDONED, Database, Evidence};
+use crate::driver::{self, Approach, Following, Resumption, Session, Source, Start, record};
+use crate::identity::{Database, SourceFacts};
 use crate::pipeline::{Known, Probe};
-use crate::recorder::SourceFacts;
 use crate::schema::SourceSchema;
+use crate::shared_status::SharedStatus;
 use crate::source::{SourceClient, SourceConnection};
 use crate::stop::{self, Stop};
 
@@ -78,114 +78,96 @@ impl SourceClient for AnySource {
 
 #[async_trait]
 impl Source for AnySource {
-    async fn follow(&self, driver: &mut Driver) -> stop::Result<Following> {
-        let connected = Arc::new(driver.serve_during(self.open()).await?);
-        let connection = &*connected.connection;
-        take_up(driver, &connected).await?;
-        if driver.known().cursor.is_none() {
-            let (position, cursor) = driver.serve_during(connection.start()).await?;
-            driver.decide(|it| it.note_start(position, None, Some(cursor)));
-        }
-        let tables = driver.decide(|it| {
-            connected.want(it.rules().wanted());
-            let tables = it.tables().with_parked().flat_map(|(_, it)| &it.description);
-            tables.map(|it| Table { aliases: Vec::new(), decoder: None, ..it.0.clone() }).collect()
-        });
-        let Known { progress, cursor, .. } = driver.known();
-        let from = Resume {
-            position: progress.position,
-            cursor: cursor.expect("the stream has been started").to_string(),
-            unfinished: progress.transaction.and(progress.last_commit),
-            tables,
-            wanted: connected.wanted.subscribe(),
-            scratch: driver.index.directory().into(),
+    async fn approach(
+        &self,
+        known: &Known,
+        _: u64,
+        _: &SharedStatus,
+    ) -> stop::Result<(Box<dyn Approach>, SourceFacts)> {
+        let connected = self.open().await?;
+        let (connection, cursor) = (&*connected.connection, known.cursor.as_ref().map(ToString::to_string));
+        let standing = connection.standing(cursor.as_deref(), &known.servers).await?;
+        let (Identity { database: name, run }, instance, record) = tokio::try_join!(
+            connection.identify(known.recorded.database_name.as_deref()),
+            connection.instance(),
+            record::read(connection)
+        )?;
+        let (database, keeps_record) =
+            (Database::Named { name_hash: xxh3_64(name.as_bytes()) }, connection.keeps_record());
+        let facts = SourceFacts {
+            name: Some(name.clone()),
+            run: run.filter(|_| keeps_record),
+            keeps_record,
+            seems_restored: standing.as_ref().is_some_and(|it| it.seems_restored),
+            objection: standing.as_ref().and_then(|it| it.objection.clone()),
+            server: standing.map(|it| it.server),
+            restart: cursor.and_then(|it| connection.restart_since(&it)),
+            ..SourceFacts::new(database, instance, connection.address(), record)
         };
-        match driver.serve_during(connection.resume(from)).await? {
+        Ok((Box::new(ByCursor { connected: connected.into(), name }), facts))
+    }
+}
+
+struct ByCursor {
+    connected: Arc<Connected>,
+    /// Of the database.
+    name: String,
+}
+
+#[async_trait]
+impl Approach for ByCursor {
+    fn control(&self) -> &dyn ControlStore {
+        self.connected.control()
+    }
+
+    async fn find(&mut self, known: &Known, _: bool) -> Result<Presence> {
+        let published = known.last_change.published.as_ref().and_then(|it| it.cursor.as_ref());
+        match published.filter(|_| known.recorded.database_name.as_ref() == Some(&self.name)) {
+            Some(cursor) => self.connected.connection.find(&cursor.to_string()).await,
+            None => Ok(Presence::Present),
+        }
+    }
+
+    async fn start(&mut self, _: &SharedStatus) -> Result<Start> {
+        self.connected.connection.start().await.map(|(position, cursor)| Start::Cursor(position, cursor))
+    }
+
+    async fn resume(&mut self, from: Resumption<'_>) -> stop::Result<driver::Resumed> {
+        let (connected, Known { progress, cursor, .. }) = (self.connected.clone(), from.known);
+        // The log has a slot of another kind of source.
+        let cursor =
+            cursor.as_ref().ok_or_else(|| Stop::Gap("another kind of database is being read".into()))?;
+        connected.want(&from.wanted);
+        let resume = Resume {
+            position: progress.position,
+            cursor: cursor.to_string(),
+            unfinished: progress.transaction.and(progress.last_commit),
+            tables: from
+                .tables
+                .into_iter()
+                .map(|it| Table { aliases: Vec::new(), decoder: None, ..it.0 })
+                .collect(),
+            wanted: connected.wanted.subscribe(),
+            scratch: from.scratch.into(),
+        };
+        match connected.connection.resume(resume).await? {
             Resumed::Stream(stream) => {
-                let tracker =
-                    StreamTracker::new(self.default_schema.clone(), driver.catalog_interval, Instant::now());
-                Ok(Following {
+                let tracker = StreamTracker::new(
+                    connected.default_schema.clone(),
+                    from.catalog_interval,
+                    Instant::now(),
+                );
+                let following = Following {
                     connection: connected.clone(),
                     session: connected,
                     stream,
                     tracker: Box::new(tracker),
-                })
+                };
+                Ok(driver::Resumed::Stream(following, None))
             }
             Resumed::Gap(why) => Err(Stop::Gap(why)),
-            Resumed::RolledBack(why) => Err(driver.note_rollback(connection, &why).await?),
+            Resumed::RolledBack(why) => Ok(driver::Resumed::RolledBack(why)),
         }
-    }
-}
-
-/// Checks that this is our source, and takes it up.
-async fn take_up(driver: &Driver, connected: &Connected) -> stop::Result {
-    let (connection, Known { recorded, cursor, servers, last_change, .. }) =
-        (&*connected.connection, driver.known());
-    let (known, cursor) = (recorded.database_name, cursor.as_ref().map(ToString::to_string));
-    let standing = driver.serve_during(connection.standing(cursor.as_deref(), &servers)).await?;
-    let seems_restored = standing.as_ref().is_some_and(|it| it.seems_restored);
-    let (server, objection) = standing.map(|it| (it.server, it.objection)).unzip();
-    let read = async {
-        tokio::try_join!(
-            connection.identify(known.as_deref()),
-            connected.instance(),
-            record::read(connection)
-        )
-    };
-    let (Identity { database: name, run }, instance, record) = driver.serve_during(read).await?;
-    let published = last_change.published.and_then(|it| it.cursor);
-    let presence = match published.filter(|_| known.as_ref() == Some(&name)) {
-        Some(cursor) => driver.serve_during(connection.find(&cursor.to_string())).await?,
-        None => Presence::Present,
-    };
-    let keeps_record = connection.keeps_record();
-    let facts = SourceFacts {
-        database: Database::Named { name_hash: xxh3_64(name.as_bytes()) },
-        name: Some(name),
-        run: run.filter(|_| keeps_record),
-        instance,
-        publication: 0,
-        keeps_record,
-        address: connection.address(),
-        settings: None,
-        seems_restored,
-        has_our_slot: true,
-        acknowledged: None,
-        reservations: match keeps_record {
-            true => record::reservations(&record)?,
-            false => recorded.promised,
-        },
-        era_mark: None,
-    };
-    let origin = driver.decide(|it| {
-        it.judge_source(&facts, &presence, |evidence| {
-            let epoch = judge(facts.database, evidence)?;
-            objection.flatten().map_or(Ok(epoch), Err)
-        })
-    })?;
-    driver.take_up(connection, &record, &facts, origin).await?;
-    if !driver.known().recorded.lost_stretches.is_empty()
-        && let Some(content) = connection.kept_marker().await?
-    {
-        driver.decide(|it| it.note_kept_marker(&content));
-    }
-    if let Some(server) = server {
-        driver.decide(|it| it.note_server(server));
-    }
-    if let Some(restart) = cursor.and_then(|it| connection.restart_since(&it)) {
-        driver.decide(|it| it.note_restart(restart));
-    }
-    driver.decide(|it| it.ensure_config_is_current())
-}
-
-/// Returns the epoch in which to read a database, or why it needs an operator's word.
-fn judge(database: Database, &Evidence { known, recorded, .. }: &Evidence) -> Result<u64, String> {
-    match recorded {
-        // We moved here, and the log has lost that.
-        Some(origin) if origin.epoch > known.epoch && origin.database == database => Ok(origin.epoch),
-        _ if database != known.database => Err("it is another database".into()),
-        Some(origin) if origin.epoch < known.epoch => Err(ABANDONED.into()),
-        _ => Ok(known.epoch),
     }
 }
 

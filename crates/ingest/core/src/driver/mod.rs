@@ -3,7 +3,7 @@
 //! | File | Job |
 //! | --- | --- |
 //! | `term` | The loop that takes every event, from any source |
-//! | `connect` | The steps of connecting that every source takes |
+//! | `connect`, `approach` | The steps of connecting, and what each asks of the source |
 //! | `session` | What a source hands over once it has a stream |
 //! | `link` | The tasks of one session, and the actions that they carry out |
 //! | `feed`, `reconciliation` | The stream and copies, through the workers |
@@ -17,6 +17,7 @@
 
 mod acknowledgement;
 mod appender;
+mod approach;
 mod arrivals;
 mod by_key;
 mod connect;
@@ -45,6 +46,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
 
+pub use self::approach::{Approach, Resumed, Resumption, Start};
 pub use self::host::{Host, System};
 pub use self::monitor::Monitor;
 pub use self::session::{Following, Session};
@@ -52,6 +54,7 @@ pub use self::teardown::{leave_source, release_record};
 pub use self::term::run_term;
 use crate::api::sources::SourceId;
 use crate::clock::Now;
+use crate::identity::SourceFacts;
 use crate::index::overlay::EntryNumber;
 use crate::pipeline::{Connecting, Known, Pipeline};
 use crate::shared_status::SharedStatus;
@@ -65,11 +68,16 @@ const FIRST_RETRY: Duration = Duration::from_millis(20);
 /// [`connector`](crate::connector). A source whose DDL is not in its stream implements this itself.
 #[async_trait]
 pub trait Source: SourceClient {
-    /// This node may be about to lead. It may begin to log in, and must let go if [`Self::follow`] does not come soon.
+    /// This node may be about to lead. It may begin to log in, and must let go if [`Self::approach`] does not come soon.
     fn prepare(&self) {}
 
-    /// Gets from the log's position to a stream that is proven to continue it, by way of [`Driver::take_up`].
-    async fn follow(&self, driver: &mut Driver) -> Result<Following>;
+    /// Connects, and reports what it finds. `rank` is as for [`ControlStore::lock`](bucketsync_source_api::ControlStore::lock).
+    async fn approach(
+        &self,
+        known: &Known,
+        rank: u64,
+        status: &SharedStatus,
+    ) -> Result<(Box<dyn Approach>, SourceFacts)>;
 }
 
 pub type NamedSource = Named<dyn Source>;
@@ -111,13 +119,13 @@ impl Shared {
 }
 
 /// One attempt to connect to one source. The other sources go on meanwhile.
-pub struct Driver {
-    pub catalog_interval: Duration,
-    pub index: Arc<RowIndex>,
+struct Driver {
+    catalog_interval: Duration,
+    index: Arc<RowIndex>,
     /// This source's part of it.
-    pub status: Arc<SharedStatus>,
+    status: Arc<SharedStatus>,
     /// Where the source's slot has been found, or made.
-    pub acknowledged: Option<Position>,
+    acknowledged: Option<Position>,
     id: SourceId,
     claim: Arc<record::Claim>,
     shared: Arc<Shared>,
@@ -125,7 +133,7 @@ pub struct Driver {
 
 impl Driver {
     /// Lends the pipeline for one decision.
-    pub fn decide<T>(&self, decide: impl FnOnce(&mut Connecting) -> T) -> T {
+    fn decide<T>(&self, decide: impl FnOnce(&mut Connecting) -> T) -> T {
         self.decide_for(self.id, decide)
     }
 
@@ -135,12 +143,12 @@ impl Driver {
         decide(&mut pipeline.connecting(id))
     }
 
-    pub fn known(&self) -> Known {
+    fn known(&self) -> Known {
         self.decide(|it| it.known())
     }
 
     /// Awaits a future, and meanwhile has requests taken.
-    pub async fn serve_during<T>(&self, future: impl Future<Output = T>) -> T {
+    async fn serve_during<T>(&self, future: impl Future<Output = T>) -> T {
         self.take_requests(true);
         self.shared.wake.notify_one();
         let output = future.await;
@@ -171,7 +179,7 @@ impl Driver {
         while !self.decide(|it| it.is_ready())? {
             self.serve_during(sleep(FIRST_RETRY)).await;
         }
-        let following = source.follow(&mut self).await?;
+        let following = self.connect(&*source).await?;
         self.decide(|it| it.note_continuity());
         Ok((self, following))
     }

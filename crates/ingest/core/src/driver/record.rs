@@ -9,7 +9,7 @@ use bucketsync_model::Revocations;
 use bucketsync_source_api::{ControlRecord, ControlStore, Error};
 use serde::{Deserialize, Serialize};
 
-use crate::identity::Reservations;
+use crate::identity::{LastSlot, Reservations};
 use crate::recorder::{OWNER_FIELD, SchemaRecord};
 use crate::schema::masks::MaskedColumn;
 use crate::stop::{Result, Stop};
@@ -69,11 +69,20 @@ pub fn reservations(record: &ControlRecord) -> Result<Option<Reservations>> {
     Ok(record.get(RESERVATIONS_FIELD)?.map(Reservations::from_record))
 }
 
-/// What became of the last slot that was made.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum LastSlot {
-    Made { history: u64 },
-    TornDown,
+/// Whether a cluster has moved from the server that has the record `ours` to the one that has `other`.
+pub fn has_moved_to(other: &ControlRecord, ours: &ControlRecord) -> bool {
+    let [other, ours] = [other, ours].map(|it| reservations(it).ok().flatten());
+    other.is_some_and(|other| ours.is_none_or(|ours| other.succeeds(&ours)))
+}
+
+/// Whether the cluster has gone back from a promoted standby, which is on this timeline, to the server that has `ours`. Such a standby's
+/// record names its own timeline, since a leader has read it.
+pub fn is_given_up(standby: &ControlRecord, timeline: u32, ours: &ControlRecord) -> bool {
+    let [standby, ours] = [standby, ours].map(|it| reservations(it).ok().flatten());
+    standby.zip(ours).is_some_and(|(standby, ours)| {
+        standby.origin.database.timeline().is_some_and(|it| it.timeline == timeline)
+            && !standby.succeeds(&ours)
+    })
 }
 
 pub fn last_slot(record: &ControlRecord) -> Result<Option<LastSlot>> {

@@ -5,7 +5,7 @@
 //!
 //! | Question | Decided in | If in doubt |
 //! | --- | --- | --- |
-//! | Is this the database that the log came from? | `source` | Wait for an operator to adopt it |
+//! | Is this the database that the log came from? | `judgement` | Wait for an operator to adopt it |
 //! | Does it have every commit that tablets have? | `published` | The same |
 //! | Which op ids has no tablet seen? | `reservations` | Believe only tablets that have a bookmark |
 //! | Were published checkpoints lost? | `loss` | Start cut downloads that have no bookmark over |
@@ -15,6 +15,8 @@
 //! Nothing here writes to the log: the [recorder](crate::recorder) carries out what is decided. Which cluster owns the
 //! source is decided before ingest starts, in the `owner` field of the same record.
 
+mod facts;
+mod judgement;
 mod limits;
 mod loss;
 mod published;
@@ -25,12 +27,14 @@ mod source;
 use bucketsync_source_api::ObjectId;
 use serde::{Deserialize, Serialize};
 
+pub use self::facts::{LastSlot, SourceFacts, expected_slot};
+pub use self::judgement::judge;
 pub use self::limits::{SPARE_IDS, afford};
 pub use self::loss::Loss;
 pub use self::published::{LastChange, SourcePoint};
 pub use self::replay::{LostStretches, Trail, TrailMark, Waypoints};
 pub use self::reservations::{ConfigMark, RecoveryPlan, Reservations, Successor};
-pub use self::source::{ABANDONED, Database, DatabaseId, Evidence, Origin, Timeline};
+pub use self::source::{Database, DatabaseId, Evidence, Origin, Timeline};
 
 /// This module's part of the replicated state.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -88,6 +88,19 @@ impl Reservations {
         self.id_ceiling.plus(OVERRUN)
     }
 
+    /// Whether a cluster went from the server with `earlier` in its record to the one with these, and did not come back. Epochs count
+    /// within one history. Op ids go on from one to the next, and follow the clock where writes of the record were lost.
+    pub fn succeeds(&self, earlier: &Self) -> bool {
+        if self.history == earlier.history {
+            return self.origin.epoch > earlier.origin.epoch;
+        }
+        let timelines = self.origin.database.timeline().zip(earlier.origin.database.timeline());
+        self.id_ceiling > earlier.id_ceiling
+            && timelines.is_some_and(|(ours, theirs)| {
+                ours.system_id == theirs.system_id && ours.timeline > theirs.timeline
+            })
+    }
+
     fn all_doubts(&self) -> u64 {
         self.renamings + self.doubts
     }

@@ -1,7 +1,4 @@
-//! Which database the log came from.
-//!
-//! A comparison with any database would leave tablets consistent with it. But with the wrong one it would empty them, or show
-//! them another deployment's rows. So each kind of source judges whether a server may be read without an operator's word.
+//! Names the database that the log came from.
 
 use bucketsync_source_api::ObjectId;
 use serde::{Deserialize, Serialize};
@@ -53,7 +50,7 @@ pub struct Origin {
     pub epoch: u64,
 }
 
-/// What the log and the record say of a server, for its source to judge.
+/// What the log and the record say of a server, for the [judge](super::judge).
 #[derive(Clone, Copy)]
 pub struct Evidence {
     /// The log's.
@@ -69,6 +66,3 @@ pub struct Evidence {
     /// Whether that record is as new as the log's copy.
     pub is_record_current: bool,
 }
-
-/// Why a server is refused whose record has an older epoch than the log.
-pub const ABANDONED: &str = "it is a copy of the source that we have since moved away from";

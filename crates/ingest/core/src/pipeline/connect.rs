@@ -10,10 +10,10 @@ use super::source::{SourcePipeline, abandon_slot};
 use crate::ProblemKind;
 use crate::api::sources::SourceId;
 use crate::identity::{
-    Evidence, LastChange, Origin, Recorded, RecoveryPlan, Reservations, SlotOrigin, Timeline,
+    LastChange, Origin, Recorded, RecoveryPlan, Reservations, SlotOrigin, SourceFacts, Timeline, judge,
 };
 use crate::index::progress::SourceProgress;
-use crate::recorder::{SchemaRecord, SourceFacts, await_operator, ensure_config_is_current, promise};
+use crate::recorder::{SchemaRecord, await_operator, ensure_config_is_current, promise};
 use crate::rows::rules::Rules;
 use crate::schema::masks::MaskedColumn;
 use crate::schema::tables::Tables;
@@ -95,12 +95,7 @@ impl Connecting<'_> {
 
     /// Where the server stands in our history. Fails if it is not known to be our source, or lacks the
     /// [last published change](Known::last_change), of which it has shown `presence`.
-    pub fn judge_source(
-        &mut self,
-        facts: &SourceFacts,
-        presence: &Presence,
-        judge: impl FnOnce(&Evidence) -> Result<u64, String>,
-    ) -> Result<Origin> {
+    pub fn judge_source(&mut self, facts: &SourceFacts, presence: &Presence) -> Result<Origin> {
         self.ensure_is_no_twin(facts)?;
         let (Known { last_change, is_cold_start, recorded, .. }, mut is_missed) = (self.known(), false);
         let ceiling = |it: &Option<Reservations>| it.as_ref().map(|it| it.id_ceiling);
@@ -108,7 +103,7 @@ impl Connecting<'_> {
         let (writer, vetting) =
             (&mut self.pipeline.writer.of(self.id), &mut self.pipeline.sources[self.id].vetting);
         let origin = vetting.judge_source(writer, facts, |evidence| {
-            let epoch = judge(evidence)?;
+            let epoch = judge(facts, evidence)?;
             // These disks are old, and a later leader has accepted this very server. A higher epoch alone does not show that: a
             // backup from a branch that was given up can have one too. But op ids go on rising from one branch to the next.
             let is_later = |it: Origin| it.epoch > evidence.known.epoch && it.database == facts.database;

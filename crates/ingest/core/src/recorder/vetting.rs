@@ -1,40 +1,12 @@
 //! Decides at each connect whether a server is the source that the log was read from. Each source has its own [`Vetting`].
 
-use bucketsync_model::Era;
-use bucketsync_source_api::{ObjectId, Position};
-
 use crate::api::request::Responder;
-use crate::identity::{Database, Evidence, Origin, Reservations, Settings, SlotOrigin};
+use crate::identity::{Database, Evidence, Origin, Reservations, Settings, SlotOrigin, SourceFacts};
 use crate::stop::{Result, Stop};
 use crate::writer::SourceWriter;
 use crate::{ProblemKind, Refusal, Reply};
 
 const ADDRESSES_REMEMBERED: usize = 16;
-
-/// What a new connection has found.
-pub struct SourceFacts {
-    pub database: Database,
-    /// What a connector calls it.
-    pub name: Option<String>,
-    /// As [`Identity::run`](bucketsync_source_api::Identity::run).
-    pub run: Option<u64>,
-    /// As [`SourceConnection::instance`](crate::SourceConnection::instance).
-    pub instance: String,
-    pub publication: ObjectId,
-    pub keeps_record: bool,
-    /// Of the host that has answered.
-    pub address: String,
-    pub settings: Option<Settings>,
-    /// True for a source that needs none.
-    pub has_our_slot: bool,
-    /// Whether it lacks something that a restart keeps, and a backup does not.
-    pub seems_restored: bool,
-    /// How far our slot has been acknowledged.
-    pub acknowledged: Option<Position>,
-    /// The reservations in the source's record, which may be of another history than ours.
-    pub reservations: Option<Reservations>,
-    pub era_mark: Option<Era>,
-}
 
 /// What one term knows of a source's identity, beyond the replicated state.
 #[derive(Default)]
