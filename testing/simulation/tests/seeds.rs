@@ -103,6 +103,13 @@ fn with_several_sources_every_promise_holds_through_disasters() {
 }
 
 #[test]
+fn every_tenant_has_the_rows_of_its_home_through_moves() {
+    let paths = ["moves of tenants", "tenants judged in the middle of a move", "write checkpoints"];
+    assert_sound(Mix::Ingest, Topology::Tenants, 0..24, &paths);
+    assert_sound(Mix::Disasters, Topology::Tenants, 0..24, &paths);
+}
+
+#[test]
 fn a_run_repeats_from_its_seed() {
     let alone = [Mix::Nodes, Mix::Disasters, Mix::Ingest].map(|mix| (mix, Topology::OneSource));
     for (mix, topology) in alone.into_iter().chain([(Mix::Ingest, Topology::SeveralSources)]) {

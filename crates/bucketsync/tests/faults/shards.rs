@@ -31,6 +31,16 @@ async fn no_row_overtakes_a_revocation_while_the_directory_or_the_nodes_fail() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn no_tablet_sees_half_of_a_move_while_nodes_and_sources_fail() {
+    let mut rig = Setup { moves_tenants: true, ..sharded() }.start().await.unwrap();
+    inflict(&mut rig, [Kill(Leader), PowerLoss(All), CrashSource, LosePosition]).await;
+    rig.struck_shard = Some(0);
+    inflict(&mut rig, [FreezeSource, CrashSource, LosePosition]).await;
+    let verdict = finish(rig).await;
+    assert!(verdict.moves > 3 && verdict.resets() == 0, "{verdict}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_shards_large_commit_stays_whole_if_the_leader_or_the_shard_dies_inside_it() {
     let mut rig = Setup { items: MANY_ITEMS, ..sharded() }.start().await.unwrap();
     for kills_shard in [false, true] {

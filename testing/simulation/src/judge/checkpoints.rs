@@ -27,7 +27,7 @@ use super::touched::{Scope, Touched};
 use crate::machine::Link;
 use crate::postgres::Postgres;
 use crate::postgres::database::{LISTS, NAMES, TAGS};
-use crate::topology::FIRST;
+use crate::topology::{FIRST, SHARD};
 
 /// Bucket, object type, object id and subkey.
 type RowKey = [String; 4];
@@ -312,6 +312,12 @@ impl Checkpoint {
         });
         let mut parts = Part::all_of(&self.catalog);
         parts.retain(|part| !self.holds.covers(&part.prefix));
+        // A move may have been missed, and the rows deleted from the old home.
+        let are_homes_held =
+            self.catalog.prefixes.values().any(|it| it.starts_with("tenants.homes") && self.holds.covers(it));
+        if let Some(part) = parts.iter().find(|it| are_homes_held && it.tag == SHARD && it.query != "none") {
+            judge.condemn(format!("checkpoint {} holds `homes`, and not {}", self.id, part.prefix));
+        }
         let homes = has_tenants(&self.catalog).then(|| LISTS.map(|tenant| self.home_of(tenant, &parts)));
         for (nth, (source, retreat)) in sources.iter().zip(retreats).enumerate() {
             let residents = |homes: &[_; 3]| {

@@ -102,7 +102,11 @@ impl Share {
     pub fn is_complete_as_of(&self, time: SystemTime, server: &FakeServer) -> bool {
         let millis = |time: SystemTime| time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis();
         let last = |commits: &[Arc<Commit>]| commits.iter().rposition(|it| millis(it.time) < millis(time));
-        self.match_from(&self.reach.raised(server, |commits| last(commits).unwrap_or(0)), server).is_some()
+        // Rows that fit a lost commit may well be those of a later branch.
+        let mut reaches = [self.reach.clone(), self.reach.taken_back(server)].into_iter();
+        reaches.any(|it| {
+            self.match_from(&it.raised(server, |commits| last(commits).unwrap_or(0)), server).is_some()
+        })
     }
 
     pub fn is_current(&self, server: &FakeServer) -> bool {

@@ -130,7 +130,7 @@ impl Configs {
         catalog: Option<&Catalog>,
         mut ids: BTreeSet<DefinitionId>,
     ) -> BTreeSet<DefinitionId> {
-        let Some(Catalog { prefixes, joins, .. }) = catalog.filter(|it| !it.joins.is_empty()) else {
+        let Some(Catalog { prefixes, joins, .. }) = catalog.filter(|it| !it.joins.links.is_empty()) else {
             return ids;
         };
         let given = BTreeSet::from_iter(ids.iter().filter_map(|id| self.definitions.get(id)));

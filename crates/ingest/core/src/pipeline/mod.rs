@@ -107,6 +107,8 @@ pub struct Pipeline {
     next_look_at_moves: Instant,
     /// Whether that look will have something to do.
     are_moves_busy: bool,
+    /// `None` during a repair of `homes`.
+    homes_right_since: Option<Instant>,
     verification: Option<JointVerification>,
     removals: Removals,
     waits: Waits,
@@ -161,6 +163,7 @@ impl Pipeline {
             turn: 0,
             meeting,
             next_look_at_moves: now.instant,
+            homes_right_since: None,
             are_moves_busy: false,
             verification: None,
             removals: Removals::default(),

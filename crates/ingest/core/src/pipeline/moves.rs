@@ -34,6 +34,7 @@ impl Pipeline {
         if has_stale_moves || self.writer.state().homes != tenants.as_ref().map(|it| it.homes) {
             self.follow_homes(tenants.as_deref());
         }
+        self.await_repaired_homes(tenants.as_deref());
         let Some(tenants) = tenants.filter(|_| !self.writer.moves.all.is_empty()) else {
             self.are_moves_busy = false;
             self.writer.report(ProblemKind::MovingTenant, None);
@@ -95,6 +96,22 @@ impl Pipeline {
                     .edit(table)
                     .require(CopyReason::Extend, "a sync config has `tenants`");
                 sources[id].copies.abandon_reconciliation_with(writer, table);
+            }
+        }
+    }
+
+    /// Holds each shard from the start of a repair of `homes` until it has passed a marker that was sent after the end.
+    fn await_repaired_homes(&mut self, tenants: Option<&Tenants>) {
+        let Self { writer, sources, homes_right_since, .. } = self;
+        let is_repair = tenants.is_some_and(|it| writer.of(it.directory).repairs(it.homes));
+        *homes_right_since = homes_right_since.or(Some(writer.now.instant)).filter(|_| !is_repair);
+        for id in sources.ids() {
+            let (trailed, markers) = (writer.state().sources[id].trails_homes, &mut sources[id].markers);
+            let trails = tenants.is_some_and(|it| it.shards.contains(&id))
+                && homes_right_since.is_none_or(|since| trailed && markers.complete_as_of() <= Some(since));
+            homes_right_since.filter(|_| trails).inspect(|&since| markers.complete_after(since));
+            if trails != trailed {
+                writer.state_mut().sources[id].trails_homes = trails;
             }
         }
     }

@@ -35,6 +35,8 @@ pub enum Hold {
     Unsettled,
     /// The definition reads the clock, and nothing tells what the time is.
     Clocks,
+    /// A repair of `homes` cannot see that a tenant has left a shard and come back. That shard's backlog then has the operator's copying.
+    Homes,
 }
 
 /// Each hold, with the buckets of active definitions that it holds.
@@ -65,6 +67,7 @@ impl Hold {
             Self::Clocks => {
                 "the clocks of the source and the leader are too far apart; set the one that is wrong"
             }
+            Self::Homes => "`homes` had to be copied again, and a shard has yet to be read up to that copy",
             Self::Unsettled => {
                 "a transaction that changes their tables' publication or types is open, or waits for a synchronous standby"
             }
@@ -110,6 +113,9 @@ impl State {
                 );
             }
             for (&id, table) in source.tables.iter() {
+                if source.trails_homes {
+                    hold(Hold::Homes, table.readers.clone());
+                }
                 if let Some(deferral) = table.deferral
                     && !(deferral.is_void && table.urgency() == Some(CopyReason::Repair))
                 {

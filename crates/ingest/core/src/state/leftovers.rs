@@ -39,6 +39,7 @@ impl State {
                      servers: _,
                      left_out: _,
                      held_for_clocks: _,
+                     trails_homes: _,
                  }| { applies(tables, schema) },
             )
         };

@@ -33,6 +33,9 @@ pub struct SourceState {
     /// Whether this shard's holds cover their definitions, because keeping it open would not hide all that may be wrong.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_held_whole: bool,
+    /// Whether this shard has yet to be read up to the end of a repair of `homes`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub trails_homes: bool,
     /// Absent for the first source, which has the cluster's [identity](crate::identity::Identity).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub own_identity: Option<OwnIdentity>,

@@ -235,6 +235,11 @@ impl Writer {
 }
 
 impl SourceWriter<'_> {
+    /// Whether the stream may have missed changes to this definition, which a copy has yet to find.
+    pub fn repairs(&self, definition: DefinitionId) -> bool {
+        self.tables_as_urgent_as(CopyReason::Check).any(|(_, it)| it.readers.contains(definition))
+    }
+
     /// Call it when a link of this definition has gained or lost this result.
     pub(super) fn note_link_result(&mut self, definition: DefinitionId, result: &str) {
         let is_known = self.state.homes == Some(definition);
@@ -245,8 +250,7 @@ impl SourceWriter<'_> {
             return;
         }
         // The shards have been heard by homes that were wrong, so any of their buckets may be.
-        let is_repair =
-            self.tables_as_urgent_as(CopyReason::Check).any(|(_, it)| it.readers.contains(definition));
+        let is_repair = self.repairs(definition);
         let (set, tenant, since) = (self.set_for_move(is_repair), self.tenant_id(&name), self.now.instant);
         let Writer { moves, overlay, .. } = &mut **self;
         let mut sets = moves.all.remove(&tenant).map(|it| it.sets).unwrap_or_default();
