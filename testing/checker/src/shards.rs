@@ -103,14 +103,14 @@ impl Shards {
     }
 
     /// Has a sync config of the checker's read the directory, and the shards as well.
-    pub fn extend_config(&self, config: String) -> String {
+    pub fn extend_config(&self, mut config: String) -> String {
         if self.uris.is_empty() {
             return config;
         }
         let items = format!(
             "SELECT tenant * {IDS_PER_TENANT} + number AS id, team, owner, stamp, note FROM {ITEM_TABLE}"
         );
-        let mut definitions = format!(
+        let definitions = format!(
             "bucket_definitions:
   {PREFIX}own:
     parameters: SELECT number AS owner FROM checker_users WHERE id = request.user_id()
@@ -127,9 +127,9 @@ impl Shards {
         );
         let (mut sources, directory) = (String::new(), "\"directory.public\"");
         if self.has_moves {
-            definitions += &format!(
-                "      - SELECT id, tick FROM {directory}.{HOME_TABLE} WHERE clock = bucket.clock\n"
-            );
+            let homes =
+                format!("      - SELECT id, tick FROM {directory}.{HOME_TABLE} WHERE clock = bucket.clock\n");
+            config = config.replacen("  checker_own:\n", &format!("{homes}  checker_own:\n"), 1);
             sources = format!(
                 "sources:
   tenants:
