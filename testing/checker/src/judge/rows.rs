@@ -44,7 +44,10 @@ impl Comparison<'_> {
         // Beside shapes the items' buckets have sealed names, and so are not the tallies'.
         let mut names = self.device.target().into_iter().flat_map(|it| it.listings.keys());
         let is_sealed = has_shapes && names.any(|it| it.contains("checker_team") && it.contains("[\""));
-        let sharded = if tenants > 0 { teams.len() + FIXED_BUCKETS } else { 0 };
+        // The homes of tenants that move have a sealed name too, and so are not in the clock's bucket.
+        let mut names = self.device.target().into_iter().flat_map(|it| it.listings.keys());
+        let homes = usize::from(names.any(|it| it.starts_with(CLOCK_TABLE) && it.contains("[\"")));
+        let sharded = if tenants > 0 { teams.len() + FIXED_BUCKETS + homes } else { 0 };
         if listed != teams.len() * (1 + usize::from(is_sealed)) + FIXED_BUCKETS + sharded {
             breaches.push((
                 Promise::Access,
