@@ -217,6 +217,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [A package for uploads](a-package-for-uploads.md) | Current |
 | [Deflate with vectors, and cheaper rows](deflate-with-vectors.md) | Current |
 | [Tables for a token's key, built and removed](tables-for-a-tokens-key.md) | Removed |
+| [A tablet's reads, and deflate with AVX2](a-tablets-reads-and-avx2.md) | Current |
 
 ## Operating it
 

@@ -114,6 +114,8 @@ also lasts longer, and so carries more writes. The second line mostly measures t
 
 ## Not done
 
+The first, and AVX2, [came later](a-tablets-reads-and-avx2.md).
+
 - **gzip in place of zstd on a busy node.** gzip now takes 0.4 of zstd's time, for 12% more bytes. A client that offers both could be given gzip in a herd. But a stream keeps its encoding for hours, and the
   node would hold each shared line in both.
 - **AVX2 and NEON.** Those processors gain only the cheaper rows. The passes lean on instructions that compress a vector, which neither has.
