@@ -48,6 +48,12 @@ A table that fits in memory is left as it is, so a small deployment's upgrade re
 | Reads of the disk, with those of a merge | 145,685 | 3,530 |
 | Read by the lookups, MiB | 1,340 | 13 |
 
+Release 0.4.1 then copied 4 million rows on such a volume, and this build took its files over. It was killed 26 s into the migration, and finished it in 67 s after the restart. A tablet waited 0.5 s at most.
+Twenty tablets that had downloaded 1,622 ops were sent one more each. After a backfill and some deletes they had the source's rows, and `verify` passed.
+
+The targets for a table's own readers were not measured at full size. With a tenth of the load and 3 million rows, they waited 0.08 s beside a backfill and 0.07 beside a purge, and 1.4 and 1.2 s
+beside 100,000 rows that were updated in key order or inserted at once. The machine was very busy.
+
 ## What is left
 
 - Rows that are chosen by anything but their key, such as a date beside random UUIDs, still cost a read each.

@@ -21,6 +21,17 @@ A row with more to it than its outputs puts its range in doubt. Once half of the
 
 Our first version sent the second pass's corrections from inside the stream of rows. That send kept its place in the channel's queue while nobody polled it, and the reader's next send waited behind it for ever.
 
+## Measured
+
+One run each, on a model of a default cloud volume, on a very busy machine. The sums and the new charges were not timed apart.
+
+| Job | Rows/s |
+| --- | --- |
+| `verify` of 4 million narrow rows in 256 MB, with its scrub, and no writes | 267,000 |
+| `verify` of 10 million rows of 320 bytes in 512 MB, beside 5,000 changes a second and the merges after a first copy | All rows were compared within 60 s, and the scrub had not ended. A tablet waited 0.3 s at most. |
+| The first 60 s of a deploy there, with the time in which its spool filled | 24,000. A tablet waited 0.2 s at most. |
+| The first copy of those rows in 256; 384; 512 MB | 83,000; 119,000; 136,000, with 5.1; 3.4; 3.3 bytes moved for each kept |
+
 ## What stands in the way
 
 These floors are by arithmetic, for rows of 320 bytes with random keys, of which a node keeps 240: 160 in the store and 80 in the row index. A default cloud volume moves 131 MB a second.
@@ -29,13 +40,13 @@ These floors are by arithmetic, for rows of 320 bytes with random keys, of which
 | --- | --- | --- | --- |
 | `verify` | 80 for the sums, and then 240 for the scrub | 410,000 | 250,000 |
 | A deploy | 220 spooled, 80 looked up, 360 for the log and flushes, and about 640 for merges | 100,000, with nothing left for the stream | 100,000 |
-| A first copy | 900, as measured | 145,000 | 250,000 |
+| A first copy | 900, as measured at 3 million rows | 145,000 | 250,000 |
 
 **`verify`** scrubs each node's files only after the source has been read. Doing both at once is the next step, and needs a new question between nodes.
 
 **A deploy** writes every record again, since a record lists all of its row's outputs. Keeping each definition's outputs under a key of their own would leave the old records unread, at the price of a second lookup for every change.
 
-**A first copy** moved 3.75 times what it kept: 1.9 written to the store and the row index, and so about 0.9 read by their merges and 0.9 for the log. Sorted files in place of the log were not built. They would leave about 2.8, and not 2.
+**A first copy** of 3 million rows in 256 MB moved 3.75 times what it kept: 1.9 written to the store and the row index, and so about 0.9 read by their merges and 0.9 for the log. Sorted files in place of the log were not built. They would leave about 2.8, and not 2.
 With 24 bytes of memory a row, random keys need an external sort, which writes, reads and writes each byte. A figure of 2 means serving from some 300 unmerged runs, or having the source sort.
 
 With no cap and 16 GB, 10 million rows were copied at 589,000 and 614,000 a second on 16 cores of a quiet machine. We did not work on that.
