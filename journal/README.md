@@ -337,6 +337,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A deploy that was undone still changed what came next](bug-an-undone-deploy-leaves-traces.md)
 - [After an upgrade, a file that went back to the earlier config was ignored](bug-an-upgrade-forgets-which-file-was-deployed.md)
 - [An upgrade skipped the lookups on MongoDB](bug-an-upgrade-skipped-lookups-on-mongodb.md)
+- [A leader that crashed in mid-upgrade could stop the whole cluster](bug-an-upgrade-stopped-the-cluster.md)
 - [An upgrade unmatched a claim of 9999](bug-an-upgrade-unmatched-a-claim-of-9999.md)
 - [In a rolling upgrade, each bookmark that met an old node cost an era](bug-bookmarks-spend-eras-in-an-upgrade.md)
 - [A checkpoint shows a later commit without an earlier migration](bug-checkpoint-without-a-migration.md)

@@ -163,8 +163,15 @@ impl Leadership {
     }
 
     /// Whether most voters are known to run this node's release, or a later one.
+    ///
+    /// Beside an older voter, only those in Raft count. The gate shuts that voter out, and it takes a majority to admit another.
     fn is_upgraded(&self, voter: &Voter) -> bool {
-        let upgraded = self.peers.revisions.upgraded_peers();
+        let revisions = &self.peers.revisions;
+        let (mut upgraded, older) = (revisions.upgraded_peers(), revisions.peers_before(revisions.own()));
+        if voter.other_voters().iter().any(|name| older.contains(name)) {
+            let answering = voter.answering();
+            upgraded.retain(|name| answering.contains_key(name));
+        }
         named(&self.storage.log().membership()).is_quorum(|it| it == voter.name() || upgraded.contains(it))
     }
 

@@ -1,10 +1,11 @@
 //! Nodes of two releases in one cluster. They run one program here, and differ in the revision that they name.
 
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use bucketsync_cluster::{REVISION, Role};
 
-use crate::harness::{Nodes, eventually};
+use crate::harness::{Nodes, eventually, free_address};
 
 const OLD: u32 = REVISION;
 const NEW: u32 = REVISION + 1;
@@ -60,6 +61,29 @@ async fn a_voter_does_not_vote_for_an_older_release_and_the_stall_ends_with_the_
         nodes.write(5).await;
         assert_eq!(nodes.at(new).status().waiting_for, None);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_that_crashes_and_comes_back_upgraded_is_admitted_before_the_older_voter_is_shut_out() {
+    let mut nodes = Nodes::new(3, 0).routed();
+    (0..3).for_each(|at| nodes.start(at));
+    let [_, new, _] = nodes.by_role().await;
+    upgrade(&mut nodes, new).await;
+    nodes.agree().await;
+    let (first, _) = nodes.leader().await;
+    nodes.kill(first).await;
+    nodes.waiting_for(new, "upgrade the next voter").await;
+
+    // The new leader hears of its release before it can ask to be admitted. No cold start can make up for that.
+    nodes.witness.set_down(true);
+    let name = nodes.nodes[new].name.clone();
+    nodes.routes(first).resolve(&name, free_address());
+    start_as(&mut nodes, first, NEW);
+    nodes.at(new).members().await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    nodes.routes(first).resolve(&name, name.parse().unwrap());
+    nodes.write(5).await;
+    await_outdated(&nodes, 3 - first - new).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
