@@ -18,9 +18,13 @@ pub enum Issue {
     GrantByBytes,
 }
 
-/// Describes the difference, which is empty if there is none. The token is `{"sub": "ann", "n": 7, "yes": true}`.
+fn token() -> serde_json::Value {
+    json!({"sub": "ann", "n": 7, "yes": true, "nan": "NaN", "word": "7up", "app": {"org": 7}})
+}
+
+/// Describes the difference, which is empty if there is none.
 async fn difference<S: Source>(copied: Copied, mut source: S, query: &str, exact: S::Query) -> String {
-    let claims = json!({"sub": "ann", "n": 7, "yes": true}).as_object().unwrap().clone();
+    let claims = token().as_object().unwrap().clone();
     let request = Request { query: query.into(), edition: Edition::Three, claims };
     let served = Service::new(&copied).serve(&request);
     let case = Case { request, question: Question { exact, least: None }, is_everyday: false };
@@ -35,6 +39,11 @@ fn spellings(text: &str) -> (String, String) {
     let exact = query
         .replace("auth.user_id()", "'ann'")
         .replace("auth.parameter('n')", "'7'")
+        .replace("auth.jwt()", &format!("'{}'::jsonb", token()))
+        .replace("auth.uid()", "'ann'")
+        .replace("auth.parameter('nan')", "'NaN'")
+        // The source gives no row either, but an error.
+        .replace("auth.parameter('word')", "NULL::integer")
         .replace("auth.parameter('none')", "NULL")
         .replace("auth.parameter('yes')", "'true'");
     (query, exact)
@@ -161,4 +170,68 @@ async fn a_member_meets_the_text_of_a_claim() {
 #[ignore = "needs MongoDB"]
 async fn a_quotient_of_a_long_decimal_keeps_its_digits_on_mongodb() {
     on_mongodb(r#"{"$numberDecimal": "20000000000000000001"} | {"$expr": {"$ne": [{"$divide": ["$a", 1]}, "$a"]}} | a / 1 != a | none"#).await;
+}
+
+#[tokio::test]
+async fn a_claim_that_spells_no_number_is_not_read_as_one() {
+    on_postgres(
+        "int | 7 | a = auth.parameter('word')::integer | none
+        int | 0 | auth.parameter('word')::numeric < 9 | none
+        int | 7 | a = auth.parameter('word') + 0 | none
+        int | 7 | NOT EXISTS (SELECT 1 FROM t AS o WHERE o.a = auth.parameter('n')::integer) | none
+        int | 7 | a = auth.parameter('n')::integer | none
+        float8 | 'NaN' | id IN (SELECT o.id FROM t AS o WHERE o.a != auth.parameter('nan')) | none
+        float8 | 'NaN' | id IN (SELECT o.id FROM t AS o WHERE o.a NOT IN (auth.parameter('nan'), 0)) | none",
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn a_policy_of_supabase_means_what_it_does_there() {
+    on_postgres(
+        "text | 'ann' | (SELECT auth.uid()) = a | none
+        text | 'bob' | ((SELECT auth.uid() AS uid) = a) | none
+        text | 'ann' | id NOT IN (SELECT o.id FROM t AS o WHERE o.a = (SELECT auth.uid())) | none
+        text | 'ann' | a = (SELECT auth.uid() WHERE false) | refused
+        text | 'ann' | a = (SELECT o.a FROM t AS o) | refused
+        text | 'ann' | a = auth.jwt() ->> 'sub' | none
+        text | '7' | a = auth.jwt() -> 'app' ->> 'org' | none
+        text | '7' | a = (SELECT auth.jwt()) -> 'app' ->> 'org' | none
+        text | '1' | a = lower(auth.jwt() ->> 'yes') | none
+        int | 7 | a = ((auth.jwt() -> 'app'::text) ->> 'org'::text)::integer | none
+        int | 7 | auth.jwt() ->> 'yes' = 'true' | none
+        int | 7 | (SELECT (auth.jwt() ->> 'yes')::boolean) IS TRUE | none
+        int | 7 | auth.jwt() ->> 'none' != 'guest' | none",
+    )
+    .await;
+}
+
+/// PowerSync Service makes '1' of it, and apps may rely on that.
+#[tokio::test]
+async fn known_issue_the_text_of_a_true_claim_is_a_digit() {
+    on_postgres("text | '1' | a = auth.parameter('yes')::text | extra 1").await;
+}
+
+#[tokio::test]
+async fn a_sign_is_not_sorted_by_its_byte_under_a_language() {
+    on_postgres(
+        r#"text COLLATE "en-x-icu" | '_b' | a > '1' | none
+        text COLLATE "en-x-icu" | '2024_03' | '20240' <= a | none
+        text COLLATE "en-x-icu" | '1a' | a > '1B' | none
+        text COLLATE "en-x-icu" | '2024-03-06 12:00' | a < '2024-03-06T00:00' | none
+        text COLLATE "en-x-icu" | 'é' | a > '1' | none
+        text COLLATE "C" | '_b' | a > '1' | none"#,
+    )
+    .await;
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_sign_is_not_sorted_by_its_byte_on_mysql() {
+    on_mysql(
+        "varchar(9) | '_b' | a > '1' | none
+        datetime | '2024-03-06 12:00' | substring(a, 1, 2) < '{' | refused
+        datetime | '2024-03-06 12:00' | substring(a, 1, 7) >= '2024-03' | none",
+    )
+    .await;
 }

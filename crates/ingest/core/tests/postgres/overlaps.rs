@@ -209,6 +209,19 @@ async fn a_config_of_release_0_4_0_is_fitted_to_the_collation_c_at_the_upgrade()
     rig.comes_to_serve("own", "SELECT jsonb_build_array('Émile'), jsonb_build_object('id', 1)").await;
 }
 
+#[tokio::test]
+async fn a_config_of_release_0_4_1_that_has_one_fit_gains_another_at_the_upgrade() {
+    let config = "config: {edition: 3}\nstreams:
+  own: {query: SELECT id FROM t WHERE lower(who) = lower(auth.user_id())}
+  tagged: {query: SELECT id FROM t WHERE doc ->> 'k' = auth.parameter('k')}";
+    let first = Rig::start("CREATE TABLE t (id int PRIMARY KEY, who text, doc jsonb)", config).await;
+    let mut rig = with_stored_text_swapped(first, ["has_text_members", "is_not_kept_here"]).await;
+    rig.sql(r#"INSERT INTO t VALUES (1, 'ÉMILE', '{"k": true}')"#);
+    rig.lead();
+    rig.comes_to_serve("tagged", "SELECT jsonb_build_array('true'), jsonb_build_object('id', 1)").await;
+    rig.comes_to_serve("own", "SELECT jsonb_build_array('Émile'), jsonb_build_object('id', 1)").await;
+}
+
 /// `swapped` has the stored flag that the earlier release lacks, and a word of its length.
 async fn assert_denial_is_held(schema: &str, config: &str, swapped: [&str; 2]) {
     let mut rig = with_stored_text_swapped(Rig::start(schema, config).await, swapped).await;
