@@ -100,6 +100,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [Tags and shards in the compiler](tags-and-shards-in-the-compiler.md) | Current |
 | [The last rare forms](the-last-rare-forms.md) | Current |
 | [A JSON member meets a claim as text](a-member-meets-a-claim-as-text.md) | Current |
+| [Claims as apps write them](claims-as-apps-write-them.md) | Current |
 
 ## The store and compaction
 

@@ -349,8 +349,12 @@ impl Deploys {
         {
             return false;
         }
-        let Ok(plan) = Plan::compile_unsealed(active) else { return false };
-        let plan = self.seal(writer, if active.fit.is_none() { self.fit(plan) } else { plan });
+        let Ok(plan) = Plan::compile_unsealed(&Catalog { fit: Default::default(), ..active.clone() }) else {
+            return false;
+        };
+        // An earlier release may have known one kind of fit and not another.
+        let fit = self.schema.as_ref().map_or(active.fit, |it| it.best_fit(&plan).with(active.fit));
+        let plan = self.seal(writer, plan.fitted(fit));
         if (plan.seals(), plan.fit()) == (&active.seals, active.fit) {
             return false;
         }

@@ -50,6 +50,7 @@ mod scalar;
 mod scope;
 mod shards;
 mod sql;
+mod supabase;
 mod time;
 mod whole_groups;
 mod with;

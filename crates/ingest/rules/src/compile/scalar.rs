@@ -173,6 +173,9 @@ impl Lowerer<'_, '_, '_> {
         if self.names_a_subquery(expr)? {
             return misplaced_subquery();
         }
+        if let Some(lowered) = self.supabase_syntax(expr)? {
+            return Ok(lowered);
+        }
         let Context { dialect, logic, .. } = self.context;
         let Connectives { and, not, .. } = logic.connectives();
         if dialect != Dialect::Original && needs_parentheses(expr) {

@@ -169,6 +169,31 @@ pub fn key(value: Value<'_>, code: i64) -> Value<'_> {
     Value::Blob(key_of(text, code).into())
 }
 
+/// Fails unless the two have the order of their bytes under any collation. Digits come before letters in all of them. Some put
+/// signs first, some pass over them, and some go by their bytes.
+pub fn sorted_by_bytes<'a>(value: Value<'a>, other: &Value) -> Result<Value<'a>, Failure> {
+    const DEPENDS: Failure =
+        "the order of this text depends on its collation; to sort by bytes, put both sides in `hex(…)`";
+    let (Value::Text(a), Value::Text(b)) = (&value, other) else { return Ok(value) };
+    let Some(((at, ours), theirs)) = a.char_indices().zip(b.chars()).find(|((_, a), b)| a != b) else {
+        return Ok(value);
+    };
+    let (low, high) = (ours.min(theirs), ours.max(theirs));
+    let without_signs = |text: &str| text[at..].replace(|it: char| !it.is_alphanumeric(), "").to_lowercase();
+    let is_first_everywhere = match low {
+        '0'..='9' => high.is_ascii_digit() || high.is_alphabetic(),
+        'A'..='Z' | 'a'..='z' => {
+            high.is_ascii_alphabetic() && low.to_ascii_lowercase() < high.to_ascii_lowercase()
+        }
+        _ => {
+            low < high.to_ascii_uppercase()
+                && high.is_ascii_alphanumeric()
+                && without_signs(a).cmp(&without_signs(b)) != theirs.cmp(&ours)
+        }
+    };
+    if is_first_everywhere { Ok(value) } else { Err(DEPENDS) }
+}
+
 /// Two texts are compared under the collation, if there is one.
 #[inline]
 pub fn compare(a: &Value, b: &Value, code: Option<&Value>) -> Option<Ordering> {

@@ -352,6 +352,7 @@ fn apply<'a>(function: Function, a: Value<'a>, b: Option<Value<'a>>, c: Option<V
         F::DateMicros => untyped::date(&a).map_or(Value::Null, |it| Value::Integer(it.saturated_micros())),
         F::IsSet => untyped::is_set(&a),
         F::Collated => collation::key(a, scalar::as_integer(second)),
+        F::SortedByBytes => collation::sorted_by_bytes(a, second)?,
         F::Abs if let Some(wide) = WideNumber::of(&a) => decimal::abs(wide),
         F::Abs => scalar::abs(&a)?,
         F::CastText => Value::Text(text::of(a)),

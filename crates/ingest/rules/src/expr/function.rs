@@ -137,6 +137,8 @@ functions! {
     Collated = "collated", Syntax;
     /// The arguments of [`Function::Like`], after such a code.
     CollatedLike = "collated_like", Syntax;
+    /// Its first argument. It fails unless every language sorts that against the second as their bytes do.
+    SortedByBytes = "sorted_by_bytes", Syntax;
     /// As [`Function::Field`], with any blob that its JSON leaves out.
     WholeField = "whole_field", Syntax;
     /// A document's date as microseconds since 1970, and NULL for any other value.
@@ -397,7 +399,7 @@ impl Function {
         matches!(self, ExactAdd | ExactSubtract | ExactMultiply | ExactDivide | ExactRemainder)
             || matches!(self, Significant | HexOfNumber | Sent | RoundHalfEven | IdOfKey)
             || matches!(self, Round | RoundToEven | Single | Unsigned | Utf8 | DaysBetween)
-            || matches!(self, ByBsonTypes | BsonTruth | Quotient)
+            || matches!(self, ByBsonTypes | BsonTruth | Quotient | SortedByBytes)
             || matches!(self, IfComparable | Number | NumberIfSpelt | IsSet | TestedField | WholeField)
             || matches!(self, Collated | CollatedLike | AsciiLower | AsciiUpper | DateMicros | Loosely)
     }

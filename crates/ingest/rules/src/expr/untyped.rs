@@ -146,6 +146,7 @@ fn are_loosely_equal(a: &Value, b: &Value, is_untyped: [bool; 2]) -> Option<bool
     let equal = |a: &Value, b: &Value| compare(a, b).is_some_and(|it| it.is_eq());
     Some(match (a, b) {
         (Value::Text(text), _) if is_untyped[0] && non_finite(text).as_ref() == Some(b) => true,
+        (_, Value::Text(text)) if is_untyped[1] && non_finite(text).as_ref() == Some(a) => true,
         (Value::Text(text), number) if is_number(number) && is_untyped[0] => {
             equal(&spelt_number(text)?, number)
         }

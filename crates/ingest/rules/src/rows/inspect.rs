@@ -157,7 +157,7 @@ fn is_new_in_the_table(expr: &Expr<Cell>) -> bool {
         || (expr.calls(F::AsciiLower) || expr.calls(F::AsciiUpper)) && expr.any_part(&is_beyond_ascii)
         || matches!(function, F::ByBsonTypes | F::BsonTruth)
         // An equality that grants went by bytes.
-        || matches!(function, F::Collated | F::CollatedLike)
+        || matches!(function, F::Collated | F::CollatedLike | F::SortedByBytes)
         || matches!(function, F::InJson | F::Overlaps) && arguments.len() > 2
         || function.extraction().is_some() && arguments.len() > 2
         || matches!((function, &arguments[..]), (F::Is, [Expr::Call(F::Nullif | F::Case, _), _]))

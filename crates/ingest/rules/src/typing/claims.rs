@@ -11,6 +11,7 @@ use crate::expr::{Expr, Function as F, Stake};
 ///
 /// - In an order, text counts as the number that it spells. Other text beside a number grants nothing.
 /// - So it is in an equality, unless the equality grants. That one stays exact.
+/// - A cast to a number, or arithmetic, fails on text that spells none, as it does in Postgres. SQLite would read `'7up'` as 7.
 /// - A flag that must be unset is set unless it plainly is not.
 /// - Where an equality or a pattern must not hold, functions of text read JSON's true as 'true'.
 ///
@@ -26,6 +27,27 @@ pub fn heeding_claims<Leaf: Clone + PartialEq>(
         Some(stake) => claims.condition(value, stake),
         None => claims.value(value, Stake::Either, is_negated),
     }
+}
+
+/// Whether `function` takes for a number an operand that may be any text.
+fn reads_a_number<Leaf>(function: F, operand: &Expr<Leaf>, is_untyped: bool) -> bool {
+    match function {
+        F::CastInteger | F::CastReal | F::CastNumeric => {
+            is_untyped || matches!(operand, Expr::Call(inner, _) if inner.makes_text())
+        }
+        F::BitAnd | F::BitOr | F::ShiftLeft | F::ShiftRight => is_untyped,
+        _ => is_untyped && function.computes(),
+    }
+}
+
+fn as_number<Leaf: Clone>(value: Expr<Leaf>) -> Expr<Leaf> {
+    let number = Expr::Call(F::Number, vec![value.clone()]);
+    // With `nulls: powersync` this gives text for a JSON null, which keeps its meaning.
+    if !value.calls(F::LegacyJsonValue) {
+        return number;
+    }
+    let is_null = Expr::Call(F::Equal, vec![value.clone(), Expr::text("null")]);
+    Expr::Call(F::Case, vec![is_null, value, number])
 }
 
 struct Claims<'a, Leaf> {
@@ -71,7 +93,11 @@ impl<Leaf: Clone + PartialEq> Claims<'_, Leaf> {
             }
             let argument = self.value(operand, stake, must_match);
             let is_text = reads_text && (function != F::Substring || nth == 0);
-            if must_match && is_text && self.is_untyped(operand) { member_text(argument) } else { argument }
+            match self.is_untyped(operand) {
+                true if must_match && is_text => member_text(argument),
+                is_untyped if reads_a_number(function, operand, is_untyped) => as_number(argument),
+                _ => argument,
+            }
         });
         let call = Expr::Call(function, arguments.collect());
         let safe = stake.safe_outcome().map(|it| Expr::integer(it.into()));

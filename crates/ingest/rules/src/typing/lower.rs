@@ -117,9 +117,12 @@ impl<Leaf: Clone + PartialEq> Typed<'_, '_, Leaf> {
         let spells_a_number = |it: &Self| it.constant_text().and_then(spelt_number).is_some();
         self.entry.pairs.iter().zip(self.arguments.iter().skip(1)).any(|(pair, other)| {
             pair.reads.iter().any(|read| match read {
-                Read::MemberText => spells_a_number(other) || spells_a_number(&self.arguments[0]),
+                Read::MemberText | Read::MemberSortedAgainst(_) => {
+                    spells_a_number(other) || spells_a_number(&self.arguments[0])
+                }
                 Read::Through(functions) => matches!(functions, [F::Lower | F::Rtrim | F::CastTimestamptz]),
                 Read::Exact | Read::Respelt(_) => true,
+                Read::SortedAgainst { is_padded, .. } => *is_padded,
                 Read::AsIs | Read::WithoutZone | Read::NoBoolean | Read::MemberReal | Read::MemberJson => {
                     false
                 }
@@ -180,6 +183,13 @@ fn read<Leaf: Clone>(read: &Read, value: Expr<Leaf>) -> Expr<Leaf> {
         }
         Read::MemberReal => call(F::CastReal, [self::read(&Read::NoBoolean, value)]),
         Read::Exact => folded(call(F::ExactAdd, [value, Expr::integer(0)])),
+        Read::SortedAgainst { constant, is_padded: true } => {
+            call(F::SortedByBytes, [call(F::Rtrim, [value]), Expr::text(constant.trim_end_matches(' '))])
+        }
+        Read::SortedAgainst { constant, .. } => call(F::SortedByBytes, [value, Expr::text(constant)]),
+        Read::MemberSortedAgainst(constant) => {
+            call(F::SortedByBytes, [member_text(value), Expr::text(constant)])
+        }
         Read::Respelt(text) => Expr::text(text),
     }
 }

@@ -192,6 +192,8 @@ pub struct TextRules {
     pub has_two_collations: bool,
     /// Whether it sorts as in some language, and not by its bytes.
     pub sorts_by_language: bool,
+    /// Whether it is cut from a time. Such texts sort among themselves by their bytes, though not against any constant.
+    pub is_part_of_a_time: bool,
 }
 
 impl TextRules {
@@ -203,6 +205,7 @@ impl TextRules {
             collation: self.collation.max(other.collation),
             has_two_collations: self.has_two_collations || other.has_two_collations || differ,
             sorts_by_language: self.sorts_by_language || other.sorts_by_language,
+            is_part_of_a_time: self.is_part_of_a_time || other.is_part_of_a_time,
         }
     }
 
@@ -306,6 +309,7 @@ impl<'t> Type<'t> {
             },
             collation,
             has_two_collations: false,
+            is_part_of_a_time: false,
             sorts_by_language: match class {
                 C::CollatedText | C::CaselessText | C::LooseText | C::FoldedText => true,
                 C::PaddedText(_) | C::Enum(_) => true,

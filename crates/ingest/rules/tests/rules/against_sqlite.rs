@@ -211,11 +211,12 @@ fn compare_streams(is_joined: bool) -> u64 {
         joined += u64::from(!twins.world.plan.joins().is_empty());
         denied += u64::from(twins.world.plan.definitions().iter().any(|it| it.is_listing()));
         for _ in 0..4 {
-            let chosen: Vec<_> =
-                (0..=generator.below(2)).map(|_| (generator.below(2), generator.inputs())).collect();
+            let chosen: Vec<_> = (0..=generator.below(2))
+                .map(|_| (generator.below(2), generator.inputs_of(":subscription")))
+                .collect();
             let subscriptions: Vec<_> =
                 chosen.iter().map(|(stream, input)| json!([stream.to_string(), input])).collect();
-            let request = json!({"claims": generator.inputs(), "parameters": generator.inputs(), "subscriptions": subscriptions});
+            let request = json!({"claims": generator.inputs_of(":claims"), "parameters": generator.inputs_of(":connection"), "subscriptions": subscriptions});
             let queries = chosen
                 .iter()
                 .flat_map(|(stream, input)| streams[*stream].iter().map(move |query| (query, input)));
@@ -251,7 +252,7 @@ fn a_user_of_bucket_definitions_gets_exactly_the_rows_that_sqlite_selects() {
         let union = |[a, b]: &[Sql; 2]| format!("{} UNION ALL {}", a.sqlite, b.sqlite);
         let query = format!("WITH bucket AS ({}) {}", union(&parameters), union(&data));
         for _ in 0..4 {
-            let request = json!({"claims": generator.inputs(), "parameters": generator.inputs()});
+            let request = json!({"claims": generator.inputs_of(":claims"), "parameters": generator.inputs_of(":connection")});
             let expected = twins.expected(&query, &request, &Json::Null);
             assert_eq!(
                 twins.wrong(&request, &expected),

@@ -74,6 +74,8 @@ pub struct Generator {
     pub legacy: bool,
     /// Whether the streams `0` and `1` are joined at ingest. Their queries then have more chains of subqueries.
     pub is_joined: bool,
+    /// The values that queries read as numbers, as SQLite is given them.
+    computed: Vec<String>,
     /// Whether the config has `nulls: powersync`.
     pub takes_null_for_false: bool,
     /// Set once something is written that may be refused.
@@ -87,6 +89,7 @@ impl Generator {
         Self {
             rng: StdRng::seed_from_u64(seed),
             aliases: 0,
+            computed: Vec::new(),
             legacy: false,
             is_joined: false,
             takes_null_for_false: false,
@@ -152,6 +155,17 @@ impl Generator {
         serde_json::from_str(&self.record(0).to_string().replace(r#""01""#, r#""1.5""#)).unwrap()
     }
 
+    /// The same, with no word where a query reads `document` as a number. That fails, where SQLite takes it for 0.
+    pub fn inputs_of(&mut self, document: &str) -> Json {
+        let mut inputs = self.inputs();
+        for key in ["a", "b"] {
+            if inputs[key] == "x" && self.computed.contains(&format!("({document} ->> '{key}')")) {
+                inputs[key] = json!("0.25");
+            }
+        }
+        inputs
+    }
+
     fn input(&mut self, key: &str) -> Sql {
         let (ours, sqlite) = match self.legacy {
             true => {
@@ -167,7 +181,9 @@ impl Generator {
     }
 
     fn disguise(&mut self, value: Sql) -> Sql {
-        match self.below(12) {
+        let form = self.below(12);
+        self.computed.extend(matches!(form, 1 | 2).then(|| value.sqlite.clone()));
+        match form {
             0 => both("ifnull($0, 2)", &[&value]),
             1 => both("($0 + 1)", &[&value]),
             2 => fill("CAST($0 AS integer)", "(+CAST($0 AS integer))", &[&value]),

@@ -345,19 +345,7 @@ impl Sides<'_, '_, '_> {
         let blamed = if is_looser(self.b.of.text, self.a.of.text) { self.mirrored() } else { self };
         let constant = self.a.text().or(self.b.text());
         if self.how.is_order() {
-            // Digits sort alike in every language.
-            let is_a_sign = |it: &Operand| {
-                it.text().is_some_and(|it| it.starts_with(|it: char| it.is_ascii_punctuation()))
-            };
-            let sorts_by_bytes = !rules.sorts_by_language
-                || !self.a.choices.iter().chain(&self.b.choices).any(is_a_sign)
-                    && constant
-                        .is_some_and(|it| it.starts_with(|it: char| it.is_ascii_digit()) || it.is_empty());
-            return match rules.collation {
-                _ if !sorts_by_bytes || rules.case != Case::Exact || rules.has_two_collations => None,
-                Some(collation) if collation.ignores_padding => reading(UNPADDED, UNPADDED),
-                _ => EXACT,
-            };
+            return self.order_of_texts(rules, constant);
         }
         let is_letter = |it: char| !it.is_ascii() || it.is_ascii_alphabetic();
         match (rules.case, rules.inexact_collation()) {
@@ -388,6 +376,33 @@ impl Sides<'_, '_, '_> {
                 blamed.is_stricter(Harm::IsStricter, advice::COLLATED, Some(Tie::Collation))
             }
             (_, Some(_)) => blamed.is_stricter(Harm::IsStricter, advice::TAILORED, None),
+        }
+    }
+
+    fn order_of_texts(self, rules: TextRules, constant: Option<&str>) -> Option<Pair> {
+        let is_padded = rules.collation.is_some_and(|it| it.ignores_padding);
+        let by_bytes = if is_padded { UNPADDED } else { Read::AsIs };
+        let is_a_sign =
+            |it: &Operand| it.text().is_some_and(|it| it.starts_with(|it: char| it.is_ascii_punctuation()));
+        let read = |it: &Operand, constant: &str| match it.constant {
+            None => Read::SortedAgainst { constant: constant.into(), is_padded },
+            Some(_) => by_bytes.clone(),
+        };
+        match constant {
+            _ if rules.case != Case::Exact || rules.has_two_collations => None,
+            _ if !(rules.sorts_by_language || rules.is_part_of_a_time && constant.is_some()) => {
+                reading(by_bytes.clone(), by_bytes)
+            }
+            _ if self.a.choices.iter().chain(&self.b.choices).any(is_a_sign) => None,
+            Some("") => reading(by_bytes.clone(), by_bytes),
+            // Digits sort alike in every language, so such a constant leaves few rows in doubt.
+            Some(constant) if constant.starts_with(|it: char| it.is_ascii_digit()) => {
+                match rules.sorts_by_language {
+                    true => reading(read(self.a, constant), read(self.b, constant)),
+                    false => reading(by_bytes.clone(), by_bytes),
+                }
+            }
+            _ => None,
         }
     }
 
@@ -499,7 +514,12 @@ impl Sides<'_, '_, '_> {
                 reading(Read::MemberText, Read::MemberText)
             }
             (Untyped(Member), ..) if is_text => {
-                let pair = self.texts().filter(|it| it.reads[0] == Read::AsIs)?;
+                let pair = self.texts()?;
+                let read = match pair.reads[0].clone() {
+                    Read::AsIs => Read::MemberText,
+                    Read::SortedAgainst { constant, is_padded: false } => Read::MemberSortedAgainst(constant),
+                    _ => return None,
+                };
                 // What `->>` gives has the collation `utf8mb4_bin`, which pads.
                 let pads = is_of_mysql && !a.is_quoted && b.sql == Quoted;
                 let method = if pads {
@@ -507,7 +527,7 @@ impl Sides<'_, '_, '_> {
                 } else {
                     pair.method
                 };
-                Some(Pair { reads: [Read::MemberText, Read::AsIs], method, ..pair })
+                Some(Pair { reads: [read, Read::AsIs], method, ..pair })
             }
             _ => None,
         }

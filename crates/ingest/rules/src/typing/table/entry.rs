@@ -69,6 +69,10 @@ pub enum Read {
     Exact,
     /// A timestamp with no `Z` at its end.
     WithoutZone,
+    /// Text that a language sorts, beside this constant. It fails unless their bytes have the same order. It may lose its padding first.
+    SortedAgainst { constant: String, is_padded: bool },
+    /// The same, for a member's text.
+    MemberSortedAgainst(String),
     /// A constant, in the spelling of the values that it stands beside.
     Respelt(String),
 }

@@ -56,7 +56,8 @@ pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>]) -> Option<Entry<'t>>
         (F::Substring, Sql::Timestamp { .. } | Sql::TimestampText | Sql::Moment)
             if is_within_a_date_or_time(&operands[1..]) =>
         {
-            Some(Entry::giving(Sql::Text))
+            let text = TextRules { is_part_of_a_time: true, ..TextRules::default() };
+            Some(Entry::of_type(Type { text, ..Type::new(Sql::Text, 0) }))
         }
         // SQLite counts a negative start from the end, as only MySQL does, and 0 as the place before the first, as only Postgres does.
         (F::Substring, _)
