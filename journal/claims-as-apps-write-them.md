@@ -12,6 +12,7 @@ source's, also through an upgrade of three 0.4.1 nodes. The random comparison ha
 | `substring(at, 1, 2) < '{'` on MySQL | A part of a time had no collation | Against a constant, that must start with a digit |
 | `auth.jwt() ->> 'admin' = 'true'` and `org::text = auth.jwt() ->> 'org'` gave nothing, and `lower(…)` of true gave the rows of `'1'` | The member kept its JSON type | It is text |
 | `(SELECT auth.uid())`, and `-> 'key'::text` as Postgres prints a policy, were refused | | They are accepted |
+| A denial that ingest keeps took rows for the claim `"07"` where its table had the element `'7'` | Its link has a claim's key as a result, and a result was filed under its number too. A default seed on MySQL drew it. | Such a result is filed as that key would be |
 
 ## Options
 
@@ -23,3 +24,5 @@ puts signs first (ICU), passes over them (glibc), or goes by their bytes (MySQL'
 `auth.parameter('k')::text` could read true as `'true'` too. PowerSync Service gives `'1'`, apps may key buckets by that, and the change would silently take their rows. It stays a known issue. `auth.jwt()` is in no release, so it was free to change.
 
 A cast of a claim has no warning that PowerSync Service differs, since other warnings advise that very cast. The comparison with PowerSync's package skips a request that gets this error.
+
+The comparison with SQLite no longer gives a word to a claim that its queries compute with, since SQLite takes that for 0.

@@ -12,7 +12,7 @@ use crate::expr::{Expr, Function as F};
 use crate::plan::{Denial, Document, Grant, Input, Route, Slot, Step};
 use crate::selection::{Field, Selection};
 use crate::typing::member_text;
-use crate::{Definition, Plan};
+use crate::{Definition, Plan, Role};
 
 /// Whether it is what `->>` gives of a row's JSON, or a choice that may give that.
 pub(crate) fn is_member(value: &Expr<Field>) -> bool {
@@ -53,6 +53,11 @@ fn any_choice<Leaf>(value: &Expr<Leaf>, test: &impl Fn(&Expr<Leaf>) -> bool) -> 
 }
 
 impl Selection {
+    /// The values by which a node finds its rows.
+    pub(crate) fn looked_up(&self) -> &[Expr<Field>] {
+        if self.role == Some(Role::Denial) { self.results() } else { &self.keys }
+    }
+
     pub(crate) fn matches_a_member(&self) -> bool {
         !self.denies && self.keys.iter().chain(self.results()).any(is_member)
     }
@@ -122,19 +127,24 @@ impl Plan {
     }
 
     /// For each key of a denial's lookup, whether it is only ever looked up by a claim or a parameter, in all of that one's spellings.
+    /// An [anti-join](crate::anti_joins)'s link has those keys as its first results, so there it is for each result.
     pub(crate) fn keys_that_only_requests_meet(&self, definition: usize) -> Vec<bool> {
         let Some(selection) = self.definitions[definition].selections.first().filter(|it| it.denies) else {
             return Vec::new();
         };
-        let mut are_requested = vec![true; selection.keys.len()];
+        let mut are_requested = vec![true; selection.looked_up().len()];
+        // A link's key starts with the class.
+        let skipped = usize::from(selection.role == Some(Role::Denial));
         let mut pending =
             Vec::from_iter(self.streams.values().flat_map(|it| &it.grants).map(|it| (&it.route, false)));
         while let Some((route, is_negated)) = pending.pop() {
             for step in &route.steps {
                 match step {
                     Step::Lookup { definition: read, key } if *read == definition => {
-                        for (is_requested, value) in are_requested.iter_mut().zip(key) {
-                            *is_requested &= is_negated && is_of_the_request(route, value);
+                        for (nth, is_requested) in are_requested.iter_mut().enumerate() {
+                            let value = key.get(nth + skipped);
+                            *is_requested &=
+                                is_negated && value.is_some_and(|it| is_of_the_request(route, it));
                         }
                     }
                     Step::Tree(tree) => {

@@ -176,7 +176,7 @@ impl Plan {
     /// Only JSON is filed otherwise for these.
     fn requested_keys(&self, definition: &Definition) -> Option<Vec<bool>> {
         let reads_json =
-            |it: &Selection| !it.expansions.is_empty() || it.keys.iter().any(Expr::extracts_json);
+            |it: &Selection| !it.expansions.is_empty() || it.looked_up().iter().any(Expr::extracts_json);
         let index = self.definitions.iter().position(|it| it.fingerprint == definition.fingerprint)?;
         definition.selections.iter().any(reads_json).then(|| self.keys_that_only_requests_meet(index))
     }

@@ -302,9 +302,12 @@ impl<'a> Binder<'a> {
 
     /// Whether it is a denial's key that needs few other spellings, since a node looks for each of the request's.
     fn meets_only_requests(&self, value: &Expr<Field>) -> bool {
-        let Selection { keys, .. } = self.selection;
+        let (selection, keys) = (self.selection, self.selection.looked_up());
+        let count = |values: &[Expr<Field>]| values.iter().filter(|it| *it == value).count();
+        // A link keeps both spellings of a member, since a claim that is an array has only one of them.
         keys.contains(value)
-            && !self.selection.results().contains(value)
+            && !(selection.role == Some(crate::Role::Denial) && is_member(value))
+            && count(keys) == count(&selection.keys) + count(selection.results())
             && keys
                 .iter()
                 .enumerate()
