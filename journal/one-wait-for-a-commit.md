@@ -65,4 +65,19 @@ This is the way of each entry's oldest commit in run 1's wave, in ms. The slowes
 | p50 | 20.8 | 4.8 | 1.6 | 1.7 | 0.6 | 0.8 | 1.0 |
 | p99 | 22.2 | about 9 | 3.3 | 7.5 | 7.2 | 2.8 | 3.2 |
 
-We chose 24 ms as the longest time that meets 50 ms, since the leader's CPU is a target too.
+We chose 24 ms as about the longest time that met 50 ms there, since the leader's CPU is a target too.
+
+Three alternating pairs of `share --only wave --seconds 8 --seed 7` then timed the finished code, on a machine of the same kind. Both runs of the second pair were slowed by something outside them: a live update took twice its usual time.
+
+| | 722acd5b | Now |
+| --- | --- | --- |
+| Commit to tablet p99 in the wave, ms | 114; 161; 110 | 40; 59; 47 |
+| The same with all connected | 104; 123; 104 | 45; 70; 55 |
+| The leader's µs for a change | 13.6; 18.0; 17.7 | 15.0; 18.1; 14.4 |
+| The replica's | 4.7; 5.4; 3.2 | 4.4; 3.6; 4.5 |
+| A live update, µs | 35.5; 73.4; 31.0 | 26.5; 63.2; 31.7 |
+
+**The CPU is level with 0.4.1's, within the runs' spread, and not below it. The 50 ms are met in half of those six figures.** The 55 ms came beside a large merge. Reads 20 ms apart, with entries at least 15 apart, would take
+4 ms off for about 4% of the leader's CPU. This build also fetches a chunk's rows into the ordered stage's cache before it applies them. Those misses were 2.5% of the leader's profile, and the gain was not timed by itself.
+
+Since "idle" now decides, a node that is 65 to 85% in use would have stopped batching its handshakes and read barriers. No commit waits for those, so they begin at 65%. None of this has run on a fleet.

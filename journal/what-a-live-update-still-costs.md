@@ -40,3 +40,5 @@ still touches about fifteen cold places of its tablet.
 | One thread for each lap | 1, for 2 ms more on a commit's way |
 
 On a fleet of small virtual machines, the packets cost several times all of this. Only fewer of them help there, which is what a busy node's laps and holds are for.
+
+With the change to enrolments, three quiet pairs gave 26.5, 63.2 and 31.7 µs, against 35.5, 73.4 and 31.0 for 722acd5b. Something outside slowed both runs of the second.
