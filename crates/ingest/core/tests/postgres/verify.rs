@@ -214,7 +214,7 @@ async fn a_large_table_is_verified_by_sums_and_only_the_ranges_that_differ_are_c
     // Postgres does not stream the changes of a table that its catalog calls unlogged.
     let persistence =
         |kind| format!("UPDATE pg_class SET relpersistence = '{kind}' WHERE relname = 'items';");
-    let unseen = "UPDATE items SET body = 'unseen' WHERE body = '1'; UPDATE items SET list = 'moved' WHERE body = '2';
+    let unseen = "UPDATE items SET body = 'unseen' WHERE body = '7'; UPDATE items SET list = 'moved' WHERE body = '2';
         DELETE FROM items WHERE body = '3'; INSERT INTO items VALUES ('00000000-0000-0000-0000-000000000000', 'a', 'first');";
     rig.sql(&format!("BEGIN; {} {unseen} {} COMMIT;", persistence('u'), persistence('p')));
     let (summed, passes) = verify_counting(&rig).await;
