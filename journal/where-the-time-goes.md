@@ -95,3 +95,8 @@ a balancer that is itself starved for 2 s cuts every stream that it has. The nex
 the whole machine's time with nothing else running. Their floor here is about 440 before the tunnel. So no build meets both targets on 27 of these machines. Serving the reconnects first would only move the wait to the others.
 
 All of this took 106 core-hours, of which the night took 45.
+
+## Asked again
+
+Since then a tablet's reads have become cheaper, and a node counts as busy only by its cores' real use. The second changes how many packets a busy node and the leader send, which loopback cannot price.
+So: on the same twenty machines, how do 0.4.1 and this build compare within 30 s, and does the leader keep up?
