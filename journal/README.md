@@ -44,7 +44,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [A restore that a failover hides has no fix at a fair price](a-restore-that-a-failover-hides.md) | Current |
 | [Removing deleted rows at the commit](removing-rows-at-the-commit.md) | Current |
 | [Several sources in one log](several-sources-in-one-log.md) | Current |
-| [Deferring bulk changes to cold tables](deferring-bulk-changes.md) | Built, and switched off |
+| [Letting a table fall behind during a bulk job](deferring-bulk-changes.md) | Current |
 | [Lookups whose answer is known](lookups-that-are-known.md) | Current |
 
 ## Schema changes
@@ -658,6 +658,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [The judges' last excuses](the-judges-last-excuses.md)
 - [What became of the known bugs of 0.4.0](known-bugs-of-0-4-0.md)
 - [A test truncated faster than it verified](bug-a-test-truncated-faster-than-it-verified.md)
+- [A test wrote faster than a busy machine could ingest](bug-a-test-wrote-faster-than-it-could-verify.md)
 - [Two slips in following collations](bug-two-slips-in-following-collations.md)
 - [Ordinary forms were refused](bug-ordinary-forms-were-refused.md)
 - [What the oracles excused](bug-what-the-oracles-excused.md)

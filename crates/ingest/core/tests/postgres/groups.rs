@@ -8,6 +8,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use serde_json::Value;
+use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use crate::support::{Published, Rig, setting};
@@ -16,9 +17,10 @@ const TABLES: &str = "
     CREATE TABLE channels (id int PRIMARY KEY, owner text);
     CREATE TABLE posts (id int PRIMARY KEY, channel int, at timestamptz, cents int, price numeric(12, 2), rate numeric, ratio float8,
         tag text COLLATE \"C\", token uuid, body text);
-    CREATE TABLE stamps (id text PRIMARY KEY, answer text);
+    CREATE TABLE stamps (id text PRIMARY KEY, answer text, nth int DEFAULT 0);
     INSERT INTO channels SELECT n, 'user' || n % 3 FROM generate_series(0, 7) n;";
 const MINE: &str = "channel IN (SELECT id FROM channels WHERE owner = auth.user_id())";
+const MOST_COMMITS_AHEAD: i64 = 500;
 const ONE: &str = "channel = subscription.parameter('c')";
 
 /// A stream's name, its query, the columns that are compared, and SQL that gives each row's bucket as `p` and those columns.
@@ -176,13 +178,14 @@ async fn every_checkpoint_is_what_postgres_answers_under_random_changes_and_uphe
     let (mut random, all) = (StdRng::seed_from_u64(seed), cases(5));
     let answers = all.iter().map(|it| format!("('{}', {})", it.0, answer(it))).join(", ");
     let stamp = format!(
-        "INSERT INTO stamps VALUES {answers} ON CONFLICT (id) DO UPDATE SET answer = excluded.answer;"
+        "INSERT INTO stamps VALUES {answers} ON CONFLICT (id) DO UPDATE SET answer = excluded.answer, nth = stamps.nth + 1;"
     );
     let mut rig =
         Rig::start_unsealed(&format!("{TABLES} {} {stamp}", insert(-100, 300, 0)), &config(&all)).await;
-    let judged = all.clone();
+    let (judged, (report, mut last_published)) = (all.clone(), watch::channel(0));
     rig.at_every_checkpoint(move |published| {
         for (_, stamp) in published.served("stamps") {
+            report.send_replace(stamp["nth"].as_i64().unwrap());
             let case = judged.iter().find(|it| stamp["id"] == it.0).unwrap();
             if published.prefix(case.0).is_some() {
                 assert_eq!(served(published, case), stamp["answer"].as_str().unwrap(), "{}", case.0);
@@ -192,7 +195,12 @@ async fn every_checkpoint_is_what_postgres_answers_under_random_changes_and_uphe
     let (stop, client) = (CancellationToken::new(), rig.postgres.client().await.unwrap());
     let (mut dice, stopped) = (StdRng::from_rng(&mut random), stop.clone());
     let writer = tokio::spawn(async move {
-        while !stopped.is_cancelled() {
+        for nth in 1.. {
+            // On a busy machine the backlog would otherwise grow without end, and `verify` waits for it.
+            let has_room = last_published.wait_for(|published| nth - published <= MOST_COMMITS_AHEAD);
+            if stopped.run_until_cancelled(has_room).await.is_none() {
+                break;
+            }
             let statements: String = (0..dice.random_range(1..5)).map(|_| statement(&mut dice)).collect();
             client.batch_execute(&(statements + &stamp)).await.unwrap();
         }
