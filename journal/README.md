@@ -658,6 +658,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [The judges' last excuses](the-judges-last-excuses.md)
 - [What became of the known bugs of 0.4.0](known-bugs-of-0-4-0.md)
 - [A test truncated faster than it verified](bug-a-test-truncated-faster-than-it-verified.md)
+- [Two shortcuts for shards went too far](bug-two-shortcuts-for-shards-went-too-far.md)
 - [A test wrote faster than a busy machine could ingest](bug-a-test-wrote-faster-than-it-could-verify.md)
 - [Two slips in following collations](bug-two-slips-in-following-collations.md)
 - [Ordinary forms were refused](bug-ordinary-forms-were-refused.md)

@@ -237,3 +237,23 @@ async fn a_cold_start_waits_for_a_shard_that_is_down_only_if_lost_entries_may_ha
     node.wait_ready().await.unwrap();
     within("the restore", read_until(&mut Device::with_token(cluster.token("bo")), node, "1", "new")).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_first_source_goes_on_when_the_directory_that_it_waits_for_returns() {
+    let (north, mut directory) = (shard("north"), postgres());
+    let mut all = [north.connection(), directory.connection()];
+    (all[0]["id"], all[1]["id"], all[1]["tag"]) = ("north".into(), "directory".into(), "directory".into());
+    let builder = Cluster::builder(BINARY, &north, CONFIG).voters(1);
+    let cluster =
+        builder.configure(|it| it["replication"] = json!({"connections": all})).start().await.unwrap();
+    let (node, mut ada) = (cluster.node(0), Device::new(&cluster));
+    north.sql("UPDATE jobs SET title = 'before' WHERE id = 2").unwrap();
+    within("the first commit", read_until(&mut ada, node, "2", "before")).await;
+
+    directory.crash().unwrap();
+    // Long enough for another source to count as away.
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    north.sql("UPDATE jobs SET title = 'after' WHERE id = 2").unwrap();
+    directory.restart().unwrap();
+    within("the directory's return", read_until(&mut ada, node, "2", "after")).await;
+}

@@ -28,6 +28,8 @@ impl Pipeline {
             } else if !state.is_away
                 && down_since.is_some_and(|it| it + ABSENCE <= writer.now.instant)
                 && is_exact
+                // The marker of its return could be behind a commit that waits for it.
+                && cluster.deploys.dependencies(SourceId::FIRST).is_empty()
                 && cluster.recorder.is_serving(writer)
             {
                 tracing::info!(source = state.name, "a source is away, so a cold start will not wait for it");

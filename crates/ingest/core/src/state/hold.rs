@@ -94,7 +94,9 @@ impl State {
             let mut hold = |mut kind: Hold, mut readers: Readers| {
                 let is_whole =
                     readers.iter().any(|(id, pattern)| pattern.is_all() && active.contains_key(id));
-                if is_whole && !matches!(kind, Hold::UnrecordedMask | Hold::Clocks) && is_left_out(of) {
+                // These also doubt rows that the source wrote before it was last cleared.
+                let reaches_back = matches!(kind, Hold::UnrecordedMask | Hold::Clocks | Hold::Homes);
+                if is_whole && !reaches_back && is_left_out(of) {
                     readers = readers.into_iter().filter(|(_, pattern)| !pattern.is_all()).collect();
                 }
                 if let Hold::Unresolved { why } | Hold::Repair { why, .. } = &mut kind

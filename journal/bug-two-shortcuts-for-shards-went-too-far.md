@@ -1,0 +1,19 @@
+# Two shortcuts for shards went too far
+
+A model that had written neither found both by reading. No release has them. [One shard's trouble](one-shards-trouble.md) has the design.
+
+## A shard that trailed `homes` was only kept open
+
+After a repair of `homes`, [a shard's readers must wait](bug-tenants-were-served-by-homes-that-were-in-doubt.md) until it has been read up to that repair. Keeping a held shard open, which was written at the same time, hides only what it has
+written since it was last cleared. But a tenant that left while `homes` was out of reach had its rows deleted there before that. If it moved back while the shard lagged, tablets got it with no rows.
+
+That hold now covers whole definitions again, as those for clocks and unrecorded masks do. It has no test of its own: the simulation had passed with it so, before shards were kept open.
+
+## The first source waited for a directory that waited for it
+
+A source that is down for 3 s is noted as away, and is read again only after a marker has come through the first source. If the first source depends on it, as when a directory is added to a cluster, that marker can be behind a commit which
+waits for the directory. The note is stored, so no restart helped. The simulation always lists the directory first, and could not find this.
+
+No source is now noted as away while the first depends on any. A cold start of such a cluster waits for every source. Letting markers overtake the waiting commit would keep the shortcut, but a marker stands for all that came before it.
+
+Test: `a_first_source_goes_on_when_the_directory_that_it_waits_for_returns`.
