@@ -124,6 +124,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [Touched sets](touched-sets.md) | Current |
 | [Tenants and their moves](tenants-and-their-moves.md) | Current |
 | [One shard's trouble](one-shards-trouble.md) | Current |
+| [One way to connect](one-way-to-connect.md) | Current |
 | [One gate for the disk](one-gate-for-the-disk.md) | Current |
 | [The row index in key order](the-row-index-in-key-order.md) | Current |
 | [Verifying by sums](verifying-by-sums.md) | Current |
@@ -258,6 +259,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [The promises of 0.4.0, and how each was checked](promises-of-0-4-0.md) | Current |
 | [Second readings of changed tests](second-readings.md) | Current |
 | [One simulation of the cluster and ingest](one-simulation-of-the-cluster-and-ingest.md) | Current |
+| [Several sources in the simulation and the checker](several-sources-in-the-simulation.md) | Current |
 | [Comparing drawn queries with the real sources](comparing-with-the-real-sources.md) | Current |
 
 ## Words
@@ -300,6 +302,9 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A cluster gave itself away](bug-a-cluster-gives-itself-away.md)
 - [A copy from a hung disk never ended](bug-a-copy-from-a-hung-disk.md)
 - [A denial missed across shards of two types](bug-a-denial-missed-across-shards-of-two-types.md)
+- [Tenants were served by homes that were in doubt](bug-tenants-were-served-by-homes-that-were-in-doubt.md)
+- [An adopted database still counted as refused](bug-an-adopted-database-still-counted-as-refused.md)
+- [Two shortcuts for shards went too far](bug-two-shortcuts-for-shards-went-too-far.md)
 - [A deploy left the wrong query on top](bug-a-deploy-left-the-wrong-query-on-top.md)
 - [A deploy that came while Postgres was away was never refused](bug-a-deploy-with-no-source-is-unchecked.md)
 - [A deposed leader's op ids were used twice](bug-a-deposed-leaders-ids.md)
@@ -658,7 +663,6 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [The judges' last excuses](the-judges-last-excuses.md)
 - [What became of the known bugs of 0.4.0](known-bugs-of-0-4-0.md)
 - [A test truncated faster than it verified](bug-a-test-truncated-faster-than-it-verified.md)
-- [Two shortcuts for shards went too far](bug-two-shortcuts-for-shards-went-too-far.md)
 - [A test wrote faster than a busy machine could ingest](bug-a-test-wrote-faster-than-it-could-verify.md)
 - [Two slips in following collations](bug-two-slips-in-following-collations.md)
 - [Ordinary forms were refused](bug-ordinary-forms-were-refused.md)
