@@ -26,7 +26,7 @@ pub async fn keep_filled(index: &Arc<RowIndex>, resident_limit: usize, is_copyin
             let resident = bucketsync_server::resident_bytes().unwrap_or(0);
             index.set_spare_memory(resident_limit.saturating_sub(resident));
             // The allocator takes seconds to give pages back, so each step frees only a part.
-            index.shed_memory(resident.saturating_sub(resident_limit + margin) / SHED_STEPS);
+            index.shed_memory(resident.saturating_sub(resident_limit).saturating_sub(margin) / SHED_STEPS);
             // A read that fails is left for a lookup or a scrub to report.
             index.fill_cache(is_copying).unwrap_or(false)
         };
