@@ -17,3 +17,8 @@ waits for the directory. The note is stored, so no restart helped. The simulatio
 No source is now noted as away while the first depends on any. A cold start of such a cluster waits for every source. Letting markers overtake the waiting commit would keep the shortcut, but a marker stands for all that came before it.
 
 Test: `a_first_source_goes_on_when_the_directory_that_it_waits_for_returns`.
+
+## A source that had come back made ingest spin
+
+The simulation then found a third slip in the same shortcut, by hanging. A source that is still noted as away gets no turn, but its alarm for the next read of the catalog stayed due. On a real node ingest would have taken a whole core
+until the marker came. In the simulation time stood still, so the marker never did. Such a source now sets only the alarms that are seen to outside its turns.

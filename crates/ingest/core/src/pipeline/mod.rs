@@ -230,8 +230,8 @@ impl Pipeline {
         let now = self.writer.now.instant;
         let waits = self.waits.alarm(now).filter(|_| self.has_session());
         self.sources
-            .iter()
-            .map(|it| it.alarm(now))
+            .ids()
+            .map(|id| self.sources[id].alarm(now, !self.writer.state().sources[id].is_away))
             .chain([waits, self.writer.alarm(), self.alarm_for_moves()])
             .flatten()
             .min()

@@ -91,13 +91,12 @@ impl SourcePipeline {
         }
     }
 
-    pub fn alarm(&self, now: Instant) -> Option<Instant> {
+    pub fn alarm(&self, now: Instant, has_turns: bool) -> Option<Instant> {
         let session = self.session.as_ref()?;
         let catalog = session.catalog.alarm(&*session.stream.tracker);
-        [catalog, self.markers.alarm(now), self.copies.alarm(now), session.stream.deferrals.alarm(now)]
-            .into_iter()
-            .flatten()
-            .min()
+        // Only a turn would put these off.
+        let in_turn = [catalog, session.stream.deferrals.alarm(now)].into_iter().filter(|_| has_turns);
+        in_turn.chain([self.markers.alarm(now), self.copies.alarm(now)]).flatten().min()
     }
 
     pub fn has_changes_in_hand(&self) -> bool {
