@@ -100,3 +100,52 @@ All of this took 106 core-hours, of which the night took 45.
 
 Since then a tablet's reads have become cheaper, and a node counts as busy only by its cores' real use. The second changes how many packets a busy node and the leader send, which loopback cannot price.
 So: on the same twenty machines, how do 0.4.1 and this build compare within 30 s, and does the leader keep up?
+
+These were twenty other machines, and slower ones. 0.4.1 prepared the night and took three waves. The nodes were then upgraded to 806618d7, with no tablet connected, and the same tablets returned.
+So the builds did not take turns. 0.4.1 improved from run to run, and its first was just after the night, so compare its last. Each run compared 2.98 million rows with Postgres, and none differed.
+
+| 300,000 tablets within 30 s | 0.4.1 | 806618d7 | The limit |
+| --- | --- | --- | --- |
+| Tablets finished a second | 5,280; 6,190; 6,400 | 6,780; 7,220; 7,210 | About 24,000 |
+| The last was done after, s | 70.3; 57.4; 52.7 | 50.9; 50.1; 47.4 | 30 |
+| Half of the nodes had finished after, s | 46.4; 49.8; 45.1 | 43.3; 42.2; 39.8 | |
+| Nine in ten had, s | 60.6; 57.4; 52.2 | 50.3; 45.4; 44.0 | |
+| The long tail, s | 9.7; 0.0; 0.5 | 0.5; 4.7; 3.4 | |
+| The typical tablet waited, s | 12.4; 8.3; 8.0 | 4.1; 4.1; 6.4 | 0.01 |
+| **The p99, s** | **38.5; 26.2; 21.6** | **20.7; 18.1; 18.1** | The target is 2 |
+| Commit to tablet p99, s | 1.6; 1.6; 1.5 | 1.5; 1.5; 1.4 | The target is 0.5 |
+| **A replica's two cores,** until nine tablets in ten were done | | | |
+| Computing: catching tablets up | 0.48; 0.50; 0.50 | 0.44; 0.45; 0.46 | |
+| Computing: handshakes, requests and live updates | 0.32; 0.34; 0.33 | 0.36; 0.35; 0.36 | |
+| Computing: the log and the store | 0.17; 0.15; 0.14 | 0.14; 0.14; 0.14 | |
+| Sending, outside the process | 0.50; 0.54; 0.54 | 0.57; 0.57; 0.57 | |
+| Waiting for the host | 0.32; 0.27; 0.25 | 0.29; 0.30; 0.30 | |
+| Idle, or waiting for a read | 0.20; 0.22; 0.24 | 0.21; 0.19; 0.16 | |
+
+**The fleet finishes about an eighth more than on 0.4.1,** and is still at 3.3 times the limit. Catching a tablet up takes a fifth less CPU, but that is a quarter of the machine. The leader kept up, with 0.4 cores idle.
+The last nodes were again the slow ones, of which one lost 0.55 cores to its host. The herd's short hold on commits does not apply here, because live updates are a large part of these nodes' work.
+One wave within 60 s had a p99 of 0.81 s, and its commits 0.40 s. With all connected after it, commits took 0.66 s, against 0.18 to 0.26 after the three others. I did not find why.
+
+### One node's share, on a quiet machine
+
+`share --only wave,herd` on a 32-core AMD EPYC, in turn, with 460,000 rows compared in each run.
+
+| | 0.4.1 | b003deea | Target |
+| --- | --- | --- | --- |
+| Cold tablets a second | 1,521; 1,471; 1,341 | 1,574; 1,552; 1,596 | Twice as many |
+| Commit to tablet p99 in the wave, ms | 115; 121; 110 | 41; 44; 45 | 50 |
+| The same with all connected | 104; 109; 98 | 44; 48; 53 | 50 |
+| The same in the herd | 1,335; 1,335; 1,335 | 240; 247; 239 | 500 |
+| A live update, µs | 30.5; 32.7; 30.4 | 28.3; 30.9; 29.9 | 20 |
+| A change on the leader, µs | 14.4; 16.5; 14.7 | 30.0; 17.1; 16.4 | 5% more at most |
+| A change on a replica, µs | 3.6; 3.9; 3.2 | 4.8; 4.7; 4.0 | The same |
+| Memory in the wave, MB | 490; 495; 496 | 480; 485; 489 | 500 |
+
+The cold tablets gained 7% here, where [the changes to reading](a-tablets-reads-and-avx2.md) had gained a third in an earlier run that compared only replicas. A change costs more than on 0.4.1, though [three other pairs](one-wait-for-a-commit.md) had them level. Neither gap was examined.
+
+## What stands in the way
+
+To finish 10,000 a second on the slower of these machines, a tablet's whole cost must fall by about a third. The process has half of each machine, so its own cost would have to fall by two thirds, to about its floor.
+The other half follows bytes and packets: a tablet is 70 kB, in about 410 rows. The levers that are left are therefore fewer bytes, more nodes, or a balancer that probes for room.
+
+The second fleet took 78 core-hours.
