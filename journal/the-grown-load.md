@@ -73,3 +73,22 @@ One run each, on eight-core virtual machines with 3,000 IOPS and 125 MiB/s, whic
 | A new replica on the same disk serves; is filled; others' longest wait, s | 7.1; 103; 32 | |
 
 The update led to [sweeps](reading-ahead-of-a-commit.md#on-a-capped-disk). The waits during `verify` and a deploy are open, and were not profiled. Nothing gives the stream's reads and syncs priority over a copy's.
+
+## After deferrals and the index in key order
+
+`grown --capped --rows 10000000 --memory-mb 512 --seconds 30` at fbafacf1, on a quiet 32-core machine, under 25,000 changes a second. Each job ran once, with no earlier build beside it. The ids are now random, so the figures above do not compare.
+
+| Job | Longest wait of other tablets, s | Target | Of the table's own reader, s | Target |
+| --- | --- | --- | --- | --- |
+| None | 0.41 | | 0.14 | |
+| A backfill at 20,000 rows a second, for 10 s | 1.7 | 2 | **30.2** | 1 |
+| A purge at that rate | 1.4 | 2 | **8.8** | 1 |
+| One large update in key order | **2.5** | 2 | **101** | 4 |
+| `verify`, at 316,000 rows a second, unfinished | **2.6** | 1 | 1.8 | |
+| A deploy | **4.9** | 1 | 4.4 | |
+
+A first copy ran at 156,000 to 162,000 rows a second, and moved 2.9 bytes for each that it kept. The voter's memory peaked at 528 and 549 MB, which is over its budget.
+
+The run with the large update was cut off in its next job, and so gave no final verdict. The other two compared 165,000 and 82,000 rows with Postgres, and none differed. The deploy read no row in its 30 s, probably because `verify` had not ended, so its waits may be that job's.
+
+**The table's own readers are the open problem.** They are held until the table has caught up. The disk moved about 100 MB a second during those jobs, of the 125 that it allows, and 98 with no job at all. So little is left for catching up, but we have not measured what takes it.
