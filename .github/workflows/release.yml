@@ -1,4 +1,4 @@
-# Pushing a tag such as v0.4.1 publishes the static program as a release, and its image in the repository's registry.
+# Pushing a tag such as v0.5.0 publishes the static program as a release, and its image in the repository's registry.
 name: release
 
 on:
