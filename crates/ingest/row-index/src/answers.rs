@@ -1,6 +1,6 @@
 //! What a lookup of many keys has found so far. Its memory has a limit, since a value may have megabytes.
 
-use crate::Value;
+use crate::block::Value;
 
 /// A value of up to this size takes about what its key's lookup does, and is not counted.
 pub const NARROW_BYTES: usize = 256;

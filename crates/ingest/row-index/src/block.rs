@@ -14,6 +14,7 @@ use std::io::{self, Write};
 use std::ops::Range;
 
 use bucketsync_model::codec::{Malformed, Reader, put_varint};
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::key::Key;
@@ -195,3 +196,6 @@ pub fn unframe(framed: &[u8]) -> Result<&[u8], Malformed> {
     let is_whole = reader.0.len() == len as usize && xxh3_64(reader.0) == hash;
     is_whole.then_some(reader.0).ok_or(Malformed("a block is damaged or cut short"))
 }
+
+/// Most records fit without an allocation. An empty value stands for none.
+pub type Value = SmallVec<[u8; 72]>;

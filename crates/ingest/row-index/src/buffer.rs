@@ -12,6 +12,9 @@ use foldhash::fast::RandomState;
 use super::block::Builder;
 use crate::key::Key;
 
+/// Far fewer cache lines than the processor's nearest cache holds.
+pub const WARMED_AT_ONCE: usize = 128;
+
 /// An item is a key, the room for its value, the value's length, and that room.
 const HEADER_BYTES: usize = 32;
 /// In place of the length of a value that has outgrown its room, and moved.

@@ -2,9 +2,10 @@
 
 use bucketsync_disk::Class;
 
+use crate::error::IndexError;
 use crate::hot::{HotRecords, Rank};
 use crate::run::{Run, merged, segments_of, total_of};
-use crate::{IndexError, Key, RowIndex};
+use crate::{Key, RowIndex};
 
 /// A step takes this many chunks at most, which is 1.3 MB.
 const CHUNKS_AT_ONCE: usize = 32;

@@ -11,10 +11,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::Key;
+use crate::block::Value;
 use crate::cache::Allowance;
 use crate::run::Run;
 use crate::warm_up::{MissedTables, WarmUp};
-use crate::{Key, Value};
 
 /// About 28 records. Smaller sets would more often have too many busy ones by chance.
 const SET_BYTES: usize = 2048;

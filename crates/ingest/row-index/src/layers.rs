@@ -11,7 +11,8 @@ use super::hot::HotRecords;
 use super::merge::{Block, Blocks, Merged};
 use super::read_ahead::ReadAhead;
 use super::run::{Run, segments_of, total_of};
-use crate::{Key, Options};
+use crate::Key;
+use crate::options::Options;
 
 pub struct Layers {
     /// The last log entry in them.

@@ -8,6 +8,7 @@ mod answers;
 mod block;
 mod buffer;
 mod cache;
+mod error;
 mod fences;
 mod fill;
 mod hot;
@@ -15,6 +16,7 @@ mod key;
 mod layers;
 mod manifest;
 mod merge;
+mod options;
 mod read_ahead;
 mod residency;
 mod run;
@@ -38,27 +40,26 @@ use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
 
 use bucketsync_disk::{Class, Dir, Gate, NamelessFiles};
-use bucketsync_model::codec::Malformed;
 use itertools::Itertools;
 use parking_lot::{Mutex, MutexGuard};
-use smallvec::SmallVec;
 
 use self::answers::Answers;
-use self::block::FORMAT;
-pub use self::block::{Builder as Changes, Entries};
+pub use self::block::{Builder as Changes, Entries, Value};
 pub use self::buffer::Buffer;
+use self::buffer::WARMED_AT_ONCE;
+pub use self::error::IndexError;
 use self::hot::{HotRecords, Rank, Ticket};
 pub use self::key::{Key, TableId};
+use self::manifest::SUSPECT;
 pub use self::manifest::may_outlast_erasure;
+pub use self::options::Options;
 use self::read_ahead::ReadAhead;
 use self::run::total_of;
 pub use self::scratch::{ScratchMap, ScratchSpace};
 use self::segment::{BYTES_PER_READ, KeySearch, OnMiss};
 use self::sweep::Rewrite;
-use self::tree::{SUSPECT, Tree};
+use self::tree::Tree;
 
-/// The same number on every Unix.
-const EIO: i32 = 5;
 /// The buffer grows with the index, since a larger one then spares more reads and merges.
 const FILE_BYTES_PER_BUFFER_BYTE: u64 = 16;
 const LEAST_BUFFER_BYTES: usize = 16 << 20;
@@ -70,84 +71,6 @@ const SWEEP_STEP_BYTES: u64 = 16 << 20;
 const SWEEP_KEYS: usize = 16 << 10;
 /// Of wide values. A chunk of the stream is still one lookup if each of its rows is in 70 buckets.
 const LOOKUP_BYTES: usize = 4 << 20;
-/// Far fewer cache lines than the processor's nearest cache holds.
-const WARMED_AT_ONCE: usize = 128;
-
-/// Most records fit without an allocation. An empty value stands for none.
-pub type Value = SmallVec<[u8; 72]>;
-
-#[derive(Clone, Debug, thiserror::Error)]
-pub enum IndexError {
-    #[error("the row index met {0}")]
-    Malformed(#[from] Malformed),
-    #[error("the row index has format {found}, and this version reads only {FORMAT}")]
-    Format { found: u8 },
-    #[error("the row index could not be read or written: {0}")]
-    Io(Arc<io::Error>),
-}
-
-impl From<io::Error> for IndexError {
-    fn from(error: io::Error) -> Self {
-        Self::Io(Arc::new(error))
-    }
-}
-
-impl From<bucketsync_disk::Error> for IndexError {
-    fn from(error: bucketsync_disk::Error) -> Self {
-        io::Error::from(error).into()
-    }
-}
-
-impl IndexError {
-    /// Whether the files are not what was written, so that only a peer's copy helps.
-    pub fn is_damage(&self) -> bool {
-        matches!(self, Self::Malformed(_))
-    }
-
-    /// For reads of what the index knows that it wrote.
-    fn reading(error: bucketsync_disk::Error) -> Self {
-        match error.kind() {
-            ErrorKind::NotFound | ErrorKind::UnexpectedEof => {
-                Malformed("a file is missing or cut short").into()
-            }
-            _ if error.cause.raw_os_error() == Some(EIO) => {
-                Malformed("a block that the disk cannot read").into()
-            }
-            _ => error.into(),
-        }
-    }
-}
-
-#[derive(Clone, Copy, Debug)]
-pub struct Options {
-    /// The most memory that changes take before they are written out. Two such buffers exist at most.
-    pub buffer_bytes: usize,
-    /// The most of the runs, or of their records, that is kept in memory.
-    pub cache_bytes: usize,
-    /// The most of the runs' filters and fences that is kept in memory. New runs get fewer fences if need be.
-    pub trailer_bytes: usize,
-    /// About how much one step of a merge writes.
-    pub segment_bytes: u64,
-    /// What `buffer_bytes` is to a [`ScratchMap`].
-    pub scratch_bytes: usize,
-    /// Without threads, the caller writes and merges runs itself, in an order that repeats from run to run.
-    pub has_threads: bool,
-}
-
-impl Default for Options {
-    fn default() -> Self {
-        Self {
-            // About 350,000 records.
-            buffer_bytes: 32 << 20,
-            cache_bytes: 0,
-            trailer_bytes: usize::MAX,
-            // A billion rows take about 400 files.
-            segment_bytes: 256 << 20,
-            scratch_bytes: 4 << 20,
-            has_threads: true,
-        }
-    }
-}
 
 /// Blocking and thread-safe.
 pub struct RowIndex {

@@ -6,11 +6,12 @@ use bucketsync_disk::{Dir, Staging, final_name};
 use bucketsync_model::codec::{Malformed, Reader};
 use serde::{Deserialize, Serialize};
 
-use super::IndexError;
 use super::block::{FORMAT, unframe, write_framed};
-use super::tree::SUSPECT;
+use crate::error::IndexError;
 
 pub const NAME: &str = "manifest";
+/// A file that asks the next open for a scrub.
+pub const SUSPECT: &str = "suspect";
 const SEGMENT_PREFIX: &str = "run-";
 
 /// Whether the file of this name in the index's directory holds no rows. Any other is replaced by a purge.

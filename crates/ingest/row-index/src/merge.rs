@@ -7,9 +7,9 @@ use std::ops::RangeInclusive;
 
 use bucketsync_model::codec::Malformed;
 
-use super::IndexError;
 use super::block::Entries;
 use super::manifest::Listing;
+use crate::error::IndexError;
 use crate::key::Key;
 
 /// A run is merged with all newer ones once they weigh this many times as much. Higher writes less, and leaves more

@@ -16,9 +16,10 @@ use foldhash::HashMap;
 use itertools::Itertools;
 use parking_lot::RwLock;
 
+use crate::Key;
 use crate::answers::{Answers, NARROW_BYTES};
-use crate::block::{Builder, Entries, write_framed};
-use crate::{IndexError, Key, Value};
+use crate::block::{Builder, Entries, Value, write_framed};
+use crate::error::IndexError;
 
 /// About 18 kB. A block of wide values ends sooner.
 const BLOCK_KEYS: usize = 256;

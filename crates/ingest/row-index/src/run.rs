@@ -8,12 +8,12 @@ use bucketsync_disk::paged::IndexMemory;
 use bucketsync_model::filter::Signature;
 use itertools::Itertools;
 
-use super::IndexError;
 use super::cache::Allowance;
 use super::manifest::{Listing, Manifest};
 use super::merge::{Blocks, Merged};
 use super::segment::{Depth, KeySearch, OnMiss, Segment};
 use crate::answers::Answers;
+use crate::error::IndexError;
 use crate::key::Key;
 
 #[derive(Clone)]

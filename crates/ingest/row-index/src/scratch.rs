@@ -10,7 +10,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bucketsync_disk::Dir;
 use itertools::{Either, Itertools};
 
-use crate::{Buffer, IndexError, Key, Options, RowIndex, Value};
+use crate::block::Value;
+use crate::error::IndexError;
+use crate::options::Options;
+use crate::{Buffer, Key, RowIndex};
 
 const PREFIX: &str = "scratch-";
 

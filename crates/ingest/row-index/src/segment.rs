@@ -18,8 +18,9 @@ use super::manifest::{Listing, segment_name};
 use super::merge::Block;
 use super::residency::{PART_BYTES, Residency};
 use super::trailer::{Outline, SegmentFile, Trailer};
-use super::{IndexError, Value};
 use crate::answers::Answers;
+use crate::block::Value;
+use crate::error::IndexError;
 use crate::key::Key;
 
 /// How much is read or written at a time, when all of a segment is.

@@ -12,8 +12,9 @@ use itertools::process_results;
 
 use super::run::Run;
 use super::segment::{Depth, Segment};
-use super::{IndexError, Options};
+use crate::error::IndexError;
 use crate::key::Key;
+use crate::options::Options;
 
 /// Which segments a merge writes again.
 #[derive(Clone, Copy, PartialEq, Eq)]

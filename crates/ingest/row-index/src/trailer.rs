@@ -20,10 +20,10 @@ use bucketsync_model::filter::{Filter, Signature};
 use bytes::Bytes;
 use itertools::Itertools;
 
-use super::IndexError;
 use super::block::{unframe, write_framed};
 use super::fences::{Fences, FencesOutline};
 use super::manifest::Listing;
+use crate::error::IndexError;
 use crate::key::Key;
 
 /// One step of [`Trailer::load_some`] takes this many pages, which is one read.

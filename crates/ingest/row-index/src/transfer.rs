@@ -7,11 +7,12 @@ use std::sync::atomic::Ordering::SeqCst;
 use bucketsync_disk::{FileSet, Fill, Pinned, Staging};
 use bucketsync_model::codec::Malformed;
 
+use crate::error::IndexError;
 use crate::manifest::{Manifest, segment_name};
 use crate::run::{Run, merged, segments_of};
 use crate::segment::{Depth, Segment};
 use crate::trailer::{Outline, SegmentFile};
-use crate::{IndexError, Key, RowIndex};
+use crate::{Key, RowIndex};
 
 impl From<IndexError> for io::Error {
     fn from(error: IndexError) -> Self {

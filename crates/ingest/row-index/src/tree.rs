@@ -23,11 +23,12 @@ use super::segment::{Depth, Segment};
 use super::sweep::{Rewrite, Step, Sweep};
 use super::trailer::Outline;
 use super::writer::{Writer, block_bytes_within};
-use super::{IndexError, Options, WARMED_AT_ONCE};
+use crate::buffer::WARMED_AT_ONCE;
+use crate::error::IndexError;
 use crate::key::Key;
+use crate::manifest::SUSPECT;
+use crate::options::Options;
 
-/// A file that asks the next open for a scrub.
-pub const SUSPECT: &str = "suspect";
 /// So many of a buffer's keys are looked for in the older runs' filters, whose pages may have to be read.
 const SAMPLE_KEYS: usize = 512;
 /// With this many runs, lookups pay more for them than for a merge at full speed. A commit of two million rows makes as many.

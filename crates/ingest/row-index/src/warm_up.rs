@@ -5,9 +5,10 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use crate::error::IndexError;
 use crate::run::{Run, merged};
 use crate::segment::BYTES_PER_READ;
-use crate::{IndexError, Key, TableId};
+use crate::{Key, TableId};
 
 /// About what a record takes of a run.
 const RECORD_BYTES: u64 = 64;

@@ -8,11 +8,11 @@ use bucketsync_disk::{Appender, Dir, Mode};
 use bucketsync_model::codec::{Malformed, put_varint};
 use bucketsync_model::filter::{Filter, Signature};
 
-use super::IndexError;
 use super::block::{Builder, write_framed, write_framed_entry};
 use super::manifest::{Listing, segment_name};
 use super::segment::{Depth, SPAN_BYTES, Segment};
 use super::trailer::{Outline, SegmentFile};
+use crate::error::IndexError;
 use crate::key::Key;
 
 /// About 14 records. A lookup reads, checks and searches the whole block.
