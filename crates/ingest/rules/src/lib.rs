@@ -26,59 +26,71 @@
 //! assert_eq!(buckets[0].parameters, filed_under);
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
+//!
+//! Each stage imports only those above it in this table. A test holds the code to it.
+//!
+//! | Stage | Job |
+//! | --- | --- |
+//! | `diagnostic` | Errors and warnings, each with its place and its fix |
+//! | `dialect` | Which edition and release decide what a config means |
+//! | `expr` | Scalar expressions, and how values are written |
+//! | `source_types` | A source's tables and column types |
+//! | `leaves` | What a query can read of a row and of a request |
+//! | `typing` | What each operator means, given those types |
+//! | `groups` | The first rows and the totals of a group |
+//! | `parse` | From a config's text to flat queries with no OR |
+//! | `plan` | The compiled form |
+//! | `fit` | Adjusts a plan to its source, beyond one table's types |
+//! | `planner` | Cuts a query into the parts of a plan |
+//! | `review` | Finds what is valid but wrong or misleading |
+//! | `compile` | Runs those stages, and assembles the plan |
+//! | `deploy` | Judges a plan, and compares it with another |
+//! | `rows` | Runs a plan on a source row |
+//! | `resolve` | Runs a plan on a request |
+//! | `wording` | Puts grants and refusals into words |
 
-mod accepted;
-mod access;
-mod anti_joins;
-mod booleans;
 mod compile;
+mod deploy;
 mod diagnostic;
-mod documents;
-mod edit;
-mod encode;
+mod dialect;
 mod expr;
 mod fit;
 mod groups;
-mod hidden;
-mod joins;
-mod letter_case;
-mod masks;
-mod members;
-mod notes;
+mod leaves;
+mod parse;
 mod plan;
-mod querier;
+mod planner;
 mod resolve;
+mod review;
 mod rows;
-mod seal;
-mod selection;
 mod source_types;
-mod sources;
-mod spares;
-mod synced_query;
-mod tenants;
 mod typing;
-mod upgrade;
 mod wording;
 
-pub use accepted::Accepted;
-pub use access::{Excess, Schema};
-pub use anti_joins::{MAX_CLASS_BYTES, MAX_CLASS_ROWS};
-pub use compile::{ClientType, Fault, ParameterType};
+pub use deploy::access::{Excess, Schema};
+pub use deploy::upgrade::{ChangedDefinition, Upgrade};
+pub use diagnostic::accepted::Accepted;
 pub use diagnostic::{Diagnostic, Diagnostics, Place, Severity};
-pub use encode::{MAX_PARAMETER_BYTES, UNKNOWN_KEY, UNKNOWN_ROW, push_string};
-pub use expr::{IcuRules, Tailoring};
-pub use groups::{GroupMember, GroupPlan, Groups, Totals, TotalsRow};
-pub use joins::{Hop, QueryPlan, Role, as_key_parts};
-pub use masks::{Mask, MaskId, MaskKind, StarLimit};
-pub use plan::{Definition, DefinitionKind, Plan, Revision};
-pub use querier::{Asker, JsonObject, Querier, Reference, StreamStatus, Subscription, SubscriptionError};
+pub use dialect::Revision;
+pub use expr::encode::{MAX_PARAMETER_BYTES, UNKNOWN_KEY, UNKNOWN_ROW, push_string};
+pub use expr::{Collation, Folding, IcuRules, Tailoring};
+pub use groups::{GroupMember, GroupPlan, Totals, TotalsRow};
+pub use leaves::{TablePattern, Tag};
+pub use plan::anti_joins::{MAX_CLASS_BYTES, MAX_CLASS_ROWS};
+pub use plan::joins::{Hop, QueryPlan, Role, as_key_parts};
+pub use plan::masks::{Mask, MaskId, MaskKind, StarLimit};
+pub use plan::synced_query::SyncedQuery;
+pub use plan::tenants::{Tenants, home_key, read_home};
+pub use plan::{Definition, DefinitionKind, Fault, Plan};
+pub use resolve::querier::{
+    Asker, JsonObject, Querier, Reference, StreamStatus, Subscription, SubscriptionError,
+};
+pub use resolve::spares::CommonBuckets;
 pub use resolve::{Bucket, Explanation, LimitError, Limits, LookupRow, NearLimit, REFERENCE_BYTES, Reached};
+pub use review::parameters::ParameterType;
+pub use review::synced::ClientType;
+pub use rows::groups_in_memory::Groups;
 pub use rows::{
     BoundTable, EvalError, HiddenColumn, MissingColumn, NamedBy, Output, Remedy, Renamed, Scratch, Star, View,
 };
-pub use selection::{TablePattern, Tag};
-pub use source_types::{Collation, ColumnType, Folding, Nuance, SourceColumn, SourceTable, ValueOptions};
-pub use spares::CommonBuckets;
-pub use synced_query::SyncedQuery;
-pub use tenants::{Tenants, home_key, read_home};
-pub use upgrade::{ChangedDefinition, Upgrade};
+pub use source_types::{ColumnType, Nuance, SourceColumn, SourceTable, ValueOptions};

@@ -1,5 +1,7 @@
 //! A source's tables and types, as far as they decide what a query means.
 
+use crate::expr::Collation;
+
 /// How Postgres values are to be mapped before rules see them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, serde::Serialize)]
 pub struct ValueOptions {
@@ -119,41 +121,6 @@ impl Nuance {
     /// Whether only the letters of ASCII have a case in the column's text.
     pub fn has_ascii_case(self) -> bool {
         matches!(self, Self::AsciiCase | Self::BinaryJson { has_ascii_case: true })
-    }
-}
-
-/// What an equality of text ignores.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Collation {
-    pub folding: Folding,
-    pub ignores_padding: bool,
-    /// Whether it leaves out the default table's rules for pairs, by which `и` and a breve are `й`.
-    pub is_by_letter: bool,
-}
-
-impl Collation {
-    pub(crate) fn is_exact(self) -> bool {
-        self.folding == Folding::None && !self.ignores_padding
-    }
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Folding {
-    #[default]
-    None,
-    Case,
-    CaseAndAccents,
-    Tailored(crate::Tailoring),
-}
-
-impl Folding {
-    pub(crate) fn ignores_case(self) -> bool {
-        !matches!(self, Self::None | Self::Tailored(crate::Tailoring { heeds_case: true, .. }))
-    }
-
-    /// Whether a denial can find the rows whose text it takes for equal to another table's, or to a claim.
-    pub(crate) fn can_be_looked_up(self) -> bool {
-        !matches!(self, Self::Tailored(it) if !it.is_near_default)
     }
 }
 

@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bucketsync_model::Value;
 
-use crate::encode::{push_keys, read_tuple};
+use crate::expr::encode::{push_keys, read_tuple};
 use crate::expr::{COMMON_SLOT, Expr, LASTING_SLOT, Outcome, is_true, json};
-use crate::plan::{Denial, Document, Grant, Route, Slot, Step, Stream, Tree};
-use crate::querier::InputValue;
-use crate::resolve::{Search, Verdict, Walk};
-use crate::selection::{Field, Shape};
-use crate::{Hop, Limits, LookupRow, Plan, Querier, TablePattern};
+use crate::leaves::{Document, Field, TablePattern};
+use crate::plan::joins::Hop;
+use crate::plan::selection::Shape;
+use crate::plan::{Denial, Grant, InputValue, Plan, Route, Slot, Step, Stream, Tree};
+use crate::resolve::querier::Querier;
+use crate::resolve::{Limits, LookupRow, Search, Verdict, Walk};
 
 const KEYS_NAMED: usize = 5;
 
@@ -73,10 +74,6 @@ impl Plan {
             Shape::Object { .. } => String::new(),
         };
         format!("it finds no {}{results}", self.wanted_row(hop.link, keys))
-    }
-
-    pub fn stream_names(&self) -> impl Iterator<Item = &str> {
-        self.streams.keys().map(String::as_str)
     }
 
     /// The tables that some query gives to every user, with no condition on the request or on any row.

@@ -1,71 +1,24 @@
 //! From a config's text to a [`Plan`].
 //!
-//! ```text
-//! yaml, config, sql, grammar               entries, with their queries parsed
-//! lower, scope, condition, scalar, calls   each query flat: sources, a condition and columns
-//! logic                                    what AND, OR and NOT make of NULL
-//! time                                     dates, intervals, and comparisons with the clock
-//! with                                     inline WITH, and the trees that recursive queries become
-//! grouping, whole_groups                   the first rows or the totals of each group
-//! branch                                   its ORs multiplied out
-//! shards                                   its sharded tables tied to one shard
-//! cut, order, route, output, buckets       each branch in two halves, for rows and for requests
-//! denials                                  negated subqueries, untied from the rows around them
-//! anti_joins                               those that ingest keeps
-//! joins, names                             the tables that ingest joins to the synced row
-//! deadlines                                how nodes end the grants that are worked into a bucket's rows
-//! assemble, repeats                        definitions and streams
-//! review                                   mistakes and differences from PowerSync, given the columns' types
-//! ```
+//! It [parses](crate::parse) the config, has the [planner](crate::planner) cut each query, assembles the parts into definitions and streams,
+//! and [reviews](crate::review) the result.
 //!
 //! Each stage takes apart everything that it is given, and refuses what it has no case for. Nothing is skipped,
 //! because a skipped condition hands out rows.
 
-mod anti_joins;
 mod assemble;
-mod branch;
-mod buckets;
-mod calls;
-mod condition;
-mod config;
-mod constants;
-mod cut;
-mod deadlines;
-mod denials;
-mod dialect;
-mod grammar;
-mod grouping;
-mod joins;
-mod logic;
-mod lower;
-mod names;
-mod order;
-mod output;
-mod query;
-mod repeats;
-mod report;
-mod review;
-mod route;
-mod scalar;
-mod scope;
-mod shards;
-mod sql;
-mod supabase;
-mod time;
-mod whole_groups;
-mod with;
-mod yaml;
+mod entry_points;
 
 use std::collections::BTreeSet;
 
 use bucketsync_model::Layout;
 
-pub use self::deadlines::looked_up_ends;
-pub use self::dialect::Dialect;
-use self::report::{Problem, Report};
-pub use self::review::{ClientType, Fault, ParameterType, Queries};
-pub use self::shards::SourceOptions;
-use crate::{Diagnostic, Diagnostics, Plan, Revision};
+use crate::diagnostic::report::{Problem, Report};
+use crate::diagnostic::{Diagnostic, Diagnostics};
+use crate::dialect::Revision;
+use crate::parse::config::{self, Buckets, Joining};
+use crate::parse::yaml;
+use crate::plan::Plan;
 
 const MAX_CONFIG_BYTES: usize = 1 << 20;
 
@@ -73,25 +26,6 @@ const MAX_CONFIG_BYTES: usize = 1 << 20;
 /// dropped recursively. The longest query allowed needs far more stack than a caller may have. Untouched pages
 /// cost nothing.
 const STACK_BYTES: usize = 256 << 20;
-
-/// The values of `join_at_ingest`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Joining {
-    Never,
-    /// What looks like a parent or a share.
-    ByNames,
-    /// What looks like a membership too.
-    All,
-}
-
-/// Which definitions a config's queries are gathered into.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Buckets {
-    #[default]
-    Plain,
-    /// No two lines of the config share one. Such a plan is only for telling which query gives a row.
-    ByLine,
-}
 
 /// Which revision of the language decides each part of a config's meaning.
 #[derive(Clone, Copy)]

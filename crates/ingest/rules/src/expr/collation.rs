@@ -11,9 +11,8 @@ use icu_collator::preferences::{CollationCaseFirst, CollationNumericOrdering};
 use icu_collator::{Collator, CollatorBorrowed, CollatorPreferences};
 use icu_normalizer::DecomposingNormalizerBorrowed;
 
+use super::encode::push_key;
 use super::{Failure, json, scalar};
-use crate::encode::push_key;
-use crate::{Collation, Folding};
 
 type SortKey = Box<dyn Fn(&str) -> Vec<u8> + Send + Sync>;
 
@@ -282,4 +281,39 @@ fn in_ascii(mut key: &[u8]) -> Vec<u8> {
         key = &key[found.map_or(1, |it| it.0)..];
     }
     spelling
+}
+
+/// What an equality of text ignores.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Collation {
+    pub folding: Folding,
+    pub ignores_padding: bool,
+    /// Whether it leaves out the default table's rules for pairs, by which `и` and a breve are `й`.
+    pub is_by_letter: bool,
+}
+
+impl Collation {
+    pub(crate) fn is_exact(self) -> bool {
+        self.folding == Folding::None && !self.ignores_padding
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Folding {
+    #[default]
+    None,
+    Case,
+    CaseAndAccents,
+    Tailored(Tailoring),
+}
+
+impl Folding {
+    pub(crate) fn ignores_case(self) -> bool {
+        !matches!(self, Self::None | Self::Tailored(Tailoring { heeds_case: true, .. }))
+    }
+
+    /// Whether a denial can find the rows whose text it takes for equal to another table's, or to a claim.
+    pub(crate) fn can_be_looked_up(self) -> bool {
+        !matches!(self, Self::Tailored(it) if !it.is_near_default)
+    }
 }

@@ -4,8 +4,8 @@
 
 use bucketsync_model::Value;
 
+use super::encode::push_value;
 use super::{Failure, scalar, text};
-use crate::encode::push_value;
 
 const MAX_NESTING: usize = 16;
 const KINDS: [&str; 7] =

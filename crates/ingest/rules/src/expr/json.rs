@@ -12,9 +12,9 @@ use serde::de::{IgnoredAny, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
+use super::encode::{push_key, push_string, push_value};
 use super::scalar::boolean;
 use super::{Failure, Outcome, text};
-use crate::encode::{push_key, push_string, push_value};
 
 pub const MALFORMED: Failure = "the text is not valid JSON";
 const NOT_AN_ARRAY: Failure = "the value is not a JSON array";

@@ -9,6 +9,7 @@ mod clock;
 mod collation;
 mod decimal;
 pub mod document;
+pub mod encode;
 mod eval;
 mod far;
 mod function;
@@ -29,7 +30,9 @@ pub use bson::sort_form;
 use bucketsync_model::{FarTime, Value};
 pub use calendar::{Kind, Time};
 pub use clock::{COMMON_SLOT, Clock, LASTING_SLOT, MAX_STRETCHES, TOO_MANY_STRETCHES, check_constant};
-pub use collation::{IcuRules, Tailoring, are_equal_by_default, as_in_older_tables, loose};
+pub use collation::{
+    Collation, Folding, IcuRules, Tailoring, are_equal_by_default, as_in_older_tables, loose,
+};
 pub use document::ABSENT;
 pub use function::{Function, Notation};
 pub use interval::Interval;
@@ -219,7 +222,7 @@ impl<Leaf: fmt::Display> fmt::Display for Expr<Leaf> {
             Self::Literal(Literal(Value::Text(text), ..)) => write!(f, "'{}'", text.replace('\'', "''")),
             Self::Literal(Literal(value, ..)) => {
                 let mut json = String::new();
-                crate::encode::push_value(&mut json, value);
+                crate::expr::encode::push_value(&mut json, value);
                 f.write_str(&json)
             }
             Self::Leaf(leaf) => leaf.fmt(f),

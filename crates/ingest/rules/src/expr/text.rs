@@ -6,9 +6,9 @@ use std::ops::Range;
 use base64::Engine;
 use bucketsync_model::Value;
 
+use super::encode::push_key;
 use super::scalar::{as_real, as_text};
 use super::{Failure, Outcome};
-use crate::encode::push_key;
 
 /// Nested calls of `replace` or `hex` would otherwise grow text exponentially.
 const MAX_RESULT_BYTES: usize = 16 << 20;

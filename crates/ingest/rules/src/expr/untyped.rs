@@ -5,9 +5,9 @@ use std::collections::HashSet;
 use bucketsync_model::{FarTime, Value, WideNumber};
 
 use super::decimal::is_number;
+use super::encode::push_key;
 use super::scalar::{as_text, boolean, compare, exact_integer, is_true, parse_number};
 use super::{Failure, Function, Kind, Outcome, Time, json};
-use crate::encode::push_key;
 
 pub const UNLIKE: Failure = "values of two types are compared";
 

@@ -3,22 +3,18 @@
 //! Rules still see one row at a time. For such a query they give a [`GroupMember`]: an output that also names the row's group, and has the
 //! values by which the row is ranked or counted. Ingest keeps the groups in its row index. [`Groups`] does the same in memory.
 
-mod in_memory;
 mod sort_key;
 mod totals;
 mod types;
 
 use std::fmt;
 
-pub use self::in_memory::Groups;
 pub(crate) use self::sort_key::{Direction, Sorting};
 pub use self::totals::Totals;
 pub(crate) use self::totals::{Input, push_input};
 pub(crate) use self::types::{Misfit, check_digits, check_equality, check_order, check_total};
-use crate::Definition;
-use crate::encode::push_string;
 use crate::expr::{Expr, Function};
-use crate::selection::{Field, Selection, Shape};
+use crate::leaves::Field;
 
 /// The greatest N. It costs nothing by itself, but a limit above this would hardly limit a tablet.
 pub const MAX_KEPT_ROWS: u32 = 1_000_000;
@@ -174,38 +170,7 @@ pub struct TotalsRow {
     /// The client's table.
     pub object_type: String,
     /// `"name":` for each total.
-    keys: Vec<String>,
-}
-
-impl Selection {
-    pub(crate) fn group_plan(&self) -> Option<GroupPlan> {
-        let (grouping, Shape::Object { rename, .. }) = (self.grouping.as_ref()?, &self.shape) else {
-            return None;
-        };
-        let key = |total: &Total<_>| {
-            let mut key = String::new();
-            push_string(&mut key, &total.name);
-            key + ":"
-        };
-        Some(match &grouping.keeps {
-            Keeps::First { limit, .. } => GroupPlan::First(*limit),
-            Keeps::Totals(totals) => GroupPlan::Totals(TotalsRow {
-                object_type: rename.as_ref().unwrap_or(&self.table.table).clone(),
-                keys: totals.iter().map(key).collect(),
-            }),
-        })
-    }
-}
-
-impl Definition {
-    /// A query that groups its rows is the only one of its definition.
-    pub fn group_plan(&self) -> Option<GroupPlan> {
-        self.selections.first()?.group_plan()
-    }
-
-    pub fn is_grouped(&self) -> bool {
-        self.selections.iter().any(|it| it.grouping.is_some())
-    }
+    pub(crate) keys: Vec<String>,
 }
 
 /// The [parameters](crate::Output::parameters) of an output that is a member of a group, taken apart.

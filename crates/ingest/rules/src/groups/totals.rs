@@ -8,7 +8,7 @@ use bucketsync_model::Value;
 use bucketsync_model::codec::{Malformed, Reader, put_bytes, put_varint};
 
 use super::{Aggregate, Direction, Sorting, TotalsRow};
-use crate::encode::{push_column, push_string};
+use crate::expr::encode::{push_column, push_string};
 use crate::expr::{Failure, as_text};
 use crate::typing::{Sql, Type};
 

@@ -1,7 +1,7 @@
 //! Which [types](crate::typing) can be grouped, put in order and added up exactly as the source does it. Any other is refused.
 
 use super::Aggregate;
-use crate::ValueOptions;
+use crate::source_types::ValueOptions;
 use crate::typing::{Database, Origin, Sql, Type};
 
 /// What is wrong with a value, and what to write instead.

@@ -1,14 +1,14 @@
-//! Reads the table of an [anti-join](crate::anti_joins) from a class, which has that table's rows for the synced rows of one bucket.
+//! Reads the table of an [anti-join](crate::plan::anti_joins) from a class, which has that table's rows for the synced rows of one bucket.
 
 use bucketsync_model::Value;
 
 use super::walk::Frame;
 use super::{LimitError, Search, Walk};
-use crate::anti_joins::BY_VALUES;
-use crate::encode::{push_keys, read_tuple};
 use crate::expr::Expr;
-use crate::notes::{self, Match};
+use crate::expr::encode::{push_keys, read_tuple};
 use crate::plan::Slot;
+use crate::plan::anti_joins::BY_VALUES;
+use crate::plan::notes::{self, Match};
 
 impl Search<'_> {
     /// `key` is the class, and then the values that a row's first results must equal.

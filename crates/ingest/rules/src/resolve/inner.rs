@@ -12,9 +12,9 @@ use indexmap::IndexMap;
 use super::limits::BYTES_PER_STEP;
 use super::walk::{Frame, frames, respellings, trail};
 use super::{LimitError, LookupRow, Search, Walk};
-use crate::encode::{MAX_PARAMETER_BYTES, UNKNOWN_KEY, push_key};
+use crate::expr::encode::{MAX_PARAMETER_BYTES, UNKNOWN_KEY, push_key};
 use crate::expr::{Expr, Failure, Outcome};
-use crate::notes::{self, Match};
+use crate::plan::notes::{self, Match};
 use crate::plan::{Denial, Route, Slot, Tree};
 
 /// Of a longer way through a tree, an explanation has the start and the end.

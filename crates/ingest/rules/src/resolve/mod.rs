@@ -6,7 +6,10 @@
 mod classes;
 mod inner;
 mod limits;
+pub mod querier;
 mod search;
+pub mod spares;
+mod tenants;
 mod usage;
 mod walk;
 
@@ -17,15 +20,14 @@ use serde::Serialize;
 
 pub(crate) use self::inner::Verdict;
 pub use self::limits::{LimitError, Limits, REFERENCE_BYTES};
+use self::querier::{Instance, Querier, Reference};
 pub(crate) use self::search::Search;
 pub use self::usage::NearLimit;
 pub(crate) use self::walk::Walk;
 use self::walk::{fresh_start, lookups_of, starts_afresh};
-use crate::compile::looked_up_ends;
 use crate::expr::Clock;
-use crate::plan::{Grant, Route, Step};
-use crate::querier::Instance;
-use crate::{Plan, Querier, Reference};
+use crate::plan::deadlines::looked_up_ends;
+use crate::plan::{Grant, Plan, Route, Step};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Bucket {

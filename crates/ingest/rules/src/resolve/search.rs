@@ -8,14 +8,15 @@ use bucketsync_model::Value;
 
 use super::inner::{Results, Verdict};
 use super::limits::{BYTES_PER_STEP, LimitError, Limits, POSITION_BYTES, REFERENCE_BYTES};
+use super::querier::{Querier, Reference};
 use super::usage::Usage;
 use super::walk::{Frame, Walk, frames, trail};
 use super::{Bucket, Explanation, Reached};
-use crate::encode::{MAX_PARAMETER_BYTES, UNKNOWN_ROW, read_tuple};
+use crate::expr::encode::{MAX_PARAMETER_BYTES, UNKNOWN_ROW, read_tuple};
 use crate::expr::{Clock, Expr, is_true, json};
-use crate::notes::{self, Match};
-use crate::plan::{Slot, Step};
-use crate::{Plan, Querier, Reference, Role};
+use crate::plan::joins::Role;
+use crate::plan::notes::{self, Match};
+use crate::plan::{Plan, Slot, Step};
 
 /// A definition index and parameters.
 pub(super) type BucketRef = (usize, String);

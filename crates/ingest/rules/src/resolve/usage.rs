@@ -2,8 +2,8 @@
 
 use std::fmt;
 
+use super::querier::Reference;
 use super::{LimitError, Limits, Walk};
-use crate::Reference;
 
 /// How much has been used of each thing in [`LimitError::COUNTED`].
 pub(super) type Counts = [usize; 5];

@@ -2,14 +2,13 @@
 
 use bucketsync_model::{Tag, Tagged, Value};
 
+use super::querier::Instance;
 use super::search::BucketRef;
 use super::{LimitError, LookupRow};
-use crate::Plan;
-use crate::encode::push_keys;
+use crate::expr::encode::push_keys;
 use crate::expr::{ABSENT, Clock, Expr, Failure, Outcome, other_spellings};
-use crate::notes::LACKS_A_FIELD;
-use crate::plan::{Grant, Route, Slot, Step};
-use crate::querier::{InputValue, Instance};
+use crate::plan::notes::LACKS_A_FIELD;
+use crate::plan::{Grant, InputValue, Plan, Route, Slot, Step};
 
 /// All spellings of six claims, in one denial.
 const MAX_RESPELLINGS: usize = 729;
@@ -104,7 +103,7 @@ pub(crate) struct Walk<'a> {
 pub(super) struct Frame<'a> {
     pub(super) step: usize,
     pub(super) values: &'a [Value<'a>],
-    /// What a lookup's row [says after them](crate::notes).
+    /// What a lookup's row [says after them](crate::plan::notes).
     pub(super) notes: &'a [Value<'a>],
     /// Whether that row only [perhaps](Match::Perhaps) has the key.
     pub(super) is_doubtful: bool,

@@ -3,7 +3,7 @@
 use super::tested::Tester;
 use super::{BoundSelection, BoundShape, Cell};
 use crate::expr::{Expr, Function as F};
-use crate::letter_case::{CASES, Partner, of_ascii};
+use crate::fit::letter_case::{CASES, Partner, of_ascii};
 
 /// A denial's row is filed in each combination of this many values' two forms. Any more change form with the last.
 const MAX_COMBINED: usize = 5;

@@ -7,16 +7,20 @@ use indexmap::{IndexMap, IndexSet};
 
 use super::loops::level_of;
 use super::tested::Tester;
-use super::{Bound, BoundSelection, BoundShape, BoundTable, Cell, Entry, Level, Object};
-use super::{HiddenColumn, MissingColumn, Remedy, Renamed, Star, View};
-use crate::encode::push_string;
-use crate::expr::{Expr, Function, Literal, Stake};
-use crate::letter_case::{CASES, Partner};
-use crate::masks::find_masks;
-use crate::members::is_member;
-use crate::selection::{Field, Member, Selection, Shape, mask};
+use super::{
+    Bound, BoundSelection, BoundShape, BoundTable, Cell, Entry, HiddenColumn, Level, MissingColumn, Object,
+    Remedy, Renamed, Star, View,
+};
+use crate::expr::encode::push_string;
+use crate::expr::{Collation, Expr, Function, Literal, Stake};
+use crate::fit::letter_case::{CASES, Partner};
+use crate::fit::members::is_member;
+use crate::leaves::Field;
+use crate::plan::masks::{StarLimit, find_masks};
+use crate::plan::selection::{Member, Selection, Shape, mask};
+use crate::plan::{Plan, notes};
+use crate::source_types::ColumnType;
 use crate::typing::as_synced;
-use crate::{Collation, ColumnType, Plan, StarLimit, notes};
 
 impl Plan {
     /// Prepares to evaluate rows of one table, whose values will come in the order of `columns`.
@@ -119,7 +123,7 @@ pub(super) struct Binder<'a> {
     renamed: &'a [Renamed<'a>],
     limits: &'a [StarLimit],
     pub selection: &'a Selection,
-    /// Whether its keys [tell true from 1](crate::booleans), and whether those of any query with the same buckets do.
+    /// Whether its keys [tell true from 1](crate::fit::booleans), and whether those of any query with the same buckets do.
     has_booleans: bool,
     shares_typed_buckets: bool,
     has_text_members: bool,
@@ -267,7 +271,7 @@ impl<'a> Binder<'a> {
         all
     }
 
-    /// The [notes](crate::notes) of a denial's lookup, unless all of its text is compared exactly.
+    /// The [notes](crate::plan::notes) of a denial's lookup, unless all of its text is compared exactly.
     fn collation_notes(&mut self) -> Vec<Expr<Field>> {
         let selection = self.selection;
         let values = selection.results().iter().chain(&selection.keys).filter(|_| selection.denies);

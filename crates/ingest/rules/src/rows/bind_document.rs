@@ -1,13 +1,14 @@
-//! Fits a selection to documents, by the rules of [`crate::documents`].
+//! Fits a selection to documents, by the rules of [`crate::review::documents`].
 
 use indexmap::IndexMap;
 
 use super::bind::Binder;
 use super::{Bound, Cell, Entry, Object, OtherFields};
-use crate::documents::{is_path, masks_of, may_absorb_null};
-use crate::encode::push_string;
+use crate::expr::encode::push_string;
 use crate::expr::{Expr, Function};
-use crate::selection::{Field, Member};
+use crate::leaves::Field;
+use crate::plan::selection::Member;
+use crate::review::documents::{is_path, masks_of, may_absorb_null};
 
 impl Binder<'_> {
     /// `function` is one of those that read a field. `None` if the rows are not documents.

@@ -4,7 +4,7 @@ use super::bind::Binder;
 use super::{Bound, Cell, Failed, Row};
 use crate::expr::{Expr, Failure, Function};
 use crate::groups::{Aggregate, Direction, Input, Keeps, SEPARATOR, Sorting, Total, push_input};
-use crate::selection::Field;
+use crate::leaves::Field;
 use crate::typing::Database;
 
 /// For a row's group and values together. Several of them fit a page of the row index, and in hexadecimal they leave room for a bucket's parameters.

@@ -3,9 +3,9 @@
 use bucketsync_model::Value;
 
 use super::{Bound, BoundShape, BoundTable, Cell, View};
-use crate::encode::read_tuple;
+use crate::expr::encode::read_tuple;
 use crate::expr::{Expr, Function as F, as_real, as_text, is_true};
-use crate::{ColumnType, Nuance};
+use crate::source_types::{ColumnType, Nuance};
 
 impl BoundTable {
     /// The same queries without their conditions on the row, so that they show where a row would have been filed.

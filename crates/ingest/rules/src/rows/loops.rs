@@ -8,7 +8,7 @@ use std::collections::HashSet;
 use bucketsync_model::Value;
 
 use super::{Bound, BoundSelection, BoundShape, Cell, Failed, Row};
-use crate::encode::push_key;
+use crate::expr::encode::push_key;
 use crate::expr::{Expr, Failure, Function, Outcome, json};
 
 /// How many bytes one query may go through again for the elements of one row, as `instr(body, tag.value)` does.

@@ -7,6 +7,7 @@ mod ascii_case;
 mod bind;
 mod bind_document;
 mod grouped;
+pub mod groups_in_memory;
 mod inspect;
 mod loops;
 mod patterns;
@@ -22,8 +23,10 @@ use indexmap::IndexSet;
 use self::loops::Part;
 use self::run::Run;
 pub use self::run::Scratch;
+use crate::diagnostic::Place;
 use crate::expr::{Clock, Expr, Failure, Outcome, is_true, read};
-use crate::{ColumnType, Nuance, Place, TablePattern};
+use crate::leaves::TablePattern;
+use crate::source_types::{ColumnType, Nuance};
 
 /// The queries that read one table, bound to its columns. Owns all that it needs; `Send` and `Sync`.
 #[derive(Debug)]
@@ -161,12 +164,12 @@ struct BoundSelection {
     keys: Vec<Bound>,
     shape: BoundShape,
     denies: bool,
-    /// Whether its rows are also filed under the [loose spelling](crate::notes) of their keys.
+    /// Whether its rows are also filed under the [loose spelling](crate::plan::notes) of their keys.
     is_collated: bool,
     /// A row is noted as lacking a field if one of these fails for that reason.
     required: Vec<Bound>,
     /// That of its definition, unless a hop applies it.
-    seal: Option<std::sync::Arc<crate::seal::Seal>>,
+    seal: Option<std::sync::Arc<crate::plan::seal::Seal>>,
     is_joined: bool,
     group: Option<grouped::BoundGroup>,
     /// For each level, what it works out once for the loops inside it.

@@ -8,11 +8,12 @@ use std::collections::BTreeSet;
 use bucketsync_model::{BucketPattern, Value};
 
 use super::{BoundSelection, BoundTable, Row};
-use crate::Definition;
-use crate::encode::push_key;
 use crate::expr::Expr;
-use crate::joins::{array, parts};
-use crate::selection::{Field, Selection};
+use crate::expr::encode::push_key;
+use crate::leaves::Field;
+use crate::plan::Definition;
+use crate::plan::joins::{array, parts};
+use crate::plan::selection::Selection;
 
 impl Definition {
     /// Whether a table's name decides a parameter of its buckets. If not, each table can feed them all.

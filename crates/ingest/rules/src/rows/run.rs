@@ -10,11 +10,11 @@ use super::loops::{Frame, TOO_MUCH_WORK, level_of};
 use super::{
     BoundSelection, BoundShape, BoundTable, Entry, EvalError, Failed, Object, OtherFields, Output, Row,
 };
-use crate::encode::{UNKNOWN_KEY, UNKNOWN_ROW, push_column, push_keys, push_string, push_value};
+use crate::expr::encode::{UNKNOWN_KEY, UNKNOWN_ROW, push_column, push_keys, push_string, push_value};
 use crate::expr::{
     ABSENT, Clock, Failure, MAX_STRETCHES, TOO_MANY_STRETCHES, as_text, document, is_true, json,
 };
-use crate::notes::{LACKS_A_FIELD, other_keys};
+use crate::plan::notes::{LACKS_A_FIELD, other_keys};
 
 /// How many combinations of array elements one query may try on one row.
 const MAX_COMBINATIONS: usize = 100_000;

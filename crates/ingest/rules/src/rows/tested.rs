@@ -3,9 +3,9 @@
 use bucketsync_model::Tag;
 
 use super::{Bound, Cell};
-use crate::expr::{Expr, Function as F, Stake};
+use crate::expr::{Collation, Expr, Function as F, Stake};
+use crate::source_types::{ColumnType, Nuance, ValueOptions};
 use crate::typing::{Database, Leaves, Place, Sql, Type, member_text};
-use crate::{Collation, ColumnType, Nuance, ValueOptions};
 
 pub(super) type Typed<'e, 't> = crate::typing::Typed<'e, 't, Cell>;
 
@@ -75,7 +75,7 @@ impl<'a> Tester<'a> {
         Typed::new(value, self).as_typed_key(&tested).map_or_else(|| self.key(value), |it| self.finished(it))
     }
 
-    /// The same for a [member](crate::members).
+    /// The same for a [member](crate::fit::members).
     pub(super) fn text_key(&self, value: &Expr<Cell>) -> Expr<Cell> {
         self.finished(member_text(Typed::new(value, self).lowered(Stake::Either, &tested)))
     }

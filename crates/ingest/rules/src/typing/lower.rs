@@ -6,8 +6,7 @@ use super::table::{Comparison, Method, Pair, Read};
 use super::tree::Typed;
 use super::types::{Origin, Sql};
 use crate::expr::json::Extract;
-use crate::expr::{Expr, Function as F, Stake, Time, as_integer, spelt_number};
-use crate::source_types::{Collation, Folding};
+use crate::expr::{Collation, Expr, Folding, Function as F, Stake, Time, as_integer, spelt_number};
 
 impl<Leaf: Clone + PartialEq> Typed<'_, '_, Leaf> {
     /// The expression with the source's meaning. `tested` gives a leaf as conditions and keys read it.

@@ -2,7 +2,8 @@
 
 use bucketsync_model::{FarTime, Value};
 
-use crate::source_types::{Collation, ColumnType, Folding, Nuance, SourceColumn};
+use crate::expr::{Collation, Folding};
+use crate::source_types::{ColumnType, Nuance, SourceColumn};
 
 /// A set of SQLite's storage classes.
 pub type Kinds = u8;

@@ -22,6 +22,7 @@ mod rivals;
 mod robustness;
 mod seals;
 mod sources;
+mod stages;
 mod streams;
 mod time;
 mod trees;

@@ -1,18 +1,19 @@
-//! Defines the links and the lookups of a branch's [anti-joins](crate::anti_joins).
+//! Defines the links and the lookups of a branch's [anti-joins](crate::plan::anti_joins).
 
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Builder;
-use crate::anti_joins::{Classifier, UNNAMED};
-use crate::compile::anti_joins::{self, AntiJoin, Case};
-use crate::compile::branch::Branch;
-use crate::compile::cut::Part;
-use crate::compile::query::{Query, is_null};
-use crate::compile::route::{self, Registry};
+use crate::dialect::Revision;
 use crate::expr::{Expr, Function};
+use crate::parse::branch::Branch;
+use crate::parse::query::{Query, is_null};
+use crate::plan::anti_joins::{Classifier, UNNAMED};
+use crate::plan::joins::{Hop, Role};
+use crate::plan::selection::{Selection, Shape};
 use crate::plan::{Denial, Route, Slot, Step};
-use crate::selection::{Selection, Shape};
-use crate::{Hop, Revision, Role};
+use crate::planner::anti_joins::{self, AntiJoin, Case};
+use crate::planner::cut::Part;
+use crate::planner::route::{self, Registry};
 
 impl Builder<'_> {
     /// The cases of a branch whose denials ingest can keep. `selection` is that of `output`.

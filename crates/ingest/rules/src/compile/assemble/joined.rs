@@ -5,19 +5,20 @@ use std::collections::HashSet;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Builder, Selections};
-use crate::compile::Joining;
-use crate::compile::branch::Branch;
-use crate::compile::config::{Body, Config};
-use crate::compile::cut::Part;
-use crate::compile::deadlines::{self, Lookups, Stake};
-use crate::compile::joins::{Joined, Link, Policy, choose};
-use crate::compile::query::{Query, Scalar, Sources};
-use crate::compile::report::{Checked, Problem};
-use crate::compile::route::Registry;
+use crate::diagnostic::report::{Checked, Problem};
+use crate::dialect::Revision;
 use crate::expr::Expr;
-use crate::plan::{Route, Slot, Step};
-use crate::selection::Selection;
-use crate::{DefinitionKind, Hop, Revision};
+use crate::parse::branch::Branch;
+use crate::parse::config::{Body, Config, Joining};
+use crate::parse::query::{Query, Scalar, Sources};
+use crate::plan::deadlines::lasts_until;
+use crate::plan::joins::Hop;
+use crate::plan::selection::Selection;
+use crate::plan::{DefinitionKind, Route, Slot, Step};
+use crate::planner::cut::Part;
+use crate::planner::deadlines::{self, Lookups, Stake};
+use crate::planner::joins::{Joined, Link, Policy, choose};
+use crate::planner::route::Registry;
 
 /// Tables of grants, each as its stream's name and its link's canonical form.
 #[derive(Default)]
@@ -89,7 +90,7 @@ impl Builder<'_> {
                     let (step, results) = (back.steps.len(), back.parameters.split_off(0));
                     let result = |column| Expr::Leaf(Slot::Produced { step, column });
                     back.steps.push(Step::Lookup { definition: direct, key: results });
-                    back.steps.extend(ending.is_some().then(|| deadlines::lasts_until(result(key.len()))));
+                    back.steps.extend(ending.is_some().then(|| lasts_until(result(key.len()))));
                     back.parameters.extend_from_slice(&route.parameters[..kept]);
                     key.iter()
                         .enumerate()

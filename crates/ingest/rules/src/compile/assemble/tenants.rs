@@ -5,18 +5,20 @@ use std::collections::BTreeSet;
 use bucketsync_model::DEFAULT_TAG;
 use indexmap::IndexSet;
 
-use super::super::config::{Body, Config, Entry, LOWEST_PRIORITY};
-use super::super::cut::Part;
-use super::super::lower::{Context, Language};
-use super::super::query::{ItemKind, Query, Scalar, Term};
-use super::super::report::{Checked, Problem, Report};
-use super::super::route::{self, Registry};
-use super::super::shards::TenantQueries;
 use super::{Builder, Selections, Shared, each_branch, origin};
+use crate::diagnostic::report::{Checked, Problem, Report};
+use crate::dialect::Revision;
 use crate::expr::{Expr, Function};
-use crate::plan::{Grant, Input, Slot};
-use crate::selection::{Selection, Shape, fingerprint};
-use crate::{Definition, DefinitionKind, Revision, Role, Tenants};
+use crate::parse::config::{Body, Config, Entry, LOWEST_PRIORITY};
+use crate::parse::lower::{Context, Language};
+use crate::parse::query::{ItemKind, Query, Scalar, Term};
+use crate::parse::shards::TenantQueries;
+use crate::plan::joins::Role;
+use crate::plan::selection::{Selection, Shape, fingerprint};
+use crate::plan::tenants::Tenants;
+use crate::plan::{Definition, DefinitionKind, Grant, Input, Slot};
+use crate::planner::cut::Part;
+use crate::planner::route::{self, Registry};
 
 /// Call it after the streams, since it adds nothing to a config that reads no sharded table.
 pub(super) fn compile(

@@ -8,8 +8,8 @@ use super::entry::{Comparison, Entry, Flaw, Harm, Method, Operand, Pair, Read, T
 use super::numbers::{AS_REAL, WIDENED, has_lost_digits};
 use super::text::as_text;
 use super::{refusals, spelling, times};
-use crate::expr::{Function as F, as_real, is_true, spelt_number};
-use crate::source_types::{Collation, SourceColumn, ValueOptions};
+use crate::expr::{Collation, Function as F, as_real, is_true, spelt_number};
+use crate::source_types::{SourceColumn, ValueOptions};
 
 const UNPADDED: Read = Read::Through(&[F::Rtrim]);
 const EXACT: Option<Pair> = Some(Pair { reads: [Read::AsIs, Read::AsIs], method: Method::Plain, flaw: None });
@@ -533,7 +533,7 @@ impl Sides<'_, '_, '_> {
         }
     }
 
-    /// A document's field. [`crate::documents`] judges the collation of one that a node compares.
+    /// A document's field. [`crate::review::documents`] judges the collation of one that a node compares.
     fn field(self) -> Option<Pair> {
         let (a, b) = (self.a.of, self.b.of);
         let is_member = self.a.function.is_some_and(|it| it.extraction().is_some());

@@ -3,8 +3,7 @@
 use bucketsync_model::Value;
 
 use super::super::types::{Place, Sql, Type};
-use crate::expr::Function as F;
-use crate::source_types::Collation;
+use crate::expr::{Collation, Function as F};
 
 /// What the table may know of an operand.
 #[derive(Clone)]

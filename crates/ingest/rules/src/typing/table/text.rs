@@ -5,8 +5,8 @@ use bucketsync_model::Value;
 use super::super::types::{Case, Database, Origin, Sql, TextRules, Type};
 use super::advice;
 use super::entry::{Entry, Flaw, Harm, Operand, Read};
-use crate::expr::Function as F;
-use crate::source_types::{Collation, Nuance};
+use crate::expr::{Collation, Function as F};
+use crate::source_types::Nuance;
 
 pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>]) -> Option<Entry<'t>> {
     let first = &operands[0];

@@ -1,0 +1,55 @@
+//! How one definition differs from another, for a deploy that edits it.
+
+use std::collections::BTreeSet;
+
+use crate::leaves::TablePattern;
+use crate::plan::selection::Selection;
+use crate::plan::{Definition, DefinitionKind, Plan};
+
+impl Definition {
+    /// Of the `earlier` definitions, the one that this is most likely an edit of. A stream can have several definitions
+    /// under its one name.
+    pub fn find_predecessor<'a, T>(&self, earlier: impl IntoIterator<Item = (T, &'a Self)>) -> Option<T> {
+        let is_namesake = |it: &Self| {
+            [it.kind, self.kind] == [DefinitionKind::Data; 2]
+                && it.name == self.name
+                && it.fingerprint != self.fingerprint
+                // Their rows have other subkeys.
+                && it.is_by_tenant() == self.is_by_tenant()
+                // A repair of their table would not show which totals or ranks differ.
+                && !it.is_grouped()
+                && !self.is_grouped()
+        };
+        let queries = self.queries();
+        let likeness = |it: &Self| {
+            let is_shared = |table: &&TablePattern| self.tables.iter().any(|own| own.name() == table.name());
+            (it.queries().intersection(&queries).count(), it.tables.iter().filter(is_shared).count())
+        };
+        let namesakes = earlier.into_iter().filter(|(_, it)| is_namesake(it));
+        let (found, most) =
+            namesakes.map(|(tag, it)| (tag, likeness(it))).max_by_key(|(_, likeness)| *likeness)?;
+        (most != (0, 0)).then_some(found)
+    }
+
+    fn queries(&self) -> BTreeSet<String> {
+        self.selections.iter().map(Selection::canonical).collect()
+    }
+}
+
+impl Plan {
+    /// The tables of which `definition` may hold other rows than `predecessor` does under the `earlier` plan.
+    pub fn edited_tables(
+        &self,
+        definition: &Definition,
+        earlier: &Self,
+        predecessor: &Definition,
+    ) -> Vec<TablePattern> {
+        let writes_alike = self.options == earlier.options
+            && self.dialect == earlier.dialect
+            && !self.changes_case_otherwise(definition, earlier, predecessor);
+        let shared =
+            if writes_alike { &definition.queries() & &predecessor.queries() } else { BTreeSet::new() };
+        let all = definition.selections.iter().chain(&predecessor.selections);
+        all.filter(|it| !shared.contains(&it.canonical())).map(|it| it.table.clone()).collect()
+    }
+}

@@ -1,0 +1,165 @@
+//! Fits the routes of a plan to MongoDB, where true is not 1.
+//!
+//! In such a plan a boolean keeps its [tag](Tag) in keys and in lookups' results, and so does one from a request or a constant. Any
+//! function still reads it as 1 or 0.
+
+use bucketsync_model::{Tag, Tagged};
+
+use crate::expr::json::Extract;
+use crate::expr::{Expr, Function as F, Stake, as_integer};
+use crate::leaves::Field;
+use crate::plan::{Definition, Denial, Input, Plan, Route, Slot, Step};
+
+impl Plan {
+    pub(crate) fn keep_booleans_on_nodes(&mut self) {
+        let of_documents = |it: &Definition| it.selections.iter().any(|it| self.reads_documents(it));
+        let typed = Vec::from_iter(self.definitions.iter().map(of_documents));
+        let typed =
+            Vec::from_iter(self.definitions.iter().zip(typed).map(|(it, is_typed)| is_typed.then_some(it)));
+        let of_input = |input: &mut Input| as_key(&mut input.value);
+        self.inputs.iter_mut().for_each(of_input);
+        for stream in self.streams.values_mut() {
+            stream.subscription_inputs.iter_mut().for_each(of_input);
+            stream.default_values =
+                stream.subscription_inputs.iter().map(|it| it.evaluate(|_| "{}")).collect();
+            for grant in &mut stream.grants {
+                grant.route.keep_booleans(&typed, Stake::True);
+                if typed[grant.definition].is_none() {
+                    grant.route.parameters.iter_mut().for_each(untag);
+                }
+            }
+        }
+    }
+}
+
+impl Definition {
+    /// Whether one of its keys or results can be a boolean, or have one in it.
+    pub(crate) fn may_match_booleans(&self) -> bool {
+        let mut matched = self.selections.iter().flat_map(|it| it.keys.iter().chain(it.results()));
+        matched.any(
+            |it| !matches!(it, Expr::Call(function, _) if function.makes_text() || function.gives_number()),
+        )
+    }
+}
+
+impl Route {
+    /// `definitions` has those that read documents. The keys of the others take true for 1, as their sources do.
+    fn keep_booleans(&mut self, definitions: &[Option<&Definition>], stake: Stake) {
+        let lookups = Vec::from_iter(self.steps.iter().map(|step| match step {
+            Step::Lookup { definition, .. } => definitions[*definition],
+            _ => None,
+        }));
+        let is_a_field = |slot: &Slot| match *slot {
+            Slot::Produced { step, column } => lookups[step].is_some_and(|it| {
+                it.selections.iter().all(|it| it.results().get(column).is_some_and(is_uncast))
+            }),
+            _ => false,
+        };
+        self.parameters.iter_mut().for_each(as_key);
+        for step in &mut self.steps {
+            match step {
+                Step::Require(tests) => tests.iter_mut().for_each(|test| {
+                    keep_booleans(test);
+                    compare_by_types(test, stake, &is_a_field);
+                }),
+                Step::Lookup { definition, key } => {
+                    key.iter_mut().for_each(if definitions[*definition].is_some() { as_key } else { untag })
+                }
+                Step::Each(array) => {
+                    keep_booleans(array);
+                    *array = tagged(Tag::Nested, array.clone());
+                }
+                Step::Tree(tree) => tree
+                    .seeds
+                    .iter_mut()
+                    .chain(&mut tree.rounds)
+                    .for_each(|it| it.keep_booleans(definitions, stake)),
+                Step::Unless(denials) => {
+                    for Denial { arguments, route, probe } in denials {
+                        arguments.iter_mut().chain(&mut *probe).for_each(as_key);
+                        route.keep_booleans(definitions, stake.opposite());
+                        if route.lookups().iter().map(|it| definitions[*it].is_some()).max() == Some(false) {
+                            route.parameters.iter_mut().chain(probe).for_each(untag);
+                        }
+                    }
+                }
+            }
+        }
+    }
+}
+
+/// Whether it is a field, a member of one, a number that is computed, or a choice that may give one.
+fn is_uncast(value: &Expr<Field>) -> bool {
+    match value {
+        Expr::Leaf(field) => matches!(field, Field::Column(_) | Field::Element(_)),
+        Expr::Call(function @ (F::Case | F::Coalesce | F::Nullif), choices) => choices
+            .iter()
+            .enumerate()
+            .any(|(nth, it)| !function.tests_argument(nth, choices.len()) && is_uncast(it)),
+        Expr::Call(function, _) => function.computes() || function.extraction().is_some_and(|it| !it.as_json),
+        Expr::Literal(_) => false,
+    }
+}
+
+fn tagged<Leaf>(tag: Tag, value: Expr<Leaf>) -> Expr<Leaf> {
+    Expr::Call(F::Tagged, vec![value, Expr::integer(tag as i64)])
+}
+
+fn untag<Leaf: Clone>(value: &mut Expr<Leaf>) {
+    *value = Expr::Call(F::Untagged, vec![value.clone()]);
+}
+
+pub(crate) fn keep_booleans<Leaf>(value: &mut Expr<Leaf>) {
+    match value {
+        Expr::Literal(it) if it.is_boolean() => {
+            *value = Expr::literal(Tagged::put(Tag::Boolean, it.0.clone()))
+        }
+        Expr::Call(function, arguments) => {
+            arguments.iter_mut().for_each(keep_booleans);
+            if function.extraction().is_some() {
+                let flags = arguments.split_off(2).first().and_then(Expr::as_literal).map_or(0, as_integer);
+                arguments.push(Expr::integer(flags | Extract::KEEPS_BOOLEAN));
+            }
+        }
+        _ => {}
+    }
+}
+
+/// The outcome of a test is a boolean too.
+fn as_key<Leaf: Clone>(value: &mut Expr<Leaf>) {
+    keep_booleans(value);
+    if matches!(value, Expr::Call(it, _) if it.compares() && *it != F::Nullif || it.wraps_a_comparison() || *it == F::CastBoolean || *it != F::Case && it.tests_argument(0, 1))
+    {
+        *value = tagged(Tag::Boolean, value.clone());
+    }
+}
+
+/// Has each comparison with a document's field go by types. A loose equality with a claim is left as it is, since it gives less.
+fn compare_by_types(test: &mut Expr<Slot>, stake: Stake, is_a_field: &impl Fn(&Slot) -> bool) {
+    let comparison = match &*test {
+        Expr::Call(F::Numerically, wrapped) => &wrapped[0],
+        other => other,
+    };
+    let is_field = |it: &Expr<Slot>| matches!(it, Expr::Leaf(slot) if is_a_field(slot));
+    if let Expr::Call(function, sides) = comparison
+        && function.is_comparison()
+        && sides.iter().any(is_field)
+    {
+        let typed = sides.iter().map(|it| match is_field(it) {
+            true => Expr::Call(F::TaggedByShape, vec![it.clone()]),
+            false => tagged(Tag::Spelt, it.clone()),
+        });
+        let unordered = stake.safe_outcome().map_or(Expr::NULL, |it| Expr::integer(it.into()));
+        *test = Expr::Call(
+            F::ByBsonTypes,
+            vec![Expr::Call(*function, typed.collect()), Expr::NULL, Expr::NULL, unordered],
+        );
+    } else if let Expr::Call(function, arguments) = test
+        && !function.wraps_a_comparison()
+    {
+        for nth in 0..arguments.len() {
+            let stake = stake.of_argument(*function, arguments, nth);
+            compare_by_types(&mut arguments[nth], stake, is_a_field);
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! Has a plan follow its source where the types of one table are not enough.
+//!
+//! A plan is compiled with no source, and then [fitted](Plan::fitted) as its catalog says. That changes no fingerprint, so a deploy with
+//! another fit [repairs](Plan::may_write_otherwise) the buckets that it keeps.
+
+pub mod booleans;
+pub mod letter_case;
+pub mod members;
+
+use bucketsync_model::Fit;
+use itertools::Itertools;
+
+use crate::plan::Plan;
+use crate::plan::selection::Selection;
+use crate::source_types::SourceTable;
+
+impl Plan {
+    /// What to store with the config.
+    pub fn fit(&self) -> Fit {
+        self.fit
+    }
+
+    /// The fit for a deploy now, whichever it has. `has_ascii_case` is true if the database's default collation is C.
+    pub fn best_fit(&self, tables: &[SourceTable], has_ascii_case: bool) -> Fit {
+        let own = || self.selections().filter(|it| !it.table.tag.is_foreign && !tables.is_empty());
+        let has_documents = tables.iter().all(SourceTable::has_documents);
+        let has_keys = self.selections().any(|it| !it.keys.is_empty() || !it.results().is_empty());
+        let of_documents = own().filter(|_| has_documents && has_keys).unique_by(|it| &it.table.tag.name);
+        Fit {
+            has_ascii_case: has_ascii_case && self.nodes_should_keep_to_ascii(tables),
+            document_tags: of_documents.fold(0, |bits, it| bits | self.bit_of_tag(it)),
+            has_text_members: !has_documents && own().any(|it| self.needs_text_members(it)),
+        }
+    }
+
+    #[must_use]
+    pub fn fitted(mut self, fit: Fit) -> Self {
+        assert!(self.fit.is_none(), "a plan is fitted once");
+        self.fit = fit;
+        if fit.has_ascii_case {
+            self.keep_nodes_to_ascii();
+        }
+        if fit.has_text_members {
+            self.match_members_as_text();
+        }
+        if fit.has_booleans() {
+            self.keep_booleans_on_nodes();
+        }
+        self
+    }
+
+    /// Whether it is fitted to MongoDB for this query.
+    pub(crate) fn reads_documents(&self, selection: &Selection) -> bool {
+        self.fit.has_booleans() && self.fit.document_tags & self.bit_of_tag(selection) != 0
+    }
+
+    /// Whether the [members](crate::fit::members) among this query's keys and results are text.
+    pub(crate) fn has_text_members(&self, selection: &Selection) -> bool {
+        self.fit.has_text_members && !selection.denies && !self.reads_documents(selection)
+    }
+
+    fn selections(&self) -> impl Iterator<Item = &Selection> {
+        self.definitions.iter().flat_map(|it| &it.selections)
+    }
+
+    /// Any tags after the 64th share its bit.
+    fn bit_of_tag(&self, selection: &Selection) -> u64 {
+        let earlier =
+            self.selections().map(|it| &it.table.tag.name).filter(|it| **it < selection.table.tag.name);
+        1 << earlier.unique().count().min(63)
+    }
+}

@@ -1,0 +1,52 @@
+//! What tells whether two queries can give one row with different columns, and which of them a tablet should show.
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Definition;
+use super::selection::{Selection, Shape};
+use crate::leaves::TablePattern;
+
+/// A query whose rows tablets get.
+#[derive(Clone, Debug)]
+pub struct SyncedQuery<'a> {
+    /// As in [`Output::query`](crate::Output::query). It is the same in every plan that has the definition.
+    pub query: usize,
+    /// Greater for one that this plan's config gives later.
+    pub order: usize,
+    pub table: &'a TablePattern,
+    /// The client's table, if the query has an alias for it.
+    pub alias: Option<&'a str>,
+    /// Equal for two queries that make the same of a row.
+    pub columns: u64,
+}
+
+impl Definition {
+    pub fn synced_queries(&self) -> impl Iterator<Item = SyncedQuery<'_>> {
+        self.selections.iter().enumerate().filter_map(|(query, selection)| {
+            let Shape::Object { rename, .. } = &selection.shape else { return None };
+            Some(SyncedQuery {
+                query,
+                order: selection.order,
+                table: &selection.table,
+                alias: rename.as_deref(),
+                columns: xxh3_64(selection.shape.canonical().as_bytes()),
+            })
+        })
+    }
+}
+
+impl Selection {
+    /// Whether the two may put one source row into one table of the client, in different forms.
+    pub fn is_rival_of(&self, other: &Self) -> bool {
+        let (Shape::Object { rename: ours, .. }, Shape::Object { rename: theirs, .. }) =
+            (&self.shape, &other.shape)
+        else {
+            return false;
+        };
+        let reads = |a: &Self, b: &Self| a.table.matches(&b.table.schema, &b.table.table);
+        let name = if reads(self, other) { &other.table.table } else { &self.table.table };
+        (reads(self, other) || reads(other, self))
+            && ours.as_ref().unwrap_or(name) == theirs.as_ref().unwrap_or(name)
+            && self.shape.canonical() != other.shape.canonical()
+    }
+}

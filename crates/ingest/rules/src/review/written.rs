@@ -1,0 +1,191 @@
+//! Refuses the forms that compile to the same function as another, though the source tells the two apart.
+//!
+//! Fingerprints do not tell them apart, so none can be given another meaning. Each error names a form that does agree.
+
+use bucketsync_model::Value;
+
+use super::types::{Sql, Typed, Typing};
+use crate::diagnostic::report::{Problem, Report};
+use crate::expr::{Expr, Function as F, Stake};
+use crate::parse::queries::Split;
+use crate::parse::query::{Form, Test};
+use crate::source_types::Nuance;
+use crate::typing::Database;
+
+/// What is wrong, and what to write instead.
+type Refusal = (&'static str, &'static str);
+
+const ZERO_DATE: Refusal = (
+    "in a column that is NOT NULL, MySQL takes the zero date for NULL only in some places",
+    "write `= '0000-00-00'`",
+);
+
+pub fn check(Split { query, branches }: &Split, typing: &Typing, report: &mut Report) {
+    // What a constant means is not known before the source is.
+    let Some(database) = typing.database() else { return };
+    let has_ascii_case = (0..query.sources.0.len())
+        .flat_map(|source| typing.tables(source))
+        .any(|table| table.columns.iter().any(|it| it.nuance == Nuance::AsciiCase));
+    for (form, Test { value, span }) in &query.notes {
+        let refusal = match (form, database) {
+            (Form::Length, Database::MySql) => length(&typing.of(value)),
+            (Form::Concat, Database::MySql | Database::MongoDb) => Some((
+                "the source's `concat` gives NULL for a NULL, and that of queries does not",
+                "write `a || b`, which does",
+            )),
+            (Form::Concat, Database::Postgres) if matches!(typing.of(value).of.sql, Sql::Padded(_)) => {
+                Some(("Postgres's `concat` keeps the padding of a `char`", "write `rtrim(…)`"))
+            }
+            (Form::Concat, Database::Postgres) if typing.of(value).of.sql == Sql::Blob => Some((
+                "Postgres's `concat` writes a `bytea` in a form that depends on the session",
+                "write `hex(…)`",
+            )),
+            (Form::Ilike, Database::Postgres) => ilike(&typing.of(value)),
+            (Form::CastToReal, Database::Postgres) | (Form::CastToFloat, Database::MySql) => {
+                cast_to_32_bits(&typing.of(value))
+            }
+            (Form::SumOfDates, Database::MySql) => sum_of_dates(&typing.of(value)),
+            (Form::InexactConstant, Database::Postgres | Database::MySql) => Some((
+                "the source works this constant out in decimal, and gets another number than queries do",
+                "write its value",
+            )),
+            (Form::CutQuotient, Database::MySql | Database::MongoDb) => Some((
+                "the source keeps the fraction of this quotient, and queries do not",
+                "write its value",
+            )),
+            (Form::CaseOfConstant, Database::Postgres) if has_ascii_case => Some((
+                "under the collation C, Postgres changes the case of no letter beyond ASCII",
+                "write the constant in the case that is meant",
+            )),
+            (Form::ListForRequest, Database::Postgres | Database::MySql) => list(&typing.of(value)),
+            (Form::SimpleCase, Database::MySql) => simple_case(&typing.of(value)),
+            (Form::TruthTest, Database::MySql) if has_a_zero_null(&typing.of(value)) => Some(ZERO_DATE),
+            _ => None,
+        };
+        if let Some((message, fix)) = refusal {
+            report.error(Problem::new(span.clone(), message, fix));
+        }
+    }
+    let inner = branches.iter().flat_map(|it| it.inner(&query.sources));
+    for test in inner.flat_map(|it| &it.branch.tests).filter(|it| has_a_zero_null(&typing.of(&it.value))) {
+        report.error(Problem::new(test.span.clone(), ZERO_DATE.0, ZERO_DATE.1));
+    }
+    for test in branches.iter().flat_map(|it| &it.tests) {
+        if tests_a_zero_date(&typing.of(&test.value), Stake::True, branches.len() > 1) {
+            report.error(Problem::new(test.span.clone(), ZERO_DATE.0, ZERO_DATE.1));
+        }
+        if database == Database::MySql && reads_a_constant_as_json(&typing.of(&test.value)) {
+            let message = "MySQL takes a constant beside what `->` gives for a string, and queries for JSON";
+            report.error(Problem::new(test.span.clone(), message, "write `->>`"));
+        }
+    }
+}
+
+/// Whether a request's JSON is compared with a constant. No column tells the table of operators whose meaning that has.
+fn reads_a_constant_as_json(test: &Typed) -> bool {
+    let has = |is_wanted: fn(&Typed) -> bool| test.arguments.iter().any(is_wanted);
+    matches!(test.function(), Some(F::Equal | F::NotEqual | F::Is | F::InList))
+        && has(|it| it.of.is_requested && matches!(it.function(), Some(F::JsonField | F::LegacyJsonField)))
+        && has(|it| it.constant_text().is_some())
+        || has(reads_a_constant_as_json)
+}
+
+/// Whether some `IS NULL` that grants rows is of such a column, and `is_nested` in more than an `AND`.
+fn tests_a_zero_date(test: &Typed, stake: Stake, is_nested: bool) -> bool {
+    let Expr::Call(function, operands) = test.expr else { return false };
+    if *function == F::Is && operands[1] == Expr::NULL && test.arguments[0].of.is_zero_null {
+        return is_nested && stake == Stake::True;
+    }
+    let is_nested = is_nested || !matches!(function, F::And | F::SqlAnd);
+    let mut each = test.arguments.iter().enumerate();
+    each.any(|(nth, it)| tests_a_zero_date(it, stake.of_argument(*function, operands, nth), is_nested))
+}
+
+fn has_a_zero_null(test: &Typed) -> bool {
+    [Stake::True, Stake::False].into_iter().any(|stake| tests_a_zero_date(test, stake, true))
+}
+
+fn list(test: &Typed) -> Option<Refusal> {
+    let mut items = test.arguments.iter().skip(1);
+    let is_word = |it: &Typed| it.constant_text().is_some_and(|it| it.chars().any(char::is_alphabetic));
+    let is_collated = items.clone().any(is_word)
+        && items.clone().any(|it| it.of.text.inexact_collation().is_some() || it.of.is_cast_in_mysql());
+    let is_respelt = |it: &Typed| {
+        it.constant_text().is_some_and(|it| uuid::Uuid::try_parse(it).is_ok_and(|id| id.to_string() != it))
+    };
+    let is_padded = |it: &Typed| it.of.database == Database::MySql && matches!(it.of.sql, Sql::Untyped(_));
+    let is_converted = items.clone().any(is_respelt) && items.clone().any(|it| it.of.sql == Sql::Uuid)
+        || items.clone().any(is_padded) && items.clone().any(|it| it.constant_text().is_some());
+    let is_mixed =
+        items.clone().any(|it| it.constant_text().is_some()) && items.any(|it| it.of.sql.is_number());
+    (is_collated || is_converted || is_mixed).then_some((
+        "the source gives the constants in this list the type and the collation of its column, and queries do not",
+        "write each `=` by itself, joined by OR",
+    ))
+}
+
+fn simple_case(equality: &Typed) -> Option<Refusal> {
+    let chooses = |it: &Typed| matches!(it.function(), Some(F::Case | F::Coalesce | F::Nullif));
+    if equality.arguments.iter().any(|it| it.of.sql.is_time() && chooses(it)) {
+        return Some((
+            "MySQL can make text of a choice among times, and `CASE … WHEN` compares it as that",
+            "write `CASE WHEN a = b`",
+        ));
+    }
+    equality.arguments.iter().any(|it| it.of.is_quoted).then_some((
+        "MySQL's `CASE … WHEN` compares the text of what `json_extract` gives, with a string's quotes",
+        "write `->>`",
+    ))
+}
+
+fn length(operand: &Typed) -> Option<Refusal> {
+    let is_text = matches!(operand.of.sql, Sql::Quoted | Sql::Text | Sql::Enum(_) | Sql::Untyped(_));
+    let is_ascii = matches!(operand.function(), Some(F::Hex | F::Base64))
+        || operand.constant_text().is_some_and(str::is_ascii);
+    (is_text && !is_ascii)
+        .then_some(("MySQL's `length` counts bytes, and queries count characters", "write `char_length`"))
+}
+
+/// `sides` is a `LIKE` of the two operands as they were written.
+fn ilike(sides: &Typed) -> Option<Refusal> {
+    let [text, pattern] = &sides.arguments[..] else { return None };
+    if matches!(text.of.sql, Sql::Padded(_)) {
+        return Some((
+            "`ILIKE` counts the spaces that pad a `char(n)`, and queries do not",
+            "put it in `rtrim(…)`",
+        ));
+    }
+    // The compiler has put a constant in lower case by the rules of Unicode.
+    let is_changed =
+        |it: &Typed| it.constant_text().is_some_and(|it| it.to_lowercase() != it.to_ascii_lowercase());
+    ([text, pattern].into_iter().any(is_changed) && has_ascii_case(sides)).then_some((
+        "under the collation C, `ILIKE` ignores the case of no letter beyond ASCII",
+        "write `lower(…) LIKE`, and the pattern with the letters of ASCII in lower case",
+    ))
+}
+
+fn has_ascii_case(value: &Typed) -> bool {
+    value.of.column.is_some_and(|it| it.nuance == Nuance::AsciiCase)
+        || value.arguments.iter().any(has_ascii_case)
+}
+
+fn cast_to_32_bits(operand: &Typed) -> Option<Refusal> {
+    let fits = |number: f64| f64::from(number as f32) == number;
+    let is_kept = match operand.expr {
+        Expr::Literal(literal) => literal.0 == Value::Null || fits(crate::expr::as_real(&literal.0)),
+        _ => matches!(operand.of.sql, Sql::Unknown | Sql::Boolean | Sql::Single),
+    };
+    (!is_kept).then_some((
+        "this cast keeps about 7 digits in the source, and 15 in queries",
+        "cast to `double precision`",
+    ))
+}
+
+fn sum_of_dates(sum: &Typed) -> Option<Refusal> {
+    let has_digits = |it: &Typed| it.of.sql.is_time() && it.of.database == Database::MySql;
+    let is_shift = sum.arguments.iter().any(|it| it.of.sql == Sql::Interval || it.expr.reads_clock());
+    (sum.arguments.iter().any(has_digits) && !is_shift).then_some((
+        "MySQL computes with the digits of a date, as with the number 20240306, and queries count days",
+        "to count days, write `due + interval '2 days'` or `ends::date - starts <= 7`",
+    ))
+}
