@@ -1,4 +1,4 @@
-//! A `DECIMAL` keeps every digit, and is still a number to queries.
+//! A `DECIMAL` or an unsigned integer keeps every digit, and is still a number to queries.
 
 use bucketsync_testkit::{Cluster, MySql};
 use serde_json::{Value, json};
@@ -68,8 +68,7 @@ async fn a_decimal_that_a_real_cannot_hold_is_sent_as_text_on_mysql() {
 
 #[tokio::test]
 #[ignore = "needs MySQL"]
-#[should_panic(expected = "known issue")]
-async fn known_issue_an_unsigned_integer_beyond_63_bits_is_rounded_on_mysql() {
+async fn an_unsigned_integer_beyond_63_bits_is_sent_as_text_on_mysql() {
     let mysql = MySql::start().unwrap();
     mysql
         .sql("CREATE TABLE t (id int PRIMARY KEY, n bigint unsigned); INSERT INTO t VALUES (1, ~0)")
@@ -77,7 +76,9 @@ async fn known_issue_an_unsigned_integer_beyond_63_bits_is_rounded_on_mysql() {
     let rules = "bucket_definitions: { all: { data: [SELECT * FROM t] } }";
     let cluster = Cluster::builder(BINARY, &mysql, rules).voters(1).start().await.unwrap();
     let mut device = Device::new();
-    device.next_checkpoint(&cluster).await;
-    let (_, row) = device.tablet.rows().next().unwrap();
-    assert!(row.contains(&u64::MAX.to_string()), "known issue: the tablet has {row}");
+    let mut expected = vec![json!({"id": 1, "n": u64::MAX.to_string()})];
+    await_rows(&cluster, &mut device, &expected).await;
+    mysql.sql("INSERT INTO t VALUES (2, 1 << 63), (3, ~0 >> 1)").unwrap();
+    expected.extend([json!({"id": 2, "n": (1u64 << 63).to_string()}), json!({"id": 3, "n": i64::MAX})]);
+    await_rows(&cluster, &mut device, &expected).await;
 }

@@ -130,6 +130,12 @@ async fn a_rare_form_or_a_selected_value_is_as_in_the_source_or_is_refused_on_my
         date | '2024-03-31' | CAST('2024-04-01' AS date) <= a + 1 | interval '2 days'
         date | '2024-03-31' | CAST('2024-04-01' AS date) <= coalesce(a, a) + 1 | interval '2 days'
         datetime | '2024-03-04 12:00' | SELECT id, coalesce(a, id) AS v FROM t | cast each choice
+        decimal(10,2) | 2.5 | SELECT id, hex(CASE WHEN id > 20 THEN a ELSE '2.5' END) AS v FROM t | cast each choice
+        varbinary(4), b datetime | NULL, '2024-03-04' | length(hex(coalesce(a, b))) > 40 | cast each choice
+        set('a') | '' | SELECT id, coalesce(nullif(id, 1), a) AS v FROM t | cast each choice
+        int | 7 | SELECT id, CASE WHEN id = 1 THEN a ELSE 'hidden' END AS v FROM t | same
+        varchar(9) | NULL | SELECT id, coalesce(a, id) AS v FROM t | same
+        json | '{"k": "10"}' | SELECT id, nullif(json_extract(a, '$.k'), 1e2) AS v FROM t | write `->>`
         json | '{"k": "a"}' | CASE json_extract(a, '$.k') WHEN 'a' THEN true ELSE false END | write `->>`
         json | '{"k": "a"}' | CASE a ->> '$.k' WHEN 'a' THEN true ELSE false END | same
         json | '{"k": "a"}' | SELECT id, CASE WHEN id = 1 THEN json_extract(a, '$.k') ELSE 'b' END AS v FROM t | write `->>`

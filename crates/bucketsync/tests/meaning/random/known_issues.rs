@@ -19,7 +19,10 @@ pub enum Issue {
 }
 
 fn token() -> serde_json::Value {
-    json!({"sub": "ann", "n": 7, "yes": true, "nan": "NaN", "word": "7up", "app": {"org": 7}})
+    json!({
+        "sub": "ann", "n": 7, "yes": true, "nan": "NaN", "word": "7up", "app": {"org": 7}, "half": 7.5, "zero": 0,
+        "flags": [true, 7], "team": {"name": "a", "id": [1, 2]},
+    })
 }
 
 /// Describes the difference, which is empty if there is none.
@@ -43,7 +46,15 @@ fn spellings(text: &str) -> (String, String) {
         .replace("auth.uid()", "'ann'")
         .replace("auth.parameter('nan')", "'NaN'")
         // The source gives no row either, but an error.
-        .replace("auth.parameter('word')", "NULL::integer")
+        .replace("auth.parameter('word')::", "NULL::")
+        .replace("auth.parameter('word') +", "NULL::integer +")
+        .replace("auth.parameter('half')::integer", "NULL::integer")
+        .replace("auth.parameter('half')", "7.5")
+        .replace("auth.parameter('word')", "'7up'")
+        .replace("auth.parameter('zero')", "json_unquote(json_extract('[0]', '$[0]'))")
+        .replace("auth.parameter('team')", r#"'{"id": [1, 2], "name": "a"}'"#)
+        .replace("json_each(auth.parameter('flags'))", "jsonb_array_elements_text('[true, 7]')")
+        .replace("auth.parameter('flags')", "'{true,7}'")
         .replace("auth.parameter('none')", "NULL")
         .replace("auth.parameter('yes')", "'true'");
     (query, exact)
@@ -206,10 +217,90 @@ async fn a_policy_of_supabase_means_what_it_does_there() {
     .await;
 }
 
-/// PowerSync Service makes '1' of it, and apps may rely on that.
 #[tokio::test]
-async fn known_issue_the_text_of_a_true_claim_is_a_digit() {
-    on_postgres("text | '1' | a = auth.parameter('yes')::text | extra 1").await;
+async fn the_text_of_a_true_claim_is_a_word() {
+    on_postgres(
+        "text | '1' | a = auth.parameter('yes')::text | none
+        text | 'true' | a = auth.parameter('yes')::text | none
+        text | '1' | a = lower(auth.parameter('yes')) | none
+        text | 'x1' | a = 'x' || auth.parameter('yes') | none
+        int | 1 | auth.parameter('yes') LIKE '1%' | none
+        int | 1 | a = length(auth.parameter('yes')) | none
+        text | '1' | a IN (SELECT lower(value) FROM json_each(auth.parameter('flags'))) | none
+        text | 'true' | a IN (SELECT lower(value) FROM json_each(auth.parameter('flags'))) | none
+        text | '7' | a IN (SELECT value::text FROM json_each(auth.parameter('flags'))) | none
+        text | 'true' | a NOT IN (SELECT lower(value) FROM json_each(auth.parameter('flags'))) | none",
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn a_claim_with_a_fraction_is_not_cut_to_an_integer() {
+    on_postgres(
+        "int | 7 | a = auth.parameter('half')::integer | none
+        int | 8 | a = auth.parameter('half')::integer | none
+        int | 7 | a = (auth.parameter('half') * 1.0)::integer | none
+        int | 15 | a = (auth.parameter('half') * 2)::integer | none
+        int | 7 | a = floor(auth.parameter('half'))::integer | none",
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn a_denial_by_a_list_respells_only_the_claim() {
+    on_postgres(
+        "text[] | '{07}' | id IN (SELECT o.id FROM t AS o WHERE NOT (o.a && auth.parameter('flags'))) | none
+        text[] | '{7}' | id IN (SELECT o.id FROM t AS o WHERE NOT (o.a && auth.parameter('flags'))) | none",
+    )
+    .await;
+}
+
+/// The claim has its keys in another order than the source, and no spaces.
+const DENIALS_BY_AN_OBJECT: &str = r#"JSON | '{"k": {"name": "a", "id": [1, 2]}}' | NOT EXISTS (SELECT 1 FROM t AS o WHERE o.a ->> 'K' = auth.parameter('team')) | none
+    JSON | '{"k": {"name": "b", "id": [1, 2]}}' | NOT EXISTS (SELECT 1 FROM t AS o WHERE o.a ->> 'K' = auth.parameter('team')) | none
+    JSON | '{"k": {"name": "a", "id": [1, 2]}}' | NOT EXISTS (SELECT 1 FROM t AS o WHERE o.id = t.id AND o.a ->> 'K' = auth.parameter('team')) | none
+    JSON | '{"k": {"name": "a", "id": [1, 2]}}' | id IN (SELECT o.id FROM t AS o WHERE o.a ->> 'K' != auth.parameter('team')) | none"#;
+
+#[tokio::test]
+async fn a_denial_by_an_object_finds_it_as_postgres_writes_it() {
+    on_postgres(&DENIALS_BY_AN_OBJECT.replace("JSON", "jsonb").replace("'K'", "'k'")).await;
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_denial_by_an_object_finds_it_as_the_source_writes_it_on_mysql() {
+    on_mysql(&DENIALS_BY_AN_OBJECT.replace("'K'", "'$.k'")).await;
+}
+
+/// A claim is text in the source, as whatever `->>` gives is. So the claim 0 matches no word.
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_denial_reads_a_word_as_the_number_that_it_starts_with_on_mysql() {
+    on_mysql(
+        "int | 7 | NOT EXISTS (SELECT 1 FROM t AS o WHERE o.a = auth.parameter('word')) | none
+        int | 8 | NOT EXISTS (SELECT 1 FROM t AS o WHERE o.a = auth.parameter('word')) | none
+        int | 7 | id NOT IN (SELECT o.id FROM t AS o WHERE o.a = auth.parameter('word')) | none
+        double | 7 | auth.parameter('word') NOT IN (SELECT o.a FROM t AS o) | none
+        int | 7 | id IN (SELECT o.id FROM t AS o WHERE o.a != auth.parameter('word')) | none
+        int | 8 | id IN (SELECT o.id FROM t AS o WHERE o.a != auth.parameter('word')) | none
+        varchar(9) | '7' | NOT EXISTS (SELECT 1 FROM t AS o WHERE o.a = auth.parameter('word')) | none
+        varchar(9) | 'a' | NOT EXISTS (SELECT 1 FROM t AS o WHERE o.a = auth.parameter('zero')) | none",
+    )
+    .await;
+}
+
+#[tokio::test]
+#[ignore = "needs MongoDB"]
+async fn a_short_decimal_is_computed_with_exactly_on_mongodb() {
+    on_mongodb(
+        r#"{"$numberDecimal": "0.1"} | {"$expr": {"$gt": [{"$multiply": ["$a", 3]}, {"$numberDecimal": "0.3"}]}} | a * 3 > 0.3 | none
+        0.1 | {"$expr": {"$gt": [{"$multiply": ["$a", 3]}, 0.3]}} | a * 3 > 0.3 | none
+        {"k": {"$numberDecimal": "0.1"}} | {"$expr": {"$ne": [{"$subtract": [{"$add": ["$a.k", 1]}, 1]}, "$a.k"]}} | (a ->> 'k') + 1 - 1 != a ->> 'k' | none
+        {"$numberDecimal": "0.1"} | {"$expr": {"$gt": [{"$add": ["$a", 0.2]}, {"$numberDecimal": "0.3"}]}} | coalesce(a, 0) + 0.2 > 0.3 | none
+        {"$numberDecimal": "1"} | {"$expr": {"$eq": [{"$multiply": [{"$divide": ["$a", 3]}, 3]}, 1]}} | a / 3 * 3 = 1 | none
+        {"$numberDecimal": "9007199254740993"} | {"$expr": {"$ne": [{"$divide": ["$a", 1]}, "$a"]}} | a / 1 != a | none"#,
+    )
+    .await;
 }
 
 #[tokio::test]

@@ -35,7 +35,8 @@ fn values(kind: &str) -> Vec<Bson> {
     let [one, two] = [1, 2].map(|byte| binary(BinarySubtype::UuidOld, byte));
     match kind {
         "number" => {
-            let exact = ["0.00", "2.50", "1E+1", "20000000000000000001", "20000000000000000002"].map(decimal);
+            let exact =
+                ["0.00", "2.50", "0.1", "1E+1", "20000000000000000001", "20000000000000000002"].map(decimal);
             [bson!(0), bson!(1), bson!(7), bson!(7i64), bson!(10.0), bson!(2.5), bson!(-3)]
                 .into_iter()
                 .chain(exact)

@@ -1,5 +1,6 @@
 use bucketsync_testkit::Postgres;
 use futures::future::try_join_all;
+use tokio_postgres::types::Type;
 use tokio_postgres::{Client, SimpleQueryMessage};
 
 use super::sql::{ARITHMETIC, Dialect, Draw, FAMILY, Family, OF_TEXT};
@@ -170,7 +171,14 @@ impl Source for Client {
             }
             _ => None,
         });
-        Some(rows.collect())
+        let mut rows = Rows::from_iter(rows);
+        // Tablets get a real that is NaN as NULL, since JSON has no such number. Any other type has it as text.
+        if rows.values().flatten().any(|it| it == "NaN")
+            && [Type::FLOAT4, Type::FLOAT8].contains(self.prepare(query).await.ok()?.columns()[1].type_())
+        {
+            rows.values_mut().for_each(|it| _ = it.take_if(|it| it == "NaN"));
+        }
+        Some(rows)
     }
 }
 

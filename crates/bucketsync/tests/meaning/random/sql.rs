@@ -81,7 +81,8 @@ const TESTS: &str = "A = B; A != B; A < B; A <= B; A > B; A >= B; A = B; A != B;
 const TESTS_OF_CLAIMS: &str =
     "A = B; A = B; B = A; A != B; A < B; A >= B; B IN (A, C); A IN (B, C); A NOT IN (B, C);
     A IS DISTINCT FROM B; A IS NOT DISTINCT FROM B; A BETWEEN B AND C; B IS NULL; A = coalesce(B, C)";
-const ODD_CLAIMS: &str = r#"0; 1; 7; 2.5; "0"; "1"; "7"; "07"; "1.0"; " 1"; "a"; ""; true; false; "true"; "false"; [1]; ["a"]; {"n": 1}"#;
+const ODD_CLAIMS: &str = r#"0; 1; 7; 2.5; "0"; "1"; "7"; "07"; "1.0"; " 1"; "a"; ""; true; false; "true"; "false"; "7up";
+    [1]; ["a"]; ["a", "b"]; {"n": 1}; {"k": 1}"#;
 
 /// The token of the everyday queries.
 fn token() -> JsonObject {
@@ -215,7 +216,7 @@ impl Draw {
 
     fn drawn(&mut self) -> Case<String> {
         (self.null_claims, self.odd_claims, self.if_lacking) = (0, 0, None);
-        let (shape, of_row) = (self.random.random_range(0..20), Place { is_open: false, ..WHERE });
+        let (shape, of_row) = (self.random.random_range(0..22), Place { is_open: false, ..WHERE });
         let filter = "SELECT t.id FROM t WHERE A";
         let sql = match shape {
             0 => form(
@@ -229,6 +230,8 @@ impl Draw {
             14 => self.join(),
             15 => self.wildcard(),
             16..=17 => self.mask(),
+            18 => self.first_rows(),
+            19 => self.totals(),
             _ => self.selected(),
         };
         let is_data_query = !["auth.", "connection.", " AS o"].iter().any(|it| sql.ours.contains(it));
@@ -264,6 +267,35 @@ impl Draw {
             false => self.measure(family, "t."),
         };
         form("SELECT t.id, A AS v FROM t", &[&value])
+    }
+
+    /// Rows that are tied go by the table's key.
+    fn first_rows(&mut self) -> Sql {
+        let (families, filter) = ([self.family(), self.family()], self.filter_of_groups());
+        let [group, order] = families.map(|it| self.value(it, "t.", 1));
+        let group = if self.one_in(2) { Sql::same("t.id % 3") } else { group };
+        let (direction, limit) = (self.pick("ASC; DESC"), self.random.random_range(1..6));
+        let place = format!("row_number() OVER (PARTITION BY B ORDER BY C {direction}");
+        let ours = format!("SELECT t.id FROM t WHERE A QUALIFY {place}) <= {limit}");
+        let source = format!(
+            "SELECT id FROM (SELECT t.id, {place}, t.id) AS place FROM t WHERE A) q WHERE place <= {limit}"
+        );
+        Sql::spelt(&ours, &source).with(&[&filter, &group, &order])
+    }
+
+    fn totals(&mut self) -> Sql {
+        let (total, filter) = (self.pick("count(A); sum(A); min(A); max(A)"), self.filter_of_groups());
+        let family = if total == "count(A)" { self.family() } else { &self.dialect.families[0] };
+        let total = form(total, &[&self.value(family, "t.", 1)]);
+        form("SELECT t.id % 7 AS id, A AS v FROM t WHERE B GROUP BY t.id % 7", &[&total, &filter])
+    }
+
+    fn filter_of_groups(&mut self) -> Sql {
+        match self.random.random_range(0..3) {
+            0 => Sql::same("true"),
+            1 => Sql::same(self.pick(self.dialect.everyday_tests)),
+            _ => self.test(Place { is_open: false, ..WHERE }, 0),
+        }
     }
 
     fn join(&mut self) -> Sql {
@@ -403,10 +435,13 @@ impl Draw {
                 self.matched(family, place.grants, &Sql::same(text), [&value, &claim, &third])
             }
         };
-        // A member is text, so beside it a number is a claim of another type.
-        let is_member =
-            value.ours.contains("->>") && !value.ours.contains("::") && !value.ours.contains("CAST");
-        self.odd_claims += usize::from(is_member && family.claims.starts_with('0'));
+        // A member meets a claim as text, so the claim 1 may miss the member 1.0. Only MySQL has such a member beside a number.
+        if value.ours.contains("->> '$") && family.claims.starts_with('0') {
+            let is_spelt_otherwise = format!("CAST({0} AS text) != CAST({0} + 0 AS text)", value.exact);
+            sql.least =
+                format!("CASE WHEN {is_spelt_otherwise} THEN {} ELSE {} END", !place.grants, sql.least);
+            self.if_lacking = Some(Verdict::Excused(Excuse::ClaimOfAnotherType));
+        }
         if self.odd_claims > odd_claims {
             (sql.least, self.if_lacking) =
                 ((!place.grants).to_string(), Some(Verdict::Excused(Excuse::ClaimOfAnotherType)));
@@ -481,9 +516,6 @@ impl Draw {
             Json::Number(_) if !has_numbers => format!("'{value}'"),
             Json::Bool(_) if has_texts || native.is_empty() => format!("'{value}'"),
             Json::String(text) if has_numbers && (text == "true" || text == "false") => text.clone(),
-            // Postgres refuses what spells no number. MySQL would take it for 0, so it is made to refuse that too.
-            Json::String(text) if has_numbers && text.trim().parse::<f64>().is_err() => "no_number".into(),
-            Json::Array(_) | Json::Object(_) if has_numbers => "no_number".into(),
             _ => literal(&value),
         };
         (value, source)
@@ -604,7 +636,8 @@ impl Draw {
 fn literal(value: &Json) -> String {
     match value {
         Json::String(text) => format!("'{text}'"),
-        Json::Array(_) | Json::Object(_) => format!("'{value}'"),
+        // As `->>` gives it.
+        Json::Array(_) | Json::Object(_) => format!("'{value}'").replace(',', ", ").replace(':', ": "),
         Json::Null => "NULL".into(),
         _ => value.to_string(),
     }

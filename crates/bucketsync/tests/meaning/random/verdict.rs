@@ -161,6 +161,11 @@ async fn compare<S: Source>(
     let Some(exact) = source.ask(&question.exact).await else {
         return (Verdict::Unanswered, "the source has no answer".into());
     };
+    // A row that fails leaves its group, so another takes its place and the totals lack it.
+    let is_grouped = ["QUALIFY", "GROUP BY"].iter().any(|it| case.request.query.contains(it));
+    if is_grouped && !served.failed.is_empty() {
+        return (Verdict::Excused(Excuse::NamedByStatus), String::new());
+    }
     let extra = served.rows.keys().filter(|id| !exact.contains_key(*id)).join(" ");
     if !extra.is_empty() {
         return (Verdict::Differs, format!("extra {extra}"));
@@ -216,8 +221,8 @@ fn is_same(ours: &Json, theirs: Option<&str>) -> bool {
     let text = ours.as_str().map_or_else(|| ours.to_string(), str::to_owned);
     let is_near = |a: f64, b: f64| (a - b).abs() <= 1e-6 * a.abs().max(b.abs()) + 1e-12;
     match (theirs, text.parse::<i128>(), theirs.parse::<i128>()) {
-        // Tablets get a real that is NaN as NULL, and one zero for both.
-        _ if ours.is_null() => theirs == "NaN",
+        _ if ours.is_null() => false,
+        // Tablets get one zero for both.
         ("-0", Ok(0), _) => true,
         _ if text == theirs => true,
         // Tablets get an object or an array without the source's spaces.

@@ -285,7 +285,10 @@ impl Review<'_> {
             let is_untyped = !table.heeds_types;
             let lost_subtypes =
                 description.has_documents && self.rules.active_plan().is_some_and(|it| it.makes_blobs());
+            // MySQL's were sent as reals from 2⁶³ on.
+            let is_unsigned = |name: &str| name.starts_with("bigint") && name.contains("unsigned");
             if lost_subtypes
+                || description.columns.iter().any(|it| is_unsigned(&it.type_name))
                 || readers.iter().any(|it| it.1.depends_on_the_table_of_types(false))
                 || is_untyped
                     && (readers.iter().any(|it| it.1.depends_on_types())

@@ -62,9 +62,7 @@ pub fn apply(function: Function, a: &Value, b: &Value) -> Outcome<'static> {
         return Ok(Value::Integer(result));
     }
     Ok(match [number(a)?, number(b)?] {
-        [Number::Finite(a), Number::Finite(b)] if function == F::Quotient => {
-            value(operate!(a, b).with_precision_round(DECIMAL128_DIGITS, RoundingMode::HalfEven))
-        }
+        [Number::Finite(a), Number::Finite(b)] if function == F::Quotient => decimal128(operate!(a, b)),
         [Number::Finite(a), Number::Finite(b)] => value(operate!(a, b)),
         operands => {
             let [a, b] = operands.map(|it| match it {
@@ -73,6 +71,19 @@ pub fn apply(function: Function, a: &Value, b: &Value) -> Outcome<'static> {
             });
             Some(operate!(a, b)).filter(|it| !it.is_nan()).map_or(Value::NAN, Value::Real)
         }
+    })
+}
+
+fn decimal128(number: BigDecimal) -> Value<'static> {
+    value(number.with_precision_round(DECIMAL128_DIGITS, RoundingMode::HalfEven))
+}
+
+/// MongoDB's arithmetic where an operand is a `Decimal128`. Neither is NULL.
+pub fn as_decimal128(function: Function, [a, b]: [Value; 2]) -> Outcome<'static> {
+    let result = apply(function.exact().unwrap_or(function), &a, &b)?;
+    Ok(match WideNumber::of(&result).map(|_| number(&result)).transpose()? {
+        Some(Number::Finite(wide)) => decimal128(wide),
+        _ => result,
     })
 }
 

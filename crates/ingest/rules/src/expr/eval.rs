@@ -176,8 +176,8 @@ fn call<'a, Leaf>(
                 .iter()
                 .map(|it| it.eval_at(clock, read).map(Tagged::remove))
                 .collect::<Result<Vec<_>, _>>()?;
-            let is_untyped = [1, 2].map(|nth| arguments[nth].as_literal().is_some_and(is_true));
-            match (untyped::test_loosely(*test, sides, is_untyped, arguments.len() > 3)?, arguments.get(3)) {
+            let flags = [1, 2].map(|nth| arguments[nth].as_literal().map_or(0, scalar::as_integer));
+            match (untyped::test_loosely(*test, sides, flags, arguments.len() > 3)?, arguments.get(3)) {
                 (None, Some(otherwise)) => otherwise.eval_at(clock, read),
                 (outcome, _) => Ok(outcome.unwrap_or_default()),
             }
@@ -213,6 +213,14 @@ fn call<'a, Leaf>(
             }
             Ok(result)
         }
+        Function::InDecimals if is_true(&arguments[1].eval_at(clock, read)?) => {
+            let Expr::Call(operator, sides) = &arguments[0] else { unreachable!("it wraps arithmetic") };
+            match [sides[0].eval_at(clock, read)?, sides[1].eval_at(clock, read)?] {
+                [Value::Null, _] | [_, Value::Null] => Ok(Value::Null),
+                sides => decimal::as_decimal128(*operator, sides),
+            }
+        }
+        Function::InDecimals => arguments[0].eval_at(clock, read),
         Function::Add | Function::Subtract | Function::Multiply => {
             let (a, b) = (arguments[0].eval_at(clock, read)?, arguments[1].eval_at(clock, read)?);
             // A real would lose the digits of a document's `Decimal128`.
@@ -342,6 +350,7 @@ fn apply<'a>(function: Function, a: Value<'a>, b: Option<Value<'a>>, c: Option<V
         }
         F::DaysBetween => time::days_between(&text::of(a), &text::of(second.borrowed()))?,
         F::Number => untyped::number(a)?,
+        F::Whole => untyped::whole(a)?,
         F::NumberIfSpelt
             if let Value::Text(text) = &a
                 && let Ok(number) = scalar::parse_number(text) =>

@@ -96,6 +96,7 @@ functions! {
     IfComparable = "if_comparable", Syntax;
     /// Its first argument, which tests for equality. The next two say whether that test's first operand is untyped, and whether its others
     /// are. Untyped text equals the number or the boolean that it spells. A fourth argument is the result where other text meets a number.
+    /// With [`AS_IN_MYSQL`](super::AS_IN_MYSQL) for "untyped", such text equals the number that it starts with, or else 0.
     Loosely = "loosely", Syntax;
     /// These stand for the operators above once the columns' types are known, so they are in no fingerprint.
     ExactAdd = "exact+", Infix;
@@ -128,6 +129,10 @@ functions! {
     Number = "number", Syntax;
     /// The same, but it leaves any other value as it is.
     NumberIfSpelt = "number_if_spelt", Syntax;
+    /// Its argument. It fails on a number that has a fraction, or is too large for an integer.
+    Whole = "whole", Syntax;
+    /// Its first argument, which is arithmetic. If the second is true, that is done as on MongoDB's `Decimal128`.
+    InDecimals = "in_decimals", Syntax;
     /// As under the collation C.
     AsciiLower = "ascii_lower", Syntax;
     AsciiUpper = "ascii_upper", Syntax;
@@ -292,11 +297,16 @@ impl Function {
             || matches!(self, Self::InList | Self::InJson | Self::Overlaps | Self::Like | Self::Nullif)
     }
 
-    /// Whether its first argument is a comparison or an extraction, of which it only changes the meaning.
+    /// Whether its first argument is a comparison, an extraction or arithmetic, of which it only changes the meaning.
     pub fn wraps_a_comparison(self) -> bool {
         matches!(
             self,
-            Self::Numerically | Self::IfComparable | Self::Loosely | Self::ByBsonTypes | Self::TypedMember
+            Self::Numerically
+                | Self::IfComparable
+                | Self::Loosely
+                | Self::ByBsonTypes
+                | Self::TypedMember
+                | Self::InDecimals
         )
     }
 
@@ -387,7 +397,7 @@ impl Function {
         self.knows_far_times()
             || matches!(
                 self,
-                Sent | Quotient | Abs | Number | NumberIfSpelt | Collated | Unsigned | DateMicros
+                Sent | Quotient | Abs | Number | NumberIfSpelt | Whole | Collated | Unsigned | DateMicros
             )
             || matches!(self, BitAnd | BitOr | ShiftLeft | ShiftRight)
             || self.rounds()

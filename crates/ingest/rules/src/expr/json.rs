@@ -144,6 +144,34 @@ fn respell(out: &mut String, json: &str, depth: usize) -> Result<(), Failure> {
     Ok(())
 }
 
+/// An array or an object with its keys in the order in which `jsonb` and MySQL store them: shortest first. `->>` writes it with spaces.
+pub fn as_stored(json: &str, has_spaces: bool) -> Option<String> {
+    fn write(json: &str, space: &str, depth: usize) -> Option<String> {
+        let (open, close) = match json.as_bytes() {
+            [b'[', ..] => ('[', ']'),
+            [b'{', ..] => ('{', '}'),
+            _ => return Some(json.into()),
+        };
+        let mut parts = Vec::new();
+        children(json, |key, child| parts.push((key.map(|it| (it.len(), it.to_owned())), child))).ok()?;
+        parts.sort_by(|a, b| a.0.cmp(&b.0));
+        let written = parts.into_iter().map(|(key, child)| {
+            let mut part = String::new();
+            if let Some((_, key)) = key {
+                push_string(&mut part, &key);
+                part.extend([":", space]);
+            }
+            Some(part + &write(child, space, depth.checked_sub(1)?)?)
+        });
+        Some(format!("{open}{}{close}", written.collect::<Option<Vec<_>>>()?.join(&format!(",{space}"))))
+    }
+    write(
+        Some(json).filter(|it| it.starts_with(['[', '{']))?,
+        if has_spaces { " " } else { "" },
+        MAX_RESPELT_DEPTH,
+    )
+}
+
 /// The rows of `json_each`: an array's elements, an object's values, or a lone scalar. NULL has none.
 pub fn elements<'a>(value: &'a Value) -> Result<Vec<Value<'a>>, Failure> {
     let mut elements = Vec::new();

@@ -15,6 +15,8 @@ pub enum Sending {
     Exact,
     /// An exact number whose digits may never end. It is sent as the nearest real.
     Quotient,
+    /// The same for a number that may also be a real, and so is NULL if it is NaN.
+    Rounded,
 }
 
 pub fn sent(value: Value<'_>, sending: i64) -> Value<'_> {
@@ -26,7 +28,9 @@ pub fn sent(value: Value<'_>, sending: i64) -> Value<'_> {
         _ if value == Value::NAN => Value::Null,
         // A column has the fewest digits that tell its value from other such reals.
         Value::Real(wide) if is(Sending::Single) => real((wide as f32).to_string().parse().unwrap_or(wide)),
-        _ if is(Sending::Quotient) && WideNumber::of(&value).is_some_and(|it| it.0.contains('.')) => {
+        _ if (is(Sending::Quotient) || is(Sending::Rounded))
+            && WideNumber::of(&value).is_some_and(|it| it.0.contains('.')) =>
+        {
             real(as_real(&value))
         }
         _ => far::as_text(value),

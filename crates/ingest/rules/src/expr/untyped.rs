@@ -3,12 +3,15 @@
 use std::collections::HashSet;
 
 use bucketsync_model::{FarTime, Value, WideNumber};
+use itertools::Itertools;
 
 use super::decimal::is_number;
 use super::encode::push_key;
-use super::scalar::{as_text, boolean, compare, exact_integer, is_true, parse_number};
+use super::scalar::{as_numeric, as_text, boolean, compare, exact_integer, is_true, parse_number};
 use super::{Failure, Function, Kind, Outcome, Time, json};
 
+/// See [`Function::Loosely`].
+pub const AS_IN_MYSQL: i64 = 2;
 pub const UNLIKE: Failure = "values of two types are compared";
 
 /// Fails unless it is a number, or text that spells one.
@@ -21,6 +24,24 @@ pub fn number(value: Value<'_>) -> Outcome<'_> {
         _ if is_number(&value) || value == Value::NAN => Ok(value),
         _ => Err(NO_NUMBER),
     }
+}
+
+/// Fails on a number that a cast to integer would change.
+pub fn whole(value: Value<'_>) -> Outcome<'_> {
+    let is_changed = match value {
+        Value::Real(real) => exact_integer(real).is_none(),
+        _ => WideNumber::of(&value).is_some() || value == Value::NAN,
+    };
+    if is_changed {
+        Err("a number that is no integer is cast to one; write `floor(…)` first")
+    } else {
+        Ok(value)
+    }
+}
+
+/// What MySQL takes a value for beside a number, if it is text that spells none.
+pub fn leading_number(value: &Value) -> Option<Value<'static>> {
+    matches!(value, Value::Text(text) if spelt_number(text).is_none()).then(|| as_numeric(value.borrowed()))
 }
 
 /// The number that all of the text spells, with every digit if it is whole.
@@ -121,13 +142,15 @@ fn as_dates(text: &str) -> Vec<String> {
     vec![millisecond.replace('T', " "), millisecond, second]
 }
 
-/// What else an issuer may mean by a claim: 7 by "7", "7" by 7, true by "true", and a UUID, an ObjectId or a date by any of its spellings.
+/// What else an issuer may mean by a claim: 7 by "7", "7" by 7, true by "true", and a UUID, an ObjectId, a date,
+/// an array or an object by any of its spellings.
 pub fn other_spellings(value: &Value) -> Vec<Value<'static>> {
     let text = |text: String| Value::Text(text.into());
     match value {
         Value::Text(own) => {
             let id = canonical_uuid(own).or_else(|| canonical_object_id(own));
-            let texts = id.into_iter().chain(as_dates(own)).filter(|it| it != own);
+            let as_json = [true, false].into_iter().filter_map(|has_spaces| json::as_stored(own, has_spaces));
+            let texts = id.into_iter().chain(as_dates(own)).chain(as_json).filter(|it| it != own).dedup();
             spelt_number(own).or_else(|| non_finite(own)).into_iter().chain(texts.map(text)).collect()
         }
         _ if is_number(value) => {
@@ -156,7 +179,10 @@ fn are_loosely_equal(a: &Value, b: &Value, is_untyped: [bool; 2]) -> Option<bool
         }
         _ if let Some([a, b]) = as_instants(a, b) => a == b,
         (Value::Text(a), Value::Text(b)) => {
-            a == b || canonical_uuid(a).is_some_and(|it| Some(it) == canonical_uuid(b))
+            let is_one = |canonical: fn(&str) -> Option<String>| {
+                canonical(a).is_some_and(|it| Some(it) == canonical(b))
+            };
+            a == b || is_one(canonical_uuid) || is_one(|it| json::as_stored(it, false))
         }
         _ => equal(a, b),
     })
@@ -166,7 +192,7 @@ fn are_loosely_equal(a: &Value, b: &Value, is_untyped: [bool; 2]) -> Option<bool
 pub fn test_loosely<'a>(
     test: Function,
     mut sides: Vec<Value<'a>>,
-    is_untyped: [bool; 2],
+    flags: [i64; 2],
     needs_a_number: bool,
 ) -> Result<Option<Value<'a>>, Failure> {
     use Function as F;
@@ -174,7 +200,7 @@ pub fn test_loosely<'a>(
     let elements;
     let others = match test {
         F::InJson | F::Overlaps if nulls > 0 => return Ok(Some(Value::Null)),
-        F::Overlaps => return overlap_loosely(&sides[0], &sides[1]).map(|it| Some(boolean(it))),
+        F::Overlaps => return overlap_loosely([&sides[0], &sides[1]], flags).map(|it| Some(boolean(it))),
         F::InJson => {
             elements = json::elements(&sides[1])?;
             &elements[..]
@@ -183,7 +209,15 @@ pub fn test_loosely<'a>(
     };
     let (mut is_found, mut is_unspelt) = (false, false);
     for other in others.iter().filter(|it| **it != Value::Null && sides[0] != Value::Null) {
-        let is_equal = are_loosely_equal(&sides[0], other, is_untyped);
+        let is_converted = |flag, word: &Value, number: &Value| {
+            flag == AS_IN_MYSQL
+                && leading_number(word).and_then(|it| compare(&it, number)).is_some_and(|it| it.is_eq())
+        };
+        let is_equal =
+            match is_converted(flags[0], &sides[0], other) || is_converted(flags[1], other, &sides[0]) {
+                true => Some(true),
+                false => are_loosely_equal(&sides[0], other, flags.map(|it| it != 0)),
+            };
         (is_found, is_unspelt) = (is_found || is_equal == Some(true), is_unspelt || is_equal.is_none());
     }
     Ok(Some(match test {
@@ -196,8 +230,9 @@ pub fn test_loosely<'a>(
     }))
 }
 
-fn overlap_loosely(a: &Value, b: &Value) -> Result<bool, Failure> {
-    let [a, b] = [a, b].map(|array| {
+/// Only an untyped array's elements have other spellings. A column's '01' is not the claim 1.
+fn overlap_loosely(arrays: [&Value; 2], flags: [i64; 2]) -> Result<bool, Failure> {
+    let [a, b] = [0, 1].map(|nth| {
         let (mut own, mut others) = (HashSet::new(), HashSet::new());
         let key = |value: &Value| {
             let mut key = String::new();
@@ -205,10 +240,10 @@ fn overlap_loosely(a: &Value, b: &Value) -> Result<bool, Failure> {
             key
         };
         let visit = |element: Value| {
-            others.extend(other_spellings(&element).iter().map(key));
+            others.extend((flags[nth] != 0).then(|| other_spellings(&element)).iter().flatten().map(key));
             own.extend((element != Value::Null).then(|| key(&element)));
         };
-        json::each_element(array, visit).map(|()| (own, others))
+        json::each_element(arrays[nth], visit).map(|()| (own, others))
     });
     let ((a, spelt_a), (b, spelt_b)) = (a?, b?);
     Ok(!a.is_disjoint(&b) || !a.is_disjoint(&spelt_b) || !spelt_a.is_disjoint(&b))

@@ -10,7 +10,7 @@ use bucketsync_model::Value;
 use crate::diagnostic::{Diagnostic, Severity};
 use crate::expr::{Expr, Function};
 use crate::leaves::Field;
-use crate::plan::{Definition, Denial, Fault, Plan, Route, Slot, Step, Stream};
+use crate::plan::{Definition, Fault, Plan, Slot, Step, Stream};
 use crate::source_types::SourceTable;
 
 pub const CASES: [Function; 2] = [Function::Lower, Function::Upper];
@@ -193,8 +193,8 @@ impl Plan {
         self.inputs.iter_mut().for_each(|it| keep_to_ascii(&mut it.value));
         for stream in self.streams.values_mut() {
             stream.subscription_inputs.iter_mut().for_each(|it| keep_to_ascii(&mut it.value));
-            stream.grants.iter_mut().for_each(|it| it.route.keep_to_ascii());
         }
+        self.change_routes(|it| it.own_values().for_each(keep_to_ascii));
     }
 
     /// Whether a query that the two definitions share may give other keys under the collation C than it does in `earlier`.
@@ -275,28 +275,5 @@ impl Definition {
 
     fn matches_by(&self, function: Function) -> bool {
         self.matched().any(|it| it.calls(function))
-    }
-}
-
-impl Route {
-    fn keep_to_ascii(&mut self) {
-        self.parameters.iter_mut().for_each(keep_to_ascii);
-        for step in &mut self.steps {
-            match step {
-                Step::Require(values) | Step::Lookup { key: values, .. } => {
-                    values.iter_mut().for_each(keep_to_ascii)
-                }
-                Step::Each(array) => keep_to_ascii(array),
-                Step::Tree(tree) => {
-                    tree.seeds.iter_mut().chain(&mut tree.rounds).for_each(Self::keep_to_ascii)
-                }
-                Step::Unless(denials) => {
-                    for Denial { arguments, route, probe } in denials {
-                        arguments.iter_mut().chain(probe).for_each(keep_to_ascii);
-                        route.keep_to_ascii();
-                    }
-                }
-            }
-        }
     }
 }

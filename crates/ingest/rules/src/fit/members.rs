@@ -12,7 +12,7 @@ use crate::expr::{Expr, Function as F};
 use crate::leaves::{Document, Field};
 use crate::plan::joins::Role;
 use crate::plan::selection::Selection;
-use crate::plan::{Definition, Denial, Grant, Input, Plan, Route, Slot, Step};
+use crate::plan::{Definition, Grant, Input, Plan, Route, Slot, Step};
 use crate::typing::member_text;
 
 /// Whether it is what `->>` gives of a row's JSON, or a choice that may give that.
@@ -111,7 +111,6 @@ impl Plan {
                 inputs: &mut self.inputs,
                 read_inputs: &mut stream.connection_inputs,
                 subscription_inputs: &mut stream.subscription_inputs,
-                has_booleans: self.fit.has_booleans(),
             };
             let mut repeats = Vec::new();
             for grant in &mut stream.grants {
@@ -203,7 +202,6 @@ struct Fitter<'a> {
     inputs: &'a mut Vec<Input>,
     read_inputs: &'a mut Vec<usize>,
     subscription_inputs: &'a mut Vec<Input>,
-    has_booleans: bool,
 }
 
 /// What each step of a route produces.
@@ -238,7 +236,6 @@ impl Fitter<'_> {
                 Step::Each(_) | Step::Unless(_) => {}
             }
         }
-        self.keep_booleans_of_elements(&mut route);
         route
     }
 
@@ -336,38 +333,20 @@ impl Fitter<'_> {
             _ => member_text(value.clone()),
         }
     }
-
-    /// Has each array whose elements meet a member or an element tell true from 1. Whatever else reads them gets what it did.
-    fn keep_booleans_of_elements(&self, route: &mut Route) {
-        // The other fit does so for every array.
-        if self.has_booleans {
-            return;
-        }
-        for step in 0..route.steps.len() {
-            let element = Expr::Leaf(Slot::Produced { step, column: 0 });
-            let readers = [F::TextOfElement, F::NoBoolean].map(|it| Expr::Call(it, vec![element.clone()]));
-            if !own_values(route).any(|value| value.any_part(&|it| readers.contains(it))) {
-                continue;
-            }
-            let Step::Each(array) = &mut route.steps[step] else { continue };
-            *array = Expr::Call(F::Tagged, vec![array.clone(), Expr::integer(Tag::Nested as i64)]);
-            own_values(route).for_each(|it| untag(it, &element));
-        }
-    }
 }
 
-/// All that is evaluated on the route itself, and not on one within it.
-fn own_values(route: &mut Route) -> impl Iterator<Item = &mut Expr<Slot>> {
-    let of_steps = route.steps.iter_mut().flat_map(|step| match step {
-        Step::Require(values) | Step::Lookup { key: values, .. } => values.iter_mut().collect(),
-        Step::Each(array) => vec![array],
-        Step::Unless(denials) => denials
-            .iter_mut()
-            .flat_map(|Denial { arguments, probe, .. }| arguments.iter_mut().chain(probe))
-            .collect(),
-        Step::Tree(_) => Vec::new(),
-    });
-    of_steps.chain(&mut route.parameters)
+/// Has each array whose elements are read as text, or meet an element, tell true from 1. Whatever else reads them gets what it did.
+pub(crate) fn keep_booleans_of_elements(route: &mut Route) {
+    for step in 0..route.steps.len() {
+        let element = Expr::Leaf(Slot::Produced { step, column: 0 });
+        let readers = [F::TextOfElement, F::NoBoolean].map(|it| Expr::Call(it, vec![element.clone()]));
+        if !route.own_values().any(|value| value.any_part(&|it| readers.contains(it))) {
+            continue;
+        }
+        let Step::Each(array) = &mut route.steps[step] else { continue };
+        *array = Expr::Call(F::Tagged, vec![array.clone(), Expr::integer(Tag::Nested as i64)]);
+        route.own_values().for_each(|it| untag(it, &element));
+    }
 }
 
 fn untag(value: &mut Expr<Slot>, element: &Expr<Slot>) {

@@ -286,6 +286,34 @@ impl Route {
         any(&self.parameters) || self.steps.iter().any(of_step)
     }
 
+    /// All that is evaluated on the route itself, and not on one within it.
+    pub(crate) fn own_values(&mut self) -> impl Iterator<Item = &mut Expr<Slot>> {
+        let of_steps = self.steps.iter_mut().flat_map(|step| match step {
+            Step::Require(values) | Step::Lookup { key: values, .. } => values.iter_mut().collect(),
+            Step::Each(array) => vec![array],
+            Step::Unless(denials) => denials
+                .iter_mut()
+                .flat_map(|Denial { arguments, probe, .. }| arguments.iter_mut().chain(probe))
+                .collect(),
+            Step::Tree(_) => Vec::new(),
+        });
+        of_steps.chain(&mut self.parameters)
+    }
+
+    /// Changes it, and the routes of its trees and denials.
+    pub(crate) fn change_each(&mut self, change: &impl Fn(&mut Self)) {
+        change(self);
+        for step in &mut self.steps {
+            match step {
+                Step::Tree(tree) => {
+                    tree.seeds.iter_mut().chain(&mut tree.rounds).for_each(|it| it.change_each(change))
+                }
+                Step::Unless(denials) => denials.iter_mut().for_each(|it| it.route.change_each(change)),
+                Step::Require(_) | Step::Each(_) | Step::Lookup { .. } => {}
+            }
+        }
+    }
+
     pub fn has_inner_routes(&self) -> bool {
         self.steps.iter().any(|step| matches!(step, Step::Tree(_) | Step::Unless(_)))
     }

@@ -261,7 +261,7 @@ impl<R: Registry> Router<'_, R> {
     }
 
     fn heeding_claims(&mut self, value: &Scalar, stake: Option<Stake>) -> Scalar {
-        let value = heeding_claims(value, stake, self.setting.is_negated, &|term| self.is_claim(term));
+        let value = heeding_claims(value, stake, &|term| self.is_claim(term));
         self.add_unguarded_orders(&value);
         value
     }

@@ -1,12 +1,12 @@
 //! One path along a grant's route, and the values that its steps have produced.
 
-use bucketsync_model::{Tag, Tagged, Value};
+use bucketsync_model::{Fit, Tag, Tagged, Value};
 
 use super::querier::Instance;
 use super::search::BucketRef;
 use super::{LimitError, LookupRow};
 use crate::expr::encode::push_keys;
-use crate::expr::{ABSENT, Clock, Expr, Failure, Outcome, other_spellings};
+use crate::expr::{ABSENT, Clock, Expr, Failure, Outcome, leading_number, other_spellings};
 use crate::plan::notes::LACKS_A_FIELD;
 use crate::plan::{Grant, InputValue, Plan, Route, Slot, Step};
 
@@ -16,13 +16,13 @@ const MAX_RESPELLINGS: usize = 729;
 /// The lists that differ from `values` only in how the request's values are spelt. With too many, it fails, and the denial holds.
 pub(super) fn respellings<'v>(
     values: &[Value<'v>],
-    has_booleans: bool,
+    fit: Fit,
     is_requested: impl Fn(usize) -> bool,
 ) -> Result<Vec<Vec<Value<'v>>>, Failure> {
     let mut all = vec![values.to_vec()];
     for (nth, value) in values.iter().enumerate().filter(|(nth, _)| is_requested(*nth)) {
         let count = all.len();
-        for other in spellings(value, has_booleans) {
+        for other in spellings(value, fit) {
             let start = all.len();
             if start + count > MAX_RESPELLINGS {
                 return Err("a denial's claims have too many spellings");
@@ -34,14 +34,15 @@ pub(super) fn respellings<'v>(
     Ok(all.split_off(1))
 }
 
-/// With `has_booleans`, keys tell true from 1, so each of those is another spelling of the other.
-fn spellings(value: &Value, has_booleans: bool) -> Vec<Value<'static>> {
-    if !has_booleans {
-        return other_spellings(value);
-    }
-    let plain = Tagged::remove(value.borrowed()).into_owned();
+fn spellings(value: &Value, fit: Fit) -> Vec<Value<'static>> {
+    let plain = Tagged::remove(value.borrowed());
     let mut all = other_spellings(&plain);
-    all.push(plain);
+    all.extend(fit.reads_words_as_numbers.then(|| leading_number(&plain)).flatten());
+    if !fit.has_booleans() {
+        return all;
+    }
+    // Keys tell true from 1, so each of those is another spelling of the other.
+    all.push(plain.into_owned());
     let flag = all.iter().find(|it| matches!(it, Value::Integer(0 | 1))).cloned();
     all.extend(flag.map(|it| Tagged::put(Tag::Boolean, it)));
     all.retain(|it| it != value);
@@ -182,7 +183,7 @@ impl Walk<'_> {
             return Ok(Vec::new());
         }
         let own = Vec::from_iter(values.iter().map(|it| self.eval(it, frame).unwrap_or_default()));
-        let keys = respellings(&own, self.plan.fit.has_booleans(), |nth| self.reads_request(&values[nth]))?
+        let keys = respellings(&own, self.plan.fit, |nth| self.reads_request(&values[nth]))?
             .into_iter()
             .filter_map(|values| {
                 let mut key = String::new();

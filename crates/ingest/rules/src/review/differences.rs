@@ -467,7 +467,7 @@ pub fn check_claims(test: &Scalar, stake: Option<Stake>, span: &Span, report: &m
         _ => false,
     };
     let is_claim = |term: &Term| matches!(term, Term::Document(_));
-    let heeding = heeding_claims(test, stake, false, &is_claim);
+    let heeding = heeding_claims(test, stake, &is_claim);
     if heeding.calls(Function::IsSet) {
         let there = "a flag that is text, such as 'true', is false, and here it is set";
         report.differs(span, there, "check that the flag is sent as true or false");

@@ -51,6 +51,7 @@ impl Tester<'_> {
             Sql::Single => Sending::Single,
             Sql::Decimal if lowered.calls(F::ExactDivide) => Sending::Quotient,
             Sql::Decimal => Sending::Exact,
+            Sql::Number if lowered.calls(F::Quotient) => Sending::Rounded,
             _ => Sending::Plain,
         };
         Expr::Call(F::Sent, vec![lowered, Expr::integer(sending as i64)])

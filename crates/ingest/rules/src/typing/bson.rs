@@ -4,7 +4,7 @@ use bucketsync_model::{Tag, Tagged};
 
 use super::table::{Comparison, Method};
 use super::tree::Typed;
-use super::types::{Origin, Sql};
+use super::types::{Database, Origin, Sql};
 use crate::expr::{Expr, Function as F, Stake};
 
 impl<Leaf: Clone + PartialEq> Typed<'_, '_, Leaf> {
@@ -73,6 +73,42 @@ impl<Leaf: Clone + PartialEq> Typed<'_, '_, Leaf> {
             [code, stake.safe_outcome().map(i64::from)].map(|it| it.map_or(Expr::NULL, Expr::integer));
         let untyped = if test.is_comparison() { Expr::NULL } else { untyped.clone() };
         Some(Expr::Call(F::ByBsonTypes, vec![typed, untyped, code, unordered]))
+    }
+
+    /// Has `lowered`, which is this call, compute exactly if it is arithmetic and an operand turns out to be a `Decimal128`.
+    pub(super) fn heeding_decimals(
+        &self,
+        lowered: Expr<Leaf>,
+        tested: &impl Fn(&Leaf) -> Leaf,
+    ) -> Expr<Leaf> {
+        let computes = matches!(self.function(), Some(F::Add | F::Subtract | F::Multiply | F::Divide));
+        match computes && self.of.database == Database::MongoDb && self.of.sql == Sql::Number {
+            true => Expr::Call(F::InDecimals, vec![lowered, self.is_decimal(tested)]),
+            false => lowered,
+        }
+    }
+
+    /// Whether this number is a `Decimal128`, which alone is synced as text, or is computed from one. NULL for a field that is.
+    fn is_decimal(&self, tested: &impl Fn(&Leaf) -> Leaf) -> Expr<Leaf> {
+        let each = |function: F| {
+            let arguments = self.arguments.iter().enumerate();
+            Vec::from_iter(arguments.map(
+                |(nth, it)| match function.tests_argument(nth, self.arguments.len()) {
+                    true => it.lowered_condition(Stake::Either, tested),
+                    false => it.is_decimal(tested),
+                },
+            ))
+        };
+        match self.function() {
+            Some(function @ (F::Case | F::Coalesce)) => Expr::Call(function, each(function)),
+            Some(F::Nullif) => self.arguments[0].is_decimal(tested),
+            Some(function) if function.computes() => Expr::Call(F::Or, each(function)),
+            _ if self.is_of_a_document() => {
+                let kind = vec![Expr::Call(F::Typeof, vec![self.expr.clone()]), Expr::text("null")];
+                Expr::Call(F::Equal, vec![Expr::Call(F::Nullif, kind), Expr::text("text")])
+            }
+            _ => Expr::integer(0),
+        }
     }
 
     /// A document's value as a condition.

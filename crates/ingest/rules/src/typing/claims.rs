@@ -12,20 +12,20 @@ use crate::expr::{Expr, Function as F, Stake};
 /// - In an order, text counts as the number that it spells. Other text beside a number grants nothing.
 /// - So it is in an equality, unless the equality grants. That one stays exact.
 /// - A cast to a number, or arithmetic, fails on text that spells none, as it does in Postgres. SQLite would read `'7up'` as 7.
+/// - A cast to integer fails on a fraction too. The sources round a number, and refuse or cut its text.
 /// - A flag that must be unset is set unless it plainly is not.
-/// - Where an equality or a pattern must not hold, functions of text read JSON's true as 'true'.
+/// - Functions of text read JSON's true as 'true'.
 ///
-/// `stake` is `None` for a key. The keys of a denial (`is_negated`) are also looked up in their other spellings.
+/// `stake` is `None` for a key.
 pub fn heeding_claims<Leaf: Clone + PartialEq>(
     value: &Expr<Leaf>,
     stake: Option<Stake>,
-    is_negated: bool,
     is_claim: &impl Fn(&Leaf) -> bool,
 ) -> Expr<Leaf> {
     let claims = Claims { is_claim };
     match stake {
         Some(stake) => claims.condition(value, stake),
-        None => claims.value(value, Stake::Either, is_negated),
+        None => claims.value(value, Stake::Either),
     }
 }
 
@@ -72,31 +72,36 @@ impl<Leaf: Clone + PartialEq> Claims<'_, Leaf> {
     }
 
     fn condition(&self, test: &Expr<Leaf>, stake: Stake) -> Expr<Leaf> {
-        let value = self.value(test, stake, false);
+        let value = self.value(test, stake);
         if stake != Stake::True && self.is_untyped(test) { Expr::Call(F::IsSet, vec![value]) } else { value }
     }
 
-    /// `must_match` within an operand of an equality or a pattern that would give more by failing.
-    fn value(&self, value: &Expr<Leaf>, stake: Stake, must_match: bool) -> Expr<Leaf> {
+    fn value(&self, value: &Expr<Leaf>, stake: Stake) -> Expr<Leaf> {
         let (&Expr::Call(function, ref operands), true) = (value, value.any_leaf(self.is_claim)) else {
             return value.clone();
         };
         let is_order = function.compares() && Comparison::of(function).is_order();
         let grants = stake == if function == F::NotEqual { Stake::False } else { Stake::True }
             && function != F::Nullif;
-        let must_match = if function.compares() { !is_order && !grants } else { must_match };
         let reads_text = function.makes_text() || matches!(function, F::Like | F::Length | F::Instr);
         let arguments = operands.iter().enumerate().map(|(nth, operand)| {
             let stake = stake.of_argument(function, operands, nth);
             if function.tests_argument(nth, operands.len()) {
                 return self.condition(operand, stake);
             }
-            let argument = self.value(operand, stake, must_match);
-            let is_text = reads_text && (function != F::Substring || nth == 0);
+            let argument = self.value(operand, stake);
+            let is_text = reads_text && !matches!((function, nth), (F::Substring, 1..) | (F::SplitPart, 2));
             match self.is_untyped(operand) {
-                true if must_match && is_text => member_text(argument),
-                is_untyped if reads_a_number(function, operand, is_untyped) => as_number(argument),
-                _ => argument,
+                true if is_text && matches!(operand, Expr::Leaf(_)) => {
+                    Expr::Call(F::TextOfElement, vec![argument])
+                }
+                true if is_text => member_text(argument),
+                is_untyped => {
+                    let is_number = reads_a_number(function, operand, is_untyped);
+                    let value = if is_number { as_number(argument) } else { argument };
+                    let is_cut = function == F::CastInteger && operand.any_leaf(self.is_claim);
+                    if is_cut { Expr::Call(F::Whole, vec![value]) } else { value }
+                }
             }
         });
         let call = Expr::Call(function, arguments.collect());

@@ -53,7 +53,7 @@ impl<Leaf: Clone + PartialEq> Typed<'_, '_, Leaf> {
             _ => {}
         }
         lowered.extend(self.entry.appends.map(Expr::integer));
-        Expr::Call(self.entry.operator.unwrap_or(function), lowered)
+        self.heeding_decimals(Expr::Call(self.entry.operator.unwrap_or(function), lowered), tested)
     }
 
     /// The same for a value of which only the truth matters.

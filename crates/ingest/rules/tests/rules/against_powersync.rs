@@ -132,15 +132,21 @@ fn judge(seed: u64, nulls: Option<&str>, oracle: &mut Oracle) -> Result<Verdict,
     let mut has_rows = false;
     for (request, there) in requests.iter().zip(expected) {
         // Where PowerSync closes the connection, the client is told of the error here, and its other queries go on.
-        // So it is where PowerSync takes a claim that spells no number for one.
         let querier = world.querier(request);
-        let mut errors = querier.streams(&world.plan).into_iter().take(1).flat_map(|it| it.errors);
-        if errors.any(|it| there.is_none() || it.message.contains("is no number")) {
+        let errors =
+            Vec::from_iter(querier.streams(&world.plan).into_iter().take(1).flat_map(|it| it.errors));
+        if there.is_none() && !errors.is_empty() {
             continue;
         }
         let (here, there) = (synced(&world, request), there.unwrap_or_default());
         has_rows |= !here.is_empty();
-        let Some(odd) = here.symmetric_difference(&there).next() else { continue };
+        // PowerSync makes a number of any claim. Here the client is told that it is none, so it may lack rows but gain none.
+        let may_lack = errors
+            .iter()
+            .any(|it| ["is no number", "is no integer"].iter().any(|words| it.message.contains(words)));
+        let Some(odd) = here.symmetric_difference(&there).find(|it| !may_lack || here.contains(it)) else {
+            continue;
+        };
         if is_named {
             return Ok(Verdict::NamedAndDifferent);
         }

@@ -76,6 +76,7 @@ pub struct Generator {
     pub is_joined: bool,
     /// The values that queries read as numbers, as SQLite is given them.
     computed: Vec<String>,
+    spells_numbers: bool,
     /// Whether the config has `nulls: powersync`.
     pub takes_null_for_false: bool,
     /// Set once something is written that may be refused.
@@ -90,6 +91,7 @@ impl Generator {
             rng: StdRng::seed_from_u64(seed),
             aliases: 0,
             computed: Vec::new(),
+            spells_numbers: seed % 2 == 1,
             legacy: false,
             is_joined: false,
             takes_null_for_false: false,
@@ -155,11 +157,13 @@ impl Generator {
         serde_json::from_str(&self.record(0).to_string().replace(r#""01""#, r#""1.5""#)).unwrap()
     }
 
-    /// The same, with no word where a query reads `document` as a number. That fails, where SQLite takes it for 0.
+    /// The same, with no word where a query reads `document` as a number. That fails, where SQLite takes it for 0. At times the
+    /// others are text that spells a number too.
     pub fn inputs_of(&mut self, document: &str) -> Json {
         let mut inputs = self.inputs();
         for key in ["a", "b"] {
-            if inputs[key] == "x" && self.computed.contains(&format!("({document} ->> '{key}')")) {
+            let is_computed = self.computed.contains(&format!("({document} ->> '{key}')"));
+            if inputs[key] == "x" && (is_computed || self.spells_numbers) {
                 inputs[key] = json!("0.25");
             }
         }
@@ -186,6 +190,10 @@ impl Generator {
         match form {
             0 => both("ifnull($0, 2)", &[&value]),
             1 => both("($0 + 1)", &[&value]),
+            // A request's fraction fails the cast, where SQLite cuts it off.
+            2 if value.sqlite.contains("(:") => {
+                fill("CAST(floor($0) AS integer)", "(+CAST($0 AS integer))", &[&value])
+            }
             2 => fill("CAST($0 AS integer)", "(+CAST($0 AS integer))", &[&value]),
             _ => value,
         }

@@ -91,8 +91,8 @@ impl Type {
         let real = || text.parse().ok().map(|number: f64| Value::Real(number + 0.0));
         let owned = |text: String| Value::Text(text.into());
         let decoded = match self {
-            // To SQLite, an integer beyond 64 bits is a real.
-            Self::Integer { .. } => text.parse().ok().map(Value::Integer).or_else(real),
+            // It stays text from 2⁶³ on, which SQLite would round to a real.
+            Self::Integer { .. } => text.parse().ok().map(Value::Integer),
             // It stays text if a real would lose a digit.
             Self::Decimal { .. } if WideNumber::stand_in(text).is_some() => None,
             Self::Decimal { .. } | Self::Float | Self::Double | Self::Year => real(),

@@ -3,6 +3,7 @@
 //! Choices with no row here are [`Sql::Mixed`], which hardly any operator takes.
 
 use bucketsync_model::Value;
+use itertools::Itertools;
 
 use super::super::types::{Origin, Sql, TextRules, Type};
 use super::advice::{MIXED, QUOTED};
@@ -84,6 +85,14 @@ pub fn selected_choice(choice: &Operand) -> Option<Flaw> {
             && choice.choices.iter().any(spells_a_boolean) =>
         {
             (MIXED.0, "write true or false without quotes")
+        }
+        // MySQL makes text of such choices. Only these types have that text on tablets too.
+        of if of.sql == Sql::Mixed
+            && of.is_of_mysql()
+            && !choice.choices.iter().filter(|it| it.constant.is_none()).map(|it| it.of.sql).all_equal()
+            && has(|it| !matches!(it, Sql::Null | Sql::Text | Sql::Enum(_) | Sql::Integer)) =>
+        {
+            MIXED
         }
         of if of.sql == Sql::Mixed && has(|it| it == Sql::Blob) && has(|it| it != Sql::Blob) => MIXED,
         of if !of.is_of_mysql()

@@ -90,6 +90,10 @@ pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>], options: ValueOption
             )
         })
     });
+    let flaw = flaw.or_else(|| {
+        (function == F::Nullif && first.of.is_quoted)
+            .then(|| Flaw::of(&first.of, Harm::OtherValue, advice::QUOTED.0, advice::QUOTED.1))
+    });
     Entry { pairs, flaw, ..Entry::of_type(gives) }
 }
 

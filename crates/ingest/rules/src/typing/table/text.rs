@@ -27,6 +27,8 @@ pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>]) -> Option<Entry<'t>>
                 ..Entry::giving(Sql::Text)
             })
         }
+        // MySQL encodes the text that it makes of the choices.
+        (F::Hex, Sql::Mixed) if first.of.is_of_mysql() => None,
         (F::Hex, _) if first.of.is_quoted => Some(Entry {
             flaw: Some(Flaw::of(&first.of, Harm::OtherSpelling, advice::QUOTED.0, advice::QUOTED.1)),
             ..Entry::giving(Sql::Text)
