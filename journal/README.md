@@ -101,6 +101,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [The last rare forms](the-last-rare-forms.md) | Current |
 | [A JSON member meets a claim as text](a-member-meets-a-claim-as-text.md) | Current |
 | [Claims as apps write them](claims-as-apps-write-them.md) | Current |
+| [The listed differences from the source](the-listed-differences.md) | Current |
 
 ## The store and compaction
 

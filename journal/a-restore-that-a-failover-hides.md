@@ -25,6 +25,7 @@ The first must need nobody, so the second cannot be stopped by anything that is 
 | `pg_xact_commit_timestamp` of P's transaction | Exact, but `track_commit_timestamp` is off by default, and an option is no fix. |
 | Keep the record's serial with P, and demand it of the server | Sound, but it catches only backups from before the last reservation. |
 | Write the record after each published change | The write can itself be lost, so it proves nothing unless the checkpoint waits for it. That is a write to the source, and a second wait for its standbys, before every checkpoint. |
+| In the comparison after the failover, take a row that differs and has an `xmin` from before P as proof | Sound, and it would catch most lost updates and deletes. But a lost insert looks like a later delete, and the proof comes only after the new epoch has shut the old primary out. |
 | Ask for `adopt` after any failover that no leader saw | Every failover that also takes the nodes down, as the loss of a zone can, would need a person. |
 
 None was built. The issue stays among the known ones, with its test, beside the other commits that are lost without a sign. A restore to a recovery target begins a new timeline, and is always noticed.

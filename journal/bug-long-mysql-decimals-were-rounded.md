@@ -16,6 +16,7 @@ cast to a real, which is what it was before.
 
 **Stored rows.** The revision of a table with such a column has a new mark, so the table is compared once at the upgrade, and its readers wait for that. With a disk of 0.4.1, a tablet that had two rows was sent only the rounded one again.
 
-**Not changed.** A `BIGINT UNSIGNED` of 2⁶³ or more is still a real. The same cure would give `text` to nearly every id and foreign key of some frameworks' schemas, and compare all their tables. `CAST(n AS text)` keeps its digits.
+**`BIGINT UNSIGNED`** was at first left a real from 2⁶³ on. The same cure would have given `text` to nearly every id and foreign key of some frameworks' schemas, and had the readers of all their tables wait. Neither is needed.
+Such a value is now text, and a generated schema keeps `integer`, under which SQLite gives 2⁶³ − 1 for the text as it did for the real. Its table is checked once at the upgrade, and readers wait only if a row differs.
 
 Tests: `a_decimal_that_a_real_cannot_hold_is_sent_as_text_on_mysql` and `only_tables_whose_decimals_may_have_been_rounded…`.

@@ -135,3 +135,15 @@ fn known_issue_a_failover_hides_a_restore_from_nodes_that_were_away() {
     settle(&mut world);
     assert_eq!(world.counted(ADOPTIONS), 1, "known issue: commits were taken back unasked");
 }
+
+#[test]
+#[should_panic(expected = "known issue: commits were taken back unasked")]
+fn known_issue_disks_that_are_older_than_a_lost_commit_ask_for_no_adopt() {
+    let mut world = clusters(1, 0).next().unwrap();
+    let disks = world.nodes[0].disks.copy();
+    let image = back_up_source(&mut world);
+    world.replace_disks(0, disks);
+    restore_source(&mut world, image, Recovery::PointInTime);
+    settle(&mut world);
+    assert_eq!(world.counted(ADOPTIONS), 1, "known issue: commits were taken back unasked");
+}

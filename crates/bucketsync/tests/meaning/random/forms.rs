@@ -52,6 +52,8 @@ async fn a_rare_form_or_a_selected_value_is_as_in_postgres_or_is_refused() {
         numeric | 7.0 | SELECT id, a = 7 AS v FROM t | same
         numeric | 20000000000000000001 | SELECT id, a + 1 AS v FROM t | same
         numeric | 'NaN' | SELECT id, a + 1 AS v FROM t | same
+        numeric | NULL | SELECT id, coalesce(a, '010') AS v FROM t | without quotes
+        numeric | NULL | SELECT id, coalesce(a, '0.00') AS v FROM t | same
         int | 7 | SELECT id, a::numeric / 3 AS v FROM t | same
         money | 20 | SELECT id, a::numeric AS v FROM t | compute it in a column
         citext | 'BOB' | SELECT id, replace(a, 'bob', '***') AS v FROM t | lower(a)
@@ -107,6 +109,8 @@ async fn a_rare_form_or_a_selected_value_is_as_in_the_source_or_is_refused_on_my
         int | 7 | SELECT id, CAST(a AS real) / 2 AS v FROM t | same
         decimal(10,2) | 2.7 | SELECT id, CAST(a AS integer) AS v FROM t | same
         bigint unsigned | 14411518807585587201 | SELECT id, a + 1 AS v FROM t | same
+        bigint unsigned | NULL | SELECT id, coalesce(a, 14411518807585587201) AS v FROM t | leave the constant out
+        bigint | NULL | SELECT id, coalesce(a, 9223372036854775807) AS v FROM t | same
         date | '0000-00-00' | SELECT id, a IS NULL AS v FROM t | same
         varchar(9) | 'É' | length(a) != 2 | char_length
         varchar(9) | 'É' | char_length(a) = 1 | same

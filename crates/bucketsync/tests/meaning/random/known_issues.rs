@@ -326,3 +326,14 @@ async fn a_sign_is_not_sorted_by_its_byte_on_mysql() {
     )
     .await;
 }
+
+/// An element has no synced form to tell its type by.
+#[tokio::test]
+#[ignore = "needs MongoDB"]
+async fn known_issue_a_decimal_in_an_array_is_computed_with_as_a_real_on_mongodb() {
+    on_mongodb(
+        r#"[{"$numberDecimal": "0.1"}] | {"$expr": {"$gt": [{"$multiply": [{"$first": "$a"}, 3]}, {"$numberDecimal": "0.3"}]}} | EXISTS (SELECT 1 FROM json_each(t.a) AS e WHERE e.value * 3 > 0.3) | extra 1
+        [{"$numberDecimal": "0.1"}] | {"$expr": {"$gt": [{"$multiply": [{"$first": "$a"}, 3]}, {"$numberDecimal": "0.3"}]}} | EXISTS (SELECT 1 FROM json_each(t.a) AS e WHERE CAST(e.value AS numeric) * 3 > 0.3) | none"#,
+    )
+    .await;
+}

@@ -81,8 +81,7 @@ async fn an_old_primary_is_left_although_nobody_asks_for_a_write_checkpoint() {
     let standby = add_standby(&rig).await;
     let _old = switch_to(&mut rig, standby);
     proxy.retarget(rig.postgres.address());
-    let has_new_row = || rig.disks.model.lock().published.served("by_list").any(|(_, row)| row["id"] == 11);
-    rig.until("the new primary's row", async || has_new_row().then_some(())).await;
+    rig.until("the new primary's row", async || serves_item(&rig, 11).then_some(())).await;
 }
 
 #[tokio::test]
@@ -203,6 +202,31 @@ async fn status_names_a_listed_old_primary_that_runs_on() {
     rig.assert_serves("by_list", ITEMS_BY_LIST).await;
     await_warning(&rig, &format!("{} and {} are both primaries", old.address(), rig.postgres.address()))
         .await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_a_promotion_that_the_leader_cannot_see_lets_a_write_checkpoint_pass_its_write() {
+    let mut rig = start().await;
+    let standby = add_standby(&rig).await;
+    let _old = switch_to(&mut rig, standby);
+    let is_confirmed = rig.ask(write_checkpoint()).await.is_ok();
+    assert!(!is_confirmed || serves_item(&rig, 11), "known issue: the write is confirmed and not served");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_two_primaries_take_writes_and_only_one_is_followed() {
+    let (mut rig, standby) = with_listed_standby().await;
+    let old = switch_to(&mut rig, standby);
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+    old.sql(&insert_items(12, 12)).unwrap();
+    let is_confirmed = rig.ask(write_checkpoint()).await.is_ok();
+    assert!(!is_confirmed || serves_item(&rig, 12), "known issue: the write is confirmed and not served");
+}
+
+fn serves_item(rig: &Rig, id: u32) -> bool {
+    rig.disks.model.lock().published.served("by_list").any(|(_, row)| row["id"] == id)
 }
 
 #[tokio::test]

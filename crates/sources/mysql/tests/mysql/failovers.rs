@@ -313,3 +313,19 @@ async fn a_restart_is_lossy_if_the_last_run_was_ever_seen_to_be_on_mysql() -> Re
     }
     Ok(())
 }
+
+/// The restart undoes the setting. The tables are compared all the same, but their readers wait only from the first difference on.
+#[tokio::test]
+#[ignore = "needs MySQL"]
+#[should_panic(expected = "known issue")]
+async fn known_issue_a_setting_that_turns_lossy_just_before_a_restart_is_missed_on_mysql() {
+    let mut mysql = MySql::builder().option("--sync-binlog=1").start().unwrap();
+    let mut follower = Follower::start(&mysql, &["t"]).await.unwrap();
+    mysql.sql("DROP TABLE IF EXISTS t").unwrap();
+    follower.events().await.unwrap();
+    mysql.sql("SET GLOBAL innodb_flush_log_at_trx_commit = 0; DO SLEEP(1)").unwrap();
+    mysql.restart().unwrap();
+    follower.resume().await.unwrap();
+    let restart = follower.connection.restart_since(&follower.place.1).unwrap();
+    assert_eq!(restart, Restart::Lossy, "known issue");
+}

@@ -6,11 +6,12 @@ use bucketsync_model::Value;
 use itertools::Itertools;
 
 use super::super::types::{Origin, Sql, TextRules, Type};
-use super::advice::{MIXED, QUOTED};
+use super::advice::{MIXED, QUOTED, TOO_LARGE};
 use super::entry::{Entry, Flaw, Harm, Operand, Read, is_on_a_node};
-use super::numbers::{AS_REAL, WIDENED};
+use super::numbers::{AS_REAL, WIDENED, has_lost_digits};
 use super::spelling::{
-    as_written, is_written_as_array, is_written_as_time, is_written_with_scale, respelt_uuid,
+    as_written, is_written_as_array, is_written_as_numeric, is_written_as_time, is_written_with_scale,
+    respelt_uuid,
 };
 use crate::expr::{Function as F, Kind, as_boolean, spelt_number};
 use crate::source_types::ValueOptions;
@@ -46,6 +47,13 @@ pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>], options: ValueOption
     let entry = Entry::of_type(common).reading((0..operands.len()).map(read));
     if let Some(json) = varying.iter().find(|it| it.of.is_quoted) {
         return Entry { flaw: Some(Flaw::of(&json.of, Harm::OtherValue, QUOTED.0, QUOTED.1)), ..entry };
+    }
+    if matches!(common.sql, Sql::Decimal | Sql::Numeric(_))
+        && varying.iter().any(|it| it.of.has_many_digits)
+        && constants.iter().any(|it| has_lost_digits(it))
+    {
+        let fix = "leave the constant out of the choice, or cast each choice to real";
+        return Entry { flaw: Some(Flaw::new(Harm::OtherValue, TOO_LARGE.0, fix)), ..entry };
     }
     // Postgres cuts such a constant to a date, and MySQL makes text of the choice.
     let is_no_date = |it: &&Operand| {
@@ -98,6 +106,12 @@ pub fn selected_choice(choice: &Operand) -> Option<Flaw> {
         of if !of.is_of_mysql()
             && has(|it| it.is_number())
             && choice.choices.iter().any(|it| it.text().and_then(spelt_number).is_some()) =>
+        {
+            (MIXED.0, "write a number without quotes")
+        }
+        of if has(|it| matches!(it, Sql::Numeric(_)))
+            && !of.is_of_mysql()
+            && choice.choices.iter().filter_map(Operand::text).any(|it| !is_written_as_numeric(it)) =>
         {
             (MIXED.0, "write a number without quotes")
         }

@@ -30,6 +30,12 @@ pub fn respelt_uuid(text: &str) -> Option<String> {
     Some(uuid::Uuid::try_parse(text).ok()?.hyphenated().to_string()).filter(|it| it != text)
 }
 
+/// Whether some `numeric` has this very text.
+pub fn is_written_as_numeric(text: &str) -> bool {
+    let scale = text.split_once('.').map_or(0, |it| it.1.len());
+    ["NaN", "Infinity", "-Infinity"].contains(&text) || is_written_with_scale(text, scale as i16)
+}
+
 pub fn is_a_decimal(text: &str) -> bool {
     text == "NaN"
         || text.parse::<f64>().is_ok() && text.bytes().all(|it| it.is_ascii_digit() || b"-.".contains(&it))
