@@ -81,6 +81,34 @@ tests: [{{name: it, user: ada, sees: {{notes: [{{id: 1, body: a}}, {{id: 2, body
 }
 
 #[test]
+fn a_test_compares_sorts_and_adds_numeric_and_uuid_columns_as_postgres_does() {
+    let config = "\
+config: {edition: 3}
+streams:
+  parts:
+    auto_subscribe: true
+    queries:
+      - SELECT id FROM parts AS dear WHERE price > 9.5
+      - SELECT id FROM parts AS exact WHERE price = 9
+      - SELECT id FROM parts AS top ORDER BY price DESC LIMIT 1
+      - SELECT id FROM parts AS named WHERE ref = 'AAAAAAAA-0000-0000-0000-000000000001'
+      - SELECT kind AS id, sum(price) AS total, max(price) AS most FROM parts AS totals GROUP BY kind
+";
+    let file = "\
+types: {parts: {price: numeric, ref: uuid}}
+rows:
+  parts:
+    - {id: 1, kind: a, price: '9.00', ref: aaaaaaaa-0000-0000-0000-000000000001}
+    - {id: 2, kind: a, price: '10.25', ref: aaaaaaaa-0000-0000-0000-000000000002}
+tests:
+  - name: it
+    user: ada
+    sees_only: {dear: [2], exact: [1], top: [2], named: [1], totals: [{id: a, total: '19.25', most: '10.25'}]}
+";
+    success(run(&folder(&[("sync-config.yaml", config), ("t.yaml", file)]), &["test", "t.yaml"]));
+}
+
+#[test]
 fn a_test_keeps_the_tables_of_several_sources_apart() {
     let config = r#"{config: {edition: 3}, sources: {same_shard: true}, streams: {s: {auto_subscribe: true, query:
         'SELECT * FROM jobs WHERE site IN (SELECT id FROM sites WHERE crew IN

@@ -14,7 +14,10 @@ use serde_saphyr::Spanned;
 
 use super::file::{at, text_of};
 
-const TYPES: [(&str, Type); 12] = [
+/// A type's name, and how its values are decoded. Only the name tells `numeric` and `uuid` from `text`.
+type NamedType = (&'static str, Type);
+
+const TYPES: [NamedType; 12] = [
     ("boolean", Type::Bool),
     ("integer", Type::Integer),
     ("bigint", Type::Integer),
@@ -46,13 +49,14 @@ pub fn build<'r>(
         let columns = BTreeSet::from_iter(names).into_iter().map(|column| {
             let ty = match declared.and_then(|it| it.get(column)) {
                 Some(ty) => named(ty)?,
-                None => implied(&rows, column)?,
+                None => with_name(implied(&rows, column)?),
             };
             anyhow::Ok((column.clone(), ty))
         });
         let columns: Vec<_> = columns.try_collect()?;
-        let texts =
-            rows.iter().map(|row| columns.iter().map(|(column, ty)| cell(row, column, ty)).try_collect());
+        let texts = rows
+            .iter()
+            .map(|row| columns.iter().map(|(column, (_, ty))| cell(row, column, ty)).try_collect());
         let are_documents =
             rows.iter().all(|it| it.value.contains_key("_id") && !it.value.contains_key("id"));
         let fields =
@@ -62,15 +66,23 @@ pub fn build<'r>(
             schema: name.0.into(),
             name: name.1.into(),
             rows: texts.try_collect()?,
-            columns: columns.iter().map(|(name, ty)| (name.clone(), class_of(ty, "", None))).collect(),
-            decoder: Box::new(TextDecoder(columns.into_iter().map(|(_, ty)| ty).collect())),
+            columns: columns
+                .iter()
+                .map(|(column, (name, ty))| (column.clone(), class_of(ty, name, None)))
+                .collect(),
+            decoder: Box::new(TextDecoder(columns.into_iter().map(|(_, (_, ty))| ty).collect())),
         })
     };
     tables.into_iter().sorted_by_key(|(name, _)| *name).map(table).collect()
 }
 
-fn named(name: &Spanned<String>) -> Result<Type> {
-    let found = TYPES.into_iter().find(|(known, _)| name.value.eq_ignore_ascii_case(known)).map(|it| it.1);
+/// The first name of a type that values imply.
+fn with_name(ty: Type) -> NamedType {
+    (TYPES.iter().find(|it| it.1 == ty).map_or("", |it| it.0), ty)
+}
+
+fn named(name: &Spanned<String>) -> Result<NamedType> {
+    let found = TYPES.into_iter().find(|(known, _)| name.value.eq_ignore_ascii_case(known));
     found.with_context(|| {
         format!("{}: use one of the types {}", at(name), TYPES.iter().map(|it| it.0).join(", "))
     })
@@ -114,7 +126,7 @@ fn cell(row: &Spanned<JsonObject>, column: &str, ty: &Type) -> Result<Option<Str
         }
         _ => None,
     };
-    let name = || TYPES.iter().find(|it| it.1 == *ty).map_or("", |it| it.0);
+    let name = || with_name(ty.clone()).0;
     text.map(Some).with_context(|| {
         format!("{}: `{column}` has the type {}, which {value} does not fit", at(row), name())
     })
