@@ -299,6 +299,7 @@ day. [The manual](../docs/README.md) describes today's.
 One entry for each: who found it, how it showed, its cause, the fix with its cost, and its test. Those still open are among the
 [known issues](../docs/known-issues.md).
 
+- [`bucketsync test` read `numeric` and `uuid` columns as text](bug-a-test-file-read-numeric-as-text.md)
 - [A clone dropped production's slot, and a failed `teardown` stopped replication](bug-a-clone-drops-productions-slot.md)
 - [A cluster gave itself away](bug-a-cluster-gives-itself-away.md)
 - [A copy from a hung disk never ended](bug-a-copy-from-a-hung-disk.md)
