@@ -19,7 +19,7 @@ async fn a_row_counts_as_sent_only_if_the_device_had_its_bucket_at_its_last_chec
     let denied = until("1", "client left").await;
     assert_has(
         &denied,
-        r#"the row is under ["south"], and the lookup of public.members under ["ada"] gives ["north"]"#,
+        r#"the row's `crew` is "south", but the user has only "north", from each row of public.members with "ada""#,
     );
 
     postgres
@@ -165,7 +165,7 @@ async fn it_uses_real_requests_reads_keys_as_postgres_does_and_names_the_conditi
     }
 
     let east = about("ada", "sites", site, &["--subscribe", r#"sites={"region":"east"}"#]).await;
-    assert_has(&east, r#"gives ["east"]"#);
+    assert_has(&east, r#"is "east""#);
     assert_has(&about("cy", "jobs", "33", &["--parameters", r#"{"crew":"north"}"#]).await, "'cy'");
     assert_has(&about("bo", "jobs", "33", &[]).await, "has no value");
     let filtered = about("ada", "sites", archived, &[]).await;
@@ -251,7 +251,7 @@ async fn a_lookup_row_that_a_condition_passes_over_is_named_if_it_would_have_gra
     let wrong_day = about("ada", "trips", "2", &["--subscribe", r#"day={"day":5}"#]).await;
     let note = wrong_day.lines().find(|it| it.starts_with("- `day`")).expect(&wrong_day);
     assert!(
-        note.contains("subscription") && note.contains("gives [5]") && !note.contains("lookup"),
+        note.contains("subscription") && note.contains("` is 5") && !note.contains("lookup"),
         "{wrong_day}"
     );
 

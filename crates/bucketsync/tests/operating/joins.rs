@@ -331,9 +331,9 @@ async fn explain_names_the_missing_parent_and_status_a_key_with_too_many() {
     commit(&postgres, 1, "UPDATE orders SET open = false WHERE id = 1");
     tablet.reach(&cluster, 1).await;
     for (key, words) in [
-        ("1", r#"it finds no row of public.orders with [1] in `"id"` that passes `"open"`"#),
+        ("1", "it finds no row of public.orders with 1 in `id` that passes `open`"),
         ("3", "was sent the row as it is now"),
-        ("5", "public.members>` give other values than are sealed there: [1], [2], [4]."),
+        ("5", "the row's `crew` in public.orders is 6, but the user has only 1, 2 and 4, from each row of"),
         ("596", "was sent the row as it is now"),
     ] {
         let answer =

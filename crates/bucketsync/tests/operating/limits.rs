@@ -108,7 +108,7 @@ async fn a_denial_that_ingest_keeps_is_explained_held_and_edited_without_letting
     let about =
         async |key| node.admin(&["explain", "--user", "ada", "--table", "jobs", "--key", key]).await.unwrap();
     assert_has(&about("4").await, "it is denied: the negated subquery of public.bans");
-    assert_has(&about("5").await, "it is denied to everyone by a row of public.bans with [5]");
+    assert_has(&about("5").await, "it is denied to everyone by a row of public.bans with 5 in");
     assert_has(&about("3").await, "was sent the row as it is now");
 
     let allowed = expected(&postgres, &conditions).await;

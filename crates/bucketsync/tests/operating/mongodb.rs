@@ -109,7 +109,7 @@ async fn on_mongodb_an_operator_can_validate_explain_verify_deploy_and_tear_down
     let about =
         async |key| node.admin(&["explain", "--user", "ada", "--table", "jobs", "--key", key]).await.unwrap();
     assert_has(&about("2").await, "Device tablet-1 was sent the row as it is now");
-    assert_has(&about("1").await, r#"the row is under ["south"]"#);
+    assert_has(&about("1").await, r#"the row's `crew` is "south""#);
     assert_has(&about("none").await, "has no row with that key");
     let columns = json!([["_id", "integer"], ["crew", "text"], ["title", "text"], ["private", "integer"]]);
     assert_eq!(json(node, &["generate", "schema"]).await["tables"]["jobs"], columns);

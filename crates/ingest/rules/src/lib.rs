@@ -94,3 +94,4 @@ pub use rows::{
     BoundTable, EvalError, HiddenColumn, MissingColumn, NamedBy, Output, Remedy, Renamed, Scratch, Star, View,
 };
 pub use source_types::{ColumnType, Nuance, SourceColumn, SourceTable, ValueOptions};
+pub use wording::RowPlace;

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bucketsync_model::Value;
+use itertools::Itertools;
 
 use crate::expr::encode::{push_keys, read_tuple};
-use crate::expr::{COMMON_SLOT, Expr, LASTING_SLOT, Outcome, is_true, json};
+use crate::expr::{COMMON_SLOT, Expr, Function, LASTING_SLOT, Outcome, is_true, json};
 use crate::leaves::{Document, Field, TablePattern};
-use crate::plan::joins::Hop;
+use crate::plan::joins::{Hop, Role, parts};
 use crate::plan::selection::Shape;
 use crate::plan::{Denial, Grant, InputValue, Plan, Route, Slot, Step, Stream, Tree};
 use crate::resolve::querier::Querier;
@@ -16,6 +17,18 @@ use crate::resolve::{Limits, LookupRow, Search, Verdict, Walk};
 const KEYS_NAMED: usize = 5;
 
 type Lookup<'a> = &'a mut dyn FnMut(usize, &str, &mut dyn FnMut(&str));
+
+/// The buckets of one definition that hold a source row.
+#[derive(Clone, Debug, Default)]
+pub struct RowPlace<'a> {
+    pub definition: usize,
+    /// The row's schema and table.
+    pub table: (&'a str, &'a str),
+    /// The parameters of each bucket.
+    pub keys: BTreeSet<String>,
+    /// Whether `keys` have the row's own values even where the buckets' names are sealed.
+    pub is_unsealed: bool,
+}
 
 #[derive(Clone, Default)]
 struct Path {
@@ -39,7 +52,7 @@ impl Plan {
     pub(crate) fn described_grants(&self) -> impl Iterator<Item = (&Grant, String)> {
         self.streams.iter().flat_map(move |(name, stream)| {
             stream.grants.iter().map(move |grant| {
-                let words = Words { plan: self, stream, route: &grant.route };
+                let words = Words { plan: self, stream, route: &grant.route, is_for_people: false };
                 let to_whom = if stream.is_default { "everyone" } else { name };
                 (grant, format!("{} {to_whom}: {}", stream.is_default, words.route()))
             })
@@ -49,17 +62,34 @@ impl Plan {
     /// What a row of the lookup's table needs, to be found under one of these keys.
     fn wanted_row(&self, lookup: usize, keys: &BTreeSet<String>) -> String {
         let selections = &self.definitions[lookup].selections;
-        let texts = |exprs: &[Expr<Field>]| exprs.iter().map(|it| format!("`{it}`")).collect::<Vec<_>>();
+        let texts = |exprs: &[Expr<Field>]| Vec::from_iter(exprs.iter().map(|it| format!("`{}`", plain(it))));
         let columns: BTreeSet<_> = selections.iter().map(|it| texts(&it.keys).join(" and ")).collect();
         let conditions: BTreeSet<_> = selections.iter().map(|it| texts(&it.filters).join(" and ")).collect();
         let mut words = format!("row of {}", self.definitions[lookup].tables[0]);
         if !columns.contains("") {
-            words += &format!(" with {} in {}", list(keys), Vec::from_iter(columns).join(" or "));
+            words += &format!(" with {} in {}", list(keys, "or"), Vec::from_iter(columns).join(" or "));
         }
         if !conditions.contains("") {
             words += &format!(" that passes {}", Vec::from_iter(conditions).join(", or "));
         }
         words
+    }
+
+    /// What one part of a bucket's parameters is to a row in it, as in "`crew`" or "`crew` in public.orders". `None` for the parts by which
+    /// ingest keeps a denial.
+    fn name_of_part(&self, row: &RowPlace, nth: usize) -> Option<String> {
+        if self.slots_of(row.definition).contains(&nth) {
+            return Some("time slot".into());
+        }
+        let all = &self.definitions[row.definition].selections;
+        let is_known = all.iter().any(|it| it.table.matches(row.table.0, row.table.1));
+        let own = all.iter().filter(|it| !is_known || it.table.matches(row.table.0, row.table.1));
+        let names = own.filter_map(|query| match *self.origins(query).get(nth)? {
+            (link, _) if link.role == Some(Role::Denial) => None,
+            (link, value) if std::ptr::eq(link, query) => Some(format!("`{}`", plain(value))),
+            (link, value) => Some(format!("`{}` in {}", plain(value), link.table)),
+        });
+        Some(names.unique().join(" or ")).filter(|it| !it.is_empty())
     }
 
     /// Says which parent a row lacks, or which row denies it, if the hop leads nowhere from these keys.
@@ -69,7 +99,7 @@ impl Plan {
         }
         let results = match &self.definitions[hop.link].selections[0].shape {
             Shape::Tuple(results) => {
-                results.iter().map(|it| format!(", and whose `{it}` has a value")).collect()
+                results.iter().map(|it| format!(", and whose `{}` has a value", plain(it))).collect()
             }
             Shape::Object { .. } => String::new(),
         };
@@ -101,15 +131,16 @@ impl Plan {
 }
 
 impl Querier {
-    /// Why each query that gives out buckets of `definition` gives this tablet none with the `wanted` parameters.
+    /// Why each query that gives out buckets of the row's definition gives this tablet none of the row's.
     /// `lookup` is as for [`Querier::resolve`], which must have succeeded under the same limits.
     pub fn denials(
         &self,
         plan: &Plan,
         limits: Limits,
-        (definition, wanted): (usize, &BTreeSet<String>),
+        row: &RowPlace,
         mut lookup: impl FnMut(usize, &str, &mut dyn FnMut(&str)),
     ) -> Vec<String> {
+        let (definition, wanted) = (row.definition, &row.keys);
         let (mut denials, clock) = (BTreeSet::new(), self.clock());
         // Of the ways to a timed grant's slots, only the usual one for the row says anything of it.
         let is_in =
@@ -135,16 +166,16 @@ impl Querier {
                     Some(_) => {}
                 }
                 for instance in active.iter().flat_map(|active| active.instances()) {
-                    let words = Words { plan, stream, route: &grant.route };
+                    let words = Words { plan, stream, route: &grant.route, is_for_people: true };
                     let walk = self.walk(plan, name, grant, instance, clock.as_ref());
                     let trace = Trace {
                         words,
                         walk,
-                        definition: &plan.definitions[definition],
+                        row,
                         connection: &self.connection_values,
                         subscription: instance.values,
                     };
-                    deny(&trace.follow(limits, wanted, &mut lookup));
+                    deny(&trace.follow(limits, &mut lookup));
                 }
             }
         }
@@ -156,6 +187,8 @@ struct Words<'a> {
     plan: &'a Plan,
     stream: &'a Stream,
     route: &'a Route,
+    /// Otherwise the words are compared between plans, and a lookup's result is called by its number.
+    is_for_people: bool,
 }
 
 impl Words<'_> {
@@ -205,7 +238,8 @@ impl Words<'_> {
             Verdict::Passes => return None,
             Verdict::InDoubt => "cannot be evaluated for some row or input, and so it holds".into(),
             Verdict::Denied(trail) if let Some(LookupRow { definition, key, row }) = trail.last() => {
-                let gives = if row == "[]" { String::new() } else { format!(", which gives {row}") };
+                let gives =
+                    if row == "[]" { String::new() } else { format!(", which gives {}", values_of(row)) };
                 format!("finds a {}{gives}", self.plan.wanted_row(*definition, &[key.clone()].into()))
             }
             Verdict::Denied(_) => "holds".into(),
@@ -218,6 +252,13 @@ impl Words<'_> {
             Slot::Connection(index) => self.plan.inputs[index].value.to_string(),
             Slot::Subscription(index) => self.stream.subscription_inputs[index].value.to_string(),
             Slot::Produced { step, column } => match &self.route.steps[step] {
+                Step::Lookup { definition, .. }
+                    if self.is_for_people
+                        && let Some(result) =
+                            self.plan.definitions[*definition].selections[0].results().get(column) =>
+                {
+                    format!("<{} from {}>", plain(result), self.table(*definition))
+                }
                 Step::Lookup { definition, .. } => {
                     format!("<result {} from {}>", column + 1, self.table(*definition))
                 }
@@ -227,7 +268,12 @@ impl Words<'_> {
             },
             Slot::Argument(index) => format!("<argument {}>", index + 1),
         };
-        expr.map_leaves(&mut |slot| Expr::Leaf(name(slot))).to_string()
+        let text = expr.map_leaves(&mut |slot| Expr::Leaf(name(slot))).to_string();
+        if self.is_for_people {
+            text.replace("(auth.parameters() ->> 'sub')", "auth.user_id()")
+        } else {
+            text
+        }
     }
 
     fn all(&self, exprs: &[Expr<Slot>]) -> String {
@@ -261,17 +307,17 @@ impl Words<'_> {
 struct Trace<'a> {
     words: Words<'a>,
     walk: Walk<'a>,
-    definition: &'a crate::Definition,
+    row: &'a RowPlace<'a>,
     connection: &'a [InputValue],
     subscription: &'a [InputValue],
 }
 
 impl Trace<'_> {
-    fn follow(&self, limits: Limits, wanted: &BTreeSet<String>, lookup: Lookup) -> String {
+    fn follow(&self, limits: Limits, lookup: Lookup) -> String {
         let (route, mut paths) = (self.words.route, vec![Path::default()]);
         // A parameter that comes straight from the request is at fault whatever the lookups hold.
         let is_direct = |expr: &Expr<Slot>| !expr.any_leaf(|slot| matches!(slot, Slot::Produced { .. }));
-        if let Some(why) = self.unfit_parameter(wanted, &paths, is_direct, &BTreeMap::new()) {
+        if let Some(why) = self.unfit_parameter(&paths, is_direct, &BTreeMap::new()) {
             return why;
         }
         let (mut searched, most) = (BTreeMap::new(), limits.buckets.saturating_add(limits.lookup_results));
@@ -346,73 +392,83 @@ impl Trace<'_> {
                     if keys.is_empty() {
                         return self.null_in(key_exprs, &paths[0]);
                     }
-                    searched.insert(nth, format!("{} under {}", self.words.table(*definition), list(&keys)));
+                    let wanted_row = self.words.plan.wanted_row(*definition, &keys);
                     let chosen = self.words.app_parameters(&route.steps[..=nth]);
-                    format!("it finds no {}{chosen}", self.words.plan.wanted_row(*definition, &keys))
+                    searched.insert(nth, format!("each {wanted_row}{chosen}"));
+                    format!("it finds no {wanted_row}{chosen}")
                 }
             };
             match next.len() {
                 0 => return why,
-                count if count > most => return format!("none of its many paths leads to {}", list(wanted)),
+                count if count > most => return "none of its many paths leads to the row".into(),
                 _ => paths = next,
             }
         }
+        let definition = &self.words.plan.definitions[self.row.definition];
         let is_wanted = |path: &&Path| {
-            self.key(&route.parameters, path)
-                .is_some_and(|key| wanted.contains(&self.definition.name_for(key)))
+            let name = |key| if self.row.is_unsealed { key } else { definition.name_for(key) };
+            self.key(&route.parameters, path).is_some_and(|key| self.row.keys.contains(&name(key)))
         };
         if let Some(denial) = paths.iter().filter(is_wanted).find_map(|path| path.denial.clone()) {
             return denial;
         }
-        self.unfit_parameter(wanted, &paths, |_| true, &searched).unwrap_or_else(|| {
-            let given = paths.iter().filter_map(|path| self.key(&route.parameters, path)).collect();
-            let parameters = self.words.all(&route.parameters);
-            let only = if self.definition.is_sealed() { " other values than are sealed there:" } else { "" };
-            format!(
-                "the row is under {}, and together `{parameters}` give{only} {}",
-                list(wanted),
-                list(&given)
-            )
-        })
+        self.unfit_parameter(&paths, |_| true, &searched).unwrap_or_else(|| self.unfit_together(&paths))
     }
 
-    /// Blames the first of the bucket's parameters that no path gives a wanted value. `searched` describes each step
+    /// The values that the row has for one of its buckets' parameters. `None` if they are sealed.
+    fn row_values(&self, nth: usize) -> Option<BTreeSet<String>> {
+        let seal = self.words.plan.definitions[self.row.definition].seal();
+        let is_known = self.row.is_unsealed || seal.is_none_or(|it| !it.hidden.contains(&nth));
+        is_known.then(|| self.row.keys.iter().filter_map(|key| part_of_key(key, nth)).collect())
+    }
+
+    /// Blames the first of the bucket's parameters that no path gives a value of the row's. `searched` describes each step
     /// that is a lookup.
     fn unfit_parameter(
         &self,
-        wanted: &BTreeSet<String>,
         paths: &[Path],
         is_known: impl Fn(&Expr<Slot>) -> bool,
         searched: &BTreeMap<usize, String>,
     ) -> Option<String> {
-        let route = self.words.route;
-        let is_sealed = |nth: &usize| self.definition.seal().is_some_and(|it| it.hidden.contains(nth));
-        route.parameters.iter().enumerate().filter(|(nth, expr)| is_known(expr) && !is_sealed(nth)).find_map(
-            |(nth, expr)| {
-                let alone = std::slice::from_ref(expr);
-                let given: BTreeSet<_> = paths.iter().filter_map(|path| self.key(alone, path)).collect();
-                let needed: BTreeSet<_> = wanted.iter().filter_map(|key| part_of_key(key, nth)).collect();
-                if given.is_empty() {
-                    return Some(self.null_in(alone, &paths[0]));
+        let mut known = self.words.route.parameters.iter().enumerate().filter(|(_, expr)| is_known(expr));
+        known.find_map(|(nth, expr)| {
+            let (name, alone) = (self.words.plan.name_of_part(self.row, nth)?, std::slice::from_ref(expr));
+            let given: BTreeSet<_> = paths.iter().filter_map(|path| self.key(alone, path)).collect();
+            if given.is_empty() {
+                return Some(self.null_in(alone, &paths[0]));
+            }
+            let needed = self.row_values(nth).filter(|it| it.is_disjoint(&given))?;
+            let user = match *expr {
+                Expr::Leaf(Slot::Produced { step, .. }) if let Some(rows) = searched.get(&step) => {
+                    format!("the user has only {}, from {rows}", list(&given, "and"))
                 }
-                let gives = match *expr {
-                    _ if !given.is_disjoint(&needed) => return None,
-                    Expr::Leaf(Slot::Produced { step, .. }) if let Some(lookup) = searched.get(&step) => {
-                        let chosen = self.words.app_parameters(&route.steps[..=step]);
-                        format!("the lookup of {lookup} gives {}{chosen}", list(&given))
-                    }
-                    _ => format!("`{}` gives {}", self.words.expr(expr), list(&given)),
-                };
-                Some(match route.parameters.len() {
-                    1 => format!("the row is under {}, and {gives}", list(wanted)),
-                    _ => format!(
-                        "the row is under {}, which needs {}, and {gives}",
-                        list(wanted),
-                        list(&needed)
-                    ),
-                })
-            },
-        )
+                Expr::Literal(_) => format!("the query asks for {}", list(&given, "or")),
+                _ => format!("`{}` is {}", self.words.expr(expr), list(&given, "or")),
+            };
+            Some(format!("the row's {name} is {}, but {user}", list(&needed, "or")))
+        })
+    }
+
+    /// For when no parameter can be blamed by itself.
+    fn unfit_together(&self, paths: &[Path]) -> String {
+        let parameters = self.words.route.parameters.iter().enumerate();
+        let (places, (values, names)): (Vec<_>, (Vec<_>, Vec<_>)) = parameters
+            .filter_map(|(nth, value)| {
+                Some((nth, (value.clone(), self.words.plan.name_of_part(self.row, nth)?)))
+            })
+            .unzip();
+        let given = paths.iter().filter_map(|path| self.key(&values, path)).collect();
+        let (names, given) = (names.join(" and "), list(&given, "and"));
+        let of_row = |key: &String| {
+            let parts = parts(key);
+            format!("[{}]", places.iter().filter_map(|&nth| parts.get(nth)).join(","))
+        };
+        let verb = if places.len() == 1 { "is" } else { "are" };
+        if places.iter().any(|&nth| self.row_values(nth).is_none()) {
+            return format!("the user has only {given}, and the row's {names} {verb} something else");
+        }
+        let needed = self.row.keys.iter().map(of_row).collect();
+        format!("the row's {names} {verb} {}, but the user has only {given}", list(&needed, "or"))
     }
 
     fn eval<'a>(&'a self, expr: &'a Expr<Slot>, path: &'a Path) -> Outcome<'a> {
@@ -448,10 +504,35 @@ fn part_of_key(key: &str, nth: usize) -> Option<String> {
     push_keys::<()>(&mut part, [Ok(value)].into_iter()).ok()?.then_some(part)
 }
 
-fn list(keys: &BTreeSet<String>) -> String {
-    let named = keys.iter().take(KEYS_NAMED).map(String::as_str).collect::<Vec<_>>().join(", ");
-    match keys.len().saturating_sub(KEYS_NAMED) {
-        0 => named,
-        more => format!("{named} and {more} more"),
+/// An expression on a row, with no quotes around the columns that need none, and without the cast that makes a column a key.
+fn plain(value: &Expr<Field>) -> String {
+    let value = match value {
+        Expr::Call(Function::CastText, operand) if matches!(operand[0], Expr::Leaf(_)) => &operand[0],
+        value => value,
+    };
+    let name = |field: &Field| match field {
+        Field::Column(name) if name.chars().all(|it| matches!(it, 'a'..='z' | '0'..='9' | '_')) => {
+            name.clone()
+        }
+        field => field.to_string(),
+    };
+    value.map_leaves(&mut |field| Expr::Leaf(name(field))).to_string()
+}
+
+/// A key's one value by itself, or its several in brackets.
+fn values_of(key: &str) -> String {
+    match &parts(key)[..] {
+        [value] => (*value).into(),
+        values => format!("({})", values.join(", ")),
+    }
+}
+
+/// The first few keys, as in "1, 2 and 4".
+fn list(keys: &BTreeSet<String>, conjunction: &str) -> String {
+    let mut named = Vec::from_iter(keys.iter().take(KEYS_NAMED).map(|it| values_of(it)));
+    named.extend((keys.len() > KEYS_NAMED).then(|| format!("{} more", keys.len() - KEYS_NAMED)));
+    match &named[..] {
+        [rest @ .., last] if !rest.is_empty() => format!("{} {conjunction} {last}", rest.join(", ")),
+        _ => named.concat(),
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bucketsync_model::{OpId, bucket_prefix};
-use bucketsync_rules::{Asker, Explanation, Querier, Reached};
+use bucketsync_rules::{Asker, Explanation, Querier, Reached, RowPlace};
 use bucketsync_store::{BucketKey, View};
 use serde::Serialize;
 
@@ -37,29 +37,34 @@ impl Hub {
         Ok(found.into_iter().map(grant).collect())
     }
 
-    /// Why each query that gives out buckets like these gives none of them to this request.
-    pub fn denials<'a>(
+    /// Why each query that gives out buckets like these, which hold a row of `table`, gives none of them to this request. `unsealed`
+    /// has the row's own parameters for those whose names are sealed, as far as they are known.
+    pub fn denials(
         &self,
         asker: &Asker,
-        buckets: impl Iterator<Item = &'a str>,
+        table: (&str, &str),
+        buckets: &BTreeSet<&str>,
+        unsealed: &BTreeMap<String, String>,
     ) -> Result<Vec<String>, Error> {
         let rules = self.active_rules()?;
-        let mut wanted = BTreeMap::<_, BTreeSet<_>>::new();
-        for (definition, bucket) in
-            buckets.filter_map(|it| Some((rules.definition_of(bucket_prefix(it))?, it)))
-        {
-            wanted.entry(definition).or_default().insert(rules.parameters(definition, bucket).to_owned());
+        let mut by_definition = BTreeMap::<_, Vec<_>>::new();
+        for &bucket in buckets {
+            if let Some(definition) = rules.definition_of(bucket_prefix(bucket)) {
+                by_definition.entry(definition).or_default().push(bucket);
+            }
         }
+        let places = by_definition.into_iter().map(|(definition, buckets)| {
+            let values = buckets.iter().map(|it| unsealed.get(*it).cloned()).collect::<Option<_>>();
+            let names = || buckets.iter().map(|it| rules.parameters(definition, it).to_owned()).collect();
+            RowPlace { definition, table, is_unsealed: values.is_some(), keys: values.unwrap_or_else(names) }
+        });
         let (querier, _) = self.reach(&rules, asker)?;
         self.with_lookups(
             &rules,
             &self.store().view(),
             |_| OpId::MAX,
             |lookup| {
-                let deny = |(&definition, wanted)| {
-                    querier.denials(&rules.plan, self.limits, (definition, wanted), &mut *lookup)
-                };
-                wanted.iter().flat_map(deny).collect()
+                places.flat_map(|it| querier.denials(&rules.plan, self.limits, &it, &mut *lookup)).collect()
             },
         )
     }

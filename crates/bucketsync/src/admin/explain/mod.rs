@@ -231,12 +231,16 @@ fn read_user(
         }
     }
     let held: BTreeSet<_> = row.iter().flat_map(|row| &row.buckets).map(|held| &*held.bucket).collect();
-    let gather = |row| {
+    let gather = |row: &RowReport| {
         let through =
             grants.keys().map(|(bucket, _)| bucket).find(|bucket| held.contains(&***bucket)).cloned();
+        let unsealed = match &row.source {
+            SourceRow::Present { unsealed, .. } => unsealed,
+            _ => &BTreeMap::new(),
+        };
         let mut denials = BTreeSet::new();
         for asker in askers.iter().filter(|_| through.is_none()) {
-            denials.extend(node.hub.denials(asker, held.iter().copied())?);
+            denials.extend(node.hub.denials(asker, row.schema_and_name(), &held, unsealed)?);
         }
         let devices = latest_of_each_device(&connections, |it| it.last_checkpoint.is_some()).into_iter();
         let deliveries =

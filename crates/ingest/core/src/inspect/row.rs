@@ -1,11 +1,11 @@
 //! Which buckets hold a source row according to the row index, and what the queries make of the source's row now.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 use bucketsync_model::{OpId, bucket_prefix};
 use bucketsync_row_index::{Key, RowIndex, TableId, Value};
-use bucketsync_rules::{GroupMember, GroupPlan, Hop, Output, Role, Scratch};
-use bucketsync_source_api::{Field, RowScope, Selection, TableName, Tuple};
+use bucketsync_rules::{Definition, GroupMember, GroupPlan, Hop, Output, Plan, Role, Scratch};
+use bucketsync_source_api::{Field, RowScope, Selection, Table, TableName, Tuple};
 use futures::TryStreamExt;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -33,6 +33,14 @@ pub struct RowReport {
     pub source: SourceRow,
 }
 
+impl RowReport {
+    /// Of its table, without the name of the source.
+    pub fn schema_and_name(&self) -> (&str, &str) {
+        let table = self.table.split_once(':').map_or(&*self.table, |(_, table)| table);
+        table.split_once('.').unwrap_or((UNQUALIFIED, table))
+    }
+}
+
 /// What the source says about a row now.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "state", rename_all = "snake_case")]
@@ -49,6 +57,9 @@ pub enum SourceRow {
         /// Its outputs that go through parents.
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         joined: Vec<Unplaced>,
+        /// For each of those buckets whose name is sealed, its parameters with the row's own values.
+        #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+        unsealed: BTreeMap<String, String>,
     },
     Unknown {
         why: String,
@@ -187,6 +198,50 @@ impl Inspector {
         Ok(groups)
     }
 
+    /// Places a row again with no seal, since a sealed name cannot be read back.
+    async fn unsealed_parameters(
+        &self,
+        (state, at, sealed): (&State, SourceId, &Plan),
+        (table, tuple): (&Table, &Tuple),
+        now: i64,
+    ) -> Result<BTreeMap<String, String>, Refusal> {
+        let mut found = BTreeMap::new();
+        if !sealed.definitions().iter().any(Definition::is_sealed) {
+            return Ok(found);
+        }
+        let (plan, catalog) = active_part(state, at)?;
+        let (plan, mut unplaced) = (plan.showing_sealed_values(), Vec::new());
+        let readers = ReaderIndex::new(&plan);
+        let queries = Queries::new(&plan, &readers, table, |_| true);
+        let row = queries.decode(table, tuple)?;
+        for bound in &queries.bound {
+            _ = bound.evaluate(
+                &row,
+                &mut Scratch::at(now),
+                |Output { definition, query, parameters, .. }| {
+                    let parameters =
+                        GroupMember::of(parameters).map_or(parameters, |it| it.parameters).into();
+                    unplaced.push(Unplaced { definition, query, parameters });
+                },
+            );
+        }
+        let mut room = Room::default();
+        for output in unplaced.into_iter().filter(|it| sealed.definitions()[it.definition].is_sealed()) {
+            let definition = &sealed.definitions()[output.definition];
+            let prefix = &catalog.prefixes[&definition.fingerprint];
+            for parameters in
+                self.follow_joins((state, at, &plan, catalog), output).await?.unwrap_or_default()
+            {
+                let name = format!("{prefix}{}", definition.name_for(parameters.clone()));
+                if !found.contains_key(&name) && !room.take([&name], "") {
+                    return Ok(found);
+                }
+                found.insert(name, parameters);
+            }
+        }
+        Ok(found)
+    }
+
     /// Also gives the key as the source prints it.
     async fn ask_source(
         &self,
@@ -271,7 +326,8 @@ impl Inspector {
                     Err(why) => rejections.push(format!("`{}` passes it over: {why}", definition.name)),
                 }
             }
-            return Ok((printed, SourceRow::Present { buckets, rejections, joined }));
+            let unsealed = self.unsealed_parameters((state, at, &plan), (table, tuple), now).await?;
+            return Ok((printed, SourceRow::Present { buckets, rejections, joined, unsealed }));
         }
         let is_filtered = parts.iter().any(|(_, table)| table.is_filtered());
         Ok((key.to_vec(), if is_filtered { SourceRow::MissingOrUnpublished } else { SourceRow::Missing }))

@@ -177,7 +177,7 @@ impl Plan {
     }
 
     /// Each part of the names, with the query or the link that works it out.
-    fn origins<'p>(&'p self, query: &'p Selection) -> Vec<Origin<'p>> {
+    pub(crate) fn origins<'p>(&'p self, query: &'p Selection) -> Vec<Origin<'p>> {
         let mut origins = Vec::from_iter(query.keys.iter().map(|key| (query, key)));
         for hop in &query.hops {
             let link = &self.definitions[hop.link].selections[0];

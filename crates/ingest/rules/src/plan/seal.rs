@@ -85,6 +85,16 @@ impl Plan {
         Self { seals, ..self }
     }
 
+    /// The same definitions, which give a row's values in place of their hashes. No bucket has the names that it gives.
+    #[must_use]
+    pub fn showing_sealed_values(mut self) -> Self {
+        for selection in self.definitions.iter_mut().flat_map(|it| &mut it.selections) {
+            selection.seal = None;
+            selection.hops.iter_mut().for_each(|hop| hop.seal = None);
+        }
+        self
+    }
+
     /// What to store with the config.
     pub fn seals(&self) -> &Seals {
         &self.seals
@@ -128,7 +138,7 @@ impl Definition {
     }
 
     /// The end of the name of its bucket with these values.
-    pub(crate) fn name_for(&self, parameters: String) -> String {
+    pub fn name_for(&self, parameters: String) -> String {
         self.seal().map(|it| it.apply(&parameters)).unwrap_or(parameters)
     }
 }

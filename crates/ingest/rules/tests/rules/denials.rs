@@ -1,6 +1,6 @@
 //! `NOT EXISTS` and `NOT IN`, where they have to fail closed. `against_sqlite` checks what they mean.
 
-use bucketsync_rules::{ColumnType, Limits, Plan, Schema, SourceColumn, SourceTable, UNKNOWN_ROW};
+use bucketsync_rules::{ColumnType, Limits, Plan, RowPlace, Schema, SourceColumn, SourceTable, UNKNOWN_ROW};
 use itertools::Itertools;
 use serde_json::{Value as Json, json};
 
@@ -65,11 +65,11 @@ fn the_row_that_denies_a_bucket_is_named() {
     let why = world.querier(&user("ada")).denials(
         &world.plan,
         Limits::default(),
-        (definition, &[parameters].into()),
+        &RowPlace { definition, keys: [parameters].into(), ..RowPlace::default() },
         lookup,
     );
     assert!(
-        why[0].ends_with(r#"finds a row of public.blocks with ["ada"] in `"who"`, which gives [1]"#),
+        why[0].ends_with(r#"finds a row of public.blocks with "ada" in `who`, which gives 1"#),
         "{why:?}"
     );
 }

@@ -30,4 +30,5 @@ mod typed;
 mod upgrade;
 mod verdicts;
 mod wildcards;
+mod wording;
 mod world;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bucketsync_model::{Catalog, FarTime, Period, Value};
-use bucketsync_rules::{DefinitionKind, Limits, Plan, Revision, Scratch, Severity, UNKNOWN_ROW};
+use bucketsync_rules::{DefinitionKind, Limits, Plan, Revision, RowPlace, Scratch, Severity, UNKNOWN_ROW};
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
@@ -350,7 +350,7 @@ fn why_a_row_is_not_granted_says_nothing_of_the_buckets_of_near_ends() {
     let why = querier.denials(
         &world.plan,
         Limits::default(),
-        (definition, &["[-1,2]".into(), "[100000,2]".into()].into()),
+        &RowPlace { definition, keys: ["[-1,2]".into(), "[100000,2]".into()].into(), ..RowPlace::default() },
         |definition, key, visit| world.lookup()(definition, key, visit),
     );
     assert!(matches!(&why[..], [why] if why.contains("members")), "{why:?}");
