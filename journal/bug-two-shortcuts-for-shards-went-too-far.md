@@ -7,7 +7,9 @@ A model that had written neither found both by reading. No release has them. [On
 After a repair of `homes`, [a shard's readers must wait](bug-tenants-were-served-by-homes-that-were-in-doubt.md) until it has been read up to that repair. Keeping a held shard open, which was written at the same time, hides only what it has
 written since it was last cleared. But a tenant that left while `homes` was out of reach had its rows deleted there before that. If it moved back while the shard lagged, tablets got it with no rows.
 
-That hold now covers whole definitions again, as those for clocks and unrecorded masks do. It has no test of its own: the simulation had passed with it so, before shards were kept open.
+That hold now covers whole definitions again, as those for clocks and unrecorded masks do. Each kind of hold now has to say whether it reaches back, in a match with no default.
+
+Test: `a_shard_that_trails_homes_is_held_though_it_is_kept_open`.
 
 ## The first source waited for a directory that waited for it
 

@@ -52,6 +52,19 @@ impl Hold {
         matches!(self, Self::Suspended { .. } | Self::Unresolved { .. })
     }
 
+    /// Whether it also doubts rows that a shard wrote before it was last cleared, which keeping the shard open does not hide.
+    fn reaches_back(&self) -> bool {
+        match self {
+            Self::UnrecordedMask | Self::Clocks | Self::Homes => true,
+            Self::Suspended { .. }
+            | Self::Unresolved { .. }
+            | Self::Repair { .. }
+            | Self::Deferral { .. }
+            | Self::Transient
+            | Self::Unsettled => false,
+        }
+    }
+
     pub fn why(&self) -> &str {
         match self {
             Self::Suspended { why }
@@ -94,9 +107,7 @@ impl State {
             let mut hold = |mut kind: Hold, mut readers: Readers| {
                 let is_whole =
                     readers.iter().any(|(id, pattern)| pattern.is_all() && active.contains_key(id));
-                // These also doubt rows that the source wrote before it was last cleared.
-                let reaches_back = matches!(kind, Hold::UnrecordedMask | Hold::Clocks | Hold::Homes);
-                if is_whole && !reaches_back && is_left_out(of) {
+                if is_whole && !kind.reaches_back() && is_left_out(of) {
                     readers = readers.into_iter().filter(|(_, pattern)| !pattern.is_all()).collect();
                 }
                 if let Hold::Unresolved { why } | Hold::Repair { why, .. } = &mut kind
@@ -181,5 +192,34 @@ impl State {
             }));
         }
         problems
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bucketsync_model::{Catalog, Fingerprint};
+    use bucketsync_source_api::TableName;
+
+    use super::*;
+    use crate::table::SyncedTable;
+
+    /// A tenant that left while `homes` was out of reach had its rows deleted on the shard before that was kept open.
+    #[test]
+    fn a_shard_that_trails_homes_is_held_though_it_is_kept_open() {
+        let (mut state, id, prefix) = (State::default(), TableId(1), "jobs.1".to_owned());
+        let prefixes = [(Fingerprint(1), prefix.clone())].into();
+        state.configs.active = Some(Catalog { prefixes, ..Catalog::default() });
+        state.configs.definitions.insert(1, prefix);
+        let mut table = SyncedTable::new(TableName { schema: "public".into(), name: "jobs".into() }, None);
+        table.readers = Readers::from_iter([1]);
+        table.require(CopyReason::Repair, "a test says so");
+        state.sources.first_mut().tables.restore([(id, table)].into(), BTreeMap::new());
+        let holding =
+            |held: Held| Vec::from_iter(held.into_iter().filter(|it| it.1.contains(1)).map(|it| it.0));
+
+        assert!(matches!(holding(state.held())[..], [Hold::Repair { .. }]));
+        assert_eq!(holding(state.held_except(|_| true)), []);
+        state.sources.first_mut().trails_homes = true;
+        assert_eq!(holding(state.held_except(|_| true)), [Hold::Homes]);
     }
 }
