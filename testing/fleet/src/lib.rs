@@ -33,6 +33,7 @@ mod clock;
 mod fieldline;
 mod histogram;
 mod open_files;
+mod process;
 pub mod scenario;
 pub mod shards;
 mod simulator;

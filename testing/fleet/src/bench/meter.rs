@@ -1,14 +1,13 @@
 //! Reads the servers' CPU time and memory, from `/proc` or from their Prometheus pages.
 
-use std::fs;
 use std::time::{Duration, Instant};
 
 use bucketsync_client::{Endpoint, get};
 use futures::future::join_all;
 use tokio::time::timeout;
 
-/// Linux reports CPU time in these units on every architecture that matters here.
-const TICKS_PER_SECOND: f64 = 100.0;
+use crate::process::{Process, number_after};
+
 const METRICS_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]
@@ -61,7 +60,7 @@ impl Meter {
             cpu_seconds: usages.iter().map(|usage| usage.map(|usage| usage.cpu_seconds)).collect(),
             memory: total(|usage| Some(usage.resident_bytes)),
             read_bytes: total(|usage| usage.read_bytes),
-            own_cpu_seconds: own_cpu_seconds(std::process::id()).unwrap_or_default(),
+            own_cpu_seconds: Process(std::process::id()).cpu_seconds().unwrap_or_default(),
         }
     }
 }
@@ -69,7 +68,7 @@ impl Meter {
 impl Source {
     async fn usage(&self) -> Option<Usage> {
         match self {
-            Self::Process(pid) => tree_usage(*pid),
+            Self::Process(pid) => tree_usage(Process(*pid)),
             Self::Metrics { endpoint, token } => {
                 let page = timeout(METRICS_TIMEOUT, get(endpoint, "/metrics", token)).await.ok()?.ok()?;
                 let page = String::from_utf8(page).ok()?;
@@ -83,43 +82,16 @@ impl Source {
     }
 }
 
-fn tree_usage(pid: u32) -> Option<Usage> {
-    let kilobytes = number_after(&fs::read_to_string(format!("/proc/{pid}/status")).ok()?, "VmRSS:")?;
-    let io = fs::read_to_string(format!("/proc/{pid}/io")).unwrap_or_default();
+fn tree_usage(process: Process) -> Option<Usage> {
     let mut usage = Usage {
-        cpu_seconds: own_cpu_seconds(pid)? + ended_children_cpu_seconds(pid)?,
-        resident_bytes: kilobytes as u64 * 1024,
-        read_bytes: number_after(&io, "read_bytes:").map(|bytes| bytes as u64),
+        cpu_seconds: process.cpu_seconds()? + process.ended_children_cpu_seconds()?,
+        resident_bytes: process.resident_bytes()?,
+        read_bytes: process.disk_bytes().map(|(read, _)| read),
     };
-    for thread in fs::read_dir(format!("/proc/{pid}/task")).ok()?.flatten() {
-        let children = fs::read_to_string(thread.path().join("children")).unwrap_or_default();
-        for child in children.split_whitespace().filter_map(|child| tree_usage(child.parse().ok()?)) {
-            usage.cpu_seconds += child.cpu_seconds;
-            usage.resident_bytes += child.resident_bytes;
-            usage.read_bytes = usage.read_bytes.zip(child.read_bytes).map(|(own, child)| own + child);
-        }
+    for child in process.children()?.into_iter().filter_map(tree_usage) {
+        usage.cpu_seconds += child.cpu_seconds;
+        usage.resident_bytes += child.resident_bytes;
+        usage.read_bytes = usage.read_bytes.zip(child.read_bytes).map(|(own, child)| own + child);
     }
     Some(usage)
-}
-
-/// From the process's clock, since `/proc` rounds to 10 ms, which is all that a small phase takes.
-#[cfg(target_os = "linux")]
-pub(crate) fn own_cpu_seconds(pid: u32) -> Option<f64> {
-    let clock = nix::time::clock_getcpuclockid(nix::unistd::Pid::from_raw(pid.try_into().ok()?)).ok()?;
-    Some(Duration::from(clock.now().ok()?).as_secs_f64())
-}
-
-#[cfg(not(target_os = "linux"))]
-pub(crate) fn own_cpu_seconds(_: u32) -> Option<f64> {
-    None
-}
-
-fn ended_children_cpu_seconds(pid: u32) -> Option<f64> {
-    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-    let times = stat.rsplit_once(')')?.1.split_whitespace().skip(13).take(2);
-    Some(times.map(|ticks| ticks.parse::<f64>().ok()).sum::<Option<f64>>()? / TICKS_PER_SECOND)
-}
-
-pub(crate) fn number_after(text: &str, name: &str) -> Option<f64> {
-    text.lines().find_map(|line| line.strip_prefix(name))?.split_whitespace().next()?.parse().ok()
 }

@@ -17,7 +17,6 @@ use tokio::time::{Instant, sleep};
 pub use self::figures::Figure;
 pub use self::meter::{Meter, Reading, Source};
 #[cfg(target_os = "linux")]
-pub(crate) use self::meter::{number_after, own_cpu_seconds};
 pub use self::report::{Phase, Report, Section};
 pub use self::shard::Shard;
 use crate::fieldline::Listing;

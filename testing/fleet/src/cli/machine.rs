@@ -10,8 +10,8 @@ use clap::Args;
 
 use super::flags::{seconds, unix_time};
 use crate::clock;
+use crate::process::{Process, TICKS_PER_SECOND, numbers};
 
-const TICKS_PER_SECOND: f64 = 100.0;
 const SECTOR_MB: f64 = 512.0 / 1e6;
 
 #[derive(Args)]
@@ -57,12 +57,9 @@ impl Counts {
             counts.add(format!("cores.{state}"), &column.to_string(), ticks / TICKS_PER_SECOND);
         }
         // A process that has died, as in a fault, counts nothing more.
-        for thread in fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten() {
-            let read = |name| fs::read_to_string(thread.path().join(name)).unwrap_or_default();
-            let (name, id) = (read("comm"), thread.file_name());
-            for (state, nanos) in ["running", "queued"].iter().zip(numbers(&read("schedstat"))) {
-                counts.add(format!("{state}.{}", name.trim()), &id.to_string_lossy(), nanos / 1e9);
-            }
+        for thread in Process(pid).threads().into_iter().flatten() {
+            counts.add(format!("running.{}", thread.name), &thread.id.to_string(), thread.running_seconds);
+            counts.add(format!("queued.{}", thread.name), &thread.id.to_string(), thread.queued_seconds);
         }
         // Only hardware has `device`, so partitions, loop devices and tunnels are not counted twice.
         for (folder, files) in [("/sys/block", &["stat"][..]), ("/sys/class/net", &NET_FILES)] {
@@ -107,10 +104,6 @@ const NET_FILES: [&str; 4] =
     ["statistics/rx_bytes", "statistics/rx_packets", "statistics/tx_bytes", "statistics/tx_packets"];
 const NET_COLUMNS: [(usize, &str, f64); 4] =
     [(0, "net.received_mb", 1e-6), (1, "net.received", 1.0), (2, "net.sent_mb", 1e-6), (3, "net.sent", 1.0)];
-
-fn numbers(text: &str) -> impl Iterator<Item = f64> {
-    text.split_whitespace().filter_map(|word| word.parse().ok())
-}
 
 #[cfg(test)]
 mod tests {

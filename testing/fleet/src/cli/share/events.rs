@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use crate::process::Process;
+
 #[derive(Clone, Copy, Default)]
 pub struct Events {
     /// How often one of the process's threads has been put on a core.
@@ -12,16 +14,7 @@ pub struct Events {
 
 impl Events {
     pub fn read(process: u32) -> Option<Self> {
-        let switches = |thread: fs::DirEntry| {
-            fs::read_to_string(thread.path().join("schedstat"))
-                .ok()?
-                .split_whitespace()
-                .nth(2)?
-                .parse::<f64>()
-                .ok()
-        };
-        let switches =
-            fs::read_dir(format!("/proc/{process}/task")).ok()?.flatten().filter_map(switches).sum();
+        let switches = Process(process).threads()?.map(|it| it.switches).sum();
         let counters = fs::read_to_string("/proc/net/snmp").ok()?;
         let mut tcp = counters.lines().filter(|line| line.starts_with("Tcp:")).map(str::split_whitespace);
         let (_, packets) = tcp.next()?.zip(tcp.next()?).find(|(name, _)| *name == "OutSegs")?;

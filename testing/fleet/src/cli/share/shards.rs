@@ -21,7 +21,7 @@ use super::super::step;
 use super::cores::{self, Cores};
 use super::threads::Threads;
 use crate::Latencies;
-use crate::bench::number_after;
+use crate::process::Process;
 use crate::shards::{Databases, Load, RULES, Tablets};
 
 /// Every tenant whose number is a multiple of this has its rows judged. Those are also the ones that move.
@@ -178,8 +178,8 @@ impl Run {
         let before = Threads::read(leader).context("the leader has died")?;
         sleep(time).await;
         let cpu = before.since().context("the leader has died")?.total();
-        let kilobytes = number_after(&fs::read_to_string(format!("/proc/{leader}/status"))?, "VmRSS:");
-        Ok((cpu / time.as_secs_f64(), kilobytes.context("the leader's memory is unknown")? / 1e3))
+        let bytes = Process(leader).resident_bytes().context("the leader's memory is unknown")?;
+        Ok((cpu / time.as_secs_f64(), (bytes >> 10) as f64 / 1e3))
     }
 
     /// Notes the figures of the time that `work` takes.

@@ -1,16 +1,14 @@
 //! A process's CPU time, by the names of its threads.
 
 use std::collections::{BTreeMap, HashMap};
-use std::ffi::OsString;
-use std::fs::{self, DirEntry};
 
-use crate::bench::own_cpu_seconds;
+use crate::process::Process;
 
 pub struct Threads {
     process: u32,
     total: f64,
     /// Each thread's name and seconds, by its id.
-    threads: HashMap<OsString, (String, f64)>,
+    threads: HashMap<u32, (String, f64)>,
 }
 
 /// CPU seconds by thread name. `ended` has those of threads that are gone.
@@ -19,14 +17,8 @@ pub struct Cpu(pub BTreeMap<String, f64>);
 
 impl Threads {
     pub fn read(process: u32) -> Option<Self> {
-        let thread = |entry: DirEntry| {
-            let read = |name| fs::read_to_string(entry.path().join(name)).ok();
-            let nanos: f64 = read("schedstat")?.split(' ').next()?.parse().ok()?;
-            Some((entry.file_name(), (read("comm")?.trim().to_owned(), nanos / 1e9)))
-        };
-        let threads =
-            fs::read_dir(format!("/proc/{process}/task")).ok()?.flatten().filter_map(thread).collect();
-        Some(Self { process, total: own_cpu_seconds(process)?, threads })
+        let threads = Process(process).threads()?.map(|it| (it.id, (it.name, it.running_seconds))).collect();
+        Some(Self { process, total: Process(process).cpu_seconds()?, threads })
     }
 
     /// What the process has taken since it was read. `None` if it has died.

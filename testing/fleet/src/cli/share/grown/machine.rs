@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 
-use crate::bench::number_after;
+use crate::process::Process;
 
 const TICK: Duration = Duration::from_millis(100);
 const LEAST_CACHE_BYTES: u64 = 64 << 20;
@@ -71,16 +71,13 @@ impl Machines {
     }
 
     fn look_at(&self, node: &Node) -> Result<()> {
-        let Some(id) = node.process_id() else { return Ok(()) };
-        let [status, io] =
-            ["status", "io"].map(|name| fs::read_to_string(format!("/proc/{id}/{name}")).unwrap_or_default());
-        let number = |text, name| number_after(text, name).unwrap_or_default() as u64;
+        let Some(process) = node.process_id().map(Process) else { return Ok(()) };
         let mut usages = self.usage.lock();
         let usage = usages.entry(node.index()).or_default();
-        usage.peak_bytes = usage.peak_bytes.max(number(&status, "VmHWM:") << 10);
+        usage.peak_bytes = usage.peak_bytes.max(process.peak_resident_bytes().unwrap_or(0));
         usage.files.extend(node.data_files());
-        let traffic = number(&io, "read_bytes:") + number(&io, "write_bytes:");
-        let room = self.budget.saturating_sub(number(&status, "VmRSS:") << 10).max(LEAST_CACHE_BYTES);
+        let traffic = process.disk_bytes().map_or(0, |(read, written)| read + written);
+        let room = self.budget.saturating_sub(process.resident_bytes().unwrap_or(0)).max(LEAST_CACHE_BYTES);
         // It falls when the node restarts.
         if self.cgroup.is_none() && !(usage.traffic..usage.traffic + room).contains(&traffic) {
             usage.traffic = traffic;
