@@ -15,3 +15,21 @@ core, the largest of 20 files, and two in the cluster. Each began with a type th
 
 Within one folder, a large type such as `Writer`, `Deploys` or `Importer` still has its methods in several files, which call each other. Circles remain in
 other crates, among them the rules compiler, the row index and the server. Nothing in CI looks for them.
+
+## The rules crate and the row index
+
+In `rules`, 38 files of the compiler were one circle, and the plan, the compiler and the review all imported each other. The cause was that `Plan` keeps the parsed queries for later reviews, while the parser and the planner were one folder.
+Parting those two put the plan between them. Only files and whole items moved.
+
+| Edge that ran upwards | Change |
+| --- | --- |
+| `Plan` held `compile::Queries` and `Dialect` | `parse` is a stage below `plan`, and `planner` one above it. |
+| The parser named `Field`, `TablePattern`, `Document` and `Revision`, which were the plan's | `leaves.rs` and `dialect.rs` |
+| `Plan::compile` and its eleven variants were in the plan's files | `compile/entry_points.rs` |
+| Two reviews compile the config again, and the compiler runs the review | Those two, and `Plan::review` which gathers all, are in `deploy`. |
+| Sealing and resolving asked the planner which parameters are slots | `plan/deadlines.rs` |
+| `expr` and `source_types` each had half of a collation | All of it is in `expr`. |
+
+`lib.rs` lists the 17 stages in order, and the test `a_stage_imports_only_earlier_ones` reads that list. It sees paths, and not a call of a method that a later stage defines. Files within one stage still import each other.
+
+The row index had one circle of 11 files, because its errors, options and `Value` were in `lib.rs` and the manifest took a file's name from the tree. Those moved down, and it has none.
