@@ -24,3 +24,6 @@ Test: `a_first_source_goes_on_when_the_directory_that_it_waits_for_returns`.
 
 The simulation then found a third slip in the same shortcut, by hanging. A source that is still noted as away gets no turn, but its alarm for the next read of the catalog stayed due. On a real node ingest would have taken a whole core
 until the marker came. In the simulation time stood still, so the marker never did. Such a source now sets only the alarms that are seen to outside its turns.
+
+One method, `has_turns`, now tells both the turn and the alarm, so they cannot differ again. A source that is being removed gets no turn either, and we suspected the same spin there. It has none: its first
+turn ends its session, and a source with no session sets no alarm. `ingest_sleeps_while_a_sources_removal_waits_for_the_log` keeps it so.

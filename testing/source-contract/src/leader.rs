@@ -49,13 +49,16 @@ impl Leader {
     }
 
     pub fn lead_on(&mut self, source: Arc<dyn Source>) {
+        self.lead_on_several(NamedSource::only(source));
+    }
+
+    pub fn lead_on_several(&mut self, sources: Vec<NamedSource>) {
         assert!(self.term.is_none());
         self.terms += 1;
         let (log, thread) = MemoryLog::start(self.disks.clone(), self.terms, self.incarnation);
         let (cancel, options, index) =
             (CancellationToken::new(), self.options.clone(), self.disks.index.clone());
-        let surroundings =
-            Surroundings { options, sources: NamedSource::only(source), log, index, host: self.host.clone() };
+        let surroundings = Surroundings { options, sources, log, index, host: self.host.clone() };
         let (handle, ended) = bucketsync_ingest::run(surroundings, cancel.clone());
         let ingest = tokio::spawn(async { ended.await.unwrap() });
         self.term = Some(Term { handle, cancel, ingest, log: thread });

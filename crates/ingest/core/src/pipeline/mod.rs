@@ -231,7 +231,7 @@ impl Pipeline {
         let waits = self.waits.alarm(now).filter(|_| self.has_session());
         self.sources
             .ids()
-            .map(|id| self.sources[id].alarm(now, !self.writer.state().sources[id].is_away))
+            .map(|id| self.sources[id].alarm(now, self.has_turns(id)))
             .chain([waits, self.writer.alarm(), self.alarm_for_moves()])
             .flatten()
             .min()

@@ -48,12 +48,16 @@ impl Pipeline {
         both.map(|(source, intake)| (source.complete_as_of, intake.is_within_commit())).collect()
     }
 
+    /// A source that is leaving is never read again, and one that is back from an absence awaits the marker of its return.
+    pub(super) fn has_turns(&self, id: SourceId) -> bool {
+        let is_returning = self.writer.state().sources[id].is_away && self.sources[id].session.is_some();
+        !self.writer.intakes[id].is_leaving && !is_returning
+    }
+
     fn take_turn(&mut self, id: SourceId) -> Result<(), Failure> {
         let (own, intake) = (|stop| (id, stop), &self.writer.intakes[id]);
-        if intake.is_leaving {
-            return self.remove_rows(id).map_err(own);
-        } else if self.writer.state().sources[id].is_away && self.sources[id].session.is_some() {
-            return Ok(());
+        if !self.has_turns(id) {
+            return if intake.is_leaving { self.remove_rows(id).map_err(own) } else { Ok(()) };
         } else if intake.is_reviewed {
             let (clearance, may_begin) = (self.clearance(id), self.may_begin_commit(id));
             let Self { writer, cluster, sources, .. } = self;

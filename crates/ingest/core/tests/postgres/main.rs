@@ -48,5 +48,6 @@ mod takeovers;
 mod tenants;
 mod time;
 mod time_expressions;
+mod turns;
 mod verify;
 mod write_checkpoints;
