@@ -52,7 +52,7 @@ mod zone;
 pub use archiving::{ArchiveStatus, Archiving, Rehearsal, rehearse_restore, rehearse_restore_on};
 pub use bucketsync_archive::Archive;
 use bucketsync_log::{self as log, packed};
-pub use bucketsync_recovery::{AdmissionPoint, Owner, Standing};
+pub use bucketsync_recovery::{AdmissionPoint, Owner, WitnessRole};
 pub use bucketsync_transfer::Export;
 pub use cluster::Cluster;
 pub use consensus::leader::Leader;

@@ -259,7 +259,7 @@ pub fn start(
             marks: marks.clone(),
             wall_clock,
             most_log_bytes: tuning.retain_bytes,
-            standing: Default::default(),
+            upload_state: Default::default(),
             renewals: Default::default(),
             reset: Default::default(),
             hurry: Default::default(),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use bucketsync_recovery::{Owner, Standing};
+use bucketsync_recovery::{Owner, WitnessRole};
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use parking_lot::Mutex;
@@ -48,8 +48,8 @@ pub trait Witness: Send + Sync + 'static {
     }
 
     /// Asked by the leader of `incarnation`, when the record is another history's.
-    fn standing(&self, _incarnation: u64) -> BoxFuture<'_, Result<Standing, String>> {
-        ready(Ok(Standing::Source)).boxed()
+    fn role(&self, _incarnation: u64) -> BoxFuture<'_, Result<WitnessRole, String>> {
+        ready(Ok(WitnessRole::Source)).boxed()
     }
 
     /// While this node leads: names the run of the database that it has accepted as its source. No copy of that database has the same name.
@@ -118,8 +118,8 @@ impl WitnessClient {
         limited(self.witness.instance()).await
     }
 
-    pub async fn standing(&self, incarnation: u64) -> Result<Standing, String> {
-        limited(self.witness.standing(incarnation)).await
+    pub async fn role(&self, incarnation: u64) -> Result<WitnessRole, String> {
+        limited(self.witness.role(incarnation)).await
     }
 
     pub async fn date(&self) -> Result<Option<Duration>, String> {

@@ -68,7 +68,7 @@ pub fn review_record<N: Name>(
 
 /// What the database that holds the record is to this cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Standing {
+pub enum WitnessRole {
     /// The one that the cluster's data came from, though it may have been restored.
     Source,
     /// An operator has just said that it is to be the source.
@@ -78,12 +78,12 @@ pub enum Standing {
 }
 
 /// Whether a leader may replace the `record` of another history. Otherwise that has superseded it, if this is its source.
-pub fn may_take_over<N: Name>(record: &Owner<N>, lineage: &Lineage, standing: Standing) -> bool {
-    match standing {
+pub fn may_take_over<N: Name>(record: &Owner<N>, lineage: &Lineage, role: WitnessRole) -> bool {
+    match role {
         // A restore has brought back the cluster that this one replaced.
-        Standing::Source => record.may_be_copy && record.generation < lineage.generation(),
-        Standing::Adopted => true,
-        Standing::Unproven => false,
+        WitnessRole::Source => record.may_be_copy && record.generation < lineage.generation(),
+        WitnessRole::Adopted => true,
+        WitnessRole::Unproven => false,
     }
 }
 

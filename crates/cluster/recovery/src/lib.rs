@@ -47,7 +47,7 @@ pub use admission::{Admission, AdmissionPoint, Invitation};
 pub use candidacy::Candidacy;
 pub use cold_start::{ColdStart, Opening};
 pub use evidence::Marks;
-pub use leader::{Review, Standing, Unreachable, may_take_over, review_callers, review_record};
+pub use leader::{Review, Unreachable, WitnessRole, may_take_over, review_callers, review_record};
 pub use lineage::{Fork, Lineage, Rank};
 pub use log_id::{LogId, end_after};
 pub use membership::{LOCAL, Membership, Name};

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use crate::branches::Dispute;
 use crate::{
-    Admission, AdmissionPoint, ColdStart, Membership, Name, Obstacle, Owner, Report, Standing, State, Survey,
-    may_take_over,
+    Admission, AdmissionPoint, ColdStart, Membership, Name, Obstacle, Owner, Report, State, Survey,
+    WitnessRole, may_take_over,
 };
 
 /// How long absent voters are waited for. They may hold entries that a rolled-back disk has lost.
@@ -289,7 +289,7 @@ pub fn check_forced_start<N: Name>(view: &View<N>) -> Result<(), Refusal<N>> {
     }
     let record = view.record.map_err(|why| Refusal::Witness(why.to_owned()))?;
     // A restore of the source may have brought back the record of a cluster that this node's has replaced.
-    let record = record.filter(|it| !may_take_over(it, &own.lineage, Standing::Source));
+    let record = record.filter(|it| !may_take_over(it, &own.lineage, WitnessRole::Source));
     let holds_recorded =
         |it: &Report<N>| it.can_lead() && record.is_some_and(|record| it.cluster() == Some(record.history));
     if let Some((holder, _)) = survey.strangers.iter().find(|(_, it)| holds_recorded(it)) {

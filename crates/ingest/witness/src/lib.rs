@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketsync_cluster::{Owner, Standing};
+use bucketsync_cluster::{Owner, WitnessRole};
 use bucketsync_ingest::{Handle, OWNER_FIELD, RowIndex, SilentHosts, Source, SourceConnection, is_torn_down};
 use bucketsync_source_api::{ControlRecord, Error, Result};
 use futures::FutureExt;
@@ -209,18 +209,18 @@ impl bucketsync_cluster::Witness for Witness {
         self.call(move |source| async move { source.ensure_not_left(SilentHosts::Await).await }).boxed()
     }
 
-    fn standing(&self, incarnation: u64) -> BoxFuture<'_, Result<Standing, String>> {
+    fn role(&self, incarnation: u64) -> BoxFuture<'_, Result<WitnessRole, String>> {
         // Ingest no longer connects, and whoever has started since has taken the source.
         if is_torn_down(&self.index, incarnation).is_ok_and(|is_so| is_so) {
-            return ready(Ok(Standing::Source)).boxed();
+            return ready(Ok(WitnessRole::Source)).boxed();
         }
         self.call(move |source| async move {
             let instance = source.instance().await?;
             let accepted = self.ingest.read().as_ref().and_then(|ingest| ingest.status().accepted);
             Ok(match accepted.filter(|it| it.instance == instance) {
-                Some(accepted) if accepted.is_adopted => Standing::Adopted,
-                Some(_) => Standing::Source,
-                None => Standing::Unproven,
+                Some(accepted) if accepted.is_adopted => WitnessRole::Adopted,
+                Some(_) => WitnessRole::Source,
+                None => WitnessRole::Unproven,
             })
         })
         .boxed()

@@ -47,7 +47,7 @@ pub trait Database: ControlStore {
     async fn snapshotter(&self) -> Result<Box<dyn Snapshotter>>;
 }
 
-/// A leader's session calls `standing`, `identify` and `find`, then `start` if it has no position, and then `resume`.
+/// A leader's session calls `check_server`, `identify` and `find`, then `start` if it has no position, and then `resume`.
 #[async_trait]
 pub trait Connection: Database {
     /// `known` is the [`Identity::database`] that the log came from, if it came from any.
@@ -55,7 +55,7 @@ pub trait Connection: Database {
 
     /// For a source whose address can lead to any of its servers. It is asked before anything is written, with the servers
     /// that have been read, the latest last. It fails while this one has only to be waited for.
-    async fn standing(&self, _cursor: Option<&str>, _servers: &[String]) -> Result<Option<Standing>> {
+    async fn check_server(&self, _cursor: Option<&str>, _servers: &[String]) -> Result<Option<ServerCheck>> {
         Ok(None)
     }
 
@@ -97,7 +97,7 @@ pub struct Identity {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Standing {
+pub struct ServerCheck {
     pub server: String,
     /// Why it is not to be read until an operator adopts it.
     pub objection: Option<String>,

@@ -31,7 +31,7 @@ mod wanted;
 
 pub use bucketsync_rules::{Collation, ColumnType, Folding, IcuRules, Nuance, Plan, Tailoring, ValueOptions};
 pub use connector::{
-    Connection, Connector, Database, Identity, Presence, Resume, Resumed, Standing, is_loopback,
+    Connection, Connector, Database, Identity, Presence, Resume, Resumed, ServerCheck, is_loopback,
 };
 pub use control::{Confirmation, ControlRecord, ControlStore, ReaderLock};
 pub use decoder::RowDecoder;

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use async_trait::async_trait;
 use bucketsync_source_api::{
     self as api, Catalog, Confirmation, ControlRecord, Cursor, Error, Finding, Identity, Plan, Position,
-    Presence, ReaderLock, Result, Resume, Resumed, Standing, Wanted,
+    Presence, ReaderLock, Result, Resume, Resumed, ServerCheck, Wanted,
 };
 use mongodb::bson::doc;
 use parking_lot::Mutex;
@@ -128,13 +128,13 @@ impl api::Connection for Connection {
     }
 
     /// A replica set's members have one past, and so count as one server.
-    async fn standing(&self, cursor: Option<&str>, _: &[String]) -> Result<Option<Standing>> {
+    async fn check_server(&self, cursor: Option<&str>, _: &[String]) -> Result<Option<ServerCheck>> {
         // Looking takes a write, which a database that was never ours is spared.
         let (Some(cursor), Some(_)) = (cursor, self.control.identity().await?) else { return Ok(None) };
         let presence = stream::find(&self.control, cursor).await?;
         self.has_all_read.store(presence == Presence::Present, SeqCst);
         let seems_restored = matches!(presence, Presence::Lost(_));
-        Ok(Some(Standing { server: String::new(), objection: None, seems_restored }))
+        Ok(Some(ServerCheck { server: String::new(), objection: None, seems_restored }))
     }
 
     /// A database that has no id is not written to yet. It is disowned unless its oplog continues all that was read.

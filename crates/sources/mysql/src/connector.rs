@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use async_trait::async_trait;
 use bucketsync_source_api::{
     Catalog, Confirmation, Connection, Connector, ControlRecord, ControlStore, Cursor, Database, Finding,
-    Identity, Plan, Position, Presence, ReaderLock, Restart, Resume, Resumed, Standing, TableName, Wanted,
+    Identity, Plan, Position, Presence, ReaderLock, Restart, Resume, Resumed, ServerCheck, TableName, Wanted,
 };
 use bytes::Bytes;
 use serde_json::Value;
@@ -315,14 +315,14 @@ impl Connection for Session {
         }
     }
 
-    async fn standing(&self, cursor: Option<&str>, servers: &[String]) -> Result<Option<Standing>> {
+    async fn check_server(&self, cursor: Option<&str>, servers: &[String]) -> Result<Option<ServerCheck>> {
         let place = cursor.and_then(|it| Place::parse(it.strip_prefix(stream::SHORT_OF).unwrap_or(it)));
         let mut server = self.server().await?;
         validate::refuse(validate::unfit_to_follow(&mut server, &self.options).await?)?;
         if self.record.is_none() && !self.options.is_record_optional {
             return Err(record_added());
         }
-        topology::standing(&mut server, &self.options, place.as_ref(), servers).await.map(Some)
+        topology::check_server(&mut server, &self.options, place.as_ref(), servers).await.map(Some)
     }
 
     /// Any restart may hide writes: the settings may have changed just before a crash, or a run in between may have had no binlog.
@@ -331,7 +331,7 @@ impl Connection for Session {
         Some(if place.was_lossy || self.is_lossy { Restart::Lossy } else { Restart::Durable })
     }
 
-    /// The server's GTIDs show all that it has, so `standing` has objected already if it lacks any transaction that was read.
+    /// The server's GTIDs show all that it has, so `check_server` has objected already if it lacks any transaction that was read.
     async fn find(&self, _cursor: &str) -> Result<Presence> {
         Ok(Presence::Present)
     }

@@ -3,7 +3,7 @@
 //! A server that lacks what we have read is behind, until it takes writes of its own. Only then has it lost that, and
 //! only an operator can say that tablets are to lose it too.
 
-use bucketsync_source_api::{Finding, Resumed, Severity, Standing};
+use bucketsync_source_api::{Finding, Resumed, ServerCheck, Severity};
 
 use crate::gtid::GtidSet;
 use crate::server::Server;
@@ -76,12 +76,12 @@ async fn show(server: &mut Server, new: &str, old: &str) -> Result<Vec<crate::wi
 }
 
 /// There is no `place` at first, and after a gap. `servers` have been read, the latest last.
-pub async fn standing(
+pub async fn check_server(
     server: &mut Server,
     options: &ConnectOptions,
     place: Option<&Place>,
     servers: &[String],
-) -> Result<Standing> {
+) -> Result<ServerCheck> {
     let uuid = server.uuid().to_owned();
     // In this order, a replica that is promoted meanwhile has applied all that it ever will.
     let (is_read_only, inflow) = (server.clock_and_role().await?.1, Inflow::of(server).await?);
@@ -119,10 +119,10 @@ pub async fn standing(
     }
     if !has_our_past && !is_last && servers.contains(&uuid) {
         let objection = Some("it is a former primary, which lacks what its successor has committed".into());
-        return Ok(Standing { server: uuid, objection, seems_restored: false });
+        return Ok(ServerCheck { server: uuid, objection, seems_restored: false });
     }
     let Some(place) = place.filter(|_| is_related) else {
-        return Ok(Standing { server: uuid, objection: None, seems_restored: false });
+        return Ok(ServerCheck { server: uuid, objection: None, seems_restored: false });
     };
     // The very process that was read is no copy, even if its binlog has been reset.
     let is_same_run = place.server == (uuid.clone(), server.started().await?);
@@ -133,7 +133,7 @@ pub async fn standing(
              was promoted too early does"
         )
     });
-    Ok(Standing { server: uuid, objection, seems_restored: has_lost || !has_our_past })
+    Ok(ServerCheck { server: uuid, objection, seems_restored: has_lost || !has_our_past })
 }
 
 async fn has_reused_gtids(server: &mut Server, options: &ConnectOptions, place: &Place) -> Result<bool> {

@@ -21,7 +21,7 @@ pub struct ArchiveStatus {
 
 /// What one leadership knows.
 #[derive(Clone)]
-pub struct Standing {
+pub struct UploadState {
     /// A restore would get the entries before this.
     pub end: u64,
     /// It was whole this long before this instant. `None` until a head has been read or written.
@@ -42,7 +42,7 @@ pub struct Standing {
 /// Counts the requests for a new image.
 pub type Renewal = u64;
 
-impl Standing {
+impl UploadState {
     pub fn new() -> Self {
         Self {
             end: 0,

@@ -20,7 +20,7 @@ use super::ArchiveStatus;
 use super::imager::{Imager, Progress};
 use super::reset::Reset;
 use super::seen::Seen;
-use super::status::Standing;
+use super::status::UploadState;
 use crate::host::{WallClock, Workers};
 use crate::identity::NodeIdentity;
 use crate::leases::Pins;
@@ -67,7 +67,7 @@ pub struct Uploader {
     /// The most log that may follow an image. It is less for a small machine.
     pub most_log_bytes: u64,
     /// `None` unless this node leads.
-    pub standing: watch::Sender<Option<Standing>>,
+    pub upload_state: watch::Sender<Option<UploadState>>,
     pub renewals: AtomicU64,
     pub reset: Reset,
     pub hurry: Notify,
@@ -91,7 +91,7 @@ struct Chain {
 
 impl Uploader {
     pub fn status(&self) -> Option<ArchiveStatus> {
-        self.standing.borrow().as_ref().map(|standing| standing.status(&self.archive))
+        self.upload_state.borrow().as_ref().map(|upload_state| upload_state.status(&self.archive))
     }
 
     pub async fn may_keep_versions(&self) -> bool {
@@ -100,14 +100,14 @@ impl Uploader {
 
     /// The end of the entries that it holds. `None` if it is not going to get any more.
     pub fn end(&self) -> Option<u64> {
-        self.standing.borrow().as_ref().map_or(Some(0), |it| it.refusal.is_none().then_some(it.end))
+        self.upload_state.borrow().as_ref().map_or(Some(0), |it| it.refusal.is_none().then_some(it.end))
     }
 
     /// Returns once the archive has all that was committed before the call.
     pub async fn sync(&self, limit: Duration) -> std::result::Result<(), crate::Error> {
         let committed = self.storage.log().progress().committed;
         self.hurry.notify_one();
-        self.wait(limit, |standing| standing.end >= committed).await
+        self.wait(limit, |upload_state| upload_state.end >= committed).await
     }
 
     /// Returns once it holds nothing but an image that was taken after the call, and later entries. With `is_reset`, it is
@@ -127,7 +127,7 @@ impl Uploader {
     /// Returns once the head is ours. The order ends with this call.
     async fn reset(&self, limit: Duration) -> std::result::Result<(), crate::Error> {
         let _order = self.reset.order().await;
-        self.update(|standing| standing.refusal = None);
+        self.update(|upload_state| upload_state.refusal = None);
         self.wait(limit, |_| !self.reset.is_ordered()).await.map_err(|why| {
             let outcome = if self.reset.is_writing() { "may have been" } else { "was not" };
             crate::Error::refused(format!("the archive {outcome} replaced: {why}"))
@@ -138,9 +138,14 @@ impl Uploader {
         let applied = self.storage.applier().machine_end();
         loop {
             let renewal = self.renewals.fetch_add(1, SeqCst) + 1;
-            self.wait(limit, |standing| standing.purged.1 >= renewal).await?;
+            self.wait(limit, |upload_state| upload_state.purged.1 >= renewal).await?;
             // The image may fall in the middle of a segment that began before the call.
-            if self.standing.borrow().as_ref().is_some_and(|standing| standing.purged.0 >= applied) {
+            if self
+                .upload_state
+                .borrow()
+                .as_ref()
+                .is_some_and(|upload_state| upload_state.purged.0 >= applied)
+            {
                 return Ok(());
             }
         }
@@ -150,42 +155,44 @@ impl Uploader {
     async fn wait(
         &self,
         limit: Duration,
-        is_done: impl Fn(&Standing) -> bool,
+        is_done: impl Fn(&UploadState) -> bool,
     ) -> std::result::Result<(), crate::Error> {
-        let (mut watched, mut seen, mut deadline) = (self.standing.subscribe(), None, Instant::now());
+        let (mut watched, mut seen, mut deadline) = (self.upload_state.subscribe(), None, Instant::now());
         loop {
-            let standing = watched.borrow_and_update().clone().ok_or(crate::Error::NotLeader)?;
-            let progress =
-                (standing.upkeep_failure.is_none().then_some(standing.whole_at), standing.delay.clone());
-            if is_done(&standing) {
+            let upload_state = watched.borrow_and_update().clone().ok_or(crate::Error::NotLeader)?;
+            let progress = (
+                upload_state.upkeep_failure.is_none().then_some(upload_state.whole_at),
+                upload_state.delay.clone(),
+            );
+            if is_done(&upload_state) {
                 return Ok(());
-            } else if let Some(why) = standing.refusal {
+            } else if let Some(why) = upload_state.refusal {
                 return Err(crate::Error::refused(why));
             } else if seen.replace(progress.clone()) != Some(progress) {
-                deadline = Instant::now() + if standing.is_failing { limit / 4 } else { limit };
+                deadline = Instant::now() + if upload_state.is_failing { limit / 4 } else { limit };
             }
             if tokio::time::timeout_at(deadline, watched.changed()).await.is_err() {
                 return Err(crate::Error::unavailable(
-                    standing.trouble().map_or("its store does not answer", |it| it),
+                    upload_state.trouble().map_or("its store does not answer", |it| it),
                 ));
             }
         }
     }
 
-    fn update(&self, change: impl FnOnce(&mut Standing)) {
-        self.standing.send_modify(|standing| _ = standing.as_mut().map(change));
+    fn update(&self, change: impl FnOnce(&mut UploadState)) {
+        self.upload_state.send_modify(|upload_state| _ = upload_state.as_mut().map(change));
     }
 
     pub async fn run(self: Arc<Self>, mut leadership: watch::Receiver<Option<Leader>>) {
         loop {
             let leader = until(&mut leadership, |it| it.clone().filter(|leader| !leader.is_ended())).await;
-            self.standing.send_replace(Some(Standing::new()));
+            self.upload_state.send_replace(Some(UploadState::new()));
             tokio::select! {
                 biased;
                 () = leader.ended() => {}
                 never = self.keep_up(&leader) => match never {},
             }
-            self.standing.send_replace(None);
+            self.upload_state.send_replace(None);
         }
     }
 
@@ -193,7 +200,7 @@ impl Uploader {
         loop {
             let attempt = async {
                 let Err(error) = self.write_chain(leader).await;
-                self.update(|standing| standing.note_failure(&error));
+                self.update(|upload_state| upload_state.note_failure(&error));
                 let pause = if let Error::Refused(_) = error { REFUSED_RETRY } else { RETRY };
                 _ = timeout(pause, self.hurry.notified()).await;
             };
@@ -215,7 +222,7 @@ impl Uploader {
             return Err(empty);
         }
         self.archive.check_fencing().await?;
-        self.update(|standing| standing.refusal = None);
+        self.update(|upload_state| upload_state.refusal = None);
         let new_image = match is_continued {
             true => None,
             false => Some(self.upload_image(head.as_ref(), next, true).await?),
@@ -272,15 +279,17 @@ impl Uploader {
             if let Some(head) = &head {
                 let age =
                     (self.wall_clock)().duration_since(UNIX_EPOCH + Duration::from_millis(head.time_ms));
-                self.update(|standing| {
-                    _ = standing.whole_at.get_or_insert((Instant::now(), age.unwrap_or_default() + INTERVAL))
+                self.update(|upload_state| {
+                    _ = upload_state
+                        .whole_at
+                        .get_or_insert((Instant::now(), age.unwrap_or_default() + INTERVAL))
                 });
             }
             end.inspect(|end| self.pin(*end));
             match right {
                 Right::Unknown => {
-                    self.update(|standing| {
-                        standing.note_progress(Some("the leader has yet to reach its source".into()))
+                    self.update(|upload_state| {
+                        upload_state.note_progress(Some("the leader has yet to reach its source".into()))
                     });
                     while self.witness.accepted_instance().is_none() {
                         sleep(RETRY / 20).await;
@@ -294,9 +303,11 @@ impl Uploader {
 
     async fn await_quiet(&self) {
         tracing::info!("waiting {} s to see that no other cluster writes the archive", QUIET.as_secs());
-        self.update(|standing| standing.note_progress(Some("its last writer may still be running".into())));
+        self.update(|upload_state| {
+            upload_state.note_progress(Some("its last writer may still be running".into()))
+        });
         sleep(QUIET).await;
-        self.update(|standing| standing.note_progress(None));
+        self.update(|upload_state| upload_state.note_progress(None));
     }
 
     /// Calls off a reset if the segment `next` appears. A small upload would otherwise fit between two of its writer's.
@@ -311,7 +322,7 @@ impl Uploader {
     /// An erasure waits neither for an archive that is failing, nor for an image of the rows that it removes.
     pub fn make_way_for_erasure(&self) {
         self.imager.call_off();
-        if self.standing.borrow().as_ref().is_none_or(|standing| standing.is_failing) {
+        if self.upload_state.borrow().as_ref().is_none_or(|upload_state| upload_state.is_failing) {
             self.pins.remove(PIN.0);
         }
     }
@@ -401,11 +412,11 @@ impl Uploader {
                 (sequence, written_at) = (sequence + 1, Some(Instant::now()));
             }
             self.pin(end);
-            self.update(|standing| {
-                standing.note_progress(None);
-                standing.end = end;
-                standing.whole_at =
-                    if end == committed { Some((began, Duration::ZERO)) } else { standing.whole_at };
+            self.update(|upload_state| {
+                upload_state.note_progress(None);
+                upload_state.end = end;
+                upload_state.whole_at =
+                    if end == committed { Some((began, Duration::ZERO)) } else { upload_state.whole_at };
             });
             if end == committed {
                 _ = tokio::time::timeout_at(began + INTERVAL, self.hurry.notified()).await;
@@ -435,7 +446,9 @@ impl Uploader {
         // The log may change hands once the leadership is over.
         while !leader.is_ended() {
             match self.archive.append(segment).await {
-                Err(error @ Error::Unavailable(_)) => self.update(|standing| standing.note_failure(&error)),
+                Err(error @ Error::Unavailable(_)) => {
+                    self.update(|upload_state| upload_state.note_failure(&error))
+                }
                 outcome => return outcome,
             }
             sleep(RETRY).await;
@@ -445,7 +458,7 @@ impl Uploader {
 
     async fn renew_when_due(&self, chain: &Chain, first: u64) -> Infallible {
         let (mut heads, mut audited_at, mut pause) = (chain.head.subscribe(), Instant::now(), RETRY);
-        let mut served = self.standing.borrow().as_ref().map_or(0, |standing| standing.purged.1);
+        let mut served = self.upload_state.borrow().as_ref().map_or(0, |upload_state| upload_state.purged.1);
         let (mut is_damaged, mut has_garbage) = (false, true);
         // Until then the last writer is not fenced, and may yet name chunks that look useless.
         until(&mut heads, |head| head.as_ref().filter(|head| head.sequence >= first).map(drop)).await;
@@ -479,7 +492,7 @@ impl Uploader {
                     if has_garbage {
                         self.ensure_nobody_restores(&head).await?;
                         self.archive.collect(&head).await?;
-                        self.update(|standing| standing.purged = (head.image.first_entry, served));
+                        self.update(|upload_state| upload_state.purged = (head.image.first_entry, served));
                         has_garbage = false;
                     } else if audited_at.elapsed() >= AUDIT_INTERVAL {
                         self.archive.whole_image(&head).await?;
@@ -497,7 +510,7 @@ impl Uploader {
             let failure = upkeep.await.err().map(|error| error.to_string());
             // Each attempt at an image flushes the machine.
             pause = if failure.is_some() { AUDIT_INTERVAL.min(2 * pause) } else { INTERVAL / 4 };
-            self.update(|standing| standing.upkeep_failure = failure);
+            self.update(|upload_state| upload_state.upkeep_failure = failure);
             sleep(pause).await;
         }
     }
@@ -593,7 +606,7 @@ impl Uploader {
                 let progress =
                     format!("{} of {} MB of the data have been uploaded", bytes >> 20, total_bytes >> 20);
                 if bytes > 0 {
-                    self.update(|standing| standing.note_progress(Some(progress)));
+                    self.update(|upload_state| upload_state.note_progress(Some(progress)));
                 }
             }
         };

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketsync_recovery::{Membership, Owner, Review, Standing, may_take_over, review_record};
+use bucketsync_recovery::{Membership, Owner, Review, WitnessRole, may_take_over, review_record};
 use openraft::{BasicNode, ChangeMembers, Precondition};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -241,13 +241,13 @@ impl Reconfigurer {
     /// another deployment's database.
     async fn may_take_over(&self, leader: &Voter, foreign: &Owner) -> Result<bool, Error> {
         let incarnation = leader.admission_point().incarnation;
-        let standing = self.witness.standing(incarnation).await.map_err(Error::Unavailable)?;
-        if standing == Standing::Unproven {
+        let role = self.witness.role(incarnation).await.map_err(Error::Unavailable)?;
+        if role == WitnessRole::Unproven {
             return Err(Error::unavailable(
                 "the database belongs to another cluster, and may not be our source",
             ));
         }
-        if !may_take_over(foreign, leader.lineage(), standing) {
+        if !may_take_over(foreign, leader.lineage(), role) {
             return Ok(false);
         }
         match self.witness.active_reader().await.map_err(Error::Unavailable)? {

@@ -86,7 +86,7 @@ impl Source for AnySource {
     ) -> stop::Result<(Box<dyn Approach>, SourceFacts)> {
         let connected = self.open().await?;
         let (connection, cursor) = (&*connected.connection, known.cursor.as_ref().map(ToString::to_string));
-        let standing = connection.standing(cursor.as_deref(), &known.servers).await?;
+        let server_check = connection.check_server(cursor.as_deref(), &known.servers).await?;
         let (Identity { database: name, run }, instance, record) = tokio::try_join!(
             connection.identify(known.recorded.database_name.as_deref()),
             connection.instance(),
@@ -98,9 +98,9 @@ impl Source for AnySource {
             name: Some(name.clone()),
             run: run.filter(|_| keeps_record),
             keeps_record,
-            seems_restored: standing.as_ref().is_some_and(|it| it.seems_restored),
-            objection: standing.as_ref().and_then(|it| it.objection.clone()),
-            server: standing.map(|it| it.server),
+            seems_restored: server_check.as_ref().is_some_and(|it| it.seems_restored),
+            objection: server_check.as_ref().and_then(|it| it.objection.clone()),
+            server: server_check.map(|it| it.server),
             restart: cursor.and_then(|it| connection.restart_since(&it)),
             ..SourceFacts::new(database, instance, connection.address(), record)
         };

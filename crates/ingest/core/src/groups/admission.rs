@@ -7,7 +7,7 @@ use bucketsync_row_index::Key;
 use bucketsync_rules::{GroupMember, GroupPlan};
 
 use super::{Group, OpenGroups, Read, Result};
-use crate::index::marks::{Mark, Marks, Membership, Standing};
+use crate::index::marks::{GroupRole, Mark, Marks, Membership};
 use crate::index::record::DefinitionId;
 use crate::placement::Draft;
 use crate::rows::joins::Joins;
@@ -52,7 +52,7 @@ impl Admission<'_> {
                 continue;
             };
             if draft.period.contains(self.clock)
-                && self.join(&draft, member, &mut joining)? == Some(Standing::Shown)
+                && self.join(&draft, member, &mut joining)? == Some(GroupRole::Shown)
             {
                 drafts.push(Draft { parameters: member.parameters, ..draft });
                 continue;
@@ -66,8 +66,8 @@ impl Admission<'_> {
         Ok(joining)
     }
 
-    /// A row that stays in its group keeps its standing until the group is settled, so an edit of a shown row costs one op.
-    fn join(&self, draft: &Draft, member: GroupMember, joining: &mut Joining) -> Result<Option<Standing>> {
+    /// A row that stays in its group keeps its role until the group is settled, so an edit of a shown row costs one op.
+    fn join(&self, draft: &Draft, member: GroupMember, joining: &mut Joining) -> Result<Option<GroupRole>> {
         let (definition, values) = (draft.definition, member.values());
         let plan = self.joins.query(definition, draft.query).group.as_ref().expect("its query has groups");
         let key = match plan {
@@ -81,10 +81,10 @@ impl Admission<'_> {
             return Ok(None);
         }
         if let Some(joined) = joining.memberships.iter().find(|it| it.group == key) {
-            return Ok(Some(joined.standing));
+            return Ok(Some(joined.role));
         }
-        let standing = match self.marks.membership(key) {
-            Some(earlier) => earlier.standing,
+        let role = match self.marks.membership(key) {
+            Some(earlier) => earlier.role,
             None => {
                 let group = self.groups.get(key, self.read)?.unwrap_or_else(|| {
                     Cow::Owned(match plan {
@@ -94,18 +94,18 @@ impl Admission<'_> {
                         }
                     })
                 });
-                let standing = match plan {
-                    GroupPlan::Totals(_) => Standing::Counted,
-                    _ if group.shows_at_once(self.row, &values, self.read)? => Standing::Shown,
-                    _ => Standing::Hidden,
+                let role = match plan {
+                    GroupPlan::Totals(_) => GroupRole::Counted,
+                    _ if group.shows_at_once(self.row, &values, self.read)? => GroupRole::Shown,
+                    _ => GroupRole::Hidden,
                 };
                 if let Cow::Owned(group) = group {
                     joining.new_groups.push(group);
                 }
-                standing
+                role
             }
         };
-        joining.memberships.push(Membership { group: key, standing, values });
-        Ok(Some(standing))
+        joining.memberships.push(Membership { group: key, role, values });
+        Ok(Some(role))
     }
 }

@@ -19,7 +19,7 @@ pub use self::open::OpenGroups;
 pub use self::tree::Read;
 use self::tree::{Pages, Tree};
 use crate::IndexError;
-use crate::index::marks::{Membership, Standing};
+use crate::index::marks::{GroupRole, Membership};
 use crate::index::record::DefinitionId;
 
 type Result<T = ()> = std::result::Result<T, IndexError>;
@@ -219,12 +219,12 @@ impl Group {
         member: &Membership,
         mut visit: impl FnMut(&mut Tree, &[u8], &mut Pages) -> Result,
     ) -> Result {
-        match (&mut self.kind, member.standing) {
-            (Kind::Ranked { shown: tree, .. }, Standing::Shown)
-            | (Kind::Ranked { hidden: tree, .. }, Standing::Hidden) => {
+        match (&mut self.kind, member.role) {
+            (Kind::Ranked { shown: tree, .. }, GroupRole::Shown)
+            | (Kind::Ranked { hidden: tree, .. }, GroupRole::Hidden) => {
                 visit(tree, &entry(&member.values, row), &mut self.pages)
             }
-            (Kind::Counted { candidates, .. }, Standing::Counted) => Totals::candidates(&member.values)
+            (Kind::Counted { candidates, .. }, GroupRole::Counted) => Totals::candidates(&member.values)
                 .try_for_each(|(nth, candidate)| {
                     candidates.resize_with(candidates.len().max(nth + 1), Tree::default);
                     visit(&mut candidates[nth], &entry(candidate, row), &mut self.pages)
@@ -252,19 +252,19 @@ impl Group {
         let Kind::Ranked { limit, shown, hidden } = &self.kind else { return Ok(None) };
         let (found, from, to) = match shown.len().cmp(&u64::from(*limit)) {
             std::cmp::Ordering::Greater => {
-                (shown.last(&self.pages, read)?, Standing::Shown, Standing::Hidden)
+                (shown.last(&self.pages, read)?, GroupRole::Shown, GroupRole::Hidden)
             }
             room => {
                 let mut next = hidden.first(&self.pages, read)?;
                 if room.is_eq() && next.is_some() && shown.last(&self.pages, read)? < next {
                     next = None;
                 }
-                (next, Standing::Hidden, Standing::Shown)
+                (next, GroupRole::Hidden, GroupRole::Shown)
             }
         };
         let Some(found) = found else { return Ok(None) };
         let (values, row) = split_entry(&found)?;
-        let member = |standing| Membership { group: self.key, standing, values: values.to_vec() };
+        let member = |role| Membership { group: self.key, role, values: values.to_vec() };
         Ok(Some(Turn { row, from: member(from), to: member(to) }))
     }
 

@@ -17,7 +17,7 @@ pub struct SourceFacts {
     pub instance: String,
     /// Of the host that has answered.
     pub address: String,
-    /// As [`Standing::server`](bucketsync_source_api::Standing::server).
+    /// As [`ServerCheck::server`](bucketsync_source_api::ServerCheck::server).
     pub server: Option<String>,
     /// A reason of the source's own why it is not to be read until an operator adopts it.
     pub objection: Option<String>,

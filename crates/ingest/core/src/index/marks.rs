@@ -37,14 +37,14 @@ impl Mark {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Membership {
     pub group: Key,
-    pub standing: Standing,
+    pub role: GroupRole,
     /// As [`GroupMember::values`](bucketsync_rules::GroupMember::values).
     pub values: Vec<u8>,
 }
 
 /// Each is stored as its number, which follows those of the marks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Standing {
+pub enum GroupRole {
     /// It is among its group's first rows, and so is placed.
     Shown = 6,
     Hidden = 7,
@@ -101,10 +101,10 @@ impl Marks {
         }
         while !reader.is_empty() {
             let kind = reader.u8()?;
-            let standings = [Standing::Shown, Standing::Hidden, Standing::Counted];
-            if let Some(standing) = standings.into_iter().find(|it| *it as u8 == kind) {
+            let roles = [GroupRole::Shown, GroupRole::Hidden, GroupRole::Counted];
+            if let Some(role) = roles.into_iter().find(|it| *it as u8 == kind) {
                 let (group, values) = (Key::read(&mut reader)?, reader.bytes()?.to_vec());
-                marks.memberships.push(Membership { group, standing, values });
+                marks.memberships.push(Membership { group, role, values });
                 continue;
             }
             marks.marks.push(match kind {
@@ -150,8 +150,8 @@ impl Marks {
                 }
             }
         }
-        for Membership { group, standing, values } in &self.memberships {
-            out.extend([*standing as u8].into_iter().chain(group.to_bytes()));
+        for Membership { group, role, values } in &self.memberships {
+            out.extend([*role as u8].into_iter().chain(group.to_bytes()));
             put_bytes(&mut out, values);
         }
         out

@@ -14,7 +14,7 @@ use super::joined::Unplaced;
 use super::{Inspector, Queries, active_part, active_plan, in_time};
 use crate::Refusal;
 use crate::api::sources::SourceId;
-use crate::index::marks::{Marks, Standing};
+use crate::index::marks::{GroupRole, Marks};
 use crate::index::record::{Live, RowRecord};
 use crate::rows::room::{Room, TOO_LARGE};
 use crate::rows::rules::ReaderIndex;
@@ -191,9 +191,8 @@ impl Inspector {
             let stored = self.record(state, *id, &identity).await?;
             let marks = RowRecord::decode(&stored).and_then(|it| Marks::decode(it.marks));
             let marks = marks.map_err(|error| Refusal::Unavailable(error.to_string()))?;
-            groups.extend(
-                marks.memberships.iter().filter(|it| it.standing == Standing::Shown).map(|it| it.group),
-            );
+            groups
+                .extend(marks.memberships.iter().filter(|it| it.role == GroupRole::Shown).map(|it| it.group));
         }
         Ok(groups)
     }

@@ -98,8 +98,8 @@ pub async fn answer(
     let mut recorded = pin!(recorded);
     let (outcome, is_prompt) = match timeout(PATIENCE, &mut recorded).await {
         Ok(outcome) => (outcome, true),
-        Err(_) => match standing(shared, client, number).await {
-            Some(Standing::Repeated(number)) => return Ok(number),
+        Err(_) => match classify(shared, client, number).await {
+            Some(RequestKind::Repeated(number)) => return Ok(number),
             _ => (recorded.await, false),
         },
     };
@@ -112,11 +112,11 @@ pub async fn answer(
             }
             Ok(answer)
         }
-        Err(refusal) if refusal.reason == Reason::NotReady => match standing(shared, client, number).await {
-            Some(Standing::Repeated(number)) => Ok(number),
-            Some(Standing::First) => Ok(FIRST_CHOSEN),
+        Err(refusal) if refusal.reason == Reason::NotReady => match classify(shared, client, number).await {
+            Some(RequestKind::Repeated(number)) => Ok(number),
+            Some(RequestKind::First) => Ok(FIRST_CHOSEN),
             // A leader that is only slow may yet meet an older marker, and assign a number that passes the answer.
-            Some(Standing::New(answer))
+            Some(RequestKind::New(answer))
                 if is_prompt && refused.take_on(&shared.backend, ids, number, answer) =>
             {
                 Ok(answer)
@@ -127,7 +127,7 @@ pub async fn answer(
     }
 }
 
-enum Standing {
+enum RequestKind {
     Repeated(u64),
     /// It awaits nothing. If it is assigned a number meanwhile, the answer to its next request is above that.
     First,
@@ -135,7 +135,7 @@ enum Standing {
     New(u64),
 }
 
-async fn standing(shared: &Shared, (user_id, client_id): (&str, &str), number: u64) -> Option<Standing> {
+async fn classify(shared: &Shared, (user_id, client_id): (&str, &str), number: u64) -> Option<RequestKind> {
     if !shared.backend.serves_stale() {
         shared.availability.ask(shared.backend.read_barrier()).await.ok()?;
     }
@@ -147,10 +147,10 @@ async fn standing(shared: &Shared, (user_id, client_id): (&str, &str), number: u
     }
     let after = WriteCheckpoint::after(record, WriteRequest::Choose(number), floor);
     Some(if Some(after) == record {
-        Standing::Repeated(after.carried(floor))
+        RequestKind::Repeated(after.carried(floor))
     } else if number == FIRST_CHOSEN {
-        Standing::First
+        RequestKind::First
     } else {
-        Standing::New(after.carried(floor))
+        RequestKind::New(after.carried(floor))
     })
 }

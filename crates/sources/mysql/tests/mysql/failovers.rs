@@ -1,16 +1,19 @@
 //! Which server may be read after another, and when a marker may pass on one that takes no writes.
 
 use anyhow::Result;
-use bucketsync_source_api::{Confirmation, Connection, Connector, Event, Restart, Standing};
+use bucketsync_source_api::{Confirmation, Connection, Connector, Event, Restart, ServerCheck};
 use bucketsync_testkit::{MySql, Port, Proxy, wait_for};
 
 use crate::support::{Follower, options};
 
 const TABLE: &str = "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)";
 
-async fn standing(mysql: &MySql, follower: &Follower, servers: &[String]) -> Result<Standing> {
+async fn check_server(mysql: &MySql, follower: &Follower, servers: &[String]) -> Result<ServerCheck> {
     let connection = bucketsync_mysql::MySql::new(options(mysql)).connect().await?;
-    Ok(connection.standing(Some(&follower.place.1), servers).await?.expect("MySQL tells its servers apart"))
+    Ok(connection
+        .check_server(Some(&follower.place.1), servers)
+        .await?
+        .expect("MySQL tells its servers apart"))
 }
 
 async fn is_withheld(connection: &dyn Connection, because: &str) -> Result<bool> {
@@ -30,21 +33,21 @@ async fn a_server_that_may_catch_up_is_waited_for_on_mysql() -> Result<()> {
     let mut primary = MySql::start()?;
     primary.sql(TABLE)?;
     let (replica, mut follower) = (primary.replica()?, Follower::start(&primary, &["t"]).await?);
-    let servers = [standing(&primary, &follower, &[]).await?.server];
+    let servers = [check_server(&primary, &follower, &[]).await?.server];
     replica.sql("STOP REPLICA SQL_THREAD")?;
     primary.sql("DELETE FROM t")?;
     assert_eq!(follower.story().await?, "-1;");
     await_receipt(&replica, &primary).await?;
     for step in ["DO 0", "STOP REPLICA", "SET GLOBAL read_only = ON; RESET REPLICA ALL"] {
         replica.sql(step)?;
-        let wait = standing(&replica, &follower, &servers).await;
+        let wait = check_server(&replica, &follower, &servers).await;
         assert!(
             wait.as_ref().is_err_and(|it| it.to_string().contains("Let it catch up")),
             "{step}: {wait:?}"
         );
     }
     replica.sql("SET GLOBAL read_only = OFF")?;
-    assert!(standing(&replica, &follower, &servers).await?.objection.is_some());
+    assert!(check_server(&replica, &follower, &servers).await?.objection.is_some());
     Ok(())
 }
 
@@ -59,10 +62,10 @@ async fn what_a_restarted_primary_may_not_have_replicated_waits_on_mysql() -> Re
     mysql.restart()?;
     for setting in ["rpl_semi_sync_source_enabled", "read_only"] {
         mysql.sql(&format!("SET GLOBAL {setting} = ON"))?;
-        let wait = standing(&mysql, &follower, &[]).await;
+        let wait = check_server(&mysql, &follower, &[]).await;
         assert!(wait.as_ref().is_err_and(|it| it.to_string().contains("no replica")), "{setting}: {wait:?}");
         mysql.sql(&format!("SET GLOBAL {setting} = OFF"))?;
-        standing(&mysql, &follower, &[]).await?;
+        check_server(&mysql, &follower, &[]).await?;
     }
     Ok(())
 }
@@ -131,14 +134,14 @@ async fn a_former_primarys_own_commits_wait_until_it_takes_writes_on_mysql() -> 
     let mysql = MySql::start()?;
     mysql.sql(TABLE)?;
     let follower = Follower::start(&mysql, &["t"]).await?;
-    let servers = [standing(&mysql, &follower, &[]).await?.server, "its successor".into()];
+    let servers = [check_server(&mysql, &follower, &[]).await?.server, "its successor".into()];
     mysql.sql("SET GLOBAL read_only = ON")?;
-    assert_eq!(standing(&mysql, &follower, &servers).await?.objection, None);
+    assert_eq!(check_server(&mysql, &follower, &servers).await?.objection, None);
     mysql.sql("DELETE FROM t")?;
-    let wait = standing(&mysql, &follower, &servers).await;
+    let wait = check_server(&mysql, &follower, &servers).await;
     assert!(wait.as_ref().is_err_and(|it| it.to_string().contains("former primary")), "{wait:?}");
     mysql.sql("SET GLOBAL read_only = OFF")?;
-    assert_eq!(standing(&mysql, &follower, &servers).await?.objection, None);
+    assert_eq!(check_server(&mysql, &follower, &servers).await?.objection, None);
     Ok(())
 }
 
