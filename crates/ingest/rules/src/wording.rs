@@ -237,7 +237,9 @@ impl Words<'_> {
         let why = match &verdict {
             Verdict::Passes => return None,
             Verdict::InDoubt => "cannot be evaluated for some row or input, and so it holds".into(),
-            Verdict::Denied(trail) if let Some(LookupRow { definition, key, row }) = trail.last() => {
+            Verdict::Denied(derivation)
+                if let Some(LookupRow { definition, key, row }) = derivation.last() =>
+            {
                 let gives =
                     if row == "[]" { String::new() } else { format!(", which gives {}", values_of(row)) };
                 format!("finds a {}{gives}", self.plan.wanted_row(*definition, &[key.clone()].into()))

@@ -21,7 +21,7 @@ use crate::progress::{Current, Marker, Progress, not_streaming};
 use crate::record::RecordTable;
 use crate::server::{Run, Server, another_server};
 use crate::snapshot::Snapshotter;
-use crate::stream::{self, Place, Trail};
+use crate::stream::{self, Place, SharedPlace};
 use crate::topology::{self, Inflow};
 use crate::unlogged::Times;
 use crate::{ConnectOptions, Error, Result, validate};
@@ -338,7 +338,7 @@ impl Connection for Session {
 
     async fn start(&self) -> Result<(Position, Cursor)> {
         let place = Place::now(&mut *self.server().await?).await?;
-        Ok((Position(1), Trail::new(place).cursor()))
+        Ok((Position(1), SharedPlace::new(place).cursor()))
     }
 
     fn complete_rows(&self, tables: Vec<TableName>) {

@@ -32,7 +32,7 @@ pub use self::judgement::judge;
 pub use self::limits::{SPARE_IDS, afford};
 pub use self::loss::Loss;
 pub use self::published::{LastChange, SourcePoint};
-pub use self::replay::{LostStretches, Trail, TrailMark, Waypoints};
+pub use self::replay::{LostStretches, RollingSum, SumMark, Waypoints};
 pub use self::reservations::{ConfigMark, RecoveryPlan, Reservations, Successor};
 pub use self::source::{Database, DatabaseId, Evidence, Origin, Timeline};
 

@@ -19,7 +19,7 @@ const MAX_WAYPOINTS: usize = 1 << 20;
 /// Part of every entry's progress, while there is an archive. A leader that does not keep it drops it, and the next starts from a
 /// random sum.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Trail {
+pub struct RollingSum {
     /// As in [`BatchBuilder::bucket_sum`](bucketsync_model::BatchBuilder::bucket_sum).
     pub sum: u64,
     /// An id that the entry's own incarnation had committed. A disk may end with entries that a later leader replaced.
@@ -28,7 +28,7 @@ pub struct Trail {
 
 /// What a marker says of the last checkpoint that its leader had sealed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct TrailMark {
+pub struct SumMark {
     pub checkpoint: OpId,
     pub position: Position,
     pub sum: u64,
@@ -58,7 +58,7 @@ impl Waypoints {
 
     /// The replay's last id where it had the mark's sum: at its position, or within the transaction that began last before that, if the
     /// source has drawn other bounds this time. Marks must come in order.
-    pub fn find(&mut self, mark: TrailMark) -> Option<OpId> {
+    pub fn find(&mut self, mark: SumMark) -> Option<OpId> {
         let earlier = self.0.partition_point(|it| it.before < mark.position);
         let passed = earlier
             .checked_sub(1)
@@ -99,7 +99,7 @@ impl LostStretches {
         self.0.iter().any(|it| it.incarnation == incarnation)
     }
 
-    pub fn expect(&mut self, incarnation: u64, mark: TrailMark) {
+    pub fn expect(&mut self, incarnation: u64, mark: SumMark) {
         for stretch in
             self.0.iter_mut().filter(|it| it.incarnation == incarnation && mark.checkpoint < it.next)
         {

@@ -5,7 +5,7 @@ use bucketsync_row_index::Key;
 use bucketsync_source_api::{CommitId, Cursor, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::identity::{LastChange, Trail};
+use crate::identity::{LastChange, RollingSum};
 use crate::index::json::{encode, load};
 use crate::{IndexError, RowIndex};
 
@@ -17,7 +17,8 @@ pub struct Progress {
     /// Whether ops or events await a checkpoint.
     pub unpublished: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub trail: Option<Trail>,
+    #[serde(rename = "trail")] // Its stored name.
+    pub rolling_sum: Option<RollingSum>,
 }
 
 /// How far the log has got in one source. Every entry carries it.
@@ -104,7 +105,7 @@ impl Progress {
             last_id: Era::FIRST.start(),
             checkpoint: OpId::ZERO,
             unpublished: false,
-            trail: None,
+            rolling_sum: None,
         }))
     }
 }

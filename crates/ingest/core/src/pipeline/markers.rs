@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use super::event::SourceAction;
 use super::primary::PrimaryCheck;
-use crate::identity::TrailMark;
+use crate::identity::SumMark;
 use crate::reconcile::Copies;
 use crate::recorder::Recorder;
 use crate::rows::rules::Rules;
@@ -27,7 +27,7 @@ use crate::writer::SourceWriter;
 const SPACING: Duration = Duration::from_millis(5);
 /// Beside an archive, checkpoints are marked this often. A tablet that has a later one than the last to be marked downloads everything
 /// after a restore.
-const TRAIL_SPACING: Duration = Duration::from_millis(15);
+const SUM_SPACING: Duration = Duration::from_millis(15);
 const MAX_WAITING: usize = 100_000;
 
 enum Waiter {
@@ -44,7 +44,7 @@ struct Content {
     /// A history, and the last op id that its log had committed.
     committed: Option<(u64, OpId)>,
     /// With the incarnation.
-    trail: Option<(u64, TrailMark)>,
+    rolling_sum: Option<(u64, SumMark)>,
     /// The numbers of the sources that were [away](super::absence), and are about to be read again.
     returning: Vec<u32>,
 }
@@ -52,10 +52,11 @@ struct Content {
 impl Content {
     fn encode(&self) -> String {
         let committed = self.committed.map(|(history, id)| format!(" {history} {}", id.0));
-        let trail =
-            self.trail.map(|(of, it)| format!(" {of} {} {} {}", it.checkpoint.0, it.position.0, it.sum));
+        let rolling_sum = self
+            .rolling_sum
+            .map(|(of, it)| format!(" {of} {} {} {}", it.checkpoint.0, it.position.0, it.sum));
         let returning = self.returning.iter().map(|it| format!(" s{it}"));
-        let rest: String = committed.into_iter().chain(trail).chain(returning).collect();
+        let rest: String = committed.into_iter().chain(rolling_sum).chain(returning).collect();
         format!("{} {} {}{rest}", self.nonce, self.number, self.sent.as_micros())
     }
 
@@ -66,19 +67,16 @@ impl Content {
         let mut next = || words.next().flatten();
         let (nonce, number, sent) = (next()?, next()?, Duration::from_micros(next()?));
         let committed = next().zip(next().map(OpId));
-        let mut trail = || {
-            Some((
-                next()?,
-                TrailMark { checkpoint: OpId(next()?), position: Position(next()?), sum: next()? },
-            ))
+        let mut rolling_sum = || {
+            Some((next()?, SumMark { checkpoint: OpId(next()?), position: Position(next()?), sum: next()? }))
         };
-        Some(Self { nonce, number, sent, committed, trail: trail(), returning })
+        Some(Self { nonce, number, sent, committed, rolling_sum: rolling_sum(), returning })
     }
 }
 
 /// Takes a marker that the source has kept, and that the stream will not bring.
 pub fn note_kept(writer: &mut SourceWriter, content: &[u8]) {
-    if let Some((incarnation, mark)) = Content::decode(content).and_then(|it| it.trail)
+    if let Some((incarnation, mark)) = Content::decode(content).and_then(|it| it.rolling_sum)
         && writer.state().identity.recorded.lost_stretches.is_of(incarnation)
     {
         writer.state_mut().identity.recorded.lost_stretches.expect(incarnation, mark);
@@ -100,7 +98,7 @@ pub struct Markers {
     /// The op id that the last marker names.
     named: OpId,
     /// The same of its checkpoint, and whether there is a later one.
-    marked: Option<TrailMark>,
+    marked: Option<SumMark>,
     has_unmarked: bool,
     /// The waiters, each with the number of the first marker that will do, in rising order.
     waiting: VecDeque<(u64, Waiter)>,
@@ -229,7 +227,7 @@ impl Markers {
     }
 
     fn next_due(&self, now: Instant) -> Option<Instant> {
-        let usual = if self.has_unmarked { TRAIL_SPACING } else { self.heartbeat_interval };
+        let usual = if self.has_unmarked { SUM_SPACING } else { self.heartbeat_interval };
         let interval = if self.is_wanted { SPACING } else { usual };
         (!self.is_sending).then(|| self.sent_at.map_or(now, |sent_at| sent_at + interval))
     }
@@ -246,18 +244,18 @@ impl Markers {
         // A marker carries its time in whole microseconds.
         let is_later = |moment| self.sent_at >= Some(moment + Duration::from_micros(2));
         self.is_wanted |= self.awaited.is_some_and(|moment| !is_later(moment));
-        self.has_unmarked = self.marked != writer.trail_mark();
+        self.has_unmarked = self.marked != writer.sum_mark();
         self.next_due(now).filter(|&due| due <= now)?;
         (self.last, self.sent_at, self.is_sending, self.is_wanted) = (self.last + 1, Some(now), true, false);
-        (self.named, self.marked) = (committed, writer.trail_mark());
-        let trail = self.marked.map(|mark| (incarnation, mark));
+        (self.named, self.marked) = (committed, writer.sum_mark());
+        let rolling_sum = self.marked.map(|mark| (incarnation, mark));
         let committed = Some((writer.state().identity.history, committed));
         let content = Content {
             nonce: self.nonce,
             number: self.last,
             sent: now - self.started,
             committed,
-            trail,
+            rolling_sum,
             returning: self.returning.clone(),
         };
         let content = content.encode().into_bytes();
@@ -295,7 +293,8 @@ impl Markers {
         copies: &mut Copies,
         content: &[u8],
     ) -> Result<Passage> {
-        let Some(Content { nonce, number, sent, committed, trail, returning }) = Content::decode(content)
+        let Some(Content { nonce, number, sent, committed, rolling_sum, returning }) =
+            Content::decode(content)
         else {
             return Ok(Passage::Passed(self.passed.1));
         };
@@ -308,8 +307,8 @@ impl Markers {
             let sources = writer.state_mut().sources.iter_mut();
             sources.for_each(|it| it.is_away &= !returning.contains(&it.tables.source_number()));
         }
-        if let Some((incarnation, mark)) = trail {
-            writer.compare_trail(incarnation, mark);
+        if let Some((incarnation, mark)) = rolling_sum {
+            writer.compare_rolling_sum(incarnation, mark);
         }
         let Some(sent) = self.started.checked_add(sent).filter(|_| nonce == self.nonce) else {
             return Ok(Passage::Passed(self.passed.1));

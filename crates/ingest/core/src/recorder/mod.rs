@@ -186,7 +186,7 @@ impl Recorder {
     ) {
         let logged = writer.state().identity.recorded.reservations.as_ref();
         let is_cold_start = logged.is_none_or(|logged| logged.incarnation != self.incarnation);
-        let lost = logged.map(|logged| logged.incarnation).zip(writer.progress.trail);
+        let lost = logged.map(|logged| logged.incarnation).zip(writer.progress.rolling_sum);
         // The log's copy says that all of this was done, so none of it may go into a later entry.
         let last_id = writer.progress.last_id;
         self.is_new_term = false;
@@ -197,8 +197,8 @@ impl Recorder {
             let next_id = writer.progress.last_id;
             let recorded = &mut writer.state_mut().identity.recorded;
             recorded.loss.note_cold_start(last_id, next_id);
-            if let Some((incarnation, trail)) = lost {
-                recorded.lost_stretches.note_cold_start(incarnation, trail.committed, last_id, next_id);
+            if let Some((incarnation, rolling_sum)) = lost {
+                recorded.lost_stretches.note_cold_start(incarnation, rolling_sum.committed, last_id, next_id);
             }
         }
         let state = writer.state_mut();

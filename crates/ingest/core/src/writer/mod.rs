@@ -17,12 +17,12 @@ mod marks;
 mod moves;
 mod open_shards;
 mod placing;
+mod rolling_sum;
 mod rows;
 mod sorting;
 mod source;
 mod tenants;
 mod touches;
-mod trail;
 mod window;
 
 use std::collections::BTreeSet;
@@ -47,7 +47,7 @@ use crate::api::log::Sealed;
 use crate::api::sources::{SourceId, Sources};
 use crate::clock::Now;
 use crate::groups::OpenGroups;
-use crate::identity::{SPARE_IDS, Trail, TrailMark, Waypoints};
+use crate::identity::{RollingSum, SPARE_IDS, SumMark, Waypoints};
 use crate::index::json;
 use crate::index::overlay::{EntryNumber, Overlay, Probe};
 use crate::index::progress::Progress;
@@ -90,7 +90,7 @@ pub struct Writer {
     fetch_wait: FetchWait,
     sealed_progress: Progress,
     committed_id: OpId,
-    trail_mark: Option<TrailMark>,
+    sum_mark: Option<SumMark>,
     waypoints: Waypoints,
     sealed_at: Instant,
     checkpoint_interval: Duration,
@@ -141,8 +141,8 @@ impl Writer {
     ) -> Result<Self> {
         let (progress, state) = (Progress::load(index)?, State::load(index, form)?);
         let state_writer = StateWriter::open(index, form, options.table_bytes_per_entry)?;
-        let begin = || Trail { sum: rng.random(), committed: OpId::ZERO };
-        let trail = options.archive_wal_bytes.map(|_| progress.trail.unwrap_or_else(begin));
+        let begin = || RollingSum { sum: rng.random(), committed: OpId::ZERO };
+        let rolling_sum = options.archive_wal_bytes.map(|_| progress.rolling_sum.unwrap_or_else(begin));
         let (is_new, mut state) = (state.is_none(), state.unwrap_or_else(|| State::new(rng)));
         let names =
             |state: &State| state.sources.map(|it| (it.name.clone(), Vec::from_iter(it.tags.clone())));
@@ -158,9 +158,9 @@ impl Writer {
         status.committed(&progress, &intakes.map(|it| it.progress.position), Counters::default());
         status.problems(state.problems());
         // A replay takes several sources' commits in another order than the lost log did, so it proves nothing.
-        let trail = trail.filter(|_| !intakes.are_several());
+        let rolling_sum = rolling_sum.filter(|_| !intakes.are_several());
         let mut writer = Self {
-            progress: Progress { trail, ..progress },
+            progress: Progress { rolling_sum, ..progress },
             intakes,
             moves,
             tenants: None,
@@ -176,7 +176,7 @@ impl Writer {
             fetch_wait: FetchWait::default(),
             sealed_progress: progress,
             committed_id: progress.last_id,
-            trail_mark: None,
+            sum_mark: None,
             waypoints: Waypoints::default(),
             sealed_at: now.instant,
             checkpoint_interval: options.checkpoint_interval,
@@ -554,7 +554,7 @@ impl Writer {
         let publishes = is_cleared && self.progress.unpublished;
         self.assert_sound(publishes && is_whole);
         self.announce_openings(is_cleared);
-        self.extend_trail(publishes);
+        self.extend_rolling_sum(publishes);
         let batch = std::mem::replace(&mut self.batch, BatchBuilder::new(OpId::ZERO));
         self.counters.ops += u64::from(batch.op_count());
         let (shared, last_id) =

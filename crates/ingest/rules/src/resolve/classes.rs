@@ -42,7 +42,7 @@ impl Search<'_> {
                 self.follow(
                     walk,
                     step + 1,
-                    Some(&Frame { step, values, notes, is_doubtful, source: None, trail: &[], outer }),
+                    Some(&Frame { step, values, notes, is_doubtful, source: None, derivation: &[], outer }),
                 )?;
             }
         }

@@ -10,7 +10,7 @@ use bucketsync_model::Value;
 use indexmap::IndexMap;
 
 use super::limits::BYTES_PER_STEP;
-use super::walk::{Frame, frames, respellings, trail};
+use super::walk::{Frame, derivation, frames, respellings};
 use super::{LimitError, LookupRow, Search, Walk};
 use crate::expr::encode::{MAX_PARAMETER_BYTES, UNKNOWN_KEY, push_key};
 use crate::expr::{Expr, Failure, Outcome};
@@ -18,7 +18,7 @@ use crate::plan::notes::{self, Match};
 use crate::plan::{Denial, Route, Slot, Tree};
 
 /// Of a longer way through a tree, an explanation has the start and the end.
-const MAX_TRAIL: usize = 16;
+const MAX_DERIVATION: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Results {
@@ -36,7 +36,7 @@ pub(crate) struct Results {
 pub(crate) struct Row {
     pub values: Vec<Value<'static>>,
     /// Empty unless the search gives reasons.
-    pub trail: Vec<LookupRow>,
+    pub derivation: Vec<LookupRow>,
 }
 
 /// What a denial makes of one path.
@@ -94,7 +94,7 @@ impl Search<'_> {
             let of_seed = |seed: &Route| walk.inner(seed, &[]).requested_among(&seed.parameters);
             let (mut followed, requested_arguments) =
                 (0, tree.seeds.iter().map(of_seed).fold(0, |all, it| all | it));
-            while let Some(Row { values, trail }) =
+            while let Some(Row { values, derivation }) =
                 search.results.rows.get_index(followed).map(|(_, row)| row.clone())
             {
                 let start = Frame {
@@ -103,7 +103,7 @@ impl Search<'_> {
                     notes: &[],
                     is_doubtful: false,
                     source: None,
-                    trail: &trail,
+                    derivation: &derivation,
                     outer: None,
                 };
                 tree.rounds.iter().try_for_each(|round| {
@@ -155,7 +155,7 @@ impl Search<'_> {
             .filter_map(|it| results.find(&identity(it), it))
             .chain(results.find(&wanted, &probe));
         Ok(match found.max_by_key(|it| it.0) {
-            Some((Match::Yes, row)) => Verdict::Denied(row.trail.clone()),
+            Some((Match::Yes, row)) => Verdict::Denied(row.derivation.clone()),
             found
                 if matches!(found, Some((Match::Perhaps, _)))
                     || !results.doubtful.is_empty()
@@ -210,11 +210,11 @@ impl Search<'_> {
             }
         }
         self.results.rows.entry(identity).or_insert_with(|| {
-            let mut trail = trail(frame.filter(|_| self.reasons.is_some()));
-            if trail.len() > MAX_TRAIL {
-                trail.drain(MAX_TRAIL / 2..trail.len() - MAX_TRAIL / 2);
+            let mut derivation = derivation(frame.filter(|_| self.reasons.is_some()));
+            if derivation.len() > MAX_DERIVATION {
+                derivation.drain(MAX_DERIVATION / 2..derivation.len() - MAX_DERIVATION / 2);
             }
-            Row { values, trail }
+            Row { values, derivation }
         });
         walk.check(
             self.results.rows.len(),

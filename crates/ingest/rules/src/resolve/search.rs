@@ -10,7 +10,7 @@ use super::inner::{Results, Verdict};
 use super::limits::{BYTES_PER_STEP, LimitError, Limits, POSITION_BYTES, REFERENCE_BYTES};
 use super::querier::{Querier, Reference};
 use super::usage::Usage;
-use super::walk::{Frame, Walk, frames, trail};
+use super::walk::{Frame, Walk, derivation, frames};
 use super::{Bucket, Explanation, Reached};
 use crate::expr::encode::{MAX_PARAMETER_BYTES, UNKNOWN_ROW, read_tuple};
 use crate::expr::{Clock, Expr, is_true, json};
@@ -206,7 +206,7 @@ impl<'a> Search<'a> {
                             notes: &[],
                             is_doubtful: false,
                             source: None,
-                            trail: &[],
+                            derivation: &[],
                             outer,
                         }),
                     )?;
@@ -253,7 +253,7 @@ impl<'a> Search<'a> {
                             notes: &[],
                             is_doubtful: false,
                             source: None,
-                            trail: &row.trail,
+                            derivation: &row.derivation,
                             outer,
                         }),
                     )?;
@@ -350,7 +350,7 @@ impl<'a> Search<'a> {
                     notes,
                     is_doubtful: found == Match::Perhaps,
                     source: Some((bucket, row)),
-                    trail: &[],
+                    derivation: &[],
                     outer,
                 }),
             )?;
@@ -412,7 +412,7 @@ impl<'a> Search<'a> {
                     reference,
                     query: walk.grant.origin.query.to_string(),
                     line: walk.grant.origin.line,
-                    lookups: trail(frame),
+                    lookups: derivation(frame),
                 });
             }
         }

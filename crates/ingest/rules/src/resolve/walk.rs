@@ -111,7 +111,7 @@ pub(super) struct Frame<'a> {
     /// The lookup bucket and the row that the values are from.
     pub(super) source: Option<(&'a BucketRef, &'a str)>,
     /// For a row of a tree, the lookup rows that led to it.
-    pub(super) trail: &'a [LookupRow],
+    pub(super) derivation: &'a [LookupRow],
     pub(super) outer: Option<&'a Frame<'a>>,
 }
 
@@ -120,14 +120,14 @@ pub(super) fn frames<'a>(innermost: Option<&'a Frame<'a>>) -> impl Iterator<Item
 }
 
 /// The lookup rows on the way to a frame, first to last.
-pub(super) fn trail(frame: Option<&Frame>) -> Vec<LookupRow> {
-    let Some(Frame { source, trail: own, outer, .. }) = frame else { return Vec::new() };
+pub(super) fn derivation(frame: Option<&Frame>) -> Vec<LookupRow> {
+    let Some(Frame { source, derivation: own, outer, .. }) = frame else { return Vec::new() };
     let row = source.map(|((definition, key), row)| LookupRow {
         definition: *definition,
         key: key.clone(),
         row: row.to_owned(),
     });
-    trail(*outer).into_iter().chain(own.iter().cloned()).chain(row).collect()
+    derivation(*outer).into_iter().chain(own.iter().cloned()).chain(row).collect()
 }
 
 impl Walk<'_> {

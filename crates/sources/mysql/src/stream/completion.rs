@@ -138,7 +138,7 @@ impl Reader {
 
     fn cut(&mut self, snapshot: Snapshot) -> Option<Attempt> {
         (self.progress.state().applied == snapshot.lower).then_some(())?;
-        let (id, cursor) = (self.output.reserve(snapshot.time), self.output.trail.cursor());
+        let (id, cursor) = (self.output.reserve(snapshot.time), self.output.shared_place.cursor());
         Some(Attempt::Gathering(snapshot, Cut { index: self.output.events.len(), id, cursor }))
     }
 
@@ -192,7 +192,7 @@ impl Reader {
             }
         }
         if begin.is_some() {
-            cursor = Cursor::new(format!("{SHORT_OF}{}", self.output.trail));
+            cursor = Cursor::new(format!("{SHORT_OF}{}", self.output.shared_place));
         }
         let commit = Event::Commit { end: Position(id.position.0 + 1), cursor: Some(cursor) };
         self.output.bytes += (rows.len() + 1) * size_of::<Event>();

@@ -162,13 +162,13 @@ async fn pass_transaction(dump: &mut Dump) -> Result<(Start, bool)> {
 
 /// A place that is cheap to copy at every commit: one that seldom changes, and a run of transactions after it.
 #[derive(Clone, Default)]
-pub struct Trail {
+pub struct SharedPlace {
     base: Arc<Place>,
     /// The first number of the run, and its last transaction with where that starts.
     run: Option<(u64, Start, Offset)>,
 }
 
-impl Trail {
+impl SharedPlace {
     pub fn new(place: Place) -> Self {
         Self { base: Arc::new(place), run: None }
     }
@@ -208,7 +208,7 @@ impl Trail {
     }
 }
 
-impl fmt::Display for Trail {
+impl fmt::Display for SharedPlace {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(&serde_json::to_string(self.clone().place_mut()).map_err(|_| fmt::Error)?)
     }

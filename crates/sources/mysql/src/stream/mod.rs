@@ -19,7 +19,7 @@ use bucketsync_source_api::{ChangeStream, Event, Resume, Resumed};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
-pub use self::cursor::{Place, SHORT_OF, Trail};
+pub use self::cursor::{Place, SHORT_OF, SharedPlace};
 use self::reader::Reader;
 pub use self::rows::Tuples;
 use crate::progress::{Current, Progress, not_streaming};

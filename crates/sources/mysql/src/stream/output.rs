@@ -6,7 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use bucketsync_source_api::{CommitId, Event, Position, TableName};
 
-use super::cursor::Trail;
+use super::cursor::SharedPlace;
 use super::written::Written;
 use crate::binlog::{Offset, Start};
 use crate::catalog::Definition;
@@ -18,7 +18,7 @@ pub struct Output {
     pub events: Vec<Event>,
     /// About how much memory the events take. It is 0 only if there are none.
     pub bytes: usize,
-    pub trail: Trail,
+    pub shared_place: SharedPlace,
     /// The next transaction's. Each takes one, delivered or not.
     position: Position,
     /// The last end that was given.
@@ -48,7 +48,7 @@ fn commit_id(position: Position, start: &Start) -> CommitId {
 impl Output {
     pub fn new(
         progress: Arc<Progress>,
-        trail: Trail,
+        shared_place: SharedPlace,
         position: Position,
         unfinished: Option<CommitId>,
     ) -> Self {
@@ -56,7 +56,7 @@ impl Output {
             progress,
             events: unfinished.map(Event::Begin).into_iter().collect(),
             bytes: usize::from(unfinished.is_some()),
-            trail,
+            shared_place,
             position: unfinished.map_or(position, |it| it.position),
             given: position,
             start: None,
@@ -89,13 +89,13 @@ impl Output {
 
     pub fn end(&mut self, at: Offset) {
         let Some(start) = self.start.take() else { return };
-        self.trail.pass(start, at);
+        self.shared_place.pass(start, at);
         if self.unfinished.is_none() {
             self.position.0 += 1;
             self.recopied.clear();
             if std::mem::take(&mut self.is_begun) {
                 self.given = self.position;
-                self.push(Event::Commit { end: self.position, cursor: Some(self.trail.cursor()) });
+                self.push(Event::Commit { end: self.position, cursor: Some(self.shared_place.cursor()) });
             }
         }
     }
@@ -169,7 +169,7 @@ impl Output {
         self.push(Event::Begin(id));
         self.push(Event::Recopy { tables: Some(names), reason: reason.into() });
         self.given = self.position;
-        self.push(Event::Commit { end: self.position, cursor: Some(self.trail.cursor()) });
+        self.push(Event::Commit { end: self.position, cursor: Some(self.shared_place.cursor()) });
     }
 
     /// Has the cursor stored, although no transaction has been read.
@@ -181,7 +181,7 @@ impl Output {
     pub fn idle(&mut self) {
         if self.is_between_transactions() && self.given < self.position {
             self.given = self.position;
-            self.push(Event::Idle { position: self.position, cursor: Some(self.trail.cursor()) });
+            self.push(Event::Idle { position: self.position, cursor: Some(self.shared_place.cursor()) });
         }
     }
 

@@ -10,7 +10,7 @@ use tokio::sync::{mpsc, watch};
 
 use super::cascades::Cascades;
 use super::completion::Completion;
-use super::cursor::{Place, Trail};
+use super::cursor::{Place, SharedPlace};
 use super::output::Output;
 use super::rows::Tuples;
 use super::tables::Tables;
@@ -61,7 +61,7 @@ impl Reader {
         let reading = Reading::take(&mut server, &names, &place.applied).await?;
         let first_end = reading.before;
         let tables = Tables::new(names, reading, server.folds_names(), &place.definitions);
-        let output = Output::new(progress.clone(), Trail::new(place), position, unfinished);
+        let output = Output::new(progress.clone(), SharedPlace::new(place), position, unfinished);
         let (maps, cascades, tuples, transaction, prepared) = Default::default();
         let mut reader = Self {
             options,
@@ -163,8 +163,8 @@ impl Reader {
             return if passed < self.first_end { Ok(()) } else { Err(Error::Gap(why.into())) };
         }
         self.complete_rows(passed).await?;
-        if self.progress.state().is_lossy && !self.output.trail.was_lossy() {
-            self.output.trail.place_mut().was_lossy = true;
+        if self.progress.state().is_lossy && !self.output.shared_place.was_lossy() {
+            self.output.shared_place.place_mut().was_lossy = true;
             self.output.step();
         }
         let times = self.progress.state().times.take_if(|it| it.before <= passed);
@@ -185,7 +185,7 @@ impl Reader {
     }
 
     fn check_times(&mut self, times: Times) {
-        let (now, changed) = (times.now, self.output.trail.place_mut().unlogged.check(times));
+        let (now, changed) = (times.now, self.output.shared_place.place_mut().unlogged.check(times));
         if !changed.is_empty() {
             self.cascades.forget();
             self.output.recopy_now(changed, "it was changed outside the binlog, as by loading a dump", now);
@@ -225,7 +225,7 @@ impl Reader {
     pub fn note_tables_changed(&mut self) {
         self.maps.clear();
         self.output.written = None;
-        let place = self.output.trail.place_mut();
+        let place = self.output.shared_place.place_mut();
         place.definitions = self.tables.settled_digests();
         place.departures.forget(|name| self.tables.settled(name).is_some());
         self.progress.state().departures = place.departures.clone();

@@ -82,8 +82,10 @@ impl Reader {
             }
             Event::XaPrepare { commits } => match self.transaction.xa.take() {
                 Some((_, held)) if commits => held,
-                Some((id, held)) if self.output.trail.place_mut().prepared.len() < PREPARED_TRANSACTIONS => {
-                    self.output.trail.place_mut().prepared.insert(id.clone(), held.tables.clone());
+                Some((id, held))
+                    if self.output.shared_place.place_mut().prepared.len() < PREPARED_TRANSACTIONS =>
+                {
+                    self.output.shared_place.place_mut().prepared.insert(id.clone(), held.tables.clone());
                     self.prepared.0.insert(id, held);
                     return Ok(());
                 }
@@ -114,7 +116,7 @@ impl Reader {
     }
 
     fn take_prepared(&mut self, id: &str) -> Held {
-        let tables = self.output.trail.place_mut().prepared.remove(id).flatten();
+        let tables = self.output.shared_place.place_mut().prepared.remove(id).flatten();
         self.prepared.0.remove(id).unwrap_or(Held { tables, ..Held::default() })
     }
 
@@ -151,7 +153,8 @@ impl Reader {
         match event {
             Event::TableMap(map) => {
                 let mapped = self.interpret(&map);
-                if !matches!(mapped, Mapped::Ignored) && self.output.trail.unlogged().watches_writes() {
+                if !matches!(mapped, Mapped::Ignored) && self.output.shared_place.unlogged().watches_writes()
+                {
                     self.note_written(&self.tables.name(map.name()));
                 }
                 self.transaction.maps.insert(map.id, mapped);
@@ -173,8 +176,8 @@ impl Reader {
 
     fn note_written(&mut self, name: &TableName) {
         for name in self.tables.with_descendants([name]) {
-            if !self.output.trail.unlogged().is_written(name) {
-                self.output.trail.place_mut().unlogged.note_written(name);
+            if !self.output.shared_place.unlogged().is_written(name) {
+                self.output.shared_place.place_mut().unlogged.note_written(name);
             }
         }
     }
@@ -304,7 +307,7 @@ impl Reader {
     }
 
     fn edit_departures(&mut self, edit: impl FnOnce(&mut Departures)) {
-        let departures = &mut self.output.trail.place_mut().departures;
+        let departures = &mut self.output.shared_place.place_mut().departures;
         edit(departures);
         if std::mem::replace(&mut self.progress.state().departures, departures.clone()) != *departures {
             self.output.push(Out::SchemaChanged);
@@ -314,7 +317,7 @@ impl Reader {
     fn note_ddl(&mut self, names: &[TableName]) {
         let second = self.output.start.as_ref().map_or(0, |start| start.micros / 1_000_000);
         for name in names.iter().filter(|name| self.tables.is_followed(name)) {
-            self.output.trail.place_mut().unlogged.note_ddl(name, second);
+            self.output.shared_place.place_mut().unlogged.note_ddl(name, second);
         }
     }
 

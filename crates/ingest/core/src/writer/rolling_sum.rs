@@ -3,18 +3,18 @@
 use bucketsync_source_api::Position;
 
 use super::Writer;
-use crate::identity::{Trail, TrailMark, Waypoints};
+use crate::identity::{RollingSum, SumMark, Waypoints};
 
 impl Writer {
     /// Of the last checkpoint that this term has sealed.
-    pub fn trail_mark(&self) -> Option<TrailMark> {
-        self.trail_mark
+    pub fn sum_mark(&self) -> Option<SumMark> {
+        self.sum_mark
     }
 
     /// Call it where a lost log may have had a checkpoint, before or within the transaction that commits there.
     pub fn note_waypoint(&mut self, commit: Position) {
         let stretches = &self.state.identity.recorded.lost_stretches;
-        let Some(Trail { sum, .. }) = self.progress.trail.filter(|_| !stretches.is_empty()) else {
+        let Some(RollingSum { sum, .. }) = self.progress.rolling_sum.filter(|_| !stretches.is_empty()) else {
             self.waypoints = Waypoints::default();
             return;
         };
@@ -26,7 +26,7 @@ impl Writer {
     }
 
     /// The stream has brought a marker of that incarnation.
-    pub fn compare_trail(&mut self, incarnation: u64, mark: TrailMark) {
+    pub fn compare_rolling_sum(&mut self, incarnation: u64, mark: SumMark) {
         if self.state.identity.recorded.lost_stretches.is_of(incarnation)
             && let Some(replayed) = self.waypoints.find(mark)
         {
@@ -39,19 +39,19 @@ impl Writer {
     }
 
     /// Adds the entry that is about to be sealed.
-    pub(super) fn extend_trail(&mut self, publishes: bool) {
+    pub(super) fn extend_rolling_sum(&mut self, publishes: bool) {
         let checkpoint = self.next_id();
-        let Some(trail) = &mut self.progress.trail else { return };
-        trail.sum = trail.sum.wrapping_add(self.batch.bucket_sum());
+        let Some(rolling_sum) = &mut self.progress.rolling_sum else { return };
+        rolling_sum.sum = rolling_sum.sum.wrapping_add(self.batch.bucket_sum());
         // Before its first session, a cold start has yet to note what the last incarnation had committed.
         if self.intakes.first().is_reviewed {
-            trail.committed = self.committed_id;
+            rolling_sum.committed = self.committed_id;
         }
         if publishes {
-            self.trail_mark = Some(TrailMark {
+            self.sum_mark = Some(SumMark {
                 checkpoint,
                 position: self.intakes.first().progress.position,
-                sum: trail.sum,
+                sum: rolling_sum.sum,
             });
         }
     }
