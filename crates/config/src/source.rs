@@ -39,11 +39,11 @@ impl Reader<'_> {
                 let message = format!("two connections have the id `{id}`; give each an `id` of its own");
                 self.error::<()>(keys.id.as_ref().map_or(at, |it| it.at), message);
             } else if self.errors.len() == errors
-                && let Some(twin) = all.iter().find(|it| is_same_database(&it.source, &source))
+                && let Some(duplicate) = all.iter().find(|it| is_same_database(&it.source, &source))
             {
                 let message = format!(
                     "`{id}` and `{}` are the same database; keep one, and give it both tags, as in `tag: [directory, default]`",
-                    twin.id
+                    duplicate.id
                 );
                 self.error::<()>(at, message);
             }

@@ -193,13 +193,13 @@ impl Reading {
     pub fn catalog(&self, wanted: &Wanted) -> Catalog {
         let (mut catalog, mut ids) = (Catalog::default(), BTreeMap::new());
         for table in self.tables.values().filter(|table| wanted.contains(&table.name)) {
-            let twin = ids.insert(table.id(), &table.name).map(|other| {
+            let duplicate = ids.insert(table.id(), &table.name).map(|other| {
                 (
                     format!("has a name with the same hash as {other}"),
                     "rename one of the two tables".to_owned(),
                 )
             });
-            match table.problem.clone().or(twin).or_else(|| self.hidden_ancestor(table)) {
+            match table.problem.clone().or(duplicate).or_else(|| self.hidden_ancestor(table)) {
                 Some((problem, fix)) => catalog.unusable.push(Unusable {
                     name: table.name.clone(),
                     is_view: problem == IS_VIEW,

@@ -149,9 +149,9 @@ impl Inspector {
                 {
                     expected.retain(|it| bucket_prefix(it) != prefix(own));
                 }
-                if let Some(Role::Share { direct: twin, .. } | Role::Direct { share: twin, .. }) =
+                if let Some(Role::Share { direct: counterpart, .. } | Role::Direct { share: counterpart, .. }) =
                     definition.role()
-                    && buckets.iter().any(|it| bucket_prefix(&it.bucket) == prefix(twin))
+                    && buckets.iter().any(|it| bucket_prefix(&it.bucket) == prefix(counterpart))
                 {
                     expected.retain(|it| bucket_prefix(it) != prefix(own));
                 }

@@ -96,7 +96,7 @@ impl Connecting<'_> {
     /// Where the server stands in our history. Fails if it is not known to be our source, or lacks the
     /// [last published change](Known::last_change), of which it has shown `presence`.
     pub fn judge_source(&mut self, facts: &SourceFacts, presence: &Presence) -> Result<Origin> {
-        self.ensure_is_no_twin(facts)?;
+        self.ensure_is_no_duplicate(facts)?;
         let (Known { last_change, is_cold_start, recorded, .. }, mut is_missed) = (self.known(), false);
         let ceiling = |it: &Option<Reservations>| it.as_ref().map(|it| it.id_ceiling);
         let has_later_ids = ceiling(&facts.reservations) >= ceiling(&recorded.reservations);
@@ -127,15 +127,15 @@ impl Connecting<'_> {
     }
 
     /// No operator's word can make one database two sources.
-    fn ensure_is_no_twin(&mut self, facts: &SourceFacts) -> Result {
+    fn ensure_is_no_duplicate(&mut self, facts: &SourceFacts) -> Result {
         let Pipeline { sources, writer, .. } = &mut *self.pipeline;
-        let is_twin =
+        let is_duplicate =
             |&id: &SourceId| id != self.id && sources[id].vetting.instance.as_ref() == Some(&facts.instance);
-        let Some(twin) = sources.ids().find(is_twin) else { return Ok(()) };
+        let Some(duplicate) = sources.ids().find(is_duplicate) else { return Ok(()) };
         let problem = format!(
             "{} is the database of source `{}`. List each database once in service.yaml, with several tags if it needs them",
             facts.address,
-            writer.state().sources[twin].name
+            writer.state().sources[duplicate].name
         );
         Err(await_operator(&mut writer.of(self.id), problem))
     }

@@ -58,7 +58,7 @@ pub struct Placer<'a> {
     pub marks: &'a Marks,
     /// Whether it may find a share too costly to copy. One that 0.4.0 left open may be so by now.
     pub may_close: bool,
-    /// Of each draft, once a twin has to be searched for.
+    /// Of each draft, once a counterpart has to be searched for.
     pub sides: OnceCell<Vec<Sides>>,
 }
 
@@ -259,7 +259,7 @@ impl Placer<'_> {
                 true
             }
             Some(Role::Direct { share, .. }) => {
-                let share = self.twin(draft, share, drafts);
+                let share = self.counterpart(draft, share, drafts);
                 let direct = share.and_then(|it| self.direct_of(it, drafts));
                 let is_direct = !self.is_copied(share, direct, drafts, placement)?;
                 placement
@@ -271,7 +271,7 @@ impl Placer<'_> {
                 // A share may have more drafts than its reverse, and so be the only one of the two that has too many.
                 let direct = self
                     .direct_of(draft, drafts)
-                    .filter(|it| self.twin(it, draft.definition, drafts).is_some());
+                    .filter(|it| self.counterpart(it, draft.definition, drafts).is_some());
                 let is_copied = self.is_copied(Some(draft), direct, drafts, placement)?;
                 placement.marks.extend(is_copied.then(|| Mark::Copied(self.key_of(draft))));
                 is_copied
@@ -296,7 +296,7 @@ impl Placer<'_> {
     }
 
     /// The same grant, as this definition has it the other way round. An array gives a row many. None if they are too many to copy.
-    fn twin<'d>(
+    fn counterpart<'d>(
         &self,
         draft: &Draft,
         definition: DefinitionId,
@@ -325,7 +325,7 @@ impl Placer<'_> {
 
     fn direct_of<'d>(&self, share: &Draft, drafts: &'d [Draft]) -> Option<&'d Draft<'d>> {
         let Some(Role::Share { direct, .. }) = self.rules.joins().role(share.definition) else { return None };
-        self.twin(share, direct, drafts)
+        self.counterpart(share, direct, drafts)
     }
 
     /// Whether a grant is served by copying rows into its holder's bucket. It keeps to the way in which it was first served, since a

@@ -178,7 +178,9 @@ fn judge_newcomer(writer: &SourceWriter, found: Option<&Reservations>) -> Result
     let state = writer.state();
     let mut others = state.sources.ids().filter(|&id| id != writer.id);
     match others.find(|&id| found.is_some_and(|it| it.history == state.history(id))) {
-        Some(twin) => Err(format!("it is source `{}`, or a copy of that", state.sources[twin].name)),
+        Some(duplicate) => {
+            Err(format!("it is source `{}`, or a copy of that", state.sources[duplicate].name))
+        }
         None => Ok(0),
     }
 }

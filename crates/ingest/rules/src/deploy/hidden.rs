@@ -55,10 +55,10 @@ struct Part<'p> {
 impl Part<'_> {
     /// A plain name would spell out the value that another query's name hides.
     fn need_beside(&self, other: &Self) -> Need {
-        let is_twin = is_same(&self.origin, &other.origin)
+        let is_counterpart = is_same(&self.origin, &other.origin)
             || other.treatment == Some(Treatment::Masked)
                 && self.sources.iter().any(|a| other.sources.iter().any(|b| is_same(a, b)));
-        if is_twin && !self.sources.is_empty() { other.need } else { Need::None }
+        if is_counterpart && !self.sources.is_empty() { other.need } else { Need::None }
     }
 }
 

@@ -271,7 +271,7 @@ impl Function {
     }
 
     /// `->` for `->>`, and the reverse.
-    pub fn twin_extraction(self) -> Option<Self> {
+    pub fn counterpart_extraction(self) -> Option<Self> {
         match self {
             Self::JsonField => Some(Self::JsonValue),
             Self::JsonValue => Some(Self::JsonField),

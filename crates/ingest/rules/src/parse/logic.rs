@@ -2,7 +2,7 @@
 //!
 //! There are two sets of these functions. [`F::SqlAnd`] and its relatives take NULL for unknown, as the sources do. [`F::And`] and its
 //! relatives take it for false, as PowerSync does. Under [`Logic::Source`] a query is lowered with the first set, and then
-//! [settled](Logic::settle): each function becomes its two-valued twin wherever the two agree. So a query that means the same under both
+//! [settled](Logic::settle): each function becomes its two-valued counterpart wherever the two agree. So a query that means the same under both
 //! settings of `nulls` has the same fingerprint, and keeps its buckets when the setting changes.
 
 use bucketsync_model::Value;
@@ -133,7 +133,7 @@ fn is_tested(function: F, nth: usize, count: usize) -> bool {
         || function == F::Case && nth.is_multiple_of(2) && nth + 1 < count
 }
 
-/// Whether a call gives NULL for a NULL where its twin under `nulls: powersync` gives a value.
+/// Whether a call gives NULL for a NULL where its counterpart under `nulls: powersync` gives a value.
 pub fn keeps_null(function: F, arguments: &[Scalar]) -> bool {
     matches!(function, F::SqlAnd | F::SqlOr | F::SqlNot) || function.may_keep_null() && arguments.len() > 1
 }

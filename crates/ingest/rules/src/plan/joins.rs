@@ -173,11 +173,13 @@ impl Definition {
 
     /// The indexes of the definitions that decide its contents.
     pub fn links(&self) -> impl Iterator<Item = usize> {
-        let twin = match self.role() {
-            Some(Role::Share { direct: twin, .. } | Role::Direct { share: twin, .. }) => Some(twin),
+        let counterpart = match self.role() {
+            Some(Role::Share { direct: counterpart, .. } | Role::Direct { share: counterpart, .. }) => {
+                Some(counterpart)
+            }
             _ => None,
         };
-        self.selections.iter().flat_map(|it| &it.hops).map(|hop| hop.link).chain(twin)
+        self.selections.iter().flat_map(|it| &it.hops).map(|hop| hop.link).chain(counterpart)
     }
 }
 

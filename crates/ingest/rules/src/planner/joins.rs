@@ -190,7 +190,7 @@ impl Joined {
                 .keys
                 .iter()
                 .any(|key| is_identity(&key.row, &sources) && inner.contains(&part.on_row(&key.row)));
-        // Twins learn of each other once both are defined.
+        // Counterparts learn of each other once both are defined.
         let is_personal = !part.keys.iter().any(|key| leads_on(&key.other.value));
         let role = if is_share { Role::Share { direct: usize::MAX, is_personal } } else { Role::Parent };
         let slots = ending.as_ref().map(Ending::slots);

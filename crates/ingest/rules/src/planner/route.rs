@@ -181,8 +181,8 @@ fn claims_as_json(value: &Scalar) -> Vec<Scalar> {
             Vec::new()
         }
         // One of the two gives text for a JSON null.
-        Expr::Call(function, sides) if let Some(twin) = function.twin_extraction() => {
-            vec![Expr::Call(Function::Coalesce, vec![value.clone(), Expr::Call(twin, sides.clone())])]
+        Expr::Call(function, sides) if let Some(counterpart) = function.counterpart_extraction() => {
+            vec![Expr::Call(Function::Coalesce, vec![value.clone(), Expr::Call(counterpart, sides.clone())])]
         }
         Expr::Call(_, arguments) => arguments.iter().flat_map(claims_as_json).collect(),
         _ => Vec::new(),

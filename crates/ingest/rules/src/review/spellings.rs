@@ -42,12 +42,12 @@ impl Plan {
             }
         }
         let report = Report::new(&self.queries.config);
-        let twins = by_test.into_values().filter(|all| {
+        let counterparts = by_test.into_values().filter(|all| {
             let first = all[0].2.value.marks();
             all.iter().any(|it| it.2.value.marks() != first)
         });
         let mut faults = Vec::new();
-        for (stream, split, test, pattern) in twins.flatten() {
+        for (stream, split, test, pattern) in counterparts.flatten() {
             let error = Diagnostic {
                 severity: Severity::Error,
                 message: "the config has this test in two spellings that the source tells apart, as it does true and 1, or `json_extract` and `->>`".into(),

@@ -57,13 +57,13 @@ impl Tester<'_> {
             }
         }
         let combinations = (0..1 << other_forms.len().min(MAX_COMBINED)).map(|chosen: usize| {
-            let mut twin = selection.clone();
+            let mut counterpart = selection.clone();
             for (bit, (nth, form)) in other_forms.iter().enumerate() {
                 if chosen >> bit.min(MAX_COMBINED - 1) & 1 == 1 {
-                    *twin.matched_values().nth(*nth).expect("it is a copy") = form.clone();
+                    *counterpart.matched_values().nth(*nth).expect("it is a copy") = form.clone();
                 }
             }
-            twin
+            counterpart
         });
         combinations.collect()
     }

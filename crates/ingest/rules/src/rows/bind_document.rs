@@ -32,7 +32,7 @@ impl Binder<'_> {
                 let sides = [F::Field, F::HasField].map(|function| self.document_field(function, name));
                 Expr::Call(F::Present, sides.into_iter().flatten().collect())
             }
-            Expr::Call(function, sides) if let Some(twin) = function.twin_extraction() => {
+            Expr::Call(function, sides) if let Some(counterpart) = function.counterpart_extraction() => {
                 let json = if is_path(&sides[0]) {
                     self.expr(&sides[0]).expr
                 } else {
@@ -43,7 +43,7 @@ impl Binder<'_> {
                     return member;
                 }
                 // One of the two gives text for a JSON null.
-                let other = self.expr(&Expr::Call(twin, sides.clone())).expr;
+                let other = self.expr(&Expr::Call(counterpart, sides.clone())).expr;
                 Expr::Call(F::Present, vec![member, other])
             }
             Expr::Call(function, arguments) => {

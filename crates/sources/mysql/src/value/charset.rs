@@ -14,14 +14,15 @@ pub struct Charset {
     encoding: Option<&'static Encoding>,
     /// Whether Unicode has one character for several of its codes.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
-    has_twins: bool,
+    #[serde(rename = "has_twins")] // Its stored name.
+    has_duplicates: bool,
     /// Whether MySQL may store codes in it that stand for no character.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     has_gaps: bool,
 }
 
 /// The private planes whose characters stand for codes of two bytes, and for those of three that start with [`THIRD_SET`].
-const TWIN_PLANES: [u8; 2] = [16, 15];
+const DUPLICATE_PLANES: [u8; 2] = [16, 15];
 const THIRD_SET: u8 = 0x8f;
 /// The 256 private characters from here spell out a code that is no character, after the U+FFFD that replaces it.
 const FIRST_BYTE: u32 = 0xf0000;
@@ -34,7 +35,12 @@ impl Charset {
     pub fn named(name: &str) -> Option<Self> {
         let label = match name {
             "utf32" => {
-                return Some(Self { name: name.into(), encoding: None, has_twins: false, has_gaps: false });
+                return Some(Self {
+                    name: name.into(),
+                    encoding: None,
+                    has_duplicates: false,
+                    has_gaps: false,
+                });
             }
             "utf8mb4" | "utf8mb3" | "utf8" => "utf-8",
             "utf16" | "ucs2" => "utf-16be",
@@ -54,7 +60,7 @@ impl Charset {
         Some(Self {
             name: name.into(),
             encoding: Some(Encoding::for_label(label.as_bytes())?),
-            has_twins: matches!(name, "cp932" | "eucjpms" | "big5"),
+            has_duplicates: matches!(name, "cp932" | "eucjpms" | "big5"),
             has_gaps: !name.starts_with("utf") && !matches!(name, "ascii" | "latin1" | "gb18030"),
         })
     }
@@ -73,7 +79,8 @@ impl Charset {
     #[inline]
     pub fn decode_apart<'a>(&self, mut bytes: &'a [u8]) -> Cow<'a, str> {
         let plain = self.decode_with_gaps(bytes);
-        let Some(encoding) = self.encoding.filter(|it| self.has_twins && it.encode(&plain).0 != bytes) else {
+        let Some(encoding) = self.encoding.filter(|it| self.has_duplicates && it.encode(&plain).0 != bytes)
+        else {
             return plain;
         };
         let mut text = String::new();
@@ -88,7 +95,7 @@ impl Charset {
                 (&[.., high, low], (usual, _, false)) if usual != code => {
                     text.extend(char::from_u32(u32::from_be_bytes([
                         0,
-                        TWIN_PLANES[code.len() - 2],
+                        DUPLICATE_PLANES[code.len() - 2],
                         high,
                         low,
                     ])));
@@ -136,9 +143,9 @@ impl Charset {
     pub fn merged(&self, text: &str) -> Option<String> {
         let merge = |character: char| match u32::from(character).to_be_bytes() {
             _ if as_byte(character).is_some() => String::new(),
-            _ if !self.has_twins => character.into(),
-            [_, plane, high, low] if plane == TWIN_PLANES[0] => self.decode(&[high, low]).into_owned(),
-            [_, plane, high, low] if plane == TWIN_PLANES[1] => {
+            _ if !self.has_duplicates => character.into(),
+            [_, plane, high, low] if plane == DUPLICATE_PLANES[0] => self.decode(&[high, low]).into_owned(),
+            [_, plane, high, low] if plane == DUPLICATE_PLANES[1] => {
                 self.decode(&[THIRD_SET, high, low]).into_owned()
             }
             _ => character.into(),

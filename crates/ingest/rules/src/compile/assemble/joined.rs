@@ -79,14 +79,14 @@ impl Builder<'_> {
             let kept = width - key.len();
             if links[nth].is_share() {
                 let direct = self.lookup(reverse.clone());
-                self.set_twin(link, direct);
-                self.set_twin(direct, link);
+                self.set_counterpart(link, direct);
+                self.set_counterpart(direct, link);
                 let beyond = Route { parameters: route.parameters[kept..].to_vec(), ..route.clone() };
                 for (reverse, mut back) in
                     self.follow(reverse.clone(), &links[nth + 1..], skipped + kept, beyond)
                 {
                     let direct = self.lookup(reverse);
-                    self.set_twin(direct, link);
+                    self.set_counterpart(direct, link);
                     let (step, results) = (back.steps.len(), back.parameters.split_off(0));
                     let result = |column| Expr::Leaf(Slot::Produced { step, column });
                     back.steps.push(Step::Lookup { definition: direct, key: results });
@@ -114,9 +114,9 @@ impl Builder<'_> {
         halves
     }
 
-    fn set_twin(&mut self, own: usize, twin: usize) {
+    fn set_counterpart(&mut self, own: usize, counterpart: usize) {
         let role = &mut self.shared.definitions[own].selections[0].role;
-        *role = role.map(|it| it.map(|_| twin));
+        *role = role.map(|it| it.map(|_| counterpart));
     }
 
     fn accepts(&mut self, link: &Link) -> bool {
