@@ -97,13 +97,13 @@ pub async fn advice(settings: &Settings) -> Option<(&'static str, &'static str)>
 }
 
 /// Drops the slot of a source that has been removed from the cluster. Returns its name, if there was one.
-pub async fn leave(config: &Config, id: &str, history: u64) -> Result<Vec<String>> {
+pub async fn leave(config: &Config, id: &str, dataset: u64) -> Result<Vec<String>> {
     let connection = config.connections.iter().skip(1).find(|it| it.id == id);
     let source = open_one(
         &connection.ok_or_else(|| anyhow!("this node's service.yaml does not list it"))?.source,
         None,
     );
-    let left = tokio::time::timeout(LEAVING_LIMIT, leave_source(&*source, history)).await;
+    let left = tokio::time::timeout(LEAVING_LIMIT, leave_source(&*source, dataset)).await;
     Ok(left.map_err(|_| anyhow!("it does not answer"))??)
 }
 

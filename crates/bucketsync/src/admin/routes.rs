@@ -221,11 +221,11 @@ async fn teardown(State(node): Shared) -> Answer<Vec<String>> {
 /// Answers with the slots that were dropped, or with why the source's slot is left.
 async fn remove_source(State(node): Shared, Json(id): Json<String>) -> Answer<Result<Vec<String>, String>> {
     let request = ingest::Request::RemoveSource { id: id.clone() };
-    let Reply::SourceRemoved { history } = node.ingest.request(request).await? else {
+    let Reply::SourceRemoved { dataset } = node.ingest.request(request).await? else {
         return Err(Refused::unexpected_reply());
     };
     info!(id, "an operator removed a source");
-    Ok(Json(crate::sources::leave(&node.config, &id, history).await.map_err(|error| error.to_string())))
+    Ok(Json(crate::sources::leave(&node.config, &id, dataset).await.map_err(|error| error.to_string())))
 }
 
 #[derive(Deserialize)]

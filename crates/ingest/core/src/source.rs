@@ -47,8 +47,8 @@ pub trait SourceClient: Send + Sync + 'static {
         plan: Option<&Plan>,
     ) -> Result<(Vec<Finding>, Option<SourceSchema>)>;
 
-    /// On behalf of this history of buckets.
-    async fn connect(&self, history: u64) -> Result<Arc<dyn SourceConnection>>;
+    /// On behalf of this dataset.
+    async fn connect(&self, dataset: u64) -> Result<Arc<dyn SourceConnection>>;
 }
 
 /// What to do about those of the source's other hosts that do not answer.
@@ -79,7 +79,7 @@ pub trait SourceConnection: Send + Sync + 'static {
 
     async fn snapshotter(&self) -> Result<Box<dyn Snapshotter>>;
 
-    /// Stops the source from keeping changes for this history. Returns the names of the slots that it dropped.
+    /// Stops the source from keeping changes for this dataset. Returns the names of the slots that it dropped.
     async fn drop_slots(&self) -> Result<Vec<String>> {
         Ok(Vec::new())
     }

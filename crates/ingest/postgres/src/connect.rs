@@ -30,7 +30,7 @@ const UNSEEN_TRANSACTIONS: u32 = 1 << 28;
 struct BySlot {
     source: Arc<dyn Source>,
     control: Control,
-    history: u64,
+    dataset: u64,
     rank: u64,
     /// The calls that use it up either put another in its place, or end the attempt.
     subscription: Option<Box<dyn Subscription>>,
@@ -46,13 +46,13 @@ pub async fn approach(
     known: &Known,
     rank: u64,
 ) -> Result<(Box<dyn Approach>, SourceFacts), Error> {
-    let (history, prefixed) = (known.history, source.slot_name(0)?);
+    let (dataset, prefixed) = (known.dataset, source.slot_name(0)?);
     let has_new_prefix = known.recorded.settings.as_ref().is_some_and(|then| then.slot != prefixed);
     // Old disks, which may be from before a change of prefix, only come in by a cold start.
     let read_to =
         known.slot.filter(|_| known.is_cold_start && !has_new_prefix).map(|_| known.progress.position);
     source.prepare();
-    let connection = source.connect(history).await?;
+    let connection = source.connect(dataset).await?;
     let subscribe = async {
         let mut subscription = connection.subscribe(rank).await?;
         subscription.server().await.map(|server| (subscription, server))
@@ -98,7 +98,7 @@ pub async fn approach(
         Box::new(BySlot {
             source,
             control,
-            history,
+            dataset,
             rank,
             subscription,
             server,
@@ -126,11 +126,11 @@ impl Approach for BySlot {
         &self.control
     }
 
-    async fn lacks_slot(&mut self, history: u64, used_on: Timeline) -> Result<bool, Error> {
-        let has_slot = if history == self.history {
+    async fn lacks_slot(&mut self, dataset: u64, used_on: Timeline) -> Result<bool, Error> {
+        let has_slot = if dataset == self.dataset {
             self.slot.is_some()
         } else {
-            self.control.0.has_slot(history).await?
+            self.control.0.has_slot(dataset).await?
         };
         Ok(!has_slot
             && used_on.system_id == self.server.wal_id.system_id
@@ -179,16 +179,16 @@ impl Approach for BySlot {
             self.control.0.drop_era_marks().await?;
         }
         match replaced {
-            Some(history) => self.control.0.drop_slot(history).await,
+            Some(dataset) => self.control.0.drop_slot(dataset).await,
             None => Ok(()),
         }
     }
 
     async fn start(&mut self, status: &SharedStatus) -> Result<Start, Error> {
         let connection = &*self.control.0;
-        connection.drop_slot(self.history).await?;
+        connection.drop_slot(self.dataset).await?;
         if connection.slot().await?.is_some_and(|slot| slot.lost) {
-            return Ok(Start::NameTaken(self.server.database, self.source.slot_name(self.history)?));
+            return Ok(Start::NameTaken(self.server.database, self.source.slot_name(self.dataset)?));
         }
         let position =
             reporting_blockers(connection, status, self.subscription.as_mut().expect(USED_UP).create_slot())
@@ -212,10 +212,10 @@ impl Approach for BySlot {
             postgres::Resumed::Stream(stream) => stream,
             postgres::Resumed::Diverged(why) => return Ok(Resumed::RolledBack(why)),
         };
-        let (source, control, history) = (self.source.clone(), self.control.clone(), self.history);
+        let (source, control, dataset) = (self.source.clone(), self.control.clone(), self.dataset);
         let following = Following {
             session: Arc::new(SlotSession { connection: control.0.clone(), rank: self.rank }),
-            connection: Arc::new(crate::Connection { source, control, history }),
+            connection: Arc::new(crate::Connection { source, control, dataset }),
             stream: Box::new(Changes(stream)),
             tracker: Box::new(CatalogTracker::new(catalog_interval, Instant::now())),
         };

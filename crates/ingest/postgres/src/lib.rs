@@ -60,11 +60,11 @@ impl SourceClient for Postgres {
         Ok((findings, publication.as_ref().map(schema_of)))
     }
 
-    async fn connect(&self, history: u64) -> Result<Arc<dyn SourceConnection>> {
+    async fn connect(&self, dataset: u64) -> Result<Arc<dyn SourceConnection>> {
         Ok(Arc::new(Connection {
             source: self.0.clone(),
-            control: Control(self.0.connect(history).await?),
-            history,
+            control: Control(self.0.connect(dataset).await?),
+            dataset,
         }))
     }
 }
@@ -81,7 +81,7 @@ impl Source for Postgres {
         rank: u64,
         status: &SharedStatus,
     ) -> Result<(Box<dyn Approach>, SourceFacts), Stop> {
-        let slot = self.0.slot_name(known.history)?;
+        let slot = self.0.slot_name(known.dataset)?;
         status.update(|status| status.slot = Some(slot));
         Ok(connect::approach(self.0.clone(), known, rank).await?)
     }
@@ -90,7 +90,7 @@ impl Source for Postgres {
 struct Connection {
     source: Arc<dyn postgres::Source>,
     control: Control,
-    history: u64,
+    dataset: u64,
 }
 
 #[async_trait]
@@ -145,8 +145,8 @@ impl SourceConnection for Connection {
         let connection = &self.control.0;
         connection.drop_era_marks().await?;
         let existed = connection.slot().await?.is_some();
-        connection.drop_slot(self.history).await?;
+        connection.drop_slot(self.dataset).await?;
         let is_dropped = existed && connection.slot().await.is_ok_and(|slot| slot.is_none());
-        Ok(Vec::from_iter(is_dropped.then_some(self.source.slot_name(self.history)?)))
+        Ok(Vec::from_iter(is_dropped.then_some(self.source.slot_name(self.dataset)?)))
     }
 }

@@ -18,14 +18,14 @@ pub trait Source: Send + Sync + 'static {
     /// Where it is, with no secret.
     fn address(&self) -> String;
 
-    /// Each history of buckets has a slot of its own.
-    fn slot_name(&self, history: u64) -> Result<String>;
+    /// Each dataset has a slot of its own.
+    fn slot_name(&self, dataset: u64) -> Result<String>;
 
     /// Begins to open what the next connection and its first subscription need. A source need do nothing.
     fn prepare(&self) {}
 
-    /// Whatever the connection does to "the slot", it does to this history's.
-    async fn connect(&self, history: u64) -> Result<Arc<dyn Connection>>;
+    /// Whatever the connection does to "the slot", it does to this dataset's.
+    async fn connect(&self, dataset: u64) -> Result<Arc<dyn Connection>>;
 
     /// Checks the server, the role and the wanted tables, and describes those if the publication exists. It only reads.
     async fn check(&self, wanted: Wanted<'_>) -> Result<(Vec<Finding>, Option<Publication>)>;
@@ -120,10 +120,10 @@ pub trait Connection: Send + Sync + 'static {
         Ok(None)
     }
 
-    /// Whether this history, which need not be ours, has a slot.
-    async fn has_slot(&self, history: u64) -> Result<bool>;
+    /// Whether this dataset, which need not be ours, has a slot.
+    async fn has_slot(&self, dataset: u64) -> Result<bool>;
 
-    /// Another slot prefix, under which this history has been read past that position, and further than under ours.
+    /// Another slot prefix, under which this dataset has been read past that position, and further than under ours.
     async fn later_prefix(&self, _past: Position) -> Result<Option<String>> {
         Ok(None)
     }
@@ -133,9 +133,9 @@ pub trait Connection: Send + Sync + 'static {
         Ok(())
     }
 
-    /// Drops any history's slot, ending its reader first. It is no error if there is none. One that belongs to another
+    /// Drops any dataset's slot, ending its reader first. It is no error if there is none. One that belongs to another
     /// database is left alone.
-    async fn drop_slot(&self, history: u64) -> Result<()>;
+    async fn drop_slot(&self, dataset: u64) -> Result<()>;
 
     /// Drops the slot on former primaries that are standbys now. The slot here reached `long_confirmed` so long ago that
     /// any copy of it that is kept up has followed. A source need do nothing.

@@ -69,17 +69,17 @@ impl source::Source for Database {
         self.connection.label()
     }
 
-    fn slot_name(&self, history: u64) -> Result<String> {
-        Ok(SlotName::new(&self.slot_prefix, history)?.to_string())
+    fn slot_name(&self, dataset: u64) -> Result<String> {
+        Ok(SlotName::new(&self.slot_prefix, dataset)?.to_string())
     }
 
     fn prepare(&self) {
         self.head_start.begin(&self.connection);
     }
 
-    async fn connect(&self, history: u64) -> Result<Arc<dyn source::Connection>> {
+    async fn connect(&self, dataset: u64) -> Result<Arc<dyn source::Connection>> {
         let (slot, (sql, replication)) =
-            (SlotName::new(&self.slot_prefix, history)?, self.head_start.take().unzip());
+            (SlotName::new(&self.slot_prefix, dataset)?, self.head_start.take().unzip());
         let sql = match sql {
             Some(login) => login.finish().await,
             None => Source::connect(&self.connection).await,
@@ -295,8 +295,8 @@ impl source::Connection for Connection {
         Ok(rows.first().map(|row| row.get(0)).transpose()?)
     }
 
-    async fn has_slot(&self, history: u64) -> Result<bool> {
-        Ok(self.sql.slot(&SlotName::new(&self.database.slot_prefix, history)?).await?.is_some())
+    async fn has_slot(&self, dataset: u64) -> Result<bool> {
+        Ok(self.sql.slot(&SlotName::new(&self.database.slot_prefix, dataset)?).await?.is_some())
     }
 
     async fn later_prefix(&self, past: Lsn) -> Result<Option<String>> {
@@ -308,8 +308,8 @@ impl source::Connection for Connection {
         Ok(restart_point.advance(&self.sql, &self.database.connection, &self.slot).await.map(drop)?)
     }
 
-    async fn drop_slot(&self, history: u64) -> Result<()> {
-        Ok(self.sql.drop_slot(&SlotName::new(&self.database.slot_prefix, history)?).await?)
+    async fn drop_slot(&self, dataset: u64) -> Result<()> {
+        Ok(self.sql.drop_slot(&SlotName::new(&self.database.slot_prefix, dataset)?).await?)
     }
 
     async fn drop_stranded_slots(&self, long_confirmed: Lsn) -> Result<()> {

@@ -27,8 +27,8 @@ const UNDEFINED_OBJECT: &str = "42704";
 pub struct SlotName(String);
 
 impl SlotName {
-    /// `{prefix}bucketsync_{history:016x}`.
-    pub fn new(prefix: &str, history: u64) -> Result<Self> {
+    /// `{prefix}bucketsync_{dataset:016x}`.
+    pub fn new(prefix: &str, dataset: u64) -> Result<Self> {
         let allowed = |byte: u8| byte.is_ascii_lowercase() || byte.is_ascii_digit() || byte == b'_';
         if prefix.len() > MAX_PREFIX_BYTES || !prefix.bytes().all(allowed) {
             return Err(Error::Config(format!(
@@ -36,7 +36,7 @@ impl SlotName {
                  underscores"
             )));
         }
-        Ok(Self(format!("{prefix}{STEM}{history:016x}")))
+        Ok(Self(format!("{prefix}{STEM}{dataset:016x}")))
     }
 
     fn era_mark(&self, era: u32) -> Self {
@@ -50,7 +50,7 @@ impl fmt::Display for SlotName {
     }
 }
 
-/// A regular expression for the name of any history's slot.
+/// A regular expression for the name of any dataset's slot.
 pub(crate) fn name_pattern(prefix: &str) -> Result<String> {
     SlotName::new(prefix, 0).map(|_| format!("{prefix}{STEM}[0-9a-f]{{16}}"))
 }
@@ -95,7 +95,7 @@ impl Source {
         Ok(self.query_as(&status_query(slot)).await?.pop())
     }
 
-    /// Every history that has a slot in this database, or an era mark and no slot, under `prefix`. Other deployments
+    /// Every dataset that has a slot in this database, or an era mark and no slot, under `prefix`. Other deployments
     /// may share the prefix, so these are not the caller's to drop unasked.
     pub async fn slots(&self, prefix: &str) -> Result<Vec<SlotName>> {
         let pattern = name_pattern(prefix)?;
@@ -108,11 +108,11 @@ impl Source {
         self.query(&sql).await?.iter().map(|row| row.get(0).map(SlotName)).collect()
     }
 
-    /// Of this database's slots for the same history as `slot` that are `past` a position, the prefix of the furthest.
+    /// Of this database's slots for the same dataset as `slot` that are `past` a position, the prefix of the furthest.
     pub(crate) async fn furthest_prefix(&self, slot: &SlotName, past: Lsn) -> Result<Option<String>> {
-        let (_, history) = slot.0.rsplit_once(STEM).expect("every name has the stem");
+        let (_, dataset) = slot.0.rsplit_once(STEM).expect("every name has the stem");
         let sql = format!(
-            "SELECT prefix FROM pg_replication_slots, substring(slot_name::text, '^(.*){STEM}{history}$') prefix
+            "SELECT prefix FROM pg_replication_slots, substring(slot_name::text, '^(.*){STEM}{dataset}$') prefix
              WHERE prefix IS NOT NULL AND {IS_HERE} AND confirmed_flush_lsn > '{past}'
              ORDER BY confirmed_flush_lsn DESC LIMIT 1"
         );
@@ -182,7 +182,7 @@ impl Source {
         .await
     }
 
-    /// The highest era ever marked for this slot's history on this server. Standbys do not inherit it.
+    /// The highest era ever marked for this slot's dataset on this server. Standbys do not inherit it.
     pub async fn era_mark(&self, slot: &SlotName) -> Result<Option<u32>> {
         Ok(self.era_marks(slot).await?.into_iter().max())
     }

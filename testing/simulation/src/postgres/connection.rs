@@ -34,18 +34,18 @@ impl Source for FakeSource {
         self.postgres.address.clone()
     }
 
-    fn slot_name(&self, history: u64) -> Result<String> {
-        Ok(history.to_string())
+    fn slot_name(&self, dataset: u64) -> Result<String> {
+        Ok(dataset.to_string())
     }
 
-    async fn connect(&self, history: u64) -> Result<Arc<dyn Connection>> {
+    async fn connect(&self, dataset: u64) -> Result<Arc<dyn Connection>> {
         {
-            // Restored disks can bring back a history whose slot a successor has dropped.
+            // Restored disks can bring back a dataset whose slot a successor has dropped.
             let FakeServer { past, slots, .. } = &mut *self.postgres.lock();
             past.has_lacked_readers_slot |=
-                past.has_restarted && past.dropped_slots.contains(&history) && !slots.contains_key(&history);
+                past.has_restarted && past.dropped_slots.contains(&dataset) && !slots.contains_key(&dataset);
         }
-        Ok(Arc::new(Wire::open(self, history).await?))
+        Ok(Arc::new(Wire::open(self, dataset).await?))
     }
 
     async fn check(&self, wanted: Wanted<'_>) -> Result<(Vec<Finding>, Option<Publication>)> {
@@ -56,7 +56,7 @@ impl Source for FakeSource {
 /// One connection.
 pub struct Wire {
     pub source: FakeSource,
-    pub history: u64,
+    pub dataset: u64,
     pub id: u64,
     instance: String,
     has_probed: AtomicBool,
@@ -65,7 +65,7 @@ pub struct Wire {
 }
 
 impl Wire {
-    async fn open(source: &FakeSource, history: u64) -> Result<Self> {
+    async fn open(source: &FakeSource, dataset: u64) -> Result<Self> {
         let (id, instance) = {
             let server = &mut *source.postgres.lock();
             server.last_connection += 1;
@@ -75,13 +75,13 @@ impl Wire {
             (server.last_connection, server.instance())
         };
         let (has_probed, is_left) = Default::default();
-        let wire = Self { source: source.clone(), history, id, instance, has_probed, is_left };
+        let wire = Self { source: source.clone(), dataset, id, instance, has_probed, is_left };
         wire.travel().await.map(|()| wire)
     }
 
     /// Another connection, which fails unless it reaches the same server.
     async fn open_beside(&self) -> Result<Self> {
-        let wire = Self::open(&self.source, self.history).await?;
+        let wire = Self::open(&self.source, self.dataset).await?;
         let is_same = wire.instance == self.instance;
         is_same.then_some(wire).ok_or_else(|| Error::Transient("another server has answered".into()))
     }
@@ -143,7 +143,7 @@ impl Connection for Wire {
     }
 
     async fn confirm_primary(&self, _: IsGivenUp) -> Result<Confirmation> {
-        match Self::open(&self.source, self.history).await {
+        match Self::open(&self.source, self.dataset).await {
             Ok(fresh) if fresh.instance == self.instance => Ok(Confirmation::Given),
             Ok(_) => {
                 self.is_left.store(true, Ordering::Relaxed);
@@ -180,7 +180,7 @@ impl Connection for Wire {
     ) -> Result<CatalogVersion> {
         self.has_probed.store(true, Ordering::Relaxed);
         self.call(|server| {
-            server.check_dead_entries_kept(self.history)?;
+            server.check_dead_entries_kept(self.dataset)?;
             let (state, visibility) = server.shown();
             Ok(CatalogVersion {
                 fingerprint: server.dead_version(None).unwrap_or(0) << 32 | i64::from(state.catalog_version),
@@ -197,7 +197,7 @@ impl Connection for Wire {
         let has_probed = self.has_probed.load(Ordering::Relaxed);
         let describe = |server: &mut FakeServer| {
             if has_probed {
-                server.check_dead_entries_kept(self.history)?;
+                server.check_dead_entries_kept(self.dataset)?;
             }
             Ok(server.describe(wanted))
         };
@@ -253,7 +253,7 @@ impl Connection for Wire {
         self.call(|server| {
             Some(SlotStatus {
                 lost: false,
-                confirmed_flush: Some(*server.slots.get(&self.history)?),
+                confirmed_flush: Some(*server.slots.get(&self.dataset)?),
                 current: server.end(),
                 retained_wal_bytes: 0,
                 safe_wal_bytes: None,
@@ -267,16 +267,16 @@ impl Connection for Wire {
         self.call(|server| server.recovered_to).await
     }
 
-    async fn has_slot(&self, history: u64) -> Result<bool> {
-        self.call(|server| server.slots.contains_key(&history)).await
+    async fn has_slot(&self, dataset: u64) -> Result<bool> {
+        self.call(|server| server.slots.contains_key(&dataset)).await
     }
 
-    async fn drop_slot(&self, history: u64) -> Result<()> {
+    async fn drop_slot(&self, dataset: u64) -> Result<()> {
         self.call(|server| {
-            if server.slots.remove(&history).is_some() && history != self.history {
-                server.past.dropped_slots.insert(history);
+            if server.slots.remove(&dataset).is_some() && dataset != self.dataset {
+                server.past.dropped_slots.insert(dataset);
             }
-            server.readers.remove(&history);
+            server.readers.remove(&dataset);
         })
         .await
     }

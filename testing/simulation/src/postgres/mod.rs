@@ -3,7 +3,7 @@
 //! | File | Job |
 //! | --- | --- |
 //! | `server` | What the server holds, and what its catalog shows |
-//! | `restarts` | Restarts, failovers, old primaries and restores, and the branches of history that those leave |
+//! | `restarts` | Restarts, failovers, old primaries and restores, and the branches of dataset that those leave |
 //! | `database`, `dead_entries` | The tables, and what transactions do to them |
 //! | `app` | The application, which writes and migrates |
 //! | `connection`, `stream`, `snapshot` | The traits that ingest and the witness call |

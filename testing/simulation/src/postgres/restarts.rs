@@ -74,9 +74,9 @@ pub struct Past {
     pub hidden: Option<usize>,
     /// It has been restarted with no slot, as a restored one is.
     pub has_seemed_restored: bool,
-    /// A history has come back to find that it was restarted without that history's slot.
+    /// A dataset has come back to find that it was restarted without that dataset's slot.
     pub has_lacked_readers_slot: bool,
-    /// The histories whose slots a successor has dropped.
+    /// The datasets whose slots a successor has dropped.
     pub(super) dropped_slots: BTreeSet<u64>,
     /// A promotion is no restart. Nodes that have been away cannot tell whether one came before such a drop.
     pub(super) has_restarted: bool,
@@ -110,8 +110,8 @@ impl FakeServer {
         (self.visible, self.hidden_until) = (self.commits.len(), 0);
         // Postgres saves a slot before it lets a vacuum go by that.
         if self.dead_entries.is_none() && self.rng.random() {
-            for (history, position) in &mut self.slots {
-                *position = self.saved_slots.get(history).copied().unwrap_or(*position);
+            for (dataset, position) in &mut self.slots {
+                *position = self.saved_slots.get(dataset).copied().unwrap_or(*position);
             }
         }
         self.past.has_seemed_restored |= self.slots.is_empty();

@@ -73,7 +73,7 @@ pub struct FakeServer {
     pub(super) open: Vec<OpenWrite>,
     /// `None` if no row filter ever comes and goes.
     pub(super) dead_entries: Option<DeadEntries>,
-    /// How far each history's slot has been acknowledged.
+    /// How far each dataset's slot has been acknowledged.
     pub slots: BTreeMap<u64, Position>,
     /// The same, as last saved to the disk.
     pub(super) saved_slots: BTreeMap<u64, Position>,
@@ -281,8 +281,8 @@ impl FakeServer {
         }
     }
 
-    pub(super) fn check_dead_entries_kept(&self, history: u64) -> Result<()> {
-        let are_kept = self.dead_entries.is_none() || self.slots.contains_key(&history);
+    pub(super) fn check_dead_entries_kept(&self, dataset: u64) -> Result<()> {
+        let are_kept = self.dead_entries.is_none() || self.slots.contains_key(&dataset);
         if are_kept { Ok(()) } else { Err(Error::Transient("the slot has been lost".into())) }
     }
 

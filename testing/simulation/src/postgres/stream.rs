@@ -37,19 +37,19 @@ impl Subscription for FakeSubscription {
     }
 
     async fn create_slot(&mut self) -> Result<Position> {
-        let (wire, history) = (&self.wire, self.wire.history);
+        let (wire, dataset) = (&self.wire, self.wire.dataset);
         let oldest = |server: &mut FakeServer| server.open.iter().map(|it| it.xid).min();
         let last = wire.call(|server| server.last_xid).await?;
         while wire.call(oldest).await?.is_some_and(|oldest| oldest <= last) {
             sleep(Duration::from_millis(5)).await;
         }
         let create = |server: &mut FakeServer| {
-            if server.slots.contains_key(&history) {
+            if server.slots.contains_key(&dataset) {
                 return Err(Error::Transient("the slot exists".into()));
             }
-            server.past.dropped_slots.remove(&history);
-            server.slots.insert(history, server.end());
-            server.saved_slots.insert(history, server.end());
+            server.past.dropped_slots.remove(&dataset);
+            server.slots.insert(dataset, server.end());
+            server.saved_slots.insert(dataset, server.end());
             Ok((server.end(), server.commits.len()))
         };
         let (position, commits) = wire.call(create).await??;
@@ -58,12 +58,12 @@ impl Subscription for FakeSubscription {
 
     async fn resume(self: Box<Self>, position: Position, last: Option<CommitId>) -> Result<Resumed> {
         let Self { wire, parent } = *self;
-        let start = |server: &mut FakeServer| match server.slots.get(&wire.history) {
+        let start = |server: &mut FakeServer| match server.slots.get(&wire.dataset) {
             _ if !server.connections.contains(&parent) => {
                 Err(Error::Transient("the claim has been lost".into()))
             }
             Some(&confirmed) if confirmed <= position => {
-                let earlier = server.readers.insert(wire.history, (wire.id, parent));
+                let earlier = server.readers.insert(wire.dataset, (wire.id, parent));
                 let is_restart = earlier.is_some_and(|(_, earlier)| earlier == parent);
                 server.events.extend(is_restart.then_some("streams started again in their session"));
                 let next = (0..server.commits.len()).take_while(|nth| start_of(*nth) < position).count();
@@ -135,15 +135,15 @@ impl FakeStream {
 
     /// It may be empty.
     fn next_batch(&mut self, server: &mut FakeServer) -> Result<Vec<Message>> {
-        let history = self.wire.history;
-        let is_reader = server.readers.get(&history).is_some_and(|(reader, _)| *reader == self.wire.id);
-        if !is_reader || !server.slots.contains_key(&history) {
+        let dataset = self.wire.dataset;
+        let is_reader = server.readers.get(&dataset).is_some_and(|(reader, _)| *reader == self.wire.id);
+        if !is_reader || !server.slots.contains_key(&dataset) {
             return Err(Error::Transient("the slot was taken away".into()));
         }
         if self.acknowledger.acknowledged() > end_of(self.next.max(1) - 1) {
             server.breach.get_or_insert("a position was acknowledged that this stream had not delivered");
         }
-        server.slots.entry(history).and_modify(|slot| *slot = self.acknowledger.acknowledged().max(*slot));
+        server.slots.entry(dataset).and_modify(|slot| *slot = self.acknowledger.acknowledged().max(*slot));
         let is_stalling = server.now < server.stalls_until;
         if is_stalling && self.within > 3 {
             server.stalled_at = Some(server.now);

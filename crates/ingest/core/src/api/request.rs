@@ -125,7 +125,8 @@ pub enum Reply {
     Revocation(Revocation),
     SourceRemoved {
         /// It names the slot, which is still there.
-        history: u64,
+        #[serde(rename = "history")] // Its name between nodes.
+        dataset: u64,
     },
 }
 

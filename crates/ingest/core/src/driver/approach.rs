@@ -18,7 +18,7 @@ use crate::table::Description;
 pub trait Approach: Send {
     fn control(&self) -> &dyn ControlStore;
 
-    /// Whether this history's slot, which was last used on that timeline, is missing with no promotion to explain it.
+    /// Whether this dataset's slot, which was last used on that timeline, is missing with no promotion to explain it.
     async fn lacks_slot(&mut self, _history: u64, _used_on: Timeline) -> Result<bool> {
         Ok(false)
     }
@@ -34,7 +34,7 @@ pub trait Approach: Send {
     /// The server has been refused, so later connections should try the source's other hosts first.
     fn pass_over(&self) {}
 
-    /// Clears away what earlier releases have left, and the slot of a history that ours has `replaced`.
+    /// Clears away what earlier releases have left, and the slot of a dataset that ours has `replaced`.
     async fn clear(&mut self, _replaced: Option<u64>) -> Result<()> {
         Ok(())
     }

@@ -41,10 +41,10 @@ impl Driver {
         let settings = known.recorded.settings.as_ref().zip(facts.settings.as_ref());
         let has_new_prefix = settings.is_some_and(|(then, now)| then.slot != now.slot);
         let found = (last_slot, facts.reservations.as_ref());
-        if let Some((history, used_on)) =
-            expected_slot((known.history, known.slot, logged), found, has_new_prefix)
+        if let Some((dataset, used_on)) =
+            expected_slot((known.dataset, known.slot, logged), found, has_new_prefix)
         {
-            facts.seems_restored |= self.serve_during(approach.lacks_slot(history, used_on)).await?;
+            facts.seems_restored |= self.serve_during(approach.lacks_slot(dataset, used_on)).await?;
         }
         let expects_slot = known.slot.is_some() && !has_new_prefix && last_slot != Some(LastSlot::TornDown);
         // Checkpoints go on while a source is connected to, and can publish its last changes.
@@ -77,8 +77,8 @@ impl Driver {
         let replaced = facts
             .reservations
             .as_ref()
-            .filter(|it| it.history != known.history && it.origin.database == facts.database);
-        approach.clear(replaced.map(|it| it.history)).await?;
+            .filter(|it| it.dataset != known.dataset && it.origin.database == facts.database);
+        approach.clear(replaced.map(|it| it.dataset)).await?;
         if !known.recorded.lost_stretches.is_empty()
             && let Some(content) = approach.control().kept_marker().await?
         {
@@ -118,7 +118,7 @@ impl Driver {
     async fn resume(&self, approach: &mut dyn Approach, facts: &SourceFacts) -> Result<Following> {
         let known = &self.known();
         // So even empty disks can miss our slot.
-        let made = LastSlot::Made { history: known.history };
+        let made = LastSlot::Made { dataset: known.dataset };
         if known.slot.is_some() && record::last_slot(&facts.record)? != Some(made) {
             record::write_last_slot(approach.control(), &self.claim, made).await?;
         }

@@ -49,7 +49,7 @@ pub struct Wants {
 pub struct LinkContext {
     pub source: Arc<dyn SourceClient>,
     pub host: Arc<dyn Host>,
-    pub history: u64,
+    pub dataset: u64,
     pub claim: Arc<record::Claim>,
     pub workers: usize,
     pub copy_memory: crate::CopyMemory,
@@ -252,10 +252,10 @@ impl SourceLink {
             SourceAction::ReadCatalog { probe, wanted } => self
                 .call(async move { Ok(SourceEvent::Catalog(session.read_catalog(probe, &wanted).await?)) }),
             SourceAction::SendMarker(content) => {
-                let (source, history, own) =
-                    (self.context.source.clone(), self.context.history, self.marker_connection.clone());
+                let (source, dataset, own) =
+                    (self.context.source.clone(), self.context.dataset, self.marker_connection.clone());
                 self.call(async move {
-                    let own = own.get_or_init(|| connect_beside(connection, &*source, history)).await;
+                    let own = own.get_or_init(|| connect_beside(connection, &*source, dataset)).await;
                     own.control().emit_marker(&content).await?;
                     Ok(SourceEvent::MarkerSent)
                 });
@@ -341,9 +341,9 @@ impl SourceLink {
 async fn connect_beside(
     session: Arc<dyn SourceConnection>,
     source: &dyn SourceClient,
-    history: u64,
+    dataset: u64,
 ) -> Arc<dyn SourceConnection> {
-    let Ok(second) = source.connect(history).await else { return session };
+    let Ok(second) = source.connect(dataset).await else { return session };
     match tokio::try_join!(session.instance(), second.instance()) {
         Ok((ours, theirs)) if ours == theirs => second,
         _ => session,

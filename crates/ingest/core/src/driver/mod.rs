@@ -174,7 +174,7 @@ impl Driver {
         if !pause.is_zero() {
             self.serve_during(sleep(pause)).await;
         }
-        // The history that names the slot, and any gap that was found, are on record before the source is touched.
+        // The dataset that names the slot, and any gap that was found, are on record before the source is touched.
         self.commit().await?;
         while !self.decide(|it| it.is_ready())? {
             self.serve_during(sleep(FIRST_RETRY)).await;

@@ -198,15 +198,15 @@ pub async fn raise_chosen_ceiling(
     Ok(ChosenCeiling { number, ..chosen_ceiling(&replaced)? })
 }
 
-/// Leaves the record with no owner, unless another history than this one has taken the source over.
-pub async fn release(control: &dyn ControlStore, history: Option<u64>) -> Result {
+/// Leaves the record with no owner, unless another dataset than this one has taken the source over.
+pub async fn release(control: &dyn ControlStore, dataset: Option<u64>) -> Result {
     while control.keeps_record() {
         let record = read(control).await?;
         let Some(found) = reservations(&record)? else { return Ok(control.drop_record().await?) };
         // Whoever starts next must be able to read the rest.
         schema(&record).and(write_ceiling(&record)).and(revocations(&record))?;
         let (field, value) = match found.with_ids_renewed() {
-            _ if history.is_some_and(|history| history != found.history) => return Ok(()),
+            _ if dataset.is_some_and(|dataset| dataset != found.dataset) => return Ok(()),
             Some(renewed) => (RESERVATIONS_FIELD, serde_json::json!(renewed.to_record())),
             None if record.fields.contains_key(OWNER_FIELD) => (OWNER_FIELD, serde_json::Value::Null),
             None if last_slot(&record)? != Some(LastSlot::TornDown) => {

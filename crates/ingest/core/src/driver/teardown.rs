@@ -40,8 +40,8 @@ impl Driver {
         }
         self.commit().await?;
         for (id, connection) in &locked {
-            let history = self.decide_for(*id, |it| it.known().history);
-            if let Err(stop) = record::release(connection.control(), Some(history)).await {
+            let dataset = self.decide_for(*id, |it| it.known().dataset);
+            if let Err(stop) = record::release(connection.control(), Some(dataset)).await {
                 return Ok(_ = responder.send(Err(refusal(true, stop))));
             }
         }
@@ -58,7 +58,7 @@ impl Driver {
     ) -> Result<Arc<dyn SourceConnection>> {
         let source =
             source.ok_or_else(|| Stop::Blocked("the leader's service.yaml lacks a source".into()))?;
-        let connection = source.connect(self.decide_for(id, |it| it.known().history)).await?;
+        let connection = source.connect(self.decide_for(id, |it| it.known().dataset)).await?;
         // A cluster on copies of our disks has our slot's name too.
         let is_owner = record::is_owner(&record::read(connection.control()).await?, self.claim.incarnation)?;
         match connection.control().lock(self.claim.incarnation, self.connection_rank(), is_owner).await? {
@@ -79,11 +79,11 @@ fn refusal(has_begun: bool, stop: Stop) -> Refusal {
 }
 
 /// Drops the slot of a source that has been removed, and returns its name. The database may be another source's too, if it was listed
-/// twice, so a record of any other history stays as it is.
-pub async fn leave_source(source: &dyn SourceClient, history: u64) -> Result<Vec<String>, Error> {
-    let connection = source.connect(history).await?;
+/// twice, so a record of any other dataset stays as it is.
+pub async fn leave_source(source: &dyn SourceClient, dataset: u64) -> Result<Vec<String>, Error> {
+    let connection = source.connect(dataset).await?;
     let dropped = connection.drop_slots().await?;
-    let released = record::release(connection.control(), Some(history)).await;
+    let released = record::release(connection.control(), Some(dataset)).await;
     released.map(|()| dropped).map_err(|stop| Error::Lasting(stop.to_string()))
 }
 

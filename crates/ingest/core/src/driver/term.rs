@@ -188,7 +188,7 @@ impl<'a> Term<'a> {
         let context = LinkContext {
             source: reader.source.clone().expect("it has been connected to"),
             host: host.clone(),
-            history: driver.known().history,
+            dataset: driver.known().dataset,
             claim: driver.claim.clone(),
             workers: options.workers,
             copy_memory: options.copy_memory,

@@ -27,7 +27,7 @@ pub struct SourceFacts {
     pub seems_restored: bool,
     pub keeps_record: bool,
     pub record: ControlRecord,
-    /// The driver takes them from the record. They may be of another history than ours.
+    /// The driver takes them from the record. They may be of another dataset than ours.
     pub reservations: Option<Reservations>,
 
     /// These are for a source that has slots. Any other counts as having ours.
@@ -69,32 +69,35 @@ impl SourceFacts {
 /// What the record says has become of the last slot that was made.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LastSlot {
-    Made { history: u64 },
+    Made {
+        #[serde(rename = "history")] // Its stored name.
+        dataset: u64,
+    },
     TornDown,
 }
 
-/// The slot that a restart would have kept, by its history and the timeline that it was last used on. A base backup has none, nor has
+/// The slot that a restart would have kept, by its dataset and the timeline that it was last used on. A base backup has none, nor has
 /// a standby or what `pg_upgrade` makes.
 ///
-/// `ours` is the log's slot, under this `history`, and `logged` its reservations.
+/// `ours` is the log's slot, under this `dataset`, and `logged` its reservations.
 pub fn expected_slot(
-    (history, ours, logged): (u64, Option<SlotOrigin>, Option<&Reservations>),
+    (dataset, ours, logged): (u64, Option<SlotOrigin>, Option<&Reservations>),
     (last_slot, found): (Option<LastSlot>, Option<&Reservations>),
     has_new_prefix: bool,
 ) -> Option<(u64, Timeline)> {
-    let recorded = |it: &Reservations| Some((it.history, it.origin.database.timeline()?));
+    let recorded = |it: &Reservations| Some((it.dataset, it.origin.database.timeline()?));
     // Old disks know nothing of a later failover or prefix, which would otherwise explain the missing slot.
     let later =
-        found.filter(|it| it.history == history && logged.is_some_and(|logged| it.serial > logged.serial));
+        found.filter(|it| it.dataset == dataset && logged.is_some_and(|logged| it.serial > logged.serial));
     match (ours, last_slot) {
-        (Some(_), Some(LastSlot::Made { history: maker })) if maker == history && later.is_some() => {
+        (Some(_), Some(LastSlot::Made { dataset: maker })) if maker == dataset && later.is_some() => {
             later.and_then(recorded)
         }
         (_, Some(LastSlot::TornDown)) | (None, None) => None,
-        (Some(ours), _) => (!has_new_prefix).then_some((history, ours.timeline)),
+        (Some(ours), _) => (!has_new_prefix).then_some((dataset, ours.timeline)),
         // A successor writes its reservations before it drops that slot.
-        (None, Some(LastSlot::Made { history: maker })) => {
-            found.filter(|it| it.history == maker && maker != history).and_then(recorded)
+        (None, Some(LastSlot::Made { dataset: maker })) => {
+            found.filter(|it| it.dataset == maker && maker != dataset).and_then(recorded)
         }
     }
 }

@@ -68,7 +68,7 @@ impl Loss {
         !self.gaps.is_empty()
     }
 
-    /// Whether a marker that names this id, as committed in this history, shows that the log has lost entries.
+    /// Whether a marker that names this id, as committed in this dataset, shows that the log has lost entries.
     pub fn is_shown_by(&self, id: OpId) -> bool {
         self.gaps.iter().any(|&(last, next)| last < id && id < next)
     }

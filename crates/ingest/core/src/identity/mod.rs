@@ -39,8 +39,10 @@ pub use self::source::{Database, DatabaseId, Evidence, Origin, Timeline};
 /// This module's part of the replicated state.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Identity {
-    /// Names our replication slot.
-    pub history: u64,
+    /// The random id of all that ingest has made since it last began with no state. It names our replication slot. A cluster's history
+    /// is another id, which the Raft log has.
+    #[serde(rename = "history")] // Its stored name.
+    pub dataset: u64,
     /// The last incarnation that has caught up with the source. Nodes serve only in that one.
     #[serde(rename = "vouched")] // Its stored name.
     pub confirmed_incarnation: Option<u64>,
@@ -98,7 +100,7 @@ pub struct Recorded {
 /// The settings under which the source is read. One voter's file must not change them for all.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Settings {
-    /// The slot's name for history 0, which stands for its prefix.
+    /// The slot's name for dataset 0, which stands for its prefix.
     pub slot: String,
     pub publication: String,
 }

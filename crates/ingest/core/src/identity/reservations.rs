@@ -30,7 +30,8 @@ const OVERRUN: u64 = 16 * OpId::BLOCK;
 pub struct Reservations {
     /// Rises with each write.
     pub serial: u64,
-    pub history: u64,
+    #[serde(rename = "history")] // Its stored name.
+    pub dataset: u64,
     pub incarnation: u64,
     pub origin: Origin,
     /// When the server that was given these had started.
@@ -89,9 +90,9 @@ impl Reservations {
     }
 
     /// Whether a cluster went from the server with `earlier` in its record to the one with these, and did not come back. Epochs count
-    /// within one history. Op ids go on from one to the next, and follow the clock where writes of the record were lost.
+    /// within one dataset. Op ids go on from one to the next, and follow the clock where writes of the record were lost.
     pub fn succeeds(&self, earlier: &Self) -> bool {
-        if self.history == earlier.history {
+        if self.dataset == earlier.dataset {
             return self.origin.epoch > earlier.origin.epoch;
         }
         let timelines = self.origin.database.timeline().zip(earlier.origin.database.timeline());
@@ -130,7 +131,7 @@ impl Reservations {
 
 /// A leader that has reached a source which it may read.
 pub struct Successor<'a> {
-    pub history: u64,
+    pub dataset: u64,
     pub incarnation: u64,
     pub origin: Origin,
     /// `None` if nothing tells one run of the server from another.
@@ -181,7 +182,7 @@ pub struct RecoveryPlan {
 }
 
 impl Successor<'_> {
-    /// `found` is the source's copy, of whichever history.
+    /// `found` is the source's copy, of whichever dataset.
     pub fn succeed(&self, found: Option<&Reservations>) -> RecoveryPlan {
         let copies = || self.logged.into_iter().chain(found);
         let is_cold_start = self.logged.is_none_or(|logged| logged.incarnation != self.incarnation);
@@ -207,7 +208,7 @@ impl Successor<'_> {
         let renamings = if self.is_founder { all_doubts } else { self.logged.map_or(0, |it| it.renamings) };
         let reservations = Reservations {
             serial: copies().map(|it| it.serial).max().unwrap_or(0),
-            history: self.history,
+            dataset: self.dataset,
             incarnation: self.incarnation,
             origin: self.origin,
             server_started_us: self.server_started_us.unwrap_or(0),
@@ -282,11 +283,11 @@ impl Successor<'_> {
         self.known_config.or(inferred).unwrap_or_default()
     }
 
-    /// The source's mark, in the log's numbers. Another history may have begun again at 1, so its versions say nothing of
+    /// The source's mark, in the log's numbers. Another dataset may have begun again at 1, so its versions say nothing of
     /// the order, and its deploy counts as the later one.
     fn comparable_mark(&self, found: &Reservations) -> ConfigMark {
         let (theirs, ours) = (found.config, self.own_mark());
-        if self.is_founder || found.history == self.history || theirs == ConfigMark::default() {
+        if self.is_founder || found.dataset == self.dataset || theirs == ConfigMark::default() {
             return theirs;
         }
         let version =
@@ -320,7 +321,7 @@ impl Successor<'_> {
                 configs.newest().map(|newest| ConfigMark { hash: config_hash(&newest.config), ..theirs });
             return self.required_config.or(newest.filter(|_| has_lost_switch));
         }
-        let is_lost = if self.is_founder && found.history != self.history {
+        let is_lost = if self.is_founder && found.dataset != self.dataset {
             // A file that the last cluster never saw is an edit, and is deployed as it would have been there.
             let may_be_old = |hash| found.files.contains(&hash) || found.files.len() >= TEXTS_REMEMBERED;
             let hashes = configs.newest().map_or(Vec::new(), |newest| spellings(&newest.config));

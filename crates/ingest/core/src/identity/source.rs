@@ -40,7 +40,7 @@ impl Database {
     }
 }
 
-/// What a history's reservations say of its source.
+/// What a dataset's reservations say of its source.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin {
     pub database: Database,
@@ -61,7 +61,7 @@ pub struct Evidence {
     pub is_known_address: bool,
     pub is_known_list: bool,
     pub has_our_slot: bool,
-    /// The origin that the server's record names, if that record is of our history.
+    /// The origin that the server's record names, if that record is of our dataset.
     pub recorded: Option<Origin>,
     /// Whether that record is as new as the log's copy.
     pub is_record_current: bool,

@@ -112,7 +112,7 @@ impl Inspector {
             ))
         };
         let connection = &self.connections[state.place_in(&listed, id).ok_or_else(missing)?];
-        Ok(connection.source.connect(state.history(id)).await?)
+        Ok(connection.source.connect(state.dataset(id)).await?)
     }
 
     /// Gives the stored `tables` in a form that can be read from it.

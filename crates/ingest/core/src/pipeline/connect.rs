@@ -27,7 +27,7 @@ const REMEMBERED_SERVERS: usize = 100;
 /// What the log knows of a source at one moment. Only that source's own connect changes it.
 pub struct Known {
     /// Names our slot in the source.
-    pub history: u64,
+    pub dataset: u64,
     pub recorded: Recorded,
     pub slot: Option<SlotOrigin>,
     pub servers: Vec<String>,
@@ -65,7 +65,7 @@ impl Connecting<'_> {
         let (source, recorded) = (&state.sources[self.id], state.recorded(self.id));
         let incarnation = self.pipeline.cluster.recorder.incarnation();
         Known {
-            history: state.history(self.id),
+            dataset: state.dataset(self.id),
             recorded: recorded.clone(),
             slot: source.slot,
             servers: source.servers.clone(),
@@ -175,7 +175,7 @@ impl Connecting<'_> {
 
     /// Whether the record that has been found in another source is a copy of the first source's.
     pub fn is_copy_of_first(&self, found: Option<&Reservations>) -> bool {
-        found.is_some_and(|it| it.history == self.pipeline.writer.state().identity.history)
+        found.is_some_and(|it| it.dataset == self.pipeline.writer.state().identity.dataset)
     }
 
     /// The reservations that a source other than the first must have before [`Self::join`].
@@ -192,7 +192,7 @@ impl Connecting<'_> {
         let copies = state.recorded(id).reservations.iter().chain(&facts.reservations);
         Ok(Reservations {
             serial: copies.map(|it| it.serial).max().unwrap_or(0),
-            history: state.history(id),
+            dataset: state.dataset(id),
             origin,
             server_started_us: facts.run.unwrap_or(0),
             ..state.identity.recorded.logged_reservations().clone()
@@ -274,10 +274,10 @@ impl Connecting<'_> {
         writer.intake().status.update(|status| status.slot = None);
     }
 
-    /// The name of our slot is taken by another database's, so the history that names it goes on under a new number.
+    /// The name of our slot is taken by another database's, so the dataset that names it goes on under a new number.
     pub fn rename_slot(&mut self, database: ObjectId) {
-        let history = self.pipeline.writer.state_mut().history_mut(self.id);
-        *history = xxhash_rust::xxh3::xxh3_64_with_seed(&database.to_le_bytes(), *history);
+        let dataset = self.pipeline.writer.state_mut().dataset_mut(self.id);
+        *dataset = xxhash_rust::xxh3::xxh3_64_with_seed(&database.to_le_bytes(), *dataset);
     }
 
     /// The stream starts afresh here: from a new slot, or from a cursor.

@@ -41,7 +41,7 @@ struct Content {
     number: u64,
     /// When the marker was sent, counted from the start of its term.
     sent: Duration,
-    /// A history, and the last op id that its log had committed.
+    /// A dataset, and the last op id that its log had committed.
     committed: Option<(u64, OpId)>,
     /// With the incarnation.
     rolling_sum: Option<(u64, SumMark)>,
@@ -51,7 +51,7 @@ struct Content {
 
 impl Content {
     fn encode(&self) -> String {
-        let committed = self.committed.map(|(history, id)| format!(" {history} {}", id.0));
+        let committed = self.committed.map(|(dataset, id)| format!(" {dataset} {}", id.0));
         let rolling_sum = self
             .rolling_sum
             .map(|(of, it)| format!(" {of} {} {} {}", it.checkpoint.0, it.position.0, it.sum));
@@ -249,7 +249,7 @@ impl Markers {
         (self.last, self.sent_at, self.is_sending, self.is_wanted) = (self.last + 1, Some(now), true, false);
         (self.named, self.marked) = (committed, writer.sum_mark());
         let rolling_sum = self.marked.map(|mark| (incarnation, mark));
-        let committed = Some((writer.state().identity.history, committed));
+        let committed = Some((writer.state().identity.dataset, committed));
         let content = Content {
             nonce: self.nonce,
             number: self.last,
@@ -298,11 +298,11 @@ impl Markers {
         else {
             return Ok(Passage::Passed(self.passed.1));
         };
-        if let Some((history, id)) = committed {
-            recorder.note_marker(writer, history, id);
+        if let Some((dataset, id)) = committed {
+            recorder.note_marker(writer, dataset, id);
         }
         if !returning.is_empty()
-            && committed.is_some_and(|(history, _)| history == writer.state().identity.history)
+            && committed.is_some_and(|(dataset, _)| dataset == writer.state().identity.dataset)
         {
             let sources = writer.state_mut().sources.iter_mut();
             sources.for_each(|it| it.is_away &= !returning.contains(&it.tables.source_number()));

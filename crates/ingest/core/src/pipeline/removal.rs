@@ -79,13 +79,13 @@ impl Pipeline {
         if !remove_all(writer, &self.sources[id].index, rules)? {
             return Ok(());
         }
-        let (name, history) = (writer.source().name.clone(), writer.state().history(id));
+        let (name, dataset) = (writer.source().name.clone(), writer.state().dataset(id));
         let state = writer.state_mut();
         state.sources[id].tables.forget_all();
         state.reported.retain(|problem| problem.source.as_ref() != Some(&name));
         state.removed_sources.insert(name);
         for (_, responder) in self.removals.responders.extract_if(.., |(of, _)| *of == id) {
-            writer.when_committed(move |_| _ = responder.send(Ok(Reply::SourceRemoved { history })));
+            writer.when_committed(move |_| _ = responder.send(Ok(Reply::SourceRemoved { dataset })));
         }
         self.removals.last_entry = Some(writer.seal());
         Ok(())

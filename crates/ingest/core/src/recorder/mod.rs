@@ -107,9 +107,9 @@ impl Recorder {
         }
     }
 
-    /// A marker in the stream says that a log of this history has committed this id.
-    pub fn note_marker(&self, writer: &mut Writer, history: u64, id: OpId) {
-        if history == writer.state().identity.history && writer.state().identity.recorded.loss.is_shown_by(id)
+    /// A marker in the stream says that a log of this dataset has committed this id.
+    pub fn note_marker(&self, writer: &mut Writer, dataset: u64, id: OpId) {
+        if dataset == writer.state().identity.dataset && writer.state().identity.recorded.loss.is_shown_by(id)
         {
             assume_loss(writer);
         }
@@ -126,7 +126,7 @@ impl Recorder {
         let state = writer.state();
         let logged = state.identity.recorded.reservations.as_ref();
         let leader = Successor {
-            history: state.identity.history,
+            dataset: state.identity.dataset,
             incarnation: self.incarnation,
             origin,
             server_started_us: facts.run,
@@ -158,10 +158,10 @@ impl Recorder {
         };
         let recovery = leader.succeed(facts.reservations.as_ref());
         ensure_ids_are_left(recovery.next_id)?;
-        // It goes by what is found first, since the plan's reservations will be of this history.
+        // It goes by what is found first, since the plan's reservations will be of this dataset.
         if let Some(found) = &facts.reservations
             && recovery.is_founding
-            && found.history != recovery.reservations.history
+            && found.dataset != recovery.reservations.dataset
             && found.config != ConfigMark::default()
         {
             writer.state_mut().configs.note_predecessor(

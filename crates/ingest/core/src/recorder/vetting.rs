@@ -25,7 +25,7 @@ pub struct Vetting {
     database_name: Option<String>,
     /// The [instance](SourceFacts::instance) that the last connection was allowed to read.
     pub instance: Option<String>,
-    /// Whether no log of this history had read the source before this term.
+    /// Whether no log of this dataset had read the source before this term.
     pub is_newcomer: bool,
 }
 
@@ -56,7 +56,7 @@ impl Vetting {
         let earlier_address = std::mem::replace(&mut self.address, facts.address.clone());
         self.has_rival_refusals = self.refused.is_some() && earlier_address != self.address;
         let (logged, address) = (recorded.reservations.as_ref(), self.address.clone());
-        let ours = found.filter(|found| found.history == state.history(writer.id));
+        let ours = found.filter(|found| found.dataset == state.dataset(writer.id));
         // Release 0.1 stored only this much.
         let inferred = slot.map(|SlotOrigin { timeline, publication }| {
             let (oid, major_version) = match database {
@@ -177,7 +177,7 @@ impl Vetting {
 fn judge_newcomer(writer: &SourceWriter, found: Option<&Reservations>) -> Result<u64, String> {
     let state = writer.state();
     let mut others = state.sources.ids().filter(|&id| id != writer.id);
-    match others.find(|&id| found.is_some_and(|it| it.history == state.history(id))) {
+    match others.find(|&id| found.is_some_and(|it| it.dataset == state.dataset(id))) {
         Some(duplicate) => {
             Err(format!("it is source `{}`, or a copy of that", state.sources[duplicate].name))
         }

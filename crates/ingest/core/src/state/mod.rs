@@ -74,7 +74,7 @@ pub struct State {
 
 impl State {
     pub fn new(rng: &mut impl rand::Rng) -> Self {
-        let identity = Identity { history: rng.random(), ..Identity::default() };
+        let identity = Identity { dataset: rng.random(), ..Identity::default() };
         Self { identity, seed: rng.random(), upgrades: Upgrades::NEW, ..Self::default() }
     }
 

@@ -111,11 +111,11 @@ impl State {
         // The rows that its holds hide have been published.
         let others = Vec::from_iter(self.sources.ids().filter(|&it| !self.is_shard(it)));
         others.into_iter().for_each(|it| self.sources[it].is_held_whole = true);
-        let history = xxh3_64_with_seed(new.id.as_bytes(), self.identity.history);
+        let dataset = xxh3_64_with_seed(new.id.as_bytes(), self.identity.dataset);
         let mut source = SourceState {
             name: new.id.into(),
             tags: new.tags.clone(),
-            own_identity: Some(OwnIdentity { history, ..OwnIdentity::default() }),
+            own_identity: Some(OwnIdentity { dataset, ..OwnIdentity::default() }),
             ..SourceState::default()
         };
         source.tables.take_share(number, used);

@@ -60,7 +60,8 @@ pub struct SourceState {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct OwnIdentity {
     /// Names its slot. Two sources may be on one server, where slots need different names.
-    pub history: u64,
+    #[serde(rename = "history")] // Its stored name.
+    pub dataset: u64,
     /// Only the origin, the serial and the addresses count. Op ids and deploys are accounted for in the first source.
     pub recorded: Recorded,
 }
@@ -73,12 +74,12 @@ impl State {
     }
 
     /// Names a source's slot.
-    pub fn history(&self, id: SourceId) -> u64 {
-        self.sources[id].own_identity.as_ref().map_or(self.identity.history, |it| it.history)
+    pub fn dataset(&self, id: SourceId) -> u64 {
+        self.sources[id].own_identity.as_ref().map_or(self.identity.dataset, |it| it.dataset)
     }
 
-    pub fn history_mut(&mut self, id: SourceId) -> &mut u64 {
-        self.sources[id].own_identity.as_mut().map_or(&mut self.identity.history, |it| &mut it.history)
+    pub fn dataset_mut(&mut self, id: SourceId) -> &mut u64 {
+        self.sources[id].own_identity.as_mut().map_or(&mut self.identity.dataset, |it| &mut it.dataset)
     }
 
     /// What the log knows of our record in a source.
