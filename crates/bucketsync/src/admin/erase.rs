@@ -26,7 +26,7 @@ use tracing::info;
 
 use super::handler::{Answer, Refused, Shared, ask_ingest};
 use super::{Report, archive};
-use crate::node::erasure::{Order, Sealed};
+use crate::node::erasure::{Inventory, Order};
 use crate::node::{ArchiveOrder, Node, Question};
 
 const POLL: Duration = Duration::from_millis(100);
@@ -97,16 +97,16 @@ pub async fn post(State(node): Shared, request: Option<Json<Option<EraseRequest>
     let gone = node.cluster.absent(forget).await;
     let names = known_names(&node, &gone).await;
     absent.extend(recorded.into_iter().filter(|name| !names.contains(name)));
-    let seals = node.ask_each::<Sealed>(&names, Question::SealForErasure, ANSWER_LIMIT).await;
+    let inventories = node.ask_each::<Inventory>(&names, Question::InventoryForErasure, ANSWER_LIMIT).await;
     let before = open_era(&node, checkpoint).await?;
 
-    let erase_on = async |(name, sealed): (&String, Result<Sealed, Refusal>)| {
-        let (sealed, ids) = (sealed?, ids.clone());
-        let provenance = sealed.provenance;
-        let order = Box::new(Order { sealed, before, ids, takes_names: true });
+    let erase_on = async |(name, inventory): (&String, Result<Inventory, Refusal>)| {
+        let (inventory, ids) = (inventory?, ids.clone());
+        let provenance = inventory.provenance;
+        let order = Box::new(Order { inventory, before, ids, takes_names: true });
         Ok((provenance, node.ask::<u64>(name, Question::EraseFiles(order), ERASE_LIMIT).await?))
     };
-    let outcomes = join_all(names.iter().zip(seals).map(erase_on)).await;
+    let outcomes = join_all(names.iter().zip(inventories).map(erase_on)).await;
     let confirm = async |(name, outcome): (&String, Result<_, Refusal>)| {
         let buckets = async {
             let (provenance, buckets) = outcome?;

@@ -27,7 +27,7 @@ const FILES_NAMED: usize = 5;
 
 /// A node's files at the start of an erasure.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Sealed {
+pub struct Inventory {
     pub provenance: Provenance,
     /// The end of the log's entries that must go.
     log_end: u64,
@@ -45,23 +45,24 @@ pub struct Provenance {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Order {
-    pub sealed: Sealed,
-    /// An era that opened after the seal.
+    #[serde(rename = "sealed")] // Its name between nodes.
+    pub inventory: Inventory,
+    /// An era that opened after the inventory.
     pub before: Era,
     pub ids: Option<Vec<String>>,
     /// Always true. A node of release 0.4.1 leaves the names of emptied buckets without it.
     pub takes_names: bool,
 }
 
-pub async fn seal(node: &Arc<Node>) -> Result<Sealed> {
+pub async fn take_inventory(node: &Arc<Node>) -> Result<Inventory> {
     let provenance = Provenance::of(node).await?;
     let files = list_files(node).await?;
-    Ok(Sealed { provenance, log_end: node.cluster.seal_log().await?, files, reads_stand_ins: true })
+    Ok(Inventory { provenance, log_end: node.cluster.roll_log().await?, files, reads_stand_ins: true })
 }
 
 /// Returns in how many buckets a REMOVE was forgotten.
-pub async fn erase(node: &Arc<Node>, Order { sealed, before, ids, .. }: Order) -> Result<u64> {
-    confirm(node, sealed.provenance).await?;
+pub async fn erase(node: &Arc<Node>, Order { inventory, before, ids, .. }: Order) -> Result<u64> {
+    confirm(node, inventory.provenance).await?;
     let mut buckets = 0;
     for part in Part::ALL {
         match part {
@@ -72,7 +73,7 @@ pub async fn erase(node: &Arc<Node>, Order { sealed, before, ids, .. }: Order) -
             }
             // It also ends the copies that hold the old files of the parts before it.
             Part::Log => {
-                let discarded = timeout(PEER_LIMIT, node.cluster.discard_before(sealed.log_end)).await;
+                let discarded = timeout(PEER_LIMIT, node.cluster.discard_before(inventory.log_end)).await;
                 discarded.context("a peer that is catching up still needs its log")??;
             }
             Part::Snapshots => node.server.discard_snapshots().await,
@@ -89,7 +90,7 @@ pub async fn erase(node: &Arc<Node>, Order { sealed, before, ids, .. }: Order) -
         }
     }
     let files = list_files(node).await?;
-    let suspects = suspects(&sealed.files, &files);
+    let suspects = suspects(&inventory.files, &files);
     ensure!(
         suspects.is_empty(),
         "it cannot vouch for {} in its data directory ({} in all); remove any file that bucketsync did not write",

@@ -51,8 +51,9 @@ pub enum Question {
         checkpoint: OpId,
         prefixes: BTreeSet<String>,
     },
-    /// Answered with an [`erasure::Sealed`].
-    SealForErasure,
+    /// Answered with an [`erasure::Inventory`].
+    #[serde(rename = "SealForErasure")] // Its name between nodes.
+    InventoryForErasure,
     /// Answered, once the node's files hold no deleted data, with how many buckets lost a REMOVE.
     EraseFiles(Box<erasure::Order>),
     ConfirmErasure(erasure::Provenance),

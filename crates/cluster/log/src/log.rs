@@ -394,9 +394,9 @@ impl Log {
 
     /// Puts later entries in a new file, so that trimming can remove all earlier ones from the disk.
     /// Returns the end of the earlier ones.
-    pub async fn seal(self: &Arc<Self>) -> io::Result<u64> {
+    pub async fn roll(self: &Arc<Self>) -> io::Result<u64> {
         self.write(|log, files| {
-            files.is_sealed = true;
+            files.must_roll = true;
             Ok(log.progress().durable)
         })
         .await

@@ -49,7 +49,7 @@ pub struct Segments {
     pub resets: u64,
     segment_bytes: u64,
     /// The next append begins a new file.
-    pub is_sealed: bool,
+    pub must_roll: bool,
     /// Reused by each append, since fresh pages cost more than filling them.
     buffer: Vec<u8>,
 }
@@ -139,7 +139,7 @@ impl Segments {
             dir.remove(&name_of(first))?;
         }
         dir.sync()?;
-        Ok(Self { dir, segments, backlog, resets: 0, segment_bytes, is_sealed: false, buffer: Vec::new() })
+        Ok(Self { dir, segments, backlog, resets: 0, segment_bytes, must_roll: false, buffer: Vec::new() })
     }
 
     /// The log is trimmed a file at a time, so a short log has small files.
@@ -160,7 +160,7 @@ impl Segments {
     /// Writes entries that follow the last one, with one sync for them all.
     pub fn append(&mut self, entries: &[LogEntry]) -> io::Result<Vec<RecordLocation>> {
         let Some(entry) = entries.first() else { return Ok(Vec::new()) };
-        if std::mem::take(&mut self.is_sealed)
+        if std::mem::take(&mut self.must_roll)
             || self.segments.back().is_none_or(|last| last.size >= self.full_size())
         {
             let first = entry.log_id.index;

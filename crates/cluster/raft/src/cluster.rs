@@ -315,11 +315,11 @@ impl Cluster {
     }
 
     /// Puts later entries in a new file, and returns the end of the earlier ones.
-    pub async fn seal_log(&self) -> Result<u64, Error> {
-        self.node.storage.log().seal().await.map_err(Error::unavailable)
+    pub async fn roll_log(&self) -> Result<u64, Error> {
+        self.node.storage.log().roll().await.map_err(Error::unavailable)
     }
 
-    /// Removes from this node's disk the entries before `end`, which [`Cluster::seal_log`] has returned, and the
+    /// Removes from this node's disk the entries before `end`, which [`Cluster::roll_log`] has returned, and the
     /// files of copies to and from it. It waits for a later entry to be applied, and for peers that are reading.
     pub async fn discard_before(&self, end: u64) -> Result<(), Error> {
         let node = self.node.clone();

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use bucketsync_disk::{FileSet, Pinned};
 
-use crate::{Identity, Listed, MAX_PIECE_BYTES, Piece, Sealed, Wanted, checksum};
+use crate::{Identity, Listed, MAX_PIECE_BYTES, Piece, TaggedPiece, Wanted, checksum};
 
 /// Files as they were at one moment. The first is their root.
 #[derive(Default)]
@@ -63,8 +63,8 @@ impl Export {
     }
 
     /// The same, for a receiver that will use it at once.
-    pub fn sealed_piece(&self, wanted: Wanted) -> io::Result<Sealed> {
-        Ok(Sealed::new(
+    pub fn tagged_piece(&self, wanted: Wanted) -> io::Result<TaggedPiece> {
+        Ok(TaggedPiece::new(
             self.piece(wanted)?,
             self.identity()?,
             &list(&self.files[wanted.file as usize]),

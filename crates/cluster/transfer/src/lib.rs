@@ -10,7 +10,7 @@
 mod download;
 mod export;
 mod filler;
-mod seal;
+mod tag;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 pub use download::{Download, Interruption, Pace};
 pub use export::Export;
 pub use filler::{BlockSource, Filler, SourceError};
-pub use seal::{Identity, Sealed};
+pub use tag::{Identity, TaggedPiece};
 
 /// The most that one request may ask for.
 const MAX_PIECE_BYTES: u32 = 16 << 20;

@@ -73,7 +73,7 @@ fn a_piece_of_another_root_file_or_place_is_refused() {
     for held in [None, Some(checksum(&two_files()["b"][..100]))] {
         let wanted = Wanted { file: 1, offset: 0, bytes: 100, held };
         let opens = |from: &Export, sent| {
-            from.sealed_piece(sent).unwrap().open(export.identity().unwrap(), &export.listing()[1], wanted)
+            from.tagged_piece(sent).unwrap().open(export.identity().unwrap(), &export.listing()[1], wanted)
         };
         assert_eq!(opens(&export, wanted), Some(export.piece(wanted).unwrap()));
         assert_eq!(opens(&other, wanted), None);

@@ -33,7 +33,7 @@ impl Erasure {
 
     /// Given all of a bucket's records.
     pub(crate) fn takes_name(&self, records: &[BucketRecord], horizon: OpId, version: &Version) -> bool {
-        let Heads { newest, settled } = heads_of(records, version.sealed());
+        let Heads { newest, settled } = heads_of(records, version.flushed_through());
         let is_emptied = newest == settled
             && newest.live_rows == 0
             && newest.last_op.era() < self.before.min(horizon.era());

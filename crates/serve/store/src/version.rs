@@ -143,7 +143,7 @@ pub(crate) fn heads_of<'a>(records: impl IntoIterator<Item = &'a BucketRecord>, 
 
 impl Version {
     /// The last checkpoint whose ops are all in runs. No horizon passes it.
-    pub fn sealed(&self) -> OpId {
+    pub fn flushed_through(&self) -> OpId {
         self.timeline.published
     }
 
@@ -172,7 +172,7 @@ impl Version {
         self.lanes[probe.key.lane()].segments_of(probe.key)
     }
 
-    /// Appends the places of a bucket's records, oldest first, and returns their heads as of the [sealed](Version::sealed)
+    /// Appends the places of a bucket's records, oldest first, and returns their heads as of the [flushed](Version::flushed_through)
     /// checkpoint. The `upcoming` probes, in order, may share its reads.
     pub fn find(
         &self,
@@ -196,7 +196,7 @@ impl Version {
             let Some(place) = found else { continue };
             let (heads, is_whole) = blocks.heads(place)?;
             places.push(place);
-            later = heads.then(&later, self.sealed());
+            later = heads.then(&later, self.flushed_through());
             if is_whole {
                 break;
             }

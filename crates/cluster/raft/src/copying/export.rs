@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketsync_transfer::{Export, Piece, Sealed, Wanted};
+use bucketsync_transfer::{Export, Piece, TaggedPiece, Wanted};
 use openraft::LogIdOptionExt;
 use tokio::time::{sleep, timeout};
 
@@ -143,14 +143,14 @@ impl Exporter {
     }
 
     /// The same, but no log is kept for it.
-    pub async fn read(&self, caller: &str, id: u64, wanted: Wanted) -> Result<Sealed, Error> {
+    pub async fn read(&self, caller: &str, id: u64, wanted: Wanted) -> Result<TaggedPiece, Error> {
         let offered = self.resume(caller, id)?;
-        self.serve(move || offered.export.sealed_piece(wanted)).await
+        self.serve(move || offered.export.tagged_piece(wanted)).await
     }
 
     /// For [`DirectReads`](crate::host::DirectReads). It runs on another node's clock, and so reads none.
-    pub fn read_in_place(&self, caller: &str, id: u64, wanted: Wanted) -> Result<Sealed, Error> {
-        self.find(caller, id)?.export.sealed_piece(wanted).map_err(Error::refused)
+    pub fn read_in_place(&self, caller: &str, id: u64, wanted: Wanted) -> Result<TaggedPiece, Error> {
+        self.find(caller, id)?.export.tagged_piece(wanted).map_err(Error::refused)
     }
 
     fn find(&self, caller: &str, id: u64) -> Result<Arc<Offered>, Error> {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketsync_transfer::{BlockSource, Identity, Listed, Piece, Sealed, SourceError, Wanted};
+use bucketsync_transfer::{BlockSource, Identity, Listed, Piece, SourceError, TaggedPiece, Wanted};
 use parking_lot::Mutex;
 
 use crate::Error;
@@ -56,8 +56,8 @@ impl PeerSource {
         }
     }
 
-    fn check(&self, sealed: Sealed, name: &str, wanted: Wanted) -> Result<Piece, String> {
-        let piece = sealed.open(self.export.root, &self.files[name].1, wanted);
+    fn check(&self, tagged: TaggedPiece, name: &str, wanted: Wanted) -> Result<Piece, String> {
+        let piece = tagged.open(self.export.root, &self.files[name].1, wanted);
         piece.ok_or_else(|| format!("the peer sent a piece that is not of its {name}"))
     }
 }
@@ -87,9 +87,9 @@ impl BlockSource for PeerSource {
         traffic.awaited -= 1;
         traffic.urgent -= usize::from(is_urgent);
         match reply {
-            Ok(Reply::Read(sealed)) => {
+            Ok(Reply::Read(tagged)) => {
                 (traffic.failure, traffic.silence) = (None, Duration::ZERO);
-                self.check(sealed, name, wanted).map_err(SourceError::Gone)
+                self.check(tagged, name, wanted).map_err(SourceError::Gone)
             }
             Err(Error::Unavailable(why)) => {
                 let was_urgent = traffic.failure.as_ref().is_some_and(|(_, was_urgent)| *was_urgent);
@@ -106,7 +106,7 @@ impl BlockSource for PeerSource {
             return Some(Err("the peer is out of reach".into()));
         };
         let wanted = self.wanted(name, bytes, None);
-        let sealed = exporter.read_in_place(caller, *id, wanted).map_err(|error| error.to_string());
-        Some(sealed.and_then(|sealed| self.check(sealed, name, wanted)))
+        let tagged = exporter.read_in_place(caller, *id, wanted).map_err(|error| error.to_string());
+        Some(tagged.and_then(|tagged| self.check(tagged, name, wanted)))
     }
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use bucketsync_archive::{Chunk, Header};
 use bucketsync_log::format::{EntryRecord, Position};
 use bucketsync_recovery::{Admission, Lineage, LogId, Report};
-use bucketsync_transfer::{Identity, Listed, Piece, Sealed, Wanted};
+use bucketsync_transfer::{Identity, Listed, Piece, TaggedPiece, Wanted};
 use bucketsync_transport::codec;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -194,7 +194,7 @@ pub enum Reply {
     },
     Offer(Box<Offer>),
     Piece(Piece),
-    Read(Sealed),
+    Read(TaggedPiece),
     Answer(Bytes),
     Done,
     Gossip(Vec<Rumour>),

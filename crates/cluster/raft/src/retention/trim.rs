@@ -93,7 +93,7 @@ impl Trimmer {
         }
     }
 
-    /// Resolves once no file holds an entry before `end`, which [`Log::seal`] has returned. A later entry must reach
+    /// Resolves once no file holds an entry before `end`, which [`Log::roll`] has returned. A later entry must reach
     /// the machine first.
     pub async fn discard_before(&self, end: u64) {
         self.unwanted.fetch_max(end, Ordering::SeqCst);

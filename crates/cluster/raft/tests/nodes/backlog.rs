@@ -68,7 +68,7 @@ async fn an_erasure_takes_the_backlog_of_a_node_that_is_away() {
     nodes.kill(1).await;
     write_far_past_the_log(&mut nodes).await;
     assert!(nodes.at(0).status().log_bytes > 2 * SMALL.retain_bytes);
-    let end = nodes.at(0).seal_log().await.unwrap();
+    let end = nodes.at(0).roll_log().await.unwrap();
     nodes.write(1).await;
     nodes.at(0).discard_before(end).await.unwrap();
     let names = std::fs::read_dir(&nodes.nodes[0].options.dir).unwrap().map(|file| file.unwrap().file_name());

@@ -8,9 +8,9 @@ use futures::future::BoxFuture;
 #[error("this node no longer leads the cluster")]
 pub struct Deposed;
 
-/// What the writer seals as one entry. It is several of the log's if many tables have changed, and counts as applied once
+/// What the writer closes as one entry. It is several of the log's if many tables have changed, and counts as applied once
 /// they all are. Each has its shared part and its voters' part.
-pub type Sealed = Vec<(Bytes, Bytes)>;
+pub type ClosedEntry = Vec<(Bytes, Bytes)>;
 
 /// The replicated log, for one term of leadership.
 ///

@@ -1,4 +1,4 @@
-//! Hands sealed entries to the log, off the ordered stage's thread, and counts them as they are applied.
+//! Hands closed entries to the log, off the ordered stage's thread, and counts them as they are applied.
 
 use std::sync::Arc;
 
@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt};
 use tokio::sync::{mpsc, watch};
 
 use crate::Log;
-use crate::api::log::Sealed;
+use crate::api::log::ClosedEntry;
 use crate::index::overlay::EntryNumber;
 
 /// An entry was not appended, nor any after it. All before it have been applied.
@@ -27,7 +27,7 @@ pub struct Oversized {
 pub async fn append(
     log: Arc<dyn Log>,
     limit: usize,
-    mut entries: mpsc::UnboundedReceiver<Sealed>,
+    mut entries: mpsc::UnboundedReceiver<ClosedEntry>,
     applied: watch::Sender<EntryNumber>,
 ) -> Option<Oversized> {
     let mut in_flight = FuturesOrdered::new();

@@ -164,7 +164,7 @@ impl Driver {
 
     /// Returns once all that has been written is committed.
     async fn commit(&self) -> Result {
-        let last = self.shared.pipeline.lock().seal();
+        let last = self.shared.pipeline.lock().close_entry();
         self.shared.wake.notify_one();
         self.shared.handled.subscribe().wait_for(|&handled| handled >= last).await.map_err(|_| Deposed)?;
         Ok(())

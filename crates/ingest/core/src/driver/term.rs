@@ -16,7 +16,7 @@ use super::acknowledgement::Acknowledgements;
 use super::appender::{self, Oversized};
 use super::link::{LinkContext, SourceLink, Wants, joined};
 use super::{Driver, FIRST_RETRY, Following, Shared, Source, Surroundings, record};
-use crate::api::log::Sealed;
+use crate::api::log::ClosedEntry;
 use crate::api::request::Responder;
 use crate::api::sources::{SourceId, Sources};
 use crate::clock::Now;
@@ -45,7 +45,7 @@ struct Term<'a> {
     /// The source that is asked first for an event.
     turn: usize,
     inbox: Inbox,
-    entries: mpsc::UnboundedSender<Sealed>,
+    entries: mpsc::UnboundedSender<ClosedEntry>,
     /// It closes when the log refuses an entry.
     applied: watch::Receiver<EntryNumber>,
     appender: AbortOnDropHandle<Option<Oversized>>,

@@ -1,4 +1,4 @@
-//! The groups that the open entry has changed. Each is written once, when the entry is sealed, however many of its rows have changed.
+//! The groups that the open entry has changed. Each is written once, when the entry is closed, however many of its rows have changed.
 
 use std::borrow::Cow;
 use std::collections::hash_map::Entry;

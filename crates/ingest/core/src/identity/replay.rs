@@ -26,7 +26,7 @@ pub struct RollingSum {
     pub committed: OpId,
 }
 
-/// What a marker says of the last checkpoint that its leader had sealed.
+/// What a marker says of the last checkpoint that its leader had closed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SumMark {
     pub checkpoint: OpId,

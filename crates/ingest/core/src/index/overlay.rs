@@ -179,7 +179,7 @@ impl Overlay {
         self.open.len() * size_of::<Key>() + self.open_values.len() + self.uncopied_bytes
     }
 
-    pub fn last_sealed(&self) -> EntryNumber {
+    pub fn last_closed(&self) -> EntryNumber {
         self.newer.last_entry
     }
 
@@ -192,7 +192,7 @@ impl Overlay {
 
     /// Ends the open entry, and returns the last value of each key that it wrote. They are in key order, in
     /// which they are shorter and every voter inserts them faster.
-    pub fn seal(&mut self, applied: EntryNumber) -> Changes {
+    pub fn close_entry(&mut self, applied: EntryNumber) -> Changes {
         let mut changes = Changes::default();
         // An empty value starts where the next write does.
         self.open.sort_unstable_by_key(|(key, value)| (*key, value.start, value.end));
@@ -234,12 +234,12 @@ mod tests {
         let writes =
             |id: u32| [0, 1, 2].map(|nth| vec![nth + 1; [0, 1, 1, 2000][(id >> (2 * nth) & 3) as usize]]);
         (0..800).for_each(|id| writes(id).iter().for_each(|value| overlay.put(key(id), value)));
-        index.apply(1, &overlay.seal(0).finish()).unwrap();
+        index.apply(1, &overlay.close_entry(0).finish()).unwrap();
         (0..800).for_each(|id| assert_eq!(*index.get(key(id)).unwrap(), writes(id)[2]));
     }
 
     #[test]
-    fn a_scan_gives_a_links_readers_whether_they_are_sealed_applied_or_on_disk() {
+    fn a_scan_gives_a_links_readers_whether_they_are_closed_applied_or_on_disk() {
         use rand::{Rng, SeedableRng};
         let directory = tempfile::tempdir().unwrap();
         let (index, mut random) =
@@ -264,7 +264,7 @@ mod tests {
             let live = expected.range(links[0].readers()).filter(|(_, value)| !value.is_empty());
             assert_eq!(found, Vec::from_iter(live.map(|(key, value)| (*key, value.clone()))));
             index.apply(entry - 1, &unapplied).unwrap();
-            unapplied = overlay.seal(entry - 1).finish();
+            unapplied = overlay.close_entry(entry - 1).finish();
             if entry % 7 == 0 {
                 index.flush().unwrap();
             }
@@ -280,7 +280,7 @@ mod tests {
             let key = Key::record(TableId(1), 0, &[Some(&entry.to_string())]);
             overlay.get(Probe::found(key, Value::default(), read_at)).unwrap();
             overlay.put(key, &vec![0; LEAST_GENERATION_BYTES]);
-            overlay.seal(entry - 1);
+            overlay.close_entry(entry - 1);
             overlay.evicted_through
         };
         assert_eq!(
@@ -300,13 +300,13 @@ mod tests {
         overlay.put(key, b"first");
         overlay.put(key, b"second");
         assert_eq!(overlay.get(early.clone()).unwrap().as_slice(), b"second");
-        index.apply(1, &overlay.seal(0).finish()).unwrap();
+        index.apply(1, &overlay.close_entry(0).finish()).unwrap();
 
         overlay.put(other, &vec![0; GENERATION_BYTES]);
-        index.apply(2, &overlay.seal(1).finish()).unwrap();
+        index.apply(2, &overlay.close_entry(1).finish()).unwrap();
         for fill in [3, 4] {
             overlay.put(other, &vec![fill; GENERATION_BYTES]);
-            overlay.seal(2);
+            overlay.close_entry(2);
             assert_eq!(overlay.evicted_through, 2);
         }
         assert_eq!(overlay.get(early).unwrap().as_slice(), b"second");

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use super::deferral::PassStep;
 use super::tracker::{Probe, SchemaTracker};
 use crate::Request;
-use crate::api::log::Sealed;
+use crate::api::log::ClosedEntry;
 use crate::api::request::Responder;
 use crate::api::sources::SourceId;
 use crate::identity::Reservations;
@@ -75,7 +75,7 @@ pub enum SourceEvent {
 
 pub enum Action {
     /// Append an entry to the log. Entries must be appended in the order of their actions.
-    Append(Sealed),
+    Append(ClosedEntry),
     Source(SourceId, SourceAction),
 }
 

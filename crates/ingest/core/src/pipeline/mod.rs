@@ -193,8 +193,8 @@ impl Pipeline {
     }
 
     /// Returns the entry with whose commit all that has been decided so far is on record.
-    pub fn seal(&mut self) -> EntryNumber {
-        self.writer.seal()
+    pub fn close_entry(&mut self) -> EntryNumber {
+        self.writer.close_entry()
     }
 
     /// How many attempts to connect have failed or ended in this term.
@@ -218,7 +218,7 @@ impl Pipeline {
     }
 
     pub fn take_actions(&mut self) -> Vec<Action> {
-        let mut actions = self.writer.take_sealed().map(Action::Append).collect_vec();
+        let mut actions = self.writer.take_closed().map(Action::Append).collect_vec();
         for id in self.sources.ids() {
             actions.extend(self.sources[id].actions.drain(..).map(|action| Action::Source(id, action)));
         }
@@ -334,7 +334,7 @@ impl Pipeline {
         self.tend_verification();
         self.answer_if_caught_up();
         self.tend_meeting(have_moves_changed).map_err(of_cluster)?;
-        self.writer.seal_if_due();
+        self.writer.close_entry_if_due();
         // A checkpoint's marker is committed while the log commits the checkpoint.
         for id in self.sources.ids() {
             self.sources[id].send_marker(&self.writer.of(id), self.cluster.recorder.incarnation());

@@ -87,7 +87,7 @@ impl Pipeline {
         for (_, responder) in self.removals.responders.extract_if(.., |(of, _)| *of == id) {
             writer.when_committed(move |_| _ = responder.send(Ok(Reply::SourceRemoved { dataset })));
         }
-        self.removals.last_entry = Some(writer.seal());
+        self.removals.last_entry = Some(writer.close_entry());
         Ok(())
     }
 
@@ -134,6 +134,6 @@ fn remove_all(writer: &mut SourceWriter, index: &RowIndex, rules: &Rules) -> Res
         }
     }
     // The next pass comes once the log has this entry.
-    writer.seal();
+    writer.close_entry();
     Ok(is_empty)
 }

@@ -151,7 +151,7 @@ impl SourcePipeline {
                 let (stream, index_gc) = (StreamReader::new(self.index.clone(), tracker), IndexGc::default());
                 *session = Some(StreamParts {
                     rules: None,
-                    began_after: writer.seal(),
+                    began_after: writer.close_entry(),
                     heard_at: now,
                     catalog,
                     stream,

@@ -217,7 +217,7 @@ impl StreamReader {
             // Short transactions must not wait for their checkpoint until a long one is over.
             let is_long = !messages.last().is_some_and(|(last, _)| last.ends_transaction());
             if next == 0 && is_long && writer.may_publish() {
-                writer.seal();
+                writer.close_entry();
             }
             while let Some(((message, prepared), rest)) = messages[next..].split_first_mut() {
                 let outcome = match &*message {

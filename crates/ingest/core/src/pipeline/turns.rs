@@ -1,7 +1,7 @@
 //! The sources' turns at the one writer.
 //!
 //! A source is *open* while the log has a part of one of its commits, and tablets wait meanwhile. So an open source goes first,
-//! and a checkpoint that is due is sealed between two turns.
+//! and a checkpoint that is due is closed between two turns.
 
 use std::time::Duration;
 
@@ -32,7 +32,7 @@ impl Pipeline {
             });
             for id in ids {
                 if self.sources[id].has_changes_in_hand() {
-                    self.writer.seal_if_due();
+                    self.writer.close_entry_if_due();
                 }
                 self.take_turn(id)?;
             }

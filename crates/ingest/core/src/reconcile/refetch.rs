@@ -271,7 +271,7 @@ impl Copies {
             self.backoffs.remove(&table);
         }
         // The readers get their checkpoint before the stream can bring another such row.
-        writer.seal();
+        writer.close_entry();
         Ok(())
     }
 
@@ -296,7 +296,7 @@ impl Copies {
             self.incomplete.forget(table);
             self.record_incomplete(writer, table, None);
         }
-        writer.seal();
+        writer.close_entry();
     }
 
     /// Writes as many of the fetched rows as the log has room for.

@@ -28,7 +28,7 @@ impl Trace {
     /// Whether a marker names all that was written through `written`. If that is `None`, it becomes all so far.
     pub fn covers(&mut self, writer: &mut SourceWriter, written: &mut Option<OpId>) -> bool {
         let id = *written.get_or_insert_with(|| {
-            writer.seal();
+            writer.close_entry();
             writer.progress.last_id
         });
         self.wanted = self.wanted.max(id);

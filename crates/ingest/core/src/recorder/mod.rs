@@ -96,7 +96,7 @@ impl Recorder {
         if self.is_serving(writer) {
             writer.state_mut().identity.confirmed_incarnation = None;
             writer.event(Event::ConfirmIncarnation { incarnation: !self.incarnation, lost_before: None });
-            writer.seal();
+            writer.close_entry();
         }
     }
 
@@ -282,7 +282,7 @@ impl Recorder {
             let entry =
                 self.next_config.take().filter(is_same).map(|(_, entry)| entry).unwrap_or_else(|| {
                     account_for(writer, marks.config, writer.state().identity.recorded.required_config);
-                    writer.seal()
+                    writer.close_entry()
                 });
             match writer.applied() >= entry {
                 true => self.write(writer, marks),
@@ -309,7 +309,7 @@ impl Recorder {
             self.unsent = Some(ReservationWrite { expected: before, marks }.into());
         } else {
             promise(&mut writer.of(SourceId::FIRST), marks);
-            self.promised_in = Some(writer.seal());
+            self.promised_in = Some(writer.close_entry());
         }
         self.is_writing = true;
     }

@@ -1,6 +1,6 @@
 //! Whether a checkpoint may be published, and which definitions it holds.
 //!
-//! The writer works both out for the entry that it is sealing, from the [`State`] that goes into that entry. So a wrong
+//! The writer works both out for the entry that it is closing, from the [`State`] that goes into that entry. So a wrong
 //! row and the hold that hides it always reach the nodes together, under any leader.
 
 use std::collections::BTreeSet;

@@ -3,7 +3,7 @@
 //! A job that empties a table and fills it again brings most rows back as they were. Their records are then still there, so
 //! only the rows that differ get ops.
 //!
-//! A deleted row waits in memory, with a copy of its record. If an entry is sealed meanwhile, the row is noted in the row index
+//! A deleted row waits in memory, with a copy of its record. If an entry is closed meanwhile, the row is noted in the row index
 //! instead, so a transaction may have any size and any leader can finish it. No checkpoint is published until all are removed.
 
 use std::collections::BTreeMap;

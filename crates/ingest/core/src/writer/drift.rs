@@ -13,7 +13,7 @@ type Totals = BTreeMap<DefinitionId, DefinitionTotal>;
 
 pub struct Drift {
     written: Totals,
-    /// As of the last checkpoint that has been sealed, if that covers the moment of the count.
+    /// As of the last checkpoint that has been closed, if that covers the moment of the count.
     pub published: Option<Totals>,
 }
 

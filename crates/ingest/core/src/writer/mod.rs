@@ -43,7 +43,7 @@ use self::source::Needs;
 pub use self::source::{Intake, SourceWriter};
 use self::touches::{Opening, Touches};
 use self::window::{InFlight, Waiter, Window};
-use crate::api::log::Sealed;
+use crate::api::log::ClosedEntry;
 use crate::api::sources::{SourceId, Sources};
 use crate::clock::Now;
 use crate::groups::OpenGroups;
@@ -88,15 +88,15 @@ pub struct Writer {
     state_writer: StateWriter,
     summary: OnceLock<Summary>,
     fetch_wait: FetchWait,
-    sealed_progress: Progress,
+    closed_progress: Progress,
     committed_id: OpId,
     sum_mark: Option<SumMark>,
     waypoints: Waypoints,
-    sealed_at: Instant,
+    closed_at: Instant,
     checkpoint_interval: Duration,
     busy_interval: Duration,
-    /// The size of the last batch that was sealed.
-    sealed_bytes: usize,
+    /// The size of the last batch that was closed.
+    closed_bytes: usize,
     batch: BatchBuilder,
     touches: Touches,
     overlay: Overlay,
@@ -105,7 +105,7 @@ pub struct Writer {
     awaiting_commit: Vec<Waiter>,
     awaiting_checkpoint: Vec<Waiter>,
     /// Entries that the driver has yet to take.
-    sealed: Vec<Sealed>,
+    closed: Vec<ClosedEntry>,
     window: Window,
     /// The last entry that wrote a row or published.
     last_significant: EntryNumber,
@@ -174,21 +174,21 @@ impl Writer {
             state,
             summary: OnceLock::new(),
             fetch_wait: FetchWait::default(),
-            sealed_progress: progress,
+            closed_progress: progress,
             committed_id: progress.last_id,
             sum_mark: None,
             waypoints: Waypoints::default(),
-            sealed_at: now.instant,
+            closed_at: now.instant,
             checkpoint_interval: options.checkpoint_interval,
             busy_interval: options.busy_checkpoint_interval,
-            sealed_bytes: 0,
+            closed_bytes: 0,
             batch: BatchBuilder::new(progress.last_id),
             touches: Touches::default(),
             overlay: Overlay::new(index.clone()),
             groups: OpenGroups::default(),
             awaiting_commit: Vec::new(),
             awaiting_checkpoint: Vec::new(),
-            sealed: Vec::new(),
+            closed: Vec::new(),
             window: Window::new(options.in_flight_bytes),
             last_significant: 0,
             draining_through: 0,
@@ -328,7 +328,7 @@ impl Writer {
 
     /// The number that the open entry will have.
     pub fn open_entry(&self) -> EntryNumber {
-        self.overlay.last_sealed() + 1
+        self.overlay.last_closed() + 1
     }
 
     /// Replaces the deferred change of this record's row. An empty one is none.
@@ -380,7 +380,7 @@ impl Writer {
 
     /// Numbers further ops from the start of this block of ids, and has the next checkpoint say so.
     pub fn skip_to(&mut self, start: OpId) {
-        self.seal();
+        self.close_entry();
         assert!(start.starts_block() && start > self.batch.last_id(), "ids cannot go on from {start}");
         (self.progress.last_id, self.progress.unpublished) = (start, true);
         self.batch = BatchBuilder::new(start);
@@ -407,12 +407,12 @@ impl Writer {
 
     /// The last entry that is committed, and in the row index.
     pub fn applied(&self) -> EntryNumber {
-        self.overlay.last_sealed() - self.window.len() as EntryNumber
+        self.overlay.last_closed() - self.window.len() as EntryNumber
     }
 
     /// How long the oldest entry in flight has waited for the log.
     pub fn log_wait(&self) -> Duration {
-        self.window.oldest().map_or(Duration::ZERO, |entry| self.now.instant - entry.sealed_at)
+        self.window.oldest().map_or(Duration::ZERO, |entry| self.now.instant - entry.closed_at)
     }
 
     /// The last id that the log has committed, published or not.
@@ -437,8 +437,8 @@ impl Writer {
     }
 
     /// In order.
-    pub fn take_sealed(&mut self) -> impl Iterator<Item = Sealed> {
-        self.sealed.drain(..)
+    pub fn take_closed(&mut self) -> impl Iterator<Item = ClosedEntry> {
+        self.closed.drain(..)
     }
 
     /// Whether more rows may be written now.
@@ -451,13 +451,13 @@ impl Writer {
             && self.state.identity.recorded.has_reserved(self.next_id())
     }
 
-    /// Seals the open entry if it is full, and returns [`Self::has_room`].
+    /// Closes the open entry if it is full, and returns [`Self::has_room`].
     #[must_use]
     pub fn pace(&mut self) -> bool {
         if self.batch.size() + self.overlay.open_bytes() + self.groups.bytes() + self.touches.name_bytes
             >= ENTRY_BYTES
         {
-            self.seal();
+            self.close_entry();
         }
         self.has_room()
     }
@@ -465,29 +465,29 @@ impl Writer {
     /// Whether every row that has been written is in the row index. If not, there is no room until it is.
     pub fn drain(&mut self) -> bool {
         if self.applied() >= self.draining_through {
-            self.seal();
+            self.close_entry();
             self.draining_through = self.last_significant;
         }
         self.applied() >= self.draining_through
     }
 
-    /// When [`Self::seal_if_due`] will next have something to do.
+    /// When [`Self::close_entry_if_due`] will next have something to do.
     pub fn alarm(&self) -> Option<Instant> {
         self.due().filter(|_| self.window.has_room())
     }
 
-    pub fn seal_if_due(&mut self) {
+    pub fn close_entry_if_due(&mut self) {
         if self.alarm().is_some_and(|due| due <= self.now.instant) {
             self.send();
         }
     }
 
-    /// Seals the open entry, if it has anything to say. Returns the last entry that has been sealed.
-    pub fn seal(&mut self) -> EntryNumber {
+    /// Closes the open entry, if it has anything to say. Returns the last entry that has been closed.
+    pub fn close_entry(&mut self) -> EntryNumber {
         if self.due().is_some() {
             self.send();
         }
-        self.overlay.last_sealed()
+        self.overlay.last_closed()
     }
 
     fn due(&self) -> Option<Instant> {
@@ -497,17 +497,17 @@ impl Writer {
         let is_awaited = !self.awaiting_commit.is_empty() || self.state_changed;
         if is_pressing || is_awaited {
             let is_busy =
-                self.batch.size().max(if is_awaited { 0 } else { self.sealed_bytes }) >= BUSY_ENTRY_BYTES;
-            // With CPU to spare it is shorter than the time between two reads of a busy Postgres, so each read is sealed at once.
+                self.batch.size().max(if is_awaited { 0 } else { self.closed_bytes }) >= BUSY_ENTRY_BYTES;
+            // With CPU to spare it is shorter than the time between two reads of a busy Postgres, so each read is closed at once.
             let busy_interval = bucketsync_pressure::delay(4 * self.checkpoint_interval, self.busy_interval);
             let interval = if is_busy { busy_interval } else { self.checkpoint_interval };
             let awaits_rest = !is_awaited && self.intakes.iter().any(|it| it.is_within_read);
-            return Some(self.sealed_at + interval + if awaits_rest { REST_OF_READ } else { Duration::ZERO });
+            return Some(self.closed_at + interval + if awaits_rest { REST_OF_READ } else { Duration::ZERO });
         }
-        let has_moved = self.intakes.iter().any(|it| it.progress != it.sealed_progress);
-        let quiet = (has_moved || self.progress != self.sealed_progress || self.overlay.open_bytes() > 0)
-            .then(|| self.sealed_at + QUIET_INTERVAL);
-        let partial = self.partial_checkpoint_due().map(|due| due.max(self.sealed_at + self.busy_interval));
+        let has_moved = self.intakes.iter().any(|it| it.progress != it.closed_progress);
+        let quiet = (has_moved || self.progress != self.closed_progress || self.overlay.open_bytes() > 0)
+            .then(|| self.closed_at + QUIET_INTERVAL);
+        let partial = self.partial_checkpoint_due().map(|due| due.max(self.closed_at + self.busy_interval));
         quiet.into_iter().chain(partial).min()
     }
 
@@ -516,13 +516,13 @@ impl Writer {
         self.summary().holds.as_ref().ok().filter(|holds| **holds != self.state.holds)
     }
 
-    /// Of the entry that is about to be sealed.
+    /// Of the entry that is about to be closed.
     fn assert_sound(&self, is_whole_checkpoint: bool) {
-        let (progress, sealed) = (&self.progress, &self.sealed_progress);
+        let (progress, closed) = (&self.progress, &self.closed_progress);
         assert!(
-            progress.last_id >= sealed.last_id,
+            progress.last_id >= closed.last_id,
             "ids have gone back from {} to {}",
-            sealed.last_id,
+            closed.last_id,
             progress.last_id
         );
         assert!(progress.unpublished || self.batch.op_count() == 0, "ops would never be published");
@@ -560,7 +560,7 @@ impl Writer {
         let (shared, last_id) =
             batch.finish(publishes, self.now.unix_ms()).expect("ingest stops well before the last id");
         self.batch = BatchBuilder::new(last_id);
-        self.sealed_bytes = shared.len();
+        self.closed_bytes = shared.len();
         self.batch.reserve(shared.len().min(ENTRY_BYTES) * 5 / 4);
         self.progress.last_id = last_id;
         if publishes {
@@ -571,10 +571,10 @@ impl Writer {
         }
 
         if publishes || self.overlay.open_bytes() > 0 {
-            self.last_significant = self.overlay.last_sealed() + 1;
+            self.last_significant = self.overlay.last_closed() + 1;
         }
         self.groups.store(|key, value| self.overlay.put(key, value));
-        let mut changes = self.overlay.seal(self.applied());
+        let mut changes = self.overlay.close_entry(self.applied());
         let has_peers = self.intakes.are_several();
         for (intake, source) in self.intakes.iter_mut().zip(self.state.sources.iter()) {
             intake.store(source.tables.source_number(), &self.progress, has_peers, &mut changes);
@@ -584,21 +584,21 @@ impl Writer {
             extra = self.state_writer.write(&self.state, &mut changes);
             self.state.problems()
         });
-        let mut sealed = Sealed::from_iter(self.without_ops(extra.before, self.sealed_progress.last_id));
-        sealed.push((shared, changes.finish().into()));
-        sealed.extend(self.without_ops(extra.after, last_id));
-        let bytes = sealed.iter().map(|(shared, voters_only)| shared.len() + voters_only.len()).sum();
+        let mut closed = ClosedEntry::from_iter(self.without_ops(extra.before, self.closed_progress.last_id));
+        closed.push((shared, changes.finish().into()));
+        closed.extend(self.without_ops(extra.after, last_id));
+        let bytes = closed.iter().map(|(shared, voters_only)| shared.len() + voters_only.len()).sum();
         self.counters.entries += 1;
         self.counters.entry_bytes += bytes as u64;
         self.counters.checkpoints += u64::from(publishes);
-        (self.sealed_progress, self.sealed_at) = (self.progress, self.now.instant);
+        (self.closed_progress, self.closed_at) = (self.progress, self.now.instant);
 
         let mut waiters = std::mem::take(&mut self.awaiting_commit);
         if is_cleared {
             waiters.append(&mut self.awaiting_checkpoint);
         }
         self.window.push(InFlight {
-            sealed_at: self.sealed_at,
+            closed_at: self.closed_at,
             bytes,
             progress: self.progress,
             positions: self.intakes.map(|it| it.progress.position),
@@ -606,11 +606,11 @@ impl Writer {
             problems,
             waiters,
         });
-        self.sealed.push(sealed);
+        self.closed.push(closed);
     }
 
     /// Makes entries that change only the row index, and follow `last_id` in the log.
-    fn without_ops(&self, entries: Vec<Changes>, last_id: OpId) -> Sealed {
+    fn without_ops(&self, entries: Vec<Changes>, last_id: OpId) -> ClosedEntry {
         let shared =
             || BatchBuilder::new(last_id).finish(false, self.now.unix_ms()).expect("it takes no id").0;
         entries.into_iter().map(|changes| (shared(), changes.finish().into())).collect()

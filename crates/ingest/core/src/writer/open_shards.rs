@@ -82,7 +82,7 @@ impl Writer {
         }
     }
 
-    /// What the entry that is about to be sealed says of [`Written`]. The source's commit must have been dealt with.
+    /// What the entry that is about to be closed says of [`Written`]. The source's commit must have been dealt with.
     pub(super) fn announce_written(&mut self, id: SourceId, is_cleared: bool) -> Option<OpenSource> {
         let may_be_needed =
             !is_cleared && self.state.configs.active.is_some() && self.summary().may_stay_open.contains(&id);

@@ -6,7 +6,7 @@ use super::Writer;
 use crate::identity::{RollingSum, SumMark, Waypoints};
 
 impl Writer {
-    /// Of the last checkpoint that this term has sealed.
+    /// Of the last checkpoint that this term has closed.
     pub fn sum_mark(&self) -> Option<SumMark> {
         self.sum_mark
     }
@@ -38,7 +38,7 @@ impl Writer {
         }
     }
 
-    /// Adds the entry that is about to be sealed.
+    /// Adds the entry that is about to be closed.
     pub(super) fn extend_rolling_sum(&mut self, publishes: bool) {
         let checkpoint = self.next_id();
         let Some(rolling_sum) = &mut self.progress.rolling_sum else { return };

@@ -271,8 +271,8 @@ mod tests {
         let index = RowIndex::open(directory.path()).unwrap();
         let (mut deposed, mut successor) = (open(&index), open(&index));
         put(&mut successor, "new").unwrap();
-        successor.seal();
-        for (number, (_, changes)) in (1..).zip(successor.take_sealed().flatten()) {
+        successor.close_entry();
+        for (number, (_, changes)) in (1..).zip(successor.take_closed().flatten()) {
             index.apply(number, &changes).unwrap();
         }
         assert!(matches!(put(&mut deposed, "old"), Err(Stop::Deposed(_))));

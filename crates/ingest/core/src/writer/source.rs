@@ -46,7 +46,7 @@ pub struct Intake {
     pub status: Arc<SharedStatus>,
     /// The last time that the stream has given, in microseconds since 1970.
     pub source_clock: Option<i64>,
-    pub(super) sealed_progress: SourceProgress,
+    pub(super) closed_progress: SourceProgress,
     /// Only if there are several sources.
     pub(super) opening: Option<super::Opening>,
     pub(super) written: super::open_shards::Written,
@@ -86,7 +86,7 @@ impl Intake {
             stored: Vec::new(),
             rules: Arc::default(),
             source_clock: None,
-            sealed_progress: progress,
+            closed_progress: progress,
             opening: None,
             written: Default::default(),
             is_newcomer: false,
@@ -109,7 +109,7 @@ impl Intake {
             self.stored = bytes;
         }
         self.backlog.store(Key::changed_links_of(number), changes);
-        self.sealed_progress = self.progress;
+        self.closed_progress = self.progress;
     }
 
     /// Whether what the log has of this source may be published without another look at its catalog. So the other sources' tablets

@@ -125,7 +125,7 @@ impl SourceWriter<'_> {
         // Tablets may have waited for the last commit, and this one could touch the same buckets.
         let now = self.now.instant;
         if self.intake().opening.as_ref().is_some_and(|it| it.since + PATIENCE <= now) && self.may_publish() {
-            self.seal();
+            self.close_entry();
         }
         // The commit could end a table's need, by deleting a row that lacks a value, with no op to show that.
         let is_right = self.incomplete_tables().is_empty()
@@ -233,7 +233,7 @@ impl Writer {
         }
         for (id, intake) in self.intakes.ids().zip(self.intakes.iter()) {
             if self.is_kept_open(id) {
-                due = due.max(Some(self.sealed_at));
+                due = due.max(Some(self.closed_at));
             } else if intake.is_within_commit() {
                 due = due.max(Some(intake.opening.as_ref().filter(|it| !it.touches_all)?.since + PATIENCE));
             }
@@ -283,7 +283,7 @@ impl Writer {
         }
     }
 
-    /// Has the entry that is about to be sealed say which sources it leaves open.
+    /// Has the entry that is about to be closed say which sources it leaves open.
     pub(super) fn announce_openings(&mut self, is_cleared: bool) {
         if !self.intakes.are_several() {
             // The cluster has had other sources, and may have lost them while one was open.

@@ -1,4 +1,4 @@
-//! The entries that have been sealed and not yet applied. There is room for only so many, which is what slows ingest
+//! The entries that have been closed and not yet applied. There is room for only so many, which is what slows ingest
 //! to the log's pace.
 
 use std::collections::VecDeque;
@@ -17,7 +17,7 @@ pub type Waiter = Box<dyn FnOnce(OpId) + Send>;
 
 /// What becomes true once an entry is committed.
 pub struct InFlight {
-    pub sealed_at: Instant,
+    pub closed_at: Instant,
     pub bytes: usize,
     pub progress: Progress,
     pub positions: Sources<Position>,
@@ -62,7 +62,7 @@ impl Window {
     }
 
     pub fn pop_oldest(&mut self) -> InFlight {
-        let entry = self.entries.pop_front().expect("only sealed entries are applied");
+        let entry = self.entries.pop_front().expect("only closed entries are applied");
         self.bytes -= entry.bytes;
         entry
     }

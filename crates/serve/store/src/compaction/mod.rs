@@ -125,7 +125,7 @@ struct LeftBehind {
     /// The newest reader that needed some of it, and its checkpoint.
     reader: Option<(Weak<Follower>, OpId)>,
     /// Otherwise the ops that superseded it were unpublished at this checkpoint.
-    sealed: OpId,
+    flushed_through: OpId,
     /// Or they were lookups' rows, which lay before these holds.
     before_holds: Vec<OpId>,
 }
@@ -135,7 +135,7 @@ impl LeftBehind {
         let still_holds = match &self.reader {
             Some((reader, target)) => reader.upgrade().is_some_and(|reader| reader.target() == *target),
             None => {
-                version.sealed() == self.sealed
+                version.flushed_through() == self.flushed_through
                     || !self.before_holds.is_empty()
                         && self.before_holds == version.timeline.stretches.before_holds()
             }
@@ -289,7 +289,8 @@ impl Compactor {
         let Merging { lane, policy, last_reader: reader, has_left_garbage, .. } = merging;
         let garbage = if has_left_garbage { 0 } else { merging.garbage };
         let before_holds = parts.tree.version().timeline.stretches.before_holds();
-        self.left_behind[lane] = LeftBehind { garbage, reader, sealed: policy.horizon, before_holds };
+        self.left_behind[lane] =
+            LeftBehind { garbage, reader, flushed_through: policy.horizon, before_holds };
         if let Some(sweep) = self.sweep.as_mut().filter(|sweep| sweep.next_lane == lane) {
             sweep.next_lane += usize::from(policy.effort != Effort::Upkeep && !has_left_garbage);
         }

@@ -68,12 +68,14 @@ pub(crate) struct Policy {
 
 impl Policy {
     pub fn new(version: &Version, options: &Options, effort: Effort) -> Self {
-        let (sealed, timeline) = (version.sealed(), &version.timeline);
+        let (flushed_through, timeline) = (version.flushed_through(), &version.timeline);
         let may_fold = timeline.era_aged(options.fold_after);
         let (horizon, may_fold, must_fold) = match effort {
             Effort::Copy => (OpId::ZERO, Era(0), Era(0)),
-            Effort::Purge { fold_all: true } => (sealed, sealed.era(), sealed.era()),
-            _ => (sealed, may_fold, timeline.era_aged(options.keep_history).min(may_fold)),
+            Effort::Purge { fold_all: true } => {
+                (flushed_through, flushed_through.era(), flushed_through.era())
+            }
+            _ => (flushed_through, may_fold, timeline.era_aged(options.keep_history).min(may_fold)),
         };
         let history: u64 = version.lanes.iter().map(|lane| lane.weight().history_bytes).sum();
         let is_short_of_room = history > version.prefixes.live_bytes() / HISTORY_SHARE;

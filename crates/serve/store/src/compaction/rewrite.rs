@@ -140,7 +140,8 @@ impl<'a> Rewriter<'a> {
         writer: &mut SegmentWriter,
     ) -> Result<(), Stop> {
         let (first, options) = (&records[0], self.parts.options);
-        let (is_whole, heads) = (is_whole || first.header.is_whole, heads_of(records, self.version.sealed()));
+        let (is_whole, heads) =
+            (is_whole || first.header.is_whole, heads_of(records, self.version.flushed_through()));
         let mut weight = Weight::default();
         records.iter().for_each(|record| weight += record.header.weight);
         let erasure = self.parts.erasure.filter(|_| is_whole && self.policy.effort != Effort::Copy);
@@ -164,7 +165,7 @@ impl<'a> Rewriter<'a> {
         );
         let followers = &self.parts.tree.followers;
         let mut pins = if options.keeps(Safeguard::Pins) {
-            followers.pins(&bucket, self.version.sealed())
+            followers.pins(&bucket, self.version.flushed_through())
         } else {
             Pins::NONE
         };

@@ -141,7 +141,7 @@ impl Upgrade {
             let mut header = Header { is_whole: true, heads: bucket.heads, ..Header::default() };
             header.horizons = bucket.horizons.clone();
             header.horizons.stripped = bucket.horizons.stripped.min(end.id);
-            if header.heads.newest.last_op <= version.sealed() {
+            if header.heads.newest.last_op <= version.flushed_through() {
                 header.heads.settled = header.heads.newest;
             }
             if end != header.end() || header.horizons.folded.id > end.id {

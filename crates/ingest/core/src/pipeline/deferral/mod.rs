@@ -105,7 +105,7 @@ impl Deferrals {
         self.passes.forget_layouts();
         let left = writer.source().tables.deferred().filter(|id| !self.tables.contains_key(id));
         for id in Vec::from_iter(left) {
-            let (since, unread) = (writer.now.instant, Some(writer.seal()));
+            let (since, unread) = (writer.now.instant, Some(writer.close_entry()));
             self.tables.insert(id, Lag { since, has_stored: true, unread, deferred: 0, done: 0, commits: 0 });
             if writer.source().tables.get(&id).and_then(|it| it.deferral).is_some_and(|it| it.is_spooled) {
                 writer
@@ -326,7 +326,7 @@ impl Deferrals {
         }
         if self.tables.len() < count {
             // The job's next commit may hold them again.
-            writer.seal();
+            writer.close_entry();
         }
     }
 }

@@ -80,7 +80,7 @@ impl Passes {
         let Some(last) = tables.clone().map(|(_, entry)| entry).max().filter(|_| self.pass.is_none()) else {
             return;
         };
-        if writer.applied() < *self.awaited.get_or_insert_with(|| last.min(writer.seal())) {
+        if writer.applied() < *self.awaited.get_or_insert_with(|| last.min(writer.close_entry())) {
             return;
         }
         let tables = Vec::from_iter(tables.map(|(id, _)| id));

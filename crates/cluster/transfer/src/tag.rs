@@ -11,28 +11,29 @@ use crate::{Listed, Piece, Wanted, checksum};
 pub struct Identity(pub(crate) [u64; 2]);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Sealed {
+pub struct TaggedPiece {
     piece: Piece,
-    seal: Option<[u64; 2]>,
+    #[serde(rename = "seal")] // Its name between nodes.
+    tag: Option<[u64; 2]>,
 }
 
-impl Sealed {
+impl TaggedPiece {
     pub(crate) fn new(piece: Piece, root: Identity, file: &Listed, wanted: Wanted) -> Self {
         let contents = match &piece {
             Piece::Same => wanted.held,
             Piece::Data(bytes) => Some(checksum(bytes)),
         };
-        let seal = |contents| {
+        let tag = |contents| {
             let names = [&file.part, &file.name].map(|name| checksum(name.as_bytes()));
             let words = [root.0, names[0], names[1], [file.bytes, wanted.offset], contents];
             checksum(&words.as_flattened().iter().flat_map(|word| word.to_le_bytes()).collect::<Vec<_>>())
         };
-        Self { seal: contents.map(seal), piece }
+        Self { tag: contents.map(tag), piece }
     }
 
     /// The piece, if it is the one that was wanted.
     pub fn open(self, root: Identity, file: &Listed, wanted: Wanted) -> Option<Piece> {
         let expected = Self::new(self.piece, root, file, wanted);
-        (expected.seal? == self.seal?).then_some(expected.piece)
+        (expected.tag? == self.tag?).then_some(expected.piece)
     }
 }
