@@ -12,8 +12,8 @@ use bucketsync_store::{
 use bucketsync_wire::{BucketEntry, BucketPosition, DEFAULT_PRIORITY, LiveRows, Reason};
 
 use crate::following::{Following, Watched};
+use crate::line_batches::Recipe;
 use crate::lookup::{PathChanges, Scope, count_paths};
-use crate::passages::Recipe;
 use crate::rules::Rules;
 use crate::traffic::Meter;
 use crate::{Error, Footprint};

@@ -7,9 +7,9 @@ use bucketsync_store::Store;
 use bucketsync_wire::StreamRequest;
 
 use crate::alarms::Alarms;
+use crate::line_batches::LineBatches;
 use crate::lines::LineCache;
 use crate::lookup::SharedLookups;
-use crate::passages::Passages;
 use crate::provenance::{History, HistoryCache};
 use crate::rules::RuleCache;
 use crate::stats::Counters;
@@ -17,8 +17,8 @@ use crate::{Contents, Error, Session, Stats, StreamTraffic};
 
 /// A position in a request, with its bucket's prefix and without its parameters.
 const POSITION_BYTES: usize = 200;
-/// Passages take one part in this many of the cache.
-const PASSAGES_SHARE: u64 = 8;
+/// Line batches take one part in this many of the cache.
+const LINE_BATCHES_SHARE: u64 = 8;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -53,7 +53,7 @@ pub struct Hub {
     store: Arc<Store>,
     pub(crate) limits: bucketsync_rules::Limits,
     pub(crate) cache: LineCache,
-    pub(crate) passages: Passages,
+    pub(crate) line_batches: LineBatches,
     pub(crate) counters: Counters,
     pub(crate) rules: RuleCache,
     pub(crate) histories: HistoryCache,
@@ -68,8 +68,8 @@ impl Hub {
             lookups: SharedLookups::new(store.clone(), limits.of_rules()),
             store,
             limits: limits.of_rules(),
-            cache: LineCache::new(limits.cache_bytes - limits.cache_bytes / PASSAGES_SHARE),
-            passages: Passages::new(limits.cache_bytes / PASSAGES_SHARE),
+            cache: LineCache::new(limits.cache_bytes - limits.cache_bytes / LINE_BATCHES_SHARE),
+            line_batches: LineBatches::new(limits.cache_bytes / LINE_BATCHES_SHARE),
             rules: RuleCache::new(counters.traffic.clone()),
             counters,
             alarms: Alarms::default(),
@@ -108,11 +108,11 @@ impl Hub {
     /// Frees the shared lines of small buckets that no tablet has been sent since the last call.
     pub fn sweep_lines(&self) {
         self.cache.sweep();
-        self.passages.sweep();
+        self.line_batches.sweep();
     }
 
     pub fn stats(&self) -> Stats {
-        self.counters.stats(self.cache.bytes() + self.passages.bytes())
+        self.counters.stats(self.cache.bytes() + self.line_batches.bytes())
     }
 
     pub fn traffic(&self) -> Vec<StreamTraffic> {

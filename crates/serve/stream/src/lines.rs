@@ -24,8 +24,8 @@ use smallvec::SmallVec;
 use crate::bookmark::Bookmark;
 use crate::cuts::Slot;
 use crate::following::{Following, Watched};
+use crate::line_batches::Draft;
 use crate::long_line::{LongLine, sort_by_row};
-use crate::passages::Draft;
 use crate::{Error, Hub};
 
 /// An entry must fit in one, and a long line takes megabytes.
@@ -247,7 +247,7 @@ impl<'a> Sender<'a> {
                 EncodedLines::encode(line, format, Encoding::Identity, effort)
             })?;
             self.body.block(&block);
-            hub.passages.keep(draft, block, (op_count, Default::default()), counters);
+            hub.line_batches.keep(draft, block, (op_count, Default::default()), counters);
             return Ok(());
         }
         if !(stands_alone || is_whole_journey) || !self.is_worth_keeping(bucket) {

@@ -8,8 +8,8 @@ use bucketsync_wire::Line;
 
 use crate::buckets::{Bucket, Buckets};
 use crate::download::Download;
+use crate::line_batches::{Found, Kind, Recipe};
 use crate::lines::{Sender, WORTH_COMPRESSING_ALONE};
-use crate::passages::{Found, Kind, Recipe};
 use crate::traffic::Tally;
 use crate::{Error, Hub};
 
@@ -17,7 +17,7 @@ use crate::{Error, Hub};
 /// if the full completion comes next.
 const PASSES_UPLOADS: u8 = 0;
 
-/// How many consecutive buckets' lines make a passage.
+/// How many consecutive buckets' lines make a line batch.
 const RUN: RangeInclusive<usize> = 8..=64;
 /// A run is given up once its lines come to this much, which bounds a step.
 const MAX_RUN_BYTES: u64 = 256 << 10;
@@ -145,7 +145,7 @@ impl Round {
         let bucket = &mut buckets.all[at];
         sender.draft = None;
         if self.is_large && self.download.is_none() && bucket.position.is_known() {
-            match send_passage(Kind::Line, [&*bucket], sender) {
+            match send_line_batch(Kind::Line, [&*bucket], sender) {
                 Found::Missing(draft) => sender.draft = draft,
                 Found::Sent(op_count, _) => {
                     bucket.position = TabletPosition::at(&bucket.watched.head);
@@ -166,7 +166,7 @@ impl Round {
         (bucket.position, self.download) = (TabletPosition::at(&bucket.watched.head), None);
     }
 
-    /// Sends the next buckets of one priority as a passage, if other tablets want the same. The last stays in the queue.
+    /// Sends the next buckets of one priority as a line batch, if other tablets want the same. The last stays in the queue.
     fn send_run(&mut self, buckets: &mut Buckets, sender: &mut Sender) -> Result<Option<Sent>, Error> {
         let priority = self.priority(buckets);
         let next = self.queue.iter().rev().take(*RUN.end()).map(|&at| &buckets.all[at]);
@@ -176,7 +176,7 @@ impl Round {
         if !RUN.contains(&behind.clone().count()) {
             return Ok(None);
         }
-        let draft = match send_passage(Kind::Run, behind, sender) {
+        let draft = match send_line_batch(Kind::Run, behind, sender) {
             Found::Missing(None) => return Ok(None),
             Found::Missing(Some(draft)) => (draft, sender.body.mark()),
             Found::Sent(_, tally) => {
@@ -203,17 +203,21 @@ impl Round {
             self.pass(buckets);
         }
         if sender.bookmark.place() == place {
-            let Hub { passages, counters, .. } = &*sender.following.hub;
-            passages.keep_since(draft, sender.body, self.run_tally.clone(), counters);
+            let Hub { line_batches, counters, .. } = &*sender.following.hub;
+            line_batches.keep_since(draft, sender.body, self.run_tally.clone(), counters);
         }
         Ok(Some(Sent::Part))
     }
 }
 
-fn send_passage<'a>(kind: Kind, buckets: impl IntoIterator<Item = &'a Bucket>, sender: &mut Sender) -> Found {
+fn send_line_batch<'a>(
+    kind: Kind,
+    buckets: impl IntoIterator<Item = &'a Bucket>,
+    sender: &mut Sender,
+) -> Found {
     let mut recipe = Recipe::new(kind, sender.following, sender.body, sender.takes_any_order);
     recipe.add(&[sender.is_terse.into()]);
     buckets.into_iter().for_each(|bucket| bucket.describe(&mut recipe));
-    let Hub { passages, counters, .. } = &*sender.following.hub;
-    passages.send(&recipe, sender.body, sender.reserve, counters)
+    let Hub { line_batches, counters, .. } = &*sender.following.hub;
+    line_batches.send(&recipe, sender.body, sender.reserve, counters)
 }

@@ -18,8 +18,8 @@ use crate::buckets::Buckets;
 use crate::expiry::{Expiry, Past};
 use crate::following::Following;
 use crate::grants::{Grants, asker};
+use crate::line_batches::{Draft, Found, Kind, Recipe};
 use crate::lines::Sender;
-use crate::passages::{Draft, Found, Kind, Recipe};
 use crate::round::{Round, Sent};
 use crate::rules::Rules;
 use crate::soft_clear::SoftClearGuard;
@@ -180,7 +180,12 @@ impl Session {
                     if let Some(draft) =
                         draft.filter(|_| !round.has_split_bucket && self.bookmark.is_at_rest())
                     {
-                        self.following.hub.passages.keep_since(draft, body, round.tally.clone(), counters);
+                        self.following.hub.line_batches.keep_since(
+                            draft,
+                            body,
+                            round.tally.clone(),
+                            counters,
+                        );
                     }
                     return Ok(self.complete());
                 }
@@ -447,8 +452,8 @@ impl Session {
             None => (&self.grants, self.write_record.carried(), News::Entries),
         };
         if let Some(recipe) = self.update_recipe(body, carried) {
-            let Hub { passages, counters, .. } = &*self.following.hub;
-            match passages.send(&recipe, body, reserve, counters) {
+            let Hub { line_batches, counters, .. } = &*self.following.hub;
+            match line_batches.send(&recipe, body, reserve, counters) {
                 Found::Missing(begun) => *draft = begun.map(|draft| (draft, body.mark())),
                 Found::Sent(_, tally) => {
                     counters.traffic.count(&tally);

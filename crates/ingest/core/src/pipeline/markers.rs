@@ -115,7 +115,7 @@ pub struct Markers {
 }
 
 /// What has come of a marker in the stream.
-pub enum Passage {
+pub enum MarkerOutcome {
     /// It must be offered again, once a number has been reserved.
     Later,
     /// With the number of the last marker of this term that has come through.
@@ -292,11 +292,11 @@ impl Markers {
         write_checkpoints: &mut WriteCheckpoints,
         copies: &mut Copies,
         content: &[u8],
-    ) -> Result<Passage> {
+    ) -> Result<MarkerOutcome> {
         let Some(Content { nonce, number, sent, committed, rolling_sum, returning }) =
             Content::decode(content)
         else {
-            return Ok(Passage::Passed(self.passed.1));
+            return Ok(MarkerOutcome::Passed(self.passed.1));
         };
         if let Some((dataset, id)) = committed {
             recorder.note_marker(writer, dataset, id);
@@ -311,7 +311,7 @@ impl Markers {
             writer.compare_rolling_sum(incarnation, mark);
         }
         let Some(sent) = self.started.checked_add(sent).filter(|_| nonce == self.nonce) else {
-            return Ok(Passage::Passed(self.passed.1));
+            return Ok(MarkerOutcome::Passed(self.passed.1));
         };
         super::time::check_clocks(writer, rules, writer.now.instant - sent);
         let due = || self.waiting.iter().take_while(|(first, _)| *first <= number).map(|(_, waiter)| waiter);
@@ -324,7 +324,7 @@ impl Markers {
             true => write_checkpoints.advance_floor(writer, is_serving)?,
             false => Some(write_checkpoints.floor(writer)?),
         };
-        let Some(floor) = floor else { return Ok(Passage::Later) };
+        let Some(floor) = floor else { return Ok(MarkerOutcome::Later) };
         self.passed = (self.passed.0.max(Some(sent)), self.passed.1.max(number));
         self.note_completeness();
         copies.note_marker_passed(number);
@@ -342,7 +342,7 @@ impl Markers {
             let status = self.status.clone();
             writer.when_published(move |_| status.heartbeat(sent));
         }
-        Ok(Passage::Passed(self.passed.1))
+        Ok(MarkerOutcome::Passed(self.passed.1))
     }
 
     /// Whether further write checkpoints have to be refused, given how many wait `elsewhere`.

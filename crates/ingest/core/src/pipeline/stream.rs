@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::catalog::CatalogWatch;
 use super::deferral::{Deferrals, Readers, Route, Turn};
 use super::event::SourceAction;
-use super::markers::Passage;
+use super::markers::MarkerOutcome;
 use super::order::{Clearance, Order};
 use super::readings::{Readings, stored_table};
 use super::row::{RowWriter, migrate_records};
@@ -202,7 +202,7 @@ impl StreamReader {
         writer: &mut SourceWriter,
         copies: &mut Copies,
         catalog: &mut CatalogWatch,
-        mut pass_marker: impl FnMut(&mut SourceWriter, &mut Copies, &[u8]) -> Result<Passage>,
+        mut pass_marker: impl FnMut(&mut SourceWriter, &mut Copies, &[u8]) -> Result<MarkerOutcome>,
         actions: &mut Vec<SourceAction>,
     ) -> Result {
         if copies.has_unfinished_step() || !writer.has_room() || self.undeliverable.is_some() {
@@ -252,8 +252,8 @@ impl StreamReader {
                             super::time::reach(writer, self.rows.rules(), *time);
                         }
                         match pass_marker(writer, copies, content)? {
-                            Passage::Later => Outcome::Later,
-                            Passage::Passed(number) => {
+                            MarkerOutcome::Later => Outcome::Later,
+                            MarkerOutcome::Passed(number) => {
                                 self.order.note_marker_passed(number);
                                 Outcome::Applied
                             }

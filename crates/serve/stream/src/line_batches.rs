@@ -1,6 +1,6 @@
 //! Consecutive lines that many tablets are sent alike, made and compressed once.
 //!
-//! A passage is found by its [`Recipe`], which spells out all that its bytes depend on. So nothing invalidates one, and a
+//! A line batch is found by its [`Recipe`], which spells out all that its bytes depend on. So nothing invalidates one, and a
 //! tablet that takes one reads nothing from the store.
 
 use std::hash::BuildHasher;
@@ -18,7 +18,7 @@ use crate::following::Following;
 use crate::stats::Counters;
 use crate::traffic::Tally;
 
-/// A recipe's passage is kept once this many tablets have made their own. Few that two want are wanted by a third.
+/// A recipe's line batch is kept once this many tablets have made their own. Few that two want are wanted by a third.
 const SIGHTINGS_TO_KEEP: u32 = 2;
 const RECENT_RECIPES: usize = 8192;
 const MAX_BYTES: usize = 512 << 10;
@@ -26,7 +26,7 @@ const MAX_BYTES: usize = 512 << 10;
 const ENTRY_BYTES: usize = 192;
 const SHARDS: usize = 4;
 
-/// All that a passage's bytes depend on. Clients choose some of it, so it is compared whole and not by its hash.
+/// All that a line batch's bytes depend on. Clients choose some of it, so it is compared whole and not by its hash.
 pub(crate) struct Recipe(SmallVec<[u64; 32]>);
 
 #[derive(Clone, Copy)]
@@ -53,46 +53,46 @@ impl Recipe {
     }
 }
 
-struct Passage {
+struct LineBatch {
     recipe: Box<[u64]>,
     lines: EncodedLines,
     op_count: usize,
     /// Empty for a [`Kind::Line`], which is counted by its bucket.
     tally: Tally,
-    /// Whether it has been made or sent since the last [sweep](Passages::sweep).
+    /// Whether it has been made or sent since the last [sweep](LineBatches::sweep).
     is_wanted: AtomicBool,
 }
 
 #[derive(Clone)]
 struct Bytes;
 
-impl Weighter<u64, Arc<Passage>> for Bytes {
-    fn weight(&self, _: &u64, passage: &Arc<Passage>) -> u64 {
-        (passage.lines.len() + size_of_val(&*passage.recipe) + ENTRY_BYTES) as u64
+impl Weighter<u64, Arc<LineBatch>> for Bytes {
+    fn weight(&self, _: &u64, batch: &Arc<LineBatch>) -> u64 {
+        (batch.lines.len() + size_of_val(&*batch.recipe) + ENTRY_BYTES) as u64
     }
 }
 
 pub(crate) enum Found {
-    /// The body has the passage, which holds this many ops.
+    /// The body has the line batch, which holds this many ops.
     Sent(usize, Tally),
     /// The tablet must make the lines, and should keep them if it is given a draft.
     Missing(Option<Draft>),
 }
 
-/// A passage that is being made.
+/// A line batch that is being made.
 pub(crate) struct Draft {
     hash: u64,
     recipe: Box<[u64]>,
 }
 
-pub(crate) struct Passages {
-    kept: Cache<u64, Arc<Passage>, Bytes, RandomState>,
+pub(crate) struct LineBatches {
+    kept: Cache<u64, Arc<LineBatch>, Bytes, RandomState>,
     /// Part of a recent recipe's hash, plus how often it has been seen. A race here only delays or hastens the keeping.
     sightings: Box<[AtomicU32]>,
     hasher: RandomState,
 }
 
-impl Passages {
+impl LineBatches {
     pub fn new(bytes: u64) -> Self {
         let mut options = OptionsBuilder::new();
         options.shards(SHARDS).estimated_items_capacity(RECENT_RECIPES).weight_capacity(bytes);
@@ -104,7 +104,7 @@ impl Passages {
         }
     }
 
-    /// Appends the recipe's passage, if it is kept and there is memory for it.
+    /// Appends the recipe's line batch, if it is kept and there is memory for it.
     pub fn send(
         &self,
         Recipe(recipe): &Recipe,
@@ -113,17 +113,17 @@ impl Passages {
         counters: &Counters,
     ) -> Found {
         let hash = self.hasher.hash_one(recipe);
-        let Some(passage) = self.kept.get(&hash).filter(|passage| *passage.recipe == **recipe) else {
+        let Some(batch) = self.kept.get(&hash).filter(|batch| *batch.recipe == **recipe) else {
             let draft = || Draft { hash, recipe: recipe[..].into() };
             return Found::Missing(self.is_popular(hash).then(draft));
         };
-        if !reserve(body.len() + passage.lines.len()) {
+        if !reserve(body.len() + batch.lines.len()) {
             return Found::Missing(None);
         }
-        body.block(&passage.lines);
-        passage.is_wanted.store(true, Relaxed);
+        body.block(&batch.lines);
+        batch.is_wanted.store(true, Relaxed);
         counters.shared_lines.fetch_add(1, Relaxed);
-        Found::Sent(passage.op_count, passage.tally.clone())
+        Found::Sent(batch.op_count, batch.tally.clone())
     }
 
     /// Keeps all that the body has been given since the mark.
@@ -148,7 +148,8 @@ impl Passages {
     ) {
         counters.shared_lines.fetch_add(1, Relaxed);
         counters.cache_misses.fetch_add(1, Relaxed);
-        self.kept.insert(hash, Arc::new(Passage { recipe, lines, op_count, tally, is_wanted: true.into() }));
+        self.kept
+            .insert(hash, Arc::new(LineBatch { recipe, lines, op_count, tally, is_wanted: true.into() }));
     }
 
     /// Each recipe has three slots, or two that came in turn could put each other out of one for ever.
@@ -167,6 +168,6 @@ impl Passages {
 
     /// Drops those that nobody has wanted since the last call.
     pub fn sweep(&self) {
-        self.kept.retain(|_, passage| passage.is_wanted.swap(false, Relaxed));
+        self.kept.retain(|_, batch| batch.is_wanted.swap(false, Relaxed));
     }
 }
