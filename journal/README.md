@@ -707,3 +707,5 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A tenant's name changed its case beyond ASCII](bug-a-tenants-name-changed-case-beyond-ascii.md)
 - [An ephemeral replica between feeders kept its disk](bug-an-ephemeral-replica-between-feeders-kept-its-disk.md)
 - [A test stalled the copy that its own DDL waited for](bug-a-test-stalled-the-copy-that-its-ddl-waited-for.md)
+- [With several sources, totals stayed with a parent's former readers](bug-totals-stayed-with-a-parents-former-readers.md)
+- [One group's totals were written in two ways](bug-one-group-was-written-in-two-ways.md)

@@ -5,6 +5,7 @@ use std::process::Command;
 use bucketsync_testkit::{Cluster, Postgres};
 
 use crate::erasure::{is_under, secret};
+use crate::sharding;
 use crate::support::*;
 
 /// Ada's channel has the 300 posts with even ids.
@@ -81,6 +82,22 @@ async fn explain_verify_a_dry_run_and_erase_know_groups() {
     node.admin(&["verify"]).await.unwrap();
 }
 
+/// Postgres rewrites no row for that, but each row's part in a sum says how the sum is written.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sum_is_written_anew_when_its_column_loses_its_scale() {
+    let postgres = Postgres::start().unwrap();
+    let prices = "ALTER TABLE posts ADD price numeric(9, 2); UPDATE posts SET price = 1";
+    postgres.sql(&format!("{TABLES} {prices}")).unwrap();
+    let config = config(5).replace("count(*)", "sum(price)");
+    let cluster = Cluster::builder(BINARY, &postgres, &config).voters(1).start().await.unwrap();
+    tablet_with(&cluster, "600").await;
+    postgres
+        .sql("ALTER TABLE posts ALTER price TYPE numeric; UPDATE posts SET title = 'z' WHERE id = 2")
+        .unwrap();
+    tablet_with(&cluster, "z").await;
+    cluster.node(0).admin(&["verify"]).await.unwrap();
+}
+
 #[test]
 fn a_rule_test_ranks_and_counts_its_rows() {
     let tests = "rows:
@@ -94,4 +111,53 @@ tests: [{name: it, user: ada, sees: {posts: [1], totals: [{id: 0, count: 3, titl
         let output = Command::new(BINARY).args(["test", "t.yaml"]).current_dir(&folder).output().unwrap();
         assert_eq!(output.status.success(), passes, "{output:?}");
     }
+}
+
+/// Each source has a clock of its own, and a row of totals has no table to tell its source by.
+#[tokio::test(flavor = "multi_thread")]
+async fn totals_follow_their_parents_in_each_of_several_sources() {
+    let tables = "CREATE TABLE orders (id int PRIMARY KEY, owner text, made timestamptz);
+        INSERT INTO orders VALUES (1, 'ada', now()), (2, 'bo', now()), (3, 'ada', now());
+        CREATE TABLE lines (id int PRIMARY KEY, order_id int, title text COLLATE \"C\");
+        INSERT INTO lines SELECT n, n, 'line' FROM generate_series(1, 3) n;
+        CREATE PUBLICATION powersync FOR ALL TABLES";
+    let sources = [("directory", "\"directory.public\"."), ("s1", "")];
+    let all = sources.map(|_| Postgres::start().unwrap());
+    let (mut config, mut connections) = ("config: {edition: 3}\nstreams:".to_owned(), Vec::new());
+    for ((id, schema), postgres) in sources.iter().zip(&all) {
+        postgres.sql(tables).unwrap();
+        connections.push(sharding::connection(id, postgres, None));
+        config += &format!(
+            "
+  {id}:
+    auto_subscribe: true
+    query: |
+      SELECT order_id AS id, max(title) AS title FROM {schema}lines AS {id} WHERE order_id IN
+        (SELECT id FROM {schema}orders WHERE owner = auth.user_id() AND made > now() - interval '1 day')
+      GROUP BY order_id"
+        );
+    }
+    let cluster = sharding::start(1, &config, &all[0], connections).await;
+    let mut device = Device::new(&cluster);
+    let mut connection = device.connect(&cluster.node(0).url()).await.unwrap();
+    for ((id, _), postgres) in sources.iter().zip(&all) {
+        postgres
+            .sql(
+                "UPDATE orders SET owner = CASE owner WHEN 'ada' THEN 'bo' ELSE 'ada' END WHERE id < 3;
+                 UPDATE lines SET title = 'later' WHERE id = 3",
+            )
+            .unwrap();
+        while device.titles(id).get("3").is_none_or(|it| it != "later") {
+            device.complete(&mut connection).await.unwrap();
+        }
+        assert_eq!(Vec::from_iter(device.titles(id).into_keys()), ["2", "3"]);
+    }
+    for ((id, _), postgres) in sources.iter().zip(&all).rev() {
+        postgres.sql("UPDATE orders SET made = now() - interval '23:59:58' WHERE id = 2").unwrap();
+        while device.titles(id).contains_key("2") {
+            device.complete(&mut connection).await.unwrap();
+        }
+    }
+    assert!(sources.iter().all(|(id, _)| device.titles(id).len() == 1));
+    cluster.node(0).admin(&["verify"]).await.unwrap();
 }

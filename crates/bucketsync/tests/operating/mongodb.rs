@@ -8,7 +8,7 @@ use bucketsync_client::Connection;
 use bucketsync_testkit::{Cluster, MongoDb, Source, await_archive, wait_for};
 use futures::TryStreamExt;
 use mongodb::Database;
-use mongodb::bson::{Document, RawDocumentBuf, doc, rawdoc};
+use mongodb::bson::{Bson, Document, RawDocumentBuf, doc, rawdoc};
 use rand::prelude::*;
 use serde_json::json;
 
@@ -85,6 +85,25 @@ async fn owners(app: &Database) -> u64 {
         .count_documents(doc! {"fields": {"$regex": "\"owner\""}})
         .await
         .unwrap()
+}
+
+#[tokio::test]
+#[ignore = "needs MongoDB"]
+async fn on_mongodb_equal_numbers_of_any_type_give_one_row_of_totals() {
+    let server = MongoDb::start().await.unwrap();
+    let decimals = ["7", "7.0", "2.50", "20000000000000000001", "20000000000000000001.0"];
+    let decimals = decimals.map(|it| Bson::Decimal128(it.parse().unwrap()));
+    let prices = [7.into(), 7.0.into(), 2.5.into(), "7.0".into()].into_iter().chain(decimals);
+    let jobs = prices.map(|price| doc! {"price": price, "title": "job"});
+    server.database().await.unwrap().collection("jobs").insert_many(jobs).await.unwrap();
+    let query = "SELECT price AS id, count(*) AS n, max(title) AS title FROM jobs GROUP BY price";
+    let cluster = start(&server, query).await;
+    let mut device = Device::new(&cluster);
+    let mut connection = device.connect(&cluster.node(0).url()).await.unwrap();
+    device.complete(&mut connection).await.unwrap();
+    let count = |data| serde_json::from_str::<serde_json::Value>(data).unwrap()["n"].clone();
+    let counts = BTreeMap::from_iter(device.tablet.rows().map(|(row, data)| (&*row.id, count(data))));
+    assert_eq!(json!(counts), json!({"7": 4, "2.5": 2, "7.0": 1, "20000000000000000001": 2}));
 }
 
 #[tokio::test]

@@ -1,10 +1,12 @@
 //! Places the rows of the [backlog](super::backlog), at the log's pace.
 
 use bucketsync_model::codec::Reader;
-use bucketsync_row_index::Key;
+use bucketsync_row_index::{Key, TableId};
 
 use super::backlog::{Backlog, Pass, ROWS_AT_ONCE, Urgency};
 use super::{SourceWriter, Writer};
+use crate::index::marks::Marks;
+use crate::index::record::RowRecord;
 use crate::stop::Result;
 
 /// A pass remembers that it has placed a row with this many links, and at most so many such rows, which take 4 MB.
@@ -111,7 +113,7 @@ impl SourceWriter<'_> {
     /// A row stays in the pass until it is written, since a session may end at any error.
     fn place_found(&mut self, row: Key) -> Result {
         // The times at which rows are due are in one index, and each source has its own clock.
-        if !self.source().tables.owns(row.table()) {
+        if !self.owns(row)? {
             self.pass().found.pop();
             return Ok(());
         }
@@ -122,6 +124,16 @@ impl SourceWriter<'_> {
         pass.found.pop();
         self.count_placed_marks(links);
         Ok(())
+    }
+
+    /// Whether a row is this source's. A row of totals is in no source's table, and so goes by its definition.
+    fn owns(&self, row: Key) -> Result<bool> {
+        if row.table() != TableId::TOTALS {
+            return Ok(self.source().tables.owns(row.table()));
+        }
+        let (bytes, rules) = (self.get(row)?, &self.intake().rules);
+        let drafted = Marks::decode(RowRecord::decode(&bytes)?.marks)?.drafted;
+        Ok(drafted.iter().filter_map(|(id, _)| rules.definition(*id)).all(|(_, it)| !it.tables.is_empty()))
     }
 
     pub(super) fn count_placed_marks(&mut self, marks: usize) {

@@ -266,6 +266,10 @@ fn apply<'a>(function: Function, a: Value<'a>, b: Option<Value<'a>>, c: Option<V
         F::Replace if *second == Value::Text("".into()) => {
             scalar::as_text(a).map_or(Value::Null, Value::Text)
         }
+        F::AsGrouped if matches!(a, Value::Text(_)) && decimal::is_number(second) => {
+            far::as_text(second.borrowed()).into_owned()
+        }
+        F::AsGrouped => a,
         F::Typeof => Value::Text(scalar::type_name(&a).into()),
         _ if function.may_keep_null() && b.is_some() && a == Value::Null => Value::Null,
         F::Hex => text::hex(a),

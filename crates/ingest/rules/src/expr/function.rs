@@ -117,6 +117,8 @@ functions! {
     HexOfNumber = "hex_of_number", Syntax;
     /// A computed value and its [kind](super::Sending): that value as tablets get it.
     Sent = "sent", Syntax;
+    /// A document's value as it is synced and as conditions see it: the first, but a decimal as the number that it equals.
+    AsGrouped = "as_grouped", Syntax;
     /// A real of 32 bits, with all of its digits.
     Single = "single", Syntax;
     /// The number that a blob's bits spell.

@@ -61,7 +61,12 @@ impl Binder<'_> {
             let strict = self.strict(value, &|field| masks.contains(&field));
             bound.expr = Expr::Call(Function::NullIfAbsent, vec![strict]);
         }
-        Bound { expr: self.tester.synced(&bound.expr), ..bound }
+        let mut synced = self.tester.synced(&bound.expr);
+        // 2.5 and the decimals 2.5 and 2.50 are one group, so they must give one row of totals.
+        if self.selection.grouping.as_ref().is_some_and(|it| it.has_totals()) {
+            synced = Expr::Call(Function::AsGrouped, vec![synced, self.tester.key(&bound.expr)]);
+        }
+        Bound { expr: synced, ..bound }
     }
 
     pub(super) fn document_object(&mut self, object_type: &str, members: &[Member], column: usize) -> Object {

@@ -11,7 +11,7 @@ use crate::typing::Database;
 const MAX_BYTES: usize = 3000;
 const TOO_LONG: Failure = "the values by which it is grouped, sorted or counted take over 3,000 bytes";
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct BoundGroup {
     by: Vec<Sorted>,
     /// It ends with the table's key, which settles ties.
@@ -19,14 +19,14 @@ pub struct BoundGroup {
     totals: Vec<BoundTotal>,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 struct Sorted {
     value: Bound,
     sorting: Sorting,
     direction: Direction,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 struct BoundTotal {
     input: Input,
     of: Sorted,

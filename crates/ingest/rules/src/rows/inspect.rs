@@ -2,6 +2,7 @@
 
 use bucketsync_model::Value;
 
+use super::grouped::BoundGroup;
 use super::{Bound, BoundShape, BoundTable, Cell, View};
 use crate::expr::encode::read_tuple;
 use crate::expr::{Expr, Function as F, as_real, as_text, is_true};
@@ -66,7 +67,11 @@ impl BoundTable {
 
     /// For the same queries and columns under other types.
     pub fn computes_as(&self, other: &Self) -> bool {
-        self.expressions().eq(other.expressions())
+        self.expressions().eq(other.expressions()) && self.groups().eq(other.groups())
+    }
+
+    fn groups(&self) -> impl Iterator<Item = &BoundGroup> {
+        self.selections.iter().flatten().flat_map(|it| &it.group)
     }
 
     fn expressions(&self) -> impl Iterator<Item = &Expr<Cell>> {
@@ -78,7 +83,7 @@ impl BoundTable {
     fn conditions(&self) -> impl Iterator<Item = &Bound> {
         let levels = self.selections.iter().flatten().flat_map(|selection| &selection.levels);
         let selected = self.objects.iter().flat_map(|object| &object.members).map(|entry| &entry.value);
-        let grouped = self.selections.iter().flatten().flat_map(|it| &it.group).flat_map(|it| it.values());
+        let grouped = self.groups().flat_map(BoundGroup::values);
         levels.flat_map(|level| &level.filters).chain(selected).chain(grouped)
     }
 
