@@ -4,7 +4,7 @@ use bucketsync_rules::{ColumnType, Limits, Plan, RowPlace, Schema, SourceColumn,
 use itertools::Itertools;
 use serde_json::{Value as Json, json};
 
-use crate::world::{World, compile, config, stream, user};
+use crate::world::{World, compile, compile_with_joins, config, stream, user};
 
 fn unless(condition: &str) -> String {
     stream(&format!(
@@ -232,6 +232,16 @@ fn a_denial_that_ingest_keeps_holds_wherever_it_cannot_be_evaluated() {
     let tokens = [json!({"org": 7}), json!({"org": "7"}), json!({"org": 8}), json!({})];
     let by_claim = |it| ids("doc = t.id AND org = auth.parameter('org')", json!({"doc": "a", "org": 7}), it);
     assert_eq!(tokens.map(by_claim), ["b", "b", "a b", ""]);
+}
+
+#[test]
+fn a_denial_by_a_value_that_must_be_null_compiles_alike_once_it_is_stored() {
+    for denial in
+        ["doc NOT IN (SELECT doc FROM bans)", "NOT EXISTS (SELECT 1 FROM bans WHERE bans.doc = t.doc)"]
+    {
+        compile_with_joins(&stream(&format!("SELECT * FROM t WHERE doc IS NULL AND {denial}")), &["s"])
+            .unwrap();
+    }
 }
 
 #[test]

@@ -21,7 +21,15 @@ pub fn compile_stored(config: &str) -> Result<Plan, Diagnostics> {
 pub fn compile_with_joins(config: &str, streams: &[&str]) -> Result<Plan, Diagnostics> {
     let language_revision = Revision::Current as u32;
     let joins = Joins { streams: streams.iter().map(ToString::to_string).collect(), ..Joins::default() };
-    Plan::compile_stored(&Catalog { config: config.into(), language_revision, joins, ..Catalog::default() })
+    let catalog = Catalog { config: config.into(), language_revision, joins, ..Catalog::default() };
+    let plan = Plan::compile_stored(&catalog)?;
+    // A deploy stores only the streams in which something was joined.
+    if plan.joins().streams != catalog.joins.streams {
+        let stored = Plan::compile_stored(&Catalog { joins: plan.joins(), ..catalog }).unwrap();
+        let fingerprints = |plan: &Plan| Vec::from_iter(plan.definitions().iter().map(|it| it.fingerprint));
+        assert_eq!(fingerprints(&stored), fingerprints(&plan), "{config}");
+    }
+    Ok(plan)
 }
 
 /// A config with one default stream, `s`.
