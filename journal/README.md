@@ -709,3 +709,4 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A test stalled the copy that its own DDL waited for](bug-a-test-stalled-the-copy-that-its-ddl-waited-for.md)
 - [With several sources, totals stayed with a parent's former readers](bug-totals-stayed-with-a-parents-former-readers.md)
 - [One group's totals were written in two ways](bug-one-group-was-written-in-two-ways.md)
+- [A query that was split for a denial was stored as unjoined](bug-a-split-query-was-stored-as-unjoined.md)

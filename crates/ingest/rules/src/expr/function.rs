@@ -397,10 +397,17 @@ impl Function {
     pub fn knows_stand_ins(self) -> bool {
         use Function::*;
         self.knows_far_times()
-            || self == AsGrouped
             || matches!(
                 self,
-                Sent | Quotient | Abs | Number | NumberIfSpelt | Whole | Collated | Unsigned | DateMicros
+                Sent | AsGrouped
+                    | Quotient
+                    | Abs
+                    | Number
+                    | NumberIfSpelt
+                    | Whole
+                    | Collated
+                    | Unsigned
+                    | DateMicros
             )
             || matches!(self, BitAnd | BitOr | ShiftLeft | ShiftRight)
             || self.rounds()

@@ -76,7 +76,7 @@ pub fn split(
             None => return None,
         });
     }
-    if conditions.len() > MAX_CONDITIONS || !denials.iter().any(|it| matches!(it.1, Kind::AntiJoin(_))) {
+    if conditions.len() > MAX_CONDITIONS {
         return None;
     }
     let case = |holding: usize| {
@@ -96,7 +96,9 @@ pub fn split(
         }
         Case { output, branch, anti_joins }
     };
-    Some((0..1 << conditions.len()).map(case).collect())
+    // A stream in which nothing is joined is stored as unjoined, so it must not have been split either.
+    let cases = Vec::from_iter((0..1 << conditions.len()).map(case));
+    cases.iter().any(|it| !it.anti_joins.is_empty()).then_some(cases)
 }
 
 struct Row<'a> {
