@@ -17,13 +17,17 @@ pub struct Certificates {
     pub key: String,
 }
 
+fn loopback() -> Vec<String> {
+    vec!["localhost".to_owned(), "127.0.0.1".to_owned()]
+}
+
 impl Certificates {
     pub fn generate() -> Result<Self> {
-        Self::for_names(vec!["localhost".to_owned(), "127.0.0.1".to_owned()])
+        Self::for_names(loopback())
     }
 
     pub fn with_rsa_key() -> Result<Self> {
-        Self::issue(vec!["localhost".to_owned()], &rcgen::PKCS_RSA_SHA256)
+        Self::issue(loopback(), &rcgen::PKCS_RSA_SHA256)
     }
 
     /// The same for other host names or addresses.

@@ -41,6 +41,9 @@ pub struct Launch {
     /// Serve plain HTTP
     #[arg(long, requires = "launch")]
     no_tls: bool,
+    /// Use RSA keys of 2,048 bits for the certificate and the tokens
+    #[arg(skip)]
+    pub rsa: bool,
     /// Just before the wave, kill and restart the nodes, and drop their files from the page cache
     #[arg(long, requires = "launch")]
     pub cold: bool,
@@ -74,6 +77,7 @@ impl Launch {
             bucketsync,
             serve_arg: Vec::new(),
             no_tls: false,
+            rsa: false,
             cold: false,
         }
     }
@@ -99,9 +103,12 @@ impl Launch {
             .fold(Postgres::builder(), |builder, (name, value)| builder.setting(name, value))
             .start()?;
         let database = super::load(&postgres.url(), layout).await?;
-        let signer = TokenSigner::es256(TokenSigner::random().secret());
+        let (signer, issued) = match self.rsa {
+            true => (TokenSigner::rs256(), Certificates::with_rsa_key()?),
+            false => (TokenSigner::es256(TokenSigner::random().secret()), Certificates::generate()?),
+        };
         let certificates = (!self.no_tls).then(TempDir::new).transpose()?;
-        certificates.iter().try_for_each(|dir| Certificates::generate()?.write_to(dir.path()))?;
+        certificates.iter().try_for_each(|dir| issued.write_to(dir.path()))?;
         let cluster = Cluster::builder(&binary, &postgres, database.layout().rules(rules))
             .configure(|config| {
                 config["client_auth"] = signer.client_auth();
@@ -165,7 +172,9 @@ impl Launched {
     pub async fn bench(&self, wire: &[Wire], patience: Duration) -> Result<Bench> {
         let mut servers = Servers::new(wire.to_vec(), patience);
         self.describe(&mut servers);
-        servers.bench(Habits::default()).await
+        let mut bench = servers.bench(Habits::default()).await?;
+        bench.service.signer = self.signer.clone();
+        Ok(bench)
     }
 
     /// Leaves nothing of the nodes' data in their own caches or in the kernel's.

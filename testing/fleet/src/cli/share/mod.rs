@@ -107,6 +107,9 @@ pub struct Share {
     /// Tablets take these in turn
     #[arg(long, value_delimiter = ',', default_value = "bson-gzip")]
     wire: Vec<Wire>,
+    /// Use RSA keys of 2,048 bits for the certificate and the tokens. The floors stay those of P-256
+    #[arg(long)]
+    rsa: bool,
     /// The share of tablets that keep their rows, to be compared with Postgres
     #[arg(long, value_parser = share, default_value_t = 0.02)]
     sample: f64,

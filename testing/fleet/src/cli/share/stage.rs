@@ -55,7 +55,8 @@ impl Stage {
     /// The same, but it starts no node.
     pub async fn prepare(share: &Share, company: &Company) -> Result<(Self, Bench)> {
         let cores = Cores::divide(share.voters.into(), share.replicas.into(), share.cores.into())?;
-        let launch = Launch::of(share.bucketsync.clone(), share.voters);
+        let mut launch = Launch::of(share.bucketsync.clone(), share.voters);
+        launch.rsa = share.rsa;
         let nodes = share.voters + share.replicas;
         let mut launched = launch.prepare(nodes, company.layout.clone(), Rules::Buckets).await?;
         if share.capped {
