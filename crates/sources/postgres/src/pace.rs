@@ -37,6 +37,9 @@ const DRAIN_INTERVAL: Duration = Duration::from_millis(250);
 const BUSY_RATE: f64 = 2e6;
 /// How long bytes are counted to give a rate.
 const RATE_WINDOW: Duration = Duration::from_millis(100);
+/// A walsender counts as short of CPU for this long after it was behind. Full packets let it catch up, and without them it would
+/// fall behind again. The buffer also takes a quarter of a second to shrink.
+const SHORT_OF_CPU_FOR: Duration = Duration::from_secs(5);
 
 /// What lies between the walsender and the reader.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -68,7 +71,7 @@ struct Arrival {
 
 pub struct Pace {
     least: Duration,
-    /// With CPU to spare, and with none.
+    /// With CPU to spare, and with none on this node or in the walsender.
     when_busy: (Duration, Duration),
     /// While Postgres is behind.
     most: Duration,
@@ -76,6 +79,10 @@ pub struct Pace {
     sent: SystemTime,
     /// How long after its commit the latest change was sent.
     lag: Duration,
+    /// The least of that since `window` began. One slow commit does not raise it.
+    least_lag: Duration,
+    /// Until when the walsender counts as short of CPU.
+    sender_short_until: Instant,
     quickest: Option<Arrival>,
     drain_interval: Duration,
     /// When nothing was last queued.
@@ -101,6 +108,8 @@ impl Pace {
             most,
             sent: SystemTime::UNIX_EPOCH,
             lag: Duration::ZERO,
+            least_lag: Duration::ZERO,
+            sender_short_until: now,
             quickest: None,
             drain_interval: if route == NetworkPath::NearbyTcp { DRAIN_INTERVAL } else { Duration::ZERO },
             drained_at: now,
@@ -127,12 +136,13 @@ impl Pace {
         self.sent = sent;
         if let Some(committed) = committed {
             self.lag = sent.duration_since(committed).unwrap_or_default();
+            self.least_lag = self.least_lag.min(self.lag);
         }
     }
 
     /// Postgres has sent all that it has.
     pub fn caught_up(&mut self) {
-        self.lag = Duration::ZERO;
+        (self.lag, self.least_lag) = (Duration::ZERO, Duration::ZERO);
     }
 
     /// The pause after a read of `bytes`. It ends when the latest message is as old as the delay, so no later one waits
@@ -162,7 +172,15 @@ impl Pace {
         let (elapsed, total) = (now - self.window.0, self.window.1);
         if elapsed >= RATE_WINDOW {
             let rate = total as f64 / elapsed.as_secs_f64();
-            let when_busy = bucketsync_pressure::delay(self.when_busy.0, self.when_busy.1);
+            let (spare, pressed) = self.when_busy;
+            if std::mem::replace(&mut self.least_lag, self.lag) >= pressed {
+                self.sender_short_until = now + SHORT_OF_CPU_FOR;
+            }
+            let when_busy = if now < self.sender_short_until {
+                pressed
+            } else {
+                bucketsync_pressure::delay(spare, pressed)
+            };
             self.for_rate = when_busy.mul_f64((rate / BUSY_RATE).min(1.0));
             self.wants_small_buffer =
                 SMALL_BUFFER_SPAN.contains(&((rate * self.for_rate.as_secs_f64()) as usize));
@@ -229,6 +247,27 @@ mod tests {
         assert_eq!(pause_after(30_000, 200), ms(6));
         assert_eq!(pause_after(5_000_000, 300), options.busy_pace);
         assert_eq!(pause_after(100, 1000), options.pace);
+    }
+
+    #[test]
+    fn a_sender_that_stays_behind_gets_the_pace_that_fills_its_packets_until_well_after_it_has_caught_up() {
+        let (options, start) = (StreamOptions::for_cores(2), Instant::now());
+        let mut stream = Stream(Pace::new(&options, NetworkPath::NearbyTcp, start), start);
+        // Reads of 6 MB a second, which fill the small buffer twice only at the longer pace.
+        let mut after = |times: Range<u64>, lag| {
+            let pauses = Vec::from_iter(
+                times.step_by(20).map(|time| stream.pause_after(time, lag, time, 120_000, true)),
+            );
+            (pauses[pauses.len() - 1], stream.0.receive_buffer().unwrap())
+        };
+        let (usual, full) =
+            ((options.busy_pace, LARGE_BUFFER_BYTES), (options.pressed_pace, SMALL_BUFFER_BYTES));
+        assert_eq!(after(0..1000, 1), usual);
+        after(1000..1060, 60);
+        assert_eq!(after(1060..2000, 1), usual, "one slow moment");
+        assert_eq!(after(2000..2500, 60), full);
+        assert_eq!(after(2500..7000, 1), full);
+        assert_eq!(after(7000..8000, 1), usual);
     }
 
     #[test]
