@@ -196,6 +196,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [Always caching busy records](always-caching-busy-records.md) | Current |
 | [Delays that follow the load](delays-that-follow-the-load.md) | Replaced by the next |
 | [One wait for a commit](one-wait-for-a-commit.md) | Current |
+| [The wave, beside 0.4.1](the-wave-beside-0-4-1.md) | Current |
 | [What a live update still costs](what-a-live-update-still-costs.md) | Current |
 
 ## The wire and the device

@@ -82,7 +82,7 @@ behind with each run. The build lacked only the later change that keeps a long d
 So the medians give **1.33 times the cold tablets,** and a reconnect takes a ninth less. The old build's best run and the new one's worst differ by only 1.12 times. One more run of the new build, on another seed and under `perf`, gave 1,390.
 
 A WebSocket gained little, because its connections' threads take 1.0 of the two cores where HTTP's take 0.74. Its client grants credit for about five lines at a time, so a download is probably nine writes and
-reads where HTTP has one write. That was not profiled. zstd, RSA and eight cores were not timed.
+reads where HTTP has one write. That was not profiled. zstd, RSA and eight cores were [timed later](the-wave-beside-0-4-1.md#other-encodings-keys-and-sizes).
 
 ## What failed, or was not built
 

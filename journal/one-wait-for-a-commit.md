@@ -86,4 +86,4 @@ Since "idle" now decides, a node that is 65 to 85% in use would have stopped bat
 
 Three more pairs, with 4,500 tablets, ran on a machine at a load average of about 160 on 32 cores. The wave's commit p99 was 143, 192 and 134 ms for 722acd5b, and **200, 1,073 and 2,458** for this code. The leader's CPU was within 6%.
 We did not find the cause. We suspect the walsender: small packets take half of its time, so a Postgres that is short of CPU falls behind sooner, and the leader's own pressure does not show that.
-Taking the 40 ms pace whenever Postgres is behind would bring 0.4.1's full packets back. It was not tried.
+Taking the 40 ms pace whenever Postgres is behind would bring 0.4.1's full packets back. It was [measured and built later](the-wave-beside-0-4-1.md#the-walsender).

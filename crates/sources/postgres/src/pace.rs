@@ -38,7 +38,7 @@ const BUSY_RATE: f64 = 2e6;
 /// How long bytes are counted to give a rate.
 const RATE_WINDOW: Duration = Duration::from_millis(100);
 /// A walsender counts as short of CPU for this long after it was behind. Full packets let it catch up, and without them it would
-/// fall behind again. The buffer also takes a quarter of a second to shrink.
+/// fall behind again. See journal/the-wave-beside-0-4-1.md.
 const SHORT_OF_CPU_FOR: Duration = Duration::from_secs(5);
 
 /// What lies between the walsender and the reader.
@@ -73,6 +73,8 @@ pub struct Pace {
     least: Duration,
     /// With CPU to spare, and with none on this node or in the walsender.
     when_busy: (Duration, Duration),
+    /// Picks a delay between those two by this node's own pressure.
+    by_pressure: fn(Duration, Duration) -> Duration,
     /// While Postgres is behind.
     most: Duration,
     /// When the latest message was sent, by the server's clock.
@@ -105,6 +107,7 @@ impl Pace {
         Self {
             least: options.pace,
             when_busy,
+            by_pressure: bucketsync_pressure::delay,
             most,
             sent: SystemTime::UNIX_EPOCH,
             lag: Duration::ZERO,
@@ -176,11 +179,8 @@ impl Pace {
             if std::mem::replace(&mut self.least_lag, self.lag) >= pressed {
                 self.sender_short_until = now + SHORT_OF_CPU_FOR;
             }
-            let when_busy = if now < self.sender_short_until {
-                pressed
-            } else {
-                bucketsync_pressure::delay(spare, pressed)
-            };
+            let when_busy =
+                if now < self.sender_short_until { pressed } else { (self.by_pressure)(spare, pressed) };
             self.for_rate = when_busy.mul_f64((rate / BUSY_RATE).min(1.0));
             self.wants_small_buffer =
                 SMALL_BUFFER_SPAN.contains(&((rate * self.for_rate.as_secs_f64()) as usize));
@@ -253,6 +253,7 @@ mod tests {
     fn a_sender_that_stays_behind_gets_the_pace_that_fills_its_packets_until_well_after_it_has_caught_up() {
         let (options, start) = (StreamOptions::for_cores(2), Instant::now());
         let mut stream = Stream(Pace::new(&options, NetworkPath::NearbyTcp, start), start);
+        stream.0.by_pressure = |spare, _| spare;
         // Reads of 6 MB a second, which fill the small buffer twice only at the longer pace.
         let mut after = |times: Range<u64>, lag| {
             let pauses = Vec::from_iter(
