@@ -8,6 +8,8 @@ pub enum Class {
     Commit,
     /// A tablet that is being served.
     Tablet,
+    /// A merge that makes the reads of those two fewer. It gives way only to a [backlog](crate::Gate::backlog), and not for long.
+    Upkeep,
     /// Nobody in particular, as for a merge or a scrub.
     Background,
     /// The same, for a copy. It has many threads and makes work for merges, so it has a share of its own.
@@ -23,7 +25,7 @@ impl Class {
         CURRENT.get()
     }
 
-    /// Whether it gives way to the others.
+    /// Whether it always gives way to the others.
     pub fn is_background(self) -> bool {
         matches!(self, Self::Background | Self::Copy)
     }

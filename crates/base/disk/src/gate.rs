@@ -2,7 +2,10 @@
 //!
 //! A cloud volume serves requests in order, so a merge or a copy at full speed puts megabytes in front of everyone. The gate is open
 //! until somebody is kept waiting. It then limits all [background](Class::is_background) work to one rate, which halves for as long as the stream
-//! lags, and doubles each second after that. The rate has a floor, so every job ends. No other class ever waits here.
+//! lags, and doubles each second after that. The rate has a floor, so every job ends.
+//!
+//! A table that has fallen behind the stream keeps its readers waiting, so its [backlog](Gate::backlog) counts as lag. At first it also puts
+//! [`Class::Upkeep`] under the limit. No other class ever waits here.
 //!
 //! Copies queue apart from all other background work. While both queues are in use, each has half of the rate.
 //!
@@ -28,6 +31,11 @@ const CUT_INTERVAL: Duration = Duration::from_millis(100);
 const LONGEST_CHARGE: Duration = Duration::from_secs(1);
 /// A queue that has asked for nothing in this long leaves its half to the other.
 const IDLE_AFTER: Duration = Duration::from_millis(20);
+/// A backlog is worked off in steps, and lasts for this long after each.
+const BACKLOG_MEMORY: Duration = Duration::from_secs(1);
+/// Upkeep gives way for this long, since tablets read more runs meanwhile. It does so again only after a pause between backlogs.
+const UPKEEP_PATIENCE: Duration = Duration::from_secs(30);
+const UPKEEP_PAUSE: Duration = Duration::from_secs(5);
 
 /// No cached read takes this long, and an idle volume answers in about a millisecond.
 const SLOW_READ: Duration = Duration::from_millis(4);
@@ -50,10 +58,17 @@ impl Gate {
     /// Comes before work that moves about this much to or from the disk. A background thread sleeps until its turn, so it must hold no
     /// lock that another class needs. A [`File`](crate::File) calls this itself.
     pub fn pass(self, bytes: u64) {
-        if let Some(share) = self.0.filter(|_| Class::current().is_background()) {
-            let wait = share.lock().reserve(Class::current(), bytes, Instant::now());
+        let class = Class::current();
+        if let Some(share) = self.0.filter(|_| class.is_background() || class == Class::Upkeep) {
+            let wait = share.lock().reserve(class, bytes, Instant::now());
             std::thread::sleep(wait);
         }
+    }
+
+    /// Says that tablets are held until some work on the disk is done, which is when the result is dropped.
+    pub fn backlog(self) -> Backlog {
+        self.0.inspect(|share| share.lock().begin_backlog(Instant::now()));
+        Backlog(self)
     }
 
     /// Says that the stream of changes is behind.
@@ -97,6 +112,16 @@ impl Gate {
     }
 }
 
+/// See [`Gate::backlog`].
+#[must_use]
+pub struct Backlog(Gate);
+
+impl Drop for Backlog {
+    fn drop(&mut self) {
+        self.0.0.inspect(|share| share.lock().end_backlog(Instant::now()));
+    }
+}
+
 /// What background work may take.
 struct Share {
     /// The rate as it was last set, and when that was.
@@ -106,11 +131,23 @@ struct Share {
     /// When all that has been let through is paid for: of other work, and of copies.
     paid_at: [Option<Instant>; 2],
     bytes: u64,
+    backlogs: usize,
+    /// When the first since a pause began, and when one last ended.
+    backlog_began: Option<Instant>,
+    backlog_ended: Option<Instant>,
 }
 
 impl Share {
-    const OPEN: Self =
-        Self { limit: None, cut_at: None, tablet_waited_at: None, paid_at: [None; 2], bytes: 0 };
+    const OPEN: Self = Self {
+        limit: None,
+        cut_at: None,
+        tablet_waited_at: None,
+        paid_at: [None; 2],
+        bytes: 0,
+        backlogs: 0,
+        backlog_began: None,
+        backlog_ended: None,
+    };
 
     fn rate(&self, now: Instant) -> f64 {
         self.limit.map_or(f64::INFINITY, |(rate, at)| rate * (now - at).as_secs_f64().exp2())
@@ -128,8 +165,31 @@ impl Share {
         self.tablet_waited_at = Some(now);
     }
 
+    fn begin_backlog(&mut self, now: Instant) {
+        if !self.has_had_backlog(UPKEEP_PAUSE, now) {
+            self.backlog_began = Some(now);
+        }
+        self.backlogs += 1;
+    }
+
+    fn end_backlog(&mut self, now: Instant) {
+        (self.backlogs, self.backlog_ended) = (self.backlogs - 1, Some(now));
+    }
+
+    fn has_had_backlog(&self, within: Duration, now: Instant) -> bool {
+        self.backlogs > 0 || self.backlog_ended.is_some_and(|at| now - at < within)
+    }
+
     /// Returns how long to wait. Each queue gives turns in order.
     fn reserve(&mut self, class: Class, bytes: u64, now: Instant) -> Duration {
+        let has_backlog = self.has_had_backlog(BACKLOG_MEMORY, now);
+        if has_backlog {
+            self.note_lag(now);
+        }
+        let is_young = self.backlog_began.is_some_and(|at| now - at < UPKEEP_PATIENCE);
+        if class == Class::Upkeep && !(has_backlog && is_young) {
+            return Duration::ZERO;
+        }
         self.bytes += bytes;
         let rate = self.rate(now);
         if rate >= OPEN_RATE {
@@ -199,6 +259,30 @@ mod tests {
         }
         let rates = moved.map(|bytes| bytes / 100_000_000);
         assert!(matches!(rates, [8..=9, 8..=9]), "{rates:?} MB a second");
+    }
+
+    #[test]
+    fn upkeep_gives_way_only_to_a_backlog_and_only_at_first() {
+        let (mut share, start) = (Share::OPEN, Instant::now());
+        let waits = |share: &mut Share, class, second| {
+            let now = start + Duration::from_secs(second);
+            share.reserve(class, 1 << 20, now);
+            !share.reserve(class, 1 << 20, now).is_zero()
+        };
+        share.note_lag(start);
+        assert!(!waits(&mut share, Class::Upkeep, 0));
+        share.begin_backlog(start + Duration::from_secs(100));
+        assert_eq!(
+            [100, 129, 130].map(|second| waits(&mut share, Class::Upkeep, second)),
+            [true, true, false]
+        );
+        assert!(waits(&mut share, Class::Background, 200));
+
+        for (ended, began, gives_way) in [(200, 202, false), (203, 210, true)] {
+            share.end_backlog(start + Duration::from_secs(ended));
+            share.begin_backlog(start + Duration::from_secs(began));
+            assert_eq!(waits(&mut share, Class::Upkeep, began), gives_way);
+        }
     }
 
     #[test]

@@ -31,7 +31,7 @@ pub use error::{Error, Result, Unfilled};
 pub use file::{Appender, File, Pinned, Reader};
 pub use file_set::{FileSet, Staging};
 pub use fill::{Fill, Gap};
-pub use gate::Gate;
+pub use gate::{Backlog, Gate};
 pub use nameless::{NamelessFile, NamelessFiles};
 pub use outage::outlast;
 

@@ -20,6 +20,8 @@ const SHED_STEPS: usize = 8;
 pub async fn keep_filled(index: &Arc<RowIndex>, resident_limit: usize, is_copying: impl Fn() -> bool) {
     // New streams are refused at the limit. So with a margin, they cannot push the cache out bit by bit.
     let margin = resident_limit / 16;
+    // A backfill's rows stop at three quarters of the budget. A copy takes more later, and the page cache needs some, or reads are made twice.
+    index.set_memory_reserve(resident_limit / 7);
     loop {
         let (index, is_copying) = (index.clone(), is_copying());
         let step = move || {

@@ -26,11 +26,13 @@ pub struct Allowance {
     limit: AtomicUsize,
     /// How much more memory the process can give to either cache.
     spare: AtomicUsize,
+    /// The last so much of that goes to no record that is not known to be wanted.
+    reserve: AtomicUsize,
 }
 
 impl Default for Allowance {
     fn default() -> Self {
-        Self { used: 0.into(), limit: 0.into(), spare: usize::MAX.into() }
+        Self { used: 0.into(), limit: 0.into(), spare: usize::MAX.into(), reserve: 0.into() }
     }
 }
 
@@ -42,6 +44,14 @@ impl Allowance {
 
     pub fn set_spare(&self, bytes: usize) {
         self.spare.store(bytes, Ordering::Relaxed);
+    }
+
+    pub fn set_reserve(&self, bytes: usize) {
+        self.reserve.store(bytes, Ordering::Relaxed);
+    }
+
+    pub fn has_plenty(&self) -> bool {
+        self.spare.load(Ordering::Relaxed) > self.reserve.load(Ordering::Relaxed)
     }
 
     /// Returns whether there was that much.

@@ -91,6 +91,12 @@ impl FencesOutline {
         start(self.pages_of(keys).start)..start(self.pages_of(keys).end)
     }
 
+    /// How much is in those of the pages that have no other keys.
+    pub fn bytes_within(&self, keys: &RangeInclusive<Key>) -> u64 {
+        let Range { start, end } = self.pages_of(keys);
+        if end > start + 2 { self.pages[end - 2].1 - self.pages[start].1 } else { 0 }
+    }
+
     pub fn decode_page(&self, page: usize, bytes: &[u8]) -> Result<Fences, Malformed> {
         let before = |page: usize| (self.last_keys[page], self.pages[page].1);
         let (below, start) = page.checked_sub(1).map_or((*Key::ALL.start(), 0), before);

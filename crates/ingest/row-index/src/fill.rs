@@ -34,6 +34,11 @@ impl RowIndex {
         self.tree.allowance.set_spare(bytes);
     }
 
+    /// Keeps the last so much of that spare memory from single records that the stream has neither looked up nor written twice.
+    pub fn set_memory_reserve(&self, bytes: usize) {
+        self.tree.allowance.set_reserve(bytes);
+    }
+
     /// Frees about this much of the cache of single records.
     pub fn shed_memory(&self, bytes: usize) {
         let hot = self.tree.layers.read().hot.clone();

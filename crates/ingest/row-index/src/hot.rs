@@ -19,6 +19,8 @@ use crate::warm_up::{MissedTables, WarmUp};
 
 /// About 28 records. Smaller sets would more often have too many busy ones by chance.
 const SET_BYTES: usize = 2048;
+/// A set takes memory in these steps. Records are spread over all sets, so a few would otherwise take the whole cache.
+const GROWTH_BYTES: usize = 512;
 /// A record starts no further into its set than this, and moves to the front when it is written again. So rows that are
 /// written once, as by a copy, displace only the last quarter.
 const PROBATION: usize = SET_BYTES * 3 / 4;
@@ -68,14 +70,19 @@ impl HotRecords {
         let set = &mut *self.set(key).lock();
         let was_cached = find(set, key).map(|entry| set.drain(entry)).is_some();
         if was_cached || admits {
-            self.insert(set, if was_cached { 0 } else { boundary(set, PROBATION) }, key, value);
+            let place = if was_cached { 0 } else { boundary(set, PROBATION) };
+            self.insert(set, place, key, value, was_cached);
         }
     }
 
     /// Frees this much, if it has it. The same sets go first each time, so that the others stay warm.
     pub fn shed(&self, bytes: usize) {
-        let freed = self.sets.iter().map(|set| std::mem::take(&mut *set.lock()));
-        freed.filter(|set| set.capacity() > 0).take(bytes.div_ceil(SET_BYTES)).for_each(drop);
+        let (mut sets, mut freed) = (self.sets.iter(), 0);
+        while freed < bytes
+            && let Some(set) = sets.next()
+        {
+            freed += std::mem::take(&mut *set.lock()).capacity();
+        }
     }
 
     pub fn note_freeze(&self) {
@@ -100,21 +107,27 @@ impl HotRecords {
             Rank::Spare if set.len() + HEADER_BYTES + value.len() <= SET_BYTES => set.len(),
             Rank::Spare => return,
         };
-        self.insert(set, place, key, value);
+        self.insert(set, place, key, value, !matches!(rank, Rank::Spare));
     }
 
     /// Removals and large values are not kept.
-    fn insert(&self, set: &mut Vec<u8>, place: usize, key: Key, value: &[u8]) {
+    fn insert(&self, set: &mut Vec<u8>, place: usize, key: Key, value: &[u8], is_wanted: bool) {
         let Ok(len @ 1..) = u8::try_from(value.len()) else { return };
-        if set.capacity() == 0 && !self.allowance.take_spare(SET_BYTES) {
-            return;
+        let entry_bytes = HEADER_BYTES + value.len();
+        let capacity = (set.len() + entry_bytes).next_multiple_of(GROWTH_BYTES).min(SET_BYTES);
+        if capacity > set.capacity()
+            && (is_wanted || self.allowance.has_plenty())
+            && self.allowance.take_spare(capacity - set.capacity())
+        {
+            set.reserve_exact(capacity - set.len());
         }
-        set.truncate(boundary(set, SET_BYTES - HEADER_BYTES - value.len()));
-        set.reserve_exact(SET_BYTES - set.len());
+        let Some(room) = set.capacity().min(SET_BYTES).checked_sub(entry_bytes) else { return };
+        set.truncate(boundary(set, room));
+        let place = place.min(set.len());
         [&[len][..], &key.fingerprint().to_le_bytes(), value]
             .into_iter()
             .for_each(|part| set.extend_from_slice(part));
-        set[place..].rotate_right(HEADER_BYTES + value.len());
+        set[place..].rotate_right(entry_bytes);
     }
 
     fn set(&self, key: Key) -> &Mutex<Vec<u8>> {
@@ -307,8 +320,44 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let index = two_tables(&directory);
         look_up(&index, (0..2000).map(key));
-        index.shed_memory(200_000);
+        // Half of what they take.
+        index.shed_memory(92_000);
         assert!((800..1200).contains(&cached(&index, (0..2000).map(key))));
+    }
+
+    #[test]
+    fn a_few_records_take_a_small_part_of_its_memory() {
+        let directory = tempfile::tempdir().unwrap();
+        let index = two_tables(&directory);
+        index.set_spare_memory(120_000);
+        look_up(&index, (0..500).map(key));
+        assert_eq!(cached(&index, (0..500).map(key)), 500);
+    }
+
+    #[test]
+    fn a_new_cache_does_not_start_with_the_rows_of_a_first_copy() {
+        let directory = tempfile::tempdir().unwrap();
+        let index = open(&directory, 0);
+        for rows in [0..60_000, 60_000..63_000] {
+            write(&index, rows.map(|row| (row, vec![1; 50])));
+            index.flush().unwrap();
+        }
+        drop(index);
+        let index = open(&directory, 400_000);
+        while index.fill_cache(false).unwrap() {}
+        assert_eq!(cached(&index, (0..63_000).map(key)), 0);
+    }
+
+    #[test]
+    fn a_backfill_leaves_the_reserve_to_what_the_stream_looks_up() {
+        let directory = tempfile::tempdir().unwrap();
+        let index = two_tables(&directory);
+        index.set_spare_memory(150_000);
+        index.set_memory_reserve(150_000);
+        write(&index, (1000..9000).map(|row| (row, vec![1; 50])));
+        index.flush().unwrap();
+        look_up(&index, (0..500).map(key));
+        assert_eq!([0..500, 1000..9000].map(|rows| cached(&index, rows.map(key))), [500, 0]);
     }
 
     #[test]

@@ -78,6 +78,6 @@ impl Layers {
             Box::new([Entries::new(buffer.to_block(keys)).map(Block::Read).map_err(Into::into)].into_iter())
                 as Blocks
         });
-        Merged::new(buffers.chain(self.runs.iter().map(|run| run.blocks(keys))))
+        Merged::new(buffers.chain(self.runs.iter().map(|run| run.blocks(keys, self.runs.len()))))
     }
 }

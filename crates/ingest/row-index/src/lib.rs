@@ -14,6 +14,7 @@ mod fill;
 mod hot;
 mod key;
 mod layers;
+mod locality;
 mod manifest;
 mod merge;
 mod options;
@@ -66,7 +67,7 @@ const LEAST_BUFFER_BYTES: usize = 16 << 20;
 /// A batch of this many lookups is of a large commit or a backlog: at 25,000 changes a second, one has about 125.
 const BULK_KEYS: usize = 512;
 /// A sweep asks the disk for about this much at once, so that each of many runs has a large read.
-const SWEEP_STEP_BYTES: u64 = 16 << 20;
+const SWEEP_STEP_BYTES: u64 = 8 << 20;
 /// It has at least this many keys, and a step at most, which take 4 MB.
 const SWEEP_KEYS: usize = 16 << 10;
 /// Of wide values. A chunk of the stream is still one lookup if each of its rows is in 70 buckets.
@@ -299,10 +300,8 @@ impl RowIndex {
                 self.tree.layers.write().ahead.get_or_insert(new.into()).clone()
             }
         };
-        if !self.is_worth_a_sweep(keys.len()) {
-            return ahead.add(keys, |keys| self.get_first(keys));
-        }
-        let step = (keys.len() as u64 * SWEEP_STEP_BYTES).div_ceil(self.disk_bytes().max(1)) as usize;
+        let Some(bytes) = self.sweep_bytes(keys) else { return ahead.add(keys, |keys| self.get_first(keys)) };
+        let step = (keys.len() as u64 * SWEEP_STEP_BYTES).div_ceil(bytes.max(1)) as usize;
         ahead.add_in_key_order(keys, step.min(SWEEP_KEYS), |keys| {
             // Its files must not outlast an erasure by a whole pass.
             if !self.tree.layers.read().ahead.as_ref().is_some_and(|kept| Arc::ptr_eq(kept, &ahead)) {
@@ -312,9 +311,20 @@ impl RowIndex {
         })
     }
 
-    /// Whether [`RowIndex::read_ahead`] would take this many keys in one pass over the files.
+    /// Whether [`RowIndex::read_ahead`] would take any so many keys in one pass over the files.
     pub fn is_worth_a_sweep(&self, keys: usize) -> bool {
-        keys >= SWEEP_KEYS && keys as u64 * BYTES_PER_READ >= self.disk_bytes()
+        is_worth_a_sweep(keys, self.disk_bytes())
+    }
+
+    /// How much that pass would read for these keys, unless it would read for each.
+    pub fn sweep_bytes(&self, keys: &[Key]) -> Option<u64> {
+        let (&first, &last) = keys.iter().minmax().into_option()?;
+        Some(self.bytes_in(&(first..=last))).filter(|&bytes| is_worth_a_sweep(keys.len(), bytes))
+    }
+
+    /// So many keys take as much memory as three buffers.
+    pub fn most_keys_in_a_sweep(&self) -> usize {
+        3 * self.tree.options.buffer_bytes / size_of::<Key>()
     }
 
     pub fn forget_read_ahead(&self) {
@@ -404,32 +414,6 @@ impl RowIndex {
         Ok((entries, end))
     }
 
-    /// How much of the files lies around these keys. It errs by up to a megabyte for each run, and reads nothing.
-    pub fn bytes_in(&self, keys: &RangeInclusive<Key>) -> u64 {
-        let runs = self.tree.layers.read().runs.clone();
-        let spans =
-            runs.iter().flat_map(|run| run.within(keys)).map(|it| it.trailer.outline.blocks_around(keys));
-        spans.map(|span| span.end - span.start).sum()
-    }
-
-    /// Cuts these keys into at most so many ranges, with about as much of the files in each. It reads nothing.
-    pub fn split(&self, keys: &RangeInclusive<Key>, parts: usize) -> Vec<RangeInclusive<Key>> {
-        let runs = self.tree.layers.read().runs.clone();
-        let sample =
-            runs.iter().flat_map(|run| run.within(keys)).flat_map(|it| &it.trailer.outline.last_keys);
-        let sample = sample.filter(|key| keys.contains(key)).sorted_unstable().collect_vec();
-        let ends = (1..parts).filter_map(|part| sample.get(sample.len() * part / parts).copied());
-        let mut start = *keys.start();
-        let part = |&end: &Key| std::mem::replace(&mut start, end.checked_next().unwrap_or(end))..=end;
-        ends.chain([keys.end()]).dedup().map(part).collect()
-    }
-
-    /// Has the disk start on that part of the files.
-    pub fn prefetch(&self, keys: &RangeInclusive<Key>) {
-        let runs = self.tree.layers.read().runs.clone();
-        runs.iter().flat_map(|run| run.within(keys)).for_each(|segment| segment.prefetch(keys));
-    }
-
     /// Of whole runs, not of single records.
     pub fn cached_bytes(&self) -> usize {
         self.tree.allowance.used()
@@ -443,6 +427,10 @@ impl RowIndex {
     pub fn disk_bytes(&self) -> u64 {
         self.tree.layers.read().disk_bytes()
     }
+}
+
+fn is_worth_a_sweep(keys: usize, bytes: u64) -> bool {
+    keys >= SWEEP_KEYS && keys as u64 * BYTES_PER_READ >= bytes
 }
 
 /// Takes the values that a batch of the stream had to read from the runs. A large batch's are left out of the cache. Each is about to

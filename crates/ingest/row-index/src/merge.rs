@@ -17,8 +17,8 @@ use crate::key::Key;
 const GROWTH: u64 = 3;
 /// The same for new keys, as in a first copy. Merging those frees nothing.
 const GROWTH_BY_NEW_KEYS: u64 = 7;
-/// About 50 million rows. Each run adds a probe to a lookup, and a buffer of 256 kB to a merge.
-const MOST_UNMERGED_RUNS: usize = 160;
+/// About 50 million rows. Each run adds a probe to a lookup, and a buffer to a merge.
+pub const MOST_UNMERGED_RUNS: usize = 160;
 /// Runs below this count as this, so that many small ones do not pile up.
 const LEAST_WEIGHT: u64 = 1 << 20;
 /// A removal is small, but frees about this much further down.

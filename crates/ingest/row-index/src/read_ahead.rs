@@ -213,6 +213,13 @@ impl ReadAhead {
         self.written.read().keys <= self.most_keys
     }
 
+    /// Whether it seems to have nearly all of these keys, which are in the order in which they were added.
+    pub fn has_most_of(&self, keys: &[Key]) -> bool {
+        let contents = self.contents.read();
+        let samples = keys.iter().filter(|key| contents.samples.contains_key(key)).count();
+        samples > 0 && (samples + 1) * KEYS_PER_SAMPLE >= keys.len() * 7 / 8
+    }
+
     /// Gives the answers that are missing, if it has them. The buffers must have been searched first.
     pub fn look_up(&self, keys: &[Key], answers: &mut Answers) {
         let contents = self.contents.read();

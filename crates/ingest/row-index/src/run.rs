@@ -11,10 +11,13 @@ use itertools::Itertools;
 use super::cache::Allowance;
 use super::manifest::{Listing, Manifest};
 use super::merge::{Blocks, Merged};
-use super::segment::{Depth, KeySearch, OnMiss, Segment};
+use super::segment::{BYTES_PER_READ, Depth, KeySearch, OnMiss, SPAN_BYTES, Segment};
 use crate::answers::Answers;
 use crate::error::IndexError;
 use crate::key::Key;
+
+/// What a merge or a scan holds of all its runs together, unless that makes reads too small. A first copy leaves over a hundred runs.
+const SCAN_BYTES: usize = 6 << 20;
 
 #[derive(Clone)]
 pub struct Run {
@@ -90,15 +93,16 @@ impl Run {
         self.within(&(key..=*Key::ALL.end())).first().map(|it| it.key_after(key, bytes)).transpose()
     }
 
-    /// The blocks that may hold any of `keys`, in order. It lets go of each segment that it has passed.
-    pub fn blocks(&self, keys: &RangeInclusive<Key>) -> Blocks {
+    /// The blocks that may hold any of `keys`, in order. It lets go of each segment that it has passed. It is one of this many `runs` that are read together.
+    pub fn blocks(&self, keys: &RangeInclusive<Key>, runs: usize) -> Blocks {
+        let span_bytes = (SCAN_BYTES / runs).clamp(BYTES_PER_READ as usize, SPAN_BYTES);
         let (segments, keys) = (self.within(keys).to_vec(), keys.clone());
-        Box::new(segments.into_iter().flat_map(move |segment| segment.blocks(keys.clone())))
+        Box::new(segments.into_iter().flat_map(move |segment| segment.blocks(keys.clone(), span_bytes)))
     }
 
     /// Whether it has a value or a removal for any of `keys`.
     pub fn has_any(&self, keys: &RangeInclusive<Key>) -> Result<bool, IndexError> {
-        Ok(Merged::new([self.blocks(keys)]).next_in(keys, |_, _| ())?.is_some())
+        Ok(Merged::new([self.blocks(keys, 1)]).next_in(keys, |_, _| ())?.is_some())
     }
 }
 
@@ -113,5 +117,5 @@ pub fn total_of(runs: &[Run]) -> Listing {
 
 /// It may also yield keys near the range, whose values mean nothing.
 pub fn merged(runs: &[Run], keys: &RangeInclusive<Key>) -> Merged {
-    Merged::new(runs.iter().map(|run| run.blocks(keys)))
+    Merged::new(runs.iter().map(|run| run.blocks(keys, runs.len())))
 }

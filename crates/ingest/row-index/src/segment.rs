@@ -208,12 +208,15 @@ impl Segment {
         (0..self.trailer.outline.len.div_ceil(CHUNK_BLOCKS)).map(fill).filter_map(Result::transpose)
     }
 
-    /// Has the disk start on the blocks around `keys`.
-    pub fn prefetch(&self, keys: &RangeInclusive<Key>) {
-        self.prefetch_span(self.trailer.outline.blocks_around(keys));
+    /// Where the block is that `key` would be in, or the last.
+    pub fn block_at(&self, key: Key) -> Result<Range<u64>, IndexError> {
+        let key = key.min(*self.keys().end());
+        let fences = self.trailer.fences(self.trailer.outline.page_of(key), &self.file)?;
+        let block = fences.block_of(key);
+        Ok(fences.span(block..block + 1))
     }
 
-    fn prefetch_span(&self, blocks: Range<u64>) {
+    pub fn prefetch_span(&self, blocks: Range<u64>) {
         // Linux reads only so much for each request.
         const PIECE: u64 = 128 << 10;
         blocks
@@ -293,15 +296,16 @@ impl Segment {
         Ok(fences.last_key(near.last().unwrap_or(first)))
     }
 
-    /// The blocks that may hold any of `keys`, in order.
+    /// The blocks that may hold any of `keys`, in order. It reads `span_bytes` at a time.
     pub fn blocks(
         self: Arc<Self>,
         keys: RangeInclusive<Key>,
+        span_bytes: usize,
     ) -> impl Iterator<Item = Result<Block, IndexError>> + use<> {
         let pages = self.trailer.outline.pages_of(&keys);
         let of_page = move |page| {
             let fences = self.trailer.fences(page, &self.file)?.into_owned();
-            Ok::<_, IndexError>(self.clone().blocks_in(fences, &keys))
+            Ok::<_, IndexError>(self.clone().blocks_in(fences, &keys, span_bytes))
         };
         pages.map(of_page).flatten_ok().map(Result::flatten)
     }
@@ -310,6 +314,7 @@ impl Segment {
         self: Arc<Self>,
         fences: Fences,
         keys: &RangeInclusive<Key>,
+        span_bytes: usize,
     ) -> impl Iterator<Item = Result<Block, IndexError>> + use<> {
         let blocks = fences.block_of(*keys.start())..fences.block_of(*keys.end()) + 1;
         let (limit, mut span, mut span_start) = (fences.span(blocks.clone()).end, Vec::new(), 0);
@@ -322,7 +327,7 @@ impl Segment {
                 return Ok(Block::Large(fences.last_key(block), Box::new(read)));
             }
             if end > span_start + span.len() as u64 {
-                span = self.file.read(start..(start + SPAN_BYTES as u64).clamp(end, limit))?;
+                span = self.file.read(start..(start + span_bytes as u64).clamp(end, limit))?;
                 span_start = start;
             }
             let framed = span[(start - span_start) as usize..(end - span_start) as usize].to_vec();

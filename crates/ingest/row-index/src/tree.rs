@@ -300,8 +300,10 @@ impl Tree {
         let runs = self.runs();
         let is_tight = || self.dir.free_bytes().is_ok_and(|free| free < total_of(&runs).file_bytes);
         // Without threads, the merge is made by whoever applies the log.
-        if !self.options.has_threads || runs.len() >= MOST_RUNS || is_tight() {
+        if !self.options.has_threads || runs.len() >= merge::MOST_UNMERGED_RUNS || is_tight() {
             Class::Commit
+        } else if runs.len() >= MOST_RUNS {
+            Class::Upkeep
         } else {
             Class::Background
         }

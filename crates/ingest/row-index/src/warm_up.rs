@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use crate::error::IndexError;
+use crate::merge::is_mostly_new;
 use crate::run::{Run, merged};
 use crate::segment::BYTES_PER_READ;
 use crate::{Key, TableId};
@@ -61,7 +62,9 @@ impl WarmUp {
 
     pub fn new(runs: &[Run], bytes: u64) -> Self {
         let mut room = Some(bytes);
-        let newer = runs[..runs.len().saturating_sub(1)].iter().take_while(|run| {
+        // The rows of a first copy or an import are no busier than any others.
+        let changed = runs[..runs.len().saturating_sub(1)].iter().filter(|run| !is_mostly_new(&run.total()));
+        let newer = changed.take_while(|run| {
             let left = room.and_then(|room| room.checked_sub(run.total().block_bytes));
             std::mem::replace(&mut room, left).is_some()
         });

@@ -5,12 +5,14 @@
 use std::ops::Range;
 use std::panic::resume_unwind;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::thread;
 
 use bucketsync_model::{OpId, Row};
 use parking_lot::Mutex;
 
 use crate::codec::{BucketContext, Dictionary, Packer, Renumbering};
+use crate::compaction::policy::MOST_BULK_RUNS;
 use crate::disk::files::{DataFile, Files};
 use crate::disk::page::Point;
 use crate::disk::page_builder::PageBuilder;
@@ -145,6 +147,8 @@ impl Flusher {
             forgotten.iter().map(|prefix| prefix.live_bytes).sum::<u64>() as f64 / live_bytes.max(1) as f64;
         tree.install_flush(&dropped, followed_part, |version| {
             version.add_runs(runs);
+            let has_too_many = version.lanes.iter().any(|lane| lane.runs.len() > MOST_BULK_RUNS);
+            files.has_too_many_runs.store(has_too_many, SeqCst);
             (version.timeline, version.prefixes) = (timeline.into(), prefixes.into());
             if let Some(file) = file {
                 (version.dictionary, version.dictionary_file) = (dictionary.clone().into(), Some(file));

@@ -36,6 +36,8 @@ pub type Previews = tokio::sync::mpsc::Receiver<Preview>;
 pub struct Preview {
     /// Whether it has committed. This lives until it has been rolled back, or delivered.
     pub transaction: Weak<AtomicBool>,
+    /// Whether it has deleted rows by now.
+    pub has_deleted: bool,
     /// Each with the names of its rows' fields.
     pub tables: Vec<(ObjectId, Vec<String>)>,
     /// Each with its table's place among those. Only their keys count.

@@ -142,7 +142,7 @@ impl Spool {
                         None => {
                             let ahead =
                                 spool.plan.parts.iter().take(nth + 2).skip(nth + usize::from(nth > 0));
-                            class.run(|| ahead.for_each(|keys| index.prefetch(keys)));
+                            class.run(|| ahead.for_each(|keys| _ = index.prefetch(keys)));
                             unwritten.unwrap_or_default()
                         }
                     };

@@ -12,6 +12,7 @@ use tokio::sync::{mpsc, watch};
 
 use super::feed::CHUNK_MESSAGES;
 use super::host::{Host, blocking, blocking_chunks};
+use super::sweeps::Unswept;
 use crate::index::overlay::Probe;
 use crate::pipeline::PassStep;
 use crate::rows::prepare::{Changes, Layouts, Preparer};
@@ -28,17 +29,17 @@ const BYTES_PER_READ: u64 = 40 << 10;
 
 /// It blocks on the disk.
 pub fn read_step(Preparer { index, applied, .. }: &Preparer, range: RangeInclusive<Key>) -> Result<PassStep> {
-    let applied = *applied.borrow();
+    let (applied, _backlog) = (*applied.borrow(), index.gate().backlog());
     let (mut found, mut end) = index.scan(range.clone(), FOUND_AT_ONCE)?;
     let keys = found.iter().map(|(key, _)| key.noted_record()).collect_vec();
     let mut records = Vec::new();
     if !keys.is_empty() {
         let (mut count, span) = (keys.len(), |count: usize| keys[0]..=keys[count - 1]);
-        while count > LEAST_CHANGES && index.bytes_in(&span(count)) > STEP_BYTES {
+        while count > LEAST_CHANGES && index.bytes_between(&span(count))? > STEP_BYTES {
             count = LEAST_CHANGES.max(count / 2);
         }
-        if index.bytes_in(&span(count)) <= count as u64 * BYTES_PER_READ {
-            index.prefetch(&span(count));
+        if index.bytes_between(&span(count))? <= count as u64 * BYTES_PER_READ {
+            index.prefetch(&span(count))?;
         }
         let values = index.get_first(&keys[..count])?;
         records = keys.iter().zip(values).map(|(&key, value)| Probe::found(key, value, applied)).collect();
@@ -54,13 +55,15 @@ pub fn read_step(Preparer { index, applied, .. }: &Preparer, range: RangeInclusi
 
 /// Takes a spooled commit through the workers, and sends `None` after its last chunk.
 pub async fn read_spooled(
-    reader: SpoolReader,
+    (reader, mut unswept): (SpoolReader, watch::Receiver<Unswept>),
     host: Arc<dyn Host>,
     preparer: Preparer,
     layouts: watch::Receiver<Arc<Layouts>>,
     workers: usize,
     out: mpsc::Sender<Option<Changes>>,
 ) -> Result {
+    let _backlog = preparer.index.gate().backlog();
+    _ = unswept.wait_for(|it| !it.has_committed()).await;
     let batches = blocking_chunks(host.clone(), Class::Commit, reader.map(|batch| Ok(Some(batch?))), 1);
     let chunks = batches.map_ok(|batches| {
         let chunks = batches.into_iter().flatten().chunks(CHUNK_MESSAGES);

@@ -60,6 +60,8 @@ pub async fn run(
             let since = open_since.take().unwrap_or(*arrived);
             if since.elapsed() >= LAG {
                 gate.note_lag();
+                // Everyone is then waiting for a bulk change that is applied in its turn.
+                changes.bulk.iter().for_each(|_| drop(gate.backlog()));
             }
             let ends_in_row = changes.messages.last().is_some_and(|(last, _)| RowMessage::of(last).is_some());
             open_since = ends_in_row.then_some(since);

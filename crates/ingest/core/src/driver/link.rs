@@ -17,7 +17,8 @@ use super::host::{Host, blocking, blocking_chunks};
 use super::monitor::Monitor;
 use super::reconciliation::Task;
 use super::session::Session;
-use super::{deferred, feed, read_ahead, record};
+use super::sweeps::Unswept;
+use super::{deferred, feed, read_ahead, record, sweeps};
 use crate::Deposed;
 use crate::index::record::RowRecord;
 use crate::index_gc::Scan;
@@ -76,6 +77,7 @@ pub struct SourceLink {
     changes: mpsc::UnboundedReceiver<feed::Queued>,
     /// The chunks of the last spooled commit.
     spooled: mpsc::Receiver<Option<Changes>>,
+    unswept: watch::Receiver<Unswept>,
     /// How much the stream may still bring ahead of a copy's next step, in messages.
     stream_credit: usize,
     /// Each ends with an event, if it has one to give, or with an error that ends the session.
@@ -110,6 +112,7 @@ impl SourceLink {
             rules: watch::Sender::default(),
             changes: mpsc::unbounded_channel().1,
             spooled: mpsc::channel(1).1,
+            unswept: watch::Sender::default().subscribe(),
             stream_credit: 0,
             calls: JoinSet::new(),
             reconciliations: JoinSet::new(),
@@ -135,12 +138,21 @@ impl SourceLink {
             (self.context.host.clone(), self.context.preparer.clone(), self.layouts.subscribe());
         let (workers, acknowledger) = (self.context.workers, self.acknowledger.clone());
         let (key_columns, gathered_bytes) = (self.key_columns.subscribe(), self.context.gathered_bytes);
+        let unswept = watch::Sender::default();
+        self.unswept = unswept.subscribe();
         let feed = async move {
             let mut stream = stream.await?;
             acknowledger.get_or_init(|| stream.acknowledger());
             let (report, unread) = watch::channel(read_ahead::Unread::default());
-            let read_ahead =
-                |it| read_ahead::run(it, host.clone(), preparer.index.clone(), key_columns, report);
+            let (keeper, reader) = (read_ahead::Keeper::new(preparer.index.clone()), host.clone());
+            let read_ahead = async move |previews| {
+                tokio::select! {
+                    biased;
+                    () = read_ahead::run(previews, reader.clone(), &keeper, key_columns, (report, &unswept)) => {}
+                    never = sweeps::run(reader, &keeper, &unswept) => match never {},
+                }
+                unswept.send_replace(Unswept::default());
+            };
             let read_ahead = OptionFuture::from(stream.previews().map(read_ahead));
             let chunks = feed::Chunks::new(stream, gathered_bytes);
             tokio::join!(feed::run(chunks, host, preparer, layouts, unread, workers, prepared), read_ahead);
@@ -235,8 +247,14 @@ impl SourceLink {
                 let layouts = layouts.map_or_else(|| self.layouts.subscribe(), |own| watch::channel(own).1);
                 let (out, reader);
                 ((out, self.spooled), reader) = (mpsc::channel(1), spooled.take_reader());
-                let read =
-                    deferred::read_spooled(reader, host.clone(), preparer.clone(), layouts, *workers, out);
+                let read = deferred::read_spooled(
+                    (reader, self.unswept.clone()),
+                    host.clone(),
+                    preparer.clone(),
+                    layouts,
+                    *workers,
+                    out,
+                );
                 self.calls.spawn(read.map_ok(|()| None));
             }
             SourceAction::ReadPass(keys) => {

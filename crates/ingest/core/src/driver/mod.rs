@@ -32,6 +32,7 @@ mod reconciliation;
 pub mod record;
 mod seen;
 mod session;
+mod sweeps;
 mod teardown;
 mod term;
 mod unchanged;

@@ -11,19 +11,22 @@ use bucketsync_row_index::Key;
 use bucketsync_source_api::Previews;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::host::{Host, blocking};
+use super::sweeps::Unswept;
 use crate::RowIndex;
 use crate::rows::keys::KeyColumns;
+use crate::stop::Result;
 
 /// A read of the disk costs 10 to 20 µs of CPU, and Postgres sends up to 250,000 rows a second.
 const READERS: usize = 4;
 /// 16 MB. Any more are left to be looked up after the commit.
 const MOST_WAITING_KEYS: usize = 1 << 20;
 /// A transaction's last rows are still in the stream's queue when it has been delivered.
-const LINGER: Duration = Duration::from_secs(1);
+pub const LINGER: Duration = Duration::from_secs(1);
 
 /// The transaction of each preview that is still to be read, or of which a read is under way.
 #[derive(Default)]
@@ -36,14 +39,15 @@ impl Unread {
     }
 }
 
-/// Returns when the stream has ended.
+/// Returns when the stream has ended. The keys of tables that can be deferred are left to [sweeps](super::sweeps).
 pub async fn run(
     mut previews: Previews,
     host: Arc<dyn Host>,
-    index: Arc<RowIndex>,
+    keeper: &Keeper,
     columns: watch::Receiver<Arc<KeyColumns>>,
-    unread: watch::Sender<Unread>,
+    (unread, unswept): (watch::Sender<Unread>, &watch::Sender<Unswept>),
 ) {
+    let index = &keeper.index;
     let (mut waiting, mut waiting_keys) = (VecDeque::<(Weak<AtomicBool>, Box<[Key]>)>::new(), 0);
     let (mut reads, mut kept, mut is_sweeping) = (FuturesOrdered::new(), None, false);
     let mut transactions = Vec::<Weak<AtomicBool>>::new();
@@ -51,7 +55,12 @@ pub async fn run(
         tokio::select! {
             preview = previews.recv() => {
                 let Some(preview) = preview else { return };
-                let keys = columns.borrow().keys(&preview);
+                let columns = columns.borrow().clone();
+                let (deferrable, keys): (Vec<_>, Vec<_>) = columns.keys(&preview).into_iter().partition(|&key| columns.is_deferrable(key));
+                // From its first delete on, a commit that is set aside is stored, and then read in key order.
+                if !deferrable.is_empty() && !preview.has_deleted {
+                    unswept.send_modify(|it| it.add(&preview.transaction, &deferrable, index.most_keys_in_a_sweep()));
+                }
                 if !keys.is_empty() && waiting_keys < MOST_WAITING_KEYS {
                     waiting_keys += keys.len();
                     unread.send_modify(|unread| unread.0.push_back(preview.transaction.clone()));
@@ -83,18 +92,43 @@ pub async fn run(
                     batch.extend(keys);
                 }
             }
-            let kept = kept.get_or_insert_with(|| Arc::new(Kept(index.clone()))).clone();
-            reads.push_back(blocking(&*host, move || Ok(kept.0.read_ahead(&batch)?)).map(move |_| count));
+            let kept = kept.get_or_insert_with(|| keeper.keep()).clone();
+            reads.push_back(blocking(&*host, move || kept.read_ahead(&batch)).map(move |_| count));
         }
     }
 }
 
-fn is_alive(transaction: &Weak<AtomicBool>) -> bool {
+pub fn is_alive(transaction: &Weak<AtomicBool>) -> bool {
     transaction.strong_count() > 0
 }
 
+/// Gives all who read ahead the same [`Kept`].
+pub struct Keeper {
+    pub index: Arc<RowIndex>,
+    kept: Mutex<Weak<Kept>>,
+}
+
+impl Keeper {
+    pub fn new(index: Arc<RowIndex>) -> Self {
+        Self { index, kept: Mutex::default() }
+    }
+
+    pub fn keep(&self) -> Arc<Kept> {
+        let mut shared = self.kept.lock();
+        let kept = shared.upgrade().unwrap_or_else(|| Kept(self.index.clone()).into());
+        *shared = Arc::downgrade(&kept);
+        kept
+    }
+}
+
 /// The index keeps what it has read ahead until this is dropped. Each read holds it too, since one may outlast the session.
-struct Kept(Arc<RowIndex>);
+pub struct Kept(Arc<RowIndex>);
+
+impl Kept {
+    pub fn read_ahead(&self, keys: &[Key]) -> Result {
+        Ok(self.0.read_ahead(keys)?)
+    }
+}
 
 impl Drop for Kept {
     fn drop(&mut self) {

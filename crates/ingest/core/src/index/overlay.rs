@@ -128,6 +128,17 @@ impl Overlay {
         }
     }
 
+    /// Whether [`Overlay::get`] would have to read this again, although a worker has.
+    pub fn is_outdated(&self, probe: &Probe) -> bool {
+        probe.found.as_ref().is_some_and(|(_, applied)| *applied < self.evicted_through)
+            && !(self.ahead.1 >= self.evicted_through && self.ahead.0.contains_key(&probe.key))
+    }
+
+    /// Keeps recent writes for as long as it can, past the open entry. Work behind the stream has reads that wait for many entries.
+    pub fn expect_old_reads(&mut self) {
+        *self.oldest_read.get_mut() = 0;
+    }
+
     /// Reads together the first few megabytes of what [`Overlay::get`] is about to be asked for, in place of any earlier such.
     pub fn read_ahead(&mut self, keys: &[Key], applied: EntryNumber) -> Result<(), IndexError> {
         self.ahead.0.clear();

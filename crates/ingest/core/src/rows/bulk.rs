@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use bucketsync_row_index::Key;
 use bucketsync_source_api::{Event, ObjectId};
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -17,6 +18,10 @@ use crate::{DeferralOptions, RowIndex};
 const LAST_BULK_CHANGES: usize = 32;
 /// A default cloud volume reads this many records in 10 ms.
 const SAMPLE: usize = 32;
+/// Records are neighbours if reading all that lies between them takes a sixth of a slow lookup, on such a volume.
+const GAP_BYTES_PER_SECOND: f64 = 20e6;
+/// Changes are in key order if all but one in this many have neighbours. One stray spoils the group that it is judged in.
+const STRAYS_DIVISOR: usize = 8;
 
 /// The tables that one chunk of the stream changes in bulk.
 pub struct Bulk {
@@ -50,7 +55,7 @@ impl Bulk {
         self.slow.contains(&table)
     }
 
-    /// Decides that by these changes, unless the table's are being deferred already, or cannot be.
+    /// Decides that by these changes, unless the table cannot be deferred.
     pub fn measure<'a>(
         &mut self,
         index: &RowIndex,
@@ -62,8 +67,12 @@ impl Bulk {
         }
         let takes_new_keys = layout.takes_new_keys.load(Relaxed);
         let rows = events.filter_map(RowMessage::of).filter(|row| row.table == table);
-        let needy = rows.filter(|row| !(row.is_insert && takes_new_keys));
-        if layout.defers.load(Relaxed) || self.gauge.is_slow(index, layout, &needy.collect_vec()) {
+        let needy = rows.filter(|row| {
+            !(row.is_insert && takes_new_keys || layout.changes_nothing_needed(row.old, row.new))
+        });
+        let changes = needy.filter_map(|row| layout.change(row.old, row.new).ok());
+        let keys = changes.filter_map(|it| it.removed.or(it.written)).collect_vec();
+        if self.gauge.is_slow(index, keys, layout.defers.load(Relaxed)) {
             self.slow.push(table);
         }
     }
@@ -81,15 +90,22 @@ impl Gauge {
         Self { options, paid_at: Instant::now().into() }
     }
 
-    fn is_slow(&self, index: &RowIndex, layout: &Layout, rows: &[RowMessage]) -> bool {
+    /// While their table `is_deferred`, no time is spent on a sample.
+    fn is_slow(&self, index: &RowIndex, keys: Vec<Key>, is_deferred: bool) -> bool {
+        let (count, gap_bytes) =
+            (keys.len(), (self.options.slow_lookup.as_secs_f64() * GAP_BYTES_PER_SECOND) as u64);
+        // A sample of neighbours would time the wait for one read, and take it for the cost of each.
+        let Ok(keys) = index.scattered(keys, gap_bytes) else { return true };
+        if keys.len() * STRAYS_DIVISOR <= count && count > 0 {
+            return false;
+        } else if is_deferred {
+            return true;
+        }
         let mut each = Duration::MAX;
         // A thread that loses its core for a moment spoils only one of two samples.
         for first in 0..2 {
-            let sample = rows.iter().skip(first).step_by((rows.len() / SAMPLE).max(2));
-            let sample = sample.filter(|row| !layout.changes_nothing_needed(row.old, row.new));
-            let changes = sample.filter_map(|row| layout.change(row.old, row.new).ok());
-            let (keys, began) =
-                (changes.filter_map(|it| it.removed.or(it.written)).collect_vec(), Instant::now());
+            let sample = keys.iter().skip(first).step_by((keys.len() / SAMPLE).max(2));
+            let (keys, began) = (sample.copied().collect_vec(), Instant::now());
             if keys.is_empty() {
                 return false;
             }
@@ -101,11 +117,38 @@ impl Gauge {
             }
         }
         let (mut paid_at, now) = (self.paid_at.lock(), Instant::now());
-        let later = now.max(*paid_at) + 2 * each * rows.len() as u32;
+        let later = now.max(*paid_at) + 2 * each * keys.len() as u32;
         let is_slow = later >= now + 2 * self.options.patience;
         if !is_slow {
             *paid_at = later;
         }
         is_slow
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bucketsync_row_index::{Changes, TableId};
+
+    use super::*;
+
+    #[test]
+    fn changes_in_key_order_are_not_slow_even_with_a_stray_and_while_their_table_is_deferred() {
+        let (directory, mut changes) = (tempfile::tempdir().unwrap(), Changes::default());
+        let index = RowIndex::open(directory.path()).unwrap();
+        let key = |id: u32| Key::record(TableId(1), 0, &[Some(&id.to_string())]);
+        (0..100_000).for_each(|id| changes.put(key(id), &[1; 60]));
+        index.apply(1, &changes.finish()).unwrap();
+        index.flush().unwrap();
+
+        let gauge = Gauge::new(crate::Options::default().deferral);
+        let is_slow = |step: u32| {
+            gauge.is_slow(
+                &index,
+                (0..1000).map(|id| id * step).chain([99_999]).rev().map(key).collect(),
+                true,
+            )
+        };
+        assert_eq!([1, 5, 30, 99].map(is_slow), [false, false, true, true]);
     }
 }

@@ -2,7 +2,7 @@
 
 use bucketsync_row_index::{Key, TableId};
 use bucketsync_source_api::{Field, ObjectId, Preview, Table};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use smallvec::SmallVec;
 
@@ -13,15 +13,25 @@ use crate::table::RecordOrder;
 pub struct KeyColumns {
     seed: u64,
     tables: HashMap<ObjectId, (TableId, RecordOrder, Vec<String>)>,
+    /// Those that could be deferred.
+    deferrable: HashSet<TableId>,
 }
 
 impl KeyColumns {
-    pub fn new<'a>(seed: u64, tables: impl Iterator<Item = (TableId, RecordOrder, &'a Table)>) -> Self {
+    pub fn new<'a>(
+        seed: u64,
+        tables: impl Iterator<Item = (TableId, RecordOrder, &'a Table)>,
+        deferrable: HashSet<TableId>,
+    ) -> Self {
         let keyed = tables.filter_map(|(id, order, table)| {
             let names = table.identity.key()?.iter().map(|&index| table.columns[index].name.clone());
             Some((table.id, (id, order, names.collect())))
         });
-        Self { seed, tables: keyed.collect() }
+        Self { seed, tables: keyed.collect(), deferrable }
+    }
+
+    pub fn is_deferrable(&self, key: Key) -> bool {
+        self.deferrable.contains(&key.table())
     }
 
     /// Leaves out the rows of tables that are not synced, or have no key.

@@ -92,7 +92,11 @@ impl Changes {
     }
 
     fn probes(&self) -> impl Iterator<Item = &Probe> {
-        let changes = self.messages.iter().filter_map(|(_, change)| change.as_ref());
+        self.probes_from(0)
+    }
+
+    pub fn probes_from(&self, message: usize) -> impl Iterator<Item = &Probe> {
+        let changes = self.messages[message..].iter().filter_map(|(_, change)| change.as_ref());
         changes
             .flat_map(|it| it.removed.as_deref().into_iter().chain(it.written.iter().map(|row| &row.probe)))
     }

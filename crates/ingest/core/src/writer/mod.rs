@@ -341,6 +341,19 @@ impl Writer {
         Ok(self.overlay.read_ahead(keys, self.applied())?)
     }
 
+    /// Reads these again together if the first is too old to be used, where each would wait for the disk in turn.
+    pub fn renew<'a>(&mut self, probes: impl Iterator<Item = &'a Probe>) -> Result {
+        let mut probes = probes.peekable();
+        if probes.peek().is_some_and(|first| self.overlay.is_outdated(first)) {
+            self.read_ahead(&Vec::from_iter(probes.map(|it| it.key)))?;
+        }
+        Ok(())
+    }
+
+    pub fn expect_old_reads(&mut self) {
+        self.overlay.expect_old_reads();
+    }
+
     /// It lacks the entries that are in flight.
     pub fn index(&self) -> &RowIndex {
         self.overlay.index()

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use bucketsync_ingest::{DeferralOptions, Reply, Request};
-use bucketsync_row_index::Key;
+use bucketsync_row_index::{Entries, Key};
 use rand::{Rng, SeedableRng};
 
 use crate::support::{Rig, insert_items, large, setting};
@@ -113,6 +113,28 @@ async fn later_commits_overtake_a_huge_one_and_their_rows_stand() {
     assert!(overtaking.load(Relaxed) > 0);
     assert_eq!(rig.handle().status().counters.rows_copied, 0);
     assert!(!is_logged(&rig, "hush-hush"));
+}
+
+#[tokio::test]
+async fn a_huge_update_is_applied_from_the_spool_once_its_records_have_been_swept() {
+    const MORE: u32 = 110_000;
+    let rig = start(1000).await;
+    rig.sql(&stamped(insert_items(ROWS + 1, MORE).trim_end_matches(';')));
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+    let before = rig.disks.entries.lock().len();
+    rig.sql(&stamped("UPDATE items SET n = 1; UPDATE items SET n = 2 WHERE id LIKE '%77'"));
+    rig.sql(&stamped("UPDATE items SET n = 3 WHERE id IN ('1', '77'); DELETE FROM items WHERE id = '2'"));
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+
+    let mut stored = 0;
+    for (_, changes) in &rig.disks.entries.lock()[before..] {
+        let mut changes = Entries::new(&changes[..]).unwrap();
+        while let Some(key) = changes.advance().unwrap() {
+            stored += u32::from(Key::DEFERRED.contains(&key) && !changes.value().is_empty());
+        }
+    }
+    // A busy machine may drop some previews.
+    assert!(stored < MORE / 2, "{stored} changes were stored");
 }
 
 #[tokio::test]

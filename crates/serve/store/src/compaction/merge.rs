@@ -161,7 +161,7 @@ impl Merging {
     fn write(&self, parts: Parts, version: &Version, runs: &[Run], policy: &Policy) -> Result<Written, Stop> {
         let (is_bottom, segment_bytes) = (self.is_bottom(), parts.options.segment_bytes);
         // Merging the newer runs saves readers more than it costs them.
-        let urgency = if is_bottom && runs.len() <= 16 { Urgency::Background } else { Urgency::Flush };
+        let urgency = if is_bottom && runs.len() <= 16 { Urgency::Background } else { Urgency::Upkeep };
         let level = if is_bottom { Level::Bottom } else { Level::Upper(version.seed) };
         let (mut scan, mut records) = (Scan::new(runs, Key(0), urgency)?, Vec::new());
         let mut writer = SegmentWriter::new(parts.files, level, urgency)?;

@@ -33,7 +33,7 @@ const OVERDUE_WASTE_SHARE: u64 = 3;
 /// each op is then merged once and not four times.
 const BULK_GROWTH: u64 = 15;
 /// Each run is an open file, and half a megabyte of a merge's memory.
-const MOST_BULK_RUNS: usize = 48;
+pub(crate) const MOST_BULK_RUNS: usize = 48;
 /// A commit is a bulk load once this many of its ops are flushed. Every tablet waits for its end, so it needs the cores.
 const BULK_OPS: u64 = 50_000;
 

@@ -21,8 +21,10 @@ use crate::stats::Counters;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Urgency {
     Tablet,
-    /// A flush, or something that a flush or the cost of reading depends on.
+    /// A flush, or something that a flush depends on.
     Flush,
+    /// A merge that the cost of reading depends on.
+    Upkeep,
     Background,
 }
 
@@ -33,6 +35,8 @@ pub struct Files {
     pub counters: Counters,
     /// Whether the disk is nearly full. Flushes then wait for the room that merges free.
     pub is_short_of_room: AtomicBool,
+    /// Whether a lane had more runs than may ever pile up, at the last flush.
+    pub has_too_many_runs: AtomicBool,
     /// Of the runs' head indexes, as of the last step of compaction.
     pub head_bytes: AtomicUsize,
     pub index_memory: Arc<IndexMemory>,
@@ -52,6 +56,7 @@ impl Files {
             kills,
             counters,
             is_short_of_room,
+            has_too_many_runs: false.into(),
             head_bytes,
             index_memory,
             tail_bytes,
@@ -64,7 +69,12 @@ impl Files {
         match urgency {
             Urgency::Tablet => Class::Tablet,
             Urgency::Background if !self.is_short_of_room.load(SeqCst) => Class::Background,
-            Urgency::Background | Urgency::Flush => Class::Commit,
+            Urgency::Upkeep
+                if !self.is_short_of_room.load(SeqCst) && !self.has_too_many_runs.load(SeqCst) =>
+            {
+                Class::Upkeep
+            }
+            Urgency::Background | Urgency::Upkeep | Urgency::Flush => Class::Commit,
         }
     }
 

@@ -180,7 +180,7 @@ impl Spool {
                     && let Ok(Some(message)) =
                         pgoutput::parse_body(tag, bytes.split_off(1 + size_of::<u32>()))
                 {
-                    previewer.add(message, &transaction.has_committed, &transaction.declared);
+                    previewer.add(message, transaction);
                 }
             }
             (_, Some(_)) => return Err(Error::protocol(format!("message {tag:#04x} is inside a piece"))),

@@ -1,12 +1,12 @@
 //! Tells ingest which rows open transactions have changed, so that it can read their records before the commit.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use bucketsync_postgres_api::{Preview, Previews};
 use tokio::sync::mpsc;
 
-use crate::{Message, OldTuple, Relation, Tuple};
+use super::Transaction;
+use crate::{Message, OldTuple, Tuple};
 
 /// A wider row is left out. It would hold much memory, and its one lookup is little beside its other costs.
 const PREVIEW_BYTES: usize = 256 << 10;
@@ -25,8 +25,9 @@ impl Previewer {
         (Self { out, gathered: Preview::default(), bytes: 0 }, previews)
     }
 
-    /// All messages between two calls of [`Self::send`] are of one transaction, which has `declared` these relations.
-    pub fn add(&mut self, message: Message, transaction: &Arc<AtomicBool>, declared: &[Arc<Relation>]) {
+    /// All messages between two calls of [`Self::send`] are of one transaction.
+    pub(super) fn add(&mut self, message: Message, transaction: &Transaction) {
+        let Transaction { declared, has_committed, has_deleted, .. } = transaction;
         let (table, old, new) = match message {
             Message::Insert { table, new } => (table, None, Some(new)),
             Message::Update { table, old, new } => (table, old, Some(new)),
@@ -42,12 +43,12 @@ impl Previewer {
         let place = tables.iter().position(|(id, _)| *id == table).or_else(|| {
             let columns = &declared.iter().rfind(|relation| relation.oid == table)?.columns;
             tables.push((table, columns.iter().map(|column| column.name.clone()).collect()));
-            self.gathered.transaction = Arc::downgrade(transaction);
+            self.gathered.transaction = Arc::downgrade(has_committed);
             Some(tables.len() - 1)
         });
         if let Some(place) = place.filter(|_| bytes <= PREVIEW_BYTES) {
             self.gathered.rows.extend(rows.into_iter().flatten().map(|row| (place, row)));
-            self.bytes += bytes;
+            (self.bytes, self.gathered.has_deleted) = (self.bytes + bytes, *has_deleted);
         }
     }
 

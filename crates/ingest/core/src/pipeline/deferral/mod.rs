@@ -28,6 +28,7 @@ pub use self::set_aside::{Readers, Turn};
 use super::event::SourceAction;
 use crate::index::overlay::EntryNumber;
 use crate::reconcile::Copies;
+use crate::rows::bulk::Bulk;
 use crate::rows::deferred;
 use crate::rows::layout::{Layout, RowChange};
 use crate::rows::prepare::RowMessage;
@@ -89,6 +90,8 @@ impl Slice {
 #[derive(PartialEq)]
 pub enum Route {
     Apply,
+    /// The same, but its worker took it for deferred, and has read no records of its table.
+    ApplyUnprepared,
     Taken,
     /// It has to be offered again, after a later event.
     Later,
@@ -160,13 +163,7 @@ impl Deferrals {
     }
 
     /// The same, for changes that have this layout.
-    pub fn may_defer(
-        &mut self,
-        writer: &SourceWriter,
-        copies: &Copies,
-        rules: &Rules,
-        layout: &Layout,
-    ) -> bool {
+    fn may_defer(&mut self, writer: &SourceWriter, copies: &Copies, rules: &Rules, layout: &Layout) -> bool {
         let may_defer = layout.has_unique_key()
             && layout.is_streamed_exactly
             && !writer.may_be_replay()
@@ -176,8 +173,32 @@ impl Deferrals {
         may_defer
     }
 
-    /// Call it for each change of the stream that is slow, and for all unless [`Self::is_idle`].
+    /// Call it for each change of the stream, with what its chunk has in `bulk`.
+    #[inline]
     pub fn route(
+        &mut self,
+        writer: &mut SourceWriter,
+        copies: &mut Copies,
+        rules: &Rules,
+        (layout, row): (&Layout, RowMessage),
+        bulk: Option<&Bulk>,
+        is_prepared: bool,
+    ) -> Result<Route> {
+        let bulk = bulk.filter(|it| it.tables().contains(&row.table));
+        let is_slow = bulk.is_some_and(|it| it.is_slow(row.table));
+        // This also tells the workers.
+        let may_defer = bulk.is_some() && !is_prepared && self.may_defer(writer, copies, rules, layout);
+        if !is_slow && self.is_idle() {
+            return Ok(Route::Apply);
+        }
+        Ok(match self.take_or_clear(writer, copies, rules, (layout, row), is_slow)? {
+            Route::Apply if is_slow && !may_defer => Route::ApplyUnprepared,
+            route => route,
+        })
+    }
+
+    /// Stores the change, or else disposes of the older ones that its rows have waiting.
+    fn take_or_clear(
         &mut self,
         writer: &mut SourceWriter,
         copies: &mut Copies,
@@ -286,6 +307,7 @@ impl Deferrals {
         if self.is_idle() || !writer.is_reviewed() {
             return Ok(());
         }
+        writer.expect_old_reads();
         let has_ended_commit = self.apply_set_aside(writer, copies, &mut readers, actions)?;
         let has_ended_pass =
             self.passes.advance(writer, readers.rows.rules(), &mut self.tables, &mut self.slice, actions)?;

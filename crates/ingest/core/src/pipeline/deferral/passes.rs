@@ -118,6 +118,7 @@ impl Passes {
                 if !writer.make_spare_room()? {
                     break;
                 }
+                writer.renew(pass.rows.as_slice().iter().flat_map(|(change, record)| [change, record]))?;
                 let (change, record) = pass.rows.next().expect("they were counted");
                 slice.note(self.apply(writer, rules, change, record)?);
             } else if let Some(PassStep { rows, rest }) = pass.arrived.take() {

@@ -185,6 +185,9 @@ impl Deferrals {
         match self.set_aside.arrived.take() {
             Some(Some((mut changes, mut next))) => {
                 while next < changes.messages.len() && self.slice.has_time() && writer.make_spare_room()? {
+                    if changes.messages[next].1.is_some() {
+                        writer.renew(changes.probes_from(next))?;
+                    }
                     let (message, prepared) = &mut changes.messages[next];
                     if let Some(row) = RowMessage::of(message) {
                         let prepared = prepared.take().map(|it| (it, &changes.outputs));
@@ -256,8 +259,12 @@ impl Deferrals {
             change.written.iter().any(|it| outputs.are_conditional(it.evaluated.outputs.clone()))
         };
         let may_wait = prepared.as_ref().is_none_or(has_drafts);
-        if let Some(key) = written.map(|it| it.probe.key).filter(|_| !lag.has_stored) {
+        if let Some(key) = written.map(|it| it.probe.key) {
             if !self.set_aside.is_overtaken(key, position)? {
+                // Any change that its row has waiting is older.
+                if lag.has_stored {
+                    writer.defer(key, &[]);
+                }
                 let is_new = row.is_insert && self.takes_new_keys(writer, &layout);
                 readers.rows.write(writer, copies, &layout, row, prepared, is_new)?;
             }

@@ -1,17 +1,20 @@
 //! Applies the stream's events to the writer, in order.
 
+mod spooled;
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bucketsync_row_index::TableId;
-use bucketsync_source_api::{CommitId, Error, Event, ObjectId, Position, Spooled, TableName};
+use bucketsync_source_api::{CommitId, Error, Event, ObjectId, Position, TableName};
 use foldhash::HashSet;
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use self::spooled::SpooledCommit;
 use super::catalog::CatalogWatch;
-use super::deferral::{Deferrals, Readers, Route, Turn};
+use super::deferral::{Deferrals, Readers, Route};
 use super::event::SourceAction;
 use super::markers::MarkerOutcome;
 use super::order::{Clearance, Order};
@@ -55,10 +58,7 @@ pub struct StreamReader {
     pub deferrals: Deferrals,
     /// A chunk, and how far it has been applied.
     unread: Option<(Changes, usize)>,
-    /// The same of the chunk that goes on once a spooled commit has been applied in its turn.
-    interrupted: Option<(Changes, usize)>,
-    /// Whether the open transaction has been set aside. It must then end in the open entry, since another stream would not resume it.
-    is_set_aside: bool,
+    spooled: SpooledCommit,
     /// The [version](Copies::version) at which the tables to read ahead were chosen, since the last review.
     previewed: Option<(ReconciliationId, usize)>,
     /// When the last chunk had come from the source.
@@ -102,8 +102,7 @@ impl StreamReader {
             index,
             rows,
             unread: None,
-            interrupted: None,
-            is_set_aside: false,
+            spooled: SpooledCommit::default(),
             previewed: None,
             arrived: None,
             unprepared: HashSet::default(),
@@ -126,22 +125,10 @@ impl StreamReader {
     }
 
     pub fn wants_changes(&self) -> bool {
-        self.unread.is_none() && self.interrupted.is_none()
+        self.unread.is_none() && !self.spooled.is_in_turn()
     }
 
-    pub fn wants_spooled(&self) -> bool {
-        self.interrupted.is_some() && self.unread.is_none() || self.deferrals.wants_spooled()
-    }
-
-    pub fn offer_spooled(&mut self, changes: Option<Changes>) {
-        if self.interrupted.is_none() {
-            return self.deferrals.accept_spooled(changes);
-        }
-        self.unread = changes.map(|changes| (changes, 0)).or_else(|| self.interrupted.take());
-        self.unprepared.clear();
-    }
-
-    /// Goes on with the tables that are behind the stream, and says which others to read ahead of a commit.
+    /// Goes on with the tables that are behind the stream, and says how to read each table ahead of a commit.
     pub fn tend(
         &mut self,
         writer: &mut SourceWriter,
@@ -150,11 +137,13 @@ impl StreamReader {
     ) -> Result {
         let Self { tracker, readings, rows, deferrals, .. } = self;
         if writer.is_reviewed() && self.previewed.replace(copies.version()) != Some(copies.version()) {
-            let mut is_deferred = |id| deferrals.suits(writer, copies, rows.rules(), id);
-            let tables = writer.source().tables.iter().filter(|(id, _)| !is_deferred(**id));
-            let tables =
-                tables.filter_map(|(&id, it)| Some((id, it.record_order, it.description.as_deref()?)));
-            actions.push(SourceAction::UseKeyColumns(KeyColumns::new(writer.state().seed, tables).into()));
+            let tables = &writer.source().tables;
+            let deferrable =
+                tables.keys().copied().filter(|&id| deferrals.suits(writer, copies, rows.rules(), id));
+            let described =
+                tables.iter().filter_map(|(&id, it)| Some((id, it.record_order, it.description.as_deref()?)));
+            let columns = KeyColumns::new(writer.state().seed, described, deferrable.collect());
+            actions.push(SourceAction::UseKeyColumns(columns.into()));
         }
         deferrals.tend(writer, copies, Readers { tracker: &mut **tracker, readings, rows }, actions)
     }
@@ -221,7 +210,9 @@ impl StreamReader {
             }
             while let Some(((message, prepared), rest)) = messages[next..].split_first_mut() {
                 let outcome = match &*message {
-                    _ if !self.is_set_aside && (!writer.place_before_reading()? || !writer.pace()) => {
+                    _ if !self.spooled.is_set_aside
+                        && (!writer.place_before_reading()? || !writer.pace()) =>
+                    {
                         Outcome::Later
                     }
                     Event::Begin(_)
@@ -285,11 +276,10 @@ impl StreamReader {
                     Event::Spooled(spooled) => {
                         let has_commit = matches!(rest.first(), Some((Event::Commit { .. }, _)));
                         match self.set_aside(writer, copies, spooled, has_commit)? {
-                            Turn::Aside(_) => Outcome::Applied,
-                            Turn::Undecided => Outcome::Later,
-                            Turn::InOrder => {
+                            Some(outcome) => outcome,
+                            None => {
                                 actions.push(SourceAction::ReadSpooled(spooled.clone(), None));
-                                self.interrupted = Some((changes, next + 1));
+                                self.spooled.interrupt(changes, next + 1);
                                 break;
                             }
                         }
@@ -389,36 +379,6 @@ impl StreamReader {
             .get_first(&Vec::from_iter(changes.flat_map(|it| it.removed.into_iter().chain(it.written))));
     }
 
-    /// Applies all of a spooled commit but its bulk, if later commits may go before that.
-    fn set_aside(
-        &mut self,
-        writer: &mut SourceWriter,
-        copies: &mut Copies,
-        spooled: &Spooled,
-        has_commit: bool,
-    ) -> Result<Turn> {
-        let transaction = writer.progress().transaction.filter(|_| self.changes_seen.is_some());
-        let is_fresh = transaction.ok_or_else(outside_transaction)?.changes_done == 0;
-        let readers =
-            Readers { tracker: &mut *self.tracker, readings: &mut self.readings, rows: &mut self.rows };
-        let turn = self.deferrals.offer_spooled(writer, copies, readers, spooled, is_fresh && has_commit)?;
-        if let Turn::Aside(tables) = &turn {
-            self.is_set_aside = true;
-            let (outputs, layouts) = Default::default();
-            for change in spooled
-                .few
-                .iter()
-                .filter(|it| RowMessage::of(it).is_some_and(|row| !tables.contains(&row.table)))
-            {
-                let outcome =
-                    self.apply_change(writer, copies, change, &mut None, &outputs, (&layouts, None))?;
-                assert!(outcome == Outcome::Applied, "only a bulk change has to wait");
-            }
-            self.newly_unprepared = None;
-        }
-        Ok(turn)
-    }
-
     /// The session goes on, and so do its copies.
     fn restart(&mut self, writer: &mut SourceWriter) -> SourceAction {
         tracing::info!("the stream starts again, so that the source works out afresh how to send each table");
@@ -467,7 +427,7 @@ impl StreamReader {
                     logged.filter(is_whole).ok_or_else(transaction_lost)?;
                 (progress.transaction, progress.position) = (None, *end);
                 writer.intake_mut().cursor.clone_from(cursor);
-                if std::mem::take(&mut self.is_set_aside) || changes_done > self.changes_ignored {
+                if std::mem::take(&mut self.spooled.is_set_aside) || changes_done > self.changes_ignored {
                     writer.note_change(*end);
                 }
                 writer.counters.transactions += u64::from(changes_done > 0);
@@ -566,23 +526,19 @@ impl StreamReader {
                         let is_current = layouts.get(&row.table).is_some_and(|it| Arc::ptr_eq(it, &layout));
                         let prepared = prepared.take().filter(|_| is_current);
                         if tracker.check_change(writer, copies, &layout, row)? {
-                            let rules = self.rows.rules();
-                            let bulk = bulk.filter(|it| it.tables().contains(&row.table));
-                            let is_slow = bulk.is_some_and(|it| it.is_slow(row.table));
-                            let may_defer = bulk.is_some()
-                                && prepared.is_none()
-                                && self.deferrals.may_defer(writer, copies, rules, &layout);
-                            let route = match is_slow || !self.deferrals.is_idle() {
-                                true => {
-                                    self.deferrals.route(writer, copies, rules, (&layout, row), is_slow)?
-                                }
-                                false => Route::Apply,
-                            };
-                            match route {
+                            let (rules, change) = (self.rows.rules(), (&*layout, row));
+                            match self.deferrals.route(
+                                writer,
+                                copies,
+                                rules,
+                                change,
+                                bulk,
+                                prepared.is_some(),
+                            )? {
                                 Route::Later => return Ok(Outcome::Later),
                                 Route::Taken => {}
-                                Route::Apply => {
-                                    if (!is_current || is_slow && !may_defer)
+                                route @ (Route::Apply | Route::ApplyUnprepared) => {
+                                    if (!is_current || route == Route::ApplyUnprepared)
                                         && self.unprepared.insert(row.table)
                                     {
                                         self.newly_unprepared = Some((row.table, layout.clone()));
