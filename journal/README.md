@@ -127,6 +127,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [One shard's trouble](one-shards-trouble.md) | Current |
 | [One way to connect](one-way-to-connect.md) | Current |
 | [One gate for the disk](one-gate-for-the-disk.md) | Current |
+| [What a bulk job's own readers wait for](what-a-bulk-jobs-readers-wait-for.md) | Current |
 | [The row index in key order](the-row-index-in-key-order.md) | Current |
 | [Verifying by sums](verifying-by-sums.md) | Current |
 

@@ -8,7 +8,7 @@
 
 **Fix.** A buffer whose keys are mostly new adds nothing to the cache. And the cache gives memory back above 93% of the budget. That is above the limit at which streams are refused, or a wave would push the whole cache out.
 
-**Still open.** The first copy of 10 million rows now ends in 256 MB, with nothing to spare. But a `verify` just after it had the node killed, in 256 and in 384 MB. In 512 MB the process grew by 100 MB as it began to serve,
+**A second cause,** [since found and fixed](what-a-bulk-jobs-readers-wait-for.md#memory). The first copy of 10 million rows now ends in 256 MB, with nothing to spare. But a `verify` just after it had the node killed, in 256 and in 384 MB. In 512 MB the process grew by 100 MB as it began to serve,
 and by 20 more as its 117 runs were merged. We did not find what takes the first. A merge or a scan takes 256 kB for each run, and `verify` adds a scan.
 
 **Tests.** `an_import_is_not_cached_and_still_replaces_what_is` and `it_gives_memory_back`.

@@ -91,4 +91,4 @@ A first copy ran at 156,000 to 162,000 rows a second, and moved 2.9 bytes for ea
 
 The run with the large update was cut off in its next job, and so gave no final verdict. The other two compared 165,000 and 82,000 rows with Postgres, and none differed. The deploy read no row in its 30 s, probably because `verify` had not ended, so its waits may be that job's.
 
-**The table's own readers are the open problem.** They are held until the table has caught up. The disk moved about 100 MB a second during those jobs, of the 125 that it allows, and 98 with no job at all. So little is left for catching up, but we have not measured what takes it.
+**The table's own readers are the open problem.** They are held until the table has caught up. The disk moved about 100 MB a second during those jobs, of the 125 that it allows, and 98 with no job at all. So little is left for catching up, and [merges were what took it](what-a-bulk-jobs-readers-wait-for.md).
