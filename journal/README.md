@@ -712,3 +712,4 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [With several sources, totals stayed with a parent's former readers](bug-totals-stayed-with-a-parents-former-readers.md)
 - [One group's totals were written in two ways](bug-one-group-was-written-in-two-ways.md)
 - [A query that was split for a denial was stored as unjoined](bug-a-split-query-was-stored-as-unjoined.md)
+- [A held shard forgot a commit whose buckets were not known](bug-a-held-shard-forgot-an-unknown-commit.md)

@@ -150,8 +150,10 @@ impl Openings {
     }
 
     pub fn note(&mut self, Touches(touches): Touches) {
+        // `None` stands for all buckets.
         let inherited = |from| {
-            self.all.iter().find(|it| it.is_open && it.source == from).map(|it| it.set.0.read().names.clone())
+            let set = self.all.iter().find(|it| it.is_open && it.source == from)?.set.0.read();
+            (!set.has_all).then(|| set.names.clone())
         };
         let inherited = Vec::from_iter(touches.iter().map(|(it, _)| it.inherits.map(inherited)));
         for opening in &mut self.all {
@@ -233,6 +235,18 @@ impl Withheld {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_shard_inherits_a_commit_whose_buckets_are_not_known_as_all_buckets() {
+        let mut openings = Openings::default();
+        let commit = OpenSource { source: 1, continues: true, ..OpenSource::default() };
+        let shard = OpenSource { source: 129, inherits: Some(1), ..OpenSource::default() };
+        for source in [&commit, &shard] {
+            openings.note(Touches(vec![(source, Vec::new())]));
+        }
+        openings.publish(OpId::ZERO.plus(1));
+        assert!(openings.withheld(&None).unwrap().covers("any[]"));
+    }
 
     #[test]
     fn too_many_names_cost_only_the_largest_definition_its_detail() {
