@@ -7,6 +7,7 @@ use std::time::Duration;
 use bucketsync_testkit::{Cluster, Node, Postgres, Proxy, wait_for};
 use rand::prelude::*;
 
+use crate::cold_starts::{back_up, restore};
 use crate::deploys::saved;
 use crate::sharding::{await_report, connection, replace_leader, start};
 use crate::support::{BINARY, Device, assert_has, failure, json, refused};
@@ -388,4 +389,73 @@ async fn a_deploy_turns_tenants_on_and_off_and_refuses_other_homes() {
     fleet.relocate(0, 0);
     judge.reach(&cluster, 6).await;
     assert_verifies(node).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn verify_outlasts_new_tenants_and_moves() {
+    let mut fleet = Fleet::new(2);
+    // These have no home. They make the shard's table slow to read.
+    let filler = "INSERT INTO jobs SELECT -n, -1, repeat(md5(n::text), 6) FROM generate_series(1, 15000) n";
+    fleet.shards[0].sql(filler).unwrap();
+    let proxy = Proxy::start(fleet.shards[0].address()).await.unwrap();
+    let cluster = fleet.start(1, &[STREAMS, TENANTS].concat(), Some((0, &proxy))).await;
+    let mut judges = [0, 1].map(|org| Judge::new(&cluster, org));
+    judges[0].reach(&cluster, 0).await;
+
+    proxy.throttle(Some(400_000));
+    let churn = async {
+        for org in [0, 1].into_iter().cycle().take(60) {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            fleet.sign_up(0);
+            fleet.relocate(org, 1 - fleet.homes[org]);
+            judges[org].reach(&cluster, fleet.versions[org]).await;
+        }
+    };
+    tokio::select! {
+        () = assert_verifies(cluster.node(0)) => assert!(fleet.homes.len() > 2, "no tenant moved meanwhile"),
+        () = churn => panic!("`verify` has not ended"),
+    }
+}
+
+/// Adds tenants far more often than a distant shard can end their moves.
+async fn keep_signing_up(directory: &Postgres, proxy: &Proxy) -> tokio::task::JoinHandle<()> {
+    proxy.distance(Duration::from_millis(200));
+    let script = "DO $$ BEGIN FOR n IN 100..20000 LOOP
+        INSERT INTO orgs VALUES (n, 's1', '0'); COMMIT; PERFORM pg_sleep(0.02); END LOOP; END $$";
+    let client = directory.client().await.unwrap();
+    tokio::spawn(async move { _ = client.batch_execute(script).await })
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_node_serves_while_moves_overlap() {
+    let mut fleet = Fleet::new(2);
+    let proxy = Proxy::start(fleet.shards[1].address()).await.unwrap();
+    let cluster = fleet.start(1, &[STREAMS, TENANTS].concat(), Some((1, &proxy))).await;
+    let (node, mut judge) = (cluster.node(0), Judge::new(&cluster, 0));
+    judge.reach(&cluster, 0).await;
+    let disk = back_up(node).await;
+    node.start().unwrap();
+    fleet.relocate(0, 1);
+    judge.reach(&cluster, 2).await;
+
+    restore(node, &disk).await;
+    let _signups = keep_signing_up(&fleet.directory, &proxy).await;
+    node.start().unwrap();
+    fleet.write(0);
+    judge.reach(&cluster, 3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the deploy waits")]
+async fn known_issue_a_deploy_waits_while_moves_overlap() {
+    let fleet = Fleet::new(2);
+    let (proxy, rules) =
+        (Proxy::start(fleet.shards[1].address()).await.unwrap(), [STREAMS, TENANTS].concat());
+    let cluster = fleet.start(1, &rules, Some((1, &proxy))).await;
+    Judge::new(&cluster, 0).reach(&cluster, 0).await;
+
+    let _signups = keep_signing_up(&fleet.directory, &proxy).await;
+    let edited = rules.replace("jobs WHERE", "jobs WHERE id > 0 AND");
+    let deployed = tokio::time::timeout(Duration::from_secs(15), cluster.node(0).deploy(&edited)).await;
+    deployed.expect("known issue: the deploy waits").unwrap();
 }

@@ -11,6 +11,7 @@ use tokio::time::Instant;
 
 use super::Pipeline;
 use crate::api::sources::SourceId;
+use crate::index::tenancy::TenantId;
 use crate::placement::MAX_PARENTS;
 use crate::shared_status::PATIENCE;
 use crate::stop::Result;
@@ -26,11 +27,13 @@ pub struct Meeting {
     for_sources: BTreeMap<SourceId, (Option<Instant>, Vec<Write>)>,
     for_moves: Vec<Write>,
     awaits_catch_up: bool,
+    /// The tenants whose moves a lost log may have ended, once all of them are known.
+    earlier_moves: Option<Vec<TenantId>>,
 }
 
 impl Meeting {
     pub fn await_catch_up(&mut self) {
-        self.awaits_catch_up = true;
+        (self.awaits_catch_up, self.earlier_moves) = (true, None);
     }
 
     pub fn is_catching_up(&self) -> bool {
@@ -78,13 +81,26 @@ impl Pipeline {
     }
 
     /// Whether a cold start lacks only the first source's last marker.
-    fn may_serve(&self) -> bool {
-        // A lost log may have ended moves, and then the source of `homes` has a marker that shows it.
-        let are_moves_safe = self.writer.tenants().is_none_or(|it| {
-            self.sources[it.directory].markers.has_passed_one()
-                && (self.is_nothing_lost() || !self.writer.moves.are_under_way())
-        });
-        are_moves_safe && self.sources.other_ids().all(|id| self.has_caught_up(id))
+    fn may_serve(&mut self) -> bool {
+        self.are_moves_safe() && self.sources.other_ids().all(|id| self.has_caught_up(id))
+    }
+
+    /// A lost log may have ended moves, and then the source of `homes` has a marker that shows it. It cannot have ended those that
+    /// were opened after this term's first marker, and they may never pause.
+    fn are_moves_safe(&mut self) -> bool {
+        let Some(tenants) = self.writer.tenants().cloned() else { return true };
+        if !self.sources[tenants.directory].markers.has_passed_one() {
+            return false;
+        }
+        let (is_nothing_lost, earlier) = (self.is_nothing_lost(), &mut self.meeting.earlier_moves);
+        // A repair opens its moves late.
+        let are_all_known = !self.writer.of(tenants.directory).repairs(tenants.homes);
+        let moves = &self.writer.moves.all;
+        let mut awaited = earlier.take().unwrap_or_else(|| moves.keys().copied().collect());
+        awaited.retain(|it| moves.contains_key(it));
+        let is_safe = is_nothing_lost || awaited.iter().all(|it| matches!(moves[it].stage, Stage::Stuck(_)));
+        *earlier = are_all_known.then_some(awaited);
+        is_safe
     }
 
     /// Sends a write checkpoint to wait for the next thing that it needs. That is worked out afresh each time, since the write may have

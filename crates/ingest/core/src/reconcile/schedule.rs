@@ -105,10 +105,7 @@ impl Copies {
             );
         }
         if let Some(verification) = reconciliation.verification() {
-            if verification.is_abandoned()
-                || writer.moves.are_under_way()
-                || writer.tables_in_need().any(|(_, table)| table.need.is_some())
-            {
+            if verification.is_abandoned() || writer.tables_in_need().any(|(_, table)| table.need.is_some()) {
                 self.end_reconciliation(id);
             }
         } else if reconciliation.is_of_tables() && reconciliation.advanced_at + SLOW_TABLE <= now {

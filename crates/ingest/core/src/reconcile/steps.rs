@@ -225,7 +225,7 @@ impl Copies {
         else {
             return Ok(());
         };
-        if writer.tables_in_need().next().is_some() {
+        if writer.tables_in_need().next().is_some() || writer.moves.are_under_way() {
             self.end_reconciliation(id);
         } else if writer.publish_gate() != PublishGate::Publish || !writer.moves.all.is_empty() {
             self.fail_reconciliation(
@@ -328,9 +328,15 @@ impl Copies {
             }
             return Ok(());
         }
-        let is_away = match (&purpose, tenant) {
-            (Purpose::Verify(_), Some((_, name))) => !writer.is_at_home(name)?,
-            _ => false,
+        // A move has written the tenant's records since the snapshot, so its rows are only counted.
+        let (is_away, is_touched) = match (&purpose, tenant) {
+            (Purpose::Verify(_), Some((tenancy, name))) => {
+                match writer.intake().since_verified.as_ref().and_then(|it| it.moved.get(&tenancy.tenant)) {
+                    Some(&was_at_home) => (!was_at_home, true),
+                    None => (!writer.is_at_home(name)?, is_touched),
+                }
+            }
+            _ => (false, is_touched),
         };
         let is_expected =
             |it: &Output| !is_away || rules.target(it.place.definition).is_some_and(|it| !it.is_by_tenant);

@@ -53,6 +53,13 @@ impl SourceWriter<'_> {
         records
     }
 
+    /// Call it before a record that may have drafts is replaced.
+    pub(super) fn note_earlier_record(&self, key: Key, stored: &RowRecord) {
+        if let Some(records) = self.intake().earlier_records.upgrade() {
+            records.note(key, stored);
+        }
+    }
+
     /// What [`Self::write`] would make of a row now.
     pub fn place<'a>(
         &self,
@@ -300,9 +307,7 @@ impl SourceWriter<'_> {
             &row.marks.memberships,
             take(&mut row.new_groups),
         )?;
-        if let Some(records) = self.intake().earlier_records.upgrade() {
-            records.note(key, stored);
-        }
+        self.note_earlier_record(key, stored);
         if !row.marks.kept().eq(row.earlier.kept()) {
             self.overlay.put(key.drafts(), &row.drafts);
         }

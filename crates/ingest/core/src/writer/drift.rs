@@ -5,9 +5,11 @@
 use std::collections::BTreeMap;
 
 use bucketsync_model::Digest;
+use foldhash::HashMap;
 
 use crate::DefinitionTotal;
 use crate::index::record::DefinitionId;
+use crate::index::tenancy::TenantId;
 
 type Totals = BTreeMap<DefinitionId, DefinitionTotal>;
 
@@ -15,11 +17,13 @@ pub struct Drift {
     written: Totals,
     /// As of the last checkpoint that has been closed, if that covers the moment of the count.
     pub published: Option<Totals>,
+    /// The tenants that have begun to move since the count, and whether each was then at home in this source.
+    pub moved: HashMap<TenantId, bool>,
 }
 
 impl Drift {
     pub fn new(is_published: bool) -> Self {
-        Self { written: Totals::new(), published: is_published.then(Totals::new) }
+        Self { written: Totals::new(), published: is_published.then(Totals::new), moved: HashMap::default() }
     }
 
     /// A row of this bucket has gone from one digest to another. `None` stands for no row.

@@ -67,7 +67,7 @@ impl SourceWriter<'_> {
         }
         self.intake_mut().unmoved.take_if(|it| it.row == wanted.row);
         if fits {
-            self.write_marks(rules, earlier, &wanted.marks, &wanted, edited);
+            self.write_marks(rules, earlier, &wanted.marks, &wanted, edited)?;
             return Ok(wanted.marks);
         }
 
@@ -80,7 +80,7 @@ impl SourceWriter<'_> {
         let marks = earlier.iter().filter(waits).merge(wanted.marks.iter().filter(|it| !waits(it)));
         let marks = marks.copied().collect_vec();
         let closes = wanted.closes.iter().copied().filter(|(_, key)| !edited.contains_key(key)).collect();
-        self.write_marks(rules, earlier, &marks, &wanted, edited);
+        self.write_marks(rules, earlier, &marks, &wanted, edited)?;
         self.intake_mut().unmoved = Some(Move { closes, ..wanted });
         Ok(marks)
     }
@@ -93,7 +93,7 @@ impl SourceWriter<'_> {
         next_marks: &[Mark],
         &Move { row, ref results, ref closes, .. }: &Move,
         mut edited: BTreeMap<Key, Link>,
-    ) {
+    ) -> Result {
         let (mut changed, seed) = (Vec::new(), self.state.seed);
         for pair in differences(earlier, next_marks) {
             let (was, is) = (pair.has_left(), pair.has_right());
@@ -107,7 +107,8 @@ impl SourceWriter<'_> {
                         Some((_, result)) => link.add(result).then_some(Cow::from(result)),
                         None => link.remove(key, hash).map(Cow::from),
                     };
-                    let has_changed = has_changed.map(|it| self.note_link_result(definition, &it)).is_some();
+                    let has_changed =
+                        has_changed.map(|it| self.note_link_result(definition, &it)).transpose()?.is_some();
                     changed.extend((has_changed && link.count > 0).then_some((definition, key)));
                 }
                 Mark::Copied(key) => self.overlay.put(key.members().reader(row), entry),
@@ -150,6 +151,7 @@ impl SourceWriter<'_> {
                 self.intake_mut().backlog.forget(key);
             }
         }
+        Ok(())
     }
 }
 

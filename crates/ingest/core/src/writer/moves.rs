@@ -240,15 +240,16 @@ impl SourceWriter<'_> {
         self.tables_as_urgent_as(CopyReason::Check).any(|(_, it)| it.readers.contains(definition))
     }
 
-    /// Call it when a link of this definition has gained or lost this result.
-    pub(super) fn note_link_result(&mut self, definition: DefinitionId, result: &str) {
+    /// Call it when a link of this definition gains or loses this result, before the link is stored.
+    pub(super) fn note_link_result(&mut self, definition: DefinitionId, result: &str) -> Result {
         let is_known = self.state.homes == Some(definition);
         let is_of_homes = is_known || self.tenants.as_ref().is_some_and(|it| it.homes == definition);
-        let Some((name, home)) = is_of_homes.then(|| read_home(result)).flatten() else { return };
+        let Some((name, home)) = is_of_homes.then(|| read_home(result)).flatten() else { return Ok(()) };
         // The shards' first copies bring each tenant that has a home among them. Any other would seem to have no rows.
         if !is_known && home.is_none_or(|home| self.shard_named(&home).is_some()) {
-            return;
+            return Ok(());
         }
+        self.note_former_home(&name)?;
         // The shards have been heard by homes that were wrong, so any of their buckets may be.
         let is_repair = self.repairs(definition);
         let (set, tenant, since) = (self.set_for_move(is_repair), self.tenant_id(&name), self.now.instant);
@@ -264,5 +265,19 @@ impl SourceWriter<'_> {
         overlay.put(tenant.move_key(), &bytes);
         moves.rounds += 1;
         moves.all.insert(tenant, Move { name, stage: Stage::Opened, since, round: moves.rounds, sets });
+        Ok(())
+    }
+
+    /// For `verify`, which counts a tenant's rows where they were when it began.
+    fn note_former_home(&mut self, name: &str) -> Result {
+        if self.intakes.iter().any(|it| it.since_verified.is_some()) {
+            let (tenant, home) = (self.tenant_id(name), self.find_home(name)?);
+            for id in self.intakes.ids() {
+                if let Some(drift) = &mut self.intakes[id].since_verified {
+                    drift.moved.entry(tenant).or_insert(matches!(home, Home::At(it) if it == id));
+                }
+            }
+        }
+        Ok(())
     }
 }

@@ -112,6 +112,7 @@ impl SourceWriter<'_> {
         }
         let outputs = stored.outputs.iter().merge_by(taken, |a, b| a.place < b.place).copied().collect();
         let record = RowRecord { outputs, tenancy: Some(tenancy), copies: 1, ..stored.clone() };
+        self.note_earlier_record(key, &stored);
         self.replace(key, &stored, &record);
         Ok(true)
     }
@@ -132,6 +133,7 @@ impl SourceWriter<'_> {
             is_visible |= target.is_active;
         }
         self.moves.current = None;
+        self.note_earlier_record(key, &stored);
         self.replace(key, &stored, &RowRecord { outputs: outputs.into(), tenancy: None, ..stored.clone() });
         self.place_again_in(&rules, key, |it| !is_by_tenant(&rules, it))?;
         Ok(is_visible)
