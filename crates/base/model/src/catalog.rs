@@ -46,8 +46,9 @@ pub struct Fit {
     pub document_tags: u64,
     /// A JSON member of any other source meets a request as text.
     pub has_text_members: bool,
-    /// Where a match takes rows away, a request's text also matches the number that it starts with, or else 0, as in MySQL.
-    pub reads_words_as_numbers: bool,
+    /// Where a match takes rows away, a request's text also matches the number that it starts with, or else 0, and a JSON member
+    /// with spaces at its end.
+    pub compares_as_mysql: bool,
 }
 
 impl Fit {
@@ -62,7 +63,7 @@ impl Fit {
             has_ascii_case: self.has_ascii_case || other.has_ascii_case,
             document_tags: self.document_tags | other.document_tags,
             has_text_members: self.has_text_members || other.has_text_members,
-            reads_words_as_numbers: self.reads_words_as_numbers || other.reads_words_as_numbers,
+            compares_as_mysql: self.compares_as_mysql || other.compares_as_mysql,
         }
     }
 

@@ -160,6 +160,10 @@ async fn a_rare_form_or_a_selected_value_is_as_in_the_source_or_is_refused_on_my
         date NOT NULL | '0000-00-00' | (a IS NULL) IS TRUE | '0000-00-00'
         date NOT NULL | '0000-00-00' | NOT EXISTS (SELECT 1 FROM t AS o WHERE o.id = t.id AND o.a IS NOT NULL) | '0000-00-00'
         int | 1 | a = coalesce(auth.parameter('none'), '1') | without quotes
+        year | 2007 | EXISTS (SELECT 1 FROM t AS o WHERE o.id = t.id AND o.a >= auth.parameter('n')) | AS integer
+        year | 2007 | NOT EXISTS (SELECT 1 FROM t AS o WHERE o.a = auth.parameter('n')) | AS integer
+        int | 1 | a NOT IN (SELECT o.a FROM t AS o WHERE auth.parameter('app') -> 'k' = 'true') | write `->>`
+        varchar(9) CHARACTER SET latin1 | 'ab ' | ifnull(a, CAST(id AS text)) != 'AB' | hex(lower(
         time | '09:30' | a IN auth.parameter('ts') | AS text
         time | '09:30' | a IN ('09:30:00', NULL) | leave the NULL out
         datetime(6) | '2024-03-04 12:00:00.000123' | a > '2024-03-04 12:00:00' | timestamp_max_precision"#;

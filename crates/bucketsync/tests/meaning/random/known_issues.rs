@@ -21,7 +21,7 @@ pub enum Issue {
 fn token() -> serde_json::Value {
     json!({
         "sub": "ann", "n": 7, "yes": true, "nan": "NaN", "word": "7up", "app": {"org": 7}, "half": 7.5, "zero": 0,
-        "flags": [true, 7], "team": {"name": "a", "id": [1, 2]},
+        "flags": [true, 7], "code": "07", "words": ["a"], "team": {"name": "a", "id": [1, 2]},
     })
 }
 
@@ -54,6 +54,8 @@ fn spellings(text: &str) -> (String, String) {
         .replace("auth.parameter('zero')", "json_unquote(json_extract('[0]', '$[0]'))")
         .replace("auth.parameter('team')", r#"'{"id": [1, 2], "name": "a"}'"#)
         .replace("json_each(auth.parameter('flags'))", "jsonb_array_elements_text('[true, 7]')")
+        .replace("auth.parameter('code')", "'07'")
+        .replace("auth.parameter('words')", "('a')")
         .replace("auth.parameter('flags')", "'{true,7}'")
         .replace("auth.parameter('none')", "NULL")
         .replace("auth.parameter('yes')", "'true'");
@@ -272,6 +274,21 @@ async fn a_denial_by_an_object_finds_it_as_the_source_writes_it_on_mysql() {
     on_mysql(&DENIALS_BY_AN_OBJECT.replace("'K'", "'$.k'")).await;
 }
 
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_denial_by_a_member_goes_by_its_text_without_padding_on_mysql() {
+    on_mysql(
+        r#"json | '{"k": "ann "}' | NOT EXISTS (SELECT 1 FROM t AS o WHERE o.a ->> '$.k' = auth.user_id()) | none
+        json | '{"k": "ann "}' | id NOT IN (SELECT o.id FROM t AS o WHERE o.a ->> '$.k' = auth.user_id()) | none
+        json | '{"k": "Ann"}' | id NOT IN (SELECT o.id FROM t AS o WHERE o.a ->> '$.k' = auth.user_id()) | none
+        json | '{"k": "ann "}' | id IN (SELECT o.id FROM t AS o WHERE o.a ->> '$.k' != auth.user_id()) | none
+        json | '{"k": 7}' | id NOT IN (SELECT o.id FROM t AS o WHERE o.a ->> '$.k' = auth.parameter('code')) | none
+        json | '{"k": 7}' | id NOT IN (SELECT o.id FROM t AS o WHERE o.a ->> '$.k' = auth.parameter('n')) | none
+        json | '{"k": 7}' | id NOT IN (SELECT o.id FROM t AS o WHERE o.a ->> '$.k' IS NOT DISTINCT FROM auth.parameter('code')) | none"#,
+    )
+    .await;
+}
+
 /// A claim is text in the source, as whatever `->>` gives is. So the claim 0 matches no word.
 #[tokio::test]
 #[ignore = "needs MySQL"]
@@ -283,6 +300,7 @@ async fn a_denial_reads_a_word_as_the_number_that_it_starts_with_on_mysql() {
         double | 7 | auth.parameter('word') NOT IN (SELECT o.a FROM t AS o) | none
         int | 7 | id IN (SELECT o.id FROM t AS o WHERE o.a != auth.parameter('word')) | none
         int | 8 | id IN (SELECT o.id FROM t AS o WHERE o.a != auth.parameter('word')) | none
+        int | 1 | 0 NOT IN auth.parameter('words') | none
         varchar(9) | '7' | NOT EXISTS (SELECT 1 FROM t AS o WHERE o.a = auth.parameter('word')) | none
         varchar(9) | 'a' | NOT EXISTS (SELECT 1 FROM t AS o WHERE o.a = auth.parameter('zero')) | none",
     )

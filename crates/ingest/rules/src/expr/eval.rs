@@ -176,7 +176,7 @@ fn call<'a, Leaf>(
                 .iter()
                 .map(|it| it.eval_at(clock, read).map(Tagged::remove))
                 .collect::<Result<Vec<_>, _>>()?;
-            let flags = [1, 2].map(|nth| arguments[nth].as_literal().map_or(0, scalar::as_integer));
+            let flags = [1, 2].map(|nth| untyped::Looseness::of(&arguments[nth]));
             match (untyped::test_loosely(*test, sides, flags, arguments.len() > 3)?, arguments.get(3)) {
                 (None, Some(otherwise)) => otherwise.eval_at(clock, read),
                 (outcome, _) => Ok(outcome.unwrap_or_default()),

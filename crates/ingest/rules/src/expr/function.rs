@@ -94,9 +94,8 @@ functions! {
     Numerically = "numerically", Syntax;
     /// As [`Function::Numerically`], but any two values of different types give the second argument, or fail.
     IfComparable = "if_comparable", Syntax;
-    /// Its first argument, which tests for equality. The next two say whether that test's first operand is untyped, and whether its others
-    /// are. Untyped text equals the number or the boolean that it spells. A fourth argument is the result where other text meets a number.
-    /// With [`AS_IN_MYSQL`](super::AS_IN_MYSQL) for "untyped", such text equals the number that it starts with, or else 0.
+    /// Its first argument, which tests for equality. The next two are the [`Looseness`](super::Looseness) of that test's first operand, and of
+    /// its others. A fourth argument is the result where other text meets a number.
     Loosely = "loosely", Syntax;
     /// These stand for the operators above once the columns' types are known, so they are in no fingerprint.
     ExactAdd = "exact+", Infix;

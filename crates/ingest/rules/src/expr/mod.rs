@@ -39,7 +39,7 @@ pub use interval::Interval;
 pub use scalar::{as_integer, as_real, as_text, compare, exact_integer, is_true, read};
 pub use sent::Sending;
 pub use stake::Stake;
-pub use untyped::{AS_IN_MYSQL, as_boolean, leading_number, other_spellings, spelt_number};
+pub use untyped::{Looseness, as_boolean, leading_number, other_spellings, spelt_number};
 
 /// Why an expression has no value. It never quotes the data.
 pub type Failure = &'static str;

@@ -7,11 +7,11 @@ use itertools::Itertools;
 
 use super::decimal::is_number;
 use super::encode::push_key;
-use super::scalar::{as_numeric, as_text, boolean, compare, exact_integer, is_true, parse_number};
-use super::{Failure, Function, Kind, Outcome, Time, json};
+use super::scalar::{
+    as_integer, as_numeric, as_text, boolean, compare, exact_integer, is_true, parse_number,
+};
+use super::{Expr, Failure, Function, Kind, Outcome, Time, json};
 
-/// See [`Function::Loosely`].
-pub const AS_IN_MYSQL: i64 = 2;
 pub const UNLIKE: Failure = "values of two types are compared";
 
 /// Fails unless it is a number, or text that spells one.
@@ -164,6 +164,37 @@ pub fn other_spellings(value: &Value) -> Vec<Value<'static>> {
     }
 }
 
+/// What else an operand of [`Function::Loosely`] equals.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Looseness {
+    Typed,
+    /// Its text equals the number or the boolean that it spells.
+    Untyped,
+    /// Any other text also equals the number that it starts with, or else 0.
+    RequestToMySql,
+    /// It is untyped, and the spaces at the end of either text do not count.
+    MemberOfMySql,
+}
+
+impl Looseness {
+    pub fn of<Leaf>(flag: &Expr<Leaf>) -> Self {
+        let all = [Self::Typed, Self::Untyped, Self::RequestToMySql, Self::MemberOfMySql];
+        all[flag.as_literal().map_or(0, as_integer) as usize]
+    }
+
+    fn matches_in_mysql(self, own: &Value, other: &Value) -> bool {
+        match (self, own, other) {
+            (Self::RequestToMySql, ..) => {
+                leading_number(own).and_then(|it| compare(&it, other)).is_some_and(|it| it.is_eq())
+            }
+            (Self::MemberOfMySql, Value::Text(a), Value::Text(b)) => {
+                a.trim_end_matches(' ') == b.trim_end_matches(' ')
+            }
+            _ => false,
+        }
+    }
+}
+
 /// Neither is NULL. `None` if one is a number, and the other is untyped text that spells none.
 fn are_loosely_equal(a: &Value, b: &Value, is_untyped: [bool; 2]) -> Option<bool> {
     let equal = |a: &Value, b: &Value| compare(a, b).is_some_and(|it| it.is_eq());
@@ -192,7 +223,7 @@ fn are_loosely_equal(a: &Value, b: &Value, is_untyped: [bool; 2]) -> Option<bool
 pub fn test_loosely<'a>(
     test: Function,
     mut sides: Vec<Value<'a>>,
-    flags: [i64; 2],
+    flags: [Looseness; 2],
     needs_a_number: bool,
 ) -> Result<Option<Value<'a>>, Failure> {
     use Function as F;
@@ -209,15 +240,12 @@ pub fn test_loosely<'a>(
     };
     let (mut is_found, mut is_unspelt) = (false, false);
     for other in others.iter().filter(|it| **it != Value::Null && sides[0] != Value::Null) {
-        let is_converted = |flag, word: &Value, number: &Value| {
-            flag == AS_IN_MYSQL
-                && leading_number(word).and_then(|it| compare(&it, number)).is_some_and(|it| it.is_eq())
+        let is_equal = match flags[0].matches_in_mysql(&sides[0], other)
+            || flags[1].matches_in_mysql(other, &sides[0])
+        {
+            true => Some(true),
+            false => are_loosely_equal(&sides[0], other, flags.map(|it| it != Looseness::Typed)),
         };
-        let is_equal =
-            match is_converted(flags[0], &sides[0], other) || is_converted(flags[1], other, &sides[0]) {
-                true => Some(true),
-                false => are_loosely_equal(&sides[0], other, flags.map(|it| it != 0)),
-            };
         (is_found, is_unspelt) = (is_found || is_equal == Some(true), is_unspelt || is_equal.is_none());
     }
     Ok(Some(match test {
@@ -231,7 +259,7 @@ pub fn test_loosely<'a>(
 }
 
 /// Only an untyped array's elements have other spellings. A column's '01' is not the claim 1.
-fn overlap_loosely(arrays: [&Value; 2], flags: [i64; 2]) -> Result<bool, Failure> {
+fn overlap_loosely(arrays: [&Value; 2], flags: [Looseness; 2]) -> Result<bool, Failure> {
     let [a, b] = [0, 1].map(|nth| {
         let (mut own, mut others) = (HashSet::new(), HashSet::new());
         let key = |value: &Value| {
@@ -240,7 +268,9 @@ fn overlap_loosely(arrays: [&Value; 2], flags: [i64; 2]) -> Result<bool, Failure
             key
         };
         let visit = |element: Value| {
-            others.extend((flags[nth] != 0).then(|| other_spellings(&element)).iter().flatten().map(key));
+            others.extend(
+                (flags[nth] != Looseness::Typed).then(|| other_spellings(&element)).iter().flatten().map(key),
+            );
             own.extend((element != Value::Null).then(|| key(&element)));
         };
         json::each_element(arrays[nth], visit).map(|()| (own, others))

@@ -5,18 +5,16 @@
 
 pub mod booleans;
 pub mod letter_case;
+mod loose_tests;
 pub mod members;
 
 use bucketsync_model::Fit;
 use itertools::Itertools;
 
 use self::members::keep_booleans_of_elements;
-use crate::expr::{AS_IN_MYSQL, Expr, Function, is_true};
-use crate::leaves::Field;
 use crate::plan::selection::Selection;
-use crate::plan::{Plan, Route, Slot};
+use crate::plan::{Plan, Route};
 use crate::source_types::SourceTable;
-use crate::typing::{Database, Type};
 
 impl Plan {
     /// What to store with the config.
@@ -34,8 +32,7 @@ impl Plan {
             has_ascii_case: has_ascii_case && self.nodes_should_keep_to_ascii(tables),
             document_tags: of_documents.fold(0, |bits, it| bits | self.bit_of_tag(it)),
             has_text_members: !has_documents && own().any(|it| self.needs_text_members(it)),
-            reads_words_as_numbers: own()
-                .any(|it| matches_numbers_of_mysql(it, tables) && (it.denies || self.has_loose_tests())),
+            compares_as_mysql: own().any(|it| self.should_compare_as_mysql(it, tables)),
         }
     }
 
@@ -46,12 +43,10 @@ impl Plan {
         if fit.has_ascii_case {
             self.keep_nodes_to_ascii();
         }
-        if fit.reads_words_as_numbers {
-            self.change_routes(|it| it.own_values().for_each(read_words_as_numbers));
-        }
         if fit.has_text_members {
             self.match_members_as_text();
         }
+        self.fit_loose_tests();
         if fit.has_booleans() {
             self.keep_booleans_on_nodes();
         } else {
@@ -62,11 +57,6 @@ impl Plan {
 
     pub(crate) fn change_routes(&mut self, change: impl Fn(&mut Route)) {
         self.streams.values_mut().flat_map(|it| &mut it.grants).for_each(|it| it.route.change_each(&change));
-    }
-
-    fn has_loose_tests(&self) -> bool {
-        let grants = self.streams.values().flat_map(|it| &it.grants);
-        grants.flat_map(|it| it.route.values()).any(|it| it.calls(Function::Loosely))
     }
 
     /// Whether it is fitted to MongoDB for this query.
@@ -89,29 +79,4 @@ impl Plan {
             self.selections().map(|it| &it.table.tag.name).filter(|it| **it < selection.table.tag.name);
         1 << earlier.unique().count().min(63)
     }
-}
-
-/// Whether one of its keys or results may be a number, in a table of MySQL's.
-fn matches_numbers_of_mysql(selection: &Selection, tables: &[SourceTable]) -> bool {
-    tables.iter().filter(|it| selection.table.reads(it)).any(|table| {
-        let database = Database::of(table.columns.iter().map(|it| (&it.class, it.nuance)));
-        let is_number = |value: &Expr<Field>| match value {
-            Expr::Leaf(Field::Column(name)) => {
-                table.column(name).is_some_and(|it| Type::of_column(it, database).sql.is_number())
-            }
-            Expr::Call(function, _) => function.gives_number() || function.compares(),
-            _ => false,
-        };
-        let mut matched = selection.keys.iter().chain(selection.results());
-        database == Database::MySql && matched.any(|it| it.any_part(&is_number))
-    })
-}
-
-fn read_words_as_numbers(value: &mut Expr<Slot>) {
-    let Expr::Call(function, arguments) = value else { return };
-    if *function == Function::Loosely {
-        let untyped = arguments[1..3].iter_mut().filter(|it| it.as_literal().is_some_and(is_true));
-        untyped.for_each(|it| *it = Expr::integer(AS_IN_MYSQL));
-    }
-    arguments.iter_mut().for_each(read_words_as_numbers);
 }

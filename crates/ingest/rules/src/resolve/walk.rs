@@ -37,7 +37,7 @@ pub(super) fn respellings<'v>(
 fn spellings(value: &Value, fit: Fit) -> Vec<Value<'static>> {
     let plain = Tagged::remove(value.borrowed());
     let mut all = other_spellings(&plain);
-    all.extend(fit.reads_words_as_numbers.then(|| leading_number(&plain)).flatten());
+    all.extend(fit.compares_as_mysql.then(|| leading_number(&plain)).flatten());
     if !fit.has_booleans() {
         return all;
     }

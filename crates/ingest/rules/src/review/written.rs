@@ -67,14 +67,17 @@ pub fn check(Split { query, branches }: &Split, typing: &Typing, report: &mut Re
         }
     }
     let inner = branches.iter().flat_map(|it| it.inner(&query.sources));
-    for test in inner.flat_map(|it| &it.branch.tests).filter(|it| has_a_zero_null(&typing.of(&it.value))) {
-        report.error(Problem::new(test.span.clone(), ZERO_DATE.0, ZERO_DATE.1));
-    }
-    for test in branches.iter().flat_map(|it| &it.tests) {
-        if tests_a_zero_date(&typing.of(&test.value), Stake::True, branches.len() > 1) {
+    let inner = inner.flat_map(|it| &it.branch.tests).map(|it| (it, true));
+    for (test, is_inner) in inner.chain(branches.iter().flat_map(|it| &it.tests).map(|it| (it, false))) {
+        let typed = typing.of(&test.value);
+        if if is_inner {
+            has_a_zero_null(&typed)
+        } else {
+            tests_a_zero_date(&typed, Stake::True, branches.len() > 1)
+        } {
             report.error(Problem::new(test.span.clone(), ZERO_DATE.0, ZERO_DATE.1));
         }
-        if database == Database::MySql && reads_a_constant_as_json(&typing.of(&test.value)) {
+        if database == Database::MySql && reads_a_constant_as_json(&typed) {
             let message = "MySQL takes a constant beside what `->` gives for a string, and queries for JSON";
             report.error(Problem::new(test.span.clone(), message, "write `->>`"));
         }

@@ -20,7 +20,7 @@ use crate::plan::masks::{StarLimit, find_masks};
 use crate::plan::selection::{Member, Selection, Shape, mask};
 use crate::plan::{Plan, notes};
 use crate::source_types::ColumnType;
-use crate::typing::as_synced;
+use crate::typing::{Database, as_synced};
 
 impl Plan {
     /// Prepares to evaluate rows of one table, whose values will come in the order of `columns`.
@@ -276,8 +276,16 @@ impl<'a> Binder<'a> {
         let selection = self.selection;
         let values = selection.results().iter().chain(&selection.keys).filter(|_| selection.denies);
         let digits = String::from_iter(values.map(|value| {
-            let value = self.expr(value).expr;
-            char::from(notes::digit(self.tester.collation(&value)))
+            let bound = self.expr(value).expr;
+            // MySQL compares a member and a request's text under `utf8mb4_bin`, which pads.
+            let pads = self.tester.database == Database::MySql
+                && is_member(value)
+                && self.meets_only_requests(value);
+            let collation = self.tester.collation(&bound);
+            char::from(notes::digit(Collation {
+                ignores_padding: pads || collation.ignores_padding,
+                ..collation
+            }))
         }));
         if digits.bytes().all(|it| it == notes::digit(Collation::default())) {
             return Vec::new();
@@ -308,9 +316,7 @@ impl<'a> Binder<'a> {
     fn meets_only_requests(&self, value: &Expr<Field>) -> bool {
         let (selection, keys) = (self.selection, self.selection.looked_up());
         let count = |values: &[Expr<Field>]| values.iter().filter(|it| *it == value).count();
-        // A link keeps both spellings of a member, since a claim that is an array has only one of them.
         keys.contains(value)
-            && !(selection.role == Some(crate::Role::Denial) && is_member(value))
             && count(keys) == count(&selection.keys) + count(selection.results())
             && keys
                 .iter()

@@ -114,7 +114,7 @@ impl<Leaf: Clone + PartialEq> Claims<'_, Leaf> {
             return call;
         }
         let is_untyped = [self.is_untyped(&operands[0]), operands[1..].iter().any(|it| self.is_untyped(it))];
-        let meets_numbers = matches!(function, F::Equal | F::NotEqual | F::Is | F::InList)
+        let meets_numbers = matches!(function, F::Equal | F::NotEqual | F::Is | F::InList | F::InJson)
             && operands.iter().filter(|it| !is_number(it)).count() == 1;
         if is_untyped == [false; 2] {
             call

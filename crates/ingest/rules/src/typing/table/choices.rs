@@ -13,6 +13,7 @@ use super::spelling::{
     as_written, is_written_as_array, is_written_as_numeric, is_written_as_time, is_written_with_scale,
     respelt_uuid,
 };
+use super::text::mixes_paddings;
 use crate::expr::{Function as F, Kind, as_boolean, spelt_number};
 use crate::source_types::ValueOptions;
 
@@ -38,6 +39,7 @@ pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>], options: ValueOption
         common.text = common.text.with(choice.of.text);
         common.is_bits |= choice.of.is_bits;
     }
+    common.text.has_two_collations |= mixes_paddings(varying.iter().copied());
     // A constant may be spelt in any way, and a part of some JSON has lost its spaces.
     let is_whole = matches!(common.sql, Sql::Other | Sql::Json(_) | Sql::Array(_) | Sql::Decimal);
     if common.sql == Sql::Mixed || is_whole && types().any(|it| it.column.is_none()) {

@@ -230,8 +230,8 @@ impl Sides<'_, '_, '_> {
             _ if a.sql.is_number() && b.sql.is_number() => self.numbers(),
             // Whether the source rounds the claim to 32 bits depends on how it is asked.
             (Single, Untyped(Claim | Parameter)) if is_equality => None,
-            (Integer, Untyped(Claim | Parameter)) if !is_equality && is_a_year(self.a) => {
-                self.strays(advice::YEAR)
+            (_, Untyped(Claim | Parameter)) if is_a_year(self.a) && !b.is_subject => {
+                self.is_stricter(Harm::IsStricter, advice::YEAR, None).or_else(|| self.strays(advice::YEAR))
             }
             // The source would round the claim too.
             (Real, Untyped(Claim | Parameter))

@@ -126,8 +126,17 @@ pub fn as_text(of: &Type) -> Option<Read> {
     })
 }
 
+/// Whether MySQL would choose between a column's collation and that of the session, which a cast has, and only one of them pads.
+pub fn mixes_paddings<'a, 'e: 'a, 't: 'a>(
+    mut texts: impl Iterator<Item = &'a Operand<'e, 't>> + Clone,
+) -> bool {
+    texts.clone().any(|it| it.of.is_cast_in_mysql())
+        && texts.any(|it| it.of.text.collation.is_some_and(|it| it.ignores_padding))
+}
+
 fn of_texts<'t>(function: F, texts: &[Operand<'_, 't>]) -> Option<Entry<'t>> {
     let mut rules = texts.iter().fold(TextRules::default(), |rules, it| rules.with(it.of.text));
+    rules.has_two_collations |= function == F::Concat && mixes_paddings(texts.iter());
     let mut reads = Vec::from_iter(texts.iter().map(|it| as_text(&it.of).unwrap_or_default()));
     let unlisted = texts.iter().find(|it| as_text(&it.of).is_none());
     // A constant such as 5.0 has lost its zeros.
