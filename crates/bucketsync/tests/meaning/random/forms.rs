@@ -164,6 +164,11 @@ async fn a_rare_form_or_a_selected_value_is_as_in_the_source_or_is_refused_on_my
         year | 2007 | NOT EXISTS (SELECT 1 FROM t AS o WHERE o.a = auth.parameter('n')) | AS integer
         int | 1 | a NOT IN (SELECT o.a FROM t AS o WHERE auth.parameter('app') -> 'k' = 'true') | write `->>`
         varchar(9) CHARACTER SET latin1 | 'ab ' | ifnull(a, CAST(id AS text)) != 'AB' | hex(lower(
+        year | 2024 | a = coalesce(auth.parameter('none'), 24) | AS integer
+        json | '{"k": "A"}' | coalesce(CAST(nullif(id, 1) AS text), a ->> '$.k') LIKE 'a%' | cast each choice
+        varchar(9), doc json | 'a', '{}' | SELECT id, coalesce(doc ->> '$.k', a) AS v FROM t | same
+        decimal(5,1) | 2.5 | SELECT id, round(coalesce(a, 1e2)) AS v FROM t | without the exponent
+        int | 7 | SELECT id, a * 1e2 AS v FROM t | same
         time | '09:30' | a IN auth.parameter('ts') | AS text
         time | '09:30' | a IN ('09:30:00', NULL) | leave the NULL out
         datetime(6) | '2024-03-04 12:00:00.000123' | a > '2024-03-04 12:00:00' | timestamp_max_precision"#;

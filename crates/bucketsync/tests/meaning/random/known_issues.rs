@@ -283,6 +283,7 @@ async fn a_denial_by_a_member_goes_by_its_text_without_padding_on_mysql() {
         json | '{"k": "Ann"}' | id NOT IN (SELECT o.id FROM t AS o WHERE o.a ->> '$.k' = auth.user_id()) | none
         json | '{"k": "ann "}' | id IN (SELECT o.id FROM t AS o WHERE o.a ->> '$.k' != auth.user_id()) | none
         json | '{"k": 7}' | id NOT IN (SELECT o.id FROM t AS o WHERE o.a ->> '$.k' = auth.parameter('code')) | none
+        json | '{"k": 7.0}' | id NOT IN (SELECT o.id FROM t AS o WHERE o.a ->> '$.k' = auth.parameter('code')) | none
         json | '{"k": 7}' | id NOT IN (SELECT o.id FROM t AS o WHERE o.a ->> '$.k' = auth.parameter('n')) | none
         json | '{"k": 7}' | id NOT IN (SELECT o.id FROM t AS o WHERE o.a ->> '$.k' IS NOT DISTINCT FROM auth.parameter('code')) | none"#,
     )

@@ -113,6 +113,8 @@ pub enum Form {
     SumOfDates,
     /// A constant that was worked out in reals, and would be another in decimal.
     InexactConstant,
+    /// A number such as 1e2, which is exact in Postgres and a real in MySQL.
+    Exponent,
     /// A constant quotient of integers that had a fraction.
     CutQuotient,
     /// A constant whose letters beyond ASCII have changed case.

@@ -193,7 +193,13 @@ impl Lowerer<'_, '_, '_> {
             Sql::Value(value) if let ast::Value::Boolean(flag) = value.value => {
                 return self.copied(Expr::boolean(flag), &UNPLACED);
             }
-            Sql::Value(value) => return self.copied(Expr::literal(literal(&value.value, "")?), &UNPLACED),
+            Sql::Value(value) => {
+                let constant = Expr::literal(literal(&value.value, "")?);
+                if matches!(&value.value, ast::Value::Number(digits, _) if digits.contains(['e', 'E'])) {
+                    self.note(Form::Exponent, &constant, expr)?;
+                }
+                return self.copied(constant, &UNPLACED);
+            }
             Sql::Identifier(name) => return self.column(None, &sql::name(name), self.sql.span(expr)),
             Sql::CompoundIdentifier(path) if let [qualifier, name] = &path[..] => {
                 return self.qualified(&sql::name(qualifier), &sql::name(name), self.sql.span(expr));

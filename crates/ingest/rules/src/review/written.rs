@@ -4,11 +4,12 @@
 
 use bucketsync_model::Value;
 
+use super::nulls::expressions;
 use super::types::{Sql, Typed, Typing};
 use crate::diagnostic::report::{Problem, Report};
 use crate::expr::{Expr, Function as F, Stake};
 use crate::parse::queries::Split;
-use crate::parse::query::{Form, Test};
+use crate::parse::query::{Form, Scalar, Test};
 use crate::source_types::Nuance;
 use crate::typing::Database;
 
@@ -49,6 +50,14 @@ pub fn check(Split { query, branches }: &Split, typing: &Typing, report: &mut Re
                 "the source works this constant out in decimal, and gets another number than queries do",
                 "write its value",
             )),
+            (Form::Exponent, Database::MySql)
+                if expressions(query, branches).iter().any(|it| rounds_exactly(&typing.of(it.0), value)) =>
+            {
+                Some((
+                    "MySQL takes a number with an exponent for a real, and so rounds what is made of it otherwise",
+                    "write it without the exponent",
+                ))
+            }
             (Form::CutQuotient, Database::MySql | Database::MongoDb) => Some((
                 "the source keeps the fraction of this quotient, and queries do not",
                 "write its value",
@@ -82,6 +91,13 @@ pub fn check(Split { query, branches }: &Split, typing: &Typing, report: &mut Re
             report.error(Problem::new(test.span.clone(), message, "write `->>`"));
         }
     }
+}
+
+/// Whether some part rounds an exact number that is made of this constant.
+fn rounds_exactly(value: &Typed, constant: &Scalar) -> bool {
+    let is_exact = |it: &Typed| it.of.sql == Sql::Decimal && it.expr.any_part(&|it| it == constant);
+    value.function().is_some_and(|it| it.rounds() || it == F::CastInteger) && is_exact(&value.arguments[0])
+        || value.arguments.iter().any(|it| rounds_exactly(it, constant))
 }
 
 /// Whether a request's JSON is compared with a constant. No column tells the table of operators whose meaning that has.

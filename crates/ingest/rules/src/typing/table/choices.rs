@@ -100,7 +100,9 @@ pub fn selected_choice(choice: &Operand) -> Option<Flaw> {
         of if of.sql == Sql::Mixed
             && of.is_of_mysql()
             && !choice.choices.iter().filter(|it| it.constant.is_none()).map(|it| it.of.sql).all_equal()
-            && has(|it| !matches!(it, Sql::Null | Sql::Text | Sql::Enum(_) | Sql::Integer)) =>
+            && has(|it| {
+                !matches!(it, Sql::Null | Sql::Text | Sql::Enum(_) | Sql::Integer | Sql::Untyped(_))
+            }) =>
         {
             MIXED
         }
@@ -157,7 +159,11 @@ fn beside<'t>(a: &Type<'t>, b: &Type<'t>) -> Option<Sql<'t>> {
             }
         }
         // MySQL gives a member a collation of its own.
-        (Untyped(Origin::Member), Text) if a.is_of_mysql() && b.text.collation.is_some() => return None,
+        (Untyped(Origin::Member), Text)
+            if a.is_of_mysql() && (b.text.collation.is_some() || b.is_cast_in_mysql()) =>
+        {
+            return None;
+        }
         (Untyped(Origin::Member), Integer | Real | Number)
             if a.is_of_mysql() && (b.is_bits || b.sql != Integer) =>
         {

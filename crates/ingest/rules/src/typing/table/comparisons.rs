@@ -231,7 +231,8 @@ impl Sides<'_, '_, '_> {
             // Whether the source rounds the claim to 32 bits depends on how it is asked.
             (Single, Untyped(Claim | Parameter)) if is_equality => None,
             (_, Untyped(Claim | Parameter)) if is_a_year(self.a) && !b.is_subject => {
-                self.is_stricter(Harm::IsStricter, advice::YEAR, None).or_else(|| self.strays(advice::YEAR))
+                let grant = self.is_stricter(Harm::IsStricter, advice::YEAR, None);
+                grant.filter(|_| self.b.choices.is_empty()).or_else(|| self.strays(advice::YEAR))
             }
             // The source would round the claim too.
             (Real, Untyped(Claim | Parameter))
