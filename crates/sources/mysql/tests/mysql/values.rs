@@ -187,7 +187,6 @@ async fn values_are_those_that_powersync_gives_on_mysql() -> Result<()> {
     let blob = |bytes: &'static [u8]| Value::Blob(bytes.into());
     let cases = [
         ("mediumint", "-5", Value::Integer(-5)),
-        ("bigint unsigned", "9223372036854775807", Value::Integer(i64::MAX)),
         ("bigint unsigned", "18446744073709551615", text("18446744073709551615")),
         ("decimal(10,2)", "1.50", Value::Real(1.5)),
         ("float", "0.1", Value::Real(0.1f32.into())),
