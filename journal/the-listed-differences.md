@@ -1,6 +1,6 @@
 # The listed differences from the source
 
-It follows [Claims as apps write them](claims-as-apps-write-them.md), which left a list of forms that were accepted and gave other rows than the source. Each fix below has a test that failed without it.
+It follows [Claims as apps write them](claims-as-apps-write-them.md), which left a list of forms that were accepted and gave other rows than the source. Each of those has a test that failed without its fix.
 
 ## What a claim is in the source
 
@@ -24,7 +24,7 @@ Filing each denial's row under a marker of its type would fail closed on every s
 | Form | Now |
 | --- | --- |
 | MongoDB: arithmetic on a short `Decimal128` | Exact, to 34 digits. No new tag was needed: of all numbers, only a `Decimal128` is synced as text. An element that `json_each` gives has no synced form, and stays a real. |
-| MySQL: a selected choice among columns of several types | Refused, unless they are text, labels and integers. `hex` of such a choice and `nullif` of `json_extract` are refused too. |
+| MySQL: a selected choice among columns of several types | Refused, unless they are text, labels, members and integers. `hex` of such a choice and `nullif` of `json_extract` are refused too. |
 | Postgres: `coalesce(price, '010')` | Refused, unless the constant is written as a `numeric` is |
 
 ## Seed 1323
@@ -43,6 +43,21 @@ elements, so a row's `'01'` matched the parameter 1, and the user lost a row. `=
 
 The draws now also have the first rows and the totals of groups, under filters, and arrays and objects in the source's spelling. A group with a row that `status` names is not compared, since another row takes that one's place.
 The comparison with SQLite puts `floor` around a claim that it casts to integer.
+
+## What new seeds then found
+
+Each round ran on the fixes of the one before. All but the first form here are MySQL's.
+
+| Form | Now |
+| --- | --- |
+| A constant of over 15 digits, chosen in place of a wide number | Refused |
+| A denial by a member missed `"ann "` for the claim `"ann"`, which `utf8mb4_bin` takes for equal. So did `!=`. | Exact. It gave more rows. |
+| `0 NOT IN claim`, for a list with a word | It grants nothing, as `claim != 0` does |
+| `claim -> 'k' = 'true'` within a denial | Refused, as it was outside one |
+| A denial by `"07"` or `"true"` took the rows of the members 7, 1 and 1.0 | Text meets only a member's text |
+| `YEAR` in an order or a denial with a claim, or beside a choice that has one | Refused. The table had a row for the first, but under the type integer, which a year does not have. |
+| A choice between a cast and a member, or a column that pads | Refused in a comparison |
+| `round` of an exact number that is made of `1e2`, which is a real there | Refused |
 
 ## What stays
 
