@@ -165,10 +165,12 @@ impl Tablet {
 
     fn read(&mut self, lines: usize, workload: &Workload) -> Result<Option<OpId>, Breach> {
         // Only a completed checkpoint shows in its requests, so after a loss on both sides nobody knows of one that was announced.
-        let may_be_lower =
-            self.has_skipped_barrier || workload.around.sources[FIRST].lock().past.forgot_at.is_some();
+        let may_be_lower = |checkpoint| {
+            self.has_skipped_barrier
+                || workload.around.sources[FIRST].lock().past.may_lack_ids_above(checkpoint)
+        };
         match self.reader.read_unjudged(lines) {
-            Err(Breach::WentBack(checkpoint)) if may_be_lower && checkpoint >= self.completed => {
+            Err(Breach::WentBack(checkpoint)) if may_be_lower(checkpoint) && checkpoint >= self.completed => {
                 self.reader.tablet.take_counters();
                 Ok(Some(checkpoint))
             }

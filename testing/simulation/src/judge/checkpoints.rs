@@ -135,14 +135,15 @@ impl Ledger {
             {
                 judge.condemn(format!("incarnation {incarnation} serves with no branch of its own"));
             }
-            // Unless the source has forgotten its ceiling, a cold start uses no id again. It may revive a deposed leader's entry
+            // A cold start uses no id again, unless the source has forgotten that id's reservation. It may revive a deposed leader's entry
             // that confirms the incarnation before, in which nobody is served any more.
             let is_earlier =
                 |other: &u64| *other < entry && self.entries[*other as usize - 1].incarnation != *incarnation;
             let mut higher = self.publishers.range(replay.last_id.plus(1)..);
             if batch.events.iter().any(confirms)
-                && self.sources[FIRST].lock().past.forgot_at.is_none()
-                && let Some((highest, _)) = higher.rfind(|(_, entries)| entries.iter().any(is_earlier))
+                && let Some((highest, _)) = higher.rfind(|(id, entries)| {
+                    entries.iter().any(is_earlier) && !self.sources[FIRST].lock().past.may_lack_id(**id)
+                })
             {
                 judge.condemn(format!(
                     "a cold start serves from {}, though {highest} was published",

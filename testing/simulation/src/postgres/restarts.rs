@@ -1,8 +1,10 @@
 //! Restarts, failovers and restores. Each that loses commits begins a new *branch* of the server's history, and the old one is kept for the judge.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
+use bucketsync_model::OpId;
 use bucketsync_postgres_api::{Continuity, Position, Record, WalId};
 use rand::Rng;
 
@@ -66,7 +68,11 @@ pub struct Past {
     pub has_copied_old_primary: bool,
     /// When it last lost a commit or a write of the record.
     pub forgot_at: Option<u64>,
-    /// When it last did so with no sign that tells it from a reboot or a failover.
+    /// Whether it has lost any but the writes to an old primary's record. It may then have forgotten any op id.
+    has_gone_back: bool,
+    /// The op ids that were reserved only on an old primary.
+    stray_ids: Vec<Range<OpId>>,
+    /// When it last lost something with no sign that tells it from a reboot or a failover.
     pub forgot_unseen_at: Option<u64>,
     /// The last branch that a restore began with no new timeline, so that the server writes the same positions again.
     rewritten: Option<usize>,
@@ -83,6 +89,15 @@ pub struct Past {
 }
 
 impl Past {
+    /// Whether the record may not show that this id has been reserved.
+    pub fn may_lack_id(&self, id: OpId) -> bool {
+        self.has_gone_back || self.stray_ids.iter().any(|it| it.contains(&id))
+    }
+
+    pub fn may_lack_ids_above(&self, id: OpId) -> bool {
+        self.has_gone_back || self.stray_ids.iter().any(|it| id < it.end)
+    }
+
     pub(super) fn count_commit(&mut self) -> u64 {
         self.commit_count += 1;
         self.commit_count
@@ -137,7 +152,7 @@ impl FakeServer {
         let earlier = std::mem::replace(&mut self.commits, commits);
         if loses_commits {
             self.past.branches.push(earlier);
-            self.past.forgot_at = Some(self.now);
+            (self.past.forgot_at, self.past.has_gone_back) = (Some(self.now), true);
         }
         (self.dead_entries, self.record, self.timelines, self.last_xid) =
             (dead_entries, record, timelines, last_xid);
@@ -192,10 +207,13 @@ impl FakeServer {
     pub(super) fn serve<T>(&mut self, connection: u64, request: impl FnOnce(&mut Self) -> T) -> T {
         let old = self.old_primary.as_mut().map(|old| &mut old.server);
         let Some(old) = old.filter(|old| old.connections.contains(&connection)) else { return request(self) };
-        let (revision, snapshots, reply) = (old.record.revision, old.past.snapshots, request(old));
+        let (revision, snapshots, ceiling) =
+            (old.record.revision, old.past.snapshots, id_ceiling(&old.record));
+        let reply = request(old);
         self.past.has_copied_old_primary |= old.past.snapshots > snapshots;
         if old.record.revision != revision {
             (self.past.forgot_at, self.past.forgot_unseen_at) = (Some(self.now), Some(self.now));
+            self.past.stray_ids.extend(Some(ceiling..id_ceiling(&old.record)).filter(|it| !it.is_empty()));
         }
         reply
     }
@@ -209,6 +227,7 @@ impl FakeServer {
     /// As `vacuumlo` or the load of a dump would.
     pub fn roll_back_record(&mut self, record: Record) {
         self.set_record(record);
+        self.past.has_gone_back = true;
         (self.past.forgot_at, self.past.forgot_unseen_at) = (Some(self.now), Some(self.now));
     }
 
@@ -242,6 +261,13 @@ impl FakeServer {
         ends.contains_key(&earlier.timeline)
             && ends.range(earlier.timeline..).all(|(_, (_, is_promotion))| *is_promotion)
     }
+}
+
+/// Every published id is below it.
+fn id_ceiling(record: &Record) -> OpId {
+    record.fields.get("watermarks").map_or(OpId::ZERO, |it| {
+        serde_json::from_value(it["id_ceiling"].clone()).expect("reservations have a ceiling")
+    })
 }
 
 fn shared(a: &[Arc<Commit>], b: &[Arc<Commit>]) -> usize {
