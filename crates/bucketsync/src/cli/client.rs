@@ -51,7 +51,7 @@ impl Remote {
     }
 
     /// Calls the readiness probe, which takes no token.
-    pub async fn probe(&self) -> Result<Probe> {
+    pub async fn probe(&self) -> Result<Readiness> {
         let Client { http, url, .. } = self.connect_with(String::new())?;
         let response = http.get(url.join("probes/readiness")?).timeout(ANSWER_LIMIT).send().await;
         let response = response.map_err(|error| no_answer(&url, error))?;
@@ -84,7 +84,7 @@ impl Remote {
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct Probe {
+pub struct Readiness {
     pub ready: bool,
     pub reason: Option<String>,
 }

@@ -6,7 +6,7 @@ pub use crate::driver::{Approach, Following, Monitor, Resumed, Resumption, Sessi
 pub use crate::identity::{Database, LastChange, Settings, SlotOrigin, SourceFacts, SourcePoint, Timeline};
 pub use crate::index::record::{DefinitionId, RowRecord};
 pub use crate::pipeline::{
-    Declared, Known, Probe, Reading, SchemaTracker, review, stored_table, track_vanished,
+    CatalogMessage, Declared, Known, Reading, SchemaTracker, review, stored_table, track_vanished,
 };
 pub use crate::reconcile::{Copies, watch_transient_objects};
 pub use crate::recorder::assume_loss;

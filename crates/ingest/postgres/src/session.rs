@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use bucketsync_ingest::extension::{Monitor, Probe, Retention, Session, Stop};
+use bucketsync_ingest::extension::{CatalogMessage, Monitor, Retention, Session, Stop};
 use bucketsync_postgres_api::{Changes, Connection, Resumed, SlotStatus};
 use bucketsync_source_api::{ChangeStream, CommitId, Error, ObjectId, Position, Result, Wanted};
 use tokio::sync::Notify;
@@ -27,7 +27,7 @@ pub struct SlotSession {
 
 #[async_trait]
 impl Session for SlotSession {
-    async fn read_catalog(&self, probe: Probe, wanted: &Wanted) -> Result<Probe> {
+    async fn read_catalog(&self, probe: CatalogMessage, wanted: &Wanted) -> Result<CatalogMessage> {
         let Question { scope, awaited, unless, followed } =
             *probe.downcast().expect("Postgres's tracker has asked");
         let version = self.connection.catalog_version(&scope, awaited).await?;

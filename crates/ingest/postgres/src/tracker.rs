@@ -14,8 +14,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bucketsync_ingest::extension::{
-    Copies, Declared, Layout, Probe, Reading, Result, RowMessage, Rules, SchemaTracker, SourceSchema,
-    SourceWriter,
+    CatalogMessage, Copies, Declared, Layout, Reading, Result, RowMessage, Rules, SchemaTracker,
+    SourceSchema, SourceWriter,
 };
 use bucketsync_postgres_api::{Changes, Message};
 use bucketsync_row_index::TableId;
@@ -41,7 +41,12 @@ impl SchemaTracker for CatalogTracker {
         self.probes.alarm()
     }
 
-    fn probe(&mut self, writer: &SourceWriter, must_describe: bool, copy_waits: bool) -> Option<Probe> {
+    fn probe(
+        &mut self,
+        writer: &SourceWriter,
+        must_describe: bool,
+        copy_waits: bool,
+    ) -> Option<CatalogMessage> {
         Some(Box::new(self.probes.begin(writer, must_describe, copy_waits)?))
     }
 
@@ -50,7 +55,7 @@ impl SchemaTracker for CatalogTracker {
         writer: &mut SourceWriter,
         copies: &mut Copies,
         rules: Option<&Arc<Rules>>,
-        answer: Probe,
+        answer: CatalogMessage,
     ) -> Result<Option<Arc<SourceSchema>>> {
         let answer = *answer.downcast().expect("Postgres's session has answered");
         let schema =

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::Dictionary;
 use crate::disk::files::{DataFile, Files, Urgency};
-use crate::disk::find::{OpenBlocks, Place, Probe};
+use crate::disk::find::{Locator, OpenBlocks, Place};
 use crate::disk::head_index::Indexed;
 use crate::disk::page::Weight;
 use crate::disk::record::BucketRecord;
@@ -155,39 +155,40 @@ impl Version {
     pub fn records(&self, bucket: &str) -> Result<Vec<BucketRecord>> {
         let (mut blocks, mut places) = (OpenBlocks::default(), Vec::new());
         if let Some(name) = self.prefixes.pack(bucket) {
-            self.find(&self.probe(self.key_of(bucket)?, &name), &[], &mut blocks, &mut places)?;
+            self.find(&self.locator(self.key_of(bucket)?, &name), &[], &mut blocks, &mut places)?;
         }
         blocks.records(&places)
     }
 
     /// `name` is packed.
-    pub fn probe<'a>(&self, key: Key, name: &'a [u8]) -> Probe<'a> {
+    pub fn locator<'a>(&self, key: Key, name: &'a [u8]) -> Locator<'a> {
         // A lookup is read before the buckets that it grants, and they are the rest of its group.
         let wants_group =
             !key.group().is_default() && self.prefixes.of_packed(name).is_some_and(|prefix| prefix.is_lookup);
-        Probe::new(key, name, self.seed, wants_group)
+        Locator::new(key, name, self.seed, wants_group)
     }
 
-    fn segments_of(&self, probe: &Probe) -> impl Iterator<Item = (usize, &Segment)> {
-        self.lanes[probe.key.lane()].segments_of(probe.key)
+    fn segments_of(&self, locator: &Locator) -> impl Iterator<Item = (usize, &Segment)> {
+        self.lanes[locator.key.lane()].segments_of(locator.key)
     }
 
     /// Appends the places of a bucket's records, oldest first, and returns their heads as of the [flushed](Version::flushed_through)
-    /// checkpoint. The `upcoming` probes, in order, may share its reads.
+    /// checkpoint. The `upcoming` locators, in order, may share its reads.
     pub fn find(
         &self,
-        probe: &Probe,
-        upcoming: &[Probe],
+        locator: &Locator,
+        upcoming: &[Locator],
         blocks: &mut OpenBlocks,
         places: &mut Vec<Place>,
     ) -> Result<Heads> {
-        let (first, name) = (places.len(), self.has_stand_ins.then(|| stand_in(probe.name)));
-        let (erased, mut later) = (name.as_ref().map(|name| self.probe(probe.key, name)), Heads::default());
-        for (depth, segment) in self.segments_of(probe) {
-            let found = if probe.is_ruled_out(depth) {
+        let (first, name) = (places.len(), self.has_stand_ins.then(|| stand_in(locator.name)));
+        let (erased, mut later) =
+            (name.as_ref().map(|name| self.locator(locator.key, name)), Heads::default());
+        for (depth, segment) in self.segments_of(locator) {
+            let found = if locator.is_ruled_out(depth) {
                 None
             } else {
-                segment.find(probe, upcoming, depth, blocks)?
+                segment.find(locator, upcoming, depth, blocks)?
             };
             let found = match (found, &erased) {
                 (None, Some(erased)) => segment.find(erased, &[], depth, blocks)?,
@@ -206,11 +207,11 @@ impl Version {
     }
 
     /// The head of all of a bucket's records, if that takes no read and they hold no unpublished op.
-    pub fn indexed_head(&self, probe: &Probe) -> Option<Head> {
-        let (mut later, name) = (Head::default(), self.has_stand_ins.then(|| stand_in(probe.name)));
-        let erased = name.as_ref().map(|name| self.probe(probe.key, name));
-        for (_, segment) in self.segments_of(probe) {
-            let indexed = match (segment.indexed(probe), &erased) {
+    pub fn indexed_head(&self, locator: &Locator) -> Option<Head> {
+        let (mut later, name) = (Head::default(), self.has_stand_ins.then(|| stand_in(locator.name)));
+        let erased = name.as_ref().map(|name| self.locator(locator.key, name));
+        for (_, segment) in self.segments_of(locator) {
+            let indexed = match (segment.indexed(locator), &erased) {
                 (Indexed::Nothing, Some(erased)) => segment.indexed(erased),
                 (indexed, _) => indexed,
             };
@@ -224,13 +225,13 @@ impl Version {
         Some(later)
     }
 
-    /// Asks every run's filter about these probes, which are in order. In a plain loop the cache misses overlap.
-    pub fn sift(&self, probes: &mut [Probe]) {
-        for probes in probes.chunk_by_mut(|a, b| a.key.lane() == b.key.lane()) {
-            for (depth, run) in self.lanes[probes[0].key.lane()].runs.iter().rev().enumerate() {
-                for probe in &mut *probes {
-                    if let Some(slice) = run.slice_of(probe.key) {
-                        probe.sift(depth, &run.slices()[slice].segment);
+    /// Asks every run's filter about these locators, which are in order. In a plain loop the cache misses overlap.
+    pub fn sift(&self, locators: &mut [Locator]) {
+        for locators in locators.chunk_by_mut(|a, b| a.key.lane() == b.key.lane()) {
+            for (depth, run) in self.lanes[locators[0].key.lane()].runs.iter().rev().enumerate() {
+                for locator in &mut *locators {
+                    if let Some(slice) = run.slice_of(locator.key) {
+                        locator.sift(depth, &run.slices()[slice].segment);
                     }
                 }
             }

@@ -19,7 +19,7 @@ use self::names::DefaultSchema;
 use self::tracker::StreamTracker;
 use crate::driver::{self, Approach, Following, Resumption, Session, Source, Start, record};
 use crate::identity::{Database, SourceFacts};
-use crate::pipeline::{Known, Probe};
+use crate::pipeline::{CatalogMessage, Known};
 use crate::schema::SourceSchema;
 use crate::shared_status::SharedStatus;
 use crate::source::{SourceClient, SourceConnection};
@@ -201,7 +201,7 @@ impl SourceConnection for Connected {
 
 #[async_trait]
 impl Session for Connected {
-    async fn read_catalog(&self, _: Probe, wanted: &Wanted) -> Result<Probe> {
+    async fn read_catalog(&self, _: CatalogMessage, wanted: &Wanted) -> Result<CatalogMessage> {
         Ok(Box::new(self.describe(wanted).await?))
     }
 

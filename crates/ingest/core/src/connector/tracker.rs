@@ -12,7 +12,7 @@ use foldhash::HashMap;
 use tokio::time::Instant;
 
 use super::names::DefaultSchema;
-use crate::pipeline::{Declared, Probe, Reading, SchemaTracker, review, track_vanished};
+use crate::pipeline::{CatalogMessage, Declared, Reading, SchemaTracker, review, track_vanished};
 use crate::reconcile::Copies;
 use crate::recorder::assume_loss;
 use crate::rows::layout::Layout;
@@ -49,9 +49,15 @@ impl SchemaTracker for StreamTracker {
         self.due
     }
 
-    fn probe(&mut self, writer: &SourceWriter, must_describe: bool, copy_waits: bool) -> Option<Probe> {
+    fn probe(
+        &mut self,
+        writer: &SourceWriter,
+        must_describe: bool,
+        copy_waits: bool,
+    ) -> Option<CatalogMessage> {
         self.must_review = must_describe;
-        (must_describe || copy_waits || writer.now.instant >= self.due).then(|| Box::new(()) as Probe)
+        (must_describe || copy_waits || writer.now.instant >= self.due)
+            .then(|| Box::new(()) as CatalogMessage)
     }
 
     fn accept(
@@ -59,7 +65,7 @@ impl SchemaTracker for StreamTracker {
         writer: &mut SourceWriter,
         copies: &mut Copies,
         rules: Option<&Arc<Rules>>,
-        answer: Probe,
+        answer: CatalogMessage,
     ) -> Result<Option<Arc<SourceSchema>>> {
         let Some(rules) = rules else { return Ok(None) };
         let schema: Arc<SourceSchema> = answer.downcast().map(Arc::from).expect("a connector has answered");

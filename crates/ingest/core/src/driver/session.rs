@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use bucketsync_source_api::{ChangeStream, CommitId, Error, ObjectId, Position, Result, TableName, Wanted};
 
 use super::monitor::Monitor;
-use crate::pipeline::{Probe, SchemaTracker};
+use crate::pipeline::{CatalogMessage, SchemaTracker};
 use crate::source::SourceConnection;
 use crate::stop;
 
@@ -23,7 +23,7 @@ pub struct Following {
 #[async_trait]
 pub trait Session: Send + Sync + 'static {
     /// Answers a [probe](SchemaTracker::probe).
-    async fn read_catalog(&self, probe: Probe, wanted: &Wanted) -> Result<Probe>;
+    async fn read_catalog(&self, probe: CatalogMessage, wanted: &Wanted) -> Result<CatalogMessage>;
 
     /// The rules have changed. No snapshot has been taken for them yet.
     fn want(&self, _wanted: &Wanted) {}

@@ -8,7 +8,7 @@ use bucketsync_source_api::Wanted;
 use tokio::time::Instant;
 
 use super::event::SourceAction;
-use super::tracker::{Probe, SchemaTracker};
+use super::tracker::{CatalogMessage, SchemaTracker};
 use crate::api::sources::SourceId;
 use crate::deploy::Proposal;
 use crate::reconcile::Copies;
@@ -95,7 +95,7 @@ impl CatalogWatch {
         tracker: &mut dyn SchemaTracker,
         writer: &mut SourceWriter,
         copies: &mut Copies,
-        answer: Probe,
+        answer: CatalogMessage,
     ) -> Result<(Option<Arc<SourceSchema>>, Vec<Proposal>)> {
         let Read { proposals, is_outdated } = self.reading.take().expect("only a read is answered");
         let schema = tracker.accept(writer, copies, (!is_outdated).then_some(&self.rules), answer)?;

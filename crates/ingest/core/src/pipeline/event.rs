@@ -9,7 +9,7 @@ use bucketsync_source_api::{CommitId, Confirmation, ObjectId, Position, Spooled,
 use tokio::time::Instant;
 
 use super::deferral::PassStep;
-use super::tracker::{Probe, SchemaTracker};
+use super::tracker::{CatalogMessage, SchemaTracker};
 use crate::Request;
 use crate::api::log::ClosedEntry;
 use crate::api::request::Responder;
@@ -55,7 +55,7 @@ pub enum SourceEvent {
     /// Answers [`SourceAction::DiffDefinitions`].
     Counted(Count),
     /// Answers [`SourceAction::ReadCatalog`].
-    Catalog(Probe),
+    Catalog(CatalogMessage),
     MarkerSent,
     /// Answers [`SourceAction::CheckPrimary`]. The source asks for this `spacing` from one check to the next.
     PrimaryChecked {
@@ -99,7 +99,7 @@ pub enum SourceAction {
     UseRules(Arc<Rules>),
     /// Answer the tracker's probe. The `wanted` tables are those of the rules, and of any config that is about to be judged.
     ReadCatalog {
-        probe: Probe,
+        probe: CatalogMessage,
         wanted: Arc<Wanted>,
     },
     SendMarker(Vec<u8>),

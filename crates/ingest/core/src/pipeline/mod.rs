@@ -73,7 +73,7 @@ use self::meeting::Meeting;
 pub use self::readings::{stored_table, track_vanished};
 use self::removal::Removals;
 use self::source::SourcePipeline;
-pub use self::tracker::{Declared, Probe, Reading, SchemaTracker};
+pub use self::tracker::{CatalogMessage, Declared, Reading, SchemaTracker};
 use self::waits::Waits;
 use crate::api::request::Responder;
 use crate::api::sources::{SourceId, Sources};

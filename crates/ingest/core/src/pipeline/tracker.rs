@@ -16,7 +16,7 @@ use crate::stop::Result;
 use crate::writer::SourceWriter;
 
 /// A tracker's question for its own [session](crate::source::Session), or the answer.
-pub type Probe = Box<dyn Any + Send>;
+pub type CatalogMessage = Box<dyn Any + Send>;
 
 /// Lives for one session. Like the rest of the pipeline, it does no I/O and reads no clock.
 pub trait SchemaTracker: Send {
@@ -24,7 +24,12 @@ pub trait SchemaTracker: Send {
     fn alarm(&self) -> Instant;
 
     /// Begins a read if one is due, if it `must_describe` the tables, or soon if a copy waits for one. None is under way.
-    fn probe(&mut self, writer: &SourceWriter, must_describe: bool, copy_waits: bool) -> Option<Probe>;
+    fn probe(
+        &mut self,
+        writer: &SourceWriter,
+        must_describe: bool,
+        copy_waits: bool,
+    ) -> Option<CatalogMessage>;
 
     /// Takes the answer, and returns the tables if it has [reviewed](super::review) them. `rules` are absent if the answer is
     /// out of date.
@@ -33,7 +38,7 @@ pub trait SchemaTracker: Send {
         writer: &mut SourceWriter,
         copies: &mut Copies,
         rules: Option<&Arc<Rules>>,
-        answer: Probe,
+        answer: CatalogMessage,
     ) -> Result<Option<Arc<SourceSchema>>>;
 
     /// Whether the stream may go on into this transaction, whose first events `follow`. If not, a read will be due.

@@ -22,7 +22,7 @@ const MOST_SKIPPED_PIECES: usize = 4;
 const MOST_WHOLE_BYTES: usize = MOST_BLOCK_BYTES / 4 * 5;
 
 /// How to find a bucket in any run of one version.
-pub struct Probe<'a> {
+pub struct Locator<'a> {
     pub key: Key,
     pub name: &'a [u8],
     name_hash: u64,
@@ -33,7 +33,7 @@ pub struct Probe<'a> {
     ruled_out: u64,
 }
 
-impl<'a> Probe<'a> {
+impl<'a> Locator<'a> {
     /// `name` is packed.
     pub fn new(key: Key, name: &'a [u8], seed: Seed, wants_group: bool) -> Self {
         let name_hash = seed.hash(name);
@@ -87,11 +87,11 @@ struct Opened {
 }
 
 impl Opened {
-    fn covers(&self, probe: &Probe) -> bool {
+    fn covers(&self, locator: &Locator) -> bool {
         let [first, next] = &self.bounds;
-        self.keys.contains(&probe.key)
-            && first.as_ref().is_none_or(|first| probe.is_at_or_after(first))
-            && next.as_ref().is_none_or(|next| !probe.is_at_or_after(next))
+        self.keys.contains(&locator.key)
+            && first.as_ref().is_none_or(|first| locator.is_at_or_after(first))
+            && next.as_ref().is_none_or(|next| !locator.is_at_or_after(next))
     }
 }
 
@@ -145,8 +145,8 @@ impl<'i> Pieces<'i> {
     }
 
     /// The piece that would hold the bucket.
-    fn of(&self, probe: &Probe) -> usize {
-        self.1.partition_point(|piece| probe.is_at_or_after(piece))
+    fn of(&self, locator: &Locator) -> usize {
+        self.1.partition_point(|piece| locator.is_at_or_after(piece))
     }
 
     fn extent(&self, pieces: &RangeInclusive<usize>) -> Extent {
@@ -161,13 +161,13 @@ impl<'i> Pieces<'i> {
         }
     }
 
-    /// The pieces to read for `probe`, and for as many of the `upcoming` as come cheaply. `None` for all of them.
+    /// The pieces to read for `locator`, and for as many of the `upcoming` as come cheaply. `None` for all of them.
     fn choose<'a>(
         &self,
-        probe: &Probe,
-        upcoming: impl Iterator<Item = &'a Probe<'a>>,
+        locator: &Locator,
+        upcoming: impl Iterator<Item = &'a Locator<'a>>,
     ) -> Option<RangeInclusive<usize>> {
-        let (first, len) = (self.of(probe), self.0.len as usize);
+        let (first, len) = (self.of(locator), self.0.len as usize);
         let mut chosen = first..=first;
         for next in upcoming.map(|next| self.of(next)) {
             let is_near = (*chosen.end()..=chosen.end() + MOST_SKIPPED_PIECES + 1).contains(&next);
@@ -185,48 +185,48 @@ impl<'i> Pieces<'i> {
 impl Segment {
     /// As far as is known with no read.
     #[inline]
-    pub fn may_hold(&self, probe: &Probe) -> bool {
-        self.matches_in_memory(probe.signature) != Some(false)
+    pub fn may_hold(&self, locator: &Locator) -> bool {
+        self.matches_in_memory(locator.signature) != Some(false)
     }
 
     /// What is known of the bucket with no read.
-    pub fn indexed(&self, probe: &Probe) -> Indexed {
-        if !self.may_hold(probe) {
+    pub fn indexed(&self, locator: &Locator) -> Indexed {
+        if !self.may_hold(locator) {
             return Indexed::Nothing;
         }
-        self.heads.get().map_or(Indexed::Unknown, |heads| heads.get(probe.key, probe.name_hash))
+        self.heads.get().map_or(Indexed::Unknown, |heads| heads.get(locator.key, locator.name_hash))
     }
 
-    /// `upcoming` is the probes that follow this one, in order. `depth` counts the lane's newer runs.
+    /// `upcoming` is the locators that follow this one, in order. `depth` counts the lane's newer runs.
     #[inline]
     pub fn find(
         &self,
-        probe: &Probe,
-        upcoming: &[Probe],
+        locator: &Locator,
+        upcoming: &[Locator],
         depth: usize,
         open: &mut OpenBlocks,
     ) -> Result<Option<Place>> {
-        if !self.matches(probe.signature)? {
+        if !self.matches(locator.signature)? {
             return Ok(None);
         }
         let last = open.last.get(depth).and_then(|&last| open.all.get(last as usize));
-        if !last.is_some_and(|last| Arc::ptr_eq(&last.file, &self.file) && last.covers(probe)) {
-            let Some((opened, bytes)) = self.open_block(probe, upcoming)? else { return Ok(None) };
+        if !last.is_some_and(|last| Arc::ptr_eq(&last.file, &self.file) && last.covers(locator)) {
+            let Some((opened, bytes)) = self.open_block(locator, upcoming)? else { return Ok(None) };
             open.last.resize(open.last.len().max(depth + 1), u32::MAX);
             (open.last[depth], open.bytes) = (open.all.len() as u32, open.bytes + bytes);
             open.all.push(opened);
         }
         let block = open.last[depth];
-        let record = open.all[block as usize].block.find(probe.key, probe.name);
+        let record = open.all[block as usize].block.find(locator.key, locator.name);
         Ok(record.map(|record| Place { block, record: record as u32 }))
     }
 
     /// The block that would hold the bucket, with its size.
     #[inline(never)]
-    fn open_block(&self, probe: &Probe, upcoming: &[Probe]) -> Result<Option<(Opened, usize)>> {
-        let Some(page) = self.page_of(probe.key) else { return Ok(None) };
+    fn open_block(&self, locator: &Locator, upcoming: &[Locator]) -> Result<Option<(Opened, usize)>> {
+        let Some(page) = self.page_of(locator.key) else { return Ok(None) };
         let index = self.index(page)?;
-        let Some(number) = index.block_of(probe.key) else { return Ok(None) };
+        let Some(number) = index.block_of(locator.key) else { return Ok(None) };
         let (file, blocks, cache) = (&self.file, &index.blocks, &self.file.files.cache);
         let next = blocks.get(number + 1).map(|next| &next.first_key).or(self.first_keys().get(page + 1));
         let end = next.map_or(u64::MAX, |next| next.0.saturating_sub(1));
@@ -241,11 +241,11 @@ impl Segment {
         }
         let upcoming = upcoming
             .iter()
-            .take_while(|next| keys.contains(&next.key) && next.key.lane() == probe.key.lane());
+            .take_while(|next| keys.contains(&next.key) && next.key.lane() == locator.key.lane());
         // Finding a block's pieces takes a dozen cache misses.
-        let pieces = (!probe.wants_whole(whole.len as usize)).then(|| Pieces::new(&index, number));
+        let pieces = (!locator.wants_whole(whole.len as usize)).then(|| Pieces::new(&index, number));
         let chosen = pieces.and_then(|pieces| {
-            let chosen = pieces.choose(probe, upcoming.filter(|next| self.may_hold(next)))?;
+            let chosen = pieces.choose(locator, upcoming.filter(|next| self.may_hold(next)))?;
             Some((pieces.extent(&chosen), pieces.bounds(&chosen).map(|piece| piece.cloned())))
         });
         let (extent, bounds) = chosen.unwrap_or((whole, [None, None]));

@@ -11,7 +11,7 @@ use proptest::sample::Index;
 use tempfile::TempDir;
 
 use super::files::{Files, Urgency};
-use super::find::{OpenBlocks, Probe};
+use super::find::{Locator, OpenBlocks};
 use super::page::{Page, Part, Point};
 use super::record::{BucketRecord, Header, Horizons, Pages};
 use super::root::FORMAT;
@@ -215,9 +215,10 @@ fn run_of(home: &TempDir, buckets: &[(Key, [u8; 4])]) -> Segment {
 fn cost_of_finding(run: &Segment, buckets: &[(Key, [u8; 4])]) -> (u64, u64) {
     let (counters, mut open) = (&run.file.files.counters, OpenBlocks::default());
     let before = (counters.reads.get(), counters.bytes_read.get());
-    let probes: Vec<_> = buckets.iter().map(|(key, name)| Probe::new(*key, name, Seed(0), false)).collect();
+    let locators: Vec<_> =
+        buckets.iter().map(|(key, name)| Locator::new(*key, name, Seed(0), false)).collect();
     for (at, (_, name)) in buckets.iter().enumerate() {
-        let place = run.find(&probes[at], &probes[at + 1..], 0, &mut open).unwrap().expect("it is there");
+        let place = run.find(&locators[at], &locators[at + 1..], 0, &mut open).unwrap().expect("it is there");
         assert_eq!(open.records(&[place]).unwrap()[0].name(), name);
     }
     (counters.reads.get() - before.0, counters.bytes_read.get() - before.1)
@@ -240,7 +241,7 @@ fn a_bucket_costs_one_small_read_however_many_share_its_parameters_or_its_group(
     assert!(reads < 20 && bytes <= run.file.len, "{reads} reads, {bytes} bytes");
     assert_eq!(cost_of_finding(&run, &of_one_group).0, 1);
     assert_eq!(cost_of_finding(&run, &[of_one_group[0], of_one_group[499]]).0, 2);
-    let absent = Probe::new(key(0, 5), &[0, 0, 9, 9, 9], Seed(0), false);
+    let absent = Locator::new(key(0, 5), &[0, 0, 9, 9, 9], Seed(0), false);
     assert!(run.find(&absent, &[], 0, &mut OpenBlocks::default()).unwrap().is_none());
 
     // As a release that knows no pieces reads it.
@@ -261,8 +262,8 @@ fn damage_to_any_piece_is_noticed_by_a_reader_of_that_piece() {
         let mut bytes = sound.clone();
         bytes[piece.offset as usize + 100] ^= 1;
         fs::write(run.file.path(), bytes).unwrap();
-        let probe = Probe::new(piece.first_key, &piece.first_name, Seed(0), false);
-        assert!(matches!(run.find(&probe, &[], 0, &mut OpenBlocks::default()), Err(Error::Damaged(_))));
+        let locator = Locator::new(piece.first_key, &piece.first_name, Seed(0), false);
+        assert!(matches!(run.find(&locator, &[], 0, &mut OpenBlocks::default()), Err(Error::Damaged(_))));
     }
 }
 

@@ -105,16 +105,16 @@ impl Found {
             a.0.cmp(&b.0).then_with(|| packed[a.2.clone()].cmp(&packed[b.2.clone()]))
         });
         let Self { version, blocks, buckets, places, .. } = self;
-        let probes = wanted.iter().map(|(key, _, name)| version.probe(*key, &packed[name.clone()]));
-        let mut probes: Vec<_> = probes.collect();
-        version.sift(&mut probes);
-        for (nth, (probe, &(_, at, _))) in probes.iter().zip(&wanted).enumerate() {
+        let locators = wanted.iter().map(|(key, _, name)| version.locator(*key, &packed[name.clone()]));
+        let mut locators: Vec<_> = locators.collect();
+        version.sift(&mut locators);
+        for (nth, (locator, &(_, at, _))) in locators.iter().zip(&wanted).enumerate() {
             let (bucket, opened, first) = (&mut buckets[at], blocks.bytes(), places.len());
-            if is_scattered && let Some(head) = version.indexed_head(probe) {
+            if is_scattered && let Some(head) = version.indexed_head(locator) {
                 bucket.heads = Some(Heads { newest: head, settled: head });
                 continue;
             }
-            bucket.heads = Some(version.find(probe, &probes[nth + 1..], blocks, places)?);
+            bucket.heads = Some(version.find(locator, &locators[nth + 1..], blocks, places)?);
             bucket.places = Some(first..places.len());
             if opened >= MAX_BYTES && blocks.bytes() > opened {
                 break;
@@ -135,7 +135,7 @@ impl Found {
         }
         let first = places.len();
         if let Some(name) = version.prefixes.pack(bucket.name()) {
-            heads = version.find(&version.probe(buckets[at].key, &name), &[], blocks, places)?;
+            heads = version.find(&version.locator(buckets[at].key, &name), &[], blocks, places)?;
         }
         (buckets[at].heads, buckets[at].places) = (Some(heads), Some(first..places.len()));
         Ok((heads, first..places.len()))
