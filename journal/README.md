@@ -114,6 +114,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [Leave garbage out when reading, not only when compacting](strip-at-read-time.md) | Current |
 | [Keep a slow reader's rows by pinning its buckets](pins-not-snapshots.md) | Current |
 | [Make the download fit the count](an-exact-count.md) | Current |
+| [Progress in a catch-up, and the id of a CLEAR](progress-in-a-catch-up.md) | Current |
 | [A download that outlived its checkpoint](a-download-that-outlived-its-checkpoint.md) | Current |
 | [Erasing a row from every disk](erasure.md) | The meaning of Done replaced by [an-erasure-that-can-be-believed](an-erasure-that-can-be-believed.md) |
 | [An erasure that can be believed](an-erasure-that-can-be-believed.md) | Current |
@@ -272,6 +273,8 @@ day. [The manual](../docs/README.md) describes today's.
 | --- | --- |
 | [One meaning to a word, and a manual by task](one-meaning-to-a-word.md) | Current |
 | [Circles of imports that came back](circles-of-imports-that-came-back.md) | Current |
+| [The product's lines in 0.5.0](the-lines-of-0-5-0.md) | Current |
+| [One meaning for each word](one-meaning-for-each-word.md) | Current |
 
 ## Measurements
 

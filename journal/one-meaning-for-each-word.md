@@ -6,16 +6,16 @@ A reader who met `seal` or `Standing` in one crate learnt nothing of its meaning
 | --- | --- | --- |
 | seal | A keyed hash in a bucket's name, and a cipher's sealing | Ingest *closes* an entry. The log *rolls*. The store is *flushed through* a checkpoint. An erasure takes an *inventory*. A copied piece has a *tag*. |
 | `Standing` | What revocations mean for a request | `UploadState`, `WitnessRole`, `GroupRole`, `RequestKind`, `ServerCheck` |
-| `Probe` | A health check | `RecordRead`, `CatalogMessage`, the store's `Locator`, the command line's `Readiness`. A `CatalogProbe` keeps its full name. |
+| `Probe` | A health check, but see below | `CatalogMessage`, the store's `Locator`, the command line's `Readiness`. A `CatalogProbe` keeps its full name. |
 | `history`, as an id | The cluster's, from its founding | The id that names the slot is a `dataset`. |
 
 | Gone | Now |
 | --- | --- |
-| stake | `Polarity`, and for timed grants `EndRule` |
-| nuance | `TypeModifier` |
 | trail | `RollingSum`, a grant's `derivation`, MySQL's `SharedPlace` |
 | twin | counterpart, or duplicate |
-| passage | `CachedLines` in the `LineCache`, and `MarkerOutcome`. We first chose *fragment*, but WebSocket and RSocket have that word. |
+| passage | `LineBatch`, and `MarkerOutcome`. We first chose *fragment*, but WebSocket and RSocket have that word. |
+
+Three are still to be renamed, because other changes to their files were under way: `Stake` to `Polarity` (and `EndRule` for timed grants), `Nuance` to `TypeModifier`, and the overlay's `Probe` to `RecordRead`.
 
 **Nothing that is stored or sent has changed.** Twelve fields and variants keep their old names through `serde(rename)`. The compiler cannot see a missing one, so the fields of every type that derives `Serialize` were compared before and after.
 That found one that we had overlooked: `has_twins`, in the description of a MySQL column.
