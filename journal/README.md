@@ -262,6 +262,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [Which tests of disasters could fail](tests-of-disasters-that-could-not-fail.md) | Current |
 | [The promises of 0.4.0, and how each was checked](promises-of-0-4-0.md) | Current |
 | [The promises of 0.5, checked on the new queries and the other sources](promises-checked-for-0-5-queries-and-other-sources.md) | Current |
+| [The promises of 0.5.0, checked on Postgres and shards](promises-checked-for-0-5-postgres-and-shards.md) | Current |
 | [Second readings of changed tests](second-readings.md) | Current |
 | [One simulation of the cluster and ingest](one-simulation-of-the-cluster-and-ingest.md) | Current |
 | [Several sources in the simulation and the checker](several-sources-in-the-simulation.md) | Current |
@@ -311,6 +312,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [A copy from a hung disk never ended](bug-a-copy-from-a-hung-disk.md)
 - [A denial missed across shards of two types](bug-a-denial-missed-across-shards-of-two-types.md)
 - [Tenants were served by homes that were in doubt](bug-tenants-were-served-by-homes-that-were-in-doubt.md)
+- [New tenants starved `verify` and a restore](bug-new-tenants-starved-verify-and-a-restore.md)
 - [An adopted database still counted as refused](bug-an-adopted-database-still-counted-as-refused.md)
 - [Two shortcuts for shards went too far](bug-two-shortcuts-for-shards-went-too-far.md)
 - [A deploy left the wrong query on top](bug-a-deploy-left-the-wrong-query-on-top.md)

@@ -16,7 +16,7 @@ Each runs three voters, a read replica, real Postgres 17 servers and 14 tablets.
 | Checkpoints judged | 34,069 | 81,468 |
 
 Together they had 677 faults and commands, 515 moves, 7,858 write checkpoints and 232 million rows compared. The second judge caught each of nine planted bugs.
-Most runs were of ce3f7259. In 11, a private build deferred every bulk change and opened every commit of over 64 kB, since the disks were in memory. Four ran the fix below, before its last correction.
+Most runs were of ce3f7259. In 11, a private build deferred every bulk change and opened every commit of over 64 kB, since the disks were in memory. Four ran the fix below, before its last correction. Two further runs, not counted here, passed on the final fix.
 
 ## What was judged
 
