@@ -16,9 +16,9 @@ mod function;
 mod geometry;
 mod interval;
 pub mod json;
+mod polarity;
 mod scalar;
 mod sent;
-mod stake;
 mod text;
 mod time;
 mod untyped;
@@ -36,9 +36,9 @@ pub use collation::{
 pub use document::ABSENT;
 pub use function::{Function, Notation};
 pub use interval::Interval;
+pub use polarity::Polarity;
 pub use scalar::{as_integer, as_real, as_text, compare, exact_integer, is_true, read};
 pub use sent::Sending;
-pub use stake::Stake;
 pub use untyped::{Looseness, as_boolean, leading_number, other_spellings, spelt_number};
 
 /// Why an expression has no value. It never quotes the data.

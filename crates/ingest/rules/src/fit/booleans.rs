@@ -6,7 +6,7 @@
 use bucketsync_model::{Tag, Tagged};
 
 use crate::expr::json::Extract;
-use crate::expr::{Expr, Function as F, Stake, as_integer};
+use crate::expr::{Expr, Function as F, Polarity, as_integer};
 use crate::leaves::Field;
 use crate::plan::{Definition, Denial, Input, Plan, Route, Slot, Step};
 
@@ -23,7 +23,7 @@ impl Plan {
             stream.default_values =
                 stream.subscription_inputs.iter().map(|it| it.evaluate(|_| "{}")).collect();
             for grant in &mut stream.grants {
-                grant.route.keep_booleans(&typed, Stake::True);
+                grant.route.keep_booleans(&typed, Polarity::True);
                 if typed[grant.definition].is_none() {
                     grant.route.parameters.iter_mut().for_each(untag);
                 }
@@ -44,7 +44,7 @@ impl Definition {
 
 impl Route {
     /// `definitions` has those that read documents. The keys of the others take true for 1, as their sources do.
-    fn keep_booleans(&mut self, definitions: &[Option<&Definition>], stake: Stake) {
+    fn keep_booleans(&mut self, definitions: &[Option<&Definition>], polarity: Polarity) {
         let lookups = Vec::from_iter(self.steps.iter().map(|step| match step {
             Step::Lookup { definition, .. } => definitions[*definition],
             _ => None,
@@ -60,7 +60,7 @@ impl Route {
             match step {
                 Step::Require(tests) => tests.iter_mut().for_each(|test| {
                     keep_booleans(test);
-                    compare_by_types(test, stake, &is_a_field);
+                    compare_by_types(test, polarity, &is_a_field);
                 }),
                 Step::Lookup { definition, key } => {
                     key.iter_mut().for_each(if definitions[*definition].is_some() { as_key } else { untag })
@@ -73,11 +73,11 @@ impl Route {
                     .seeds
                     .iter_mut()
                     .chain(&mut tree.rounds)
-                    .for_each(|it| it.keep_booleans(definitions, stake)),
+                    .for_each(|it| it.keep_booleans(definitions, polarity)),
                 Step::Unless(denials) => {
                     for Denial { arguments, route, probe } in denials {
                         arguments.iter_mut().chain(&mut *probe).for_each(as_key);
-                        route.keep_booleans(definitions, stake.opposite());
+                        route.keep_booleans(definitions, polarity.opposite());
                         if route.lookups().iter().map(|it| definitions[*it].is_some()).max() == Some(false) {
                             route.parameters.iter_mut().chain(probe).for_each(untag);
                         }
@@ -135,7 +135,7 @@ fn as_key<Leaf: Clone>(value: &mut Expr<Leaf>) {
 }
 
 /// Has each comparison with a document's field go by types. A loose equality with a claim is left as it is, since it gives less.
-fn compare_by_types(test: &mut Expr<Slot>, stake: Stake, is_a_field: &impl Fn(&Slot) -> bool) {
+fn compare_by_types(test: &mut Expr<Slot>, polarity: Polarity, is_a_field: &impl Fn(&Slot) -> bool) {
     let comparison = match &*test {
         Expr::Call(F::Numerically, wrapped) => &wrapped[0],
         other => other,
@@ -149,7 +149,7 @@ fn compare_by_types(test: &mut Expr<Slot>, stake: Stake, is_a_field: &impl Fn(&S
             true => Expr::Call(F::TaggedByShape, vec![it.clone()]),
             false => tagged(Tag::Spelt, it.clone()),
         });
-        let unordered = stake.safe_outcome().map_or(Expr::NULL, |it| Expr::integer(it.into()));
+        let unordered = polarity.safe_outcome().map_or(Expr::NULL, |it| Expr::integer(it.into()));
         *test = Expr::Call(
             F::ByBsonTypes,
             vec![Expr::Call(*function, typed.collect()), Expr::NULL, Expr::NULL, unordered],
@@ -158,8 +158,8 @@ fn compare_by_types(test: &mut Expr<Slot>, stake: Stake, is_a_field: &impl Fn(&S
         && !function.wraps_a_comparison()
     {
         for nth in 0..arguments.len() {
-            let stake = stake.of_argument(*function, arguments, nth);
-            compare_by_types(&mut arguments[nth], stake, is_a_field);
+            let polarity = polarity.of_argument(*function, arguments, nth);
+            compare_by_types(&mut arguments[nth], polarity, is_a_field);
         }
     }
 }

@@ -24,7 +24,7 @@ use crate::plan::{Denial, Fault, Plan, Route, Slot, Step};
 
 /// What a table's rows are to a query, which decides whether a condition on the clock ends a grant or is a window.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Stake {
+pub enum EndRule {
     /// Any end counts.
     Share,
     /// An end at the present itself counts, as in `until > now()` or `day = current_date`.
@@ -50,13 +50,14 @@ pub struct Lookups {
 }
 
 /// `None` if the rows cannot end as grants.
-pub fn ending(selection: &Selection, stake: Stake, revision: Revision) -> Option<Ending> {
+pub fn ending(selection: &Selection, end_rule: EndRule, revision: Revision) -> Option<Ending> {
     let all = Vec::from_iter(selection.filters.iter().flat_map(comparisons));
-    let is_window = |end: &[Expr<Field>]| all.iter().any(|it| it[2] == end[2] && is_shifted(&it[0], stake));
+    let is_window =
+        |end: &[Expr<Field>]| all.iter().any(|it| it[2] == end[2] && is_shifted(&it[0], end_rule));
     let only_begins = |filter: &Expr<Field>| matches!(filter, Expr::Call(F::CompareTimes, parts) if [">", ">="].map(Expr::text).contains(&parts[1]));
     let ends = |filter: &Expr<Field>| {
         !only_begins(filter)
-            && comparisons(filter).into_iter().any(|it| stake == Stake::Share || !is_window(it))
+            && comparisons(filter).into_iter().any(|it| end_rule == EndRule::Share || !is_window(it))
     };
     let sorted = |is_wanted: &dyn Fn(&Expr<Field>) -> bool| {
         let mut filters = Vec::from_iter(selection.filters.iter().filter(|it| is_wanted(it)).cloned());
@@ -80,8 +81,8 @@ fn comparisons(value: &Expr<Field>) -> Vec<&[Expr<Field>]> {
     }
 }
 
-pub fn is_shifted<Leaf>(clock: &Expr<Leaf>, stake: Stake) -> bool {
-    let most_days = i64::from(stake != Stake::Moment);
+pub fn is_shifted<Leaf>(clock: &Expr<Leaf>, end_rule: EndRule) -> bool {
+    let most_days = i64::from(end_rule != EndRule::Moment);
     let is_short = |unit: &Expr<Leaf>| {
         matches!(unit.as_literal(), Some(Value::Text(unit))
             if Interval::of_unit(unit).is_some_and(|it| it.months == 0 && it.days <= most_days))
@@ -90,7 +91,7 @@ pub fn is_shifted<Leaf>(clock: &Expr<Leaf>, stake: Stake) -> bool {
         Expr::Call(F::TimeAdd | F::TimeSubtract, _) => true,
         Expr::Call(F::CastDate, _) if most_days == 0 => true,
         Expr::Call(F::DateTrunc, arguments) if !is_short(&arguments[1]) => true,
-        Expr::Call(_, arguments) => arguments.first().is_some_and(|it| is_shifted(it, stake)),
+        Expr::Call(_, arguments) => arguments.first().is_some_and(|it| is_shifted(it, end_rule)),
         _ => false,
     }
 }

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use super::cut::{Key, Part};
-use super::deadlines::{self, Ending, Stake};
+use super::deadlines::{self, EndRule, Ending};
 use super::denials::substitute;
 use super::names::{is_identity, is_of_few_rows};
 use super::order::are_equally_narrow;
@@ -161,9 +161,9 @@ impl Joined {
             return None;
         }
         let is_tied_for_a_time = self.ties.iter().any(|tie| is_tied(tie) && tie.other.reads_clock());
-        let stake = if is_share { Stake::Share } else { Stake::Present };
+        let end_rule = if is_share { EndRule::Share } else { EndRule::Present };
         let ending =
-            deadlines::ending(&part.selection(Shape::Tuple(Vec::new()), &sources), stake, policy.revision);
+            deadlines::ending(&part.selection(Shape::Tuple(Vec::new()), &sources), end_rule, policy.revision);
         if is_tied_for_a_time || ending.is_some() && policy.revision < Revision::Deadlines {
             return None;
         }

@@ -7,7 +7,7 @@ use super::cut::{Key, Part};
 use super::denials::{Untied, substitute};
 use super::order::Order;
 use crate::dialect::Revision;
-use crate::expr::{Expr, Function, Stake};
+use crate::expr::{Expr, Function, Polarity};
 use crate::leaves::Document;
 use crate::parse::branch::{Branch, any_term};
 use crate::parse::query::{Arm, Dependency, Owners, Scalar, SourceId, Sources, Term, Test, equal, is_null};
@@ -255,13 +255,13 @@ impl<R: Registry> Router<'_, R> {
     }
 
     fn test(&mut self, value: &Scalar) -> Expr<Slot> {
-        let stake = if self.setting.is_negated { Stake::False } else { Stake::True };
-        let value = self.heeding_claims(value, Some(stake));
+        let polarity = if self.setting.is_negated { Polarity::False } else { Polarity::True };
+        let value = self.heeding_claims(value, Some(polarity));
         self.with_slots(&value, false)
     }
 
-    fn heeding_claims(&mut self, value: &Scalar, stake: Option<Stake>) -> Scalar {
-        let value = heeding_claims(value, stake, &|term| self.is_claim(term));
+    fn heeding_claims(&mut self, value: &Scalar, polarity: Option<Polarity>) -> Scalar {
+        let value = heeding_claims(value, polarity, &|term| self.is_claim(term));
         self.add_unguarded_orders(&value);
         value
     }

@@ -14,7 +14,7 @@ use crate::parse::branch::{Branch, Inner};
 use crate::parse::lower::Language;
 use crate::parse::queries::Split;
 use crate::parse::query::{ItemKind, Scalar, SourceId, Sources};
-use crate::planner::deadlines::{Stake, is_shifted};
+use crate::planner::deadlines::{EndRule, is_shifted};
 use crate::planner::output::Output;
 
 pub(crate) fn misplaced_clock(Split { query, branches }: &Split, report: &mut Report) -> Option<Span> {
@@ -78,7 +78,7 @@ impl Clocks<'_> {
             Expr::Call(F::CompareTimes, parts) if parts[0].is_running() => {
                 clocks.is_exempt(&parts[2])
                     && if clocks.is_filed {
-                        is_shifted(&parts[0], Stake::Present)
+                        is_shifted(&parts[0], EndRule::Present)
                     } else {
                         self.rows(value).len() != 1
                     }

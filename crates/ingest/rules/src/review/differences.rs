@@ -10,7 +10,7 @@ use super::super::dialect::Dialect;
 use super::Role;
 use super::types::{BLOB, INTEGER, NULL, NUMBER, REAL, SourceTable, Sql, TEXT, Type, Typed, Typing};
 use crate::diagnostic::report::{Report, Span};
-use crate::expr::{Expr, Function, Stake, spelt_number};
+use crate::expr::{Expr, Function, Polarity, spelt_number};
 use crate::leaves::Document;
 use crate::parse::logic::Logic;
 use crate::parse::lower::Language;
@@ -456,8 +456,8 @@ fn may_order_a_claim_as_text(typed: &Typed) -> bool {
         && (a.of.may_be(TEXT) && b.of.may_be(NUMBER) || a.of.may_be(NUMBER) && b.of.may_be(TEXT))
 }
 
-/// `stake` is `None` unless `test` is a condition.
-pub fn check_claims(test: &Scalar, stake: Option<Stake>, span: &Span, report: &mut Report) {
+/// `polarity` is `None` unless `test` is a condition.
+pub fn check_claims(test: &Scalar, polarity: Option<Polarity>, span: &Span, report: &mut Report) {
     let is_word =
         |it: &Scalar| matches!(it.as_literal(), Some(Value::Text(word)) if spelt_number(word).is_none());
     let converts = |it: &Scalar| match it {
@@ -467,7 +467,7 @@ pub fn check_claims(test: &Scalar, stake: Option<Stake>, span: &Span, report: &m
         _ => false,
     };
     let is_claim = |term: &Term| matches!(term, Term::Document(_));
-    let heeding = heeding_claims(test, stake, &is_claim);
+    let heeding = heeding_claims(test, polarity, &is_claim);
     if heeding.calls(Function::IsSet) {
         let there = "a flag that is text, such as 'true', is false, and here it is set";
         report.differs(span, there, "check that the flag is sent as true or false");

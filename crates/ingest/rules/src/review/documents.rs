@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use bucketsync_model::Value;
 
 use crate::diagnostic::{Diagnostic, Severity};
-use crate::expr::{ABSENT, Expr, Folding, Function, Stake, is_true};
+use crate::expr::{ABSENT, Expr, Folding, Function, Polarity, is_true};
 use crate::leaves::Field;
 use crate::plan::masks::{MaskKind, is_condition, kind_of};
 use crate::plan::selection::{Member, Selection, Shape};
@@ -255,30 +255,32 @@ fn check_names(selection: &Selection, config: &str) -> Vec<Diagnostic> {
 }
 
 /// Whether a route would give more for want of the collation of this lookup's results. Only a denial's keys and its list heed one.
-fn tests_a_result(route: &Route, lookup: usize, stake: Stake) -> bool {
+fn tests_a_result(route: &Route, lookup: usize, polarity: Polarity) -> bool {
     let is_result = |slot: &Slot| matches!(*slot, Slot::Produced { step, .. } if matches!(route.steps[step], Step::Lookup { definition, .. } if definition == lookup));
     route.steps.iter().any(|step| match step {
-        Step::Require(tests) => tests.iter().any(|it| may_miss_a_spelling(it, stake, &is_result)),
+        Step::Require(tests) => tests.iter().any(|it| may_miss_a_spelling(it, polarity, &is_result)),
         Step::Unless(denials) => denials.iter().any(|it| {
             // A denial by a claim has no table whose collation it could follow.
             it.route.lookups().is_empty()
                 && it.probe.iter().any(|it| may_be_text(it) && it.any_leaf(is_result))
-                || tests_a_result(&it.route, lookup, Stake::Either)
+                || tests_a_result(&it.route, lookup, Polarity::Either)
         }),
-        Step::Tree(tree) => tree.seeds.iter().chain(&tree.rounds).any(|it| tests_a_result(it, lookup, stake)),
+        Step::Tree(tree) => {
+            tree.seeds.iter().chain(&tree.rounds).any(|it| tests_a_result(it, lookup, polarity))
+        }
         Step::Each(_) | Step::Lookup { .. } => false,
     })
 }
 
-fn may_miss_a_spelling(test: &Expr<Slot>, stake: Stake, is_result: &impl Fn(&Slot) -> bool) -> bool {
+fn may_miss_a_spelling(test: &Expr<Slot>, polarity: Polarity, is_result: &impl Fn(&Slot) -> bool) -> bool {
     use Function as F;
     let Expr::Call(function, sides) = test else { return false };
-    let is_at_stake = match function {
-        F::Equal | F::Is | F::InList | F::InJson | F::Overlaps | F::Like => stake != Stake::True,
-        F::NotEqual => stake != Stake::False,
+    let is_at_polarity = match function {
+        F::Equal | F::Is | F::InList | F::InJson | F::Overlaps | F::Like => polarity != Polarity::True,
+        F::NotEqual => polarity != Polarity::False,
         _ => *function == F::Nullif,
     };
-    is_at_stake
+    is_at_polarity
         && !test.reads_clock()
         && test.any_leaf(is_result)
         && may_be_text(&sides[0])
@@ -286,7 +288,7 @@ fn may_miss_a_spelling(test: &Expr<Slot>, stake: Stake, is_result: &impl Fn(&Slo
         || sides
             .iter()
             .enumerate()
-            .any(|(nth, it)| may_miss_a_spelling(it, stake.of_argument(*function, sides, nth), is_result))
+            .any(|(nth, it)| may_miss_a_spelling(it, polarity.of_argument(*function, sides, nth), is_result))
 }
 
 fn may_be_text<Leaf>(value: &Expr<Leaf>) -> bool {
@@ -310,7 +312,7 @@ impl Plan {
         })?;
         let mut grants = self.streams.values().flat_map(|it| &it.grants);
         let misses = selection.denies && !folding.can_be_looked_up()
-            || grants.any(|it| tests_a_result(&it.route, definition, Stake::True));
+            || grants.any(|it| tests_a_result(&it.route, definition, Polarity::True));
         (misses && selection.keys.iter().chain(selection.results()).any(may_be_text)).then(|| Diagnostic {
             severity: Severity::Error,
             message: "this would miss text that the collection's collation takes for equal".into(),

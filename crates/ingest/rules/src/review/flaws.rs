@@ -3,7 +3,7 @@
 
 use super::types::{Sql, Typed, Typing};
 use crate::diagnostic::report::{Problem, Report, Span};
-use crate::expr::{Expr, Function, Stake};
+use crate::expr::{Expr, Function, Polarity};
 use crate::parse::branch::Branch;
 use crate::parse::query::{Form, Query, Scalar, Test};
 use crate::typing::{Flaw, Origin, Place, Purpose, Tie};
@@ -14,8 +14,8 @@ pub struct Judge<'a, 'r> {
 }
 
 impl Judge<'_, '_> {
-    pub fn check(&mut self, value: &Typed, purpose: Purpose, stake: Stake, span: &Span) {
-        value.flaws(purpose, stake, &mut |_, flaw, stake| self.record(flaw, stake, span));
+    pub fn check(&mut self, value: &Typed, purpose: Purpose, polarity: Polarity, span: &Span) {
+        value.flaws(purpose, polarity, &mut |_, flaw, polarity| self.record(flaw, polarity, span));
         if purpose != Purpose::Id {
             self.check_appended_booleans(value, span);
         }
@@ -23,9 +23,9 @@ impl Judge<'_, '_> {
 
     /// A test of a branch whose rows take buckets away.
     pub fn check_denying(&mut self, test: &Typed, branch: &Branch, span: &Span) {
-        test.flaws(Purpose::Condition, Stake::False, &mut |call, flaw, stake| {
+        test.flaws(Purpose::Condition, Polarity::False, &mut |call, flaw, polarity| {
             if !(std::ptr::eq(call, test) && flaw.unless.is_some_and(|tie| is_tied(test, tie, branch))) {
-                self.record(flaw, stake, span);
+                self.record(flaw, polarity, span);
             }
         });
         self.check_appended_booleans(test, span);
@@ -49,7 +49,7 @@ impl Judge<'_, '_> {
     pub fn check_betweens(&mut self, typing: &Typing) {
         for (_, Test { value, span }) in self.query.notes.iter().filter(|(form, _)| *form == Form::Between) {
             if let Some(flaw) = typing.of(value).flaw_of_between() {
-                self.record(&flaw, Stake::Either, span);
+                self.record(&flaw, Polarity::Either, span);
             }
         }
     }
@@ -68,8 +68,8 @@ impl Judge<'_, '_> {
         }
     }
 
-    fn record(&mut self, flaw: &Flaw, stake: Stake, span: &Span) {
-        if flaw.is_refused(stake) {
+    fn record(&mut self, flaw: &Flaw, polarity: Polarity, span: &Span) {
+        if flaw.is_refused(polarity) {
             self.report.error(Problem::new(span.clone(), &flaw.message, &flaw.fix));
         }
     }

@@ -3,7 +3,7 @@
 use super::flaws::Judge;
 use super::types::Typing;
 use crate::diagnostic::report::{Problem, Report};
-use crate::expr::{Expr, Stake};
+use crate::expr::{Expr, Polarity};
 use crate::groups::{Misfit, check_equality, check_order, check_total};
 use crate::parse::grouping::Grouped;
 use crate::parse::query::{Query, Scalar};
@@ -13,7 +13,7 @@ pub fn check(query: &Query, typing: &Typing, report: &mut Report) {
     let Some(Grouped { grouping, span }) = &query.grouping else { return };
     let mut check = |value: &Scalar, test: &dyn Fn(&Type) -> Result<(), Misfit>| {
         let typed = typing.of(value);
-        Judge { query, report }.check(&typed, Purpose::Value, Stake::Either, span);
+        Judge { query, report }.check(&typed, Purpose::Value, Polarity::Either, span);
         if let Err((what, fix)) = test(&typed.of) {
             let subject = match (value, typed.of.column) {
                 (Expr::Leaf(_), Some(column)) => format!("`{}`, of type {},", column.name, column.type_name),

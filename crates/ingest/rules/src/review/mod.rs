@@ -32,7 +32,7 @@ use self::types::{SourceTable, Type, Typed, Typing};
 use super::dialect::Dialect;
 use crate::diagnostic::Diagnostic;
 use crate::diagnostic::report::Report;
-use crate::expr::{Function, Stake};
+use crate::expr::{Function, Polarity};
 use crate::parse::branch::Inner;
 use crate::parse::lower::Language;
 use crate::parse::queries::{Queries, Split};
@@ -138,10 +138,15 @@ fn review_query<'q, 't>(
     // One side of an OR is a branch of its own here, which the other's failure does not reach.
     let has_branches = branches.len() > 1;
     let mut review = |typed: &Typed, role, purpose, is_optional, span| {
-        let stake = if purpose == Purpose::Condition { Stake::True } else { Stake::Either };
-        Judge { query, report }.check(typed, purpose, stake, span);
+        let polarity = if purpose == Purpose::Condition { Polarity::True } else { Polarity::Either };
+        Judge { query, report }.check(typed, purpose, polarity, span);
         if role != Role::Value {
-            differences::check_claims(typed.expr, (role == Role::Condition).then_some(stake), span, report);
+            differences::check_claims(
+                typed.expr,
+                (role == Role::Condition).then_some(polarity),
+                span,
+                report,
+            );
         }
         differences::check_expression(typed, role, is_optional, query, span, report);
     };
@@ -193,14 +198,14 @@ fn review_inner(query: &Query, inner: &Inner, typing: &Typing, report: &mut Repo
     for test in &inner.branch.tests {
         match inner.is_negated {
             true => judge.check_denying(&typing.of(&test.value), inner.branch, &test.span),
-            false => judge.check(&typing.of(&test.value), Purpose::Condition, Stake::True, &test.span),
+            false => judge.check(&typing.of(&test.value), Purpose::Condition, Polarity::True, &test.span),
         }
     }
     if inner.is_negated {
         judge.check_pardons(inner.branch, typing);
     }
     for (values, span) in inner.selected.iter() {
-        values.iter().for_each(|it| judge.check(&typing.of(it), Purpose::Value, Stake::Either, span));
+        values.iter().for_each(|it| judge.check(&typing.of(it), Purpose::Value, Polarity::Either, span));
     }
     if !inner.is_negated {
         missing_claims::check(query, inner.branch, typing, report);

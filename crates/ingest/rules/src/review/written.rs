@@ -7,7 +7,7 @@ use bucketsync_model::Value;
 use super::nulls::expressions;
 use super::types::{Sql, Typed, Typing};
 use crate::diagnostic::report::{Problem, Report};
-use crate::expr::{Expr, Function as F, Stake};
+use crate::expr::{Expr, Function as F, Polarity};
 use crate::parse::queries::Split;
 use crate::parse::query::{Form, Scalar, Test};
 use crate::source_types::Nuance;
@@ -82,7 +82,7 @@ pub fn check(Split { query, branches }: &Split, typing: &Typing, report: &mut Re
         if if is_inner {
             has_a_zero_null(&typed)
         } else {
-            tests_a_zero_date(&typed, Stake::True, branches.len() > 1)
+            tests_a_zero_date(&typed, Polarity::True, branches.len() > 1)
         } {
             report.error(Problem::new(test.span.clone(), ZERO_DATE.0, ZERO_DATE.1));
         }
@@ -110,18 +110,18 @@ fn reads_a_constant_as_json(test: &Typed) -> bool {
 }
 
 /// Whether some `IS NULL` that grants rows is of such a column, and `is_nested` in more than an `AND`.
-fn tests_a_zero_date(test: &Typed, stake: Stake, is_nested: bool) -> bool {
+fn tests_a_zero_date(test: &Typed, polarity: Polarity, is_nested: bool) -> bool {
     let Expr::Call(function, operands) = test.expr else { return false };
     if *function == F::Is && operands[1] == Expr::NULL && test.arguments[0].of.is_zero_null {
-        return is_nested && stake == Stake::True;
+        return is_nested && polarity == Polarity::True;
     }
     let is_nested = is_nested || !matches!(function, F::And | F::SqlAnd);
     let mut each = test.arguments.iter().enumerate();
-    each.any(|(nth, it)| tests_a_zero_date(it, stake.of_argument(*function, operands, nth), is_nested))
+    each.any(|(nth, it)| tests_a_zero_date(it, polarity.of_argument(*function, operands, nth), is_nested))
 }
 
 fn has_a_zero_null(test: &Typed) -> bool {
-    [Stake::True, Stake::False].into_iter().any(|stake| tests_a_zero_date(test, stake, true))
+    [Polarity::True, Polarity::False].into_iter().any(|polarity| tests_a_zero_date(test, polarity, true))
 }
 
 fn list(test: &Typed) -> Option<Refusal> {

@@ -12,7 +12,7 @@ use super::{
     Remedy, Renamed, Star, View,
 };
 use crate::expr::encode::push_string;
-use crate::expr::{Collation, Expr, Function, Literal, Stake};
+use crate::expr::{Collation, Expr, Function, Literal, Polarity};
 use crate::fit::letter_case::{CASES, Partner};
 use crate::fit::members::is_member;
 use crate::leaves::Field;
@@ -202,13 +202,13 @@ impl<'a> Binder<'a> {
                 in_loop: None,
             });
         }
-        let stake = if self.selection.denies { Stake::False } else { Stake::True };
+        let polarity = if self.selection.denies { Polarity::False } else { Polarity::True };
         for filter in filters {
             // A row that fails even with NULL for an absent field is not worth a report.
             let lenient =
                 (self.needs_its_fields(filter) && !self.selection.denies).then(|| self.expr(filter));
-            let lenient = lenient.map(|it| Bound { expr: self.tester.condition(&it.expr, stake), ..it });
-            for filter in lenient.into_iter().chain([self.filter(filter, stake)]) {
+            let lenient = lenient.map(|it| Bound { expr: self.tester.condition(&it.expr, polarity), ..it });
+            for filter in lenient.into_iter().chain([self.filter(filter, polarity)]) {
                 levels[level_of(&filter.expr)].filters.push(filter);
             }
         }
@@ -465,9 +465,9 @@ impl<'a> Binder<'a> {
         Bound { expr: self.tester.array(&bound.expr), ..bound }
     }
 
-    fn filter(&mut self, expr: &Expr<Field>, stake: Stake) -> Bound {
+    fn filter(&mut self, expr: &Expr<Field>, polarity: Polarity) -> Bound {
         let bound = self.deciding(expr);
-        Bound { expr: self.tester.condition(&bound.expr, stake), ..bound }
+        Bound { expr: self.tester.condition(&bound.expr, polarity), ..bound }
     }
 
     fn field(&mut self, field: &Field) -> Expr<Cell> {

@@ -5,7 +5,7 @@
 
 use super::Cell;
 use super::tested::{Tester, Typed, tested};
-use crate::expr::{Expr, Function as F, Sending, Stake};
+use crate::expr::{Expr, Function as F, Polarity, Sending};
 use crate::typing::{Database, Leaves, Sql};
 
 impl Tester<'_> {
@@ -24,7 +24,7 @@ impl Tester<'_> {
         let count = value.arguments.len();
         let mut arguments = Vec::from_iter(value.arguments.iter().enumerate().map(|(nth, argument)| {
             match function.tests_argument(nth, count) {
-                true => self.lowered_condition(argument, Stake::Either),
+                true => self.lowered_condition(argument, Polarity::Either),
                 false => self.selected(argument),
             }
         }));

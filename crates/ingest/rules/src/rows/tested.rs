@@ -3,7 +3,7 @@
 use bucketsync_model::Tag;
 
 use super::{Bound, Cell};
-use crate::expr::{Collation, Expr, Function as F, Stake};
+use crate::expr::{Collation, Expr, Function as F, Polarity};
 use crate::source_types::{ColumnType, Nuance, ValueOptions};
 use crate::typing::{Database, Leaves, Place, Sql, Type, member_text};
 
@@ -77,7 +77,7 @@ impl<'a> Tester<'a> {
 
     /// The same for a [member](crate::fit::members).
     pub(super) fn text_key(&self, value: &Expr<Cell>) -> Expr<Cell> {
-        self.finished(member_text(Typed::new(value, self).lowered(Stake::Either, &tested)))
+        self.finished(member_text(Typed::new(value, self).lowered(Polarity::Either, &tested)))
     }
 
     /// What else a denial's member is filed under, so that the claim 1 finds 1.0.
@@ -100,8 +100,8 @@ impl<'a> Tester<'a> {
             .map_or_else(|| self.key(value), |it| self.finished(it))
     }
 
-    pub(super) fn condition(&self, value: &Expr<Cell>, stake: Stake) -> Expr<Cell> {
-        self.lowered_condition(&Typed::new(value, self), stake)
+    pub(super) fn condition(&self, value: &Expr<Cell>, polarity: Polarity) -> Expr<Cell> {
+        self.lowered_condition(&Typed::new(value, self), polarity)
     }
 
     /// What else a denial's row is filed under, if this key is a JSON member.
@@ -115,11 +115,11 @@ impl<'a> Tester<'a> {
     }
 
     pub(super) fn lowered(&self, value: &Typed) -> Expr<Cell> {
-        self.finished(value.lowered(Stake::Either, &tested))
+        self.finished(value.lowered(Polarity::Either, &tested))
     }
 
-    pub(super) fn lowered_condition(&self, value: &Typed, stake: Stake) -> Expr<Cell> {
-        self.finished(value.lowered_condition(stake, &tested))
+    pub(super) fn lowered_condition(&self, value: &Typed, polarity: Polarity) -> Expr<Cell> {
+        self.finished(value.lowered_condition(polarity, &tested))
     }
 
     fn finished(&self, lowered: Expr<Cell>) -> Expr<Cell> {

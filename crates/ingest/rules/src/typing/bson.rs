@@ -5,7 +5,7 @@ use bucketsync_model::{Tag, Tagged};
 use super::table::{Comparison, Method};
 use super::tree::Typed;
 use super::types::{Database, Origin, Sql};
-use crate::expr::{Expr, Function as F, Stake};
+use crate::expr::{Expr, Function as F, Polarity};
 
 impl<Leaf: Clone + PartialEq> Typed<'_, '_, Leaf> {
     /// Whether it is a field, a member of one, or a choice among such values.
@@ -25,12 +25,12 @@ impl<Leaf: Clone + PartialEq> Typed<'_, '_, Leaf> {
     pub(super) fn comparison_by_bson_types(
         &self,
         function: F,
-        stake: Stake,
+        polarity: Polarity,
         tested: &impl Fn(&Leaf) -> Leaf,
     ) -> Option<Expr<Leaf>> {
         Some(function)
             .filter(|it| it.is_comparison())
-            .and_then(|it| self.by_bson_types(it, 1, &Expr::NULL, stake, tested))
+            .and_then(|it| self.by_bson_types(it, 1, &Expr::NULL, polarity, tested))
     }
 
     /// The test between this call's first operand and its `nth`, by their types. `untyped` is the same test without them, which only a
@@ -40,7 +40,7 @@ impl<Leaf: Clone + PartialEq> Typed<'_, '_, Leaf> {
         test: F,
         nth: usize,
         untyped: &Expr<Leaf>,
-        stake: Stake,
+        polarity: Polarity,
         tested: &impl Fn(&Leaf) -> Leaf,
     ) -> Option<Expr<Leaf>> {
         let sides = [&self.arguments[0], &self.arguments[nth]];
@@ -64,13 +64,13 @@ impl<Leaf: Clone + PartialEq> Typed<'_, '_, Leaf> {
         let typed = Expr::Call(test, sides.map(|it| it.with_bson_type(tested)).into());
         // An equality that grants compares text by its bytes.
         let grants = !Comparison::of(test).is_order()
-            && stake == if test == F::NotEqual { Stake::False } else { Stake::True };
+            && polarity == if test == F::NotEqual { Polarity::False } else { Polarity::True };
         let code = match self.entry.pairs[nth - 1].method {
             Method::Fields(collation) if !collation.is_exact() && !grants => Some(collation.code()),
             _ => None,
         };
         let [code, unordered] =
-            [code, stake.safe_outcome().map(i64::from)].map(|it| it.map_or(Expr::NULL, Expr::integer));
+            [code, polarity.safe_outcome().map(i64::from)].map(|it| it.map_or(Expr::NULL, Expr::integer));
         let untyped = if test.is_comparison() { Expr::NULL } else { untyped.clone() };
         Some(Expr::Call(F::ByBsonTypes, vec![typed, untyped, code, unordered]))
     }
@@ -94,7 +94,7 @@ impl<Leaf: Clone + PartialEq> Typed<'_, '_, Leaf> {
             let arguments = self.arguments.iter().enumerate();
             Vec::from_iter(arguments.map(
                 |(nth, it)| match function.tests_argument(nth, self.arguments.len()) {
-                    true => it.lowered_condition(Stake::Either, tested),
+                    true => it.lowered_condition(Polarity::Either, tested),
                     false => it.is_decimal(tested),
                 },
             ))
@@ -124,7 +124,7 @@ impl<Leaf: Clone + PartialEq> Typed<'_, '_, Leaf> {
             let array = if self.is_of_a_document() {
                 self.with_bson_type(tested)
             } else {
-                self.lowered(Stake::Either, tested)
+                self.lowered(Polarity::Either, tested)
             };
             Expr::Call(F::Tagged, vec![array, nested])
         })
@@ -141,7 +141,7 @@ impl<Leaf: Clone + PartialEq> Typed<'_, '_, Leaf> {
 
     fn with_bson_type(&self, tested: &impl Fn(&Leaf) -> Leaf) -> Expr<Leaf> {
         let typed = |nth: usize| self.arguments[nth].with_bson_type(tested);
-        let plain = |of: &Self| of.lowered(Stake::Either, tested);
+        let plain = |of: &Self| of.lowered(Polarity::Either, tested);
         let (function, arguments) = match self.expr {
             Expr::Literal(literal) => {
                 let tag = if literal.is_boolean() { Tag::Boolean } else { Tag::Spelt };
@@ -164,7 +164,7 @@ impl<Leaf: Clone + PartialEq> Typed<'_, '_, Leaf> {
             F::Case | F::Coalesce => {
                 let each = self.arguments.iter().enumerate().map(|(nth, it)| {
                     match function.tests_argument(nth, arguments.len()) {
-                        true => it.lowered_condition(Stake::Either, tested),
+                        true => it.lowered_condition(Polarity::Either, tested),
                         false => typed(nth),
                     }
                 });

@@ -5,7 +5,7 @@ use bucketsync_model::Value;
 
 use super::lower::{loosely, member_text};
 use super::table::Comparison;
-use crate::expr::{Expr, Function as F, Stake};
+use crate::expr::{Expr, Function as F, Polarity};
 
 /// Gives a test or a value on a route its meaning for claims. `is_claim` tells the leaves that come from the token, or from a client's parameters.
 ///
@@ -16,16 +16,16 @@ use crate::expr::{Expr, Function as F, Stake};
 /// - A flag that must be unset is set unless it plainly is not.
 /// - Functions of text read JSON's true as 'true'.
 ///
-/// `stake` is `None` for a key.
+/// `polarity` is `None` for a key.
 pub fn heeding_claims<Leaf: Clone + PartialEq>(
     value: &Expr<Leaf>,
-    stake: Option<Stake>,
+    polarity: Option<Polarity>,
     is_claim: &impl Fn(&Leaf) -> bool,
 ) -> Expr<Leaf> {
     let claims = Claims { is_claim };
-    match stake {
-        Some(stake) => claims.condition(value, stake),
-        None => claims.value(value, Stake::Either),
+    match polarity {
+        Some(polarity) => claims.condition(value, polarity),
+        None => claims.value(value, Polarity::Either),
     }
 }
 
@@ -71,25 +71,29 @@ impl<Leaf: Clone + PartialEq> Claims<'_, Leaf> {
         }
     }
 
-    fn condition(&self, test: &Expr<Leaf>, stake: Stake) -> Expr<Leaf> {
-        let value = self.value(test, stake);
-        if stake != Stake::True && self.is_untyped(test) { Expr::Call(F::IsSet, vec![value]) } else { value }
+    fn condition(&self, test: &Expr<Leaf>, polarity: Polarity) -> Expr<Leaf> {
+        let value = self.value(test, polarity);
+        if polarity != Polarity::True && self.is_untyped(test) {
+            Expr::Call(F::IsSet, vec![value])
+        } else {
+            value
+        }
     }
 
-    fn value(&self, value: &Expr<Leaf>, stake: Stake) -> Expr<Leaf> {
+    fn value(&self, value: &Expr<Leaf>, polarity: Polarity) -> Expr<Leaf> {
         let (&Expr::Call(function, ref operands), true) = (value, value.any_leaf(self.is_claim)) else {
             return value.clone();
         };
         let is_order = function.compares() && Comparison::of(function).is_order();
-        let grants = stake == if function == F::NotEqual { Stake::False } else { Stake::True }
+        let grants = polarity == if function == F::NotEqual { Polarity::False } else { Polarity::True }
             && function != F::Nullif;
         let reads_text = function.makes_text() || matches!(function, F::Like | F::Length | F::Instr);
         let arguments = operands.iter().enumerate().map(|(nth, operand)| {
-            let stake = stake.of_argument(function, operands, nth);
+            let polarity = polarity.of_argument(function, operands, nth);
             if function.tests_argument(nth, operands.len()) {
-                return self.condition(operand, stake);
+                return self.condition(operand, polarity);
             }
-            let argument = self.value(operand, stake);
+            let argument = self.value(operand, polarity);
             let is_text = reads_text && !matches!((function, nth), (F::Substring, 1..) | (F::SplitPart, 2));
             match self.is_untyped(operand) {
                 true if is_text && matches!(operand, Expr::Leaf(_)) => {
@@ -105,7 +109,7 @@ impl<Leaf: Clone + PartialEq> Claims<'_, Leaf> {
             }
         });
         let call = Expr::Call(function, arguments.collect());
-        let safe = stake.safe_outcome().map(|it| Expr::integer(it.into()));
+        let safe = polarity.safe_outcome().map(|it| Expr::integer(it.into()));
         let is_number = |it: &Expr<Leaf>| matches!(it.as_literal(), Some(Value::Integer(_) | Value::Real(_)));
         if is_order {
             return Expr::Call(F::Numerically, [call].into_iter().chain(safe).collect());

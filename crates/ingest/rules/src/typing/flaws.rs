@@ -3,7 +3,7 @@
 use super::table::{self, Comparison, Flaw, Harm, Method, Pair};
 use super::tree::Typed;
 use super::types::{Place, Sql};
-use crate::expr::{Expr, Function as F, Stake};
+use crate::expr::{Expr, Function as F, Polarity};
 
 /// What a value is for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -19,16 +19,21 @@ pub enum Purpose {
 
 impl Flaw {
     /// Whether a query may not have it, where this outcome of its call gives out a row or a value.
-    pub fn is_refused(&self, stake: Stake) -> bool {
-        (self.harm, stake) != (Harm::IsStricter, Stake::True)
+    pub fn is_refused(&self, polarity: Polarity) -> bool {
+        (self.harm, polarity) != (Harm::IsStricter, Polarity::True)
     }
 }
 
 impl<'e, 't, Leaf> Typed<'e, 't, Leaf> {
     /// Visits each flaw with its call, and with the outcome of that call which would give something out.
-    pub fn flaws(&self, purpose: Purpose, stake: Stake, visit: &mut impl FnMut(&Self, &Flaw, Stake)) {
+    pub fn flaws(
+        &self,
+        purpose: Purpose,
+        polarity: Polarity,
+        visit: &mut impl FnMut(&Self, &Flaw, Polarity),
+    ) {
         if let Some(flaw) = table::condition(&self.of).filter(|_| purpose == Purpose::Condition) {
-            visit(self, &flaw, stake);
+            visit(self, &flaw, polarity);
         }
         let &Expr::Call(function, ref operands) = self.expr else { return };
         // `hex` is how a blob is synced, so there it encodes whatever tablets would get.
@@ -36,45 +41,47 @@ impl<'e, 't, Leaf> Typed<'e, 't, Leaf> {
         if let Some(flaw) =
             self.entry.flaw.as_ref().filter(|it| !may_respell || it.harm != Harm::OtherSpelling)
         {
-            visit(self, flaw, stake);
+            visit(self, flaw, polarity);
         }
         if let (Purpose::Selected, F::CastText, Sql::TimestampText) = (purpose, function, self.of.sql) {
             let what = "of which the source makes other text than queries do";
             let fix = "leave the cast out, since tablets get a time as text";
-            visit(self, &Flaw::of(&self.arguments[0].of, Harm::OtherSpelling, what, fix), stake);
+            visit(self, &Flaw::of(&self.arguments[0].of, Harm::OtherSpelling, what, fix), polarity);
         }
         if purpose == Purpose::Selected
             && matches!(function, F::Case | F::Coalesce | F::Nullif)
             && let Some(flaw) = table::selected_choice(&self.operand())
         {
-            visit(self, &flaw, stake);
+            visit(self, &flaw, polarity);
         }
         // A flaw is stated for `=`, `<` or `>`, and the other operators are their opposites.
         let of_pairs = match function {
-            F::NotEqual | F::GreaterOrEqual | F::LessOrEqual => stake.opposite(),
-            F::Nullif => Stake::Either,
-            _ => stake,
+            F::NotEqual | F::GreaterOrEqual | F::LessOrEqual => polarity.opposite(),
+            F::Nullif => Polarity::Either,
+            _ => polarity,
         };
         self.entry.pairs.iter().flat_map(|it| &it.flaw).for_each(|flaw| visit(self, flaw, of_pairs));
         for (nth, argument) in self.arguments.iter().enumerate() {
-            let stake = stake.of_argument(function, operands, nth);
+            let polarity = polarity.of_argument(function, operands, nth);
             let purpose = match purpose {
                 _ if function.tests_argument(nth, operands.len()) => Purpose::Condition,
                 Purpose::Id if !function.compares() => Purpose::Id,
                 Purpose::Selected if matches!(function, F::Case | F::Coalesce | F::Nullif) => purpose,
                 _ => Purpose::Value,
             };
-            if purpose == Purpose::Condition && stake != Stake::True && self.is_bare_flag_on_a_node(argument)
+            if purpose == Purpose::Condition
+                && polarity != Polarity::True
+                && self.is_bare_flag_on_a_node(argument)
             {
                 let fix = "compare it with true or false";
                 let message = "a JSON member or a field is read as a flag only beside values of its own row";
                 visit(
                     self,
                     &Flaw { harm: Harm::Misses, message: message.into(), fix: fix.into(), unless: None },
-                    stake,
+                    polarity,
                 );
             }
-            argument.flaws(purpose, stake, visit);
+            argument.flaws(purpose, polarity, visit);
         }
     }
 

@@ -6,11 +6,11 @@ use super::table::{Comparison, Method, Pair, Read};
 use super::tree::Typed;
 use super::types::{Origin, Sql};
 use crate::expr::json::Extract;
-use crate::expr::{Collation, Expr, Folding, Function as F, Stake, Time, as_integer, spelt_number};
+use crate::expr::{Collation, Expr, Folding, Function as F, Polarity, Time, as_integer, spelt_number};
 
 impl<Leaf: Clone + PartialEq> Typed<'_, '_, Leaf> {
     /// The expression with the source's meaning. `tested` gives a leaf as conditions and keys read it.
-    pub fn lowered(&self, stake: Stake, tested: &impl Fn(&Leaf) -> Leaf) -> Expr<Leaf> {
+    pub fn lowered(&self, polarity: Polarity, tested: &impl Fn(&Leaf) -> Leaf) -> Expr<Leaf> {
         let (function, arguments) = match self.expr {
             Expr::Literal(_) => return self.expr.clone(),
             Expr::Leaf(leaf) if self.of.is_bits => return call(F::Unsigned, [Expr::Leaf(tested(leaf))]),
@@ -27,22 +27,22 @@ impl<Leaf: Clone + PartialEq> Typed<'_, '_, Leaf> {
             }
             Expr::Call(function, arguments) => (*function, arguments),
         };
-        if let Some(test) = self.comparison_by_bson_types(function, stake, tested) {
+        if let Some(test) = self.comparison_by_bson_types(function, polarity, tested) {
             return test;
         }
         let reads_as_synced = tests_synced_text(function, arguments);
         let lowered = self.arguments.iter().enumerate().map(|(nth, argument)| {
-            let stake = stake.of_argument(function, arguments, nth);
+            let polarity = polarity.of_argument(function, arguments, nth);
             let value = match function.tests_argument(nth, arguments.len()) {
-                true => argument.lowered_condition(stake, tested),
-                false => argument.lowered(stake, tested),
+                true => argument.lowered_condition(polarity, tested),
+                false => argument.lowered(polarity, tested),
             };
             let value = read(self.entry.reads.get(nth).unwrap_or(&Read::AsIs), value);
             if reads_as_synced { as_synced(value) } else { value }
         });
         let mut lowered = Vec::from_iter(lowered);
         if function.compares() {
-            return self.comparison(function, lowered, stake, tested);
+            return self.comparison(function, lowered, polarity, tested);
         }
         match (function, self.entry.operator) {
             (F::Add, Some(F::TimeAdd)) if self.arguments[0].of.sql == Sql::Integer => lowered.reverse(),
@@ -57,13 +57,13 @@ impl<Leaf: Clone + PartialEq> Typed<'_, '_, Leaf> {
     }
 
     /// The same for a value of which only the truth matters.
-    pub fn lowered_condition(&self, stake: Stake, tested: &impl Fn(&Leaf) -> Leaf) -> Expr<Leaf> {
+    pub fn lowered_condition(&self, polarity: Polarity, tested: &impl Fn(&Leaf) -> Leaf) -> Expr<Leaf> {
         if let Some(truth) = self.bson_truth(tested) {
             return truth;
         }
-        let value = self.lowered(stake, tested);
+        let value = self.lowered(polarity, tested);
         // Text such as 'yes' would count as false.
-        if stake != Stake::True && matches!(self.of.sql, Sql::Untyped(_)) {
+        if polarity != Polarity::True && matches!(self.of.sql, Sql::Untyped(_)) {
             call(F::IsSet, [value])
         } else {
             value
@@ -73,7 +73,7 @@ impl<Leaf: Clone + PartialEq> Typed<'_, '_, Leaf> {
     /// For a JSON member or element: its text if it is no string, and the number that it spells if it is one.
     pub fn other_spelling(&self, tested: &impl Fn(&Leaf) -> Leaf) -> Option<Expr<Leaf>> {
         matches!(self.of.sql, Sql::Untyped(Origin::Member | Origin::Element)).then(|| {
-            let value = self.lowered(Stake::Either, tested);
+            let value = self.lowered(Polarity::Either, tested);
             let text = read(&Read::MemberText, value.clone());
             call(
                 F::Case,
@@ -137,30 +137,34 @@ impl<Leaf: Clone + PartialEq> Typed<'_, '_, Leaf> {
         &self,
         function: F,
         sides: Vec<Expr<Leaf>>,
-        stake: Stake,
+        polarity: Polarity,
         tested: &impl Fn(&Leaf) -> Leaf,
     ) -> Expr<Leaf> {
         let pairs = &self.entry.pairs;
-        let test = |function, nth: usize, stake| {
+        let test = |function, nth: usize, polarity| {
             let Pair { reads, method, .. } = &pairs[nth - 1];
             let both = [read(&reads[0], sides[0].clone()), read(&reads[1], sides[nth].clone())];
             let escape = sides.get(2).filter(|_| function == F::Like).cloned();
-            let untyped = compare(function, both.into_iter().chain(escape).collect(), *method, stake);
-            self.by_bson_types(function, nth, &untyped, stake, tested).unwrap_or(untyped)
+            let untyped = compare(function, both.into_iter().chain(escape).collect(), *method, polarity);
+            self.by_bson_types(function, nth, &untyped, polarity, tested).unwrap_or(untyped)
         };
         match function {
-            F::Is if sides[1] == Expr::NULL && stake == Stake::True && self.arguments[0].of.is_zero_null => {
+            F::Is
+                if sides[1] == Expr::NULL
+                    && polarity == Polarity::True
+                    && self.arguments[0].of.is_zero_null =>
+            {
                 call(F::Equal, [call(F::Trim, [sides[0].clone(), Expr::text("0-T:.Z")]), Expr::text("")])
             }
-            F::Nullif => match test(F::Equal, 1, Stake::Either) {
+            F::Nullif => match test(F::Equal, 1, Polarity::Either) {
                 Expr::Call(F::Equal, same) if same == sides => Expr::Call(F::Nullif, sides),
                 is_equal => call(F::Case, [is_equal, Expr::NULL, sides[0].clone()]),
             },
             F::InList if sides.len() > 1 => {
-                any_of((1..sides.len()).map(|nth| test(F::Equal, nth, stake)).collect())
+                any_of((1..sides.len()).map(|nth| test(F::Equal, nth, polarity)).collect())
             }
             F::InList => Expr::Call(function, sides),
-            _ => test(function, 1, stake),
+            _ => test(function, 1, polarity),
         }
     }
 }
@@ -193,10 +197,15 @@ fn read<Leaf: Clone>(read: &Read, value: Expr<Leaf>) -> Expr<Leaf> {
     }
 }
 
-fn compare<Leaf: Clone>(function: F, sides: Vec<Expr<Leaf>>, method: Method, stake: Stake) -> Expr<Leaf> {
-    let grants = stake == if function == F::NotEqual { Stake::False } else { Stake::True };
+fn compare<Leaf: Clone>(
+    function: F,
+    sides: Vec<Expr<Leaf>>,
+    method: Method,
+    polarity: Polarity,
+) -> Expr<Leaf> {
+    let grants = polarity == if function == F::NotEqual { Polarity::False } else { Polarity::True };
     let is_order = Comparison::of(function).is_order();
-    let safe = || stake.safe_outcome().map(|it| Expr::integer(it.into()));
+    let safe = || polarity.safe_outcome().map(|it| Expr::integer(it.into()));
     let guarded = |guard, sides, otherwise: Option<_>| {
         Expr::Call(guard, [Expr::Call(function, sides)].into_iter().chain(otherwise).collect())
     };

@@ -16,7 +16,7 @@ use crate::plan::joins::Hop;
 use crate::plan::selection::Selection;
 use crate::plan::{DefinitionKind, Route, Slot, Step};
 use crate::planner::cut::Part;
-use crate::planner::deadlines::{self, Lookups, Stake};
+use crate::planner::deadlines::{self, EndRule, Lookups};
 use crate::planner::joins::{Joined, Link, Policy, choose};
 use crate::planner::route::Registry;
 
@@ -135,8 +135,9 @@ impl Builder<'_> {
         if self.config.revision < Revision::Deadlines || parameters.is_empty() {
             return None;
         }
-        let stake = if parameters.iter().any(Scalar::is_subject) { Stake::Present } else { Stake::Moment };
-        deadlines::ending(selection, stake, self.config.revision)
+        let end_rule =
+            if parameters.iter().any(Scalar::is_subject) { EndRule::Present } else { EndRule::Moment };
+        deadlines::ending(selection, end_rule, self.config.revision)
     }
 
     /// Nodes end such rows by themselves while the source is away, and could not then fill their places.

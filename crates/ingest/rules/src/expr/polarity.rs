@@ -6,13 +6,13 @@ use super::{Expr, Function};
 
 /// Which of an expression's outcomes gives out a row or a value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Stake {
+pub enum Polarity {
     True,
     False,
     Either,
 }
 
-impl Stake {
+impl Polarity {
     pub fn opposite(self) -> Self {
         match self {
             Self::True => Self::False,
