@@ -84,7 +84,7 @@ impl<'a> Service<'a> {
         let columns = copied.table.columns.iter().enumerate().map(|(nth, it)| SourceColumn {
             name: it.name.clone(),
             class: it.class.clone(),
-            nuance: copied.table.nuance(nth),
+            modifier: copied.table.modifier(nth),
             type_name: it.type_name.clone(),
             is_nullable: !it.not_null,
         });
@@ -146,7 +146,7 @@ impl<'a> Service<'a> {
                 schema,
                 table,
                 columns: columns.iter().map(|it| (&*it.name, star(&it.name))).collect(),
-                types: columns.iter().map(|it| (&it.class, it.nuance)).collect(),
+                types: columns.iter().map(|it| (&it.class, it.modifier)).collect(),
                 key: vec![0],
                 ..View::default()
             };

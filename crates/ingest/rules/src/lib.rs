@@ -93,5 +93,5 @@ pub use rows::groups_in_memory::Groups;
 pub use rows::{
     BoundTable, EvalError, HiddenColumn, MissingColumn, NamedBy, Output, Remedy, Renamed, Scratch, Star, View,
 };
-pub use source_types::{ColumnType, Nuance, SourceColumn, SourceTable, ValueOptions};
+pub use source_types::{ColumnType, SourceColumn, SourceTable, TypeModifier, ValueOptions};
 pub use wording::RowPlace;

@@ -36,7 +36,7 @@ pub struct SourceTable {
 pub struct SourceColumn {
     pub name: String,
     pub class: ColumnType,
-    pub nuance: Nuance,
+    pub modifier: TypeModifier,
     /// The column's type as SQL writes it, for messages.
     pub type_name: String,
     pub is_nullable: bool,
@@ -92,7 +92,7 @@ impl ColumnType {
 
 /// What a [`ColumnType`] leaves unsaid. That is stored in a form that every release must read, and this is not stored.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub enum Nuance {
+pub enum TypeModifier {
     #[default]
     None,
     /// An exact number that always has this many digits after its point.
@@ -117,7 +117,7 @@ pub enum Nuance {
     Set(Collation),
 }
 
-impl Nuance {
+impl TypeModifier {
     /// Whether only the letters of ASCII have a case in the column's text.
     pub fn has_ascii_case(self) -> bool {
         matches!(self, Self::AsciiCase | Self::BinaryJson { has_ascii_case: true })
@@ -142,16 +142,18 @@ impl SourceTable {
 impl SourceColumn {
     /// Whether it is an exact number of MySQL's, whose whole part can have more digits than a real holds.
     pub(crate) fn is_wide_in_mysql(&self) -> bool {
-        match (&self.class, self.nuance) {
-            (ColumnType::BigInteger, Nuance::DividesExactly) => true,
-            (ColumnType::Float, Nuance::Scale(scale)) => self.precision() > Some(scale + f64::DIGITS as i16),
+        match (&self.class, self.modifier) {
+            (ColumnType::BigInteger, TypeModifier::DividesExactly) => true,
+            (ColumnType::Float, TypeModifier::Scale(scale)) => {
+                self.precision() > Some(scale + f64::DIGITS as i16)
+            }
             _ => false,
         }
     }
 
     /// Whether it is a decimal of MySQL's that is synced as text whenever a real would lose a digit.
     pub(crate) fn is_long_decimal(&self) -> bool {
-        matches!((&self.class, self.nuance), (ColumnType::Float, Nuance::Scale(_)))
+        matches!((&self.class, self.modifier), (ColumnType::Float, TypeModifier::Scale(_)))
             && self.precision() > Some(f64::DIGITS as i16)
     }
 

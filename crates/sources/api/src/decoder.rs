@@ -5,7 +5,7 @@ use std::fmt::Debug;
 
 use bucketsync_model::Value;
 
-use crate::{Field, Nuance, ValueOptions};
+use crate::{Field, TypeModifier, ValueOptions};
 
 /// Decodes one table's rows, on worker threads. A connector may keep in it whatever else it knows of the table, and get
 /// that back by [`Table::decoder_as`](crate::Table::decoder_as).
@@ -19,8 +19,8 @@ pub trait RowDecoder: Any + Debug + Send + Sync {
     }
 
     /// What the column's [class](crate::Column::class) leaves unsaid.
-    fn nuance(&self, _column: usize) -> Nuance {
-        Nuance::None
+    fn modifier(&self, _column: usize) -> TypeModifier {
+        TypeModifier::None
     }
 
     /// A whole row, as the rules take it. A column has no text if it is NULL, or if no query reads it. If any value has a

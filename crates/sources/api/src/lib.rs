@@ -29,7 +29,9 @@ mod table;
 mod tuple;
 mod wanted;
 
-pub use bucketsync_rules::{Collation, ColumnType, Folding, IcuRules, Nuance, Plan, Tailoring, ValueOptions};
+pub use bucketsync_rules::{
+    Collation, ColumnType, Folding, IcuRules, Plan, Tailoring, TypeModifier, ValueOptions,
+};
 pub use connector::{
     Connection, Connector, Database, Identity, Presence, Resume, Resumed, ServerCheck, is_loopback,
 };

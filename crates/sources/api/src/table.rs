@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ColumnType, Nuance, RowDecoder};
+use crate::{ColumnType, RowDecoder, TypeModifier};
 
 /// The source's number for a table or some other object.
 pub type ObjectId = u32;
@@ -158,8 +158,8 @@ impl Table {
     }
 
     /// Only a table that has its decoder knows this.
-    pub fn nuance(&self, column: usize) -> Nuance {
-        self.decoder.as_ref().map_or(Nuance::None, |decoder| decoder.nuance(column))
+    pub fn modifier(&self, column: usize) -> TypeModifier {
+        self.decoder.as_ref().map_or(TypeModifier::None, |decoder| decoder.modifier(column))
     }
 
     /// The names that queries may read it under, nearest first.

@@ -5,7 +5,7 @@ use std::fmt::Write;
 
 use bigdecimal::BigDecimal;
 use bucketsync_model::{Document, FarTime, Subtyped, Tag, Tagged, Value, WideNumber};
-use bucketsync_source_api::{Collation, Folding, Nuance, RowDecoder, ValueOptions};
+use bucketsync_source_api::{Collation, Folding, RowDecoder, TypeModifier, ValueOptions};
 use mongodb::bson::error::Result;
 use mongodb::bson::raw::{RawBinaryRef, RawElement};
 use mongodb::bson::spec::{BinarySubtype, ElementType};
@@ -25,8 +25,8 @@ impl RowDecoder for Decoder {
         Value::Text(text.into())
     }
 
-    fn nuance(&self, _: usize) -> Nuance {
-        Nuance::Collated(Collation { folding: self.0, ..Collation::default() })
+    fn modifier(&self, _: usize) -> TypeModifier {
+        TypeModifier::Collated(Collation { folding: self.0, ..Collation::default() })
     }
 
     fn document<'a>(&self, bytes: &'a [u8], options: ValueOptions) -> std::result::Result<Value<'a>, String> {

@@ -158,8 +158,8 @@ impl RowDecoder for Definition {
         self.columns[column].ty.stand_in(text, options)
     }
 
-    fn nuance(&self, column: usize) -> api::Nuance {
-        self.columns[column].nuance()
+    fn modifier(&self, column: usize) -> api::TypeModifier {
+        self.columns[column].modifier()
     }
 
     fn is_streamed_exactly(&self, column: usize) -> bool {

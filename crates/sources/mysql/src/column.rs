@@ -1,6 +1,6 @@
 //! A column's type, as the catalog gives it and as the binlog stores it.
 
-use bucketsync_source_api::{ColumnType, Nuance};
+use bucketsync_source_api::{ColumnType, TypeModifier};
 use serde::Serialize;
 
 use crate::value::{Charset, decimal_bytes};
@@ -115,18 +115,18 @@ impl Column {
         }
     }
 
-    pub fn nuance(&self) -> Nuance {
+    pub fn modifier(&self) -> TypeModifier {
         let collation = || self.collation().map(crate::collation::named).unwrap_or_default();
         match &self.ty {
-            Type::Integer { .. } => Nuance::DividesExactly,
-            Type::Decimal { scale, .. } => Nuance::Scale((*scale).into()),
-            Type::Year => Nuance::Scale(0),
-            Type::Bit { .. } => Nuance::Bits,
-            Type::Json | Type::Geometry => Nuance::UnlikeItsText,
-            Type::Set { .. } => Nuance::Set(collation()),
-            Type::Date | Type::DateTime { .. } => Nuance::DigitDate { is_zero_null: self.not_null },
-            Type::Text { .. } | Type::Enum { .. } => Nuance::Collated(collation()),
-            _ => Nuance::None,
+            Type::Integer { .. } => TypeModifier::DividesExactly,
+            Type::Decimal { scale, .. } => TypeModifier::Scale((*scale).into()),
+            Type::Year => TypeModifier::Scale(0),
+            Type::Bit { .. } => TypeModifier::Bits,
+            Type::Json | Type::Geometry => TypeModifier::UnlikeItsText,
+            Type::Set { .. } => TypeModifier::Set(collation()),
+            Type::Date | Type::DateTime { .. } => TypeModifier::DigitDate { is_zero_null: self.not_null },
+            Type::Text { .. } | Type::Enum { .. } => TypeModifier::Collated(collation()),
+            _ => TypeModifier::None,
         }
     }
 }

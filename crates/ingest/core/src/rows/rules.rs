@@ -439,7 +439,7 @@ impl Layer {
 /// columns.
 pub fn views(table: &Table, star: impl Fn(&str) -> Star) -> Vec<View<'_>> {
     let types =
-        table.columns.iter().enumerate().map(|(nth, it)| (&it.class, table.nuance(nth))).collect_vec();
+        table.columns.iter().enumerate().map(|(nth, it)| (&it.class, table.modifier(nth))).collect_vec();
     // A table is also bound with no columns, to learn which ones queries name.
     let key = table.identity.key().filter(|_| !table.columns.is_empty()).unwrap_or_default().to_vec();
     let views = table.names().enumerate().map(|(nth, name)| {

@@ -1,6 +1,6 @@
 //! Describes the source's tables to the review of a sync config.
 
-use bucketsync_rules::{Nuance, SourceColumn, SourceTable};
+use bucketsync_rules::{SourceColumn, SourceTable, TypeModifier};
 use bucketsync_source_api::{Column, Table};
 
 /// One for each name that queries may read a table under.
@@ -11,7 +11,7 @@ pub fn source_tables<'a>(tables: impl IntoIterator<Item = &'a Table>) -> Vec<Sou
             .columns
             .iter()
             .enumerate()
-            .map(|(nth, column)| source_column(column, table.nuance(nth), key.contains(&nth)));
+            .map(|(nth, column)| source_column(column, table.modifier(nth), key.contains(&nth)));
         let columns: Vec<_> = columns.collect();
         let key = Vec::from_iter(
             table.identity.key().into_iter().flatten().map(|&it| table.columns[it].name.clone()),
@@ -27,11 +27,11 @@ pub fn source_tables<'a>(tables: impl IntoIterator<Item = &'a Table>) -> Vec<Sou
     tables.into_iter().flat_map(describe).collect()
 }
 
-fn source_column(column: &Column, nuance: Nuance, is_key: bool) -> SourceColumn {
+fn source_column(column: &Column, modifier: TypeModifier, is_key: bool) -> SourceColumn {
     SourceColumn {
         name: column.name.clone(),
         class: column.class.clone(),
-        nuance,
+        modifier,
         type_name: column.type_name.clone(),
         is_nullable: !is_key && !column.not_null,
     }

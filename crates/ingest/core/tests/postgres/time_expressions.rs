@@ -153,7 +153,7 @@ async fn a_row_passes_at_just_the_times_at_which_it_passes_in_postgres() {
     let described = columns.iter().map(|(name, _, class)| SourceColumn {
         name: (*name).into(),
         class: class.clone(),
-        nuance: Default::default(),
+        modifier: Default::default(),
         type_name: format!("{class:?}"),
         is_nullable: true,
     });

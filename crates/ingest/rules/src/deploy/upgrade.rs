@@ -174,7 +174,7 @@ impl Plan {
                 .any(|it| it.matches_a_member() && self.has_text_members(it) != earlier.has_text_members(it))
             || definition.denies() && self.requested_keys(definition) != earlier.requested_keys(definition)
             || self.changes_case_otherwise(definition, earlier, definition)
-                && read().flat_map(|it| &it.columns).any(|it| it.nuance.has_ascii_case())
+                && read().flat_map(|it| &it.columns).any(|it| it.modifier.has_ascii_case())
     }
 
     /// Only JSON is filed otherwise for these.

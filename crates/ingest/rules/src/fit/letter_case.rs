@@ -87,7 +87,7 @@ impl Plan {
             let read = tables.iter().filter(|table| definition.tables.iter().any(|it| it.reads(table)));
             let others = read
                 .flat_map(|it| &it.columns)
-                .filter(|it| it.class.is_collatable() && !it.nuance.has_ascii_case());
+                .filter(|it| it.class.is_collatable() && !it.modifier.has_ascii_case());
             let others = Vec::from_iter(others.map(|it| Field::Column(it.name.clone())));
             definition
                 .matched()
@@ -117,7 +117,7 @@ impl Plan {
                 inexact.flat_map(|(nth, it)| it.selections.iter().map(move |it| (nth, it)))
             {
                 let read = tables.iter().filter(|it| selection.table.reads(it));
-                let mut of_ascii = read.flat_map(|it| &it.columns).filter(|it| it.nuance.has_ascii_case());
+                let mut of_ascii = read.flat_map(|it| &it.columns).filter(|it| it.modifier.has_ascii_case());
                 let matched =
                     || selection.keys.iter().chain(selection.results()).chain(&selection.expansions);
                 let Some(column) = of_ascii.find(|column| {

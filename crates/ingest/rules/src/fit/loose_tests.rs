@@ -12,7 +12,7 @@ impl Plan {
     /// Whether a denial or such an equality can meet a number or a member that this query has from MySQL.
     pub(super) fn should_compare_as_mysql(&self, selection: &Selection, tables: &[SourceTable]) -> bool {
         let is_converted = |table: &SourceTable| {
-            let database = Database::of(table.columns.iter().map(|it| (&it.class, it.nuance)));
+            let database = Database::of(table.columns.iter().map(|it| (&it.class, it.modifier)));
             let is_number = |value: &Expr<Field>| match value {
                 Expr::Leaf(Field::Column(name)) => {
                     table.column(name).is_some_and(|it| Type::of_column(it, database).sql.is_number())

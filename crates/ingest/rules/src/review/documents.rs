@@ -13,7 +13,7 @@ use crate::leaves::Field;
 use crate::plan::masks::{MaskKind, is_condition, kind_of};
 use crate::plan::selection::{Member, Selection, Shape};
 use crate::plan::{Fault, Plan, Route, Slot, Step};
-use crate::source_types::{Nuance, SourceTable};
+use crate::source_types::{SourceTable, TypeModifier};
 
 /// Whether it can make a value of a NULL.
 fn absorbs_null(function: Function) -> bool {
@@ -306,8 +306,8 @@ impl Plan {
         tables: &[SourceTable],
     ) -> Option<Diagnostic> {
         let own = tables.iter().filter(|it| selection.table.reads(it));
-        let folding = own.flat_map(|it| &it.columns).find_map(|it| match it.nuance {
-            Nuance::Collated(it) if it.folding != Folding::None => Some(it.folding),
+        let folding = own.flat_map(|it| &it.columns).find_map(|it| match it.modifier {
+            TypeModifier::Collated(it) if it.folding != Folding::None => Some(it.folding),
             _ => None,
         })?;
         let mut grants = self.streams.values().flat_map(|it| &it.grants);

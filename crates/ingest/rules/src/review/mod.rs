@@ -104,7 +104,7 @@ fn one_match_at_a_time<'t>(split: &Split, tables: &[&'t SourceTable]) -> Vec<Vec
         let mut kinds = HashSet::new();
         matches.retain(|&table| {
             kinds.insert(Vec::from_iter(
-                table.columns.iter().map(|it| (&it.name, &it.type_name, &it.class, it.nuance)),
+                table.columns.iter().map(|it| (&it.name, &it.type_name, &it.class, it.modifier)),
             ))
         });
         if matches.len() > 1 {

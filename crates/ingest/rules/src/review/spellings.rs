@@ -24,7 +24,7 @@ impl Plan {
                 let named = test.value.map_leaves(&mut |term| match term {
                     Term::Field(id, field) if let Some(table) = split.query.sources.table(*id) => {
                         let heeds_marks = |table: &SourceTable| match Database::of(
-                            table.columns.iter().map(|it| (&it.class, it.nuance)),
+                            table.columns.iter().map(|it| (&it.class, it.modifier)),
                         ) {
                             Database::MongoDb => true,
                             Database::MySql => test.value.extracts_json(),

@@ -101,7 +101,7 @@ impl<'t, 'p> Typing<'t, 'p> {
     /// That of the query's tables, if any of them is known.
     pub fn database(&self) -> Option<Database> {
         let columns = self.tables.iter().flatten().flat_map(|it| &it.columns);
-        columns.map(|it| Database::of([(&it.class, it.nuance)])).max()
+        columns.map(|it| Database::of([(&it.class, it.modifier)])).max()
     }
 
     /// Whether the tables come from a review of several sources together.
@@ -149,9 +149,9 @@ impl<'t> Leaves<'t, Term> for Typing<'t, '_> {
 }
 
 fn of_column<'t>(table: &'t SourceTable, name: &str) -> Option<Type<'t>> {
-    let database = Database::of(table.columns.iter().map(|it| (&it.class, it.nuance)));
+    let database = Database::of(table.columns.iter().map(|it| (&it.class, it.modifier)));
     match table.columns.iter().find(|it| it.class == ColumnType::Document) {
-        Some(document) => Some(Type::of_class(&document.class, document.nuance, database)),
+        Some(document) => Some(Type::of_class(&document.class, document.modifier, database)),
         None => table.column(name).map(|column| Type::of_column(column, database)),
     }
 }

@@ -10,7 +10,7 @@ use crate::diagnostic::report::{Problem, Report};
 use crate::expr::{Expr, Function as F, Polarity};
 use crate::parse::queries::Split;
 use crate::parse::query::{Form, Scalar, Test};
-use crate::source_types::Nuance;
+use crate::source_types::TypeModifier;
 use crate::typing::Database;
 
 /// What is wrong, and what to write instead.
@@ -26,7 +26,7 @@ pub fn check(Split { query, branches }: &Split, typing: &Typing, report: &mut Re
     let Some(database) = typing.database() else { return };
     let has_ascii_case = (0..query.sources.0.len())
         .flat_map(|source| typing.tables(source))
-        .any(|table| table.columns.iter().any(|it| it.nuance == Nuance::AsciiCase));
+        .any(|table| table.columns.iter().any(|it| it.modifier == TypeModifier::AsciiCase));
     for (form, Test { value, span }) in &query.notes {
         let refusal = match (form, database) {
             (Form::Length, Database::MySql) => length(&typing.of(value)),
@@ -184,7 +184,7 @@ fn ilike(sides: &Typed) -> Option<Refusal> {
 }
 
 fn has_ascii_case(value: &Typed) -> bool {
-    value.of.column.is_some_and(|it| it.nuance == Nuance::AsciiCase)
+    value.of.column.is_some_and(|it| it.modifier == TypeModifier::AsciiCase)
         || value.arguments.iter().any(has_ascii_case)
 }
 

@@ -85,8 +85,8 @@ impl Tester<'_> {
         match value {
             Expr::Leaf(Cell::Element(nth)) => self.ascii_elements[*nth],
             Expr::Leaf(Cell::Column(index) | Cell::Tested(index)) => {
-                let (class, nuance) = *self.types.get(*index)?;
-                (nuance.has_ascii_case() || class.is_collatable()).then_some(nuance.has_ascii_case())
+                let (class, modifier) = *self.types.get(*index)?;
+                (modifier.has_ascii_case() || class.is_collatable()).then_some(modifier.has_ascii_case())
             }
             Expr::Call(function, _) if function.gives_number() => None,
             Expr::Call(F::Case, arms) => {

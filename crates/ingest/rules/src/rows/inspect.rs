@@ -6,7 +6,7 @@ use super::grouped::BoundGroup;
 use super::{Bound, BoundShape, BoundTable, Cell, View};
 use crate::expr::encode::read_tuple;
 use crate::expr::{Expr, Function as F, as_real, as_text, is_true};
-use crate::source_types::{ColumnType, Nuance};
+use crate::source_types::{ColumnType, TypeModifier};
 
 impl BoundTable {
     /// The same queries without their conditions on the row, so that they show where a row would have been filed.
@@ -176,9 +176,10 @@ impl View<'_> {
         use ColumnType as C;
         let is_misread = |nth: &usize| match self.types[*nth] {
             (C::Array(element), _) => matches!(**element, C::Date | C::Timestamp | C::LocalTimestamp),
-            (C::Float, Nuance::Scale(_)) | (C::BigInteger, Nuance::DividesExactly) => true,
-            (class, nuance) => {
-                matches!(class, C::IsoTimestamp | C::Json) || matches!(nuance, Nuance::DigitDate { .. })
+            (C::Float, TypeModifier::Scale(_)) | (C::BigInteger, TypeModifier::DividesExactly) => true,
+            (class, modifier) => {
+                matches!(class, C::IsoTimestamp | C::Json)
+                    || matches!(modifier, TypeModifier::DigitDate { .. })
             }
         };
         (0..self.types.len()).filter(is_misread).collect()

@@ -26,7 +26,7 @@ pub use self::run::Scratch;
 use crate::diagnostic::Place;
 use crate::expr::{Clock, Expr, Failure, Outcome, is_true, read};
 use crate::leaves::TablePattern;
-use crate::source_types::{ColumnType, Nuance};
+use crate::source_types::{ColumnType, TypeModifier};
 
 /// The queries that read one table, bound to its columns. Owns all that it needs; `Send` and `Sync`.
 #[derive(Debug)]
@@ -88,7 +88,7 @@ pub struct View<'a> {
     /// One that has the empty name is out of the queries' sight.
     pub columns: Vec<(&'a str, Star)>,
     /// One for each column. If there are none, every operator means what it does in SQLite.
-    pub types: Vec<(&'a ColumnType, Nuance)>,
+    pub types: Vec<(&'a ColumnType, TypeModifier)>,
     /// The indexes of the columns that identify a row. There are none if rows can be identical.
     pub key: Vec<usize>,
     pub named_by: NamedBy,

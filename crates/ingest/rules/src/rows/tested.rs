@@ -4,14 +4,14 @@ use bucketsync_model::Tag;
 
 use super::{Bound, Cell};
 use crate::expr::{Collation, Expr, Function as F, Polarity};
-use crate::source_types::{ColumnType, Nuance, ValueOptions};
+use crate::source_types::{ColumnType, TypeModifier, ValueOptions};
 use crate::typing::{Database, Leaves, Place, Sql, Type, member_text};
 
 pub(super) type Typed<'e, 't> = crate::typing::Typed<'e, 't, Cell>;
 
 pub struct Tester<'a> {
     /// As [`View::types`](super::View::types).
-    pub types: &'a [(&'a ColumnType, Nuance)],
+    pub types: &'a [(&'a ColumnType, TypeModifier)],
     pub(super) database: Database,
     options: ValueOptions,
     keeps_json_nulls: bool,
@@ -25,7 +25,7 @@ impl<'a> Leaves<'a, Cell> for Tester<'a> {
     fn type_of(&self, cell: &Cell) -> Type<'a> {
         let known = match *cell {
             Cell::Column(index) | Cell::Tested(index) => {
-                self.types.get(index).map(|&(class, nuance)| Type::of_class(class, nuance, self.database))
+                self.types.get(index).map(|&(class, modifier)| Type::of_class(class, modifier, self.database))
             }
             Cell::Element(nth) => self.elements.get(nth).copied(),
         };
@@ -47,7 +47,7 @@ pub(super) fn tested(cell: &Cell) -> Cell {
 
 impl<'a> Tester<'a> {
     pub(super) fn new(
-        types: &'a [(&'a ColumnType, Nuance)],
+        types: &'a [(&'a ColumnType, TypeModifier)],
         options: ValueOptions,
         keeps_json_nulls: bool,
     ) -> Self {

@@ -3,7 +3,7 @@
 use bucketsync_model::{FarTime, Value};
 
 use crate::expr::{Collation, Folding};
-use crate::source_types::{ColumnType, Nuance, SourceColumn};
+use crate::source_types::{ColumnType, SourceColumn, TypeModifier};
 
 /// A set of SQLite's storage classes.
 pub type Kinds = u8;
@@ -132,18 +132,18 @@ pub enum Database {
 
 impl Database {
     /// That of a table with these columns.
-    pub fn of<'t>(columns: impl IntoIterator<Item = (&'t ColumnType, Nuance)>) -> Self {
+    pub fn of<'t>(columns: impl IntoIterator<Item = (&'t ColumnType, TypeModifier)>) -> Self {
         let of_column = |column| match column {
             (&ColumnType::Document, _) => Self::MongoDb,
             (ColumnType::IsoTimestamp | ColumnType::FoldedText, _)
-            | (ColumnType::Float, Nuance::Scale(_)) => Self::MySql,
+            | (ColumnType::Float, TypeModifier::Scale(_)) => Self::MySql,
             (
                 _,
-                Nuance::None
-                | Nuance::Scale(_)
-                | Nuance::Single
-                | Nuance::AsciiCase
-                | Nuance::BinaryJson { .. },
+                TypeModifier::None
+                | TypeModifier::Scale(_)
+                | TypeModifier::Single
+                | TypeModifier::AsciiCase
+                | TypeModifier::BinaryJson { .. },
             ) => Self::Postgres,
             _ => Self::MySql,
         };
@@ -270,21 +270,21 @@ impl<'t> Type<'t> {
     }
 
     pub fn of_column(column: &'t SourceColumn, database: Database) -> Self {
-        let of = Self { column: Some(column), ..Self::of_class(&column.class, column.nuance, database) };
+        let of = Self { column: Some(column), ..Self::of_class(&column.class, column.modifier, database) };
         if column.is_nullable { of } else { of.never_null() }
     }
 
     /// That of a column which may be NULL. A column that holds a document has the type of that document's fields.
-    pub fn of_class(class: &'t ColumnType, nuance: Nuance, database: Database) -> Self {
+    pub fn of_class(class: &'t ColumnType, modifier: TypeModifier, database: Database) -> Self {
         use ColumnType as C;
-        let scale = if let Nuance::Scale(scale) = nuance { Some(scale) } else { None };
+        let scale = if let TypeModifier::Scale(scale) = modifier { Some(scale) } else { None };
         let (sql, kinds) = match class {
             C::Boolean => (Sql::Boolean, INTEGER),
             C::Integer | C::BigInteger => (Sql::Integer, INTEGER),
             C::Float if scale.is_some() => (Sql::Decimal, REAL),
-            C::Float if nuance == Nuance::Single => (Sql::Single, REAL),
+            C::Float if modifier == TypeModifier::Single => (Sql::Single, REAL),
             C::Float => (Sql::Real, REAL),
-            C::Blob if nuance == Nuance::Bits => (Sql::Integer, BLOB),
+            C::Blob if modifier == TypeModifier::Bits => (Sql::Integer, BLOB),
             C::Blob => (Sql::Blob, BLOB),
             C::Document => (Sql::Untyped(Origin::Field), UNKNOWN),
             C::Text | C::CollatedText | C::CaselessText | C::LooseText | C::FoldedText => (Sql::Text, TEXT),
@@ -296,12 +296,13 @@ impl<'t> Type<'t> {
             C::Timestamp | C::IsoTimestamp => (Sql::Timestamp { is_zoned: true }, TEXT),
             C::LocalTimestamp => (Sql::Timestamp { is_zoned: false }, TEXT),
             C::Enum(labels) => (Sql::Enum(labels), TEXT),
-            C::Json if matches!(nuance, Nuance::Set(_)) => (Sql::Set, TEXT),
+            C::Json if matches!(modifier, TypeModifier::Set(_)) => (Sql::Set, TEXT),
             C::Json => (Sql::Json(Origin::Member), TEXT),
             C::Array(element) => (Sql::Array(element), TEXT),
             C::Other => (Sql::Other, TEXT),
         };
-        let collation = if let Nuance::Collated(it) | Nuance::Set(it) = nuance { Some(it) } else { None };
+        let collation =
+            if let TypeModifier::Collated(it) | TypeModifier::Set(it) = modifier { Some(it) } else { None };
         let text = TextRules {
             case: match class {
                 C::CaselessText => Case::Ignored,
@@ -316,7 +317,7 @@ impl<'t> Type<'t> {
                 C::PaddedText(_) | C::Enum(_) => true,
                 // The text in these has the database's own collation.
                 C::Json | C::Array(_) | C::Other if database == Database::Postgres => {
-                    !nuance.has_ascii_case()
+                    !modifier.has_ascii_case()
                 }
                 _ => collation.is_some_and(|it| it.folding != Folding::None),
             },
@@ -327,10 +328,10 @@ impl<'t> Type<'t> {
             is_wide: *class == C::BigInteger,
             has_many_digits: matches!(class, C::BigInteger | C::Numeric)
                 || scale.is_some()
-                || nuance == Nuance::Bits,
-            is_binary_json: matches!(nuance, Nuance::BinaryJson { .. }),
-            is_bits: nuance == Nuance::Bits,
-            is_zero_null: nuance == Nuance::DigitDate { is_zero_null: true },
+                || modifier == TypeModifier::Bits,
+            is_binary_json: matches!(modifier, TypeModifier::BinaryJson { .. }),
+            is_bits: modifier == TypeModifier::Bits,
+            is_zero_null: modifier == TypeModifier::DigitDate { is_zero_null: true },
             ..Self::new(sql, kinds | NULL)
         }
     }
@@ -435,7 +436,7 @@ impl<'t> Type<'t> {
         let untyped = |sql| Self::new(sql, if self.is_known() { JSON_MEMBER } else { UNKNOWN });
         let of = match (self.sql, self.origin()) {
             (Sql::Array(class), _) if *class != ColumnType::Json => {
-                Self { column, ..Self::of_class(class, Nuance::None, database) }
+                Self { column, ..Self::of_class(class, TypeModifier::None, database) }
             }
             (Sql::Set, _) => Self { text: self.text, column, ..Self::new(Sql::Text, TEXT | NULL) },
             (_, Some(Origin::Unknown)) => untyped(Sql::Unknown),

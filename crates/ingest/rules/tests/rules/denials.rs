@@ -87,7 +87,7 @@ fn a_comparison_that_can_miss_is_an_error_in_a_denial() {
     let who = SourceColumn {
         name: "who".into(),
         class: ColumnType::Integer,
-        nuance: Default::default(),
+        modifier: Default::default(),
         type_name: "integer".into(),
         is_nullable: false,
     };

@@ -35,7 +35,7 @@ fn review(config: &str) -> Vec<(Severity, String)> {
     let columns = vec![SourceColumn {
         name,
         class: ColumnType::Document,
-        nuance: Default::default(),
+        modifier: Default::default(),
         type_name,
         is_nullable: false,
     }];
@@ -329,7 +329,7 @@ fn a_stored_query_that_is_wrong_on_any_source_is_held() {
     let column = SourceColumn {
         name: "d".into(),
         class: ColumnType::Document,
-        nuance: Default::default(),
+        modifier: Default::default(),
         type_name: "d".into(),
         is_nullable: false,
     };

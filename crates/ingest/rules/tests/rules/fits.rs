@@ -8,7 +8,7 @@ use serde_json::{Value as Json, json};
 fn table(class: ColumnType) -> SourceTable {
     let (name, type_name) = ("a".into(), "any".into());
     let columns =
-        vec![SourceColumn { name, class, nuance: Default::default(), type_name, is_nullable: true }];
+        vec![SourceColumn { name, class, modifier: Default::default(), type_name, is_nullable: true }];
     SourceTable { tag: None, key: Vec::new(), schema: "public".into(), name: "t".into(), columns }
 }
 

@@ -2,8 +2,8 @@
 
 use bucketsync_model::Value;
 use bucketsync_rules::{
-    ClientType, Collation, ColumnType, Folding, Groups, Nuance, Plan, Schema, Scratch, Severity,
-    SourceColumn, SourceTable, Star, View,
+    ClientType, Collation, ColumnType, Folding, Groups, Plan, Schema, Scratch, Severity, SourceColumn,
+    SourceTable, Star, TypeModifier, View,
 };
 
 use crate::world::{compile, definition, stream};
@@ -29,7 +29,7 @@ fn table() -> SourceTable {
         name: name.into(),
         type_name: format!("{class:?}"),
         class,
-        nuance: Nuance::None,
+        modifier: TypeModifier::None,
         is_nullable: true,
     });
     SourceTable {
@@ -163,16 +163,16 @@ fn the_rest_is_refused_with_what_to_write() {
     );
     refused(&cut, table(), "timestamp_max_precision: microseconds");
     let mut folded = table();
-    folded.columns[3].nuance =
-        Nuance::Collated(Collation { folding: Folding::CaseAndAccents, ..Default::default() });
+    folded.columns[3].modifier =
+        TypeModifier::Collated(Collation { folding: Folding::CaseAndAccents, ..Default::default() });
     refused(&stream(&last(MINE, "a, who")), folded, "different texts are equal");
 }
 
 /// What a query keeps of rows that have an `id` and an `n`, in no order.
-fn kept(query: &str, nuance: Nuance, rows: &[(i64, Option<i64>)]) -> Vec<String> {
+fn kept(query: &str, modifier: TypeModifier, rows: &[(i64, Option<i64>)]) -> Vec<String> {
     let plan = compile(&stream(query));
     let (columns, types) =
-        (vec![("id", Star::Always), ("n", Star::Always)], vec![(&ColumnType::BigInteger, nuance); 2]);
+        (vec![("id", Star::Always), ("n", Star::Always)], vec![(&ColumnType::BigInteger, modifier); 2]);
     let view = View { schema: "public", table: "t", columns, types, key: vec![0], ..View::default() };
     let (bound, mut groups, mut kept) =
         (plan.bind_views(&[view], &[], &[], [0]), Groups::new(&plan), Vec::new());
@@ -188,16 +188,16 @@ fn kept(query: &str, nuance: Nuance, rows: &[(i64, Option<i64>)]) -> Vec<String>
 #[test]
 fn ties_go_by_the_key_and_null_sorts_as_in_the_source() {
     let rows = [(10, Some(1)), (9, Some(1)), (-3, Some(1)), (4, None)];
-    let first = |order: &str, nuance| {
-        kept(&format!("SELECT id FROM t ORDER BY {order} LIMIT 2"), nuance, &rows).concat()
+    let first = |order: &str, modifier| {
+        kept(&format!("SELECT id FROM t ORDER BY {order} LIMIT 2"), modifier, &rows).concat()
     };
-    assert_eq!(first("n", Nuance::None), r#"{"id":-3}{"id":9}"#);
-    assert_eq!(first("n DESC", Nuance::None), r#"{"id":-3}{"id":4}"#);
-    assert_eq!(first("n", Nuance::DividesExactly), r#"{"id":-3}{"id":4}"#);
-    assert_eq!(first("n NULLS LAST, 1 DESC", Nuance::DividesExactly), r#"{"id":10}{"id":9}"#);
+    assert_eq!(first("n", TypeModifier::None), r#"{"id":-3}{"id":9}"#);
+    assert_eq!(first("n DESC", TypeModifier::None), r#"{"id":-3}{"id":4}"#);
+    assert_eq!(first("n", TypeModifier::DividesExactly), r#"{"id":-3}{"id":4}"#);
+    assert_eq!(first("n NULLS LAST, 1 DESC", TypeModifier::DividesExactly), r#"{"id":10}{"id":9}"#);
     // A bare name is that of the selected value.
     assert_eq!(
-        kept("SELECT id, -id AS n FROM t ORDER BY n LIMIT 1", Nuance::None, &rows),
+        kept("SELECT id, -id AS n FROM t ORDER BY n LIMIT 1", TypeModifier::None, &rows),
         [r#"{"id":10,"n":-10}"#]
     );
 }
@@ -208,7 +208,7 @@ fn a_sum_keeps_every_digit_and_null_is_a_group() {
     assert_eq!(
         kept(
             "SELECT id % 2 AS id, count(*), count(n) AS known, sum(n), min(n) FROM t GROUP BY id % 2",
-            Nuance::None,
+            TypeModifier::None,
             &rows
         ),
         [
@@ -216,7 +216,10 @@ fn a_sum_keeps_every_digit_and_null_is_a_group() {
             r#"{"id":1,"count":2,"known":2,"sum":"18446744073709551614","min":9223372036854775807}"#
         ]
     );
-    assert_eq!(kept("SELECT DISTINCT ON (n) id FROM t", Nuance::None, &rows), [r#"{"id":1}"#, r#"{"id":2}"#]);
+    assert_eq!(
+        kept("SELECT DISTINCT ON (n) id FROM t", TypeModifier::None, &rows),
+        [r#"{"id":1}"#, r#"{"id":2}"#]
+    );
 }
 
 #[test]

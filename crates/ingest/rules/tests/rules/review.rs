@@ -1,7 +1,7 @@
 //! Mistakes that compile, and would give wrong rows in silence.
 
 use bucketsync_rules::Severity::{self, Error, Warning};
-use bucketsync_rules::{ColumnType, Diagnostic, Nuance, Plan, SourceColumn, SourceTable};
+use bucketsync_rules::{ColumnType, Diagnostic, Plan, SourceColumn, SourceTable, TypeModifier};
 
 use crate::typed::schema;
 use crate::world::{compile, compile_stored, config, definition, stream, with_nulls};
@@ -10,7 +10,7 @@ fn findings(config: &str) -> Vec<Diagnostic> {
     let column = |name: &str, class| SourceColumn {
         name: name.into(),
         class,
-        nuance: Default::default(),
+        modifier: Default::default(),
         type_name: "x".into(),
         is_nullable: true,
     };
@@ -18,7 +18,7 @@ fn findings(config: &str) -> Vec<Diagnostic> {
     tables[0].columns.extend([
         column("mail", ColumnType::CaselessText),
         column("nick", ColumnType::LooseText),
-        SourceColumn { nuance: Nuance::Scale(2), ..column("cost", ColumnType::Numeric) },
+        SourceColumn { modifier: TypeModifier::Scale(2), ..column("cost", ColumnType::Numeric) },
         column("code", ColumnType::PaddedText(5)),
         column("passwordHash", ColumnType::Text),
         column("name", ColumnType::CollatedText),

@@ -15,7 +15,7 @@ fn warnings(queries: &[&str]) -> String {
     let columns = ["id", "crew", "name", "phone", "salary"].map(|name| SourceColumn {
         name: name.into(),
         class: ColumnType::Text,
-        nuance: Default::default(),
+        modifier: Default::default(),
         type_name: "text".into(),
         is_nullable: false,
     });

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bucketsync_model::{Catalog, Layout};
-use bucketsync_rules::{ColumnType, Definition, Nuance, Plan, Severity, SourceColumn, SourceTable};
+use bucketsync_rules::{ColumnType, Definition, Plan, Severity, SourceColumn, SourceTable, TypeModifier};
 use itertools::Itertools;
 use rand::prelude::*;
 use serde_json::{Value as Json, json};
@@ -202,13 +202,13 @@ fn a_source_that_is_added_is_read_only_if_the_active_plan_is_right_with_it() {
     assert_eq!(["a b", "a b:billing", "a:directory b"].map(reads), [[1, 1], [1, 0], [1, 0]]);
 }
 
-/// Its column `a` has this `class`. The nuance of its `id` tells the kind of database.
-fn table(tag: &str, name: &str, class: ColumnType, of_id: Nuance) -> SourceTable {
+/// Its column `a` has this `class`. The modifier of its `id` tells the kind of database.
+fn table(tag: &str, name: &str, class: ColumnType, of_id: TypeModifier) -> SourceTable {
     let column = |(name, class): (&str, ColumnType)| SourceColumn {
         name: name.into(),
         type_name: format!("{class:?}"),
         class,
-        nuance: if name == "id" { of_id } else { Nuance::None },
+        modifier: if name == "id" { of_id } else { TypeModifier::None },
         is_nullable: false,
     };
     let columns = [("id", ColumnType::Integer), ("who", ColumnType::Text), ("a", class)].map(column).into();
@@ -223,7 +223,7 @@ fn table(tag: &str, name: &str, class: ColumnType, of_id: Nuance) -> SourceTable
 
 #[test]
 fn each_table_has_the_types_of_its_own_sources() {
-    let table = |tag, name, class| table(tag, name, class, Nuance::None);
+    let table = |tag, name, class| table(tag, name, class, TypeModifier::None);
     let plan = compile(&[MINE], json!({}), &usual()).unwrap();
     let is_refused = |third: SourceTable| {
         let tables = [
@@ -242,9 +242,11 @@ fn each_table_has_the_types_of_its_own_sources() {
 fn two_kinds_of_database_are_tied_only_by_values_that_both_write_alike() {
     let plan = compile(&[&MINE.replace(" IN", " NOT IN")], json!({}), &usual()).unwrap();
     let is_refused = |of_members: ColumnType, of_rows: ColumnType, is_mysql: bool| {
-        let id = if is_mysql { Nuance::DividesExactly } else { Nuance::None };
-        let tables =
-            [table("directory", "members", of_members, Nuance::None), table("default", "t", of_rows, id)];
+        let id = if is_mysql { TypeModifier::DividesExactly } else { TypeModifier::None };
+        let tables = [
+            table("directory", "members", of_members, TypeModifier::None),
+            table("default", "t", of_rows, id),
+        ];
         plan.review(&tables).iter().any(|it| it.severity == Severity::Error)
     };
     assert!(!is_refused(ColumnType::Integer, ColumnType::BigInteger, true));
@@ -257,8 +259,9 @@ fn two_kinds_of_database_are_tied_only_by_values_that_both_write_alike() {
 #[test]
 fn shards_that_are_each_right_by_themselves_must_agree_if_rows_match_across_them() {
     let query = "SELECT * FROM t WHERE a NOT IN (SELECT a FROM shares WHERE who = auth.user_id())";
-    let shard =
-        |class: ColumnType| ["t", "shares"].map(|name| table("default", name, class.clone(), Nuance::None));
+    let shard = |class: ColumnType| {
+        ["t", "shares"].map(|name| table("default", name, class.clone(), TypeModifier::None))
+    };
     let own = shard(ColumnType::Integer).map(|it| SourceTable { tag: None, ..it });
     let is_refused = |sources: Json, other: ColumnType| {
         let plan = compile(&[query], sources, &usual()).unwrap();
@@ -356,7 +359,7 @@ fn with_tenants_shards_wait_for_homes_and_each_of_their_tables_must_name_its_ten
         let column = SourceColumn {
             name: "a".into(),
             class,
-            nuance: Nuance::None,
+            modifier: TypeModifier::None,
             type_name: "odd".into(),
             is_nullable,
         };

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bucketsync_model::Value;
-use bucketsync_source_api::{self as source, ColumnType, Nuance, RowDecoder};
+use bucketsync_source_api::{self as source, ColumnType, RowDecoder, TypeModifier};
 
 use crate::{Collation, Column, Field, ObjectId, Precision, Table, Type, ValueOptions};
 
@@ -68,20 +68,24 @@ impl RowDecoder for Table {
         self.columns[column].ty.stand_in(text, options.into())
     }
 
-    fn nuance(&self, column: usize) -> Nuance {
+    fn modifier(&self, column: usize) -> TypeModifier {
         let Column { base_type_name, type_name, has_ascii_case, ty, .. } = &self.columns[column];
         let name = base_type_name.as_ref().unwrap_or(type_name);
         if name == "jsonb" {
-            return Nuance::BinaryJson { has_ascii_case: *has_ascii_case };
+            return TypeModifier::BinaryJson { has_ascii_case: *has_ascii_case };
         }
         // The catalog says so of any domain.
         if *has_ascii_case
             && !matches!(class_of(ty, name, None), ColumnType::Float | ColumnType::Numeric | ColumnType::Date)
         {
-            return Nuance::AsciiCase;
+            return TypeModifier::AsciiCase;
         }
         let scale = || name.strip_prefix("numeric(")?.strip_suffix(')')?.split_once(',')?.1.parse().ok();
-        if name == "real" { Nuance::Single } else { scale().map_or(Nuance::None, Nuance::Scale) }
+        if name == "real" {
+            TypeModifier::Single
+        } else {
+            scale().map_or(TypeModifier::None, TypeModifier::Scale)
+        }
     }
 
     /// An object that is newer than the description may be a transient one too.

@@ -6,7 +6,7 @@ use super::super::types::{Case, Database, Origin, Sql, TextRules, Type};
 use super::advice;
 use super::entry::{Entry, Flaw, Harm, Operand, Read};
 use crate::expr::{Collation, Function as F};
-use crate::source_types::Nuance;
+use crate::source_types::TypeModifier;
 
 pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>]) -> Option<Entry<'t>> {
     let first = &operands[0];
@@ -121,7 +121,7 @@ pub fn as_text(of: &Type) -> Option<Read> {
         Sql::Untyped(Origin::Member) => Read::MemberText,
         Sql::Untyped(_) => Read::AsIs,
         // MySQL's decimals lose the zeros at their ends.
-        Sql::Decimal if of.column.is_some_and(|it| it.nuance == Nuance::Scale(0)) => Read::AsIs,
+        Sql::Decimal if of.column.is_some_and(|it| it.modifier == TypeModifier::Scale(0)) => Read::AsIs,
         _ => return None,
     })
 }

@@ -64,7 +64,7 @@ fn columns() -> Vec<Column> {
 pub fn schema() -> Vec<SourceTable> {
     let describe = |name: &str, class: ColumnType, is_nullable| SourceColumn {
         name: name.into(),
-        nuance: Default::default(),
+        modifier: Default::default(),
         type_name: format!("{class:?}"),
         class,
         is_nullable,
