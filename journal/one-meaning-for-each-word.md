@@ -11,11 +11,13 @@ A reader who met `seal` or `Standing` in one crate learnt nothing of its meaning
 
 | Gone | Now |
 | --- | --- |
+| stake | `Polarity`, and for timed grants `EndRule` |
+| nuance | `TypeModifier` |
 | trail | `RollingSum`, a grant's `derivation`, MySQL's `SharedPlace` |
 | twin | counterpart, or duplicate |
 | passage | `LineBatch`, and `MarkerOutcome`. We first chose *fragment*, but WebSocket and RSocket have that word. |
 
-Three are still to be renamed, because other changes to their files were under way: `Stake` to `Polarity` (and `EndRule` for timed grants), `Nuance` to `TypeModifier`, and the overlay's `Probe` to `RecordRead`.
+The overlay's `Probe` is still to become `RecordRead`, because other changes to its users were under way.
 
 **Nothing that is stored or sent has changed.** Twelve fields and variants keep their old names through `serde(rename)`. The compiler cannot see a missing one, so the fields of every type that derives `Serialize` were compared before and after.
 That found one that we had overlooked: `has_twins`, in the description of a MySQL column.
