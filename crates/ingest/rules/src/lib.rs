@@ -44,10 +44,10 @@
 //! | `planner` | Cuts a query into the parts of a plan |
 //! | `review` | Finds what is valid but wrong or misleading |
 //! | `compile` | Runs those stages, and assembles the plan |
-//! | `deploy` | Judges a plan, and compares it with another |
 //! | `rows` | Runs a plan on a source row |
 //! | `resolve` | Runs a plan on a request |
 //! | `wording` | Puts grants and refusals into words |
+//! | `deploy` | Judges a plan, and compares it with another |
 
 mod compile;
 mod deploy;

@@ -176,21 +176,6 @@ impl Plan {
         });
     }
 
-    /// Each part of the names, with the query or the link that works it out.
-    pub(crate) fn origins<'p>(&'p self, query: &'p Selection) -> Vec<Origin<'p>> {
-        let mut origins = Vec::from_iter(query.keys.iter().map(|key| (query, key)));
-        for hop in &query.hops {
-            let link = &self.definitions[hop.link].selections[0];
-            let kept = origins.into_iter().enumerate().filter(|(at, _)| !hop.key.contains(at));
-            let added = match hop.is_anti_join() {
-                true => Vec::from_iter(link.keys.iter().chain(&link.keys[..1])),
-                false => Vec::from_iter(link.results()),
-            };
-            origins = kept.map(|(_, it)| it).chain(added.into_iter().map(|it| (link, it))).collect();
-        }
-        origins
-    }
-
     /// What each query that syncs a lookup's table does with a value of it.
     fn treatments<'p>(&'p self, (lookup, value): Origin<'p>) -> impl Iterator<Item = Treatment> {
         let all = self.definitions.iter().flat_map(|it| &it.selections);

@@ -14,7 +14,8 @@ use super::seal::Seal;
 use super::selection::Selection;
 use super::{Definition, Plan};
 use crate::expr::encode::{push_key, read_tuple};
-use crate::expr::json;
+use crate::expr::{Expr, json};
+use crate::leaves::Field;
 
 #[derive(Clone, Debug)]
 pub struct Hop {
@@ -184,6 +185,21 @@ impl Definition {
 }
 
 impl Plan {
+    /// Each part of the names, with the query or the link that works it out.
+    pub(crate) fn origins<'p>(&'p self, query: &'p Selection) -> Vec<(&'p Selection, &'p Expr<Field>)> {
+        let mut origins = Vec::from_iter(query.keys.iter().map(|key| (query, key)));
+        for hop in &query.hops {
+            let link = &self.definitions[hop.link].selections[0];
+            let kept = origins.into_iter().enumerate().filter(|(at, _)| !hop.key.contains(at));
+            let added = match hop.is_anti_join() {
+                true => Vec::from_iter(link.keys.iter().chain(&link.keys[..1])),
+                false => Vec::from_iter(link.results()),
+            };
+            origins = kept.map(|(_, it)| it).chain(added.into_iter().map(|it| (link, it))).collect();
+        }
+        origins
+    }
+
     /// What to store with the config.
     pub fn joins(&self) -> Joins {
         let streams = self.streams.iter().filter(|(_, stream)| {
