@@ -46,7 +46,7 @@ The comparison with SQLite puts `floor` around a claim that it casts to integer.
 
 ## What new seeds then found
 
-Each round ran on the fixes of the one before. All but the first form here are MySQL's.
+Each round ran on the fixes of the one before. All but the last form here were found on MySQL.
 
 | Form | Now |
 | --- | --- |
@@ -58,6 +58,11 @@ Each round ran on the fixes of the one before. All but the first form here are M
 | `YEAR` in an order or a denial with a claim, or beside a choice that has one | Refused. The table had a row for the first, but under the type integer, which a year does not have. |
 | A choice between a cast and a member, or a column that pads | Refused in a comparison |
 | `round` of an exact number that is made of `1e2`, which is a real there | Refused |
+| A date beside `coalesce(claim, 0)` | Refused |
+| Postgres: `concat` of a range or another such type | Refused |
+
+The last run, on the seeds from 60000, had 2 differences in 501,766 draws, which are the last two rows. The run before it had 5 in 502,234, and the code before this entry 7 in 501,850 under a looser judge.
+So the rate falls slowly, and is not zero: a row of the table still admits more operands than were ever drawn for it.
 
 ## What stays
 

@@ -54,6 +54,7 @@ async fn a_rare_form_or_a_selected_value_is_as_in_postgres_or_is_refused() {
         numeric | 'NaN' | SELECT id, a + 1 AS v FROM t | same
         numeric | NULL | SELECT id, coalesce(a, '010') AS v FROM t | without quotes
         numeric | NULL | SELECT id, coalesce(a, '0.00') AS v FROM t | same
+        numrange | '[1,5)' | SELECT id, concat('in ', a) AS v FROM t | AS text
         int | 7 | SELECT id, a::numeric / 3 AS v FROM t | same
         money | 20 | SELECT id, a::numeric AS v FROM t | compute it in a column
         citext | 'BOB' | SELECT id, replace(a, 'bob', '***') AS v FROM t | lower(a)
@@ -169,6 +170,7 @@ async fn a_rare_form_or_a_selected_value_is_as_in_the_source_or_is_refused_on_my
         varchar(9), doc json | 'a', '{}' | SELECT id, coalesce(doc ->> '$.k', a) AS v FROM t | same
         decimal(5,1) | 2.5 | SELECT id, round(coalesce(a, 1e2)) AS v FROM t | without the exponent
         int | 7 | SELECT id, a * 1e2 AS v FROM t | same
+        date | '0000-00-00' | a = coalesce(auth.parameter('none'), 0) | in quotes
         time | '09:30' | a IN auth.parameter('ts') | AS text
         time | '09:30' | a IN ('09:30:00', NULL) | leave the NULL out
         datetime(6) | '2024-03-04 12:00:00.000123' | a > '2024-03-04 12:00:00' | timestamp_max_precision"#;

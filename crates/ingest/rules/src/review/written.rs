@@ -41,6 +41,14 @@ pub fn check(Split { query, branches }: &Split, typing: &Typing, report: &mut Re
                 "Postgres's `concat` writes a `bytea` in a form that depends on the session",
                 "write `hex(…)`",
             )),
+            (Form::Concat, Database::Postgres)
+                if matches!(typing.of(value).of.sql, Sql::Other | Sql::Interval) =>
+            {
+                Some((
+                    "Postgres's `concat` writes this type otherwise than tablets get it",
+                    "write `CAST(… AS text)` for the text that tablets get",
+                ))
+            }
             (Form::Ilike, Database::Postgres) => ilike(&typing.of(value)),
             (Form::CastToReal, Database::Postgres) | (Form::CastToFloat, Database::MySql) => {
                 cast_to_32_bits(&typing.of(value))

@@ -292,6 +292,12 @@ impl Sides<'_, '_, '_> {
             }
 
             (Blob, Blob) | (Interval, Interval) => EXACT,
+            // MySQL reads a number beside a time as that time's digits.
+            (_, Untyped(Claim | Parameter))
+                if a.sql.is_time() && self.b.choices.iter().any(|it| it.of.sql.is_number()) =>
+            {
+                self.strays((advice::MIXED.0, "write the time in quotes, as '2024-03-06'"))
+            }
             (Date | Time | Timestamp { .. } | TimestampText | Moment, _) => self.times(),
             (Array(element), Quoted) if is_equality && spelling::is_written_as_array(constant, element) => {
                 EXACT
