@@ -61,7 +61,7 @@ Each round ran on the fixes of the one before. All but the last form here were f
 | A date beside `coalesce(claim, 0)` | Refused |
 | Postgres: `concat` of a range or another such type | Refused |
 
-The last run, on the seeds from 60000, had 2 differences in 501,766 draws, which are the last two rows. The run before it had 5 in 502,234, and the code before this entry 7 in 501,850 under a looser judge.
+The last run, on the seeds from 60000, had 2 differences in 501,766 draws, which are the last two rows. The run before it had 5 in 502,194, and the code before this entry 7 in 501,850 under a looser judge.
 So the rate falls slowly, and is not zero: a row of the table still admits more operands than were ever drawn for it.
 
 ## What stays
