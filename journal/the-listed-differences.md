@@ -54,7 +54,7 @@ Each round ran on the fixes of the one before. All but the last form here were f
 | A denial by a member missed `"ann "` for the claim `"ann"`, which `utf8mb4_bin` takes for equal. So did `!=`. | Exact. It gave more rows. |
 | `0 NOT IN claim`, for a list with a word | It grants nothing, as `claim != 0` does |
 | `claim -> 'k' = 'true'` within a denial | Refused, as it was outside one |
-| A denial by `"07"` or `"true"` took the rows of the members 7, 1 and 1.0 | Text meets only a member's text |
+| A denial by `"07"` or `"true"` took the rows of the members 7, 1 and 1.0 | Exact for 7 and 1. For 1.0, nodes stopped looking under the claim's number. A second reader saw that this lifts denials in mid-upgrade, since a leader of 0.4.1 files a member only under its number. So that was undone, and 1.0 is still denied. |
 | `YEAR` in an order or a denial with a claim, or beside a choice that has one | Refused. The table had a row for the first, but under the type integer, which a year does not have. |
 | A choice between a cast and a member, or a column that pads | Refused in a comparison |
 | `round` of an exact number that is made of `1e2`, which is a real there | Refused |

@@ -219,7 +219,7 @@ impl<'a> Search<'a> {
             }
             Some(Step::Lookup { definition, key }) => {
                 self.weigh(walk, key, outer)?;
-                for retyped in self.certain(walk.retyped_keys(*definition, key, outer)).unwrap_or_default() {
+                for retyped in self.certain(walk.retyped_keys(key, outer)).unwrap_or_default() {
                     self.look_again(walk, step, (&(*definition, retyped.clone()), &retyped), outer)?;
                     self.follow_loose_rows(walk, step, (*definition, &retyped), outer)?;
                 }

@@ -7,7 +7,6 @@ use super::search::BucketRef;
 use super::{LimitError, LookupRow};
 use crate::expr::encode::push_keys;
 use crate::expr::{ABSENT, Clock, Expr, Failure, Outcome, leading_number, other_spellings};
-use crate::fit::members::is_member;
 use crate::plan::notes::LACKS_A_FIELD;
 use crate::plan::{Grant, InputValue, Plan, Route, Slot, Step};
 
@@ -177,7 +176,6 @@ impl Walk<'_> {
     /// The other keys that a denial's values stand for, since an issuer or a client may send 7 for "7", or the reverse.
     pub(super) fn retyped_keys(
         &self,
-        definition: usize,
         values: &[Expr<Slot>],
         frame: Option<&Frame>,
     ) -> Result<Vec<String>, Failure> {
@@ -185,16 +183,8 @@ impl Walk<'_> {
             return Ok(Vec::new());
         }
         let own = Vec::from_iter(values.iter().map(|it| self.eval(it, frame).unwrap_or_default()));
-        // A member is filed under its text, and text meets only that. Its number would match the claim "true" with 1.0.
-        let selection = &self.plan.definitions[definition].selections[0];
-        let is_needless = |nth: usize, respelt: &Value| {
-            matches!((&own[nth], respelt), (Value::Text(_), Value::Integer(_) | Value::Real(_)))
-                && selection.looked_up().get(nth).is_some_and(is_member)
-                && !self.plan.reads_documents(selection)
-        };
         let keys = respellings(&own, self.plan.fit, |nth| self.reads_request(&values[nth]))?
             .into_iter()
-            .filter(|respelt| !respelt.iter().enumerate().any(|(nth, it)| is_needless(nth, it)))
             .filter_map(|values| {
                 let mut key = String::new();
                 push_keys::<()>(&mut key, values.into_iter().map(Ok)).ok()?.then_some(key)

@@ -46,3 +46,23 @@ fn each_source_is_asked_for_a_claim_in_the_form_that_its_keys_have() {
         assert_eq!(buckets(condition, claim.clone()), wanted, "{condition} for {claim}");
     }
 }
+
+/// In mid-upgrade, a node of this release reads the lookups of a leader of 0.4.1, which has no row under a member's text.
+#[test]
+fn a_denial_finds_a_member_that_is_filed_only_under_its_number() {
+    let query =
+        "SELECT id FROM t WHERE NOT EXISTS (SELECT 1 FROM bans WHERE bans.doc ->> 'k' = auth.user_id())";
+    let config =
+        json!({"config": {"edition": 3}, "streams": {"s": {"auto_subscribe": true, "query": query}}});
+    let plan = Plan::compile(&config.to_string()).unwrap();
+    for (user, banned, buckets) in [("7", "[7]", 0), ("2.5", "[2.5]", 0), ("true", "[1]", 0), ("8", "[7]", 1)]
+    {
+        let querier = plan.querier(json!({"sub": user}).as_object().unwrap(), None, true, &[]);
+        let granted = querier.resolve(&plan, Limits::default(), |_, key, visit| {
+            if key == banned {
+                visit("[]");
+            }
+        });
+        assert_eq!(granted.unwrap().len(), buckets, "{user}");
+    }
+}
