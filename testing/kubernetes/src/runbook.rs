@@ -1,16 +1,19 @@
 //! The steps of docs/kubernetes.md, as an operator takes them.
 
+use std::fs;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
 
 use crate::command::run;
-use crate::control_plane::{NAMESPACE, items};
-use crate::pod::Host;
+use crate::control_plane::{NAMESPACE, items, text};
+use crate::pod::{Host, name};
 
 const CHART: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/helm/bucketsync");
 const PATIENCE: Duration = Duration::from_secs(600);
+/// A node refuses one of under 16 characters.
+const ADMIN_TOKEN: &str = "the-admin-token-of-this-test";
 
 pub struct Operator {
     pub host: Host,
@@ -78,6 +81,7 @@ impl Operator {
                 .count()
         };
         ensure!((ready(true), ready(false)) == (3, 1), "{status:#}");
+        self.wait_for_dns()?;
         self.host.exec("bs-voter-0", "verify", "")?;
 
         println!("uninstall");
@@ -93,7 +97,7 @@ impl Operator {
 
     fn set_cluster_secrets(&self, current: &str, previous: Option<&str>) -> Result<()> {
         let mut keys = json!({
-            "cluster-secret": current, "admin-token": "admin", "source-uri": self.source_uri, "jwt-key": self.jwt_key,
+            "cluster-secret": current, "admin-token": ADMIN_TOKEN, "source-uri": self.source_uri, "jwt-key": self.jwt_key,
         });
         if let Some(previous) = previous {
             keys["previous-cluster-secret"] = previous.into();
@@ -110,6 +114,16 @@ impl Operator {
     fn evict(&self, pod: &str) -> Result<()> {
         let eviction = json!({"apiVersion": "policy/v1", "kind": "Eviction", "metadata": {"name": pod}});
         self.host.api.post(pod, "eviction", &eviction)
+    }
+
+    /// A replica calls its peers, so it is ready before they can call it by name, as `verify` must.
+    fn wait_for_dns(&self) -> Result<()> {
+        until("DNS to follow the pods", || {
+            let (pods, hosts) =
+                (self.host.api.get("pods")?, fs::read_to_string(self.host.dir.join("hosts"))?);
+            let record = |pod: &Value| format!("{} {}.", text(&pod["status"]["podIP"]), name(pod));
+            Ok(items(&pods["items"]).all(|pod| hosts.contains(&record(pod))))
+        })
     }
 
     /// Waits until every pod is current and ready, and none is on its way out.
