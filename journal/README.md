@@ -261,6 +261,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [Disasters in the simulation and the checker](simulating-disasters.md) | Current |
 | [Which tests of disasters could fail](tests-of-disasters-that-could-not-fail.md) | Current |
 | [The promises of 0.4.0, and how each was checked](promises-of-0-4-0.md) | Current |
+| [Installs and upgrades, checked for 0.5.0](installs-and-upgrades-checked-for-0-5.md) | Current |
 | [The promises of 0.5, checked on the new queries and the other sources](promises-checked-for-0-5-queries-and-other-sources.md) | Current |
 | [The promises of 0.5.0, checked on Postgres and shards](promises-checked-for-0-5-postgres-and-shards.md) | Current |
 | [Second readings of changed tests](second-readings.md) | Current |
