@@ -26,6 +26,10 @@ MongoDB's two `mongosh` statements were sent through a driver. Of 84 rewritten c
 With a longer token it then ran `verify` 10 s after a replica had restarted, while its stand-in DNS lags by 15 s. `verify` rightly failed on a node that it could not call, so the test now waits for DNS first.
 The steps for a release now name this stage.
 
+On 5558a153 every rollout then passed, with 13,003 connections, no retry wait, the right rows and a clean `verify`. **The stage still fails at `helm uninstall`.** The voters stop first, so the ephemeral replica cannot sign off,
+and exits with 1, which the test does not allow. The checks after that, that the pods go and no slot is left, did not run. Either a replica should not need to sign off after `teardown`,
+or the runbook should remove the replicas first. Neither has been tried.
+
 ## Upgrades
 
 The source had 30,722 rows, and the config a parent, a denial, a mask, a window of time and `NOT` of a nullable column. The device held about 15,000 rows.
