@@ -316,6 +316,7 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [New tenants starved `verify` and a restore](bug-new-tenants-starved-verify-and-a-restore.md)
 - [An adopted database still counted as refused](bug-an-adopted-database-still-counted-as-refused.md)
 - [Two shortcuts for shards went too far](bug-two-shortcuts-for-shards-went-too-far.md)
+- [A shard that was being copied counted as caught up with `homes`](bug-a-shard-in-repair-counted-as-caught-up-with-homes.md)
 - [A deploy left the wrong query on top](bug-a-deploy-left-the-wrong-query-on-top.md)
 - [A deploy that came while Postgres was away was never refused](bug-a-deploy-with-no-source-is-unchecked.md)
 - [A deposed leader's op ids were used twice](bug-a-deposed-leaders-ids.md)

@@ -147,3 +147,38 @@ fn known_issue_disks_that_are_older_than_a_lost_commit_ask_for_no_adopt() {
     settle(&mut world);
     assert_eq!(world.counted(ADOPTIONS), 1, "known issue: commits were taken back unasked");
 }
+
+/// Gives the tenants their homes among the shards, from this one on, and stops the random moves.
+fn house_tenants(world: &mut World, first: usize) {
+    let mut shards = Vec::from_iter(world.around.sources[1..].iter().map(|it| it.id));
+    shards.rotate_left(first);
+    let directory = &mut world.around.sources[FIRST].lock();
+    world.apps[FIRST].house_tenants(shards, directory);
+    world.apps[FIRST].stop_migrating(directory);
+}
+
+/// A tenant that has left a shard and come back opens no move, so only the shard's own repair brings its rows up to date.
+#[test]
+fn a_shard_that_is_being_copied_has_not_caught_up_with_a_repair_of_homes() {
+    let worlds = (0..).map(|seed| World::new(Mix::Nodes, Topology::Tenants, seed));
+    for mut world in worlds.filter(|it| it.nodes.len() == 1).take(SEEDS) {
+        house_tenants(&mut world, 0);
+        time_until(&mut world, |world| world.now > 3000 && world.is_serving());
+        for source in &world.around.sources {
+            let server = &mut source.lock();
+            server.ingest_links.cut_off.insert(0);
+            server.connections.clear();
+        }
+        for first in [1, 0] {
+            house_tenants(&mut world, first);
+            run_for(&mut world, 1000);
+        }
+        // The directory is repaired first, and the first shard last.
+        for nth in [FIRST].into_iter().chain((1..world.around.sources.len()).rev()) {
+            world.around.sources[nth].lock().lose_slots();
+            world.around.sources[nth].lock().ingest_links = Links { delay: 30, ..Links::default() };
+            run_for(&mut world, 5000);
+        }
+        settle(&mut world);
+    }
+}

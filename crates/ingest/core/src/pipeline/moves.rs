@@ -100,16 +100,17 @@ impl Pipeline {
         }
     }
 
-    /// Holds each shard from the start of a repair of `homes` until it has passed a marker that was sent after the end.
+    /// Holds each shard from the start of a repair of `homes` until it has passed a marker that was sent after the end. A marker
+    /// does not count while the shard is kept open, since tablets would get its rows from before that.
     fn await_repaired_homes(&mut self, tenants: Option<&Tenants>) {
         let Self { writer, sources, homes_right_since, .. } = self;
         let is_repair = tenants.is_some_and(|it| writer.of(it.directory).repairs(it.homes));
         *homes_right_since = homes_right_since.or(Some(writer.now.instant)).filter(|_| !is_repair);
         for id in sources.ids() {
-            let (trailed, markers) = (writer.state().sources[id].trails_homes, &mut sources[id].markers);
+            let (trailed, source) = (writer.state().sources[id].trails_homes, &mut sources[id]);
             let trails = tenants.is_some_and(|it| it.shards.contains(&id))
-                && homes_right_since.is_none_or(|since| trailed && markers.complete_as_of() <= Some(since));
-            homes_right_since.filter(|_| trails).inspect(|&since| markers.complete_after(since));
+                && homes_right_since.is_none_or(|since| trailed && source.complete_as_of <= Some(since));
+            homes_right_since.filter(|_| trails).inspect(|&since| source.markers.complete_after(since));
             if trails != trailed {
                 writer.state_mut().sources[id].trails_homes = trails;
             }
