@@ -94,6 +94,35 @@ fn a_restore_of_both_sides_that_shows_undoes_no_deploy() {
     }
 }
 
+/// Such disks have no slot of their own to miss, whether they have given it up or have yet to make their first.
+#[test]
+fn a_backup_from_between_two_slots_undoes_no_deploy() {
+    for (nth, mut world) in clusters(1, 0).take(4).enumerate() {
+        let source = world.around.sources[FIRST].clone();
+        if nth < 2 {
+            source.lock().lose_slots();
+            source.lock().restart();
+        } else {
+            world.replace_disks(0, Disks::empty());
+            time_until(&mut world, |_| source.lock().slots.is_empty());
+        }
+        let (disks, image) = loop {
+            let backup = (world.nodes[0].disks.copy(), source.lock().image());
+            run_for(&mut world, TICK);
+            if !source.lock().slots.is_empty() {
+                break backup;
+            }
+            assert!(world.now < 30_000, "no slot was made");
+        };
+        world.deploy("# Later\nbucket_definitions:\n  ids: {data: [SELECT id FROM items]}\n".into());
+        run_for(&mut world, 4000);
+        world.replace_disks(0, disks);
+        restore_source(&mut world, image, [Recovery::BaseBackup, Recovery::PointInTime][nth % 2]);
+        settle(&mut world);
+        assert_eq!(world.counted("`deploy` when asked"), 1, "{nth}");
+    }
+}
+
 /// That branch's record has counted more epochs than the log, and yet no leader has taken this log's commits back.
 #[test]
 fn a_backup_from_a_branch_that_was_given_up_waits_for_adopt() {

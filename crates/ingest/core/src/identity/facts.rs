@@ -95,9 +95,7 @@ pub fn expected_slot(
         }
         (_, Some(LastSlot::TornDown)) | (None, None) => None,
         (Some(ours), _) => (!has_new_prefix).then_some((dataset, ours.timeline)),
-        // A successor writes its reservations before it drops that slot.
-        (None, Some(LastSlot::Made { dataset: maker })) => {
-            found.filter(|it| it.dataset == maker && maker != dataset).and_then(recorded)
-        }
+        // The last dataset to write reservations may have been between two slots, but a backup of that moment looks the same.
+        (None, Some(LastSlot::Made { .. })) => found.and_then(recorded),
     }
 }
