@@ -111,6 +111,24 @@ fn a_founding_that_was_cut_short_is_not_held_up_by_the_empty_archive() {
     }
 }
 
+/// A record that was lost gets its owner back first, and then looks like that of a founding that was cut short.
+#[test]
+fn a_record_that_has_only_an_owner_founds_nothing_while_the_archive_is_away() {
+    for mut world in archived(1, 0).take(2) {
+        world.replace_disks(0, Disks::empty());
+        let mut record = world.around.sources[FIRST].lock().record().clone();
+        record.fields.retain(|field, _| field == bucketsync_ingest::OWNER_FIELD);
+        world.around.sources[FIRST].lock().roll_back_record(record);
+        world.note_record_replaced();
+        world.around.archive.trouble.lock().cut_off.insert(0);
+        time_until(&mut world, |world| says(world, 0, "cannot be restored"));
+        *world.around.archive.trouble.lock() = Trouble::default();
+        world.await_recovery();
+        assert_eq!(world.around.judge.lock().breach, None);
+        assert!(world.is_serving() && world.audit.has_cluster_of(world.record().as_ref()));
+    }
+}
+
 #[test]
 fn disks_from_a_dead_branch_give_way_to_the_archive() {
     restore_a_dead_branch(false);

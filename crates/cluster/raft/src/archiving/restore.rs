@@ -108,6 +108,7 @@ impl Restorer {
             true => archive.head().await.and_then(|head| head.header),
             false => archive.restorable().await,
         };
+        let has_answered = !matches!(head, Err(Error::Unavailable(_)));
         let is_current = has_log && is_current && seen <= Some(own.rank());
         let head = match head {
             // A new cluster would replace the record, without which the right archive is never restored.
@@ -121,8 +122,10 @@ impl Restorer {
             head => head,
         };
         match head {
-            // The founding of the record's cluster was cut short, so nothing can be lost.
-            Err(_) if own.is_blank() && self.witness.has_been_read().await == Ok(false) => Ok(None),
+            // The founding of the record's cluster was cut short. A record that was lost can look the same, so the archive must answer.
+            Err(_) if has_answered && own.is_blank() && self.witness.has_been_read().await == Ok(false) => {
+                Ok(None)
+            }
             head => head,
         }
     }
