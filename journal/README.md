@@ -513,6 +513,8 @@ One entry for each: who found it, how it showed, its cause, the fix with its cos
 - [`erase` missed some read replicas](bug-erase-missed-replicas.md)
 - [MongoDB's record had no owner once it had moved](bug-a-moved-record-had-no-owner.md)
 - [Signs of a restore that went unused](bug-signs-of-a-restore-that-went-unused.md)
+- [A backup from between two slots undid a deploy](bug-a-backup-from-between-two-slots-undid-a-deploy.md)
+- [A lost record passed for a founding that was cut short](bug-a-lost-record-passed-for-a-founding-that-was-cut-short.md)
 - [A stale archive vouched for a restore](bug-a-stale-archive-vouched-for-a-restore.md)
 - [Lost disks took silence for no failover](bug-lost-disks-took-silence-for-no-failover.md)
 - [Emptied voters waited at an old primary](bug-emptied-voters-waited-at-an-old-primary.md)
