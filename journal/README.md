@@ -299,6 +299,7 @@ day. [The manual](../docs/README.md) describes today's.
 | [What the fixes of 0.4.1 cost](what-the-fixes-of-0-4-1-cost.md) | Current |
 | [The fleet of 0.4.0](the-fleet-of-0-4-0.md) | Current |
 | [Where the time goes](where-the-time-goes.md) | Current |
+| [The fleet of 0.5.0](the-fleet-of-0-5-0.md) | Current |
 | [What joins and midnights still cost](what-joins-still-cost.md) | Current |
 | [A lost zone and a capped disk in the benchmark](a-lost-zone-and-a-capped-disk-in-the-benchmark.md) | Current |
 
