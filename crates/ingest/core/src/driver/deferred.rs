@@ -13,7 +13,7 @@ use tokio::sync::{mpsc, watch};
 use super::feed::CHUNK_MESSAGES;
 use super::host::{Host, blocking, blocking_chunks};
 use super::sweeps::Unswept;
-use crate::index::overlay::Probe;
+use crate::index::overlay::RecordRead;
 use crate::pipeline::PassStep;
 use crate::rows::prepare::{Changes, Layouts, Preparer};
 use crate::stop::Result;
@@ -42,13 +42,14 @@ pub fn read_step(Preparer { index, applied, .. }: &Preparer, range: RangeInclusi
             index.prefetch(&span(count))?;
         }
         let values = index.get_first(&keys[..count])?;
-        records = keys.iter().zip(values).map(|(&key, value)| Probe::found(key, value, applied)).collect();
+        records =
+            keys.iter().zip(values).map(|(&key, value)| RecordRead::found(key, value, applied)).collect();
         if records.len() < found.len() {
             found.truncate(records.len());
             end = found[records.len() - 1].0;
         }
     }
-    let changes = found.into_iter().map(|(key, change)| Probe::found(key, change, applied));
+    let changes = found.into_iter().map(|(key, change)| RecordRead::found(key, change, applied));
     let rest = (end < *range.end()).then(|| end.next()..=*range.end());
     Ok(PassStep { rows: changes.zip(records).collect(), rest })
 }

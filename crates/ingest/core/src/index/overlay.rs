@@ -32,13 +32,13 @@ type Scanned = (Vec<(Key, Value)>, Option<RangeInclusive<Key>>);
 
 /// A record's key, and what a worker found under it.
 #[derive(Clone, Debug)]
-pub struct Probe {
+pub struct RecordRead {
     pub key: Key,
     /// The value, and an entry that had been applied before it was read.
     found: Option<(Value, EntryNumber)>,
 }
 
-impl Probe {
+impl RecordRead {
     pub fn found(key: Key, value: Value, applied: EntryNumber) -> Self {
         Self { key, found: Some((value, applied)) }
     }
@@ -62,7 +62,7 @@ impl Probe {
     }
 }
 
-impl From<Key> for Probe {
+impl From<Key> for RecordRead {
     fn from(key: Key) -> Self {
         Self { key, found: None }
     }
@@ -109,29 +109,30 @@ impl Overlay {
     }
 
     /// Empty if there is no value.
-    pub fn get(&self, probe: Probe) -> Result<Value, IndexError> {
-        if let Some((_, applied)) = probe.found
+    pub fn get(&self, record_read: RecordRead) -> Result<Value, IndexError> {
+        if let Some((_, applied)) = record_read.found
             && applied < self.oldest_read.load(Ordering::Relaxed)
         {
             self.oldest_read.store(applied, Ordering::Relaxed);
         }
-        let written = self.newer.values.get(probe.key).or_else(|| self.older.values.get(probe.key));
-        match (written, probe.found) {
+        let written =
+            self.newer.values.get(record_read.key).or_else(|| self.older.values.get(record_read.key));
+        match (written, record_read.found) {
             (Some(value), _) => Ok(Value::from_slice(value)),
             (None, Some((value, applied))) if applied >= self.evicted_through => Ok(value),
             _ if self.ahead.1 >= self.evicted_through
-                && let Some(value) = self.ahead.0.get(&probe.key) =>
+                && let Some(value) = self.ahead.0.get(&record_read.key) =>
             {
                 Ok(value.clone())
             }
-            _ => self.index.get(probe.key),
+            _ => self.index.get(record_read.key),
         }
     }
 
     /// Whether [`Overlay::get`] would have to read this again, although a worker has.
-    pub fn is_outdated(&self, probe: &Probe) -> bool {
-        probe.found.as_ref().is_some_and(|(_, applied)| *applied < self.evicted_through)
-            && !(self.ahead.1 >= self.evicted_through && self.ahead.0.contains_key(&probe.key))
+    pub fn is_outdated(&self, record_read: &RecordRead) -> bool {
+        record_read.found.as_ref().is_some_and(|(_, applied)| *applied < self.evicted_through)
+            && !(self.ahead.1 >= self.evicted_through && self.ahead.0.contains_key(&record_read.key))
     }
 
     /// Keeps recent writes for as long as it can, past the open entry. Work behind the stream has reads that wait for many entries.
@@ -289,7 +290,7 @@ mod tests {
         let mut overlay = Overlay::new(RowIndex::open(directory.path()).unwrap());
         let mut evicted_after = |entry: EntryNumber, read_at| {
             let key = Key::record(TableId(1), 0, &[Some(&entry.to_string())]);
-            overlay.get(Probe::found(key, Value::default(), read_at)).unwrap();
+            overlay.get(RecordRead::found(key, Value::default(), read_at)).unwrap();
             overlay.put(key, &vec![0; LEAST_GENERATION_BYTES]);
             overlay.close_entry(entry - 1);
             overlay.evicted_through
@@ -306,7 +307,7 @@ mod tests {
         let index = RowIndex::open(directory.path()).unwrap();
         let mut overlay = Overlay::new(index.clone());
         let [key, other] = ["1", "2"].map(|id| Key::record(TableId(1), 0, &[Some(id)]));
-        let early = Probe::found(key, index.get(key).unwrap(), 0);
+        let early = RecordRead::found(key, index.get(key).unwrap(), 0);
 
         overlay.put(key, b"first");
         overlay.put(key, b"second");

@@ -8,7 +8,7 @@ use bucketsync_rules::Plan;
 use super::Pipeline;
 use crate::api::request::Responder;
 use crate::api::sources::SourceId;
-use crate::index::overlay::{EntryNumber, Probe};
+use crate::index::overlay::{EntryNumber, RecordRead};
 use crate::index::record::RowRecord;
 use crate::rows::rules::Rules;
 use crate::state::State;
@@ -129,7 +129,7 @@ fn remove_all(writer: &mut SourceWriter, index: &RowIndex, rules: &Rules) -> Res
             }
             let (key, stored) = entry?;
             // Making room may have placed the row again.
-            let stored = writer.get(Probe::found(key, stored, applied))?;
+            let stored = writer.get(RecordRead::found(key, stored, applied))?;
             writer.remove(rules, &name, key, &RowRecord::decode(&stored)?)?;
         }
     }

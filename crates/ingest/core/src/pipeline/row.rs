@@ -88,9 +88,10 @@ impl RowWriter {
             }
             return self.prepare_and_write(writer, copies, layout, row);
         };
-        change.written.iter_mut().filter(|_| !is_new).for_each(|row| row.probe.doubt_absence());
-        let probes = change.removed.as_deref().into_iter().chain(change.written.iter().map(|row| &row.probe));
-        probes.for_each(|probe| copies.complete(probe.key));
+        change.written.iter_mut().filter(|_| !is_new).for_each(|row| row.record_read.doubt_absence());
+        let record_reads =
+            change.removed.as_deref().into_iter().chain(change.written.iter().map(|row| &row.record_read));
+        record_reads.for_each(|record_read| copies.complete(record_read.key));
         self.write_change(writer, copies, layout, row, change, outputs)
     }
 
@@ -139,7 +140,7 @@ impl RowWriter {
         }
         let mut outputs = Outputs::default();
         let written = change.written.map(|key| PreparedRow {
-            probe: key.into(),
+            record_read: key.into(),
             evaluated: layout.evaluate(key, &change.fields, &mut self.scratch, &mut outputs),
         });
         if outputs.bytes() > MOST_SCRATCH_BYTES {
@@ -166,10 +167,10 @@ impl RowWriter {
         outputs: &Outputs,
     ) -> Result {
         let (rules, table) = (&self.rules, &layout.name.name);
-        if let Some((probe, old)) = change.removed.zip(row.old) {
-            let key = probe.key;
+        if let Some((record_read, old)) = change.removed.zip(row.old) {
+            let key = record_read.key;
             copies.touch(key, Write::Delete(old.tuple()));
-            let bytes = writer.get(*probe)?;
+            let bytes = writer.get(*record_read)?;
             let stored = RowRecord::decode(&bytes)?;
             if stored.copies > 1 && !layout.has_key() {
                 writer.replace(key, &stored, &RowRecord { copies: stored.copies - 1, ..stored.clone() });
@@ -179,10 +180,10 @@ impl RowWriter {
                 writer.remove(rules, table, key, &stored)?;
             }
         }
-        if let Some(PreparedRow { probe, evaluated }) = change.written {
-            let key = probe.key;
+        if let Some(PreparedRow { record_read, evaluated }) = change.written {
+            let key = record_read.key;
             copies.touch(key, Write::Put);
-            let bytes = writer.get(probe)?;
+            let bytes = writer.get(record_read)?;
             let stored = RowRecord::decode(&bytes)?;
             let is_back = !bytes.is_empty() && writer.is_deleted(key)?;
             // A lost log may have ended a transaction after the delete, and so superseded the row.

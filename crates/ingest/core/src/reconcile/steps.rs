@@ -283,7 +283,7 @@ impl Copies {
                     self.compare_row(
                         writer,
                         id,
-                        PreparedRow { probe: key.into(), evaluated },
+                        PreparedRow { record_read: key.into(), evaluated },
                         &outputs,
                         is_touched,
                     )
@@ -303,20 +303,20 @@ impl Copies {
         &mut self,
         writer: &mut SourceWriter,
         id: ReconciliationId,
-        PreparedRow { probe, evaluated }: PreparedRow,
+        PreparedRow { record_read, evaluated }: PreparedRow,
         outputs: &Outputs,
         is_touched: bool,
     ) -> Result {
         let Some(Reconciliation { purpose, tables, .. }) = self.reconciliations.get_mut(&id) else {
             return Ok(());
         };
-        let (rules, key) = (&self.rules, probe.key);
+        let (rules, key) = (&self.rules, record_read.key);
         let table = &tables[&key.table()];
         let has_key = table.readable.as_ref().is_some_and(|it| it.layout.has_key());
         let tenant = evaluated.tenant.as_deref();
         if let Purpose::Move(tenants) = purpose {
             if !is_touched && tenant.is_some_and(|(it, _)| tenants.contains_key(&it.tenant)) {
-                let bytes = writer.get(probe)?;
+                let bytes = writer.get(record_read)?;
                 writer.write(
                     rules,
                     &table.name.name,
@@ -343,7 +343,7 @@ impl Copies {
         if let Purpose::Verify(verification) = purpose
             && outputs.are_conditional(evaluated.outputs.clone())
         {
-            let row = SnapshotRow { probe, table: &table.name, has_key, is_touched };
+            let row = SnapshotRow { record_read, table: &table.name, has_key, is_touched };
             return verification.check_placed(
                 writer,
                 rules,
@@ -365,7 +365,7 @@ impl Copies {
         if is_touched {
             return Ok(());
         }
-        let bytes = writer.get(probe)?;
+        let bytes = writer.get(record_read)?;
         let stored = RowRecord::decode(&bytes)?;
         if let Purpose::Verify(verification) = purpose {
             let (outputs, differing) =

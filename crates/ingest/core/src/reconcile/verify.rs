@@ -16,7 +16,7 @@ use super::Tally;
 use super::touched::SET;
 use crate::api::request::Responder;
 use crate::index::marks::Marks;
-use crate::index::overlay::Probe;
+use crate::index::overlay::RecordRead;
 use crate::index::record::{DefinitionId, Live, Name, OutputKey, RowRecord};
 use crate::rows::new_row::NewRow;
 use crate::rows::outputs::{Comparison, Output, compare};
@@ -60,7 +60,7 @@ struct Pass {
 }
 
 pub(super) struct SnapshotRow<'a> {
-    pub probe: Probe,
+    pub record_read: RecordRead,
     pub table: &'a TableName,
     pub has_key: bool,
     /// Whether the stream has written it since.
@@ -228,10 +228,10 @@ impl Verification {
         &mut self,
         writer: &mut SourceWriter,
         rules: &Rules,
-        SnapshotRow { probe, table, has_key, is_touched }: SnapshotRow,
+        SnapshotRow { record_read, table, has_key, is_touched }: SnapshotRow,
         new: NewRow<'a, impl Iterator<Item = Output<'a>> + Clone>,
     ) -> Result {
-        let (key, bytes, mut drafts) = (probe.key, writer.get(probe)?, new.outputs.clone());
+        let (key, bytes, mut drafts) = (record_read.key, writer.get(record_read)?, new.outputs.clone());
         let stored = RowRecord::decode(&bytes)?;
         let placed =
             writer.place(rules, &table.name, key, &stored, NewRow { is_only_compared: true, ..new })?;

@@ -13,7 +13,7 @@ use foldhash::HashMap;
 use tokio::sync::watch;
 
 use crate::RowIndex;
-use crate::index::overlay::{EntryNumber, Probe};
+use crate::index::overlay::{EntryNumber, RecordRead};
 use crate::rows::bulk::{Bulk, Gauge};
 use crate::rows::deferred;
 use crate::rows::layout::{Evaluated, Layout};
@@ -58,13 +58,13 @@ impl<'a> RowMessage<'a> {
 }
 
 pub struct PreparedRow {
-    pub probe: Probe,
+    pub record_read: RecordRead,
     pub evaluated: Evaluated,
 }
 
 pub struct PreparedChange {
     /// Boxed, since few changes have one and each message of a chunk has room for it.
-    pub removed: Option<Box<Probe>>,
+    pub removed: Option<Box<RecordRead>>,
     pub written: Option<PreparedRow>,
 }
 
@@ -81,24 +81,27 @@ pub struct Changes {
 impl Changes {
     /// The keys of the records that workers have read.
     pub fn keys(&self) -> impl Iterator<Item = Key> {
-        self.probes().map(|probe| probe.key)
+        self.record_reads().map(|record_read| record_read.key)
     }
 
     /// As [`Outputs::warm`], for the records too.
     pub fn warm(&self) {
         self.outputs.warm();
-        let ends = self.probes().filter_map(|probe| probe.value()?.first().zip(probe.value()?.last()));
+        let ends = self
+            .record_reads()
+            .filter_map(|record_read| record_read.value()?.first().zip(record_read.value()?.last()));
         std::hint::black_box(ends.fold(0, |sum, (first, last)| sum ^ first ^ last));
     }
 
-    fn probes(&self) -> impl Iterator<Item = &Probe> {
+    fn record_reads(&self) -> impl Iterator<Item = &RecordRead> {
         self.probes_from(0)
     }
 
-    pub fn probes_from(&self, message: usize) -> impl Iterator<Item = &Probe> {
+    pub fn probes_from(&self, message: usize) -> impl Iterator<Item = &RecordRead> {
         let changes = self.messages[message..].iter().filter_map(|(_, change)| change.as_ref());
-        changes
-            .flat_map(|it| it.removed.as_deref().into_iter().chain(it.written.iter().map(|row| &row.probe)))
+        changes.flat_map(|it| {
+            it.removed.as_deref().into_iter().chain(it.written.iter().map(|row| &row.record_read))
+        })
     }
 }
 
@@ -118,7 +121,7 @@ impl Rows {
             if may_repeat(*key)
                 && let Ok(row) = row
             {
-                row.probe.doubt_absence();
+                row.record_read.doubt_absence();
             }
         }
     }
@@ -159,7 +162,7 @@ impl Preparer {
             Some(PreparedChange {
                 removed: change.removed.map(|key| Box::new(key.into())),
                 written: change.written.map(|key| PreparedRow {
-                    probe: if is_new { Probe::absent(key) } else { key.into() },
+                    record_read: if is_new { RecordRead::absent(key) } else { key.into() },
                     evaluated: layout.evaluate(key, &change.fields, &mut scratch, &mut outputs),
                 }),
             })
@@ -171,7 +174,7 @@ impl Preparer {
         }
         let changes = prepared.iter_mut().filter_map(|(_, change)| change.as_mut());
         self.look_up(changes.flat_map(|it| {
-            it.removed.as_deref_mut().into_iter().chain(it.written.iter_mut().map(|row| &mut row.probe))
+            it.removed.as_deref_mut().into_iter().chain(it.written.iter_mut().map(|row| &mut row.record_read))
         }));
         let changes = Changes { messages: prepared, outputs, layouts, bulk, is_followed: false };
         self.read_unsorted(&changes);
@@ -183,7 +186,7 @@ impl Preparer {
         let migrating = changes.layouts.values().filter(|it| it.order == RecordOrder::Migrating);
         for table in migrating.map(|it| it.table) {
             let missed = changes
-                .probes()
+                .record_reads()
                 .filter(|it| it.key.table() == table && it.value().is_none_or(<[u8]>::is_empty));
             _ = self.index.get_first(&Vec::from_iter(missed.map(|it| it.key.unsorted())));
         }
@@ -209,19 +212,22 @@ impl Preparer {
                 continue;
             }
             let evaluated = layout.evaluate(key, &fields, &mut scratch, &mut outputs);
-            let probe = if are_new { Probe::absent(key) } else { key.into() };
-            rows.push((key, Ok(PreparedRow { probe, evaluated })));
+            let record_read = if are_new { RecordRead::absent(key) } else { key.into() };
+            rows.push((key, Ok(PreparedRow { record_read, evaluated })));
         }
-        self.look_up(rows.iter_mut().filter_map(|(_, row)| Some(&mut row.as_mut().ok()?.probe)));
+        self.look_up(rows.iter_mut().filter_map(|(_, row)| Some(&mut row.as_mut().ok()?.record_read)));
         Ok(Rows { rows, outputs, may_name_unwatched })
     }
 
     /// Reads a chunk's records at once. Those that do not fit are left to the ordered stage, and so is a read that fails.
-    fn look_up<'a>(&self, probes: impl Iterator<Item = &'a mut Probe>) {
-        let probes: Vec<_> = probes.filter(|probe| !probe.is_found()).collect();
-        let (keys, applied) = (Vec::from_iter(probes.iter().map(|probe| probe.key)), *self.applied.borrow());
-        for (probe, value) in probes.into_iter().zip(self.index.get_first(&keys).unwrap_or_default()) {
-            *probe = Probe::found(probe.key, value, applied);
+    fn look_up<'a>(&self, record_reads: impl Iterator<Item = &'a mut RecordRead>) {
+        let record_reads: Vec<_> = record_reads.filter(|record_read| !record_read.is_found()).collect();
+        let (keys, applied) =
+            (Vec::from_iter(record_reads.iter().map(|record_read| record_read.key)), *self.applied.borrow());
+        for (record_read, value) in
+            record_reads.into_iter().zip(self.index.get_first(&keys).unwrap_or_default())
+        {
+            *record_read = RecordRead::found(record_read.key, value, applied);
         }
     }
 }

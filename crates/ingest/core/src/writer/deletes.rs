@@ -13,7 +13,7 @@ use bucketsync_row_index::{Key, TableId, Value};
 
 use super::backlog::ROWS_AT_ONCE;
 use super::{Intake, SourceWriter, Writer};
-use crate::index::overlay::{Overlay, Probe};
+use crate::index::overlay::{Overlay, RecordRead};
 use crate::index::record::RowRecord;
 use crate::rows::rules::Rules;
 use crate::state::SourceState;
@@ -28,7 +28,7 @@ pub(super) struct Deletes {
     waiting: BTreeMap<Key, Value>,
     waiting_bytes: usize,
     /// The notes that a search has found, last first, and the keys that it has yet to search.
-    search: Option<(Vec<Probe>, Option<RangeInclusive<Key>>)>,
+    search: Option<(Vec<RecordRead>, Option<RangeInclusive<Key>>)>,
 }
 
 impl Intake {
@@ -135,7 +135,7 @@ impl SourceWriter<'_> {
         };
         let ((notes, rest), applied) = (self.overlay.scan(keys, ROWS_AT_ONCE)?, self.applied());
         let own = notes.into_iter().rev().filter(|(key, _)| self.source().tables.owns(key.table()));
-        let found = own.map(|(key, record)| Probe::found(key, record, applied)).collect();
+        let found = own.map(|(key, record)| RecordRead::found(key, record, applied)).collect();
         self.intake_mut().deletes.search = Some((found, rest));
         Ok(())
     }

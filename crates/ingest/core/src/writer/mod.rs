@@ -49,7 +49,7 @@ use crate::clock::Now;
 use crate::groups::OpenGroups;
 use crate::identity::{RollingSum, SPARE_IDS, SumMark, Waypoints};
 use crate::index::json;
-use crate::index::overlay::{EntryNumber, Overlay, Probe};
+use crate::index::overlay::{EntryNumber, Overlay, RecordRead};
 use crate::index::progress::Progress;
 use crate::rows::definition_diff::Watch;
 use crate::rows::rules::Rules;
@@ -322,8 +322,8 @@ impl Writer {
     }
 
     /// Empty if there is no value.
-    pub fn get(&self, probe: impl Into<Probe>) -> Result<Value> {
-        Ok(self.overlay.get(probe.into())?)
+    pub fn get(&self, record_read: impl Into<RecordRead>) -> Result<Value> {
+        Ok(self.overlay.get(record_read.into())?)
     }
 
     /// The number that the open entry will have.
@@ -342,10 +342,10 @@ impl Writer {
     }
 
     /// Reads these again together if the first is too old to be used, where each would wait for the disk in turn.
-    pub fn renew<'a>(&mut self, probes: impl Iterator<Item = &'a Probe>) -> Result {
-        let mut probes = probes.peekable();
-        if probes.peek().is_some_and(|first| self.overlay.is_outdated(first)) {
-            self.read_ahead(&Vec::from_iter(probes.map(|it| it.key)))?;
+    pub fn renew<'a>(&mut self, record_reads: impl Iterator<Item = &'a RecordRead>) -> Result {
+        let mut record_reads = record_reads.peekable();
+        if record_reads.peek().is_some_and(|first| self.overlay.is_outdated(first)) {
+            self.read_ahead(&Vec::from_iter(record_reads.map(|it| it.key)))?;
         }
         Ok(())
     }

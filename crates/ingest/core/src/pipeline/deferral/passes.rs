@@ -9,7 +9,7 @@ use bucketsync_rules::Scratch;
 use tokio::time::Instant;
 
 use super::{Lag, Slice};
-use crate::index::overlay::{EntryNumber, Probe};
+use crate::index::overlay::{EntryNumber, RecordRead};
 use crate::index::record::RowRecord;
 use crate::pipeline::event::SourceAction;
 use crate::recorder::assume_loss;
@@ -22,7 +22,7 @@ use crate::writer::SourceWriter;
 
 pub struct PassStep {
     /// Each change, and its row's record.
-    pub rows: Vec<(Probe, Probe)>,
+    pub rows: Vec<(RecordRead, RecordRead)>,
     pub rest: Option<RangeInclusive<Key>>,
 }
 
@@ -51,7 +51,7 @@ struct Pass {
     is_reading: bool,
     /// A step that has come, and the one that is being applied.
     arrived: Option<PassStep>,
-    rows: std::vec::IntoIter<(Probe, Probe)>,
+    rows: std::vec::IntoIter<(RecordRead, RecordRead)>,
     found: u64,
 }
 
@@ -148,8 +148,8 @@ impl Passes {
         &mut self,
         writer: &mut SourceWriter,
         rules: &Rules,
-        change: Probe,
-        record: Probe,
+        change: RecordRead,
+        record: RecordRead,
     ) -> Result<bool> {
         let (key, change) = (record.key, writer.get(change)?);
         if change.is_empty() {

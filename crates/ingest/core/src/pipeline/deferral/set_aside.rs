@@ -259,7 +259,7 @@ impl Deferrals {
             change.written.iter().any(|it| outputs.are_conditional(it.evaluated.outputs.clone()))
         };
         let may_wait = prepared.as_ref().is_none_or(has_drafts);
-        if let Some(key) = written.map(|it| it.probe.key) {
+        if let Some(key) = written.map(|it| it.record_read.key) {
             if !self.set_aside.is_overtaken(key, position)? {
                 // Any change that its row has waiting is older.
                 if lag.has_stored {

@@ -23,7 +23,7 @@ use super::row::{RowWriter, migrate_records};
 use super::tracker::{Reading, SchemaTracker};
 use crate::RowIndex;
 use crate::delay::{BusiestTable, Delay};
-use crate::index::overlay::Probe;
+use crate::index::overlay::RecordRead;
 use crate::index::progress::{SourceProgress, Transaction};
 use crate::reconcile::{Copies, ReconciliationId};
 use crate::recorder::assume_loss;
@@ -614,7 +614,7 @@ impl StreamReader {
                     continue;
                 }
                 // Making room may have placed the row again.
-                let stored = writer.get(Probe::found(key, stored, applied))?;
+                let stored = writer.get(RecordRead::found(key, stored, applied))?;
                 self.rows.delete(writer, &name, key, &stored)?;
                 self.rows_truncated += 1;
             }
