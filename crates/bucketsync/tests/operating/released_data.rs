@@ -44,6 +44,8 @@ streams:
 ";
 const SINCE_0_4: &str = "      - SELECT * FROM offers WHERE now() BETWEEN begins AND ends\n";
 
+const SINCE_THE_ARCHIVE: [&str; 3] = ["0.4", "0.4.1", "0.5"];
+
 fn fixture(version: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/release-{version}"))
 }
@@ -147,8 +149,8 @@ async fn the_data_of_release_0_3_opens_whole() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn the_data_of_release_0_4_opens_whole() {
-    for version in ["0.4", "0.4.1"] {
+async fn the_data_of_each_release_since_0_4_opens_whole() {
+    for version in SINCE_THE_ARCHIVE {
         let site = open_data(version).await;
         site.await_listed_device().await;
         site.assert_goes_on_from(version).await;
@@ -171,8 +173,8 @@ async fn the_data_of_release_0_4_1_keeps_every_op_when_it_gains_a_source() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn the_archive_of_release_0_4_restores_an_empty_node() {
-    for version in ["0.4", "0.4.1"] {
+async fn the_archive_of_each_release_restores_an_empty_node() {
+    for version in SINCE_THE_ARCHIVE {
         let site = Site::left_by(version);
         site.archive.iter().for_each(|folder| copy(&fixture(version).join("archive"), folder.path()));
         site.start().await;

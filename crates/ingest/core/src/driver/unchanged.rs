@@ -14,8 +14,8 @@ pub fn remove_from(Rows { rows, outputs, .. }: &mut Rows) {
 
 /// About how much data these rows are going to put. It is written twice, at under half of its size.
 pub fn new_data_bytes(Rows { rows, outputs, .. }: &Rows) -> usize {
-    let of_row = |PreparedRow { probe, evaluated }: &PreparedRow| {
-        let stored = probe.value().and_then(|it| RowRecord::decode(it).ok()).unwrap_or_default();
+    let of_row = |PreparedRow { record_read, evaluated }: &PreparedRow| {
+        let stored = record_read.value().and_then(|it| RowRecord::decode(it).ok()).unwrap_or_default();
         let new = compare(&stored, outputs.get(evaluated.outputs.clone())).map(|it| match it {
             Comparison::Added(output) | Comparison::Changed(_, output) => output.row.data.len(),
             Comparison::Same(..) | Comparison::Gone(_) => 0,
@@ -26,7 +26,7 @@ pub fn new_data_bytes(Rows { rows, outputs, .. }: &Rows) -> usize {
 }
 
 /// Only for a row that has outputs and nothing else.
-fn is_unchanged(PreparedRow { probe, evaluated }: &PreparedRow, outputs: &Outputs) -> bool {
+fn is_unchanged(PreparedRow { record_read, evaluated }: &PreparedRow, outputs: &Outputs) -> bool {
     let (
         Some(Ok(stored)),
         NewRow {
@@ -42,7 +42,7 @@ fn is_unchanged(PreparedRow { probe, evaluated }: &PreparedRow, outputs: &Output
             tenant: _,
             tenancy,
         },
-    ) = (probe.value().map(RowRecord::decode), evaluated.row(outputs, 1))
+    ) = (record_read.value().map(RowRecord::decode), evaluated.row(outputs, 1))
     else {
         return false;
     };
