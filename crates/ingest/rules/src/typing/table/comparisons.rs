@@ -492,6 +492,17 @@ impl Sides<'_, '_, '_> {
             (_, Untyped(Claim | Parameter), _) => EXACT,
             (_, _, true) if b.sql.is_number() && b.is_requested && !is_equality => EXACT,
             (_, _, true) if is_text && !b.text.is_exact() => self.misses(advice::KEEPS_ITS_TYPE),
+            // Only a string has a word for its text, so the member's type cannot matter.
+            (Untyped(Member), Quoted, true)
+                if is_equality
+                    && a.database == Database::Postgres
+                    && self
+                        .b
+                        .text()
+                        .is_some_and(|it| it.starts_with(char::is_alphabetic) && spelling::is_a_word(it)) =>
+            {
+                EXACT
+            }
             // An array's elements have their own types in the source too.
             (Untyped(Element), Untyped(Element), true) => keeps_its_type(Harm::IsStricter),
             (Untyped(Element), Untyped(Member), true) => keeps_its_type(Harm::Misses),
