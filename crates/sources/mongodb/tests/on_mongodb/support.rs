@@ -164,7 +164,14 @@ impl Rig {
             self.resume().await;
         }
         while !is_met(&self.log) {
-            self.next().await.unwrap().into_iter().for_each(|event| self.log.apply(event));
+            match self.next().await {
+                // The stream's own marker met a drop of the database. Ingest resumes after such an error too.
+                Err(Error::Transient(why)) if why.contains("in the process of being dropped") => {
+                    self.reconnect().await;
+                    self.resume().await;
+                }
+                events => events.unwrap().into_iter().for_each(|event| self.log.apply(event)),
+            }
         }
     }
 
