@@ -1,4 +1,4 @@
-//! The allocator, and its settings. `journal/a-tablets-memory.md` compares it with others.
+//! The allocator, and its settings. `journal/decisions/load/a-tablets-memory.md` compares it with others.
 
 use std::time::Duration;
 

@@ -140,7 +140,8 @@ pub struct Logging {
     pub level: &'static str,
     pub format: LogFormat,
     /// Whether to log each stream that ends. Off by default, since a wave writes 250 lines a second on each node, and
-    /// they name users. Turn it on to find tablets that have stopped syncing: see journal/a-line-for-each-stream.md.
+    /// they name users. Turn it on to find tablets that have stopped syncing:
+    /// see journal/decisions/operating/a-line-for-each-stream.md.
     pub streams: bool,
 }
 

@@ -9,7 +9,7 @@
 //!
 //! Copies queue apart from all other background work. While both queues are in use, each has half of the rate.
 //!
-//! `journal/one-gate-for-the-disk.md` has the figures.
+//! `journal/decisions/store/one-gate-for-the-disk.md` has the figures.
 
 use std::time::{Duration, Instant};
 

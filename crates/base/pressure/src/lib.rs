@@ -1,7 +1,8 @@
 //! How short of CPU this process is.
 //!
 //! A leader that lacks CPU saves some by making fewer entries: it leaves Postgres unread for longer, and gathers several reads
-//! into an entry. The server measures the pressure, and those two waits follow it. See journal/one-wait-for-a-commit.md.
+//! into an entry. The server measures the pressure, and those two waits follow it.
+//! See journal/decisions/load/one-wait-for-a-commit.md.
 //!
 //! Until the pressure has been measured, it counts as full.
 

@@ -1,7 +1,8 @@
 //! Keeps the row index in memory on every voter, so that whichever takes the lead need not wait for its disk.
 //!
 //! A follower looks nothing up, so the kernel takes its index for idle and may drop it from the page cache. A read
-//! replica's index is empty, and costs nothing here. `journal/the-row-index-in-memory.md` has the figures.
+//! replica's index is empty, and costs nothing here.
+//! `journal/decisions/ingest/the-row-index-in-memory.md` has the figures.
 
 use std::sync::Arc;
 use std::time::Duration;

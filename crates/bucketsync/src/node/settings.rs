@@ -120,7 +120,8 @@ pub fn resident_limit(config: &Config) -> usize {
 
 pub fn ingest(config: &Config) -> bucketsync_ingest::Options {
     let usual = bucketsync_ingest::Options::within(shares(config).ingest as usize);
-    // An entry costs a leader over 1 ms whatever its size, which two cores feel. See journal/packing-on-the-leader.md.
+    // An entry costs a leader over 1 ms whatever its size, which two cores feel.
+    // See journal/decisions/store/packing-on-the-leader.md.
     let is_small = std::thread::available_parallelism().is_ok_and(|cores| cores.get() <= 2);
     bucketsync_ingest::Options {
         busy_checkpoint_interval: usual.busy_checkpoint_interval * if is_small { 2 } else { 1 },

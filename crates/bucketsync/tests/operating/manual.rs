@@ -97,7 +97,8 @@ fn the_indexes_list_every_page_of_the_manual_and_the_journal() {
     for folder in ["docs", "journal"] {
         let index = root().join(folder).join("README.md");
         let links = links(&fs::read_to_string(&index).unwrap());
-        let is_listed = |page: &PathBuf| *page == index || links.iter().any(|link| page.ends_with(link));
+        let is_listed =
+            |page: &PathBuf| *page == index || links.iter().any(|link| *page == index.with_file_name(link));
         let pages = files(&root().join(folder)).into_iter().filter(|it| is_markdown(it));
         assert_eq!(pages.filter(|it| !is_listed(it)).collect::<Vec<_>>(), [""; 0].map(PathBuf::from));
     }

@@ -12,7 +12,7 @@ use bucketsync_store::Head;
 use crate::Error;
 use crate::sorter::{Frame, Sorter};
 
-/// Longer runs take more memory, and are no quicker: see journal/snapshots-in-parts.md.
+/// Longer runs take more memory, and are no quicker: see journal/decisions/serving/snapshots-in-parts.md.
 const RUN_BYTES: usize = 8 << 20;
 
 pub struct Rows<'a> {

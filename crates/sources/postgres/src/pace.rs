@@ -38,7 +38,7 @@ const BUSY_RATE: f64 = 2e6;
 /// How long bytes are counted to give a rate.
 const RATE_WINDOW: Duration = Duration::from_millis(100);
 /// A walsender counts as short of CPU for this long after it was behind. Full packets let it catch up, and without them it would
-/// fall behind again. See journal/the-wave-beside-0-4-1.md.
+/// fall behind again. See journal/measurements/the-wave-beside-0-4-1.md.
 const SHORT_OF_CPU_FOR: Duration = Duration::from_secs(5);
 
 /// What lies between the walsender and the reader.

@@ -32,7 +32,8 @@ const TICK: Duration = Duration::from_millis(50);
 pub struct StreamOptions {
     /// How long a message may be left unread, while others gather behind it. A quiet stream is read at once.
     pub pace: Duration,
-    /// That grows up to this with the stream's rate. It trades the leader's CPU for a commit's time: see journal/one-wait-for-a-commit.md.
+    /// That grows up to this with the stream's rate. It trades the leader's CPU for a commit's time:
+    /// see journal/decisions/load/one-wait-for-a-commit.md.
     pub busy_pace: Duration,
     /// That in turn grows up to this as the node runs short of CPU.
     pub pressed_pace: Duration,

@@ -11,7 +11,8 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::tasks::until;
 
-/// A busy source's entries come 24 ms apart, and have waited already, so they go at once. See journal/feeding-in-batches.md.
+/// A busy source's entries come 24 ms apart, and have waited already, so they go at once.
+/// See journal/decisions/cluster/feeding-in-batches.md.
 const INTERVAL: Duration = Duration::from_millis(15);
 
 #[derive(Clone, Copy)]

@@ -1,4 +1,4 @@
-//! A connection to MySQL. `mysql_async` would not do: see journal/mysql-connections.md.
+//! A connection to MySQL. `mysql_async` would not do: see journal/decisions/mysql/mysql-connections.md.
 
 mod login;
 mod packet;
