@@ -111,15 +111,19 @@ fn a_founding_that_was_cut_short_is_not_held_up_by_the_empty_archive() {
     }
 }
 
+fn lose_all_but_the_owner(world: &mut World) {
+    world.replace_disks(0, Disks::empty());
+    let mut record = world.around.sources[FIRST].lock().record().clone();
+    record.fields.retain(|field, _| field == bucketsync_ingest::OWNER_FIELD);
+    world.around.sources[FIRST].lock().roll_back_record(record);
+    world.note_record_replaced();
+}
+
 /// A record that was lost gets its owner back first, and then looks like that of a founding that was cut short.
 #[test]
 fn a_record_that_has_only_an_owner_founds_nothing_while_the_archive_is_away() {
     for mut world in archived(1, 0).take(2) {
-        world.replace_disks(0, Disks::empty());
-        let mut record = world.around.sources[FIRST].lock().record().clone();
-        record.fields.retain(|field, _| field == bucketsync_ingest::OWNER_FIELD);
-        world.around.sources[FIRST].lock().roll_back_record(record);
-        world.note_record_replaced();
+        lose_all_but_the_owner(&mut world);
         world.around.archive.trouble.lock().cut_off.insert(0);
         time_until(&mut world, |world| says(world, 0, "cannot be restored"));
         *world.around.archive.trouble.lock() = Trouble::default();
@@ -127,6 +131,15 @@ fn a_record_that_has_only_an_owner_founds_nothing_while_the_archive_is_away() {
         assert_eq!(world.around.judge.lock().breach, None);
         assert!(world.is_serving() && world.audit.has_cluster_of(world.record().as_ref()));
     }
+}
+
+#[test]
+#[should_panic(expected = "a new cluster was founded in the place of the archive's")]
+fn known_issue_a_record_that_has_only_an_owner_meets_an_unmounted_archive() {
+    let mut world = archived(1, 0).next().unwrap();
+    lose_all_but_the_owner(&mut world);
+    world.around.archive.trouble.lock().is_unmounted = true;
+    run_for(&mut world, 3000);
 }
 
 #[test]
