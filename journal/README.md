@@ -393,6 +393,8 @@ The journal has one entry for each design decision, large measurement and bug. A
 | [The fleet of 0.4.0](measurements/the-fleet-of-0-4-0.md) | Current |
 | [Where the time goes](measurements/where-the-time-goes.md) | Current |
 | [The fleet of 0.5.0](measurements/the-fleet-of-0-5-0.md) | Current |
+| [Release 0.5 against three others](measurements/release-0-5-against-three-others.md) | Current |
+| [Figures of 0.4.0](measurements/figures-of-0-4-0.md) | Figures of 0.4.0 |
 | [What joins and midnights still cost](measurements/what-joins-still-cost.md) | Current |
 | [A lost zone and a capped disk in the benchmark](measurements/a-lost-zone-and-a-capped-disk-in-the-benchmark.md) | Current |
 
@@ -612,6 +614,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [A query that was split for a denial was stored as unjoined](bugs/queries/bug-a-split-query-was-stored-as-unjoined.md) | Fixed | 0.5.0 |
 | [A tenant's name changed its case beyond ASCII](bugs/queries/bug-a-tenants-name-changed-case-beyond-ascii.md) | Fixed | 0.5.0 |
 | [One group's totals were written in two ways](bugs/queries/bug-one-group-was-written-in-two-ways.md) | Fixed | 0.5.0 |
+| [An ACL in JSON was refused](bugs/queries/bug-an-acl-in-json-was-refused.md) | Fixed | 0.5.0 |
 
 ### Deploys: bugs
 
@@ -777,7 +780,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [The archive took a mount point, or a gateway, for its store](bugs/archive/bug-the-archive-trusted-what-stood-before-it.md) | Fixed | 0.4.1 |
 | [Voters asked for an operator during a restore](bugs/archive/bug-voters-asked-for-an-operator-during-a-restore.md) | Fixed | 0.4.1 |
 | [A stale archive vouched for a restore](bugs/archive/bug-a-stale-archive-vouched-for-a-restore.md) | Fixed | 0.4.1, 0.5.0 |
-| [A lost record passed for a founding that was cut short](bugs/archive/bug-a-lost-record-passed-for-a-founding-that-was-cut-short.md) | Fixed | 0.5.0 |
+| [A lost record passed for a founding that was cut short](bugs/archive/bug-a-lost-record-passed-for-a-founding-that-was-cut-short.md) | Fixed in part | 0.5.0 |
 
 ### Upgrades: bugs
 

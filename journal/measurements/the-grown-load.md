@@ -2,7 +2,7 @@
 
 ## The problem
 
-Nothing had been run past 40 million rows, or with less memory than data. [The figures](../../docs/performance.md#the-grown-load) are from one run at each size.
+Nothing had been run past 40 million rows, or with less memory than data. [The figures](figures-of-0-4-0.md#the-grown-load) are from one run at each size.
 
 ## Choices
 

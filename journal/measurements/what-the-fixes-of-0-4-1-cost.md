@@ -24,7 +24,7 @@ Every pair of ranges overlaps. This load has no sealed name, collation, standby 
 
 ## MySQL and MongoDB
 
-The method is [the manual's](../../docs/performance.md#mysql-and-mongodb). Figures are in thousands.
+The method is [the manual's](figures-of-0-4-0.md#mysql-and-mongodb). Figures are in thousands.
 
 | | c89234af | dd1808f2 |
 | --- | --- | --- |
