@@ -355,6 +355,7 @@ The journal has one entry for each design decision, large measurement and bug. A
 | [Installs and upgrades, checked for 0.5.0](decisions/tests/installs-and-upgrades-checked-for-0-5.md) | Current |
 | [The promises of 0.5, checked on the new queries and the other sources](decisions/tests/promises-checked-for-0-5-queries-and-other-sources.md) | Current |
 | [The promises of 0.5.0, checked on Postgres and shards](decisions/tests/promises-checked-for-0-5-postgres-and-shards.md) | Current |
+| [The last checks of 0.5.0](decisions/tests/the-last-checks-of-0-5-0.md) | Current |
 | [Second readings of changed tests](decisions/tests/second-readings.md) | Current |
 | [One simulation of the cluster and ingest](decisions/tests/one-simulation-of-the-cluster-and-ingest.md) | Current |
 | [Several sources in the simulation and the checker](decisions/tests/several-sources-in-the-simulation.md) | Current |
