@@ -3,6 +3,48 @@
 The main job was timed against the last release, against the classic scheme and against the peer, and the bulk jobs were timed alone. [Performance](../../docs/performance.md) has the medians, and this has every run, in order.
 The machines are 32-core AMD EPYC virtual machines that ran nothing else, except for the peer's. The seeds were new, and the builds took turns.
 
+## Against 0.4.1
+
+The command was `share --only wave,herd,reconnect --seconds 6`. 944ae9f6's simulator drove both, in turn, with the whole machine. Postgres 15, seeds 551 to 553. All six exited 0, with 0 wrong answers, and 0 refusals in the wave and the herd.
+
+| | 722acd5b | 944ae9f6 |
+| --- | --- | --- |
+| Wave p50, ms | 34.6; 36.4; 36.6 | 34.8; 33.8; 33.8 |
+| Wave p99, ms | 55.8; 58.9; 63.0 | 45.8; 45.1; 45.1 |
+| Commit to tablet p99 in it, ms | 111; 115; 111 | 50.4; 47.4; 39.9 |
+| With all connected | 104; 106; 97.8 | 41.7; 51.5; 41.7 |
+| In the herd | 1,343; 1,335; 1,335 | 242; 237; 238 |
+| Herd p50, ms | 5,439; 5,308; 4,391 | 4,686; 3,817; 4,260 |
+| Herd p99, ms | 6,488; 6,455; 5,472 | 5,177; 4,096; 4,424 |
+| Millicores at the wave's end (floor 179 to 200) | 733; 769; 771 | 753; 654; 688 |
+| Memory in the wave, MB | 497; 481; 490 | 483; 491; 469 |
+| In the herd | 573; 561; 549 | 580; 563; 569 |
+| With all connected | 491; 521; 502 | 503; 512; 477 |
+| Cold tablets a second | 1,295; 1,302; 1,425 | 1,501; 1,666; 1,607 |
+| A cold tablet, µs (floor 455 to 497) | 1,471; 1,468; 1,332 | 1,276; 1,157; 1,184 |
+| Reconnects a second | 2,813; 2,718; 2,811 | 2,745; 3,026; 2,621 |
+| A reconnect, µs (floor 227 to 236) | 573; 597; 575 | 587; 522; 619 |
+| A live update, µs (floor 7.3 to 8.8) | 30.9; 32.6; 36.1 | 27.5; 31.2; 32.6 |
+| A change on a replica, µs (floor 0.9 to 1.0) | 2.93; 2.93; 3.54 | 5.48; 4.37; 5.07 |
+| On the leader | 13.1; 17.3; 14.3 | 15.8; 26.8; 15.8 |
+| First copy, s | 10.7; 11.0; 10.9 | 11.7; 12.3; 11.5 |
+| Simulator's delay p99 in the wave, ms | 4.19; 3.07; 3.92 | 3.87; 3.76; 3.07 |
+| Rows compared | 768,071; 768,520; 768,754 | 768,069; 768,466; 768,723 |
+| CPUs waiting for the host, s | 3.5; 4.0; 0.7 | 9.1; 6.1; 3.5 (with the two below) |
+
+A change's costs are over 6 s only, so a merge in or out of them counts for much. Still, **the replica's was worse in every run,** as [once before](where-the-time-goes.md#one-nodes-share-on-a-quiet-machine), although [twelve runs side by side](the-wave-beside-0-4-1.md#what-a-change-costs) had it level. So was the first copy. We did not find why.
+
+### 944ae9f6 only, one run each
+
+`shards` (it has no seed option): 17,400 rows judged, 0 retries. An idle source: 0.26% of a core, 0.78 MB.
+
+| | Changes/s | Commit p99, ms | Arrival p99, ms | Leader's cores |
+| --- | --- | --- | --- | --- |
+| Steady | 100,013 | 227 (fbafacf1: 214 to 217) | | 1.86 |
+| Wave, with 101 moves | 96,714 | 148 | 20.2 | 1.94 |
+
+`zone --fault freeze --seed 561`: 4,916 outages, p50 7,242 and p99 7,635 ms from the fault. Wave p99 7,012 ms, excused 1,982, spared 696. Commit to tablet p99 868 ms. None unfinished or refused. 306,075 rows compared, 0 wrong.
+
 ## Against PowerSync Service
 
 Version 1.32.4 was still the newest. It was built and set up [as before](release-0-4-against-three-others.md#against-powersync-service), and bucketsync was 8c1bdb2d. Each server and its storage were pinned to the same four cores,
