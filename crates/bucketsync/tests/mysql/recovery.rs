@@ -28,6 +28,8 @@ async fn failovers_and_restores_cost_only_the_lost_rows(has_record: bool) {
     let mut current = primary.replica().unwrap();
     primary.sql("UPDATE jobs SET title = 'kept' WHERE id = 1").unwrap();
     assert_eq!(device.sync(&cluster, &primary).await, 1);
+    // Otherwise the leader may write its record after the replica has caught up, and the switchover would lose that commit.
+    primary.sql("SET GLOBAL super_read_only = ON").unwrap();
     current.catch_up_with(&primary).unwrap();
     current.promote().unwrap();
     current.take_address_of(primary).unwrap();
