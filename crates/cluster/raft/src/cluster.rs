@@ -462,6 +462,12 @@ impl Cluster {
         self.resources.release();
     }
 
+    /// Resolves once the node has been shut down or dropped, and the writes that it had begun are over. Until then its threads
+    /// may still change its directory and its machine.
+    pub fn settled(&self) -> impl Future<Output = ()> + use<> {
+        self.node.tasks.clone().settled()
+    }
+
     /// Stops a read replica for good. Once `wipe` has deleted its data, the voters and the source's record forget its name,
     /// so that no erasure waits for it. Nothing is received in between, and nothing is forgotten if `wipe` fails.
     pub async fn depart(&self, wipe: impl Future<Output = std::io::Result<()>>) -> Result<(), Error> {

@@ -106,6 +106,8 @@ pub fn start(
         .map(|it| Credentials::new(&it.secret, it.previous_secret.as_deref(), it.tls));
     let credentials = credentials.transpose().map_err(Error::refused)?.map(Arc::new);
     let Host { dir, network, workers, seed, wall_clock, direct_reads } = host;
+    let tasks = Tasks::new(runtime, bulk, seed);
+    let workers = tasks.track(workers);
 
     let log = Log::open(
         dir.clone(),
@@ -117,7 +119,6 @@ pub fn start(
     .map_err(|error| Error::refused(format!("cannot open the log in {}: {error}", options.dir.display())))?;
     check_conversion(&log, &seeds)?;
 
-    let tasks = Tasks::new(runtime, bulk, seed);
     let detector = Arc::<FailureDetector>::default();
     let endpoint = network.clone().zip(credentials).map(|(network, credentials)| Endpoint {
         network,

@@ -14,6 +14,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use crate::host::Workers;
 use crate::types::Runtime;
 use crate::{Error, Failure};
 
@@ -23,6 +24,8 @@ pub struct Tasks {
     /// For copies, which would otherwise delay heartbeats.
     bulk: Handle,
     tracker: TaskTracker,
+    /// Work that blocks, which a stop cannot interrupt.
+    blocking: TaskTracker,
     stop: CancellationToken,
     failure: watch::Sender<Option<Failure>>,
     random: Arc<Mutex<StdRng>>,
@@ -34,6 +37,7 @@ impl Tasks {
             runtime,
             bulk,
             tracker: TaskTracker::new(),
+            blocking: TaskTracker::new(),
             stop: CancellationToken::new(),
             failure: watch::Sender::new(None),
             random: Arc::new(Mutex::new(StdRng::seed_from_u64(seed))),
@@ -103,11 +107,23 @@ impl Tasks {
     pub fn stop(&self) {
         self.stop.cancel();
         self.tracker.close();
+        self.blocking.close();
     }
 
     /// Resolves after `stop`, once every task has ended.
     pub async fn ended(&self) {
         self.tracker.wait().await;
+    }
+
+    /// The same workers, whose work [`Tasks::settled`] then waits for.
+    pub fn track(&self, workers: Arc<dyn Workers>) -> Arc<dyn Workers> {
+        Arc::new(TrackedWorkers { workers, tracker: self.blocking.clone() })
+    }
+
+    /// As [`Tasks::ended`], and the blocking work that those tasks began has ended too.
+    pub async fn settled(self) {
+        self.ended().await;
+        self.blocking.wait().await;
     }
 
     /// Stops the node for good. The first reason is the one that is kept.
@@ -122,6 +138,25 @@ impl Tasks {
 
     pub async fn failed(&self) -> Failure {
         until(&mut self.failure.subscribe(), Clone::clone).await
+    }
+}
+
+struct TrackedWorkers {
+    workers: Arc<dyn Workers>,
+    tracker: TaskTracker,
+}
+
+impl Workers for TrackedWorkers {
+    fn spawn(&self, work: Box<dyn FnOnce() + Send>) {
+        let token = self.tracker.token();
+        self.workers.spawn(Box::new(move || {
+            work();
+            drop(token);
+        }));
+    }
+
+    fn dedicated(&self, name: &str) -> Option<Arc<dyn Workers>> {
+        Some(Arc::new(Self { workers: self.workers.dedicated(name)?, tracker: self.tracker.clone() }))
     }
 }
 

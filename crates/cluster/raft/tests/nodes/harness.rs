@@ -3,7 +3,7 @@
 use std::io;
 use std::net::TcpListener;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -193,21 +193,25 @@ pub struct Node {
     pub log_dir: Option<Dir>,
     /// A routed node's disk does nothing while this is set.
     pub disk_hangs: Arc<AtomicBool>,
+    /// How many of its disk's jobs are waiting for that.
+    pub jobs_held_up: Arc<AtomicUsize>,
 }
 
 /// Work waits while the flag is set.
-struct HangingWorkers(Threads, Arc<AtomicBool>);
+struct HangingWorkers(Threads, Arc<AtomicBool>, Arc<AtomicUsize>);
 
 impl Workers for HangingWorkers {
     fn spawn(&self, work: Box<dyn FnOnce() + Send>) {
-        let hangs = self.1.clone();
+        let (hangs, held_up) = (self.1.clone(), self.2.clone());
         if !hangs.load(Ordering::SeqCst) {
             return self.0.spawn(work);
         }
+        held_up.fetch_add(1, Ordering::SeqCst);
         self.0.0.spawn(async move {
             while hangs.load(Ordering::SeqCst) {
                 tokio::time::sleep(Duration::from_millis(10)).await;
             }
+            held_up.fetch_sub(1, Ordering::SeqCst);
             tokio::task::spawn_blocking(work);
         });
     }
@@ -261,6 +265,7 @@ impl Nodes {
                 routes: None,
                 log_dir: None,
                 disk_hangs: Arc::default(),
+                jobs_held_up: Arc::default(),
             }
         };
         Self {
@@ -301,7 +306,8 @@ impl Nodes {
             Some(routes) => {
                 let network = Routed(Tcp::bind(options.peering.as_ref().unwrap().listen).unwrap(), routes);
                 let threads = Threads(tokio::runtime::Handle::current());
-                let workers = Arc::new(HangingWorkers(threads, node.disk_hangs.clone()));
+                let workers =
+                    Arc::new(HangingWorkers(threads, node.disk_hangs.clone(), node.jobs_held_up.clone()));
                 let (dir, seed) = (
                     node.log_dir.clone().unwrap_or_else(|| Dir::create(&options.dir).unwrap()),
                     rand::random(),
@@ -324,18 +330,22 @@ impl Nodes {
         node.cluster = Some(cluster.unwrap());
     }
 
-    /// Stops a node, and takes from its machine what a crash would.
+    /// Stops a node, and takes from its machine what a crash would. Like a process that is killed, it then writes nothing more.
     pub async fn kill(&mut self, at: usize) {
         let node = &mut self.nodes[at];
         let cluster = node.cluster.take().unwrap();
         let list = std::mem::take(&mut node.list);
+        let settled = cluster.settled();
         drop(cluster);
+        settled.await;
         eventually("the port to close", || TcpListener::bind(&node.name).ok()).await;
         node.list = list.crash();
     }
 
     pub async fn shut_down(&mut self, at: usize) {
-        self.nodes[at].cluster.take().unwrap().shutdown().await;
+        let cluster = self.nodes[at].cluster.take().unwrap();
+        cluster.shutdown().await;
+        cluster.settled().await;
     }
 
     pub fn wipe(&mut self, at: usize) {

@@ -318,3 +318,19 @@ async fn a_voter_that_cannot_write_its_disk_leaves_the_record_to_the_others() {
     nodes.at(best).failed().await;
     assert_eq!(nodes.witness.record(), record);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_killed_node_has_no_write_left_that_could_land_in_its_wiped_directory() {
+    let mut nodes = Nodes::new(1, 0).routed();
+    let (hangs, held_up) = (nodes.nodes[0].disk_hangs.clone(), nodes.nodes[0].jobs_held_up.clone());
+    hangs.store(true, Ordering::SeqCst);
+    nodes.start(0);
+    eventually("a write", || (held_up.load(Ordering::SeqCst) > 0).then_some(())).await;
+    tokio::spawn(async move {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        hangs.store(false, Ordering::SeqCst);
+    });
+    nodes.kill(0).await;
+    assert_eq!(held_up.load(Ordering::SeqCst), 0);
+    nodes.wipe(0);
+}
