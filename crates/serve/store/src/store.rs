@@ -46,7 +46,7 @@ pub struct Store {
     pub(crate) merge_wanted: Bell,
     pub(crate) past_heads: PastHeads,
     pub(crate) home: Dir,
-    files: Arc<Files>,
+    pub(crate) files: Arc<Files>,
     /// Held throughout a [`Store::compact`], which lets go of the compactor between lanes.
     purging: Mutex<()>,
     compactor: Mutex<Compactor>,
@@ -250,9 +250,10 @@ impl Store {
         self.tree.followers.leave(followed);
     }
 
-    /// The memory that the names and heads of all followed buckets take, and the heads of any others that are kept.
+    /// The memory that readers hold between them: the names and heads of all followed buckets, the heads of any others that are
+    /// kept, and what downloads know to be superseded.
     pub fn followed_bytes(&self) -> usize {
-        self.tree.followers.bytes() + self.files.head_bytes.load(SeqCst)
+        self.tree.followers.bytes() + self.files.head_bytes.load(SeqCst) + self.files.kills.excess_bytes()
     }
 
     /// The published head, if the bucket is followed. It reads nothing.

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use super::block::BlockCache;
 use crate::Options;
 use crate::error::{At, Error, Result};
-use crate::read::KillCache;
+use crate::read::KillSets;
 use crate::stats::Counters;
 
 /// Who waits for a read or a write.
@@ -31,7 +31,7 @@ pub enum Urgency {
 pub struct Files {
     pub dir: Dir,
     pub cache: BlockCache,
-    pub kills: KillCache,
+    pub kills: KillSets,
     pub counters: Counters,
     /// Whether the disk is nearly full. Flushes then wait for the room that merges free.
     pub is_short_of_room: AtomicBool,
@@ -47,7 +47,7 @@ pub struct Files {
 
 impl Files {
     pub fn new(dir: Dir, &Options { cache_bytes, tail_bytes, .. }: &Options) -> Arc<Self> {
-        let (cache, kills) = (BlockCache::new(cache_bytes / 2), KillCache::new(cache_bytes / 2));
+        let (cache, kills) = (BlockCache::new(cache_bytes / 2), KillSets::new(cache_bytes / 2));
         let (counters, is_short_of_room, head_bytes, index_memory, last_number, last_serial) =
             Default::default();
         Arc::new(Self {

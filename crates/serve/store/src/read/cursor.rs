@@ -155,16 +155,17 @@ impl Cursor {
             }
         }
         self.dead.take_if(|(_, imports)| *imports != layers.imports);
-        if self.dead.is_none() && !is_whole {
+        let sets = &store.files.kills;
+        if self.dead.is_none() && is_whole {
+            unread.try_for_each(|page| page.map(|page| read.push(page)))?;
+            self.dead = Dead::among(&read, sets, after, through).map(|dead| (dead, layers.imports));
+        }
+        if self.dead.is_none() {
             if may_scan {
-                self.dead = Some((Dead::scan(&log, after, through)?, layers.imports));
+                self.dead = Some((Dead::scan(&log, sets, layers.imports, after, through)?, layers.imports));
             }
             self.is_about_to_scan = !may_scan;
             return Ok(Step::Skipped);
-        }
-        if self.dead.is_none() {
-            unread.try_for_each(|page| page.map(|page| read.push(page)))?;
-            self.dead = Some((Dead::among(&read, after, through), layers.imports));
         }
         let mut line = self.pick(store, key, read, unread)?;
         line.dictionary = self.has_read_runs.then(|| layers.version.dictionary.clone());

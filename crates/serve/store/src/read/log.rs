@@ -148,6 +148,15 @@ impl<'a> BucketLog<'a> {
         Ok((stretch.tail.is_some() || !stretch.stored.is_empty()).then_some(stretch))
     }
 
+    /// The ids of the bucket's first and last op in each memtable. No lock is held between two of them.
+    pub fn tails(&self) -> impl Iterator<Item = (OpId, OpId)> {
+        self.memtables.iter().filter_map(|layer| {
+            let memtable = layer.table.read();
+            let ops = &memtable.tail(self.key.hash, self.key.name())?.ops;
+            Some((ops.first()?.entry.id, ops.last()?.entry.id))
+        })
+    }
+
     /// Visits the memtables' ops above `after` through `through`, each with the point before it.
     pub fn visit_tail(
         &self,

@@ -4,6 +4,7 @@
 //! it. What a tablet downloads is therefore the same on every node, and compaction only saves disk and time.
 
 mod cursor;
+mod kill_sets;
 mod kills;
 mod line;
 mod log;
@@ -13,7 +14,7 @@ mod prefetch;
 mod query;
 
 pub use cursor::{Cursor, Step};
-pub(crate) use kills::KillCache;
+pub(crate) use kill_sets::KillSets;
 pub use line::DataLine;
 pub(crate) use past::PastHeads;
 pub use position::TabletPosition;
