@@ -215,7 +215,7 @@ async fn the_shipped_balancer_cuts_a_frozen_zones_streams_before_its_tablets_wou
 #[tokio::test(flavor = "multi_thread")]
 async fn the_tablets_of_a_frozen_zone_are_timed_from_the_fault() {
     let never_cuts = tempfile::NamedTempFile::new().unwrap();
-    let config = include_str!("../../../deploy/haproxy.cfg").replace("on-marked-down shutdown-sessions", "");
+    let config = include_str!("../../../deploy/haproxy.cfg").replace("lua-load deploy/haproxy.lua", "");
     std::fs::write(&never_cuts, config).unwrap();
     let report = run(&format!("{FROZEN_ZONE} --haproxy {}", never_cuts.path().display())).await;
 

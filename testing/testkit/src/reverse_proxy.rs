@@ -14,6 +14,8 @@ use crate::{Port, wait_for};
 
 const MANUAL: &str = include_str!("../../../docs/operations.md");
 const HAPROXY_CONFIG: &str = include_str!("../../../deploy/haproxy.cfg");
+/// By the path at which the config loads it.
+const HAPROXY_SCRIPT: (&str, &str) = ("deploy/haproxy.lua", include_str!("../../../deploy/haproxy.lua"));
 
 /// A node as a balancer sees it.
 #[derive(Clone, Copy, Debug)]
@@ -109,6 +111,8 @@ impl Running {
     async fn start(program: &str, args: &[&str], config: &str, port: Port) -> Result<Self> {
         let dir = Scratch::new(&format!("bucketsync-{program}-"))?;
         fs::write(dir.path().join("config"), config)?;
+        fs::create_dir(dir.path().join("deploy"))?;
+        fs::write(dir.path().join(HAPROXY_SCRIPT.0), HAPROXY_SCRIPT.1)?;
         // Debian puts both where an ordinary user's `PATH` does not look.
         let installed = Path::new("/usr/sbin").join(program);
         let mut command = Command::new(if installed.exists() { &installed } else { Path::new(program) });

@@ -162,6 +162,55 @@ async fn haproxy_spares_a_busy_or_draining_node_new_tablets_and_cuts_only_a_sile
     eventually("HAProxy cuts the stream", || node.server.stats().open_streams == 0).await;
 }
 
+/// A late HAProxy sees just that.
+#[tokio::test(flavor = "multi_thread")]
+async fn haproxy_cuts_no_stream_while_all_of_its_checks_time_out() {
+    let node = Node::start(options()).await;
+    let mut admins = [AdminPort::start().await, AdminPort::start().await];
+    let upstreams = admins.each_ref().map(|admin| Upstream { address: node.address, admin_port: admin.port });
+    let haproxy = Haproxy::balance(&upstreams).await.unwrap();
+    let (mut tablet, transport) = (Tablet::new("tablet", Mode::Full), OVER_HTTP[0]);
+    let endpoint = format!("http://{}", haproxy.address()).parse().unwrap();
+    let connection = Connection::open(&endpoint, &token("ann"), &tablet.connect(), transport).await.unwrap();
+    let mut device = Device { tablet, connection, transport };
+    admins[0].answer([200; 2]).await;
+
+    admins.iter().for_each(|admin| _ = admin.statuses.send_replace(None));
+    let is_out = async || (status_at(haproxy.address(), "GET /probes/liveness").await == 503).then_some(());
+    wait_for("HAProxy to take both for down", is_out).await.unwrap();
+    let [first, second] = &mut admins;
+    tokio::join!(first.answer([200; 2]), second.answer([200; 2]));
+    node.write("ann", 0..1, 50);
+    node.assert_catches_up(&mut device, "ann").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn haproxy_passes_on_a_hang_up_at_once() {
+    let node = node_with_rows().await;
+    let haproxy = Haproxy::balance(&[node.address.into()]).await.unwrap();
+    let mut socket = tokio::net::TcpStream::connect(haproxy.address()).await.unwrap();
+    socket.write_all(request("POST /sync/stream", &token("bob"), "{}").as_bytes()).await.unwrap();
+    crate::raw::read_through(&mut socket, "checkpoint_complete").await;
+    // With bytes unread, closing would send a reset, which no proxy hides.
+    socket.shutdown().await.unwrap();
+    assert_eq!(node.end_of("bob").await, "client_left");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn haproxy_reads_only_a_little_ahead_of_a_tablet() {
+    let node = Node::start(options()).await;
+    node.write("ann", 0..4000, 4000);
+    let haproxy = Haproxy::balance(&[node.address.into()]).await.unwrap();
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(8 << 10).unwrap();
+    let mut socket = socket.connect(haproxy.address()).await.unwrap();
+    socket.write_all(request("POST /sync/stream", &token("ann"), "{}").as_bytes()).await.unwrap();
+    eventually("the download begins", || node.server.stats().bytes_sent > 100_000).await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let sent = node.server.stats().bytes_sent;
+    assert!(sent < 3 << 19, "{sent} bytes have left the node");
+}
+
 #[tokio::test]
 async fn a_connection_outlasts_the_time_for_a_request_or_says_that_it_will_close() {
     let mut options = options();
