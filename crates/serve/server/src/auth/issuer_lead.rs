@@ -1,7 +1,8 @@
 //! Issuers whose clocks are further ahead than a revocation reaches.
 //!
 //! A revocation cannot tell such a token from one that was issued after it. Refusing the token holds only until our clock has
-//! caught up, so the lead is remembered too, and the tokens of that time count as so much older.
+//! caught up, so the lead is remembered too, and the tokens whose `iat` is near the refused one's count as so much older. Other
+//! tokens of that key do not: one host with a wrong clock says nothing of the times that it was never seen to give.
 
 use std::collections::HashMap;
 
@@ -11,15 +12,38 @@ use parking_lot::Mutex;
 use super::{Fingerprint, Principal, unix_now};
 use crate::refusal::{Reason, Refusal};
 
-#[derive(Default)]
-pub struct IssuerLeads(Mutex<HashMap<Fingerprint, Lead>>);
+/// A clock is taken to have been as wrong for this long before and after it signed a token that was refused.
+const REACH_MS: u64 = 2 * 60 * 1000;
+/// No token lasts for longer after its `iat`.
+const KEPT_MS: u64 = 7 * 24 * 3600 * 1000;
+/// For each key. Past this, the two oldest are joined.
+const MAX_LEADS: usize = 64;
 
 #[derive(Default)]
+pub struct IssuerLeads(Mutex<HashMap<Fingerprint, Vec<Lead>>>);
+
+#[derive(Clone, Copy)]
 struct Lead {
     /// By how much it passed the limit.
     excess_ms: u64,
-    /// The latest `iat` that is taken to have it.
+    /// The first and last `iat` that are taken to have it.
+    from_unix_ms: u64,
     until_unix_ms: u64,
+}
+
+impl Lead {
+    fn join(&mut self, other: Self) {
+        self.excess_ms = self.excess_ms.max(other.excess_ms);
+        self.from_unix_ms = self.from_unix_ms.min(other.from_unix_ms);
+        self.until_unix_ms = self.until_unix_ms.max(other.until_unix_ms);
+    }
+
+    /// Whether they look like two sightings of one clock.
+    fn continues(&self, other: &Self) -> bool {
+        self.from_unix_ms <= other.until_unix_ms
+            && other.from_unix_ms <= self.until_unix_ms
+            && self.excess_ms.abs_diff(other.excess_ms) <= REACH_MS
+    }
 }
 
 impl IssuerLeads {
@@ -29,22 +53,39 @@ impl IssuerLeads {
         let excess_ms = issued.saturating_sub(now + Revocation::MAX_ISSUER_LEAD.as_millis() as u64);
         let mut leads = self.0.lock();
         if excess_ms == 0 {
-            let lead = leads.get(&identity.key).filter(|lead| issued <= lead.until_unix_ms);
-            identity.issued_unix_ms = issued.saturating_sub(lead.map_or(0, |lead| lead.excess_ms));
+            let leads = leads.get(&identity.key).into_iter().flatten();
+            let near = leads.filter(|lead| (lead.from_unix_ms..=lead.until_unix_ms).contains(&issued));
+            identity.issued_unix_ms =
+                issued.saturating_sub(near.map(|lead| lead.excess_ms).max().unwrap_or(0));
             return Ok(());
         }
         // One that expires first, as with an `iat` in milliseconds, is never let in.
         if identity.expires.saturating_duration_since(std::time::Instant::now()).as_millis()
             > excess_ms.into()
         {
-            let lead = leads.entry(identity.key).or_default();
             // An `iat` is in whole seconds.
-            lead.excess_ms = lead.excess_ms.max(excess_ms + 1000);
-            lead.until_unix_ms = lead.until_unix_ms.max(issued + (issued - now));
+            let lead = Lead {
+                excess_ms: excess_ms + 1000,
+                from_unix_ms: issued - REACH_MS,
+                until_unix_ms: issued + REACH_MS,
+            };
+            remember(leads.entry(identity.key).or_default(), lead, now);
         }
         let (lead, most) = ((issued - now).div_ceil(1000), Revocation::MAX_ISSUER_LEAD.as_secs());
         Err(Reason::ClaimInvalid.because(format!(
             "The token's `iat` is {lead} s ahead, and the limit is {most} s; it must be in seconds, by a clock that is right"
         )))
+    }
+}
+
+fn remember(leads: &mut Vec<Lead>, lead: Lead, now_unix_ms: u64) {
+    leads.retain(|lead| now_unix_ms <= lead.until_unix_ms + KEPT_MS);
+    match leads.iter_mut().find(|known| known.continues(&lead)) {
+        Some(known) => known.join(lead),
+        None => leads.push(lead),
+    }
+    if leads.len() > MAX_LEADS {
+        let oldest = leads.remove(0);
+        leads[0].join(oldest);
     }
 }

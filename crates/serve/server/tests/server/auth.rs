@@ -213,3 +213,15 @@ async fn known_issue_a_token_outwaits_a_revocation_if_its_issuers_lead_is_unseen
     let node = Node::start(options()).await;
     assert_eq!(status_of_a_token_that_has_come_of_age(&node).await, 401, "known issue");
 }
+
+#[tokio::test]
+async fn one_token_that_is_hours_ahead_does_not_age_the_tokens_of_now() {
+    let node = Node::start(options()).await;
+    node.cluster.order("ann", Some("stolen"), Some((now() as u64 - 10) * 1000));
+    let signed = |user, lead| {
+        Signer::usual().sign(&claims(json!({"sub": user, "iat": now() + lead, "exp": now() + lead + 3600.0})))
+    };
+    assert_eq!(node.try_stream(&signed("bob", 7200.0)).await.status, 401);
+    assert_eq!(node.try_stream(&signed("ann", 0.0)).await.status, 200);
+    assert_eq!(node.try_stream(&signed("ann", -60.0)).await.status, 401);
+}
