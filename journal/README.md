@@ -273,6 +273,7 @@ The journal has one entry for each design decision, large measurement and bug. A
 | [Delays that follow the load](decisions/load/delays-that-follow-the-load.md) | Replaced by the next |
 | [One wait for a commit](decisions/load/one-wait-for-a-commit.md) | Current |
 | [What a live update still costs](decisions/load/what-a-live-update-still-costs.md) | Current |
+| [What downloads know to be superseded](decisions/load/what-downloads-know-to-be-superseded.md) | Current |
 
 ### The protocol and clients: decisions
 
@@ -815,6 +816,11 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [A leader that was starved of processor time kept the lead](bugs/load/bug-slow-leader-keeps-the-lead.md) | Fixed | 0.3.0 |
 | [One snapshot of large rows held all of them in memory](bugs/load/bug-snapshot-holds-whole-bucket.md) | Fixed | 0.3.0 |
 | [A stream that waited for its user's turn went silent, and outlived its token](bugs/load/bug-waiting-stream-outlives-token.md) | Fixed | 0.3.0 |
+| [The records of ended streams filled a small node for good, and it reported health](bugs/load/bug-ended-streams-filled-a-small-node.md) | Fixed | 0.5.1 |
+| [First downloads of a busy bucket took a node far past its memory budget](bugs/load/bug-first-downloads-of-a-busy-bucket-outgrew-the-budget.md) | Fixed | 0.5.1 |
+| [One user's devices took every stream of a node](bugs/load/bug-one-user-took-every-connection.md) | Fixed | 0.5.1 |
+| [One user's waiting snapshot requests took a node past its budget](bugs/load/bug-waiting-snapshots-outgrew-the-budget.md) | Fixed | 0.5.1 |
+| [Waiting write checkpoints took the places of streams](bugs/load/bug-waiting-write-checkpoints-took-the-streams-places.md) | Fixed | 0.5.1 |
 
 ### The protocol and clients: bugs
 
@@ -834,6 +840,10 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [Older SDKs never deleted a snapshot's rows](bugs/serving/bug-older-sdks-kept-a-snapshots-rows.md) | Fixed | 0.4.1 |
 | [The tabs' time limits for a snapshot added up](bugs/serving/bug-the-tabs-time-limits-added-up.md) | Fixed | 0.4.1 |
 | [A soft clear keeps deleted rows](bugs/serving/bug-a-soft-clear-keeps-deleted-rows.md) | Fixed | 0.5.0 |
+| [An HAProxy that was short of CPU cut the streams of sound nodes](bugs/serving/bug-a-late-haproxy-cut-sound-nodes.md) | Fixed | 0.5.1 |
+| [Behind the shipped HAProxy config, a node kept the stream of a tablet that had left](bugs/serving/bug-haproxy-hid-a-hang-up.md) | Fixed | 0.5.1 |
+| [A node whose tablets' threads hung passed its probes](bugs/serving/bug-hung-threads-passed-the-probes.md) | Fixed | 0.5.1 |
+| [Behind the shipped HAProxy config, tablets that read steadily were dropped as stalled](bugs/serving/bug-slow-tablets-behind-haproxy-passed-for-stalled.md) | Fixed | 0.5.1 |
 
 ### Write checkpoints: bugs
 
@@ -875,6 +885,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [Snapshots went on after a revocation, in two ways](bugs/access/bug-snapshots-outlasted-revocations.md) | Fixed | 0.4.1 |
 | [A read-only token saw users and devices](bugs/access/bug-a-read-only-token-saw-users-and-devices.md) | Fixed | 0.5.0 |
 | [A write in an outage kept a revoked device's rows](bugs/access/bug-a-write-in-an-outage-kept-a-revoked-devices-rows.md) | Fixed | 0.5.0 |
+| [One token with an early `iat` locked out the sound tablets of every user with a revoked device](bugs/access/bug-one-early-token-locked-out-other-users.md) | Fixed | 0.5.1 |
 
 ### Erasure: bugs
 
@@ -931,9 +942,12 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [A test stalled the copy that its own DDL waited for](bugs/tests/bug-a-test-stalled-the-copy-that-its-ddl-waited-for.md) | Fixed | 0.5.0 |
 | [A test wrote faster than a busy machine could ingest](bugs/tests/bug-a-test-wrote-faster-than-it-could-verify.md) | Fixed | 0.5.0 |
 | [Stages of CI passed without running](bugs/tests/bug-stages-passed-without-running.md) | Fixed | 0.5.0 |
+| [A node that the harness had killed went on writing](bugs/tests/bug-a-killed-node-went-on-writing.md) | Fixed | 0.5.1 |
 
 ### Reviews of a release: bugs
 
 | Entry | State | Release |
 | --- | --- | --- |
 | [What became of the known bugs of 0.4.0](bugs/reviews/known-bugs-of-0-4-0.md) | See the entry | |
+| [Known bugs of 0.5.0](bugs/reviews/known-bugs-of-0-5-0.md) | See the entry | |
+| [Promises of bucketsync 0.5.0](bugs/reviews/promises-of-0-5-0.md) | See the entry | |
