@@ -19,6 +19,7 @@ pub struct Shares {
     pub index_cache: u64,
     pub ingest: u64,
     pub unsent: u64,
+    pub ended_streams: u64,
     pub sessions: u64,
     /// For the whole process. A cgroup also counts sockets and pages that are not written yet.
     pub resident: u64,
@@ -30,14 +31,14 @@ impl Shares {
         let part = |divisor: u64, most_mb: u64| (budget / divisor).min(most_mb * MB);
         let line_cache = line_cache.unwrap_or(part(32, 256));
         let (block_cache, memtable, unsent) = (part(32, 32), part(24, 48), part(12, 512));
-        let (log_cache, index_buffer) = (part(64, 32), part(64, 32));
+        let (log_cache, index_buffer, ended_streams) = (part(64, 32), part(64, 32), part(32, 64));
         let reserved_cache = (budget.saturating_sub(2048 * MB) / 2).min(8192 * MB);
         // The rest is borrowed from the sessions' part, and only while the process has room. A read replica never uses it.
         let index_cache = reserved_cache.max(part(4, 512));
         // For ingest's other buffers, for the program, and for the allocator's slack.
         let set_aside = budget / 8;
         // One memtable fills, one is being flushed, and the last one flushed is still read.
-        let buffers = memtable * 5 / 2 + index_buffer * 2;
+        let buffers = memtable * 5 / 2 + index_buffer * 2 + ended_streams;
         let taken = line_cache + block_cache + log_cache + reserved_cache + buffers + unsent + set_aside;
         Self {
             line_cache,
@@ -48,6 +49,7 @@ impl Shares {
             index_cache,
             ingest: set_aside,
             unsent,
+            ended_streams,
             resident: budget - budget / 8,
             sessions: budget.saturating_sub(taken).max(budget / 4),
         }

@@ -259,6 +259,7 @@ async fn run(
             outcome.map_err(|error| repair::cause_of(node, error))?;
             return Err(repair::cause_of(node, node.cluster.failed().await.into()));
         }
+        () = node.server.hung() => bail!("the threads that serve tablets hang"),
         failure = node.cluster.failed() => return Err(repair::cause_of(node, failure.into())),
     }
     let _ = tokio::join!(timeout(LAST_REPORT_LIMIT, devices::hand_in(node)), presence::leave(node));

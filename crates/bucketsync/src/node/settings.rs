@@ -81,7 +81,8 @@ pub fn server(config: &Config, snapshots: PathBuf) -> bucketsync_server::Options
     options.allows_soft_clears = !config.guards_soft_clears;
     options.limits.max_streams = config.limits.max_connections;
     options.limits.max_request_bytes = hub(config).request_bytes();
-    let Shares { sessions, unsent, resident, .. } = shares(config);
+    let Shares { sessions, unsent, resident, ended_streams, .. } = shares(config);
+    options.limits.max_remembered_bytes = ended_streams as usize;
     options.limits.max_resident_bytes = resident as usize;
     (options.limits.max_session_bytes, options.limits.max_unsent_bytes) =
         (sessions as usize, unsent as usize);

@@ -76,6 +76,8 @@ pub struct Limits {
     pub catch_up_threads: usize,
     /// Ended connections that are remembered, over all users.
     pub remembered_connections: usize,
+    /// The memory for those.
+    pub max_remembered_bytes: usize,
 }
 
 impl Default for Limits {
@@ -89,6 +91,7 @@ impl Default for Limits {
             max_unsent_bytes: 512 << 20,
             catch_up_threads: cores,
             remembered_connections: 32_768,
+            max_remembered_bytes: 64 << 20,
         }
     }
 }
@@ -109,6 +112,8 @@ pub struct Timeouts {
     pub abandoned: Duration,
     /// The same, while others need the memory that its lines hold.
     pub abandoned_under_pressure: Duration,
+    /// Between two looks at whether the tablets' threads [hang](crate::Server::hung). They show life four times a second.
+    pub heartbeat: Duration,
     /// A JWKS that is older is fetched again when it is next used.
     pub jwks_refresh: Duration,
     /// The least time between two fetches of one JWKS.
@@ -127,6 +132,7 @@ impl Default for Timeouts {
             stalled: Duration::from_secs(30),
             abandoned: Duration::from_secs(600),
             abandoned_under_pressure: Duration::from_secs(10),
+            heartbeat: Duration::from_secs(1),
             jwks_refresh: Duration::from_secs(300),
             jwks_retry: Duration::from_secs(3),
             jwks_expiry: Duration::from_secs(3600),

@@ -14,15 +14,15 @@ use tokio::time::sleep;
 
 use crate::auth::credentials::Credentials;
 use crate::auth::revocation;
-use crate::budget::descriptors::Descriptors;
-use crate::budget::{self, Budget};
+use crate::budget::{self, Budget, Places};
 use crate::connection::port::{self, Port};
 use crate::connection::{routes, socket};
 use crate::downloads::Downloads;
 use crate::downloads::catch_up::CatchUps;
 use crate::lifecycle::availability::Availability;
+use crate::lifecycle::heartbeat::Heartbeat;
 use crate::opening::referral;
-use crate::overload::{self, Overload};
+use crate::overload::{self, Overload, Resource};
 use crate::pump::Streaming;
 use crate::refusal::{Refusal, excerpt};
 use crate::registry::{End, Registry};
@@ -40,7 +40,7 @@ const REAUTHENTICATION: Duration = Duration::from_secs(20);
 
 const KEY_CHECK_PERIOD: Duration = Duration::from_millis(250);
 
-/// How often the process is measured, and the heaviest user loses streams while memory is nearly full.
+/// How often the process is measured, and the heaviest user loses streams while the node is nearly full.
 const SHED_PERIOD: Duration = Duration::from_millis(250);
 
 /// A small bucket's shared line is freed after one or two of these in which no tablet wanted it.
@@ -55,7 +55,7 @@ pub struct Shared {
     pub limits: Limits,
     pub timeouts: Timeouts,
     pub guards_soft_clears: bool,
-    pub descriptors: Descriptors,
+    pub places: Places,
     pub hub: Arc<Hub>,
     pub backend: Arc<dyn Backend>,
     pub registry: Arc<Registry>,
@@ -70,6 +70,7 @@ pub struct Shared {
     pub credentials: Credentials,
     pub referrals: referral::Quota,
     pub availability: Availability,
+    pub heartbeat: Heartbeat,
     pub port: Port,
     pub streaming: Streaming,
 }
@@ -92,11 +93,11 @@ impl Server {
         let sessions = hub.clone();
         Ok(Self(Arc::new(Shared {
             budget: Budget::new(&limits, move || sessions.shared_bytes()),
-            descriptors: Descriptors::new(limits.max_streams),
+            places: Places::new(limits.max_streams, metrics.clone()),
             credentials: Credentials::new(auth, tls.as_ref(), cluster_secret, &timeouts)?,
             guards_soft_clears: !allows_soft_clears,
             referrals: Default::default(),
-            registry: Registry::new(limits.remembered_connections),
+            registry: Registry::new(&limits),
             snapshots: snapshots.map(Snapshots::new).transpose()?,
             enrollments: Enrollments::default(),
             refused_numbers: RefusedNumbers::default(),
@@ -110,6 +111,7 @@ impl Server {
                 crowd_writes: Arc::default(),
                 other_writes: Arc::default(),
             },
+            heartbeat: Heartbeat::default(),
             port: Port::default(),
             catch_ups,
             downloads,
@@ -130,7 +132,7 @@ impl Server {
         socket::tune(&listener, self.0.credentials.tls().is_some())?;
         let shared = self.0.clone();
         tracing::info!(
-            max_streams = shared.descriptors.max_streams(),
+            max_streams = shared.places.descriptors.max_streams(),
             "accepting clients on {}",
             listener.local_addr()?
         );
@@ -144,8 +146,8 @@ impl Server {
                 port::accept(&shared, listener, admin),
                 shared.availability.dismiss_when_unready(&shared.registry),
                 overload::control(&shared),
-                shed(&shared.budget, &shared.registry),
-                shared.descriptors.watch(&shared.metrics, &shared.registry),
+                shed(&shared),
+                shared.places.descriptors.watch(&shared.metrics, &shared.registry),
                 sweep_lines(&shared.hub),
                 revocation::enforce(shared.hub.store(), &shared.registry),
                 dismiss_withdrawn_keys(&shared.credentials, &shared.registry),
@@ -154,6 +156,12 @@ impl Server {
         });
         work.join_all().await;
         Ok(())
+    }
+
+    /// Watches the threads that [`Server::serve`] runs on, so run it on others. While those hang, every probe fails. It returns
+    /// once the process should end, which is the only way left to send their tablets to other nodes.
+    pub async fn hung(&self) {
+        self.0.heartbeat.watch(self.0.timeouts.heartbeat).await;
     }
 
     /// Fails the readiness probe, sends tablets to other nodes and closes the port. There is no way back.
@@ -200,12 +208,12 @@ impl Server {
     }
 
     pub fn stats(&self) -> Stats {
-        let Shared { budget, limits, metrics, descriptors, catch_ups, overload, .. } = &*self.0;
+        let Shared { budget, limits, metrics, places, catch_ups, overload, .. } = &*self.0;
         let decisions = overload.decisions();
         Stats {
             open_sockets: metrics.sockets.get(),
             open_streams: metrics.streams.get(),
-            max_streams: descriptors.max_streams(),
+            max_streams: places.descriptors.max_streams(),
             streams_started: metrics.streams_started.load(Relaxed),
             refused: metrics.refused.snapshot(),
             ended: metrics.ended.snapshot(),
@@ -273,6 +281,12 @@ impl Shared {
         }
     }
 
+    /// What few more streams would find no room in. The probes, the metrics and the peers are all told this.
+    pub fn nearly_out_of(&self) -> Option<Resource> {
+        let connections = self.places.is_nearly_full().then_some(Resource::Connections);
+        connections.or_else(|| self.budget.is_nearly_full().then_some(Resource::Memory))
+    }
+
     pub fn count_refusal(&self, refusal: &Refusal) {
         self.metrics.refused.count(refusal.reason.name());
         if refusal.reason.is_about_token() {
@@ -304,13 +318,18 @@ async fn sweep_lines(hub: &Arc<Hub>) {
     }
 }
 
-async fn shed(budget: &Budget, registry: &Registry) {
+async fn shed(Shared { budget, places, registry, heartbeat, .. }: &Shared) {
     loop {
         sleep(SHED_PERIOD).await;
+        heartbeat.beat();
         budget.note_resident(budget::resident_bytes().unwrap_or(0));
         if let Some(user_id) = budget.user_to_shed() {
             tracing::warn!(user = ?excerpt(&user_id), "memory is nearly full, so the heaviest user loses streams");
-            registry.shed(&user_id);
+            registry.shed(&user_id, |streams| streams.div_ceil(4));
+        }
+        if let Some((user_id, count)) = places.to_shed(|| budget.users()) {
+            tracing::warn!(user = ?excerpt(&user_id), "connections are nearly used up, so the heaviest user loses streams");
+            registry.shed(&user_id, |_| count);
         }
     }
 }

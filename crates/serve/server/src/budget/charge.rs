@@ -13,7 +13,7 @@ use crate::refusal::{Reason, Refusal};
 const MAX_USER_BYTES: usize = 768 << 20;
 
 pub(super) struct SessionMemory {
-    capacity: usize,
+    pub capacity: usize,
     own_bytes: AtomicUsize,
     is_process_full: AtomicBool,
     shared_bytes: Box<dyn Fn() -> usize + Send + Sync>,
@@ -56,8 +56,13 @@ impl SessionMemory {
         user_bytes > self.capacity / 64
     }
 
-    pub fn is_nearly_full(&self) -> bool {
-        self.used() > self.capacity - self.capacity / 16
+    /// What sessions may take now. With few of them, something else fills the process, and refusing would not help.
+    pub fn limit(&self) -> usize {
+        if self.is_process_full() { self.capacity / 8 } else { self.capacity }
+    }
+
+    pub fn is_near(&self, limit: usize) -> bool {
+        self.used() > limit - limit / 16
     }
 
     /// The last quarter is for light users.
@@ -68,8 +73,7 @@ impl SessionMemory {
         {
             return Err(Reason::OverQuota.because("This user's streams take its share of this node's memory"));
         }
-        // With few sessions, something else fills the process, and refusing would not help.
-        if used > self.capacity || used > self.capacity / 8 && self.is_process_full() {
+        if used > self.limit() {
             return Err(Reason::Overloaded.because("This node has no memory for another stream"));
         }
         Ok(())

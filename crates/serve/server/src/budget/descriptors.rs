@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use tokio::time::sleep;
 
 use crate::registry::{End, Registry};
-use crate::stats::metrics::{Metrics, Share};
+use crate::stats::metrics::Metrics;
 
 /// Open files are counted at most this often, and for at most one part in [`COUNTING_SHARE`] of the time.
 const COUNT_PERIOD: Duration = Duration::from_millis(100);
@@ -55,17 +55,8 @@ impl Descriptors {
         self.most_streams.min(self.planned_sockets().saturating_sub(self.margin()))
     }
 
-    pub fn admit_stream(&self, metrics: &Metrics) -> Option<Share> {
-        let beside_writes = self.max_lasting().saturating_sub(metrics.waiting_writes.get());
-        metrics.streams.add_one_below(self.max_streams().min(beside_writes))
-    }
-
-    /// A request for a write checkpoint lasts as long as the source is late.
-    pub fn admit_write(&self, metrics: &Metrics) -> Option<Share> {
-        metrics.waiting_writes.add_one_below(self.max_lasting().saturating_sub(metrics.streams.get()))
-    }
-
-    fn max_lasting(&self) -> usize {
+    /// Streams, and requests that wait for a write checkpoint.
+    pub fn max_lasting(&self) -> usize {
         self.planned_sockets().saturating_sub(self.margin() / 2)
     }
 

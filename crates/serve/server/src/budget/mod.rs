@@ -1,8 +1,9 @@
-//! Shares the node's memory, threads and disk reads among users.
+//! Shares the node's memory, connections, threads and disk reads among users.
 //!
 //! | What | Held as | When it runs short |
 //! | --- | --- | --- |
 //! | Memory for requests and sessions | a [`Charge`] | Heavy users are refused, and then the heaviest loses streams |
+//! | Lasting connections | one of the [`Places`] | The same, and waiting write checkpoints give way to streams |
 //! | Memory for lines on their way out | a [`Reservation`] | Downloads wait, and stalled readers are dropped |
 //! | A catch-up thread, and so a disk read | a [`Turn`] | A user's steps queue behind its own |
 //!
@@ -10,7 +11,8 @@
 
 mod charge;
 pub mod charged;
-pub mod descriptors;
+mod descriptors;
+mod places;
 mod reservation;
 mod turn;
 
@@ -21,6 +23,8 @@ use parking_lot::Mutex;
 
 pub use self::charge::Charge;
 use self::charge::{SessionMemory, UserMemory};
+use self::places::UserPlaces;
+pub use self::places::{Assignment, Places};
 pub use self::reservation::Reservation;
 use self::reservation::{LineMemory, Pool};
 pub use self::turn::Turn;
@@ -43,6 +47,7 @@ pub struct User {
     id: Arc<str>,
     budget: Arc<Budget>,
     sessions: UserMemory,
+    places: UserPlaces,
     lines: Pool,
     turns: Turns,
 }
@@ -64,8 +69,8 @@ impl Budget {
         users.get(id).and_then(Weak::upgrade).unwrap_or_else(|| {
             let (id, budget) = (Arc::<str>::from(id), self.clone());
             let (lines, turns) = (self.lines.pool_for_user(), Turns::new(self.threads));
-            let user =
-                Arc::new(User { id: id.clone(), budget, sessions: UserMemory::default(), lines, turns });
+            let (sessions, places) = Default::default();
+            let user = Arc::new(User { id: id.clone(), budget, sessions, places, lines, turns });
             users.insert(id, Arc::downgrade(&user));
             user
         })
@@ -85,18 +90,22 @@ impl Budget {
         other_connections < MAX_OTHER_CONNECTIONS_WHEN_FULL || !self.sessions.is_process_full()
     }
 
-    /// Whether few more sessions would fit.
+    /// Whether few more sessions would fit. It is true before any is refused for the node's sake.
     pub fn is_nearly_full(&self) -> bool {
-        self.sessions.is_nearly_full()
+        self.sessions.is_near(self.sessions.limit())
+    }
+
+    pub fn users(&self) -> Vec<Arc<User>> {
+        self.users.lock().values().filter_map(Weak::upgrade).collect()
     }
 
     /// The heaviest user, if some of its streams must end to leave room for light users.
     pub fn user_to_shed(&self) -> Option<Arc<str>> {
-        if !self.sessions.is_nearly_full() {
+        // A process that is too large for some other reason would not shrink by that.
+        if !self.sessions.is_near(self.sessions.capacity) {
             return None;
         }
-        let users: Vec<_> = self.users.lock().values().filter_map(Weak::upgrade).collect();
-        let heaviest = users.iter().max_by_key(|user| user.sessions.used())?;
+        let heaviest = self.users().into_iter().max_by_key(|user| user.sessions.used())?;
         self.sessions.is_heavy(heaviest.sessions.used()).then(|| heaviest.id.clone())
     }
 }

@@ -53,7 +53,7 @@ impl Waiting {
     /// A connection that will not be kept says so in its response. `has_sequel` means that its next request is on the way.
     fn after(shared: &Shared, response: &mut Response, has_sequel: bool) -> Self {
         // Idle connections hold about half of the descriptors that streams leave.
-        let max_streams = shared.descriptors.max_streams();
+        let max_streams = shared.places.descriptors.max_streams();
         let places = (max_streams / 64).max(32);
         let has_descriptors = shared.metrics.sockets.get() <= max_streams;
         if has_descriptors && let Some(_place) = shared.metrics.idle_sockets.add_one_below(places) {

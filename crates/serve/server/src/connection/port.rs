@@ -43,7 +43,7 @@ pub async fn accept(shared: &Arc<Shared>, listener: TcpListener, admin: Router) 
     let Metrics { sockets, streams, .. } = &*shared.metrics;
     let has_room = || shared.budget.has_room_beside(sockets.get().saturating_sub(streams.get()));
     let take = |(tcp, address)| match has_room()
-        .then(|| sockets.add_one_below(shared.descriptors.max_sockets()))
+        .then(|| sockets.add_one_below(shared.places.descriptors.max_sockets()))
         .flatten()
     {
         Some(counted) => {

@@ -153,7 +153,9 @@ pub fn probes(shared: Arc<Shared>) -> Router {
 }
 
 fn probe(shared: &Shared, kind: Probe) -> Response {
-    let mut readiness = shared.readiness();
+    let life = shared.heartbeat.check();
+    let passes_anyway = kind == Probe::Alive && life.is_ok();
+    let mut readiness = life.and(shared.readiness());
     if let (Probe::Room, Some(why)) = (kind, shared.overload.decisions().no_room) {
         readiness = readiness.and(Err(Unavailable(why.to_string())));
     }
@@ -161,7 +163,7 @@ fn probe(shared: &Shared, kind: Probe) -> Response {
     let mut body = json!({"ready": readiness.is_ok(), "started": true, "touched_at": now});
     let Err(why) = readiness else { return Json(body).into_response() };
     body["reason"] = why.0.into();
-    (if kind == Probe::Alive { StatusCode::OK } else { StatusCode::BAD_REQUEST }, Json(body)).into_response()
+    (if passes_anyway { StatusCode::OK } else { StatusCode::BAD_REQUEST }, Json(body)).into_response()
 }
 
 async fn stream(shared: &Shared, request: Request, address: SocketAddr) -> Result<Handoff, Refusal> {
@@ -177,8 +179,9 @@ async fn stream(shared: &Shared, request: Request, address: SocketAddr) -> Resul
         return Ok(Handoff::WebSocket { upgrade, origin: origin("websocket") });
     }
     let origin = origin("http");
-    let admission = opening::admit(shared).await?;
+    let mut admission = opening::admit(shared).await?;
     let identity = shared.credentials.authenticate(text(headers, header::AUTHORIZATION)).await?;
+    admission.assign(shared, &identity)?;
     let (request, charge) = json_body(shared, body, &identity).await?;
     let (format, encoding) =
         (negotiate::format(headers), negotiate::encoding(headers, shared.downloads.is_crowded()));
@@ -190,8 +193,9 @@ async fn snapshot(shared: &Shared, request: Request) -> Result<Handoff, Refusal>
     let (head, body) = request.into_parts();
     // Unlike a stream, it cannot be referred to another node.
     shared.availability.readiness()?;
-    let admission = opening::admit(shared).await?;
+    let mut admission = opening::admit(shared).await?;
     let identity = shared.credentials.authenticate(text(&head.headers, header::AUTHORIZATION)).await?;
+    admission.assign(shared, &identity)?;
     let wanted = json_body(shared, body, &identity).await?;
     let snapshot =
         snapshot::build(shared, admission, identity, wanted, negotiate::encoding(&head.headers, false))
@@ -242,17 +246,17 @@ async fn record_write_checkpoint(
     opening::check_client_id(&client_id)?;
     // Only a refused token fails. A revoked device gets its number, since an SDK ends its stream if a checkpoint request fails.
     crate::auth::revocation::is_revoked(shared.hub.store(), (&user_id, &client_id), issued_unix_ms)?;
-    let _place = (shared.descriptors.admit_write(&shared.metrics)).ok_or_else(|| {
-        Reason::Overloaded.because("This node has as many waiting write checkpoints as it can hold")
-    })?;
     let recorded =
         shared.availability.ask(shared.backend.write_checkpoint(user_id.clone(), client_id.clone(), request));
-    let number = match request {
-        WriteRequest::Choose(number) => {
-            repeated_request::answer(shared, (&user_id, &client_id), number, recorded).await?
+    let answer = async {
+        match request {
+            WriteRequest::Choose(number) => {
+                repeated_request::answer(shared, (&user_id, &client_id), number, recorded).await
+            }
+            _ => recorded.await,
         }
-        _ => recorded.await?,
     };
+    let number = shared.places.lend(shared.budget.user(&user_id), answer).await?;
     shared.metrics.write_checkpoints.fetch_add(1, Relaxed);
     Ok(number)
 }

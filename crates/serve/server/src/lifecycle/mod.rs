@@ -2,3 +2,4 @@
 
 pub mod availability;
 pub mod drain;
+pub mod heartbeat;

@@ -21,7 +21,7 @@ use self::waiting::{Queued, SILENT_WAIT};
 use crate::auth::revocation;
 use crate::auth::{Fingerprint, Principal};
 use crate::budget::charged::{ChargedSession, STREAM_BYTES};
-use crate::budget::{Charge, Turn};
+use crate::budget::{Assignment, Charge, Turn};
 use crate::connection::http::MAX_HEAD_BYTES;
 use crate::connection::link::{Content, Event, Link};
 use crate::connection::{negotiate, request};
@@ -44,6 +44,7 @@ const POSITION_SAVING: usize = 700;
 /// A place among the node's streams.
 pub struct StreamPermit {
     _place: Share,
+    _assignment: Option<Assignment>,
     /// [`Credentials::revocations`](crate::auth::credentials::Credentials::revocations), from before the token was verified.
     revocations: u64,
 }
@@ -107,13 +108,17 @@ pub async fn admit(shared: &Shared) -> Result<StreamPermit, Refusal> {
     {
         return Err(unavailable.into());
     }
-    let place = shared.descriptors.admit_stream(&shared.metrics);
-    place
-        .map(|_place| StreamPermit { _place, revocations: shared.credentials.revocations() })
-        .ok_or_else(|| Reason::Overloaded.because("This node has as many streams as it can hold"))
+    let _place = shared.places.admit_stream()?;
+    Ok(StreamPermit { _place, _assignment: None, revocations: shared.credentials.revocations() })
 }
 
 impl StreamPermit {
+    /// Counts it as the user's, unless that user has its share of a node that is nearly full.
+    pub fn assign(&mut self, shared: &Shared, identity: &Principal) -> Result<(), Refusal> {
+        self._assignment = Some(shared.places.assign(shared.budget.user(&identity.user_id))?);
+        Ok(())
+    }
+
     /// Whether trust has been withdrawn since, so that a token that `key` verified may no longer be good.
     pub fn is_revoked(&self, shared: &Shared, key: Fingerprint) -> bool {
         self.revocations != shared.credentials.revocations()
@@ -298,7 +303,7 @@ async fn rsocket_handshake<'a>(
     };
     // SETUP answers our upgrade, so this round trip includes every proxy.
     origin.is_far |= origin.arrived.elapsed() >= line_size::FAR;
-    let admission = match admit(shared).await {
+    let mut admission = match admit(shared).await {
         Ok(admission) => admission,
         // Some clients throw their token away if the upgrade or SETUP is refused, so the request is instead.
         Err(refusal) => {
@@ -308,6 +313,10 @@ async fn rsocket_handshake<'a>(
     };
     let Credentials { token, user_agent } = credentials.parse()?;
     let identity = shared.credentials.authenticate(token.as_deref()).await?;
+    if let Err(refusal) = admission.assign(shared, &identity) {
+        let _ = next(MAX_HEAD_BYTES, None).await;
+        return Err(refusal);
+    }
     if let Some(user_agent) = user_agent {
         origin.user_agent = excerpt(&user_agent).into();
     }

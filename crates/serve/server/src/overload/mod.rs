@@ -138,7 +138,6 @@ fn measure(
 ) -> Measurements {
     let cores = shared.limits.catch_up_threads.max(1);
     let gate = &shared.overload.gate;
-    let (streams, max_streams) = (shared.metrics.streams.get(), shared.descriptors.max_streams());
     Measurements {
         elapsed: (now.at - before.at).max(PERIOD),
         cores,
@@ -153,12 +152,8 @@ fn measure(
             referrals: now.tablets.referrals - before.tablets.referrals,
         },
         steps_waiting: shared.catch_ups.waiting(),
-        streams,
-        nearly_out_of: if streams > max_streams - max_streams / 100 {
-            Some(Resource::Connections)
-        } else {
-            shared.budget.is_nearly_full().then_some(Resource::Memory)
-        },
+        streams: shared.metrics.streams.get(),
+        nearly_out_of: shared.nearly_out_of(),
         demand,
         // A quiet node is spared the reading.
         cpu: if demand == Demand::default() {

@@ -18,9 +18,9 @@ use self::lockouts::Lockouts;
 pub use self::lockouts::hide_locked_out_user;
 use self::stream_info::Outcome;
 pub use self::stream_info::{Origin, STREAM_LOG, StreamInfo};
-use crate::Connection;
 use crate::auth::Principal;
 use crate::refusal::Refusal;
+use crate::{Connection, Limits};
 
 /// Every open stream has had its turn at [`Registry::take_news`] after this many calls.
 const OPEN_SHARE: usize = 180;
@@ -32,6 +32,8 @@ struct Records {
     open: Slab<Arc<StreamInfo>>,
     /// Oldest first.
     ended: VecDeque<(Arc<StreamInfo>, Outcome)>,
+    /// The memory that those take.
+    ended_bytes: usize,
     /// How many of the newest of those [`Registry::take_news`] has yet to give.
     untold: usize,
     /// The key from which it next looks at the open ones.
@@ -40,7 +42,8 @@ struct Records {
 
 pub struct Registry {
     records: Mutex<Records>,
-    remembered: usize,
+    most_ended: usize,
+    most_ended_bytes: usize,
     lockouts: Mutex<Lockouts>,
 }
 
@@ -54,8 +57,9 @@ pub struct Registration {
 }
 
 impl Registry {
-    pub fn new(remembered: usize) -> Arc<Self> {
-        Arc::new(Self { records: Mutex::default(), remembered, lockouts: Mutex::default() })
+    pub fn new(limits: &Limits) -> Arc<Self> {
+        let (most_ended, most_ended_bytes) = (limits.remembered_connections, limits.max_remembered_bytes);
+        Arc::new(Self { records: Mutex::default(), most_ended, most_ended_bytes, lockouts: Mutex::default() })
     }
 
     pub fn register(
@@ -98,12 +102,12 @@ impl Registry {
         self.dismiss_some(staying.saturating_sub(count), why);
     }
 
-    /// Ends a quarter of a user's streams, the newest.
-    pub fn shed(&self, user_id: &str) {
+    /// Ends the newest of a user's streams. `count` says how many, given how many there are.
+    pub fn shed(&self, user_id: &str, count: impl FnOnce(usize) -> usize) {
         let mut records = self.open();
         records.retain(|record| record.client().0 == user_id);
         records.sort_by_key(|record| std::cmp::Reverse(record.origin.arrived));
-        records.iter().take(records.len().div_ceil(4)).for_each(|record| record.dismiss(End::OverQuota));
+        records.iter().take(count(records.len())).for_each(|record| record.dismiss(End::OverQuota));
     }
 
     /// As [`Server::tablets`](crate::Server::tablets).
@@ -123,7 +127,7 @@ impl Registry {
     /// As [`Server::take_news`](crate::Server::take_news).
     pub fn take_news(&self, least: usize, refresh: Duration) -> Vec<Connection> {
         let (ended, mut open, turn) = {
-            let Records { open, ended, untold, turn } = &mut *self.records.lock();
+            let Records { open, ended, untold, turn, .. } = &mut *self.records.lock();
             let (first, count) = (ended.len() - *untold, least.max(*untold / ENDED_SHARE).min(*untold));
             *untold -= count;
             let open = Vec::from_iter(open.iter().map(|(key, record)| (key, record.clone())));
@@ -173,8 +177,12 @@ impl Drop for Registration {
         let outcome = self.record.finish(self.reason, self.detail.take());
         let mut records = self.registry.records.lock();
         let record = records.open.remove(self.key);
-        if records.ended.len() >= self.registry.remembered.max(1) {
-            records.ended.pop_front();
+        records.ended_bytes += outcome.bytes;
+        while (records.ended.len() >= self.registry.most_ended
+            || records.ended_bytes > self.registry.most_ended_bytes)
+            && let Some((_, oldest)) = records.ended.pop_front()
+        {
+            records.ended_bytes -= oldest.bytes;
         }
         records.ended.push_back((record, outcome));
         records.untold = records.ended.len().min(records.untold + 1);

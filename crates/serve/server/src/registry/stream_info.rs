@@ -18,7 +18,7 @@ use crate::Connection;
 use crate::auth::{Fingerprint, Principal, unix_now};
 use crate::refusal::excerpt;
 
-/// An ended stream's request is forgotten if it is larger, so 32,768 of them take at most 128 MiB. Most are 300 bytes.
+/// An ended stream's request is forgotten if it is larger, so that a few do not push out the other records. Most are 300 bytes.
 const REMEMBERED_ASKER_BYTES: usize = 4 << 10;
 
 /// Of a request's `app_metadata`, the entries that fit in this are kept.
@@ -194,9 +194,18 @@ impl StreamInfo {
         *self.follower.lock() = Weak::new();
         self.has_ended.store(true, Relaxed);
         self.asker.lock().take_if(|asker| asker.len() > REMEMBERED_ASKER_BYTES);
-        let outcome = Outcome { at: Instant::now(), reason, detail };
+        let bytes = self.bytes() + 2 * size_of::<Outcome>() + detail.as_ref().map_or(0, String::capacity);
+        let outcome = Outcome { at: Instant::now(), reason, detail, bytes };
         self.log(&outcome);
         outcome
+    }
+
+    /// With a quarter more for the allocator, which rounds sizes up.
+    fn bytes(&self) -> usize {
+        let metadata = self.app_metadata.iter().flat_map(|(key, value)| [key, value]);
+        let texts = [&self.user_id, &self.client_id, &self.origin.user_agent].into_iter().chain(metadata);
+        let text_bytes = texts.map(|text| size_of_val(text) + text.len()).sum::<usize>();
+        (size_of::<Self>() + text_bytes + self.asker().map_or(0, |asker| asker.len())) * 5 / 4
     }
 
     fn log(&self, outcome: &Outcome) {
@@ -269,4 +278,6 @@ pub(super) struct Outcome {
     at: Instant,
     reason: &'static str,
     detail: Option<String>,
+    /// The memory that it and its stream's record take.
+    pub bytes: usize,
 }

@@ -73,7 +73,7 @@ pub async fn build(
     shared: &Shared,
     admission: StreamPermit,
     Principal { user_id, claims, issued_unix_ms, key, expires }: Principal,
-    (SnapshotRequest { stream, schema, packed, resume }, charge): (SnapshotRequest, Charge),
+    (SnapshotRequest { stream, schema, packed, resume }, request_charge): (SnapshotRequest, Charge),
     encoding: Encoding,
 ) -> Result<Snapshot, Refusal> {
     let snapshots = shared.snapshots.as_ref().ok_or_else(|| Reason::NotFound.because("Snapshots are off"))?;
@@ -90,6 +90,8 @@ pub async fn build(
         let (place, deadline) =
             (snapshots.admissions.enter(user_id)?, Instant::now() + shared.timeouts.snapshot_queue);
         shared.availability.ask(shared.backend.read_barrier()).await?;
+        // The request is kept for a second attempt, and keeps its own charge.
+        let charge = Charge::new(request_charge.user().clone());
         let mut holdings = Holdings { deadline, charge, place, builder: None };
         let mut was_overtaken = false;
         loop {

@@ -20,8 +20,6 @@ pub struct Metrics {
     /// Those that are kept open between requests.
     pub idle_sockets: Gauge,
     pub streams: Gauge,
-    /// Requests for a write checkpoint that wait for the source.
-    pub waiting_writes: Gauge,
     /// What a drain waits for, besides streams: the open port, each new connection until it is answered or is a
     /// stream, and each later request.
     pub unanswered: Gauge,

@@ -11,6 +11,7 @@ mod overload;
 mod process;
 mod proxies;
 mod raw;
+mod room;
 mod round_trips;
 mod rsocket;
 mod snapshots;

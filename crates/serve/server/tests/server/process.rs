@@ -124,3 +124,36 @@ async fn a_snapshot_of_large_rows_does_not_hold_them_all_in_memory() {
     let grown = (kilobytes("VmHWM:") - before) >> 10;
     assert!(grown < 200, "400 MB of rows took {grown} MB");
 }
+
+#[tokio::test]
+async fn waiting_write_checkpoints_give_way_to_streams_and_leave_room_for_other_users() {
+    if !is_alone("waiting_write_checkpoints_give_way_to_streams_and_leave_room_for_other_users") {
+        return;
+    }
+    // That is room for 32 streams, and for 48 streams and waiting writes together.
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: Some(128), ..limit }).unwrap();
+    let node = Node::start(options()).await;
+    setrlimit(Resource::Nofile, limit).unwrap();
+    node.cluster.source_is_current.send_replace(false);
+    let waiting = || node.cluster.source_is_current.receiver_count();
+    let write = |user: &str| request("GET /write-checkpoint2.json?client_id=c", &token(user), "");
+
+    let mut writes = Vec::new();
+    for user in std::iter::repeat_n("kiosks".to_owned(), 24).chain((0..24).map(|number| number.to_string())) {
+        if writes.len() == 24 {
+            assert_eq!(read_reply(&mut node.send(write("kiosks")).await).await.status, 429);
+        }
+        writes.push(node.send(write(&user)).await);
+        eventually("the write waits", || waiting() == writes.len()).await;
+    }
+    let mut devices = Vec::new();
+    for user in (0..10).map(|number| number.to_string()) {
+        devices.push(node.connect(&user, Transport::default()).await);
+        assert_eq!(read_reply(&mut writes.pop().unwrap()).await.status, 429);
+    }
+    node.cluster.source_is_current.send_replace(true);
+    for mut write in writes {
+        assert_eq!(read_reply(&mut write).await.status, 200);
+    }
+}
