@@ -39,9 +39,13 @@ fn keeps_secrets(line: &Metadata) -> bool {
 
 /// Makes a panic on any thread end the process. A node that had lost one of its threads could pass its
 /// probes and serve old data for hours, whereas a dead node is one that the cluster knows how to handle.
+/// A panic in the compiler only refuses its config.
 pub fn exit_on_panic() {
     panic::set_hook(Box::new(|panic| {
         let (thread, backtrace) = (thread::current(), Backtrace::force_capture());
+        if bucketsync_rules::is_panic_contained() {
+            return tracing::error!(%backtrace, "refusing a sync config because of a bug: {panic}");
+        }
         tracing::error!(thread = thread.name(), %backtrace, "stopping because of a bug: {panic}");
         process::exit(EXIT_ON_PANIC);
     }));
@@ -62,5 +66,20 @@ mod tests {
         let mut this_test = process::Command::new(env::current_exe().unwrap());
         let child = this_test.arg("a_panic_on_a_background_thread").env(IS_CHILD, "1").output().unwrap();
         assert_eq!(child.status.code(), Some(EXIT_ON_PANIC));
+    }
+
+    #[test]
+    fn a_panic_in_the_compiler_leaves_the_process_running() {
+        const IS_CHILD: &str = "BUCKETSYNC_TEST_PANIC";
+        if env::var_os(IS_CHILD).is_some() {
+            exit_on_panic();
+            return assert!(bucketsync_rules::contain_panic(|| panic!("on purpose")).is_err());
+        }
+        let mut this_test = process::Command::new(env::current_exe().unwrap());
+        let child = this_test.arg("a_panic_in_the_compiler").env(IS_CHILD, "1").output().unwrap();
+        assert!(
+            child.status.success() && String::from_utf8_lossy(&child.stdout).contains("1 passed"),
+            "{child:?}"
+        );
     }
 }

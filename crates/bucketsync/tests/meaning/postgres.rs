@@ -79,7 +79,7 @@ async fn assert_cases_agree_as(are_fitted: &[bool], tests: &str) {
 }
 
 #[tokio::test]
-async fn a_member_that_a_claim_names_is_compared_with_a_word() {
+async fn a_member_that_a_claim_names_is_compared_with_a_constant() {
     let table = r#"CREATE TABLE t (id int PRIMARY KEY, acl jsonb);
         INSERT INTO t SELECT row_number() OVER (), jsonb_build_object('ann', member, 'bob', 'read')
         FROM jsonb_array_elements('["read", "Read", "read ", "7", 7, 0, 1, true, false, null, ["read"], {"read": 1}]') AS member;
@@ -91,14 +91,11 @@ async fn a_member_that_a_claim_names_is_compared_with_a_word() {
             "SELECT id FROM t WHERE id IN (SELECT o.id FROM t AS o WHERE o.acl ->> auth.user_id() {test})"
         )
     };
-    for query in ["= 'read'", "!= 'read'"].map(query) {
+    for query in ["= 'read'", "!= 'read'", "= '7'", "= '07'", "!= 'true'"].map(query) {
         let source = ask(&client, &query.replace("auth.user_id()", "'ann'")).await.unwrap();
         assert_eq!(copied.serve(&query).expect(&query).ids, source, "{query}");
     }
-    // A node has these members as numbers.
-    for query in ["= '7'", "= '07'", "= 'true'", "> 'read'"].map(query) {
-        assert!(copied.serve(&query).is_none(), "{query}");
-    }
+    assert!(copied.serve(&query("> 'read'")).is_none());
 }
 
 #[tokio::test]

@@ -157,6 +157,11 @@ impl SourceColumn {
             && self.precision() > Some(f64::DIGITS as i16)
     }
 
+    /// Whether Postgres's cast to text gives other text than tablets get. It adds an address's mask, and writes no range as JSON.
+    pub(crate) fn has_other_text_when_cast(&self, options: ValueOptions) -> bool {
+        self.type_name == "inet" || options.custom_postgres_types && self.type_name.ends_with("range")
+    }
+
     fn precision(&self) -> Option<i16> {
         self.type_name.split(['(', ',', ')']).nth(1)?.parse().ok()
     }

@@ -101,6 +101,7 @@ fn stand_in(bson: RawBsonRef, synced: &Value) -> Option<Value<'static>> {
             (subtype != 0 || is_ambiguous).then(|| Subtyped { subtype, bytes }.value())
         }
         (B::Timestamp(time), Value::Real(_)) => WideNumber::stand_in(&Time::from(time).0.to_string()),
+        (B::Double(real), Value::Real(_)) => WideNumber::stand_in(&every_digit(real)?),
         (B::Decimal128(_), Value::Text(text)) => {
             let digits = text.parse::<BigDecimal>().map(|it| it.normalized().to_plain_string());
             let real = text.parse().unwrap_or(f64::NAN);
@@ -128,6 +129,11 @@ fn tag(bson: RawBsonRef) -> Option<Tag> {
         }
         _ => None,
     }
+}
+
+/// Those of a double that may be an id, and whose shortest text may end in other digits.
+fn every_digit(real: f64) -> Option<String> {
+    (2f64.powi(53)..=2f64.powi(64)).contains(&real.abs()).then(|| format!("{real:.0}"))
 }
 
 pub fn whole(real: f64) -> Option<i64> {
@@ -209,7 +215,11 @@ impl Json {
         match bson {
             B::Boolean(flag) if self.options.fixed_booleans_in_json => self.display(flag),
             B::Double(real) if real.is_finite() => {
-                self.text.push_str(ryu_js::Buffer::new().format_finite(real))
+                let mut shortest = ryu_js::Buffer::new();
+                let shortest = shortest.format_finite(real);
+                let exact = every_digit(real).filter(|it| it != shortest);
+                self.has_stand_in |= exact.is_some();
+                self.text.push_str(exact.as_deref().filter(|_| self.is_tested).unwrap_or(shortest))
             }
             B::Timestamp(time) => self.display(Time::from(time).0),
             B::Document(document) => self.children(document, false)?,

@@ -54,7 +54,7 @@ async fn a_rare_form_or_a_selected_value_is_as_in_postgres_or_is_refused() {
         numeric | 'NaN' | SELECT id, a + 1 AS v FROM t | same
         numeric | NULL | SELECT id, coalesce(a, '010') AS v FROM t | without quotes
         numeric | NULL | SELECT id, coalesce(a, '0.00') AS v FROM t | same
-        numrange | '[1,5)' | SELECT id, concat('in ', a) AS v FROM t | AS text
+        numrange | '[1,5)' | SELECT id, concat('in ', a) AS v FROM t | hex(
         int | 7 | SELECT id, a::numeric / 3 AS v FROM t | same
         money | 20 | SELECT id, a::numeric AS v FROM t | compute it in a column
         citext | 'BOB' | SELECT id, replace(a, 'bob', '***') AS v FROM t | lower(a)
@@ -82,6 +82,23 @@ async fn a_rare_form_or_a_selected_value_is_as_in_postgres_or_is_refused() {
         jsonb | '{"k": 10}' | EXISTS (SELECT 1 FROM t AS o WHERE o.id = t.id AND o.a ->> 'k' > auth.parameter('n')) | AS numeric
         char(4), doc jsonb | 'ab', '{}' | SELECT id, coalesce(doc ->> 'k', a) AS v FROM t | rtrim
         char(4), doc jsonb | 'ab', '{}' | SELECT id, coalesce(doc ->> 'k', rtrim(a)) AS v FROM t | same
+        jsonb | '{"1": "x"}' | a ->> id::text IS NULL | write `a ->> (id::TEXT)`
+        jsonb | '{"1": "x"}' | a ->> (id::TEXT) IS NULL | same
+        jsonb | '[5, 6]' | a ->> id - 1 = '5' | write `a ->> (id - 1)`
+        jsonb | '{"k": "x"}' | (a ->> 'k'::text) = 'x'::text | same
+        jsonb | '{"k": "x"}' | a ->> '$.k' IS NOT NULL | json_extract
+        text | 'hr' | substring(a, length(a) - 3) != 'hr' | same
+        text | 'abc' | SELECT id, substring(a, id - 2, 3) AS v FROM t | same
+        text | 'abc' | substring(lower(a), -1) = 'c' | count from 1
+        text | 'a\b' | a = 'a\b' | same
+        jsonb | '{"k": 1.000000000000000001}' | CAST(a ->> 'k' AS numeric) != 1 | same
+        int | 70 | SELECT id, sum(a / 60.0) AS v FROM t GROUP BY id | sum(round(
+        int | 70 | SELECT id, sum(round(a / 60.0, 6)) AS v FROM t GROUP BY id | same
+        int | 70 | SELECT id, sum(a / 100.0) AS v FROM t GROUP BY id | same
+        int, "shopName" citext | 1, 'a' | replace("shopName", 'a', 'b') = 'b' | lower("shopName")
+        int, "order" char(2) | 1, 'a' | "order" = auth.user_id() | rtrim("order")
+        inet | '10.0.0.1' | a::text != '10.0.0.1/32' | hex(
+        inet | '10.0.0.1' | SELECT a::text AS id FROM t WHERE false | same
         float8 | 'Infinity' | a - a IS NULL | same
         bigint | 9007199254740992 | a::float8::numeric = a::numeric | same
         timestamp | '2024-03-04 12:00' | nullif(a, '2024-03-04'::date) = '2024-03-04 14:00:00+02' | compare it with"#;
@@ -173,6 +190,20 @@ async fn a_rare_form_or_a_selected_value_is_as_in_the_source_or_is_refused_on_my
         date | '0000-00-00' | a = coalesce(auth.parameter('none'), 0) | in quotes
         time | '09:30' | a IN auth.parameter('ts') | AS text
         time | '09:30' | a IN ('09:30:00', NULL) | leave the NULL out
+        json | '{"k": true}' | CAST(a ->> '$.k' AS real) > 0 | same
+        json | '{"k": null}' | coalesce(CAST(a ->> '$.k' AS real), 9) > 3 | same
+        json | '{"k": 2.5}' | CAST(json_extract(a, '$.k') AS real) > 2 | write `->>`
+        varchar(9) | 'a\\b' | a != 'a\\b' | write `E'a\\b'`
+        int | 0 | a = a > 1 | add parentheses
+        varchar(9) | 'a_b' | a LIKE 'a\_b' | same
+        varchar(9) | 'abc' | SELECT id, substring(a, -9, 8) AS v FROM t | same
+        varchar(9) | 'abc' | SELECT id, substring(a, id - 1, 2) AS v FROM t | same
+        varchar(9) | 'abc' | SELECT id, substring(a, 3, -1) AS v FROM t | same
+        varchar(9) | 'abc' | SELECT id, substring(a, -2) AS v FROM t | same
+        datetime, b datetime(6) | NULL, '2024-03-04' | SELECT id FROM t ORDER BY coalesce(a, b) LIMIT 1 | microseconds
+        datetime, b datetime(6) | NULL, '2024-03-04' | coalesce(a, b) > '2024-03-04 12:00:00' | microseconds
+        datetime(6) | '2024-03-04' | SELECT id FROM t ORDER BY a + interval '1 day' LIMIT 1 | microseconds
+        datetime(6) | '2024-03-04' | SELECT id FROM t ORDER BY CAST(a AS date) LIMIT 1 | same
         datetime(6) | '2024-03-04 12:00:00.000123' | a > '2024-03-04 12:00:00' | timestamp_max_precision"#;
     let (mysql, mut surprises) = (MySql::start().unwrap(), Vec::new());
     for [kind, value, text, expected] in lines(forms) {

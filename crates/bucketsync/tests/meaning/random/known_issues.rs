@@ -362,3 +362,28 @@ async fn known_issue_a_decimal_in_an_array_is_computed_with_as_a_real_on_mongodb
 async fn known_issue_a_denial_by_text_also_takes_a_member_with_a_fraction_on_mysql() {
     on_mysql(r#"json | '{"k": 7.0}' | id NOT IN (SELECT o.id FROM t AS o WHERE o.a ->> '$.k' = auth.parameter('code')) | missing 1"#).await;
 }
+
+#[tokio::test]
+async fn a_member_that_a_claim_names_has_the_text_of_the_source() {
+    let of_acl = |value: &str, test: &str| {
+        format!(r#"jsonb | '{{"ann": {value}}}' | id IN (SELECT o.id FROM t AS o WHERE {test}) | none"#)
+    };
+    let tests = [
+        "o.a ->> auth.user_id() = '7'",
+        "o.a ->> auth.user_id() != 'true'",
+        "CAST(o.a ->> auth.user_id() AS text) IN ('1', '7')",
+    ];
+    let forms = ["7", r#""7""#, "7.0", "true", "1"].into_iter().cartesian_product(tests);
+    on_postgres(&forms.map(|(value, test)| of_acl(value, test)).join("\n")).await;
+}
+
+#[tokio::test]
+#[ignore = "needs MongoDB"]
+async fn a_large_whole_double_has_all_of_its_digits_on_mongodb() {
+    let denial = r#"{"_id": 0} | NOT EXISTS (SELECT 1 FROM t AS o WHERE o.a ->> 0 = t.a ->> 1) | none"#;
+    let pairs = [
+        r#"[{"$numberDouble": "1234567890123456768"}, {"$numberLong": "1234567890123456768"}]"#,
+        r#"[{"$numberDouble": "9223372036854775808"}, {"$numberDecimal": "9223372036854775808"}]"#,
+    ];
+    on_mongodb(&pairs.map(|it| format!("{it} | {denial}")).join("\n")).await;
+}

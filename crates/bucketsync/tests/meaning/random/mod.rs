@@ -1,5 +1,8 @@
 //! Draws queries, and compares what a tablet would get with what the real source answers.
 //!
+//! On Postgres and MySQL, each query is also tried with fewer parentheses, and with what a refusal advises. Some are tried as Postgres
+//! prints a view of them.
+//!
 //! | Variable | Meaning |
 //! | --- | --- |
 //! | `MEANING_SEEDS` | A range such as `100..120`, or `new` for seeds that nobody has run. Each seed draws a table and its queries. |
@@ -12,6 +15,7 @@ mod known_issues;
 pub mod mongodb;
 pub mod mysql;
 pub mod postgres;
+mod respelling;
 mod sql;
 mod types_of_values;
 mod verdict;

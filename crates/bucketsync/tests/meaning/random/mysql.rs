@@ -18,7 +18,8 @@ const FAMILIES: &[Family] = &[
         constants: "0; 1; 2; 7; 2.5; 0.1; 1e2; '1'; '2.5'; 2147483647",
         forms: ARITHMETIC,
         measures: "CAST(A AS integer); CAST(A AS real); char_length(CAST(A AS text)); CAST(A AS float); char_length(hex(A)); (A + 0.1 * 3); (A * (1 / 2))",
-        borrowed: "T.id; T.n; T.big; T.done; (T.stats ->> '$.n'); json_extract(T.stats, '$.n'); CAST(T.stats ->> '$.i' AS integer); char_length(T.plain)",
+        borrowed: "T.id; T.n; T.big; T.done; (T.stats ->> '$.n'); json_extract(T.stats, '$.n'); CAST(T.stats ->> '$.i' AS integer); CAST(T.doc ->> '$.n' AS integer);
+            CAST(T.doc ->> '$.n' AS real); CAST(T.doc ->> '$.n' AS numeric); char_length(T.plain)",
         lists: "list",
         elements: "T.n; T.big; 1; 7",
         claims: "0; 1; 2; 7; -3; 2.5; 100",
@@ -60,9 +61,9 @@ const FAMILIES: &[Family] = &[
     },
     Family {
         columns: "day date; due date; at datetime; exact datetime(3); born date NOT NULL",
-        values: "'2024-03-02'; '2024-03-04'; '2024-11-30'; '2025-01-01'; '2024-03-04 12:00:00'; '0000-00-00'; '2024-03-00'",
+        values: "'2024-03-02'; '2024-03-04'; '2024-11-30'; '2025-01-01'; '2024-03-04 12:00:00'; '0000-00-00'; '2024-03-00'; '9999-12-31'",
         constants: "'2024-03-04'; '2024-03-04T12:00:00'; '2024-03-04 12:00'; '2024-03-04 12:00:00.000'; '2024-3-4'; 0; 20240304",
-        forms: "(A + 2); CAST(A AS date)",
+        forms: "(A + 2); CAST(A AS date); (A + interval '1 day'); (A - interval '1 month')",
         measures: "(A - B)",
         borrowed: "T.stamp",
         ..FAMILY
@@ -129,8 +130,14 @@ const DIALECT: Dialect = Dialect {
 };
 
 /// Queries are written as for Postgres. These are MySQL's words for the same.
-const SPELLINGS: [(&str, &str); 3] =
-    [("AS integer", "AS signed"), ("AS text", "AS char"), (" IS NOT DISTINCT FROM ", " <=> ")];
+const SPELLINGS: [(&str, &str); 6] = [
+    ("AS integer", "AS signed"),
+    ("AS numeric", "AS decimal(65, 25)"),
+    ("AS text", "AS char"),
+    (" IS NOT DISTINCT FROM ", " <=> "),
+    ("interval '1 day'", "interval 1 day"),
+    ("interval '1 month'", "interval 1 month"),
+];
 
 /// The statements that make a table with a column of every type.
 pub fn table() -> String {
@@ -168,7 +175,7 @@ async fn a_query_gives_the_rows_that_the_source_gives_or_is_refused_on_mysql() {
             .sql(&format!("SET NAMES utf8mb4, sql_mode = '', time_zone = '+00:00'; {}", draw.table()))
             .unwrap();
         let copied = copy(&mysql).await;
-        tally.judge(seed, &Service::new(&copied), &mut connections, &draw.cases()).await;
+        tally.judge_with_advice(seed, &Service::new(&copied), &mut connections, &draw.cases()).await;
     }
     tally.finish("mysql");
 }

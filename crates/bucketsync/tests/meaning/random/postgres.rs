@@ -3,8 +3,9 @@ use futures::future::try_join_all;
 use tokio_postgres::types::Type;
 use tokio_postgres::{Client, SimpleQueryMessage};
 
+use super::respelling::{verbatim, with_query};
 use super::sql::{ARITHMETIC, Dialect, Draw, FAMILY, Family, OF_TEXT};
-use super::verdict::{Rows, Source, Tally};
+use super::verdict::{Case, Rows, Source, Tally};
 use super::{WORKERS, seeds};
 use crate::postgres::{TYPES, copy_table};
 use crate::service::Service;
@@ -182,6 +183,27 @@ impl Source for Client {
     }
 }
 
+/// Some of the queries as Postgres prints a view of them, in its two styles.
+async fn as_views(client: &Client, cases: &[Case<String>]) -> Vec<Case<String>> {
+    let mut printed = Vec::new();
+    for (nth, case) in verbatim(cases).step_by(4).enumerate() {
+        let (query, is_pretty) = (&case.request.query, nth % 2 == 0);
+        let print = format!(
+            "CREATE TEMP VIEW printed AS {query}; SELECT pg_get_viewdef('printed', {is_pretty}); DROP VIEW printed"
+        );
+        for message in client.simple_query(&print).await.into_iter().flatten() {
+            if let SimpleQueryMessage::Row(row) = message {
+                printed.push(with_query(
+                    case,
+                    row.get(0).unwrap().lines().map(str::trim).collect::<Vec<_>>().join(" "),
+                ));
+            }
+        }
+    }
+    assert!(printed.len() > verbatim(cases).count() / 20, "only {} views were printed", printed.len());
+    printed
+}
+
 #[tokio::test]
 async fn a_query_gives_the_rows_that_postgres_gives_or_is_refused() {
     let (postgres, mut tally) = (Postgres::start().unwrap(), Tally::default());
@@ -197,7 +219,9 @@ async fn a_query_gives_the_rows_that_postgres_gives_or_is_refused() {
         let mut draw = Draw::new(&DIALECT, seed);
         clients[0].batch_execute(&draw.table()).await.unwrap();
         let copied = copy_table(&postgres).await;
-        tally.judge(seed, &Service::new(&copied), &mut clients, &draw.cases()).await;
+        let mut cases = draw.cases();
+        cases.extend(as_views(&clients[0], &cases).await);
+        tally.judge_with_advice(seed, &Service::new(&copied), &mut clients, &cases).await;
     }
     tally.finish("postgres");
 }

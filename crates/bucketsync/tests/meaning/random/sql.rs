@@ -10,6 +10,7 @@ use rand::{Rng, SeedableRng};
 use serde_json::{Value as Json, json};
 
 use super::known_issues::Issue;
+use super::respelling::without_parentheses;
 use super::verdict::{Case, Excuse, Question, Verdict};
 use super::{ROWS, draws};
 use crate::items;
@@ -72,7 +73,7 @@ pub struct Dialect {
 pub const ARITHMETIC: &str = "(A + B); (A - B); (A * B); (A / B); (A % B); abs(A); (0 - A); (A & 2); (A >> 1); floor(A); ceil(A); round(A); round(A, 1); round(A, -1)";
 pub const OF_TEXT: &str =
     "lower(A); upper(A); lower(A); trim(A); rtrim(A); ltrim(A); (A || B); substring(A, 1, 2);
-    substring(A, 2); replace(A, 'a', 'b'); split_part(A, 'b', 2); split_part(A, B, -1); concat(A, B)";
+    substring(A, 2); substring(A, T.id % 7 - 3); substring(A, T.id % 5 - 2, T.id % 3); replace(A, 'a', 'b'); split_part(A, 'b', 2); split_part(A, B, -1); concat(A, B)";
 const CHOICES: &str =
     "coalesce(A, B); nullif(A, B); CASE WHEN T.id > 20 THEN A ELSE B END; CASE WHEN T.id > 9 THEN A END";
 const TESTS: &str = "A = B; A != B; A < B; A <= B; A > B; A >= B; A = B; A != B; B = A; B != A; A IN (B, C); A NOT IN (B, C);
@@ -189,7 +190,36 @@ impl Draw {
         let everyday = [self.dialect.everyday_tests, self.dialect.everyday_queries].map(items).concat();
         let mut cases = everyday.into_iter().map(|it| self.written(it)).collect_vec();
         cases.extend((0..draws()).map(|_| self.drawn()));
+        cases.extend((0..draws() / 20).map(|_| self.of_user_number()));
+        cases.extend(without_parentheses(&cases, self.random.random()));
         cases
+    }
+
+    /// The user's id spells an integer, and is a number or text in the token. The source gets it in quotes, as an app binds it.
+    fn of_user_number(&mut self) -> Case<String> {
+        let id = self.pick("0; 1; 2; 7; -3; 100");
+        let (user, depth) = (Sql::spelt("auth.user_id()", &format!("'{id}'")), u32::from(self.one_in(4)));
+        let has_digits = |it: &&Family| it.claims.contains('7');
+        let families = self.dialect.families.iter().filter(has_digits).collect_vec();
+        let family = *families.choose(&mut self.random).unwrap();
+        let test = self.pick("A = B; B = A; A IN (B, NULL); A = coalesce(B, B); A != B; NOT (A = B)");
+        let (query, table) = match self.random.random_range(0..4) {
+            0 => ("SELECT t.id FROM t WHERE t.id IN (SELECT o.id FROM t AS o WHERE A)", "o."),
+            1 => ("SELECT t.id FROM t WHERE NOT EXISTS (SELECT 1 FROM t AS o WHERE o.id = t.id AND A)", "o."),
+            _ => ("SELECT t.id FROM t WHERE A", "t."),
+        };
+        let value = loop {
+            // MySQL has a member meet the id as text, where the other draws take it for a number.
+            let value = self.value(family, table, depth);
+            if !value.ours.contains("'$.") {
+                break value;
+            }
+        };
+        let sql = form(query, &[&form(test, &[&value, &user])]);
+        let sub = if self.one_in(2) { json!(id) } else { json!(id.parse::<i64>().unwrap()) };
+        let claims = JsonObject::from_iter([("sub".into(), sub)]);
+        let request = Request { query: sql.ours, edition: Edition::Three, claims };
+        Case { request, question: Question { exact: sql.exact, least: None }, is_everyday: false }
     }
 
     /// An everyday query, or a condition of one.

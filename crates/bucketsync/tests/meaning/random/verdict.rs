@@ -3,7 +3,7 @@
 //! A row may be missing only by an [`Excuse`], and no warning is one. Any other difference fails the test, unless it is a known
 //! [`Issue`], which is counted apart and has a test of its own.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::{env, fs, thread};
@@ -15,6 +15,7 @@ use serde_json::Value as Json;
 
 use super::WORKERS;
 use super::known_issues::Issue;
+use super::respelling::{as_advised, with_query};
 use crate::copied::Ids;
 use crate::service::{Request, Served, Service};
 
@@ -76,24 +77,27 @@ pub struct Tally {
     counts: BTreeMap<Verdict, usize>,
     differences: Vec<(usize, String)>,
     log: String,
-    seeds: Vec<u64>,
+    seeds: BTreeSet<u64>,
 }
 
 impl Tally {
-    pub async fn judge<S: Source>(
+    /// Returns the cases that are refused.
+    pub async fn judge<'c, S: Source>(
         &mut self,
         seed: u64,
         service: &Service<'_>,
         sources: &mut [S],
-        cases: &[Case<S::Query>],
-    ) {
-        self.seeds.push(seed);
+        cases: &'c [Case<S::Query>],
+    ) -> Vec<(&'c Case<S::Query>, Diagnostic)> {
+        self.seeds.insert(seed);
         let serve = |case: &Case<S::Query>| catch_unwind(AssertUnwindSafe(|| service.serve(&case.request)));
-        let shares = cases.chunks(cases.len().div_ceil(WORKERS)).collect_vec();
+        let shares = cases.chunks(cases.len().div_ceil(WORKERS).max(1)).collect_vec();
         let outcomes = thread::scope(|scope| {
             let threads = shares.iter().map(|share| scope.spawn(|| share.iter().map(serve).collect_vec()));
             threads.collect_vec().into_iter().map(|it| it.join().unwrap()).collect_vec()
         });
+        let errors = outcomes.iter().flatten().map(|it| it.as_ref().ok()?.as_ref().err().cloned());
+        let refusals = cases.iter().zip(errors).filter_map(|(case, error)| Some((case, error?))).collect();
         let asking = shares.iter().zip(outcomes).zip(sources).map(async |((share, outcomes), source)| {
             let mut verdicts = Vec::new();
             for (case, outcome) in share.iter().zip(outcomes) {
@@ -115,6 +119,38 @@ impl Tally {
                 self.differences.push((query.len(), line));
             }
         }
+        refusals
+    }
+
+    /// As [`Self::judge`], and then for each query that the source answers, with what a refusal advises for a column.
+    /// That advice must not be given again.
+    pub async fn judge_with_advice<S: Source<Query = String>>(
+        &mut self,
+        seed: u64,
+        service: &Service<'_>,
+        sources: &mut [S],
+        cases: &[Case<String>],
+    ) {
+        let mut refusals = self.judge(seed, service, sources, cases).await;
+        refusals.retain(|(case, _)| case.request.query == case.question.exact);
+        let (mut advised, mut followed) = (Vec::new(), Vec::new());
+        for (case, refusal) in refusals {
+            let queries = as_advised(&case.request.query, &refusal);
+            if !queries.is_empty() && sources[0].ask(&case.question.exact).await.is_some() {
+                followed.extend(queries.iter().map(|it| (it.clone(), refusal.clone())));
+                advised.extend(queries.into_iter().map(|it| with_query(case, it)));
+            }
+        }
+        for (case, again) in self.judge(seed, service, sources, &advised).await {
+            let query = &case.request.query;
+            if followed.iter().any(|(it, first)| it == query && first.fix == again.fix) {
+                let line = format!(
+                    "{query}\t\tseed {seed}\tthe advice goes in a circle: {}; {}",
+                    again.message, again.fix
+                );
+                self.differences.push((query.len(), line));
+            }
+        }
     }
 
     /// Fails on any difference, or if too few queries were compared for that to mean much.
@@ -125,6 +161,11 @@ impl Tally {
             fs::write(std::path::Path::new(&folder).join(format!("{source}.tsv")), &self.log).unwrap();
         }
         self.differences.sort();
+        if let Some(folder) = env::var_os("MEANING_LOG") {
+            let lines = self.differences.iter().map(|it| &it.1).join("\n");
+            fs::write(std::path::Path::new(&folder).join(format!("{source}-differences.tsv")), lines)
+                .unwrap();
+        }
         let shortest = self.differences.iter().take(40).map(|it| &it.1).join("\n");
         assert!(shortest.is_empty(), "{} of {drawn} queries differ:\n{shortest}", self.differences.len());
         let equal = self.counts.get(&Verdict::Equal).copied().unwrap_or(0);

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use bucketsync_row_index::TableId;
-use bucketsync_rules::Remedy;
+use bucketsync_rules::{Remedy, sql_name};
 use bucketsync_source_api::TableName;
 use itertools::Itertools;
 
@@ -94,7 +94,7 @@ pub(super) fn without_id(table: &SyncedTable, rules: &Rules) -> Vec<(DefinitionI
     let why = format!(
         "column id of {} is now {to}. Fix: rename it back, or deploy a sync config that selects `{to} AS id`",
         table.name,
-        to = rename.to
+        to = sql_name(&rename.to)
     );
     let unsound = rules
         .bind_each(description, &table.evolution)
@@ -155,7 +155,8 @@ pub(super) fn problems(
                     Remedy::Follow(index) => format!(
                         "line {line}: column {former} of {name} is now {now}, and tablets get it under its former name. \
                          Fix: deploy a sync config that names `{now}`, or selects `{now} AS {former}`",
-                        now = name_of(index)
+                        now = sql_name(name_of(index)),
+                        former = sql_name(former)
                     ),
                     _ => format!(
                         "line {line}: column {former} of {name} does not exist or is not published, so tablets get rows \

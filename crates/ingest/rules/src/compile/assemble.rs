@@ -91,7 +91,7 @@ fn attempt(
             report.error(Problem::new(entry.span.clone(), message, "rename one of them"));
         }
     }
-    let tenants = tenants::compile(config, planning, &mut shared, report);
+    let tenants = tenants::compile(config, planning, &mut shared, &mut queries.of_tenants, report);
     queries.review_offline(report);
     let definitions = Vec::from_iter(shared.definitions.into_values());
     (*repeats, *shares) = (shared.repeats, shared.shares);

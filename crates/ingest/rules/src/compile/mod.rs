@@ -13,6 +13,7 @@ use std::collections::BTreeSet;
 
 use bucketsync_model::Layout;
 
+use crate::diagnostic::contained::contain_panic;
 use crate::diagnostic::report::{Problem, Report};
 use crate::diagnostic::{Diagnostic, Diagnostics};
 use crate::dialect::Revision;
@@ -103,8 +104,10 @@ pub fn compile_in_part(
     }
     std::thread::scope(|scope| {
         let thread = std::thread::Builder::new().name("compile".into()).stack_size(STACK_BYTES);
-        match thread.spawn_scoped(scope, || run(text, reading, may_join, known, buckets)) {
-            Ok(running) => running.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)),
+        match thread.spawn_scoped(scope, || contain_panic(|| run(text, reading, may_join, known, buckets))) {
+            Ok(running) => {
+                running.join().expect("it contains a panic").unwrap_or_else(|bug| (None, vec![bug]))
+            }
             Err(error) => refuse(Problem::new(0..0, format!("cannot start a thread: {error}"), "try again")),
         }
     })
@@ -141,4 +144,16 @@ fn run(
         yaml::blame_odd_spaces(&mut report);
     }
     (plan, report.finish())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_panic_refuses_the_config() {
+        let config = "config: {edition: 3}\nstreams: {s: {query: SELECT * FROM t}}";
+        let errors = compile(config, None, &|_, _| panic!("on purpose"), &Layout::default()).unwrap_err();
+        assert!(errors.to_string().contains("meets a bug in bucketsync: on purpose"), "{errors}");
+    }
 }

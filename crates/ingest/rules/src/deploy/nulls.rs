@@ -34,7 +34,7 @@ impl Plan {
             crate::compile::Known::only(&self.layout),
             Default::default(),
         );
-        let others = Vec::from_iter(other.iter().flat_map(|it| it.queries.entries.iter().flatten()));
+        let others = Vec::from_iter(other.iter().flat_map(|it| it.queries.all().flatten()));
         fn values(Split { query, branches }: &Split) -> (usize, Vec<&Scalar>) {
             (branches.len(), expressions(query, branches).into_iter().map(|it| it.0).collect())
         }
@@ -46,7 +46,7 @@ impl Plan {
                     .find(|it| it.query.span == own.query.span)
                     .is_none_or(|it| values(it) != values(own))
         };
-        self.queries.entries.iter().flatten().filter(depends).map(|it| report.place(&it.query.span)).collect()
+        self.queries.all().flatten().filter(depends).map(|it| report.place(&it.query.span)).collect()
     }
 
     /// For a config that is in service with the meaning of an earlier release: a warning for each query that this concerns.

@@ -4,6 +4,7 @@ use bucketsync_model::Layout;
 use itertools::Itertools;
 
 use crate::compile::{Reading, compile_in_part};
+use crate::diagnostic::contained::contain_panic;
 use crate::diagnostic::report::Report;
 use crate::diagnostic::{Diagnostic, Diagnostics, Severity};
 use crate::dialect::Revision;
@@ -27,6 +28,10 @@ impl Plan {
 
     /// The errors and warnings that only the columns' types reveal. None repeats one of [`Plan::warnings`].
     pub fn review(&self, tables: &[SourceTable]) -> Vec<Diagnostic> {
+        contain_panic(|| self.findings(tables)).unwrap_or_else(|bug| vec![bug])
+    }
+
+    fn findings(&self, tables: &[SourceTable]) -> Vec<Diagnostic> {
         let faults = [self.clock_faults(), self.spelling_faults(tables), self.tenant_faults(tables)].concat();
         let mut found = Vec::from_iter(faults.into_iter().map(|it| it.error));
         found.dedup();
@@ -41,6 +46,13 @@ impl Plan {
 
     /// Every error of the review, whichever revision of the language the plan was deployed with.
     pub fn faults(&self, tables: &[SourceTable]) -> Vec<Fault> {
+        contain_panic(|| self.all_faults(tables)).unwrap_or_else(|error| {
+            let fault = |definition| Fault { definition, tables: Vec::new(), error: error.clone() };
+            (0..self.definitions.len()).map(fault).collect()
+        })
+    }
+
+    fn all_faults(&self, tables: &[SourceTable]) -> Vec<Fault> {
         let mut faults = self.clock_faults();
         faults.extend(self.spelling_faults(tables));
         faults.extend(self.tenant_faults(tables));
@@ -57,7 +69,7 @@ impl Plan {
             return Vec::new();
         }
         let (mut faults, mut report) = (self.expiry_faults_of_any_plan(), Report::new(&self.queries.config));
-        for (entry, stream) in self.queries.entries.iter().zip(self.streams.values()) {
+        for (entry, stream) in self.reviewed() {
             for split in entry {
                 let Some(span) = misplaced_clock(split, &mut report) else { continue };
                 let place = report.place(&span);

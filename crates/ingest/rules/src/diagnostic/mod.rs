@@ -1,6 +1,7 @@
 //! Errors and warnings about a config, each with its place and its fix.
 
 pub mod accepted;
+pub mod contained;
 pub mod report;
 
 use std::fmt;
@@ -83,3 +84,20 @@ impl fmt::Display for Diagnostics {
 }
 
 impl std::error::Error for Diagnostics {}
+
+/// A name as a query has to write it.
+pub fn sql_name(name: &str) -> String {
+    let is_plain = name.starts_with(|it: char| it.is_ascii_lowercase() || it == '_')
+        && name.bytes().all(|it| matches!(it, b'a'..=b'z' | b'0'..=b'9' | b'_'))
+        && !RESERVED.split(' ').any(|it| it == name);
+    if is_plain { name.into() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
+}
+
+/// The words that cannot name a column or an alias without quotes, in Postgres or here.
+const RESERVED: &str = "all analyse analyze and any array as asc asymmetric authorization between binary both case cast check collate \
+    collation column concurrently constraint create cross current_catalog current_date current_role current_schema current_time \
+    current_timestamp current_user default deferrable desc distinct do else end except exists false fetch for foreign freeze from full \
+    grant group having ilike in initially inner intersect into is isnull join lateral leading left like limit localtime localtimestamp \
+    natural not notnull null offset on only or order outer overlaps placing primary qualify references returning right select \
+    session_user similar some symmetric system_user table tablesample then to trailing true union unique user using variadic verbose \
+    when where window with";

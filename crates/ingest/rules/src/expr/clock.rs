@@ -134,9 +134,15 @@ struct Chain {
     start: Time,
     steps: Vec<Step>,
     is_of_clock: bool,
+    /// Whether it starts at a date such as MySQL's `0000-00-00`, which can only be compared.
+    is_impossible: bool,
 }
 
 impl Chain {
+    fn at(start: Time) -> Self {
+        Self { start, steps: Vec::new(), is_of_clock: false, is_impossible: false }
+    }
+
     fn apply(&self, start: i128) -> i128 {
         self.steps.iter().fold(start, |micros, step| step.apply(micros))
     }
@@ -300,8 +306,10 @@ impl<'a, Leaf> Evaluator<'a, '_, Leaf> {
             Expr::Call(function, arguments) if function.gives_time() => self.make_chain(*function, arguments),
             _ => {
                 let text = text::of(self.value(expr)?);
-                let start = Time::parse(&text).or_else(|why| Time::parse_impossible(&text).ok_or(why))?;
-                Ok(Chain { start, steps: Vec::new(), is_of_clock: false })
+                let impossible = |start| Chain { is_impossible: true, ..Chain::at(start) };
+                Ok(Time::parse(&text)
+                    .map(Chain::at)
+                    .or_else(|why| Time::parse_impossible(&text).map(impossible).ok_or(why))?)
             }
         }
     }
@@ -311,18 +319,20 @@ impl<'a, Leaf> Evaluator<'a, '_, Leaf> {
         let mut chain = match function {
             F::Now => {
                 let start = Time { kind: Kind::Instant, micros: self.clock()?.read().into() };
-                return Ok(Chain { start, steps: Vec::new(), is_of_clock: true });
+                return Ok(Chain { is_of_clock: true, ..Chain::at(start) });
             }
             F::ToTimestamp => {
                 let start = Time::of_epoch(self.number(&arguments[0])?);
-                return Ok(Chain { start, steps: Vec::new(), is_of_clock: false });
+                return Ok(Chain::at(start));
             }
             F::CastDate | F::CastTimestamp if !matches!(arguments[0], Expr::Call(it, _) if it.gives_time()) =>
             {
                 let start = Time::parse_local(&text::of(self.value(&arguments[0])?))?;
-                Chain { start, steps: Vec::new(), is_of_clock: false }
+                Chain::at(start)
             }
-            _ => self.chain(&arguments[0])?,
+            F::CastDate | F::CastTimestamp | F::CastTimestamptz => self.chain(&arguments[0])?,
+            // MySQL computes nothing from a date that does not exist.
+            _ => Some(self.chain(&arguments[0])?).filter(|it| !it.is_impossible).ok_or(None)?,
         };
         let (kind, steps) = (chain.start.kind, &mut chain.steps);
         chain.start.kind = match function {

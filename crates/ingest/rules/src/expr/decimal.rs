@@ -6,7 +6,7 @@ use std::num::NonZeroU64;
 use bigdecimal::{BigDecimal, RoundingMode, ToPrimitive, Zero};
 use bucketsync_model::{Value, WideNumber};
 
-use super::scalar::{as_real, as_text, real, unsigned};
+use super::scalar::{as_numeric, as_real, as_text, real, unsigned};
 use super::{Failure, Function, Outcome};
 
 /// Bounds the time that one operation takes.
@@ -72,6 +72,18 @@ pub fn apply(function: Function, a: &Value, b: &Value) -> Outcome<'static> {
             Some(operate!(a, b)).filter(|it| !it.is_nan()).map_or(Value::NAN, Value::Real)
         }
     })
+}
+
+/// As [`Function::ExactOfMember`].
+pub fn of_member(text: Value, takes_its_start: bool) -> Outcome<'static> {
+    let zero = Value::Integer(0);
+    match (apply(Function::ExactAdd, &text, &zero), takes_its_start) {
+        (Ok(number), true) if is_number(&number) && as_real(&number).is_finite() => Ok(number),
+        (_, true) => Ok(as_numeric(text)),
+        // Without `fixed_json_extract`, this is JSON's null.
+        (Err(_), false) if text == Value::Text("null".into()) => Ok(Value::Null),
+        (outcome, false) => outcome,
+    }
 }
 
 fn decimal128(number: BigDecimal) -> Value<'static> {

@@ -306,6 +306,8 @@ fn apply<'a>(function: Function, a: Value<'a>, b: Option<Value<'a>>, c: Option<V
             Value::NAN
         }
         F::CastText | F::Rtrim if FarTime::of(&a).is_some() => a,
+        F::UpTo9999 if FarTime::of(&a).is_some_and(|it| !it.text.ends_with("BC")) => Value::Null,
+        F::UpTo9999 => a,
         F::AsSynced => far::as_synced(a),
         F::Finite => a,
         F::CastText if a == Value::NAN => Value::Text("NaN".into()),
@@ -331,6 +333,7 @@ fn apply<'a>(function: Function, a: Value<'a>, b: Option<Value<'a>>, c: Option<V
         F::ExactAdd | F::ExactSubtract | F::ExactMultiply | F::ExactDivide | F::ExactRemainder => {
             decimal::apply(function, &a, second)?
         }
+        F::ExactOfMember => decimal::of_member(a, is_true(second))?,
         F::Floor | F::Ceil | F::RoundTo | F::RoundHalfEven => {
             decimal::to_places(function, a, scalar::as_integer(second))?
         }
@@ -361,7 +364,13 @@ fn apply<'a>(function: Function, a: Value<'a>, b: Option<Value<'a>>, c: Option<V
         {
             number
         }
-        F::NumberIfSpelt => a,
+        F::IntegerIfSpelt
+            if let Value::Text(text) = &a
+                && let Some(integer) = untyped::spelt_integer(text) =>
+        {
+            integer
+        }
+        F::NumberIfSpelt | F::IntegerIfSpelt => a,
         F::DateMicros => untyped::date(&a).map_or(Value::Null, |it| Value::Integer(it.saturated_micros())),
         F::IsSet => untyped::is_set(&a),
         F::Collated => collation::key(a, scalar::as_integer(second)),
@@ -391,6 +400,9 @@ fn apply<'a>(function: Function, a: Value<'a>, b: Option<Value<'a>>, c: Option<V
         F::Length => text::length(a),
         F::Instr => text::instr(a, second),
         F::Substring => text::substring(a, scalar::as_integer(second), c.as_ref().map(scalar::as_integer)),
+        F::SubstringOfPostgres | F::SubstringOfMySql | F::SubstringWithin => {
+            text::substring_as(function, a, scalar::as_integer(second), c.as_ref().map(scalar::as_integer))?
+        }
         F::Trim | F::Ltrim | F::Rtrim => text::trim(a, b, function != F::Rtrim, function != F::Ltrim),
         F::Replace => text::replace(a, second, c.unwrap_or_default())?,
         F::Like => boolean(text::like(a, second, c.unwrap_or_default())?),

@@ -103,6 +103,8 @@ functions! {
     ExactMultiply = "exact*", Infix;
     ExactDivide = "exact/", Infix;
     ExactRemainder = "exact%", Infix;
+    /// A member's text as an exact number. If the second argument is true, any other text is the number that it starts with, or 0.
+    ExactOfMember = "exact_of_member", Syntax;
     /// The nearest integer to an exact number, and to a real.
     Round = "round_to_integer", Syntax;
     RoundToEven = "round_to_even", Syntax;
@@ -124,16 +126,25 @@ functions! {
     Unsigned = "unsigned", Syntax;
     /// A blob as text. It fails unless that is valid, since blobs that differ must not become one text.
     Utf8 = "utf8", Syntax;
+    /// Its argument, which is a sum of a time and an interval, or NULL if that is after the year 9999.
+    UpTo9999 = "up_to_9999", Syntax;
     /// The first date less the second.
     DaysBetween = "days_between", Syntax;
     /// Its argument as a number. It fails on anything that is none.
     Number = "number", Syntax;
     /// The same, but it leaves any other value as it is.
     NumberIfSpelt = "number_if_spelt", Syntax;
+    /// The same for text that is just how an integer is written.
+    IntegerIfSpelt = "integer_if_spelt", Syntax;
     /// Its argument. It fails on a number that has a fraction, or is too large for an integer.
     Whole = "whole", Syntax;
     /// Its first argument, which is arithmetic. If the second is true, that is done as on MongoDB's `Decimal128`.
     InDecimals = "in_decimals", Syntax;
+    /// `substring` as those sources count a start below 1 and a negative length.
+    SubstringOfPostgres = "substring_of_postgres", Syntax;
+    SubstringOfMySql = "substring_of_mysql", Syntax;
+    /// `substring` where the source is not known. It fails for any such start or length.
+    SubstringWithin = "substring_within", Syntax;
     /// As under the collation C.
     AsciiLower = "ascii_lower", Syntax;
     AsciiUpper = "ascii_upper", Syntax;
@@ -351,6 +362,7 @@ impl Function {
                 Length | Instr | JsonArrayLength | Round | RoundToEven | DaysBetween | Quotient | CastBoolean
             )
             || matches!(self, ExactAdd | ExactSubtract | ExactMultiply | ExactDivide | ExactRemainder)
+            || self == ExactOfMember
     }
 
     /// Whether it makes text of text.
@@ -369,7 +381,7 @@ impl Function {
                 | Rtrim
                 | SplitPart
                 | CastUuid
-        )
+        ) || matches!(self, SubstringOfPostgres | SubstringOfMySql | SubstringWithin)
     }
 
     /// Whether it has SQLite's meaning or one of its own on every source. In a selected value it reads a column as tablets get it.
@@ -389,7 +401,7 @@ impl Function {
         use Function::*;
         self.is_comparison()
             || matches!(self, InList | InJson | Nullif | Coalesce | Case | CastText | Rtrim | AsSynced)
-            || matches!(self, Datetime | Unixepoch)
+            || matches!(self, Datetime | Unixepoch | UpTo9999)
     }
 
     /// Whether it tells a far time or a [`WideNumber`](bucketsync_model::WideNumber) from its text.

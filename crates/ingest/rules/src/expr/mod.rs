@@ -39,7 +39,7 @@ pub use interval::Interval;
 pub use polarity::Polarity;
 pub use scalar::{as_integer, as_real, as_text, compare, exact_integer, is_true, read};
 pub use sent::Sending;
-pub use untyped::{Looseness, as_boolean, leading_number, other_spellings, spelt_number};
+pub use untyped::{Looseness, as_boolean, leading_number, other_spellings, spelt_integer, spelt_number};
 
 /// Why an expression has no value. It never quotes the data.
 pub type Failure = &'static str;
@@ -122,6 +122,28 @@ impl<Leaf> Expr<Leaf> {
 
     pub fn any_part(&self, test: &impl Fn(&Self) -> bool) -> bool {
         test(self) || matches!(self, Self::Call(_, arguments) if arguments.iter().any(|it| it.any_part(test)))
+    }
+
+    /// Whether `test` holds for a value that it can give, through `CASE`, `coalesce` and `nullif`.
+    pub fn any_choice(&self, test: &impl Fn(&Self) -> bool) -> bool {
+        match self {
+            Self::Call(Function::Nullif, sides) => sides[0].any_choice(test),
+            Self::Call(function @ (Function::Case | Function::Coalesce), all) => {
+                let mut each = all.iter().enumerate();
+                each.any(|(nth, it)| !function.tests_argument(nth, all.len()) && it.any_choice(test))
+            }
+            _ => test(self),
+        }
+    }
+
+    /// Whether it is `object ->> 'name'`.
+    pub fn is_member_named(&self, object: &Leaf, name: &str) -> bool
+    where
+        Leaf: PartialEq,
+    {
+        matches!(self, Self::Call(Function::JsonValue | Function::LegacyJsonValue, sides)
+            if matches!(&sides[0], Self::Leaf(it) if it == object)
+                && matches!(sides[1].as_literal(), Some(Value::Text(key)) if key.strip_prefix("$.").unwrap_or(key) == name))
     }
 
     /// Whether it is a member that the query reads by `json_extract`, which has become `->>`.

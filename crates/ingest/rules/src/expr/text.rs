@@ -7,8 +7,8 @@ use base64::Engine;
 use bucketsync_model::Value;
 
 use super::encode::push_key;
-use super::scalar::{as_real, as_text};
-use super::{Failure, Outcome};
+use super::scalar::{as_integer, as_real, as_text};
+use super::{Failure, Function, Outcome};
 
 /// Nested calls of `replace` or `hex` would otherwise grow text exponentially.
 const MAX_RESULT_BYTES: usize = 16 << 20;
@@ -105,6 +105,24 @@ pub fn substring(value: Value<'_>, start: i64, length: Option<i64>) -> Value<'_>
     let offset = |nth| text.char_indices().nth(nth).map_or(text.len(), |(at, _)| at);
     let range = offset(characters.start)..offset(characters.end);
     slice(text, range)
+}
+
+/// `function` is one of the others that take a substring. All agree with [`substring`] on a start from 1 and a length from 0.
+pub fn substring_as(function: Function, value: Value<'_>, start: i64, count: Option<i64>) -> Outcome<'_> {
+    let is_backwards = count.is_some_and(|it| it < 0);
+    let (start, count) = match function {
+        _ if start >= 1 && !is_backwards => (start, count),
+        Function::SubstringOfPostgres if !is_backwards => {
+            (1, count.map(|it| it.saturating_add(start).saturating_sub(1).max(0)))
+        }
+        Function::SubstringOfMySql => {
+            let is_within = start < 0 && start >= -as_integer(&length(value.borrowed()));
+            if is_within && !is_backwards { (start, count) } else { (1, Some(0)) }
+        }
+        _ if is_backwards => return Err("a substring has a negative length"),
+        _ => return Err("a substring starts before the first character"),
+    };
+    Ok(substring(value, start, count))
 }
 
 pub fn trim<'a>(value: Value<'a>, characters: Option<Value>, left: bool, right: bool) -> Value<'a> {

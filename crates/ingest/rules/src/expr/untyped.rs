@@ -115,6 +115,12 @@ pub fn spelt_number(text: &str) -> Option<Value<'static>> {
     parse_exactly(text).ok().or_else(|| Some(Value::Integer(flag()? as i64)))
 }
 
+/// The integer of up to 64 bits, signed or not, that has just this text.
+pub fn spelt_integer(text: &str) -> Option<Value<'static>> {
+    let integer = text.parse::<i128>().ok().filter(|it| (i64::MIN.into()..=u64::MAX.into()).contains(it))?;
+    (integer.to_string() == text).then(|| parse_exactly(text).ok())?
+}
+
 /// JSON has no number for these, so an issuer must send their text.
 fn non_finite(text: &str) -> Option<Value<'static>> {
     let real = text.parse::<f64>().ok().filter(|it| !it.is_finite())?;

@@ -6,9 +6,10 @@
 use bucketsync_model::{Tag, Tagged};
 
 use crate::expr::json::Extract;
-use crate::expr::{Expr, Function as F, Polarity, as_integer};
+use crate::expr::{Expr, Function as F, Polarity};
 use crate::leaves::Field;
-use crate::plan::{Definition, Denial, Input, Plan, Route, Slot, Step};
+use crate::plan::{Definition, Denial, Input, Plan, Route, Slot, Step, routed_mut};
+use crate::typing::with_flag;
 
 impl Plan {
     pub(crate) fn keep_booleans_on_nodes(&mut self) {
@@ -18,7 +19,7 @@ impl Plan {
             Vec::from_iter(self.definitions.iter().zip(typed).map(|(it, is_typed)| is_typed.then_some(it)));
         let of_input = |input: &mut Input| as_key(&mut input.value);
         self.inputs.iter_mut().for_each(of_input);
-        for stream in self.streams.values_mut() {
+        for stream in routed_mut(&mut self.streams, &mut self.tenants) {
             stream.subscription_inputs.iter_mut().for_each(of_input);
             stream.default_values =
                 stream.subscription_inputs.iter().map(|it| it.evaluate(|_| "{}")).collect();
@@ -117,8 +118,7 @@ pub(crate) fn keep_booleans<Leaf>(value: &mut Expr<Leaf>) {
         Expr::Call(function, arguments) => {
             arguments.iter_mut().for_each(keep_booleans);
             if function.extraction().is_some() {
-                let flags = arguments.split_off(2).first().and_then(Expr::as_literal).map_or(0, as_integer);
-                arguments.push(Expr::integer(flags | Extract::KEEPS_BOOLEAN));
+                with_flag(arguments, Extract::KEEPS_BOOLEAN);
             }
         }
         _ => {}

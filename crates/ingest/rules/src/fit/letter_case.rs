@@ -10,7 +10,7 @@ use bucketsync_model::Value;
 use crate::diagnostic::{Diagnostic, Severity};
 use crate::expr::{Expr, Function};
 use crate::leaves::Field;
-use crate::plan::{Definition, Fault, Plan, Slot, Step, Stream};
+use crate::plan::{Definition, Fault, Plan, Slot, Step, Stream, routed_mut};
 use crate::source_types::SourceTable;
 
 pub const CASES: [Function; 2] = [Function::Lower, Function::Upper];
@@ -31,8 +31,7 @@ impl Plan {
     /// By definition index.
     pub(crate) fn partners(&self, case: Function) -> Vec<Partner> {
         let mut partners = vec![Partner::Exact; self.definitions.len()];
-        let grants =
-            self.streams.values().flat_map(|stream| stream.grants.iter().map(move |it| (stream, it)));
+        let grants = self.routed().flat_map(|stream| stream.grants.iter().map(move |it| (stream, it)));
         let mut exact = Vec::from_iter(grants.map(|(stream, grant)| {
             let read = self.with_links(grant.route.lookups().into_iter().chain([grant.definition]));
             let by_node = grant.route.values().iter().any(|it| self.node_calls(stream, it, case))
@@ -79,10 +78,10 @@ impl Plan {
 
     /// Whether nodes change a case, and no key or result has letters that the source changes otherwise than under the collation C.
     pub(crate) fn nodes_should_keep_to_ascii(&self, tables: &[SourceTable]) -> bool {
-        let inputs = self.streams.values().flat_map(|it| &it.subscription_inputs).chain(&self.inputs);
+        let inputs = self.routed().flat_map(|it| &it.subscription_inputs).chain(&self.inputs);
         let inputs = Vec::from_iter(inputs.map(|it| &it.value));
         let on_routes =
-            Vec::from_iter(self.streams.values().flat_map(|it| &it.grants).flat_map(|it| it.route.values()));
+            Vec::from_iter(self.routed().flat_map(|it| &it.grants).flat_map(|it| it.route.values()));
         let knows_others = |definition: &Definition| {
             let read = tables.iter().filter(|table| definition.tables.iter().any(|it| it.reads(table)));
             let others = read
@@ -184,14 +183,14 @@ impl Plan {
     }
 
     fn nodes_change_case(&self) -> bool {
-        let mut inputs = self.streams.values().flat_map(|it| &it.subscription_inputs).chain(&self.inputs);
-        let mut on_routes = self.streams.values().flat_map(|it| &it.grants).flat_map(|it| it.route.values());
+        let mut inputs = self.routed().flat_map(|it| &it.subscription_inputs).chain(&self.inputs);
+        let mut on_routes = self.routed().flat_map(|it| &it.grants).flat_map(|it| it.route.values());
         inputs.any(|it| changes_case(&it.value)) || on_routes.any(changes_case)
     }
 
     pub(crate) fn keep_nodes_to_ascii(&mut self) {
         self.inputs.iter_mut().for_each(|it| keep_to_ascii(&mut it.value));
-        for stream in self.streams.values_mut() {
+        for stream in routed_mut(&mut self.streams, &mut self.tenants) {
             stream.subscription_inputs.iter_mut().for_each(|it| keep_to_ascii(&mut it.value));
         }
         self.change_routes(|it| it.own_values().for_each(keep_to_ascii));

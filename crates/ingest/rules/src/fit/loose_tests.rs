@@ -24,7 +24,7 @@ impl Plan {
             database == Database::MySql
                 && (matched.any(|it| it.any_part(&is_number)) || selection.results().iter().any(is_member))
         };
-        let mut on_routes = self.streams.values().flat_map(|it| &it.grants).flat_map(|it| it.route.values());
+        let mut on_routes = self.routed().flat_map(|it| &it.grants).flat_map(|it| it.route.values());
         tables.iter().filter(|it| selection.table.reads(it)).any(is_converted)
             && (selection.denies || on_routes.any(|it| it.calls(F::Loosely)))
     }

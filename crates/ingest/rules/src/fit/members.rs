@@ -12,14 +12,13 @@ use crate::expr::{Expr, Function as F};
 use crate::leaves::{Document, Field};
 use crate::plan::joins::Role;
 use crate::plan::selection::Selection;
-use crate::plan::{Definition, Grant, Input, Plan, Route, Slot, Step};
+use crate::plan::{Definition, Grant, Input, Plan, Route, Slot, Step, routed_mut};
 use crate::typing::member_text;
 
 /// Whether it is what `->>` gives of a row's JSON, or a choice that may give that.
 pub(crate) fn is_member(value: &Expr<Field>) -> bool {
-    any_choice(value, &|it| {
-        extracts_a_value(it).is_some_and(|json| json.any_leaf(|_| true)) && !is_element(it)
-    })
+    value
+        .any_choice(&|it| extracts_a_value(it).is_some_and(|json| json.any_leaf(|_| true)) && !is_element(it))
 }
 
 /// A row of `json_each` is held as an array of its key and its value.
@@ -40,17 +39,6 @@ fn extracts_a_value<Leaf>(value: &Expr<Leaf>) -> Option<&Expr<Leaf>> {
 
 fn is_choice(function: F) -> bool {
     matches!(function, F::Case | F::Coalesce | F::Nullif)
-}
-
-fn any_choice<Leaf>(value: &Expr<Leaf>, test: &impl Fn(&Expr<Leaf>) -> bool) -> bool {
-    match value {
-        Expr::Call(F::Nullif, sides) => any_choice(&sides[0], test),
-        Expr::Call(function, all) if is_choice(*function) => all
-            .iter()
-            .enumerate()
-            .any(|(nth, it)| !function.tests_argument(nth, all.len()) && any_choice(it, test)),
-        _ => test(value),
-    }
 }
 
 impl Selection {
@@ -95,7 +83,7 @@ impl Input {
 impl Plan {
     /// Whether the fit would change anything for this query.
     pub(crate) fn needs_text_members(&self, selection: &Selection) -> bool {
-        let mut inputs = self.streams.values().flat_map(|it| &it.subscription_inputs).chain(&self.inputs);
+        let mut inputs = self.routed().flat_map(|it| &it.subscription_inputs).chain(&self.inputs);
         let mut matched = selection.keys.iter().chain(selection.results());
         selection.matches_a_member()
             || !selection.denies
@@ -105,7 +93,7 @@ impl Plan {
 
     pub(crate) fn match_members_as_text(&mut self) {
         let members = Vec::from_iter(self.definitions.iter().map(|it| self.members_of(it)));
-        for stream in self.streams.values_mut() {
+        for stream in routed_mut(&mut self.streams, &mut self.tenants) {
             let mut fitter = Fitter {
                 members: &members,
                 inputs: &mut self.inputs,
@@ -136,7 +124,7 @@ impl Plan {
         // A link's key starts with the class.
         let skipped = usize::from(selection.role == Some(Role::Denial));
         let mut pending =
-            Vec::from_iter(self.streams.values().flat_map(|it| &it.grants).map(|it| (&it.route, false)));
+            Vec::from_iter(self.routed().flat_map(|it| &it.grants).map(|it| (&it.route, false)));
         while let Some((route, is_negated)) = pending.pop() {
             for step in &route.steps {
                 match step {
@@ -161,25 +149,19 @@ impl Plan {
     }
 
     fn members_of(&self, definition: &Definition) -> Members {
-        let among = |selection: &Selection, values: &[Expr<Field>]| {
-            let has_text = self.has_text_members(selection);
-            Vec::from_iter(values.iter().map(|it| match it {
-                Expr::Leaf(Field::Element(_)) if has_text => Form::Element,
-                _ if has_text && is_member(it) => Form::MemberText,
-                _ => Form::Plain,
-            }))
+        let form = |selection: &Selection, value: &Expr<Field>| match value {
+            _ if !self.has_text_members(selection) => Form::Plain,
+            Expr::Leaf(Field::Element(_)) => Form::Element,
+            _ if is_member(value) => Form::MemberText,
+            _ => Form::Plain,
         };
         let parameters = definition.selections.iter().map(|selection| {
-            selection.hops.iter().fold(among(selection, &selection.keys), |parameters, hop| {
-                let link = &self.definitions[hop.link].selections[0];
-                let kept = parameters.into_iter().enumerate().filter(|(at, _)| !hop.key.contains(at));
-                kept.map(|(_, it)| it).chain(among(link, link.results())).collect()
-            })
+            Vec::from_iter(self.parameters_of(selection).into_iter().map(|(of, value)| form(of, value)))
         });
         let Some(first) = definition.selections.first() else { return Members::default() };
         Members {
             parameters: parameters.unique().collect(),
-            results: among(first, first.results()),
+            results: first.results().iter().map(|it| form(first, it)).collect(),
             is_of_sql: !self.reads_documents(first),
         }
     }
@@ -294,14 +276,14 @@ impl Fitter<'_> {
         // Where a match gives less, the member's text also matches the number that it spells.
         if let (F::Loosely, [Expr::Call(_, sides), first, others, ..]) = (*function, &mut operands[..]) {
             for (flag, sides) in [(first, &sides[..1]), (others, &sides[1..])] {
-                if sides.iter().any(|it| any_choice(it, &is_member)) {
+                if sides.iter().any(|it| it.any_choice(&is_member)) {
                     *flag = Expr::integer(1);
                 }
             }
             return sides.iter_mut().for_each(|it| self.fit_test(it, products));
         }
         let is_equality = matches!(function, F::Equal | F::NotEqual | F::Is | F::InList)
-            && operands.iter().any(|it| any_choice(it, &is_member));
+            && operands.iter().any(|it| it.any_choice(&is_member));
         let count = operands.len();
         for (nth, operand) in operands.iter_mut().enumerate() {
             self.fit_test(operand, products);

@@ -7,13 +7,14 @@ pub mod booleans;
 pub mod letter_case;
 mod loose_tests;
 pub mod members;
+mod named_members;
 
 use bucketsync_model::Fit;
 use itertools::Itertools;
 
 use self::members::keep_booleans_of_elements;
 use crate::plan::selection::Selection;
-use crate::plan::{Plan, Route};
+use crate::plan::{Plan, Route, routed_mut};
 use crate::source_types::SourceTable;
 
 impl Plan {
@@ -47,6 +48,7 @@ impl Plan {
             self.match_members_as_text();
         }
         self.fit_loose_tests();
+        self.read_named_members_as_text();
         if fit.has_booleans() {
             self.keep_booleans_on_nodes();
         } else {
@@ -56,7 +58,9 @@ impl Plan {
     }
 
     pub(crate) fn change_routes(&mut self, change: impl Fn(&mut Route)) {
-        self.streams.values_mut().flat_map(|it| &mut it.grants).for_each(|it| it.route.change_each(&change));
+        routed_mut(&mut self.streams, &mut self.tenants)
+            .flat_map(|it| &mut it.grants)
+            .for_each(|it| it.route.change_each(&change));
     }
 
     /// Whether it is fitted to MongoDB for this query.

@@ -2,7 +2,7 @@
 
 use super::Aggregate;
 use crate::source_types::ValueOptions;
-use crate::typing::{Database, Origin, Sql, Type};
+use crate::typing::{Origin, Sql, Type};
 
 /// What is wrong with a value, and what to write instead.
 pub type Misfit = (&'static str, &'static str);
@@ -85,15 +85,5 @@ fn is_ordered_by_value(of: &Type) -> bool {
 
 /// Whether a time keeps all the digits that tell it from others.
 pub fn check_digits(of: &Type, options: ValueOptions) -> Result<(), Misfit> {
-    if !matches!(of.sql, Sql::Time | Sql::Timestamp { .. } | Sql::Untyped(Origin::Field)) {
-        return Ok(());
-    }
-    let (usually_stored, usually_kept) = match of.database {
-        Database::Postgres => (6, 6),
-        Database::MySql => (0, 3),
-        Database::MongoDb => (3, 3),
-    };
-    let declared = of.column.and_then(|it| it.type_name.split(['(', ')']).nth(1)?.parse().ok());
-    let is_whole = declared.unwrap_or(usually_stored) <= options.max_subsecond_digits.unwrap_or(usually_kept);
-    if is_whole { Ok(()) } else { Err(IS_CUT) }
+    if of.is_cut(options) { Err(IS_CUT) } else { Ok(()) }
 }

@@ -2,7 +2,7 @@
 
 use std::any::TypeId;
 
-use sqlparser::ast::{BinaryOperator, Expr, InTarget, Value};
+use sqlparser::ast::{BinaryOperator, CastKind, DataType, Expr, InTarget, Value};
 use sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
@@ -186,4 +186,29 @@ pub fn needs_parentheses(expr: &Expr) -> bool {
         || right
             .and_then(operator)
             .is_some_and(|(inner, ..)| inner <= own && inner != Binding::Tighter && own != Binding::Logic)
+}
+
+/// The JSON, the operator and the key of an extraction that is this operator's left operand here, while Postgres has the operator work on
+/// the key alone, as in `doc ->> n::text` and `doc ->> n + 1`. A key that is a word gives the same in Postgres, or an error.
+pub fn key_that_postgres_takes(expr: &Expr) -> Option<(&Expr, &BinaryOperator, &Expr)> {
+    use BinaryOperator as B;
+    let operand = match expr {
+        Expr::Cast { kind: CastKind::DoubleColon, expr, .. } => expr,
+        Expr::BinaryOp { left, op: B::Plus | B::Minus | B::Multiply | B::Divide | B::Modulo, .. } => left,
+        _ => return None,
+    };
+    let Expr::BinaryOp { left, op: op @ (B::Arrow | B::LongArrow), right } = &**operand else { return None };
+    let is_word = match &**right {
+        Expr::Value(key) if let Value::SingleQuotedString(key) = &key.value => {
+            key.trim().parse::<i64>().is_err() || matches!(expr, Expr::Cast { data_type: DataType::Text, .. })
+        }
+        _ => false,
+    };
+    (!is_word).then_some((left, op, right))
+}
+
+/// Whether it is an equality with an order on its right, as in `a = b > c`. MySQL binds both alike, and Postgres allows neither.
+pub fn has_an_order_after_an_equality(expr: &Expr) -> bool {
+    matches!(operator(expr), Some((Binding::Equality | Binding::Is, _, Some(right)))
+        if operator(right).is_some_and(|it| it.0 == Binding::Ordering))
 }

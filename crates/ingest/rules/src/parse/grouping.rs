@@ -24,6 +24,8 @@ pub struct Grouped {
 struct Draft {
     values: Vec<ast::Expr>,
     by: Vec<Expr<usize>>,
+    /// Of forms that an earlier release took.
+    refusals: Vec<Problem>,
 }
 
 impl Draft {
@@ -38,6 +40,7 @@ impl Draft {
     }
 }
 
+const ONE_TABLE: &str = "name one table in FROM, and reach the others with `IN (SELECT …)` or `EXISTS`";
 const QUALIFY: &str = "write `QUALIFY row_number() OVER (PARTITION BY channel ORDER BY at DESC) <= 50`";
 
 impl Lowerer<'_, '_, '_> {
@@ -62,6 +65,12 @@ impl Lowerer<'_, '_, '_> {
             draft.values.into_iter().map(|expr| ast::SelectItem::ExprWithAlias { expr, alias: "_".into() }),
         );
         let has_join = select.from.len() != 1 || !select.from[0].joins.is_empty();
+        let joins =
+            || problem("rows are ranked and counted in one table, since a join could repeat them", ONE_TABLE);
+        if select.from.iter().any(|it| matches!(it.relation, ast::TableFactor::NestedJoin { .. })) {
+            self.refuse_anew(joins())?;
+        }
+        draft.refusals.into_iter().try_for_each(|it| self.refuse_anew(it))?;
         *query.body = ast::SetExpr::Select(select);
         let (mut items, condition) = self.query(&query)?;
         let values = items.split_off(items.len() - count);
@@ -74,13 +83,7 @@ impl Lowerer<'_, '_, '_> {
             }
             _ => None,
         };
-        let Some((id, table)) = table else {
-            let fix = "name one table in FROM, and reach the others with `IN (SELECT …)` or `EXISTS`";
-            return Err(problem(
-                "rows are ranked and counted in one table, since a join could repeat them",
-                fix,
-            ));
-        };
+        let (id, table) = table.ok_or_else(joins)?;
         if table.pattern.is_wildcard() {
             let fix = "give each table a query of its own";
             return Err(problem("rows of several tables cannot be ranked or counted together", fix));
@@ -118,7 +121,8 @@ impl Lowerer<'_, '_, '_> {
             select.distinct.take_if(|it| matches!(it, ast::Distinct::On(_)))
         {
             for value in &values {
-                draft.group_by(self.output_or_column(value, select)?);
+                let value = self.resolved(value, draft, |it| self.output_or_column(it, select))?;
+                draft.group_by(value);
             }
             let span = values.first().map_or(self.sql.whole(), |it| self.sql.span(it));
             return Ok((Keeps::First { limit: 1, order: self.order_of(query, select, draft)? }, span));
@@ -182,7 +186,10 @@ impl Lowerer<'_, '_, '_> {
             None => Ok(Vec::new()),
             Some(ast::OrderBy { kind: ast::OrderByKind::Expressions(all), interpolate: None }) => all
                 .iter()
-                .map(|it| self.order_by(it, self.output_or_column(&it.expr, select)?, draft))
+                .map(|it| {
+                    let value = self.resolved(&it.expr, draft, |it| self.output_or_column(it, select))?;
+                    self.order_by(it, value, draft)
+                })
                 .collect(),
             Some(other) => Err(self.problem(&other, "this order is not supported", "list the columns")),
         }
@@ -200,6 +207,24 @@ impl Lowerer<'_, '_, '_> {
             _ => return Err(self.problem(written, "this order is not supported", "write ASC or DESC")),
         };
         Ok(OrderBy { value: draft.value(value), is_descending, nulls_first: written.options.nulls_first })
+    }
+
+    /// What `resolve` makes of a value. The sources look inside parentheses for a name or a position, and earlier releases did not.
+    fn resolved(
+        &self,
+        value: &ast::Expr,
+        draft: &mut Draft,
+        resolve: impl Fn(&ast::Expr) -> Checked<ast::Expr>,
+    ) -> Checked<ast::Expr> {
+        let mut bare = value;
+        while let ast::Expr::Nested(inner) = bare {
+            bare = inner;
+        }
+        if bare != value && resolve(bare).ok().as_ref() != Some(bare) {
+            let message = "the source takes this for a selected value, in spite of the parentheses";
+            draft.refusals.push(self.problem(value, message, format!("write `{bare}`")));
+        }
+        resolve(value)
     }
 
     /// In `ORDER BY` and `DISTINCT ON`, a bare name is that of a selected value before it is that of a column.
@@ -236,7 +261,8 @@ impl Lowerer<'_, '_, '_> {
             return Err(Problem::new(span, "totals need a plain GROUP BY", fix));
         }
         for value in by {
-            draft.group_by(self.by_position(value, select)?);
+            let value = self.resolved(value, draft, |it| self.by_position(it, select))?;
+            draft.group_by(value);
         }
         let mut totals = Vec::new();
         for item in &mut select.projection {

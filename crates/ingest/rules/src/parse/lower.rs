@@ -90,6 +90,7 @@ pub fn lower<'a>(sql: &'a Sql, context: Context<'a>, report: &mut Report) -> Che
         logic,
         options,
         language,
+        is_synced: language != Language::Parameters && !context.is_named,
         sources: lowerer.sources,
         notes: lowerer.notes,
         refusals: lowerer.refusals,

@@ -19,6 +19,8 @@ pub struct Queries {
     pub config: Arc<str>,
     /// The queries of each stream or bucket definition, with parameter queries first.
     pub entries: Vec<Vec<Split>>,
+    /// `homes` and `of_user`, if they are in force.
+    pub of_tenants: Vec<Split>,
     /// Whether clients get each entry without subscribing.
     pub are_default: Vec<bool>,
     /// Whether the config has the key `nulls`.
@@ -31,7 +33,13 @@ impl Queries {
     }
 
     pub fn new(config: &str, names_nulls: bool) -> Self {
-        Self { config: config.into(), entries: Vec::new(), are_default: Vec::new(), names_nulls }
+        Self {
+            config: config.into(),
+            entries: Vec::new(),
+            of_tenants: Vec::new(),
+            are_default: Vec::new(),
+            names_nulls,
+        }
     }
 
     pub fn add_entry(&mut self, queries: Vec<Split>, is_default: bool) {
@@ -39,9 +47,19 @@ impl Queries {
         self.entries.push(queries);
     }
 
+    /// Every query of the config, by entry. Each review reads this list.
+    pub fn all(&self) -> impl Iterator<Item = &Vec<Split>> {
+        self.entries.iter().chain([&self.of_tenants])
+    }
+
     /// The table of each source of each query.
     pub(crate) fn tables_mut(&mut self) -> impl Iterator<Item = &mut TablePattern> {
-        let sources = self.entries.iter_mut().flatten().flat_map(|it| &mut it.query.sources.0);
+        let sources = self
+            .entries
+            .iter_mut()
+            .flatten()
+            .chain(&mut self.of_tenants)
+            .flat_map(|it| &mut it.query.sources.0);
         sources.filter_map(|it| if let Source::Table(table) = it { Some(&mut table.pattern) } else { None })
     }
 }

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use bucketsync_model::Value;
 use indexmap::IndexMap;
 
 use super::branch::Branch;
@@ -52,10 +51,7 @@ impl Scalar {
     }
 
     pub fn is_claim(&self, name: &str) -> bool {
-        matches!(self, Expr::Call(Function::JsonValue | Function::LegacyJsonValue, arguments)
-            if arguments[0] == Expr::Leaf(Term::Document(Document::Claims))
-                && matches!(arguments[1].as_literal(), Some(Value::Text(key))
-                    if key.strip_prefix("$.").unwrap_or(key) == name))
+        self.is_member_named(&Term::Document(Document::Claims), name)
     }
 }
 
@@ -73,6 +69,8 @@ pub struct Query {
     pub logic: Logic,
     pub options: ValueOptions,
     pub language: Language,
+    /// Whether tablets get its rows.
+    pub is_synced: bool,
     pub sources: Sources,
     pub items: Vec<Item>,
     pub condition: Condition,
@@ -115,6 +113,12 @@ pub enum Form {
     InexactConstant,
     /// A number such as 1e2, which is exact in Postgres and a real in MySQL.
     Exponent,
+    /// A constant in plain quotes that has a backslash, which is an escape only in MySQL.
+    Backslash,
+    /// `->` or `->>` with a constant path such as '$.a'.
+    PathAfterArrow,
+    /// `a = b > c`, with no parentheses.
+    OrderAfterEquality,
     /// A constant quotient of integers that had a fraction.
     CutQuotient,
     /// A constant whose letters beyond ASCII have changed case.

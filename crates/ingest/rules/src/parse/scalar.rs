@@ -5,7 +5,7 @@ use sqlparser::ast::{self, BinaryOperator as Operator};
 
 use super::calls::user_id;
 use super::condition::chain;
-use super::grammar::needs_parentheses;
+use super::grammar::{has_an_order_after_an_equality, key_that_postgres_takes, needs_parentheses};
 use super::logic::{self, Connectives, Logic, keeps_null};
 use super::lower::{Context, Language, Lowerer};
 use super::query::{Form, Scalar, Term, Test};
@@ -172,6 +172,15 @@ impl Lowerer<'_, '_, '_> {
         if self.names_a_subquery(expr)? {
             return misplaced_subquery();
         }
+        if let Some((json, arrow, key)) = key_that_postgres_takes(expr) {
+            let whole = expr.to_string();
+            let rest = &whole[format!("{json} {arrow} {key}").len()..];
+            let message = "Postgres applies this to the key, and PowerSync Service to the member";
+            let fix = format!(
+                "write `{json} {arrow} ({key}{rest})`, or for the member `({json} {arrow} {key}){rest}`"
+            );
+            self.refuse_anew(Problem::new(self.sql.span(expr), message, fix))?;
+        }
         if let Some(lowered) = self.supabase_syntax(expr)? {
             return Ok(lowered);
         }
@@ -181,6 +190,9 @@ impl Lowerer<'_, '_, '_> {
             let message = "these operators bind in one order in SQL, and in another on PowerSync Service";
             let fix = "add parentheses, as in `(flags >> 2) & 1` or `(level = 3) IS TRUE`";
             self.refuse_anew(Problem::new(self.sql.span(expr), message, fix))?;
+        }
+        if has_an_order_after_an_equality(expr) {
+            self.note(Form::OrderAfterEquality, &Expr::NULL, expr)?;
         }
         if dialect.is_edition_3() && self.test_depth != Some(self.depth) && searches_an_array(expr) {
             let there = "under NOT, or as a value, it tries each element apart and gives a result for each";
@@ -197,6 +209,9 @@ impl Lowerer<'_, '_, '_> {
                 let constant = Expr::literal(literal(&value.value, "")?);
                 if matches!(&value.value, ast::Value::Number(digits, _) if digits.contains(['e', 'E'])) {
                     self.note(Form::Exponent, &constant, expr)?;
+                }
+                if matches!(&value.value, ast::Value::SingleQuotedString(text) if text.contains('\\')) {
+                    self.note(Form::Backslash, &constant, expr)?;
                 }
                 return self.copied(constant, &UNPLACED);
             }
@@ -543,6 +558,11 @@ impl Lowerer<'_, '_, '_> {
             self.report.differs(&self.sql.span(whole), &there, "check that these rows are meant to sync");
         }
         let value = self.apply(function, [left, right])?;
+        if matches!(&value, Expr::Call(it, sides) if it.extraction().is_some()
+            && matches!(sides[1].as_literal(), Some(Value::Text(path)) if path.starts_with('$')))
+        {
+            self.note(Form::PathAfterArrow, &value, whole)?;
+        }
         let is_boolean =
             |it: &ast::Expr| matches!(it, ast::Expr::Value(it) if matches!(it.value, ast::Value::Boolean(_)));
         if function == Function::Concat && (is_boolean(left) || is_boolean(right)) {

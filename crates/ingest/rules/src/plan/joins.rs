@@ -59,6 +59,17 @@ pub struct QueryPlan<'a> {
     pub group: Option<crate::GroupPlan>,
 }
 
+impl Plan {
+    /// The value that each of the parameters of a query's buckets has, with the query or the link that computes it.
+    pub(crate) fn parameters_of<'p>(&'p self, query: &'p Selection) -> Vec<(&'p Selection, &'p Expr<Field>)> {
+        query.hops.iter().fold(query.keys.iter().map(|it| (query, it)).collect(), |parameters, hop| {
+            let link = &self.definitions[hop.link].selections[0];
+            let kept = parameters.into_iter().enumerate().filter(|(at, _)| !hop.key.contains(at));
+            kept.map(|(_, it)| it).chain(link.results().iter().map(|it| (link, it))).collect()
+        })
+    }
+}
+
 impl Hop {
     /// The key to look up for a row that has these parameters so far.
     pub fn key(&self, parameters: &str) -> String {

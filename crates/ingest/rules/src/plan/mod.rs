@@ -23,7 +23,7 @@ use crate::dialect::{Dialect, Revision};
 use crate::expr::{Expr, Function, json};
 use crate::groups::GroupPlan;
 use crate::leaves::{Document, TablePattern};
-use crate::parse::queries::Queries;
+use crate::parse::queries::{Queries, Split};
 use crate::parse::shards::SourceOptions;
 use crate::source_types::ValueOptions;
 
@@ -61,6 +61,16 @@ impl Plan {
 
     pub fn reads_clock(&self) -> bool {
         self.reads_clock
+    }
+
+    /// All that nodes follow: the streams, and then `of_user`.
+    pub(crate) fn routed(&self) -> impl Iterator<Item = &Stream> + Clone {
+        self.streams.values().chain(self.tenants.iter().map(|it| &it.of_user))
+    }
+
+    /// The [queries](Queries::all) of each of those. `homes` goes with `of_user`.
+    pub(crate) fn reviewed(&self) -> impl Iterator<Item = (&Vec<Split>, &Stream)> {
+        self.queries.all().zip(self.routed())
     }
 
     /// The definitions whose rows somebody gets through another table and the clock. Some may come twice.
@@ -148,6 +158,14 @@ impl Plan {
         }
         layout
     }
+}
+
+/// As [`Plan::routed`], to be changed.
+pub(crate) fn routed_mut<'p>(
+    streams: &'p mut IndexMap<String, Stream>,
+    tenants: &'p mut Option<crate::Tenants>,
+) -> impl Iterator<Item = &'p mut Stream> {
+    streams.values_mut().chain(tenants.iter_mut().map(|it| &mut it.of_user))
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]

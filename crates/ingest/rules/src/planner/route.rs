@@ -189,6 +189,15 @@ fn claims_as_json(value: &Scalar) -> Vec<Scalar> {
     }
 }
 
+/// A node does not know whose way to count a computed start or length, so it takes only those that all sources count alike.
+fn with_checked_substrings<Leaf>(value: Expr<Leaf>) -> Expr<Leaf> {
+    let Expr::Call(function, arguments) = value else { return value };
+    let is_computed =
+        function == Function::Substring && arguments[1..].iter().any(|it| it.as_literal().is_none());
+    let arguments = arguments.into_iter().map(with_checked_substrings).collect();
+    Expr::Call(if is_computed { Function::SubstringWithin } else { function }, arguments)
+}
+
 struct Router<'a, R> {
     sources: &'a Sources,
     setting: Setting,
@@ -261,7 +270,7 @@ impl<R: Registry> Router<'_, R> {
     }
 
     fn heeding_claims(&mut self, value: &Scalar, polarity: Option<Polarity>) -> Scalar {
-        let value = heeding_claims(value, polarity, &|term| self.is_claim(term));
+        let value = heeding_claims(value, polarity, &|term| self.is_claim(term), Scalar::is_subject);
         self.add_unguarded_orders(&value);
         value
     }
@@ -315,7 +324,7 @@ impl<R: Registry> Router<'_, R> {
                     Term::Document(document) => Expr::Leaf(*document),
                     _ => unreachable!("{term:?} is not of a request"),
                 });
-                Expr::Leaf(self.registry.input(Input { value, is_expanded }))
+                Expr::Leaf(self.registry.input(Input { value: with_checked_substrings(value), is_expanded }))
             };
             return needed.iter().fold(input(value, is_expanded), |value, claim| {
                 Expr::Call(Function::Present, vec![value, input(claim, false)])
@@ -328,10 +337,8 @@ impl<R: Registry> Router<'_, R> {
             (None, Expr::Leaf(term)) => unreachable!("{term:?} is not on a route"),
             (None, Expr::Literal(literal)) => return Expr::Literal(literal.clone()),
             (None, Expr::Call(function, arguments)) => {
-                return Expr::Call(
-                    *function,
-                    arguments.iter().map(|each| self.with_slots(each, false)).collect(),
-                );
+                let arguments = arguments.iter().map(|each| self.with_slots(each, false));
+                return with_checked_substrings(Expr::Call(*function, arguments.collect()));
             }
         };
         let stop =

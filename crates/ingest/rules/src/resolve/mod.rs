@@ -11,6 +11,7 @@ mod search;
 pub mod spares;
 mod tenants;
 mod usage;
+mod user_id;
 mod walk;
 
 use std::collections::BTreeSet;
@@ -222,6 +223,7 @@ impl Querier {
             requested_arguments: 0,
             instance,
             connection_values,
+            numbered_user: self.numbered_user.as_deref(),
             fresh_start,
             is_negated: false,
             is_uncounted: leads_to_ends || grant.is_split_off,

@@ -8,6 +8,7 @@ use bucketsync_model::Value;
 use serde::{Deserialize, Serialize};
 
 use super::LimitError;
+use super::user_id::NumberedUser;
 use crate::expr::Clock;
 use crate::leaves::Document;
 use crate::plan::{InputValue, Plan, Stream};
@@ -66,6 +67,7 @@ pub struct Querier {
     include_defaults: bool,
     /// The value of each of the plan's inputs. One that no active stream reads is NULL.
     pub(crate) connection_values: Box<[InputValue]>,
+    pub(super) numbered_user: Option<Box<NumberedUser>>,
     /// The request's subscriptions, sorted by stream and then by index.
     subscriptions: Box<[Subscribed]>,
     now: Option<i64>,
@@ -179,13 +181,15 @@ impl Plan {
         let mut querier = Querier {
             include_defaults,
             connection_values: Box::default(),
+            numbered_user: NumberedUser::of(claims).map(Box::new),
             subscriptions,
             now: None,
             checks_grants: true,
             wants_spares: false,
         };
 
-        let (claims, parameters) = (LazyJson::new(Some(claims)), LazyJson::new(parameters));
+        let claims = NumberedUser::with_text_id(querier.numbered_user.as_deref(), claims);
+        let (claims, parameters) = (LazyJson::new(Some(&claims)), LazyJson::new(parameters));
         let document = |name| if name == Document::Claims { claims.text() } else { parameters.text() };
         let mut values = vec![None; self.inputs.len()];
         for &index in querier.active(self).flat_map(|active| &active.stream.connection_inputs) {

@@ -219,7 +219,11 @@ impl<'a> Search<'a> {
             }
             Some(Step::Lookup { definition, key }) => {
                 self.weigh(walk, key, outer)?;
-                for retyped in self.certain(walk.retyped_keys(key, outer)).unwrap_or_default() {
+                let retyped = match walk.is_negated {
+                    true => walk.retyped_keys(key, outer),
+                    false => walk.keys_by_user_number(*definition, key, outer),
+                };
+                for retyped in self.certain(retyped).unwrap_or_default() {
                     self.look_again(walk, step, (&(*definition, retyped.clone()), &retyped), outer)?;
                     self.follow_loose_rows(walk, step, (*definition, &retyped), outer)?;
                 }
@@ -272,13 +276,14 @@ impl<'a> Search<'a> {
             }
             None if walk.arguments.is_some() => self.add_result(walk, outer)?,
             None => {
-                self.weigh(walk, &walk.grant.route.parameters, outer)?;
-                if let Ok(Some(parameters)) = walk.key(&walk.grant.route.parameters, outer) {
-                    self.grant(
-                        walk,
-                        walk.plan.definitions[walk.grant.definition].name_for(parameters),
-                        outer,
-                    )?;
+                let (values, definition) = (&walk.grant.route.parameters, walk.grant.definition);
+                self.weigh(walk, values, outer)?;
+                let name = |parameters| walk.plan.definitions[definition].name_for(parameters);
+                if let Ok(Some(parameters)) = walk.key(values, outer) {
+                    self.grant(walk, name(parameters), outer)?;
+                }
+                for parameters in walk.keys_by_user_number(definition, values, outer).unwrap_or_default() {
+                    self.grant(&Walk { is_uncounted: true, ..*walk }, name(parameters), outer)?;
                 }
             }
         }

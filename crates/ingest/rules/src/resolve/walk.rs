@@ -4,6 +4,7 @@ use bucketsync_model::{Fit, Tag, Tagged, Value};
 
 use super::querier::Instance;
 use super::search::BucketRef;
+use super::user_id::NumberedUser;
 use super::{LimitError, LookupRow};
 use crate::expr::encode::push_keys;
 use crate::expr::{ABSENT, Clock, Expr, Failure, Outcome, leading_number, other_spellings};
@@ -94,6 +95,7 @@ pub(crate) struct Walk<'a> {
     pub(super) is_negated: bool,
     pub(super) instance: Instance<'a>,
     pub(super) connection_values: &'a [InputValue],
+    pub(super) numbered_user: Option<&'a NumberedUser>,
     pub(super) fresh_start: Option<(usize, usize)>,
     /// Its buckets are not among [`Limits::buckets`](super::Limits::buckets).
     pub(super) is_uncounted: bool,

@@ -467,7 +467,7 @@ pub fn check_claims(test: &Scalar, polarity: Option<Polarity>, span: &Span, repo
         _ => false,
     };
     let is_claim = |term: &Term| matches!(term, Term::Document(_));
-    let heeding = heeding_claims(test, polarity, &is_claim);
+    let heeding = heeding_claims(test, polarity, &is_claim, Scalar::is_subject);
     if heeding.calls(Function::IsSet) {
         let there = "a flag that is text, such as 'true', is false, and here it is set";
         report.differs(span, there, "check that the flag is sent as true or false");

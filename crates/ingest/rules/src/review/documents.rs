@@ -310,7 +310,7 @@ impl Plan {
             TypeModifier::Collated(it) if it.folding != Folding::None => Some(it.folding),
             _ => None,
         })?;
-        let mut grants = self.streams.values().flat_map(|it| &it.grants);
+        let mut grants = self.routed().flat_map(|it| &it.grants);
         let misses = selection.denies && !folding.can_be_looked_up()
             || grants.any(|it| tests_a_result(&it.route, definition, Polarity::True));
         (misses && selection.keys.iter().chain(selection.results()).any(may_be_text)).then(|| Diagnostic {
@@ -350,7 +350,7 @@ impl Plan {
     /// For each definition, the results with whose NULL a route may go on. It does not if that stands for an absent field.
     fn results_whose_null_may_pass(&self) -> Vec<BTreeSet<usize>> {
         let mut found = vec![BTreeSet::new(); self.definitions.len()];
-        let routes = self.streams.values().flat_map(|it| &it.grants).flat_map(|it| it.route.routes());
+        let routes = self.routed().flat_map(|it| &it.grants).flat_map(|it| it.route.routes());
         for (route, step) in routes.flat_map(|route| route.steps.iter().map(move |it| (route, it))) {
             let (values, is_denial) = match step {
                 Step::Require(tests) => (Vec::from_iter(tests), false),

@@ -30,7 +30,7 @@ impl Plan {
 
     pub(crate) fn faults_of_queries(&self, all: Vec<&SourceTable>) -> Vec<Fault> {
         let (mut faults, mut report) = (Vec::new(), Report::new(&self.queries.config));
-        for (entry, stream) in self.queries.entries.iter().zip(self.streams.values()) {
+        for (entry, stream) in self.reviewed() {
             let parameters = || entry.iter().filter(|it| it.query.language == Language::Parameters);
             for split in entry {
                 // A data query has the types of its parameters from the parameter queries.
@@ -63,7 +63,8 @@ impl Plan {
         }
         let own = Vec::from_iter(patterns(split));
         let is_given_out = |&it: &usize| {
-            self.definitions[it].kind == DefinitionKind::Data
+            let definition = &self.definitions[it];
+            (definition.kind == DefinitionKind::Data || definition.locates_tenants())
                 && (split.query.language != Language::Stream || reads(it, &own))
         };
         all.into_iter().filter(is_given_out).collect()

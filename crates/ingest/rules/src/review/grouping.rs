@@ -1,13 +1,16 @@
 //! Refuses a group, an order or a total that could not be kept exactly, given the table's key and its columns' types.
 
 use super::flaws::Judge;
-use super::types::Typing;
+use super::types::{Sql, Typed, Typing};
 use crate::diagnostic::report::{Problem, Report};
-use crate::expr::{Expr, Polarity};
-use crate::groups::{Misfit, check_equality, check_order, check_total};
+use crate::expr::{Expr, Function, Polarity, as_text};
+use crate::groups::{Aggregate, Misfit, check_equality, check_order, check_total};
 use crate::parse::grouping::Grouped;
 use crate::parse::query::{Query, Scalar};
 use crate::typing::{Purpose, Type};
+
+/// Postgres gives a quotient at least 16 digits, so a divisor that adds no more than these is exact for most dividends.
+const MAX_PLACES: u32 = 10;
 
 pub fn check(query: &Query, typing: &Typing, report: &mut Report) {
     let Some(Grouped { grouping, span }) = &query.grouping else { return };
@@ -27,10 +30,30 @@ pub fn check(query: &Query, typing: &Typing, report: &mut Report) {
     for total in grouping.totals() {
         check(&total.value, &|of| check_total(total.aggregate, of, query.options));
     }
+    let mut sums = grouping.totals().iter().filter(|it| it.aggregate == Aggregate::Sum);
+    if sums.any(|it| has_an_endless_quotient(&typing.of(&it.value))) {
+        let message = "the source rounds each quotient of this sum to a number of digits of its own";
+        let fix = "add up the dividends and divide on the device, or write `sum(round(a / b, 6))`";
+        report.error(Problem::new(span.clone(), message, fix));
+    }
     let source = query.condition.first_required(&|id| query.sources.table(id).is_some());
     for table in source.into_iter().flat_map(|id| typing.tables(id)).filter(|it| it.key.is_empty()) {
         let message =
             format!("{}.{} has no key, so its rows cannot be ranked or counted", table.schema, table.name);
         report.error(Problem::new(span.clone(), message, "give the table a primary key"));
     }
+}
+
+/// Whether an exact number is made of a quotient whose digits may never end, and is not rounded.
+fn has_an_endless_quotient(value: &Typed) -> bool {
+    let ends = |divisor: &Typed| {
+        let text = divisor.expr.as_literal().and_then(|it| as_text(it.borrowed()));
+        let digits = text.and_then(|it| it.replace(['-', '.'], "").parse::<u64>().ok());
+        digits.is_some_and(|it| 10u128.pow(MAX_PLACES).is_multiple_of(it.into()))
+    };
+    value.of.sql == Sql::Decimal
+        && value.function().is_some_and(|function| {
+            function == Function::Divide && !ends(&value.arguments[1])
+                || !function.rounds() && value.arguments.iter().any(has_an_endless_quotient)
+        })
 }

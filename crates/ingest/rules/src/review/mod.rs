@@ -58,7 +58,7 @@ impl Queries {
 
     fn review_into(&self, tables: &[SourceTable], report: &mut Report) {
         let tables = Vec::from_iter(tables);
-        for entry in &self.entries {
+        for entry in self.all() {
             // A config in the original dialect is already deployed, and must still compile.
             let queries = entry.iter().filter(|split| split.query.dialect != Dialect::Original);
             review_queries(queries, &tables, report);
@@ -165,9 +165,9 @@ fn review_query<'q, 't>(
         precedes_a_star |= matches!(item.kind, ItemKind::AllOf(_)) && query.dialect.is_edition_3();
         if let ItemKind::Value { name, value, .. } = &item.kind {
             let typed = typing.of(value);
-            let (role, purpose) = match query.language {
-                Language::Parameters => (Role::Compared, Purpose::Value),
-                _ => (Role::Value, if name == "id" { Purpose::Id } else { Purpose::Selected }),
+            let (role, purpose) = match query.is_synced {
+                false => (Role::Compared, Purpose::Value),
+                true => (Role::Value, if name == "id" { Purpose::Id } else { Purpose::Selected }),
             };
             review(&typed, role, purpose, !later_names.insert(name) || precedes_a_star, &item.span);
             selected.push((name.as_str(), typed.of.selected()));
@@ -179,7 +179,7 @@ fn review_query<'q, 't>(
     Judge { query, report }.check_betweens(typing);
     written::check(split, typing, report);
     across::check(split, typing, report);
-    if query.language != Language::Parameters {
+    if query.is_synced {
         columns::check(query, typing, report);
     }
     grouping::check(query, typing, report);

@@ -20,7 +20,7 @@ impl Queries {
 
     /// Warns where PowerSync Service gives other rows or values. Nothing is said of a column that is not known.
     pub(super) fn warn_of_nulls(&self, tables: &[SourceTable], report: &mut Report) {
-        let splits = self.entries.iter().flatten();
+        let splits = self.all().flatten();
         for Split { query, branches } in
             splits.filter(|it| !self.names_nulls && it.query.logic == Logic::Source)
         {

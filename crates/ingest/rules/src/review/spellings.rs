@@ -16,7 +16,7 @@ use crate::typing::Database;
 impl Plan {
     pub(crate) fn spelling_faults(&self, tables: &[SourceTable]) -> Vec<Fault> {
         let mut by_test = HashMap::<_, Vec<_>>::new();
-        for (entry, stream) in self.queries.entries.iter().zip(self.streams.values()) {
+        for (entry, stream) in self.reviewed() {
             for (split, (_, test)) in entry.iter().flat_map(|it| {
                 it.query.notes.iter().filter(|(form, _)| *form == Form::Markable).map(move |note| (it, note))
             }) {

@@ -3,6 +3,7 @@
 //! Fingerprints do not tell them apart, so none can be given another meaning. Each error names a form that does agree.
 
 use bucketsync_model::Value;
+use sqlparser::ast;
 
 use super::nulls::expressions;
 use super::types::{Sql, Typed, Typing};
@@ -11,7 +12,7 @@ use crate::expr::{Expr, Function as F, Polarity};
 use crate::parse::queries::Split;
 use crate::parse::query::{Form, Scalar, Test};
 use crate::source_types::TypeModifier;
-use crate::typing::Database;
+use crate::typing::{Database, Origin};
 
 /// What is wrong, and what to write instead.
 type Refusal = (&'static str, &'static str);
@@ -28,6 +29,15 @@ pub fn check(Split { query, branches }: &Split, typing: &Typing, report: &mut Re
         .flat_map(|source| typing.tables(source))
         .any(|table| table.columns.iter().any(|it| it.modifier == TypeModifier::AsciiCase));
     for (form, Test { value, span }) in &query.notes {
+        if let (Form::Backslash, Database::MySql, Some(Value::Text(text))) =
+            (form, database, value.as_literal())
+            && let Some(meant) = unescaped_by_mysql(text).filter(|it| it != text)
+        {
+            let message =
+                "MySQL takes a backslash in this constant for an escape, and Postgres's syntax does not";
+            let fix = format!("write `{}`", ast::Value::EscapedStringLiteral(meant));
+            report.error(Problem::new(span.clone(), message, fix));
+        }
         let refusal = match (form, database) {
             (Form::Length, Database::MySql) => length(&typing.of(value)),
             (Form::Concat, Database::MySql | Database::MongoDb) => Some((
@@ -49,6 +59,14 @@ pub fn check(Split { query, branches }: &Split, typing: &Typing, report: &mut Re
                     "write `CAST(… AS text)` for the text that tablets get",
                 ))
             }
+            (Form::PathAfterArrow, _) if is_json_of_postgres(&typing.of(value).arguments[0]) => Some((
+                "Postgres takes this for a key, and PowerSync Service for a path",
+                "write `json_extract(doc, '$.a.b')`, or one key after each arrow, as in `doc -> 'a' ->> 'b'`",
+            )),
+            (Form::OrderAfterEquality, Database::MySql) => Some((
+                "MySQL works these comparisons out from the left, and queries from the right",
+                "add parentheses, as in `done = (n > 1)`",
+            )),
             (Form::Ilike, Database::Postgres) => ilike(&typing.of(value)),
             (Form::CastToReal, Database::Postgres) | (Form::CastToFloat, Database::MySql) => {
                 cast_to_32_bits(&typing.of(value))
@@ -99,6 +117,32 @@ pub fn check(Split { query, branches }: &Split, typing: &Typing, report: &mut Re
             report.error(Problem::new(test.span.clone(), message, "write `->>`"));
         }
     }
+}
+
+fn is_json_of_postgres(json: &Typed) -> bool {
+    json.of.sql == Sql::Json(Origin::Member) && json.of.database == Database::Postgres
+}
+
+/// What MySQL reads between quotes. `None` if a backslash escapes the closing one, so that the query is not MySQL's.
+fn unescaped_by_mysql(text: &str) -> Option<String> {
+    let (mut meant, mut rest) = (String::new(), text.chars());
+    while let Some(character) = rest.next() {
+        if character != '\\' {
+            meant.push(character);
+            continue;
+        }
+        match rest.next()? {
+            kept @ ('%' | '_') => meant.extend(['\\', kept]),
+            '0' => meant.push('\0'),
+            'b' => meant.push('\u{8}'),
+            'n' => meant.push('\n'),
+            'r' => meant.push('\r'),
+            't' => meant.push('\t'),
+            'Z' => meant.push('\u{1a}'),
+            other => meant.push(other),
+        }
+    }
+    Some(meant)
 }
 
 /// Whether some part rounds an exact number that is made of this constant.

@@ -15,14 +15,16 @@ use crate::expr::{Expr, Function as F, Polarity};
 /// - A cast to integer fails on a fraction too. The sources round a number, and refuse or cut its text.
 /// - A flag that must be unset is set unless it plainly is not.
 /// - Functions of text read JSON's true as 'true'.
+/// - The user's id, which `is_subject` tells, also equals the integer that it spells.
 ///
 /// `polarity` is `None` for a key.
 pub fn heeding_claims<Leaf: Clone + PartialEq>(
     value: &Expr<Leaf>,
     polarity: Option<Polarity>,
     is_claim: &impl Fn(&Leaf) -> bool,
+    is_subject: fn(&Expr<Leaf>) -> bool,
 ) -> Expr<Leaf> {
-    let claims = Claims { is_claim };
+    let claims = Claims { is_claim, is_subject };
     match polarity {
         Some(polarity) => claims.condition(value, polarity),
         None => claims.value(value, Polarity::Either),
@@ -52,6 +54,7 @@ fn as_number<Leaf: Clone>(value: Expr<Leaf>) -> Expr<Leaf> {
 
 struct Claims<'a, Leaf> {
     is_claim: &'a dyn Fn(&Leaf) -> bool,
+    is_subject: fn(&Expr<Leaf>) -> bool,
 }
 
 impl<Leaf: Clone + PartialEq> Claims<'_, Leaf> {
@@ -78,6 +81,25 @@ impl<Leaf: Clone + PartialEq> Claims<'_, Leaf> {
         } else {
             value
         }
+    }
+
+    /// Has an equality that grants hold for either spelling of the user's id.
+    fn also_by_user_number(&self, test: Expr<Leaf>) -> Expr<Leaf> {
+        let Expr::Call(function, sides) = &test else { return test };
+        let is_id = |it: &Expr<Leaf>| it.any_choice(&self.is_subject);
+        let is_text = |it: &Expr<Leaf>| match it {
+            Expr::Call(function, _) => function.makes_text() || (self.is_subject)(it),
+            _ => matches!(it.as_literal(), Some(Value::Text(_))),
+        };
+        if !sides.iter().any(is_id) || sides.iter().all(is_text) {
+            return test;
+        }
+        let numbered = sides.iter().map(|it| match is_id(it) {
+            true => Expr::Call(F::IntegerIfSpelt, vec![it.clone()]),
+            false => it.clone(),
+        });
+        let other = Expr::Call(*function, numbered.collect());
+        Expr::Call(if *function == F::NotEqual { F::SqlAnd } else { F::SqlOr }, vec![test, other])
     }
 
     fn value(&self, value: &Expr<Leaf>, polarity: Polarity) -> Expr<Leaf> {
@@ -114,8 +136,11 @@ impl<Leaf: Clone + PartialEq> Claims<'_, Leaf> {
         if is_order {
             return Expr::Call(F::Numerically, [call].into_iter().chain(safe).collect());
         }
-        if !function.compares() || function == F::Like || grants || operands[1..] == [Expr::NULL] {
+        if !function.compares() || function == F::Like || operands[1..] == [Expr::NULL] {
             return call;
+        }
+        if grants {
+            return self.also_by_user_number(call);
         }
         let is_untyped = [self.is_untyped(&operands[0]), operands[1..].iter().any(|it| self.is_untyped(it))];
         let meets_numbers = matches!(function, F::Equal | F::NotEqual | F::Is | F::InList | F::InJson)

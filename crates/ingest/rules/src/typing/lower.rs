@@ -53,7 +53,11 @@ impl<Leaf: Clone + PartialEq> Typed<'_, '_, Leaf> {
             _ => {}
         }
         lowered.extend(self.entry.appends.map(Expr::integer));
-        self.heeding_decimals(Expr::Call(self.entry.operator.unwrap_or(function), lowered), tested)
+        let value = Expr::Call(self.entry.operator.unwrap_or(function), lowered);
+        self.heeding_decimals(
+            self.entry.finish.into_iter().fold(value, |value, it| call(it, [value])),
+            tested,
+        )
     }
 
     /// The same for a value of which only the truth matters.
@@ -106,7 +110,7 @@ impl<Leaf: Clone + PartialEq> Typed<'_, '_, Leaf> {
     pub fn has_another_operator(&self) -> bool {
         let is_converted =
             |it: &Read| !matches!(it, Read::AsIs | Read::Through([F::NonFinite, ..] | [F::Number]));
-        self.entry.operator.is_some()
+        self.entry.operator.is_some_and(|it| it != F::SubstringWithin)
             || self.entry.appends.is_some()
             || self.entry.reads.iter().any(is_converted)
     }
@@ -315,9 +319,14 @@ fn as_written<Leaf>(function: F, mut arguments: Vec<Expr<Leaf>>) -> Expr<Leaf> {
         Expr::Call(inner, operands) if inner.extraction().is_some() => as_written(inner, operands),
         json => json,
     };
-    let flags = arguments.split_off(2).first().and_then(Expr::as_literal).map_or(0, as_integer);
-    arguments.push(Expr::integer(flags | Extract::AS_WRITTEN));
+    with_flag(&mut arguments, Extract::AS_WRITTEN);
     Expr::Call(function, arguments)
+}
+
+/// Adds one of [`Extract`]'s flags to the arguments of an extraction.
+pub fn with_flag<Leaf>(arguments: &mut Vec<Expr<Leaf>>, flag: i64) {
+    let flags = arguments.split_off(2).first().and_then(Expr::as_literal).map_or(0, as_integer);
+    arguments.push(Expr::integer(flags | flag));
 }
 
 fn has_choices<Leaf>(values: &[Expr<Leaf>]) -> bool {

@@ -23,7 +23,7 @@ mod types;
 
 pub use claims::heeding_claims;
 pub use flaws::Purpose;
-pub use lower::{as_synced, member_text};
+pub use lower::{as_synced, member_text, with_flag};
 pub use table::{Flaw, Tie};
 pub use tree::{Leaves, Typed};
 pub use types::{BLOB, Database, INTEGER, NULL, NUMBER, Origin, Place, REAL, Sql, TEXT, Type};

@@ -122,9 +122,31 @@ fn of_call<'t>(function: F, operands: &[Operand<'_, 't>], gives: Type<'t>) -> Ty
             && any(|it| it.is_binary_json),
         is_subject: false,
         is_zero_null: false,
+        is_running: function == F::Now || gives.sql.is_time() && any(|it| it.is_running),
+        subsecond_digits: match (function, gives.sql) {
+            (F::Nullif, _) => types[0].subsecond_digits,
+            (F::DateTrunc, _)
+                if !operands[1].text().is_none_or(|it| it.contains("micro") || it.contains("milli")) =>
+            {
+                0
+            }
+            // Whole seconds are the same.
+            (F::Unixepoch, Sql::Integer) | (_, Sql::Date) => 0,
+            (F::Epoch | F::Unixepoch, _)
+            | (
+                _,
+                Sql::Time
+                | Sql::Timestamp { .. }
+                | Sql::TimestampText
+                | Sql::Moment
+                | Sql::Untyped(_)
+                | Sql::Json(_),
+            ) => values.clone().map(|(_, it)| it.subsecond_digits).max().unwrap_or(0),
+            _ => 0,
+        },
         ..gives
     };
-    // The standard for tokens gives these claims their types.
+    // The standard for tokens gives these claims their types. A node makes text of a `sub` that is a number.
     if let (F::JsonValue | F::LegacyJsonValue, [claims, key]) = (function, operands)
         && (claims.of.sql, claims.function) == (Sql::Json(Origin::Claim), None)
     {

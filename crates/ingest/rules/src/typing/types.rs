@@ -3,7 +3,7 @@
 use bucketsync_model::{FarTime, Value};
 
 use crate::expr::{Collation, Folding};
-use crate::source_types::{ColumnType, SourceColumn, TypeModifier};
+use crate::source_types::{ColumnType, SourceColumn, TypeModifier, ValueOptions};
 
 /// A set of SQLite's storage classes.
 pub type Kinds = u8;
@@ -248,6 +248,10 @@ pub struct Type<'t> {
     pub is_bits: bool,
     /// Whether it is MySQL's date in a column that cannot be NULL, where the zero date passes `IS NULL`.
     pub is_zero_null: bool,
+    /// Whether it is made of the clock's time.
+    pub is_running: bool,
+    /// The most digits after the second that the source has in any column's time which it is made of.
+    pub subsecond_digits: u8,
 }
 
 impl<'t> Type<'t> {
@@ -270,7 +274,14 @@ impl<'t> Type<'t> {
     }
 
     pub fn of_column(column: &'t SourceColumn, database: Database) -> Self {
-        let of = Self { column: Some(column), ..Self::of_class(&column.class, column.modifier, database) };
+        let of = Self::of_class(&column.class, column.modifier, database);
+        let declared = column.type_name.split(['(', ')']).nth(1).and_then(|it| it.parse().ok());
+        let subsecond_digits = match (of.sql, database) {
+            (Sql::Time | Sql::Timestamp { .. }, Database::MySql) => declared.unwrap_or(0),
+            (Sql::Time | Sql::Timestamp { .. }, _) => declared.unwrap_or(6),
+            _ => of.subsecond_digits,
+        };
+        let of = Self { column: Some(column), subsecond_digits, ..of };
         if column.is_nullable { of } else { of.never_null() }
     }
 
@@ -331,6 +342,11 @@ impl<'t> Type<'t> {
                 || modifier == TypeModifier::Bits,
             is_binary_json: matches!(modifier, TypeModifier::BinaryJson { .. }),
             is_bits: modifier == TypeModifier::Bits,
+            subsecond_digits: match sql {
+                Sql::Time | Sql::Timestamp { .. } => 6,
+                Sql::Untyped(Origin::Field) => 3,
+                _ => 0,
+            },
             is_zero_null: modifier == TypeModifier::DigitDate { is_zero_null: true },
             ..Self::new(sql, kinds | NULL)
         }
@@ -381,6 +397,17 @@ impl<'t> Type<'t> {
         [NUMBER, TEXT, BLOB].into_iter().find(|sort| kinds != 0 && kinds & !sort == 0)
     }
 
+    /// Whether it is a time that has lost digits of its second, so that two which differ in the source can be equal.
+    pub fn is_cut(&self, options: ValueOptions) -> bool {
+        let usually_kept = if self.database == Database::Postgres { 6 } else { 3 };
+        self.subsecond_digits > options.max_subsecond_digits.unwrap_or(usually_kept)
+    }
+
+    /// The same where the config has not asked for that.
+    pub fn is_cut_by_default(&self, options: ValueOptions) -> bool {
+        options.max_subsecond_digits.is_none() && self.is_cut(options)
+    }
+
     pub fn is_json(&self) -> bool {
         matches!(self.sql, Sql::Json(_) | Sql::Set)
     }
@@ -411,6 +438,7 @@ impl<'t> Type<'t> {
             is_double: self.is_double || other.is_double,
             is_wide: self.is_wide || other.is_wide,
             has_many_digits: self.has_many_digits || other.has_many_digits,
+            subsecond_digits: self.subsecond_digits.max(other.subsecond_digits),
             ..if is_alike { self } else { Self::unknown().at(self.place) }
         }
     }
@@ -446,7 +474,8 @@ impl<'t> Type<'t> {
             (_, Some(origin)) => Self { text: self.text_within(), ..untyped(Sql::Untyped(origin)) },
             (_, None) => untyped(Sql::Mixed),
         };
-        Self { database, place, is_requested, is_double, ..of }
+        let subsecond_digits = of.subsecond_digits.max(self.subsecond_digits);
+        Self { database, place, is_requested, is_double, subsecond_digits, ..of }
     }
 
     /// The rules of the strings in this JSON. Only MongoDB applies a collation to them.

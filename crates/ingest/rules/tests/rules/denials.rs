@@ -86,9 +86,9 @@ fn a_narrower_denial_counts_as_giving_more() {
 fn a_comparison_that_can_miss_is_an_error_in_a_denial() {
     let who = SourceColumn {
         name: "who".into(),
-        class: ColumnType::Integer,
+        class: ColumnType::Float,
         modifier: Default::default(),
-        type_name: "integer".into(),
+        type_name: "double precision".into(),
         is_nullable: false,
     };
     let blocks = SourceTable {
@@ -174,7 +174,10 @@ fn a_denial_holds_whether_a_claim_has_an_integer_or_its_text() {
     }
     let unpardoned = "NOT EXISTS (SELECT 1 FROM blocks AS pardons WHERE pardons.who = auth.user_id())";
     let world = blocked_by(unpardoned, json!({"unit": 1, "who": 7}));
-    assert_eq!([json!(7), json!("7")].map(|it| ids(&world, json!({"sub": it}))), ["a b", "b"]);
+    assert_eq!(
+        [json!(7), json!("7"), json!("07")].map(|it| ids(&world, json!({"sub": it}))),
+        ["a b", "a b", "b"]
+    );
 }
 
 fn kept_at_ingest(query: &str, tables: Json) -> World {

@@ -28,6 +28,7 @@ mod time;
 mod trees;
 mod typed;
 mod upgrade;
+mod user_ids;
 mod verdicts;
 mod wildcards;
 mod wording;

@@ -228,3 +228,18 @@ fn the_manuals_examples_compile_without_warnings() {
         assert_eq!(compile(example).warnings(), []);
     }
 }
+
+#[test]
+fn parentheses_hide_no_join_and_no_selected_value_from_a_grouping() {
+    for (query, said) in [
+        ("SELECT i.* FROM (o JOIN i ON i.o = o.id) ORDER BY o.made DESC LIMIT 2", "counted in one table"),
+        ("SELECT o.id, count(*) AS n FROM (o JOIN i ON i.o = o.id) GROUP BY o.id", "counted in one table"),
+        ("SELECT id, -n AS n FROM t ORDER BY (n) LIMIT 1", "write `n`"),
+        ("SELECT id, n FROM t ORDER BY ((2)) LIMIT 1", "write `2`"),
+        ("SELECT n AS id, count(*) AS c FROM t GROUP BY (1)", "write `1`"),
+    ] {
+        let errors = Plan::compile(&stream(query)).unwrap_err();
+        assert!(errors.0.iter().any(|it| it.message.contains(said) || it.fix == said), "{query}: {errors}");
+    }
+    assert!(Plan::compile(&stream("SELECT id FROM t ORDER BY (n), (n + 1) LIMIT 1")).is_ok());
+}

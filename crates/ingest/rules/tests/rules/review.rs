@@ -78,7 +78,7 @@ fn a_comparison_that_the_type_defeats_is_refused() {
         ("1 IN tags", Error, "see as text"),
         ("mail = auth.parameter('email')", Error, "case-sensitively"),
         ("code = auth.parameter('code')", Error, "spaces that pad it"),
-        ("n = auth.user_id()", Error, "subject"),
+        ("CAST(n AS double precision) = auth.user_id()", Error, "subject"),
         ("price = auth.parameter('price')", Error, "same digits"),
     ] {
         assert_found(&stream(&format!("SELECT * FROM t WHERE {filter}")), severity, words);

@@ -384,3 +384,45 @@ fn with_tenants_shards_wait_for_homes_and_each_of_their_tables_must_name_its_ten
     assert!(for_one.tenants().is_none());
     assert!(for_one.layout_errors(&layout("s1 s2"))[0].message.contains("`tenants` is ignored"));
 }
+
+#[test]
+fn homes_and_of_user_are_reviewed_as_any_other_query() {
+    let table = |name: &str| {
+        let columns = [
+            ("id", ColumnType::Integer),
+            ("a", ColumnType::Integer),
+            ("shard", ColumnType::Text),
+            ("off", ColumnType::Boolean),
+            ("who", ColumnType::BigInteger),
+            ("mail", ColumnType::CaselessText),
+        ];
+        let columns = columns.map(|(name, class)| SourceColumn {
+            name: name.into(),
+            class,
+            modifier: TypeModifier::None,
+            type_name: "odd".into(),
+            is_nullable: false,
+        });
+        let (tag, schema) = (Some("directory".into()), "public".into());
+        SourceTable { tag, schema, name: name.into(), columns: columns.into(), key: vec!["id".into()] }
+    };
+    let tables = [table("orgs"), table("members")];
+    let plan = |homes, of_user| compile(&["SELECT * FROM t"], tenants(homes, of_user), &usual()).unwrap();
+    for (homes, of_user, culprit) in [
+        ("SELECT id, shard FROM @orgs WHERE off != 'true'", OF_USER, "orgs"),
+        ("SELECT id, shard FROM @orgs WHERE shard > 3", OF_USER, "orgs"),
+        (HOMES, "SELECT a FROM @members WHERE mail = auth.user_id()", "members"),
+    ] {
+        let plan = plan(homes, of_user);
+        assert!(plan.review(&tables).iter().any(|it| it.severity == Severity::Error), "{homes}; {of_user}");
+        let held =
+            plan.faults(&tables).into_iter().map(|it| &plan.definitions()[it.definition].tables[0].table);
+        assert_eq!(held.collect_vec(), [culprit]);
+    }
+
+    let plan = plan(HOMES, OF_USER);
+    assert_eq!(plan.review(&tables), []);
+    let found = plan
+        .tenants_of("7", 0, |_, key, visit| (key == "[7]").then_some(r#"["1"]"#).into_iter().for_each(visit));
+    assert_eq!(found.unwrap(), ["1"]);
+}

@@ -11,6 +11,7 @@ use crate::dialect::Revision;
 use crate::expr::{Expr, Function};
 use crate::parse::config::{Body, Config, Entry, LOWEST_PRIORITY};
 use crate::parse::lower::{Context, Language};
+use crate::parse::queries::Split;
 use crate::parse::query::{ItemKind, Query, Scalar, Term};
 use crate::parse::shards::TenantQueries;
 use crate::plan::joins::Role;
@@ -20,11 +21,12 @@ use crate::plan::{Definition, DefinitionKind, Grant, Input, Slot};
 use crate::planner::cut::Part;
 use crate::planner::route::{self, Registry};
 
-/// Call it after the streams, since it adds nothing to a config that reads no sharded table.
+/// Call it after the streams, since it adds nothing to a config that reads no sharded table. It adds its queries to `reviewed`.
 pub(super) fn compile(
     config: &Config,
     planning: Revision,
     shared: &mut Shared,
+    reviewed: &mut Vec<Split>,
     report: &mut Report,
 ) -> Option<Tenants> {
     let TenantQueries { column, span, homes, of_user } = config.tenants()?;
@@ -42,7 +44,7 @@ pub(super) fn compile(
     let context = Context { is_named: true, ..Context::new(config, Language::Stream, &[]) };
 
     let mut selections = Selections::new();
-    each_branch(homes, context, report, |query, mut branch, _| {
+    let of_homes = each_branch(homes, context, report, |query, mut branch, _| {
         let fix = "write it as `SELECT id, shard FROM \"directory.public\".orgs`";
         let refusal = || {
             Problem::new(
@@ -75,7 +77,7 @@ pub(super) fn compile(
     let homes = builder.define("tenants.homes", DefinitionKind::Lookup, selections);
     builder.shared.definitions[homes].fingerprint = fingerprint(Default::default(), &canonical);
 
-    each_branch(of_user, context, report, |query, branch, report| {
+    let of_users = each_branch(of_user, context, report, |query, branch, report| {
         let problem = |message: &str| {
             let fix = "write it as `SELECT org_id FROM \"directory.public\".members WHERE user_id = auth.user_id()`";
             Err(Problem::new(query.span.clone(), message, fix))
@@ -98,6 +100,7 @@ pub(super) fn compile(
         builder.grants.push(Grant { definition: homes, priority: 0, route, origin, is_split_off: false });
         Ok(())
     })?;
+    reviewed.extend([of_homes, of_users]);
     Some(Tenants { column: column.clone(), homes, of_user: builder.finish(report) })
 }
 

@@ -5,8 +5,7 @@ use super::super::types::Sql;
 /// What is wrong, to follow a value's name and type, and what to write instead.
 pub type Advice = (&'static str, &'static str);
 
-pub const SUBJECT: Advice =
-    ("so it never equals a token's subject that is text", "write `CAST(COLUMN AS text)`");
+pub const SUBJECT: Advice = ("and a token's subject is text", "put the user's id in `CAST(… AS numeric)`");
 pub const SAME_DIGITS: Advice = (
     "which queries see as text, so it equals only text with the same digits",
     "write `CAST(… AS numeric)` on both sides",

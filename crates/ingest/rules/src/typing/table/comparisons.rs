@@ -9,7 +9,7 @@ use super::numbers::{AS_REAL, WIDENED, has_lost_digits};
 use super::text::as_text;
 use super::{refusals, spelling, times};
 use crate::expr::{Collation, Function as F, as_real, is_true, spelt_number};
-use crate::source_types::{SourceColumn, ValueOptions};
+use crate::source_types::{ColumnType, SourceColumn, ValueOptions};
 
 const UNPADDED: Read = Read::Through(&[F::Rtrim]);
 const EXACT: Option<Pair> = Some(Pair { reads: [Read::AsIs, Read::AsIs], method: Method::Plain, flaw: None });
@@ -153,6 +153,10 @@ fn is_a_year(value: &Operand) -> bool {
     value.function.is_none() && value.of.column.is_some_and(|it| it.type_name == "year")
 }
 
+fn is_an_element(value: &Operand) -> bool {
+    value.of.column.is_some_and(|it| matches!(it.class, ColumnType::Array(_)))
+}
+
 /// Two values that are compared.
 #[derive(Clone, Copy)]
 struct Sides<'a, 'e, 't> {
@@ -230,7 +234,7 @@ impl Sides<'_, '_, '_> {
             _ if a.sql.is_number() && b.sql.is_number() => self.numbers(),
             // Whether the source rounds the claim to 32 bits depends on how it is asked.
             (Single, Untyped(Claim | Parameter)) if is_equality => None,
-            (_, Untyped(Claim | Parameter)) if is_a_year(self.a) && !b.is_subject => {
+            (_, Untyped(Claim | Parameter)) if is_a_year(self.a) => {
                 let grant = self.is_stricter(Harm::IsStricter, advice::YEAR, None);
                 grant.filter(|_| self.b.choices.is_empty()).or_else(|| self.strays(advice::YEAR))
             }
@@ -245,6 +249,8 @@ impl Sides<'_, '_, '_> {
             {
                 None
             }
+            // A node looks an array's element up by the type that the id has in the token.
+            (Integer, Untyped(Claim)) if b.is_subject && is_equality && !is_an_element(self.a) => EXACT,
             (_, Untyped(Claim)) if a.sql.is_number() && b.is_subject => self.misses(advice::SUBJECT),
             (_, Untyped(Claim | Parameter)) if a.sql.is_number() => EXACT,
             (Numeric(Some(ours)), Numeric(Some(theirs))) if is_equality && ours == theirs => EXACT,
@@ -492,6 +498,12 @@ impl Sides<'_, '_, '_> {
             (_, Untyped(Claim | Parameter), _) => EXACT,
             (_, _, true) if b.sql.is_number() && b.is_requested && !is_equality => EXACT,
             (_, _, true) if is_text && !b.text.is_exact() => self.misses(advice::KEEPS_ITS_TYPE),
+            // The plan's fit has a node read the source's text of such a member.
+            (Untyped(Member), Quoted, true)
+                if is_equality && a.database == Database::Postgres && self.a.is_extracted_on_a_node() =>
+            {
+                EXACT
+            }
             // Only a string has a word for its text, so the member's type cannot matter.
             (Untyped(Member), Quoted, true)
                 if is_equality
@@ -583,7 +595,7 @@ impl Sides<'_, '_, '_> {
         use Sql::{Date, Moment, Quoted, Time, Timestamp, TimestampText, Untyped};
         let (a, b, how, options) = (self.a.of, self.b.of, self.how, self.options);
         let constant = self.b.text().unwrap_or_default();
-        let is_cut = |it: &Type| it.column.is_some_and(|it| it.is_cut_to_milliseconds(options));
+        let is_cut = |it: &Type| it.is_cut_by_default(options);
         // In the older form, `…:00Z` sorts after `…:00.5Z`.
         let has_loose_zone =
             a.sql == Timestamp { is_zoned: true } && !spelling::options_of(&a, options).timestamps_iso8601;

@@ -3,7 +3,9 @@
 use bucketsync_model::Value;
 
 use super::super::types::{Place, Sql, Type};
+use crate::diagnostic::sql_name;
 use crate::expr::{Collation, Function as F};
+use crate::source_types::ValueOptions;
 
 /// What the table may know of an operand.
 #[derive(Clone)]
@@ -29,6 +31,11 @@ impl<'e> Operand<'e, '_> {
 
     pub(super) fn has_choice(&self, text: &str) -> bool {
         self.choices.iter().any(|it| it.text() == Some(text))
+    }
+
+    /// Whether it is a member whose key comes from a request or another row.
+    pub(super) fn is_extracted_on_a_node(&self) -> bool {
+        self.of.place == Place::Node && self.function.is_some_and(|it| it.extraction().is_some())
     }
 
     /// Its choices, or else itself.
@@ -115,12 +122,18 @@ impl Flaw {
     /// `what` follows the name and the type of the operand that is to blame. `COLUMN` in `fix` stands for that operand.
     pub fn of(operand: &Type, harm: Harm, what: &str, fix: &str) -> Self {
         let (message, name) = match operand.column {
-            Some(column) => {
-                (format!("`{}` has the type {}, {what}", column.name, column.type_name), &*column.name)
-            }
-            None => (format!("this reads {}, {what}", operand.sql.noun()), "…"),
+            Some(column) => (
+                format!("`{}` has the type {}, {what}", column.name, column.type_name),
+                sql_name(&column.name),
+            ),
+            None => (format!("this reads {}, {what}", operand.sql.noun()), "…".into()),
         };
-        Self { harm, message, fix: fix.replace("COLUMN", name), unless: None }
+        let as_json = ValueOptions { custom_postgres_types: true, ..ValueOptions::default() };
+        let fix = match operand.column.is_some_and(|it| it.has_other_text_when_cast(as_json)) {
+            true => fix.replace("write `CAST(COLUMN AS text)`", "put both sides in `hex(…)`"),
+            false => fix.into(),
+        };
+        Self { harm, message, fix: fix.replace("COLUMN", &name), unless: None }
     }
 
     pub(super) fn new(harm: Harm, message: &str, fix: &str) -> Self {
@@ -138,6 +151,8 @@ pub struct Entry<'t> {
     pub reads: Vec<Read>,
     /// A constant that the operator takes as its last argument.
     pub appends: Option<i64>,
+    /// A function that the operator's result goes through.
+    pub finish: Option<F>,
     /// For a comparison: how the first operand is compared with each of the others.
     pub pairs: Vec<Pair>,
     pub flaw: Option<Flaw>,

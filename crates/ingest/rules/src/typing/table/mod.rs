@@ -43,7 +43,7 @@ pub fn look_up<'t>(function: F, operands: &[Operand<'_, 't>], options: ValueOpti
         _ if function.gives_number() && !matches!(function, F::Length | F::Instr) => {
             numbers::entry(function, operands)
         }
-        _ => text::entry(function, operands),
+        _ => text::entry(function, operands, options),
     };
     let flaw = match listed {
         Some(entry) if !(entry.needs_types(function) && is_on_a_node(operands)) => return entry,

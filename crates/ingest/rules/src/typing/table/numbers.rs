@@ -3,7 +3,7 @@
 use bucketsync_model::Value;
 
 use super::super::types::{Database, Origin, Sql, Type};
-use super::entry::{Entry, Operand, Read, is_on_a_node};
+use super::entry::{Entry, Flaw, Harm, Operand, Read, is_on_a_node};
 use crate::expr::{Function as F, Kind, Time};
 
 pub const WIDENED: Read = Read::Through(&[F::Single]);
@@ -172,10 +172,39 @@ fn on_bits<'t>(function: F, operands: &[Operand<'_, 't>], database: Database) ->
     Some(Entry::of_type(gives).reading(operands.iter().map(read).collect::<Option<Vec<_>>>()?))
 }
 
+/// The sources cast the text that `->>` gives. MySQL takes the number that it starts with, or else 0.
+fn cast_of_member<'t>(function: F, member: &Type<'t>) -> Option<Entry<'t>> {
+    let entry = match (function, member.database) {
+        _ if member.is_quoted => {
+            let flaw = Flaw::of(
+                member,
+                Harm::OtherValue,
+                "which MySQL's `json_extract` casts by its JSON type",
+                "write `->>`",
+            );
+            return (function != F::Abs).then(|| Entry { flaw: Some(flaw), ..Entry::giving(Sql::Unknown) });
+        }
+        (F::CastInteger, Database::MySql) => Entry::giving(Sql::Integer),
+        (F::CastReal, Database::MySql) => Entry::giving(Sql::Real),
+        (F::CastNumeric, Database::MySql | Database::Postgres) => {
+            let gives = Type { has_many_digits: true, ..Type::new(Sql::Decimal, 0) };
+            Entry::of_type(gives).by(F::ExactOfMember).appending(member.is_of_mysql().into())
+        }
+        _ => return None,
+    };
+    Some(entry.reading([Read::MemberText]))
+}
+
 /// `abs`, or a cast.
 fn of_one<'t>(function: F, value: &Operand<'_, 't>) -> Option<Entry<'t>> {
     use Sql::{Decimal, Integer, Number, Real, Single};
     let is_on_a_node = is_on_a_node(std::slice::from_ref(value));
+    if value.of.sql == Sql::Untyped(Origin::Member)
+        && !is_on_a_node
+        && let Some(cast) = cast_of_member(function, &value.of)
+    {
+        return Some(cast);
+    }
     let (sql, read) = match value.of.sql {
         Sql::Text | Sql::Padded(_) if function != F::Abs => (Sql::Text, Read::AsIs),
         Sql::Untyped(Origin::Member | Origin::Element | Origin::Field) if function != F::Abs => {

@@ -91,13 +91,9 @@ pub fn for_function(function: F, operands: &[Operand]) -> Flaw {
             if let Some(of) =
                 find(&|it| it.of.text.case != Case::Exact || it.of.text.collation.is_some()) =>
         {
-            (
-                of,
-                (
-                    "whose collation may ignore case, but this function does not",
-                    "use LIKE, or write `lower(COLUMN)` for `citext`",
-                ),
-            )
+            let fix =
+                if of.text.case == Case::Ignored { "use LIKE, or write `lower(COLUMN)`" } else { "use LIKE" };
+            (of, ("whose collation may ignore case, but this function does not", fix))
         }
         _ => {
             let misfit =
@@ -149,7 +145,8 @@ pub fn for_comparison(how: Comparison, a: &Operand, b: &Operand, options: ValueO
             "which has the collation of MySQL's session",
             "compare the value itself, or put both sides in `hex(…)`",
         ),
-        (Sql::Padded(_), _) | (_, Sql::Padded(_)) if !how.is_order() && !b.of.sql.is_number() => PADDED,
+        (Sql::Padded(_), _) if !how.is_order() && !b.of.sql.is_number() => PADDED,
+        (_, Sql::Padded(_)) if !how.is_order() => return Flaw::of(&b.of, Harm::Strays, PADDED.0, PADDED.1),
         _ if how == Comparison::Pattern => {
             ("of which the source makes other text than queries do", "compare it with `=`, `<` or IN")
         }
@@ -223,7 +220,7 @@ pub fn for_comparison(how: Comparison, a: &Operand, b: &Operand, options: ValueO
             "which queries see as text, so it sorts above any claim that is a number",
             "write `unixepoch(COLUMN)`, and put the claim in `unixepoch(…)` too if it is text",
         ),
-        _ if [a, b].iter().any(|it| it.of.column.is_some_and(|it| it.is_cut_to_milliseconds(options))) => CUT,
+        _ if [a, b].iter().any(|it| it.of.is_cut_by_default(options)) => CUT,
         (sql, _) if sql.is_time() || sql == Sql::Time => (TIME_AS_TEXT, for_time(sql)),
         (Sql::Uuid, Sql::Quoted) => {
             ("so it never equals this text, or sorts beside it", "write the UUID in lower case, with hyphens")
@@ -234,7 +231,7 @@ pub fn for_comparison(how: Comparison, a: &Operand, b: &Operand, options: ValueO
         ),
         (Sql::Other, Sql::Quoted) if !how.is_order() => (
             "which queries compare as text, so it equals only the text that the source prints",
-            "write `CAST(COLUMN AS text)` and that text",
+            "write `CAST(COLUMN AS text)`, and compare with the text that tablets get",
         ),
         (Sql::Other | Sql::Array(_), _) if !how.is_order() => SEVERAL_SPELLINGS,
         (Sql::Text | Sql::Padded(_), _) if how.is_order() && is_text => (

@@ -4,11 +4,11 @@ use bucketsync_model::Value;
 
 use super::super::types::{Case, Database, Origin, Sql, TextRules, Type};
 use super::advice;
-use super::entry::{Entry, Flaw, Harm, Operand, Read};
+use super::entry::{Entry, Flaw, Harm, Operand, Read, is_on_a_node};
 use crate::expr::{Collation, Function as F};
-use crate::source_types::TypeModifier;
+use crate::source_types::{TypeModifier, ValueOptions};
 
-pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>]) -> Option<Entry<'t>> {
+pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>], options: ValueOptions) -> Option<Entry<'t>> {
     let first = &operands[0];
     let is_text = matches!(first.of.sql, Sql::Null | Sql::Text | Sql::Untyped(_));
     match (function, first.of.sql) {
@@ -43,8 +43,12 @@ pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>]) -> Option<Entry<'t>>
         (F::CastBlob | F::UuidBlob, Sql::Blob | Sql::Uuid | Sql::Integer) => Some(Entry::giving(Sql::Blob)),
         (F::CastBlob | F::UuidBlob, _) => is_text.then(|| Entry::giving(Sql::Blob)),
         (F::Length, Sql::Blob) => Some(Entry::giving(Sql::Integer)),
-        (F::Substring, Sql::Blob) => operands[1..].iter().all(is_a_count).then(|| Entry::of_type(first.of)),
+        (F::Substring, Sql::Blob) => substring(Entry::of_type(first.of), operands),
         (F::CastText, Sql::Blob) => Some(Entry::giving(Sql::Text).reading([Read::Through(&[F::Utf8])])),
+        // The plan's fit has a node read the source's text of a member that it extracts.
+        (F::CastText, Sql::Untyped(Origin::Member)) if first.is_extracted_on_a_node() => {
+            of_texts(function, operands).map(|entry| entry.reading([]))
+        }
         // Queries keep the padding, so the text compares as the column does.
         (F::CastText, Sql::Padded(_)) => Some(Entry::of_type(first.of)),
         (F::CastText, Sql::Timestamp { .. }) => {
@@ -54,25 +58,24 @@ pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>]) -> Option<Entry<'t>>
         (F::CastText, Sql::Json(_)) if first.of.column.is_some() && !first.of.is_of_mysql() => {
             Some(Entry::giving(Sql::Text))
         }
-        (F::CastText, Sql::Other | Sql::Interval) => Some(Entry::giving(Sql::Text)),
+        (F::CastText, Sql::Other | Sql::Interval) => {
+            let has_other_text = first.of.column.is_some_and(|it| it.has_other_text_when_cast(options));
+            let flaw = has_other_text.then(|| {
+                let what = "of which the source makes other text than queries do";
+                let fix = "to sync it, leave the cast out; to compare the text that tablets get, put both sides in `hex(…)`";
+                Flaw::of(&first.of, Harm::OtherSpelling, what, fix)
+            });
+            Some(Entry { flaw, ..Entry::giving(Sql::Text) })
+        }
         (F::Substring, Sql::Timestamp { .. } | Sql::TimestampText | Sql::Moment)
             if is_within_a_date_or_time(&operands[1..]) =>
         {
             let text = TextRules { is_part_of_a_time: true, ..TextRules::default() };
             Some(Entry::of_type(Type { text, ..Type::new(Sql::Text, 0) }))
         }
-        // SQLite counts a negative start from the end, as only MySQL does, and 0 as the place before the first, as only Postgres does.
-        (F::Substring, _)
-            if matches!(
-                (operands[1].constant, first.of.database),
-                (Some(Value::Integer(..0)), Database::Postgres) | (Some(Value::Integer(0)), Database::MySql)
-            ) && first.of.column.is_some() =>
-        {
-            None
-        }
-        (F::Substring, _) if operands[1..].iter().all(is_a_count) => of_texts(function, &operands[..1]),
+        (F::Substring, _) => substring(of_texts(function, &operands[..1])?, operands),
         (F::SplitPart, _) if is_a_count(&operands[2]) => of_texts(function, &operands[..2]),
-        (F::Substring | F::SplitPart, _) => None,
+        (F::SplitPart, _) => None,
         _ if function.makes_text() || matches!(function, F::Length | F::Instr) => {
             of_texts(function, operands)
         }
@@ -92,6 +95,23 @@ pub fn parsed<'t>(function: F, of: &Type<'t>) -> Option<Entry<'t>> {
         _ => return None,
     };
     Some(Entry::giving(gives).reading([read]))
+}
+
+/// The sources agree on a start from 1 and a length from 0. For any other, each has an operator of its own, and a node has none.
+fn substring<'t>(entry: Entry<'t>, operands: &[Operand<'_, 't>]) -> Option<Entry<'t>> {
+    let (database, start) = (operands.iter().map(|it| it.of.database).max()?, operands[1].constant);
+    let is_plain =
+        |(count, least): (&Operand, i64)| matches!(count.constant, Some(Value::Integer(it)) if *it >= least);
+    match (database, start) {
+        _ if !operands[1..].iter().all(is_a_count) => None,
+        _ if operands[1..].iter().zip([1, 0]).all(is_plain) || is_on_a_node(operands) => Some(entry),
+        // The query was most likely written for SQLite, which counts these otherwise.
+        (Database::Postgres, Some(Value::Integer(..0))) | (Database::MySql, Some(Value::Integer(0))) => None,
+        (Database::Postgres, _) => Some(entry.by(F::SubstringOfPostgres)),
+        (Database::MySql, _) => Some(entry.by(F::SubstringOfMySql)),
+        (Database::MongoDb, _) if operands[1..].iter().all(|it| it.constant.is_some()) => Some(entry),
+        (Database::MongoDb, _) => Some(entry.by(F::SubstringWithin)),
+    }
 }
 
 /// Whether this start and length keep to the date of a timestamp, or to its hours, minutes and seconds. Those are written alike everywhere.

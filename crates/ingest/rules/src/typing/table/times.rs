@@ -2,7 +2,7 @@
 
 use super::super::types::{Sql, Type};
 use super::advice::MIXED;
-use super::entry::{Entry, Flaw, Harm, Operand};
+use super::entry::{Entry, Flaw, Harm, Operand, is_on_a_node};
 use crate::expr::{Function as F, Kind, Time};
 
 pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>]) -> Entry<'t> {
@@ -23,7 +23,26 @@ pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>]) -> Entry<'t> {
     };
     let misfit = (0..operands.len()).find_map(|nth| misfit(function, operands, nth));
     let flaw = misfit.or_else(|| sum_of_digits(function, operands)).or_else(|| ambiguity(function, operands));
-    Entry { flaw, ..Entry::giving(gives) }
+    if !may_pass_9999_in_mysql(function, operands) {
+        return Entry { flaw, ..Entry::giving(gives) };
+    }
+    let across_rows = is_on_a_node(operands).then(|| {
+        let what = "of which MySQL makes NULL after the year 9999, as queries do only within one row";
+        Flaw::of(
+            &operands[0].of,
+            Harm::Strays,
+            what,
+            "move the interval to the other side, as in `COLUMN > now() - length`",
+        )
+    });
+    Entry { flaw: flaw.or(across_rows), finish: Some(F::UpTo9999), ..Entry::giving(gives) }
+}
+
+/// Whether it shifts a time that a row of MySQL's has. Some apps store the last day of 9999 for "never".
+fn may_pass_9999_in_mysql(function: F, operands: &[Operand]) -> bool {
+    matches!(function, F::TimeAdd | F::TimeSubtract)
+        && operands[0].of.is_of_mysql()
+        && !operands[0].of.is_running
 }
 
 /// MySQL adds a number to the digits of a column's date. Only `due::date + 1`, which MySQL lacks, can mean days there.

@@ -1,0 +1,123 @@
+//! A token's `sub` is text to every query, even if the token has a number there. An id that spells an integer also finds that integer.
+//!
+//! Nodes know no column's type, so they look under both spellings, unless the query shows that a key cannot be an integer.
+
+use std::borrow::Cow;
+
+use bucketsync_model::Value;
+
+use super::querier::JsonObject;
+use super::walk::{Frame, Walk};
+use crate::expr::encode::push_keys;
+use crate::expr::{Expr, Failure, Function, json, spelt_integer};
+use crate::fit::members::is_member;
+use crate::leaves::{Document, Field};
+use crate::plan::{Plan, Slot, Step};
+
+/// The id in this many parts of one key makes 64 keys.
+const MAX_PARTS: usize = 6;
+
+/// The id of a user whom a number can stand for.
+#[derive(Clone, Debug, PartialEq)]
+pub(super) struct NumberedUser {
+    text: Value<'static>,
+    number: Value<'static>,
+    is_number_in_token: bool,
+}
+
+impl NumberedUser {
+    pub fn of(claims: &JsonObject) -> Option<Self> {
+        let (text, number, is_number_in_token) = match claims.get("sub")? {
+            serde_json::Value::String(text) => (Cow::from(text), spelt_integer(text)?, false),
+            serde_json::Value::Number(number) => {
+                let text = number.to_string();
+                let number = json::to_value(&text).ok()?.into_owned();
+                (text.into(), number, true)
+            }
+            _ => return None,
+        };
+        Some(Self { text: Value::Text(text.into_owned().into()), number, is_number_in_token })
+    }
+
+    /// The claims as queries read them.
+    pub fn with_text_id<'c>(user: Option<&Self>, claims: &'c JsonObject) -> Cow<'c, JsonObject> {
+        let mut claims = Cow::Borrowed(claims);
+        if let Some(Self { text: Value::Text(text), is_number_in_token: true, .. }) = user {
+            claims.to_mut().insert("sub".into(), (**text).into());
+        }
+        claims
+    }
+
+    /// Whether this part of a definition's key may have the number. JSON and documents tell 7 from "7", so there the token decides.
+    fn may_be_in(&self, plan: &Plan, definition: usize, nth: usize) -> bool {
+        plan.definitions[definition].selections.iter().any(|selection| {
+            let Some((selection, value)) = plan.parameters_of(selection).get(nth).copied() else {
+                return false;
+            };
+            let is_untyped = plan.reads_documents(selection)
+                || is_member(value)
+                || value.any_leaf(|it| matches!(it, Field::Element(_)));
+            match value {
+                Expr::Call(function, _) if function.makes_text() || *function == Function::Hex => false,
+                Expr::Call(function, _) if function.gives_number() => true,
+                _ => self.is_number_in_token || !is_untyped,
+            }
+        })
+    }
+}
+
+impl Walk<'_> {
+    /// The other keys of a definition that grant to this user, in which the id is a number.
+    pub(super) fn keys_by_user_number(
+        &self,
+        definition: usize,
+        values: &[Expr<Slot>],
+        frame: Option<&Frame>,
+    ) -> Result<Vec<String>, Failure> {
+        let Some(user) = self.numbered_user.filter(|_| values.iter().any(|it| self.may_give_user_id(it)))
+        else {
+            return Ok(Vec::new());
+        };
+        let mut all = vec![values.iter().map(|it| self.eval(it, frame)).collect::<Result<Vec<_>, _>>()?];
+        for (nth, value) in values.iter().enumerate() {
+            if all[0][nth] == user.text
+                && self.may_give_user_id(value)
+                && user.may_be_in(self.plan, definition, nth)
+            {
+                let count = Some(all.len())
+                    .filter(|it| *it < 1 << MAX_PARTS)
+                    .ok_or("a key has the user's id too often")?;
+                all.extend_from_within(..);
+                all[count..].iter_mut().for_each(|it| it[nth] = user.number.borrowed());
+            }
+        }
+        let keys = all.into_iter().skip(1).filter_map(|values| {
+            let mut key = String::new();
+            push_keys::<()>(&mut key, values.into_iter().map(Ok)).ok()?.then_some(key)
+        });
+        Ok(keys.collect())
+    }
+
+    fn may_give_user_id(&self, value: &Expr<Slot>) -> bool {
+        passes_on(value, &|value| match *value {
+            Expr::Leaf(Slot::Connection(index)) => {
+                passes_on(&self.plan.inputs[index].value, &|it| it.is_member_named(&Document::Claims, "sub"))
+            }
+            Expr::Leaf(Slot::Produced { step, column }) if let Step::Tree(tree) = &self.route.steps[step] => {
+                tree.seeds
+                    .iter()
+                    .any(|route| Self { route, ..*self }.may_give_user_id(&route.parameters[column]))
+            }
+            Expr::Leaf(Slot::Argument(_)) => self.reads_request(value),
+            _ => false,
+        })
+    }
+}
+
+/// Whether it may give, unchanged, a value for which `test` holds.
+fn passes_on<Leaf>(value: &Expr<Leaf>, test: &impl Fn(&Expr<Leaf>) -> bool) -> bool {
+    value.any_choice(&|it| match it {
+        Expr::Call(Function::Untagged | Function::NoBoolean, operand) => passes_on(&operand[0], test),
+        _ => test(it),
+    })
+}

@@ -1,0 +1,91 @@
+//! A user's id is the same as a number and as text, in the token and in the rows.
+
+use bucketsync_model::Fit;
+use bucketsync_rules::{Limits, Plan};
+use serde_json::{Value as Json, json};
+
+use crate::world::{World, compile, definition, stream};
+
+fn tables() -> Json {
+    json!({
+        "t": [
+            {"id": "a", "number": 7, "text": "7", "crew": 1, "list": [7]},
+            {"id": "b", "number": 8, "text": "07", "crew": 2, "list": ["7"]},
+            {"id": "c", "number": 9, "text": "9", "crew": 3, "list": []},
+        ],
+        "members": [{"id": 1, "number": 7, "text": "7", "crew": 1}, {"id": 2, "number": 8, "text": "8", "crew": 2}],
+        "staff": [{"id": 9, "boss": 7}],
+    })
+}
+
+fn ids(world: &World, sub: Json) -> String {
+    world.ids(&json!({"claims": {"sub": sub, "admins": [7], "self": 7}}))
+}
+
+#[test]
+fn either_spelling_of_an_id_gets_the_rows_of_both() {
+    let below = "WITH RECURSIVE below AS (SELECT auth.user_id() AS id UNION \
+                 SELECT staff.id FROM staff JOIN below ON staff.boss = below.id)";
+    let conditions = [
+        "number = auth.user_id()",
+        "text = auth.user_id()",
+        "CAST(number AS text) = auth.user_id()",
+        "number = auth.user_id() AND text = auth.user_id()",
+        "number = auth.user_id() AND number = auth.parameter('self')",
+        "number = coalesce(auth.parameter('none'), auth.user_id())",
+        "crew IN (SELECT crew FROM members WHERE number = auth.user_id())",
+        "crew IN (SELECT crew FROM members WHERE text = auth.user_id())",
+        "crew IN (SELECT id FROM members WHERE number = auth.user_id())",
+        "crew = 1 AND auth.user_id() IN auth.parameter('admins')",
+        "crew = 1 AND auth.user_id() IN (5, 7)",
+        "crew = 1 AND auth.user_id() = '7'",
+    ];
+    let configs =
+        conditions.map(|it| (stream(&format!("SELECT id FROM t WHERE {it}")), "a")).into_iter().chain([
+            (stream(&format!("{below} SELECT id FROM t WHERE number IN (SELECT id FROM below)")), "a c"),
+            (
+                definition(
+                    "SELECT request.user_id() AS user_id",
+                    "SELECT id FROM t WHERE number = bucket.user_id",
+                ),
+                "a",
+            ),
+            (
+                definition("SELECT token_parameters.user_id", "SELECT id FROM t WHERE text = bucket.user_id"),
+                "a",
+            ),
+        ]);
+    for (config, wanted) in configs {
+        for plan in [compile(&config), Plan::compile_joined(&config).unwrap()] {
+            let mut world = World::new(plan);
+            world.fill(tables());
+            world.join(|| false);
+            assert_eq!([ids(&world, json!(7)), ids(&world, json!("7"))], [wanted; 2], "{config}");
+            assert!(
+                !ids(&world, json!("07")).contains('a') && !ids(&world, json!("7.0")).contains('a'),
+                "{config}"
+            );
+        }
+    }
+}
+
+#[test]
+fn only_a_number_in_the_token_finds_a_number_in_json_or_in_a_document() {
+    let world = World::of(&stream("SELECT id FROM t WHERE auth.user_id() IN list"), tables());
+    assert_eq!([ids(&world, json!(7)), ids(&world, json!("7"))], ["a b", "b"]);
+
+    let plan = compile(&stream("SELECT id FROM t WHERE owner = auth.user_id()"));
+    let world = World::new(plan.fitted(Fit { document_tags: 1, ..Fit::default() }));
+    let buckets = |sub: Json| world.parameters(&json!({"claims": {"sub": sub}})).join(" ");
+    assert_eq!([buckets(json!(7)), buckets(json!("7"))], [r#"["7"] [7]"#, r#"["7"]"#]);
+}
+
+#[test]
+fn the_second_spelling_counts_towards_no_limit_and_a_key_of_text_has_none() {
+    let (request, limits) = (json!({"claims": {"sub": 7}}), Limits { buckets: 1, lookup_results: 1 });
+    for (condition, buckets) in [("number = auth.user_id()", 2), ("CAST(number AS text) = auth.user_id()", 1)]
+    {
+        let world = World::of(&stream(&format!("SELECT id FROM t WHERE {condition}")), tables());
+        assert_eq!(world.resolve_within(&request, limits).unwrap().len(), buckets, "{condition}");
+    }
+}
