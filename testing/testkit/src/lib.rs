@@ -6,6 +6,7 @@
 mod balancer;
 mod certificates;
 mod cluster;
+mod damage;
 #[cfg(target_os = "linux")]
 mod mobile_link;
 mod mongodb;
@@ -25,6 +26,7 @@ pub use balancer::Balancer;
 pub use certificates::Certificates;
 pub use cluster::{Cluster, ClusterBuilder, Node, await_archive};
 #[cfg(target_os = "linux")]
+pub use damage::damage_nameless_files;
 pub use mobile_link::{LinkQuality, MobileLink};
 pub use mysql::{MySql, MySqlBuilder};
 pub use port::Port;

@@ -32,7 +32,7 @@ pub use file::{Appender, File, Pinned, Reader};
 pub use file_set::{FileSet, Staging};
 pub use fill::{Fill, Gap};
 pub use gate::{Backlog, Gate};
-pub use nameless::{NamelessFile, NamelessFiles};
+pub use nameless::{Extent, ExtentReader, ExtentWriter, NamelessFile, NamelessFiles};
 pub use outage::outlast;
 
 /// How to open a file.

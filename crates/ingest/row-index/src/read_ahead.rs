@@ -6,11 +6,7 @@
 //! Like [`HotRecords`](crate::hot::HotRecords), it lies between the buffers and the runs. A buffer's keys enter its filters
 //! before they leave the buffer, and a value is given only if no filter since its lookup has its key.
 
-use std::io;
-use std::ops::Range;
-
-use bucketsync_disk::{NamelessFile, NamelessFiles};
-use bucketsync_model::codec::Reader;
+use bucketsync_disk::{Extent, NamelessFile, NamelessFiles};
 use bucketsync_model::filter::Filter;
 use foldhash::HashMap;
 use itertools::Itertools;
@@ -18,7 +14,7 @@ use parking_lot::RwLock;
 
 use crate::Key;
 use crate::answers::{Answers, NARROW_BYTES};
-use crate::block::{Builder, Entries, Value, write_framed};
+use crate::block::{Builder, Entries, Value};
 use crate::error::IndexError;
 
 /// About 18 kB. A block of wide values ends sooner.
@@ -58,8 +54,7 @@ struct Contents {
 
 #[derive(Clone, Copy)]
 struct Block {
-    start: u64,
-    len: usize,
+    extent: Extent,
     /// The first that may have a write which the block lacks.
     first_filter: usize,
 }
@@ -107,41 +102,35 @@ impl ReadAhead {
         let first_filter = self.written.read().keys / FILTER_KEYS;
         let places = (0..keys.len() as u32).sorted_unstable_by_key(|&place| keys[place as usize]);
         let mut groups = keys.chunks(GROUP_KEYS).map(|_| (Builder::default(), Vec::new())).collect_vec();
-        let (file, mut end) = (self.files.create(), 0);
+        let file = self.files.create();
         // These keys may be from before the erasure.
         if self.file.is_erased() {
             return Ok(());
         }
-        let mut set_aside = |piece: &Builder| {
-            let (start, mut framed) = (end, Vec::new());
-            end += write_framed(&mut framed, piece.bytes())?;
-            file.write_at(start, &framed).map(|()| start..end)
-        };
+        let set_aside = |piece: &Builder| file.append(&[piece.bytes()]);
         let sorted = places.as_slice().iter().map(|&place| keys[place as usize]);
         for (&place, value) in places.as_slice().iter().zip(in_steps(sorted, step, look_up)) {
-            let (key, mut value, mut written) = (keys[place as usize], value?, 0..0);
+            let (key, mut value) = (keys[place as usize], value?);
             let (piece, spans) = &mut groups[place as usize / GROUP_KEYS];
             let is_wide = value.len() > NARROW_BYTES;
             if is_wide {
                 let mut alone = Builder::default();
                 alone.put(key, &value);
-                written = set_aside(&alone)?;
-                value = Value::from_slice([written.start, written.end].map(u64::to_le_bytes).as_flattened());
+                value = Value::from_slice(&set_aside(&alone)?.to_bits().to_le_bytes());
             }
             value.push(is_wide.into());
             piece.put(key, &value);
             if piece.bytes().len() >= PIECE_BYTES {
-                written = set_aside(piece)?;
-                spans.push(written.clone());
+                spans.push(set_aside(piece)?);
                 piece.clear();
             }
-            if written.end > self.most_bytes {
+            if file.size() > self.most_bytes {
                 return Ok(());
             }
         }
         for (keys, (last, spans)) in keys.chunks(GROUP_KEYS).zip(groups) {
             let mut found = HashMap::default();
-            let earlier = spans.into_iter().map(|span| Ok(Entries::framed(read(&file, span)?)?));
+            let earlier = spans.into_iter().map(|span| read(&file, span));
             for piece in earlier.chain([Entries::new(last.finish()).map_err(IndexError::from)]) {
                 let mut piece = piece?;
                 while let Some(key) = piece.advance()? {
@@ -151,8 +140,9 @@ impl ReadAhead {
             let value = |key: &Key| match found[key].split_last().expect("it says whether it is wide") {
                 (0, value) => Ok(Value::from_slice(value)),
                 (_, span) => {
-                    let mut span = Reader(span);
-                    let mut alone = Entries::framed(read(&file, span.u64()?..span.u64()?)?)?;
+                    let span =
+                        Extent::from_bits(u128::from_le_bytes(span.try_into().expect("it is an extent")));
+                    let mut alone = read(&file, span)?;
                     alone.advance()?;
                     Ok(Value::from_slice(alone.value()))
                 }
@@ -169,27 +159,26 @@ impl ReadAhead {
         first_filter: usize,
     ) -> Result<(), IndexError> {
         while !rest.is_empty() {
-            let (mut block, mut framed, mut count) = (Builder::default(), Vec::new(), 0);
+            let (mut block, mut count) = (Builder::default(), 0);
             while count < rest.len().min(BLOCK_KEYS) && block.bytes().len() < BLOCK_BYTES {
                 block.put(rest[count], &values.next().expect("each key has a value")?);
                 count += 1;
             }
             let keys = rest.split_off(..count).expect("they were counted");
-            let len = write_framed(&mut framed, block.bytes())?;
 
             let mut contents = self.contents.write();
-            let start = contents.bytes;
-            (contents.bytes, contents.keys) = (start + len, contents.keys + keys.len());
+            contents.bytes += block.bytes().len() as u64;
+            contents.keys += keys.len();
             if self.is_overfull(&contents) {
                 break;
             }
             drop(contents);
-            self.file.write_at(start, &framed)?;
+            let extent = self.file.append(&[block.bytes()])?;
 
             let Contents { blocks, samples, .. } = &mut *self.contents.write();
             let sampled = keys.iter().step_by(KEYS_PER_SAMPLE).chain(keys.last());
             samples.extend(sampled.map(|&key| (key, blocks.len())));
-            blocks.push(Block { start, len: framed.len(), first_filter });
+            blocks.push(Block { extent, first_filter });
         }
         Ok(())
     }
@@ -241,8 +230,7 @@ impl ReadAhead {
         places: &HashMap<Key, usize>,
         answers: &mut Answers,
     ) -> Result<(), IndexError> {
-        let framed = read(&self.file, block.start..block.start + block.len as u64)?;
-        let (mut entries, written) = (Entries::framed(framed)?, self.written.read());
+        let (mut entries, written) = (read(&self.file, block.extent)?, self.written.read());
         let filters = &written.filters[block.first_filter..];
         let mut found = Vec::with_capacity(BLOCK_KEYS);
         while let Some(key) = entries.advance()? {
@@ -280,6 +268,6 @@ fn in_steps(
     std::iter::from_fn(next).flatten_ok()
 }
 
-fn read(file: &NamelessFile, span: Range<u64>) -> io::Result<Vec<u8>> {
-    file.read_at(span.start, (span.end - span.start) as usize)
+fn read(file: &NamelessFile, extent: Extent) -> Result<Entries<Vec<u8>>, IndexError> {
+    Ok(Entries::new(file.read(extent)?)?)
 }

@@ -25,17 +25,17 @@ pub fn write(rows: Rows, roots: &Roots, scratch: &Path, pages: &mut Pages) -> io
 }
 
 /// `ps_oplog`. Its two indexes by bucket have other orders than the rows.
-struct Oplog<'a> {
+struct Oplog {
     table: Tree,
     by_row: Tree,
-    by_op: Sorter<'a>,
-    by_key: Sorter<'a>,
+    by_op: Sorter,
+    by_key: Sorter,
     /// The bucket's number, and then the row's key.
     entry: Vec<u8>,
 }
 
-impl<'a> Oplog<'a> {
-    fn new(roots: &Roots, scratch: &'a Path) -> Self {
+impl Oplog {
+    fn new(roots: &Roots, scratch: &Path) -> Self {
         let (table, by_row) = (Tree::table(roots.oplog), Tree::index(roots.oplog_by_row));
         let [by_op, by_key] = [(); 2].map(|()| Sorter::new(scratch, INDEX_RUN_BYTES));
         Self { table, by_row, by_op, by_key, entry: Vec::new() }

@@ -175,12 +175,12 @@ impl Part {
     }
 
     /// Checks and sorts its rows, in files with no name in `scratch`. It stops soon after `is_cancelled` says so.
-    pub fn read<'a>(
+    pub fn read(
         &self,
         contents: &Contents,
-        scratch: &'a Path,
+        scratch: &Path,
         is_cancelled: impl Fn() -> bool,
-    ) -> Result<Rows<'a>, Error> {
+    ) -> Result<Rows, Error> {
         let mut rows = Rows::new(scratch);
         for (key, head) in &self.buckets {
             contents.read(key, *head, |ops| {

@@ -15,8 +15,8 @@ use crate::sorter::{Frame, Sorter};
 /// Longer runs take more memory, and are no quicker: see journal/decisions/serving/snapshots-in-parts.md.
 const RUN_BYTES: usize = 8 << 20;
 
-pub struct Rows<'a> {
-    sorter: Sorter<'a>,
+pub struct Rows {
+    sorter: Sorter,
     /// Of all `table/id/subkey`.
     pub(crate) key_bytes: u64,
     pub(crate) buckets: u32,
@@ -54,8 +54,8 @@ impl<'a> Row<'a> {
     }
 }
 
-impl<'a> Rows<'a> {
-    pub(crate) fn new(scratch: &'a Path) -> Self {
+impl Rows {
+    pub(crate) fn new(scratch: &Path) -> Self {
         let (key_bytes, buckets, sums, numbers) = Default::default();
         Self { sorter: Sorter::new(scratch, RUN_BYTES), key_bytes, buckets, sums, numbers }
     }

@@ -5,26 +5,22 @@
 use std::cmp::Ordering;
 use std::collections::binary_heap::PeekMut;
 use std::collections::{BTreeMap, BinaryHeap};
-use std::fs::File;
-use std::io::{self, BufRead, BufReader, BufWriter, Read, Seek, Write};
-use std::os::unix::fs::FileExt;
+use std::io::{self, BufRead, Read, Write};
 use std::path::Path;
 
+use bucketsync_disk::{Extent, ExtentReader, NamelessFile, NamelessFiles};
 use bucketsync_model::codec::{Reader, put_bytes, put_varint};
 
-const FILE_BUFFER_BYTES: usize = 64 << 10;
-
-pub struct Sorter<'a> {
-    scratch: &'a Path,
+pub struct Sorter {
     run_bytes: usize,
     numbers: BTreeMap<Vec<u8>, u32>,
     /// By number: each group's name, and how many records it has.
     groups: Vec<(Vec<u8>, u64)>,
     frames: Vec<u8>,
     entries: Vec<Entry>,
-    /// The sorted runs, back to back in a file with no name, and where each ends.
-    file: Option<File>,
-    run_ends: Vec<u64>,
+    file: NamelessFile,
+    /// The sorted runs in it.
+    runs: Vec<Vec<Extent>>,
 }
 
 #[derive(Clone, Copy)]
@@ -59,10 +55,18 @@ fn prefix_of(key: &[u8]) -> u64 {
     u64::from_be_bytes(prefix)
 }
 
-impl<'a> Sorter<'a> {
-    pub fn new(scratch: &'a Path, run_bytes: usize) -> Self {
-        let (numbers, groups, frames, entries, file, run_ends) = Default::default();
-        Self { scratch, run_bytes, numbers, groups, frames, entries, file, run_ends }
+impl Sorter {
+    pub fn new(scratch: &Path, run_bytes: usize) -> Self {
+        let (numbers, groups, frames, entries, runs) = Default::default();
+        Self {
+            run_bytes,
+            numbers,
+            groups,
+            frames,
+            entries,
+            file: NamelessFiles::new(scratch.into()).create(),
+            runs,
+        }
     }
 
     /// The record's value is these slices together.
@@ -121,8 +125,7 @@ impl<'a> Sorter<'a> {
 
     fn spill(&mut self) -> io::Result<()> {
         self.sort();
-        let file = self.file.take().map_or_else(|| tempfile::tempfile_in(self.scratch), Ok)?;
-        let mut run = BufWriter::with_capacity(FILE_BUFFER_BYTES, self.file.insert(file));
+        let mut run = self.file.writer();
         for entry in self.entries.drain(..) {
             let Frame { bytes, key, value } = Self::frame(&self.frames, entry);
             let words =
@@ -131,7 +134,7 @@ impl<'a> Sorter<'a> {
             run.write_all(bytes)?;
         }
         self.frames.clear();
-        self.run_ends.push(run.stream_position()?);
+        self.runs.push(run.finish()?);
         Ok(())
     }
 
@@ -141,7 +144,7 @@ impl<'a> Sorter<'a> {
         mut visit: impl FnMut(usize, Frame) -> Result<(), E>,
     ) -> Result<(), E> {
         let ranks = self.ranks();
-        if self.file.is_none() {
+        if self.runs.is_empty() {
             self.sort();
             let rank = |entry: Entry| ranks[entry.group as usize] as usize;
             return self
@@ -150,12 +153,11 @@ impl<'a> Sorter<'a> {
                 .try_for_each(|&entry| visit(rank(entry), Self::frame(&self.frames, entry)));
         }
         self.spill()?;
-        let (file, ends) = (self.file.take().expect("it has spilled"), std::mem::take(&mut self.run_ends));
-        drop(self);
-        let (mut heads, mut start) = (BinaryHeap::new(), 0);
-        for (age, end) in ends.into_iter().enumerate() {
-            let run = Run { file: &file, at: std::mem::replace(&mut start, end), end };
-            let run = BufReader::with_capacity(FILE_BUFFER_BYTES, run);
+        let Self { file, runs, frames, entries, .. } = self;
+        drop((frames, entries));
+        let mut heads = BinaryHeap::new();
+        for (age, run) in runs.into_iter().enumerate() {
+            let run = file.reader(run);
             let mut head =
                 Box::new(NextRecord { run, age, start: (0, 0), front: Vec::new(), key_len: 0, value_len: 0 });
             heads.extend(head.advance(&ranks)?.then_some(head));
@@ -172,25 +174,9 @@ impl<'a> Sorter<'a> {
     }
 }
 
-/// What is left of one run.
-struct Run<'a> {
-    file: &'a File,
-    at: u64,
-    end: u64,
-}
-
-impl Read for Run<'_> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let len = buffer.len().min((self.end - self.at) as usize);
-        self.file.read_exact_at(&mut buffer[..len], self.at)?;
-        self.at += len as u64;
-        Ok(len)
-    }
-}
-
 /// A run's next record. The one that comes first is the greatest, as a heap wants it.
 struct NextRecord<'a> {
-    run: BufReader<Run<'a>>,
+    run: ExtentReader<'a>,
     age: usize,
     /// Its group's rank, and its key's prefix.
     start: (u32, u64),
@@ -254,6 +240,16 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn a_damaged_run_gives_an_error_and_not_another_value() {
+        let scratch = tempfile::tempdir().unwrap();
+        let mut sorter = Sorter::new(scratch.path(), 3000);
+        (0..10).for_each(|key| sorter.push(b"", &[key], &[&[b'1'; 1000]]).unwrap());
+        bucketsync_testkit::damage_nameless_files(scratch.path(), 500);
+        assert!(sorter.drain(|_, _| io::Result::Ok(())).is_err());
+    }
 
     proptest! {
         #[test]

@@ -4,14 +4,11 @@
 //! the *part* of the key space that it falls in, and the parts are read back in turn. The row index is then read in order, once
 //! for each spool. To the rest of the copy, this is only a source that is slow and has another order.
 
-use std::fs::File;
 use std::io;
 use std::ops::RangeInclusive;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use bucketsync_disk::{Class, Gate};
+use bucketsync_disk::{Class, Extent, Gate, NamelessFile};
 use bucketsync_model::codec::{Reader, put_varint};
 use bucketsync_row_index::{Key, RowIndex};
 use bucketsync_source_api::Tuple;
@@ -56,8 +53,7 @@ impl Plan {
 /// Where a piece is in the file, and how long it is once decompressed.
 #[derive(Clone, Copy)]
 struct Piece {
-    offset: u64,
-    len: usize,
+    extent: Extent,
     plain_len: usize,
 }
 
@@ -70,24 +66,22 @@ struct Part {
 /// Every method may block.
 pub struct Spool {
     plan: Arc<Plan>,
-    /// It has no name, and goes when it is closed.
-    file: File,
+    file: NamelessFile,
     gate: Gate,
-    len: AtomicU64,
     most_bytes: u64,
     parts: Vec<Mutex<Part>>,
 }
 
 impl Spool {
     pub fn create(plan: Arc<Plan>, index: &RowIndex) -> Result<Self> {
-        let file = tempfile::tempfile_in(index.directory()).map_err(Stop::scratch)?;
+        let file = index.nameless_files().create();
         let most_bytes = (plan.index_bytes * 2).min(index.free_bytes()? / 4);
         let parts = plan.parts.iter().map(|_| Mutex::default()).collect();
-        Ok(Self { plan, file, gate: index.gate(), len: 0.into(), most_bytes, parts })
+        Ok(Self { plan, file, gate: index.gate(), most_bytes, parts })
     }
 
     pub fn is_full(&self) -> bool {
-        self.len.load(Relaxed) > self.most_bytes
+        self.file.size() > self.most_bytes
     }
 
     pub fn add(&self, key: Key, tuple: &Tuple) -> io::Result<()> {
@@ -102,24 +96,19 @@ impl Spool {
             (unwritten.len() >= self.plan.piece_bytes).then(|| std::mem::take(unwritten))
         };
         let Some(plain) = full else { return Ok(()) };
-        let mut compressor = zstd::bulk::Compressor::new(1)?;
-        compressor.include_checksum(true)?;
-        let packed = compressor.compress(&plain)?;
-        let offset = self.len.fetch_add(packed.len() as u64, Relaxed);
+        let packed = zstd::bulk::compress(&plain, 1)?;
         self.gate.pass(packed.len() as u64);
-        self.file.write_all_at(&packed, offset)?;
-        if offset / SYNC_BYTES < (offset + packed.len() as u64) / SYNC_BYTES {
-            self.file.sync_data()?;
+        let extent = self.file.append(&[&packed])?;
+        if extent.end() % SYNC_BYTES < packed.len() as u64 {
+            self.file.sync()?;
         }
-        part.lock().pieces.push(Piece { offset, len: packed.len(), plain_len: plain.len() });
+        part.lock().pieces.push(Piece { extent, plain_len: plain.len() });
         Ok(())
     }
 
     fn read(&self, piece: Piece) -> io::Result<Vec<u8>> {
-        let mut packed = vec![0; piece.len];
-        self.gate.pass(piece.len as u64);
-        self.file.read_exact_at(&mut packed, piece.offset)?;
-        zstd::bulk::decompress(&packed, piece.plain_len)
+        self.gate.pass(piece.extent.size() as u64);
+        zstd::bulk::decompress(&self.file.read(piece.extent)?, piece.plain_len)
     }
 
     /// All that has been added, part by part. It has the disk read each part's records while the one before is compared.
@@ -170,6 +159,7 @@ mod tests {
     use super::super::host::System;
     use super::*;
 
+    #[cfg(target_os = "linux")]
     #[tokio::test]
     async fn every_row_comes_back_once_in_the_order_of_the_parts_and_damage_is_an_error() {
         let (directory, table) = (tempfile::tempdir().unwrap(), TableId(1));
@@ -203,7 +193,7 @@ mod tests {
         assert!(back.iter().sorted().eq(ids.iter().sorted()));
 
         let damaged = fill();
-        damaged.file.write_all_at(b"damage", 5000).unwrap();
+        bucketsync_testkit::damage_nameless_files(directory.path(), 5000);
         assert!(read(damaged).await.is_err());
     }
 }

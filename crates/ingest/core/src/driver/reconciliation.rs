@@ -183,7 +183,7 @@ impl Task {
         }
         // A first copy has nothing to remove, and nor has a copy of some partitions.
         let mut seen = (is_whole && has_records || job.is_counted)
-            .then(|| Seen::new(self.preparer.index.directory(), self.memory.seen_keys));
+            .then(|| Seen::new(self.preparer.index.nameless_files().create(), self.memory.seen_keys));
         if let Some(readable @ Readable { description, layout, extent }) = &job.readable {
             if layout.order == RecordOrder::Migrating && has_records && !matches!(extent, RowScope::Keys(_)) {
                 self.migrate(reading, job, readable).await?;
@@ -283,7 +283,7 @@ impl Task {
         let selection = Selection { table: description, needed: &layout.identity_columns(), extent };
         let mut copy = reading.snapshot.read(&selection, self.connections).await?;
         let (mut seen, mut reported_at) =
-            (Seen::new(index.directory(), self.memory.seen_keys), Instant::now());
+            (Seen::new(index.nameless_files().create(), self.memory.seen_keys), Instant::now());
         while let Some(tuples) = copy.try_next().await? {
             let (layout, class, gate) = (layout.clone(), job.class, index.gate());
             let add = move || {

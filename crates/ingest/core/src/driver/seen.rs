@@ -1,37 +1,34 @@
 //! The keys that a copy has seen, sorted in bounded memory.
 
-use std::fs::File;
-use std::io::{self, BufWriter, Write};
+use std::io;
 use std::ops::RangeInclusive;
-use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use itertools::{Either, Itertools};
-
+use bucketsync_disk::{Extent, NamelessFile};
 use bucketsync_row_index::Key;
+use itertools::{Either, Itertools};
 
 /// 24 kB, which are read at once.
 const BLOCK_KEYS: usize = if cfg!(test) { 3 } else { 1024 };
 
 pub struct Seen {
-    directory: PathBuf,
+    file: Arc<NamelessFile>,
     run_keys: usize,
     keys: Vec<Key>,
     runs: Vec<Arc<Run>>,
 }
 
-/// Sorted keys, in a file with no name, which goes when it is closed.
+/// Sorted keys.
 struct Run {
-    file: File,
-    len: usize,
+    file: Arc<NamelessFile>,
+    blocks: Vec<Extent>,
     /// Of each block.
     last_keys: Vec<Key>,
 }
 
 impl Seen {
-    pub fn new(directory: &Path, run_keys: usize) -> Self {
-        Self { directory: directory.to_owned(), run_keys, keys: Vec::new(), runs: Vec::new() }
+    pub fn new(file: NamelessFile, run_keys: usize) -> Self {
+        Self { file: file.into(), run_keys, keys: Vec::new(), runs: Vec::new() }
     }
 
     pub fn has_room_for(&self, keys: usize) -> bool {
@@ -52,12 +49,13 @@ impl Seen {
     fn spill(&mut self) -> io::Result<()> {
         self.keys.sort_unstable();
         let last_keys = self.keys.chunks(BLOCK_KEYS).filter_map(|block| block.last().copied()).collect();
-        let (len, mut out) =
-            (self.keys.len(), BufWriter::with_capacity(1 << 18, tempfile::tempfile_in(&self.directory)?));
-        self.keys
-            .drain(..)
-            .try_for_each(|key| out.write_all(key.to_words().map(u64::to_le_bytes).as_flattened()))?;
-        self.runs.push(Run { file: out.into_inner()?, len, last_keys }.into());
+        let write = |block: &[Key]| {
+            let words = block.iter().flat_map(|key| key.to_words()).map(u64::to_le_bytes).collect_vec();
+            self.file.append(&[words.as_flattened()])
+        };
+        let blocks = self.keys.chunks(BLOCK_KEYS).map(write).try_collect()?;
+        self.runs.push(Run { file: self.file.clone(), blocks, last_keys }.into());
+        self.keys.clear();
         Ok(())
     }
 
@@ -103,17 +101,13 @@ impl Sorted {
 impl Run {
     fn keys_from(self: Arc<Self>, first: Key) -> impl Iterator<Item = io::Result<Key>> {
         let blocks = self.last_keys.partition_point(|&key| key < first)..self.last_keys.len();
-        blocks
-            .map(move |block| self.read(block * BLOCK_KEYS))
-            .flatten_ok()
-            .filter_ok(move |&key| key >= first)
+        blocks.map(move |block| self.read(block)).flatten_ok().filter_ok(move |&key| key >= first)
     }
 
-    fn read(&self, start: usize) -> io::Result<Vec<Key>> {
-        let mut keys = vec![[[0; 8]; 3]; BLOCK_KEYS.min(self.len - start)];
-        self.file
-            .read_exact_at(keys.as_flattened_mut().as_flattened_mut(), (start * size_of::<Key>()) as u64)?;
-        Ok(keys.into_iter().map(|words| Key::from_words(words.map(u64::from_le_bytes))).collect())
+    fn read(&self, block: usize) -> io::Result<Vec<Key>> {
+        let bytes = self.file.read(self.blocks[block])?;
+        let keys = bytes.as_chunks::<8>().0.as_chunks::<3>().0;
+        Ok(keys.iter().map(|words| Key::from_words(words.map(u64::from_le_bytes))).collect())
     }
 }
 
@@ -122,13 +116,24 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+    use bucketsync_disk::NamelessFiles;
     use bucketsync_row_index::TableId;
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn a_damaged_run_gives_an_error_and_not_other_keys() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut seen = Seen::new(NamelessFiles::new(directory.path().into()).create(), 10);
+        seen.extend((0..30).map(|id| Key::record(TableId(1), 0, &[Some(&id.to_string())]))).unwrap();
+        bucketsync_testkit::damage_nameless_files(directory.path(), 100);
+        assert!(seen.sort().keys(Key::ALL).any(|key| key.is_err()));
+    }
 
     proptest! {
         #[test]
         fn keys_come_back_sorted_however_many_runs_they_fill(ids: Vec<u8>, run_keys in 1..40usize) {
             let keys = ids.iter().map(|id| Key::record(TableId(1), 0, &[Some(&id.to_string())]));
-            let mut seen = Seen::new(&std::env::temp_dir(), run_keys);
+            let mut seen = Seen::new(NamelessFiles::new(std::env::temp_dir()).create(), run_keys);
             seen.extend(keys.clone()).unwrap();
             let seen = seen.sort();
             for parts in [1, 2, 7] {

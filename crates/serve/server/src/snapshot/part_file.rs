@@ -1,10 +1,9 @@
 //! A part of a snapshot on the disk: compressed once, in pieces that can each go into any response.
 
-use std::fs::File;
 use std::io::{self, Write};
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use bucketsync_disk::{Extent, NamelessFile, NamelessFiles};
 use bucketsync_wire::{EncodedLines, Encoding, Format};
 
 /// Before compression. It is the window that zstd has in a response.
@@ -12,7 +11,7 @@ pub const PIECE_BYTES: usize = 256 << 10;
 
 /// The file has no name, so it goes when this does.
 pub struct PartFile {
-    file: File,
+    file: NamelessFile,
     encoding: Encoding,
     pieces: Vec<Piece>,
 }
@@ -20,9 +19,7 @@ pub struct PartFile {
 struct Piece {
     /// Without its bytes.
     block: EncodedLines,
-    /// Where those end in the file.
-    end: u64,
-    crc: u32,
+    bytes: Extent,
 }
 
 pub struct PartWriter<F> {
@@ -43,20 +40,14 @@ pub fn stored_encoding(response: Encoding) -> Encoding {
 
 impl PartFile {
     pub fn disk_bytes(&self) -> u64 {
-        self.pieces.last().map_or(0, |piece| piece.end)
+        self.file.size()
     }
 
     /// From a byte of the part, before compression, to the end of the piece that holds it.
     pub fn read(&self, offset: u64, encoding: Encoding) -> io::Result<EncodedLines> {
         let (at, skipped) = (offset as usize / PIECE_BYTES, offset as usize % PIECE_BYTES);
-        let (start, piece) =
-            (at.checked_sub(1).map_or(0, |before| self.pieces[before].end), &self.pieces[at]);
-        let mut bytes = vec![0; (piece.end - start) as usize];
-        self.file.read_exact_at(&mut bytes, start)?;
-        if crc32fast::hash(&bytes) != piece.crc {
-            return Err(io::Error::other("a piece of its file fails its CRC"));
-        }
-        let piece = piece.block.with_bytes(bytes.into());
+        let Piece { block: piece, bytes } = &self.pieces[at];
+        let piece = piece.with_bytes(self.file.read(*bytes)?.into());
         Ok(if skipped == 0 && encoding == self.encoding {
             piece
         } else {
@@ -66,9 +57,10 @@ impl PartFile {
 }
 
 impl<F: Fn() -> bool> PartWriter<F> {
-    pub fn create(directory: &Path, encoding: Encoding, is_cancelled: F) -> io::Result<Self> {
-        let part = PartFile { file: tempfile::tempfile_in(directory)?, encoding, pieces: Vec::new() };
-        Ok(Self { part, plain: Vec::new(), is_cancelled })
+    pub fn create(directory: &Path, encoding: Encoding, is_cancelled: F) -> Self {
+        let part =
+            PartFile { file: NamelessFiles::new(directory.into()).create(), encoding, pieces: Vec::new() };
+        Self { part, plain: Vec::new(), is_cancelled }
     }
 
     fn end_piece(&mut self) -> io::Result<()> {
@@ -76,10 +68,8 @@ impl<F: Fn() -> bool> PartWriter<F> {
             return Err(io::Error::other(bucketsync_snapshot::Error::Cancelled));
         }
         let mut piece = block(&self.plain, self.part.encoding);
-        let bytes = piece.take_bytes();
-        self.part.file.write_all(&bytes)?;
-        let end = self.part.disk_bytes() + bytes.len() as u64;
-        self.part.pieces.push(Piece { block: piece, end, crc: crc32fast::hash(&bytes) });
+        let bytes = self.part.file.append(&[&piece.take_bytes()])?;
+        self.part.pieces.push(Piece { block: piece, bytes });
         self.plain.clear();
         Ok(())
     }

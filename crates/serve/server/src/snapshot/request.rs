@@ -267,7 +267,7 @@ impl Job {
             if !self.part.is_light() {
                 contents.release();
             }
-            let mut out = PartWriter::create(&self.directory, self.encoding, is_cancelled)?;
+            let mut out = PartWriter::create(&self.directory, self.encoding, is_cancelled);
             let summary = self.plan.write(rows, &self.directory, &mut out)?;
             Ok((summary, out.finish()?))
         };

@@ -3,9 +3,8 @@
 use std::collections::VecDeque;
 use std::io;
 
-use bucketsync_disk::NamelessFile;
+use bucketsync_disk::{Extent, NamelessFile};
 use bytes::{Buf, BufMut, Bytes};
-use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 const BLOCK_BYTES: usize = 256 << 10;
 /// The thread that reads the socket does the work, so the level is one of the quick ones.
@@ -27,10 +26,8 @@ struct Block {
     /// Its place among the messages, and their length.
     start: u64,
     len: usize,
-    /// The same in the file. A block that is as long there is not compressed.
-    offset: u64,
-    stored_len: usize,
-    hash: u64,
+    /// A block that is as long in the file is not compressed.
+    stored: Extent,
 }
 
 impl SpoolFile {
@@ -63,17 +60,10 @@ impl SpoolFile {
         };
         // A very large body is not copied.
         let parts = match &packed {
-            Some(packed) => [packed, &[][..]],
-            None => [&self.tail, &body[..len - self.tail.len()]],
+            Some(packed) => [&packed[..], &[]],
+            None => [&self.tail[..], &body[..len - self.tail.len()]],
         };
-        let offset = self.blocks.back().map_or(0, |last| last.offset + last.stored_len as u64);
-        let (mut hasher, mut stored_len) = (Xxh3::new(), 0);
-        for part in parts {
-            self.file.write_at(offset + stored_len as u64, part)?;
-            hasher.update(part);
-            stored_len += part.len();
-        }
-        self.blocks.push_back(Block { start, len, offset, stored_len, hash: hasher.digest() });
+        self.blocks.push_back(Block { start, len, stored: self.file.append(&parts)? });
         self.tail.clear();
         Ok(())
     }
@@ -84,7 +74,7 @@ impl SpoolFile {
             self.blocks.truncate(self.blocks.partition_point(|block| block.start <= place));
             let last = self.blocks.pop_back().expect("the first block starts at 0");
             self.tail = self.read(&last)?;
-            self.file.truncate(last.offset)?;
+            self.file.truncate(last.stored)?;
         }
         self.tail.truncate((place - self.tail_start()) as usize);
         Ok(())
@@ -106,11 +96,7 @@ impl SpoolFile {
     }
 
     fn read(&self, block: &Block) -> io::Result<Vec<u8>> {
-        let bytes = self.file.read_at(block.offset, block.stored_len)?;
-        match xxh3_64(&bytes) == block.hash {
-            true if block.stored_len < block.len => zstd::bulk::decompress(&bytes, block.len),
-            true => Ok(bytes),
-            false => Err(io::Error::other("the disk gave back other bytes than were written")),
-        }
+        let bytes = self.file.read(block.stored)?;
+        if bytes.len() < block.len { zstd::bulk::decompress(&bytes, block.len) } else { Ok(bytes) }
     }
 }
