@@ -1,6 +1,7 @@
 //! Scripted faults, for promises that random ones seldom test. The clock is simulated, so the machine's load does not matter.
 
 mod archive;
+mod bystanders;
 mod forgetting;
 mod rivals;
 mod source;

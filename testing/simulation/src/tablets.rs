@@ -37,7 +37,7 @@ pub struct Tablet {
     reader: Reader,
     visit: Option<Visit>,
     offline_until: u64,
-    completed: OpId,
+    pub completed: OpId,
     /// What the ledger has for that.
     checkpoint: Checkpoint,
     /// The earliest of the operator's deploys that its config can be.

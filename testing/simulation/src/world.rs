@@ -277,6 +277,12 @@ impl World {
         self.processes().filter_map(|(at, process)| Some((term(process)?, at))).max().map(|(_, at)| at)
     }
 
+    /// The last checkpoint that this user's tablet has completed.
+    #[cfg(test)]
+    pub fn completed_by(&self, user: usize) -> bucketsync_model::OpId {
+        self.tablets[user].completed
+    }
+
     pub fn is_serving(&self) -> bool {
         self.leader().is_some()
             && self.processes().filter(|(_, process)| process.workload.is_ready()).count() * 2

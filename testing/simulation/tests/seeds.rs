@@ -87,6 +87,7 @@ fn with_several_sources_each_keeps_its_prefix_and_no_row_overtakes_a_revocation(
         "checkpoints held to the order of revocations",
         "checkpoints served beside a part of a commit",
         "fault: leader killed inside a commit",
+        "new grants held to the shards' revocations",
         "restarts with one more source",
         "source: failover beside an old primary",
         "source: slot lost",
@@ -104,7 +105,8 @@ fn with_several_sources_every_promise_holds_through_disasters() {
 
 #[test]
 fn every_tenant_has_the_rows_of_its_home_through_moves() {
-    let paths = ["moves of tenants", "tenants judged in the middle of a move", "write checkpoints"];
+    let paths =
+        ["misspelt homes", "moves of tenants", "tenants judged in the middle of a move", "write checkpoints"];
     assert_sound(Mix::Ingest, Topology::Tenants, 0..24, &paths);
     assert_sound(Mix::Disasters, Topology::Tenants, 0..24, &paths);
 }

@@ -7,6 +7,7 @@ mod generated;
 mod hidden;
 mod loaded_record;
 mod long_rows;
+mod moves;
 mod random;
 mod recovery;
 mod steady;

@@ -68,7 +68,7 @@ async fn fleet(voters: usize) -> (Cluster, [Postgres; 3]) {
     (start(voters, RULES, &all[0], connections.collect()).await, all)
 }
 
-async fn restart_with(cluster: &Cluster, edit: impl FnOnce(&mut Vec<Value>)) {
+pub async fn restart_with(cluster: &Cluster, edit: impl FnOnce(&mut Vec<Value>)) {
     let mut config: Value = serde_json::from_slice(&fs::read(cluster.config_path()).unwrap()).unwrap();
     edit(config["replication"]["connections"].as_array_mut().unwrap());
     fs::write(cluster.config_path(), config.to_string()).unwrap();
@@ -150,6 +150,62 @@ async fn a_row_waits_for_a_revocation_that_the_directory_has_yet_to_send() {
     bo.reach(node, &[(1, "too late"), (2, "too late")]).await;
     ada.reach(node, &[]).await;
     assert!(ada.shown.iter().flat_map(Titles::values).all(|title| title == "old"), "{:?}", ada.shown);
+}
+
+#[tokio::test]
+async fn a_new_member_waits_for_a_revocation_that_a_shard_has_yet_to_send_under_any_leader() {
+    let (directory, s1) = (directory(), shard(1));
+    directory.sql("CREATE TABLE bans (user_id text PRIMARY KEY); INSERT INTO bans VALUES ('bo')").unwrap();
+    let proxy = Proxy::start(s1.address()).await.unwrap();
+    let connections = vec![connection("directory", &directory, None), connection("s1", &s1, Some(&proxy))];
+    let unless_banned =
+        r#" AND NOT EXISTS (SELECT 1 FROM "directory.public".bans WHERE user_id = auth.user_id())"#;
+    let cluster = start(3, &format!("{}{unless_banned}", RULES.trim_end()), &directory, connections).await;
+    let [mut ada, mut bo, mut cy] = ["ada", "bo", "cy"].map(|user| Watcher::new(&cluster, user));
+    ada.reach(cluster.node(0), &ALL_OLD[..2]).await;
+
+    proxy.stall(true);
+    s1.sql("DELETE FROM jobs WHERE id = 2").unwrap();
+    directory.sql("INSERT INTO members VALUES ('cy', 'north'); DELETE FROM bans").unwrap();
+    directory.sql("DELETE FROM members WHERE user_id = 'ada'").unwrap();
+    ada.reach(cluster.node(0), &[]).await;
+    let leader = replace_leader(&cluster).await;
+    let catch_up = async {
+        await_report(leader, "given new access wait until source `s1`").await;
+        Watcher::new(&cluster, "ada").reach(leader, &[]).await;
+        proxy.stall(false);
+    };
+    let never_due = async |watcher: &mut Watcher| {
+        watcher.reach(leader, &ALL_OLD[..1]).await;
+        assert_eq!(watcher.shown.len(), 1, "{:?}", watcher.shown);
+    };
+    tokio::join!(catch_up, never_due(&mut bo), never_due(&mut cy));
+}
+
+#[tokio::test]
+async fn a_deploy_that_begins_to_read_a_directory_which_is_down_stops_nobody() {
+    let (mut directory, s1) = (directory(), shard(1));
+    let connections = vec![connection("s1", &s1, None), connection("directory", &directory, None)];
+    let everything =
+        "{config: {edition: 3}, streams: {jobs: {auto_subscribe: true, query: SELECT * FROM jobs}}}";
+    let cluster = start(1, everything, &s1, connections).await;
+    let (node, mut ada) = (cluster.node(0), Watcher::new(&cluster, "ada"));
+    ada.reach(node, &ALL_OLD[..2]).await;
+
+    directory.crash().unwrap();
+    wait_for("an absence", async || cluster.log_tails().contains("a source is away").then_some(()))
+        .await
+        .unwrap();
+    let meanwhile = async {
+        let is_pending = async || node.status().await.ok().filter(|it| !it["source"]["deploy"].is_null());
+        wait_for("a pending deploy", is_pending).await.unwrap();
+        s1.sql("UPDATE jobs SET title = 'new'").unwrap();
+        ada.reach(node, &[(1, "new"), (2, "new")]).await;
+        directory.restart().unwrap();
+    };
+    tokio::join!(node.deploy(RULES), meanwhile).0.unwrap();
+    directory.sql("DELETE FROM members").unwrap();
+    ada.reach(node, &[]).await;
 }
 
 #[tokio::test]

@@ -9,7 +9,7 @@ use rand::prelude::*;
 
 use crate::cold_starts::{back_up, restore};
 use crate::deploys::saved;
-use crate::sharding::{await_report, connection, replace_leader, start};
+use crate::sharding::{await_report, connection, replace_leader, restart_with, start};
 use crate::support::{BINARY, Device, assert_has, failure, json, refused};
 use crate::write_checkpoints::try_choose;
 
@@ -415,6 +415,155 @@ async fn verify_outlasts_new_tenants_and_moves() {
         () = assert_verifies(cluster.node(0)) => assert!(fleet.homes.len() > 2, "no tenant moved meanwhile"),
         () = churn => panic!("`verify` has not ended"),
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn thousands_of_new_tenants_on_a_shard_that_is_down_delay_no_other_sign_up() {
+    let mut fleet = Fleet::new(2);
+    let cluster = fleet.start(1, &[STREAMS, TENANTS].concat(), None).await;
+    let node = cluster.node(0);
+    Judge::new(&cluster, 0).reach(&cluster, 0).await;
+
+    fleet.sign_up(1);
+    Judge::new(&cluster, 2).reach(&cluster, 0).await;
+    fleet.shards[1].crash().unwrap();
+    let sign_ups = (100..3100).map(|org| format!("INSERT INTO orgs VALUES ({org}, 's1', '0');\n"));
+    fleet.directory.sql(&format!("SET synchronous_commit = off;\n{}", String::from_iter(sign_ups))).unwrap();
+    fleet.sign_up(0);
+    let mut newcomer = Judge::new(&cluster, 3);
+    newcomer.reach(&cluster, 0).await;
+
+    // Each entry lists every set that is open.
+    let written = async || {
+        let counters = node.status().await.unwrap()["source"]["counters"].clone();
+        ["entry_bytes", "entries"].map(|it| counters[it].as_u64().unwrap())
+    };
+    let before = written().await;
+    for version in 1..=5 {
+        fleet.write(3);
+        newcomer.reach(&cluster, version).await;
+    }
+    let after = written().await;
+    let each = (after[0] - before[0]) / (after[1] - before[1]);
+    assert!(each < 20_000, "an entry takes {each} bytes");
+
+    fleet.shards[1].restart().unwrap();
+    fleet.write(2);
+    Judge::new(&cluster, 2).reach(&cluster, 1).await;
+    assert_verifies(node).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tenant_that_cannot_move_stops_no_source_that_the_shards_grant() {
+    let (fleet, files) = (Fleet::new(2), Postgres::start().unwrap());
+    let table = "CREATE TABLE files (id int PRIMARY KEY, title text); INSERT INTO files VALUES (1, 'old')";
+    files.sql(&format!("{table}; CREATE PUBLICATION powersync FOR ALL TABLES")).unwrap();
+    let query = r#"      - SELECT * FROM "files.public".files WHERE id IN (SELECT job FROM shares WHERE org IN mine)"#;
+    let rules = [&STREAMS.replace("sources:", &format!("{query}\nsources:")), TENANTS].concat();
+    let all = [
+        ("directory", &fleet.directory),
+        ("s0", &fleet.shards[0]),
+        ("s1", &fleet.shards[1]),
+        ("files", &files),
+    ];
+    let mut all = all.map(|(id, it)| connection(id, it, None));
+    all[3]["tag"] = "files".into();
+    let cluster = start(1, &rules, &fleet.directory, all.into()).await;
+    let mut other = Judge::new(&cluster, 1);
+    other.reach(&cluster, 0).await;
+
+    fleet.directory.sql("INSERT INTO orgs VALUES (7, 's9', '0')").unwrap();
+    files.sql("UPDATE files SET title = 'new'").unwrap();
+    let has_file = |judge: &Judge| judge.device.titles("files").get("1").is_some_and(|it| it == "new");
+    tokio::time::timeout(Duration::from_secs(60), other.follow(&cluster, has_file)).await.unwrap();
+    wait_for("a write checkpoint", async || try_choose(&cluster, "u1", 5).await).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_member_gets_no_row_of_a_tenant_whose_new_home_may_have_revoked_it() {
+    let mut fleet = Fleet::new(2);
+    let rules = [&STREAMS.replace("SELECT * FROM \"directory", "SELECT id, title FROM \"directory"), TENANTS]
+        .concat();
+    let cluster = fleet.start(1, &rules, None).await;
+    Judge::new(&cluster, 0).reach(&cluster, 0).await;
+
+    fleet.directory.sql("UPDATE orgs SET shard = 'S1' WHERE id = 0").unwrap();
+    fleet.directory.sql("INSERT INTO members VALUES ('guest', 0)").unwrap();
+    fleet.write(1);
+    Judge::new(&cluster, 1).reach(&cluster, 1).await;
+    let mut guest = Judge { device: Device::with_token(cluster.token("guest")), ..Judge::new(&cluster, 0) };
+    guest.lacks(&cluster, 0).await;
+    fleet.point(0, "s0");
+    guest.reach(&cluster, 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tenant_on_a_shard_that_awaits_a_deploy_is_hidden_until_that_is_active() {
+    let mut fleet = Fleet::new(2);
+    fleet.relocate(1, 0);
+    let connections =
+        vec![connection("directory", &fleet.directory, None), connection("s0", &fleet.shards[0], None)];
+    let rules = [STREAMS, TENANTS].concat();
+    // It does not say which shards' rows match, so it fits only one.
+    let for_one_shard = rules
+        .replace("  same_shard: true\n", "")
+        .replace("job IN (SELECT job FROM", "org IN mine AND job IN (SELECT job FROM");
+    let cluster = start(1, &for_one_shard, &fleet.directory, connections).await;
+    let (node, mut judge) = (cluster.node(0), Judge::new(&cluster, 0));
+    judge.reach(&cluster, 0).await;
+    let filler = "INSERT INTO notes SELECT 1, n, 5, '0', '2200-01-01Z' FROM generate_series(100, 30000) n";
+    fleet.shards[0].sql(filler).unwrap();
+    restart_with(&cluster, |all| all.push(connection("s1", &fleet.shards[1], None))).await;
+    await_report(node, "source `s1`: its rows are not synced").await;
+
+    fleet.relocate(0, 1);
+    await_report(node, "`homes` gives it `s1`").await;
+    let edited = rules.replace("until > now()", "until > now() AND id > 0");
+    tokio::join!(node.deploy(&edited), judge.reach(&cluster, 2)).0.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_removal_of_a_shard_waits_for_the_moves_that_drained_it() {
+    let mut fleet = Fleet::new(2);
+    let proxy = Proxy::start(fleet.directory.address()).await.unwrap();
+    let mut all = vec![connection("directory", &fleet.directory, Some(&proxy))];
+    all.extend(["s0", "s1"].iter().zip(&fleet.shards).map(|(id, it)| connection(id, it, None)));
+    let cluster = start(1, &[STREAMS, TENANTS].concat(), &fleet.directory, all).await;
+    let (node, mut judge) = (cluster.node(0), Judge::new(&cluster, 1));
+    judge.reach(&cluster, 0).await;
+
+    proxy.stall(true);
+    fleet.relocate(1, 0);
+    let catch_up = async {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        proxy.stall(false);
+    };
+    tokio::join!(node.admin(&["sources", "remove", "s1", "--yes"]), judge.reach(&cluster, 2), catch_up)
+        .0
+        .unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_write_checkpoint_waits_for_every_shard_unless_of_user_gives_all_that_a_user_syncs() {
+    let mut fleet = Fleet::new(2);
+    let table = "CREATE TABLE guests (user_id text, org int, PRIMARY KEY (user_id, org)); INSERT INTO guests VALUES ('u0', 1)";
+    fleet.directory.sql(table).unwrap();
+    let guests = r#"SELECT org FROM "directory.public".guests WHERE user_id = auth.user_id()"#;
+    let streams =
+        STREAMS.replace("sources:", &format!("      - SELECT * FROM jobs WHERE org IN ({guests})\nsources:"));
+    let cluster = fleet.start(1, &[&streams, TENANTS].concat(), None).await;
+    wait_for("a write checkpoint", async || try_choose(&cluster, "u0", 5).await).await.unwrap();
+    fleet.shards[1].crash().unwrap();
+    assert_eq!(try_choose(&cluster, "u0", 6).await, None);
+    await_report(cluster.node(0), "tenants that `of_user` does not").await;
+
+    fleet.shards[1].restart().unwrap();
+    let both =
+        TENANTS.replace("of_user: ", r#"of_user: SELECT id FROM "directory.public".orgs WHERE id IN ("#);
+    cluster.node(0).deploy(&format!("{streams}{}) OR id IN ({guests})", both.trim_end())).await.unwrap();
+    fleet.shards[0].crash().unwrap();
+    wait_for("a write checkpoint", async || try_choose(&cluster, "u1", 5).await).await.unwrap();
+    assert_eq!(try_choose(&cluster, "u0", 7).await, None);
 }
 
 /// Adds tenants far more often than a distant shard can end their moves.

@@ -102,6 +102,8 @@ impl Key {
     pub const CHANGED_LINKS: Self = Self::from_bits(16);
     /// The users and devices that are revoked.
     pub const REVOCATIONS: Self = Self::from_bits(17);
+    /// The new grants that wait for other sources.
+    pub const GRANTS: Self = Self::from_bits(24);
     /// Where ingest describes each source table.
     pub const TABLES: RangeInclusive<Self> =
         Self::from_bits(TABLE)..=Self::from_bits(TABLE | u32::MAX as u128);

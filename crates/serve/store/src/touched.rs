@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bucketsync_model::codec::Malformed;
 use bucketsync_model::{Batch, Event, Holds, Op, OpId, OpenSource, bucket_prefix};
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -150,20 +150,29 @@ impl Openings {
     }
 
     pub fn note(&mut self, Touches(touches): Touches) {
+        let places = |all: &[Opening]| {
+            HashMap::from_iter(
+                all.iter().enumerate().filter(|(_, it)| it.is_open).map(|(at, it)| (it.source, at)),
+            )
+        };
+        let earlier = places(&self.all);
         // `None` stands for all buckets.
         let inherited = |from| {
-            let set = self.all.iter().find(|it| it.is_open && it.source == from)?.set.0.read();
+            let set = self.all[*earlier.get(&from)?].set.0.read();
             (!set.has_all).then(|| set.names.clone())
         };
         let inherited = Vec::from_iter(touches.iter().map(|(it, _)| it.inherits.map(inherited)));
+        let continued =
+            HashSet::from_iter(touches.iter().filter(|(it, _)| it.continues).map(|(it, _)| it.source));
         for opening in &mut self.all {
-            opening.is_open &= touches.iter().any(|(it, _)| it.source == opening.source && it.continues);
+            opening.is_open &= continued.contains(&opening.source);
         }
         self.all.retain(|it| it.is_open || it.is_published);
+        let open = places(&self.all);
         for ((&OpenSource { source, continues, touches_all, .. }, names), inherited) in
             touches.into_iter().zip(inherited)
         {
-            let known = self.all.iter().position(|it| it.is_open && it.source == source);
+            let known = open.get(&source).copied();
             let at = known.unwrap_or_else(|| {
                 let set = TouchedSet { has_all: continues, ..TouchedSet::default() }.into();
                 self.all.push(Opening { source, set, is_open: true, is_published: false });

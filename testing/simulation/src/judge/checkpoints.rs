@@ -1,7 +1,7 @@
 //! Replays the log into plain maps, and holds every checkpoint against the sources' histories.
 //!
 //! The buckets that are neither held nor touched must all have the rows of one commit of each source. A shard's commit must come with
-//! all that the directory had committed before it. A cold start may go on from any entry, so the entries form a tree, and each keeps its
+//! all that the directory had committed before it, and so must a new grant with all that the shards had. A cold start may go on from any entry, so the entries form a tree, and each keeps its
 //! own [`Replay`].
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,6 +21,7 @@ use super::Judge;
 use super::configs::{
     HOME, LOOKUP, Part, granted_list, has_tenants, hash_of_op, list_in, parameters, shards_wait,
 };
+use super::grants::Grants;
 use super::share::{Retreat, Share};
 use super::tenants::Homes;
 use super::touched::{Scope, Touched};
@@ -77,6 +78,7 @@ pub struct Checkpoint {
     /// One for each source.
     pub shares: Vec<Share>,
     homes: Homes,
+    grants: Grants,
 }
 
 #[derive(Default)]
@@ -302,6 +304,9 @@ impl Checkpoint {
         }
         tracing::info!(catalog.version, prefixes = ?Vec::from_iter(catalog.prefixes.values()));
         self.catalog = catalog.into();
+        if !shards_wait(&self.catalog) {
+            self.grants = Grants::default();
+        }
     }
 
     /// Finds each source's commit.
@@ -345,7 +350,27 @@ impl Checkpoint {
         }
         if shards_wait(&self.catalog) {
             self.judge_order(sources, judge);
+            self.judge_grants(&parts, sources, judge);
         }
+    }
+
+    fn judge_grants(&mut self, parts: &[Part], sources: &[Postgres], judge: &mut Judge) {
+        let Some(lookup) = parts.iter().find(|it| it.query == LOOKUP) else { return };
+        let mut grants = std::mem::take(&mut self.grants);
+        for user in LISTS {
+            let bucket = lookup.prefix.clone() + &parameters(Some(user));
+            let granted = self.rows_under(&bucket).filter_map(|(_, put)| granted_list(&put.data)).collect();
+            let has_rows = |list: &str, shard: &Postgres| {
+                !has_tenants(&self.catalog)
+                    || self.home_of(list, parts).flatten().as_deref() == Some(shard.id)
+            };
+            if !self.touched.covers(&bucket)
+                && let Err(breach) = grants.judge((user, granted), has_rows, &self.shares, sources, judge)
+            {
+                judge.condemn(format!("checkpoint {} {breach}", self.id));
+            }
+        }
+        self.grants = grants;
     }
 
     /// No row may overtake an earlier revocation.

@@ -6,6 +6,7 @@
 
 mod checkpoints;
 mod configs;
+mod grants;
 mod reach;
 mod share;
 mod tenants;

@@ -9,6 +9,8 @@ use rand::{Rng, SeedableRng};
 use super::database::{ITEMS, LISTS, OpenWrite, TAGS, Transaction};
 use super::server::FakeServer;
 
+const MISSPELT: &str = "s9";
+
 /// Each chance is for one tick.
 pub struct App {
     rng: SmallRng,
@@ -25,7 +27,7 @@ pub struct App {
     tables: RangeInclusive<usize>,
     /// In a directory of tenants: the shards' ids, and the chance of a move in each transaction.
     shards: Vec<&'static str>,
-    moves: f64,
+    pub moves: f64,
 }
 
 impl App {
@@ -61,7 +63,15 @@ impl App {
         self.shards = shards;
     }
 
-    /// Mostly none. Some tenants lose their home for a while.
+    #[cfg(test)]
+    pub fn move_tenant(&mut self, tenant: &str, home: &str, server: &mut FakeServer) {
+        let mut transaction = Transaction::begin(server.latest(), &[], &mut self.rng);
+        transaction.set_home(tenant, Some(home));
+        let commit = transaction.commit(server.next_xid());
+        server.commit(commit);
+    }
+
+    /// Mostly none. Some tenants lose their home for a while, and some get one that is misspelt.
     fn draw_moves(&mut self) -> Vec<(&'static str, Option<&'static str>)> {
         if self.shards.is_empty() || !self.rng.random_bool(self.moves) {
             return Vec::new();
@@ -69,9 +79,12 @@ impl App {
         let rng = &mut self.rng;
         let count = if rng.random_bool(0.8) { 1 } else { 2 };
         let tenants = LISTS.choose_multiple(rng, count);
-        tenants
-            .map(|tenant| (*tenant, self.shards.choose(rng).copied().filter(|_| rng.random_bool(0.9))))
-            .collect()
+        let mut home = || match rng.random_range(0..20) {
+            0..2 => None,
+            2 => Some(MISSPELT),
+            _ => self.shards.choose(rng).copied(),
+        };
+        tenants.map(|tenant| (*tenant, home())).collect()
     }
 
     pub fn step(&mut self, server: &mut FakeServer) {
@@ -89,13 +102,19 @@ impl App {
         }
     }
 
-    /// From now on every name resolves, no transaction stays open, and no tenant moves.
+    /// From now on every name resolves, no transaction stays open, and no tenant moves or has a misspelt home.
     pub fn stop_migrating(&mut self, server: &mut FakeServer) {
         (self.migrations, self.overlaps, self.mends) = (0.0, 0.0, 0.0);
         self.moves = 0.0;
         server.open.clear();
         let mut transaction = Transaction::begin(server.latest(), &[], &mut self.rng);
         transaction.mend();
+        for tenant in LISTS
+            .into_iter()
+            .filter(|it| !self.shards.is_empty() && server.latest().home_of(it) == Some(MISSPELT))
+        {
+            transaction.set_home(tenant, Some(self.shards[0]));
+        }
         let commit = transaction.commit(server.next_xid());
         server.commit(commit);
     }
@@ -109,7 +128,7 @@ impl App {
         let moves = self.draw_moves();
         let mut transaction = Transaction::begin(&latest, &server.open, &mut self.rng);
         for (tenant, shard) in moves {
-            server.events.push("moves of tenants");
+            server.events.push(if shard == Some(MISSPELT) { "misspelt homes" } else { "moves of tenants" });
             transaction.set_home(tenant, shard);
         }
         for is_ddl in is_ddl {

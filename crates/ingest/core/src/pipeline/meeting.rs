@@ -1,7 +1,7 @@
 //! What has to wait until the log has caught up with several sources.
 //!
 //! A client never says which source it wrote to, so its write checkpoint needs a marker through each that it could have. With
-//! `tenants`, the only shards among those are the homes of the user's tenants, none of which may be moving. It waits here for them, and
+//! `tenants`, the only shards among those are the homes of the user's tenants, if `of_user` gives all that the user can sync. None of those may be moving. It waits here for them, and
 //! then for the first source's marker, in whose transaction it is recorded. The end of a cold start takes the same way.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -98,7 +98,7 @@ impl Pipeline {
         let moves = &self.writer.moves.all;
         let mut awaited = earlier.take().unwrap_or_else(|| moves.keys().copied().collect());
         awaited.retain(|it| moves.contains_key(it));
-        let is_safe = is_nothing_lost || awaited.iter().all(|it| matches!(moves[it].stage, Stage::Stuck(_)));
+        let is_safe = is_nothing_lost || awaited.iter().all(|it| !moves[it].stage.is_under_way());
         *earlier = are_all_known.then_some(awaited);
         is_safe
     }
@@ -114,8 +114,11 @@ impl Pipeline {
             let is_only_a_shard =
                 |id: &SourceId| tenants.shards.contains(id) && plan(*id).is_some_and(is_all_by_tenant);
             let own = self.tenants_of(pending.user_id())?;
-            needed = self.sources.ids().filter(|it| own.is_none() || !is_only_a_shard(it)).collect();
-            is_moving = own.is_none() && self.writer.moves.are_under_way();
+            // A user may write to any row that the tablet has.
+            let knows_all = own.is_some() && tenants.line_beyond_of_user.is_none();
+            needed = self.sources.ids().filter(|it| !knows_all || !is_only_a_shard(it)).collect();
+            // Any other tenant that is moving has its readers wait, once it has been hidden.
+            is_moving = !knows_all && self.writer.moves.are_exposed;
             for name in own.into_iter().flatten() {
                 let tenant = self.writer.tenant_id(&name);
                 let Some(moving) = self.writer.moves.all.get(&tenant) else {

@@ -109,6 +109,8 @@ pub struct Pipeline {
     are_moves_busy: bool,
     /// `None` during a repair of `homes`.
     homes_right_since: Option<Instant>,
+    /// When a source last went on without waiting for one that only the pending config has it depend on.
+    unordered_until: Option<Instant>,
     verification: Option<JointVerification>,
     removals: Removals,
     waits: Waits,
@@ -165,6 +167,7 @@ impl Pipeline {
             next_look_at_moves: now.instant,
             homes_right_since: None,
             are_moves_busy: false,
+            unordered_until: None,
             verification: None,
             removals: Removals::default(),
             waits,
@@ -232,7 +235,7 @@ impl Pipeline {
         self.sources
             .ids()
             .map(|id| self.sources[id].alarm(now, self.has_turns(id)))
-            .chain([waits, self.writer.alarm(), self.alarm_for_moves()])
+            .chain([waits, self.writer.alarm(), self.writer.alarm_for_stalls(), self.alarm_for_moves()])
             .flatten()
             .min()
     }
@@ -333,6 +336,7 @@ impl Pipeline {
         }
         self.tend_verification();
         self.answer_if_caught_up();
+        self.tend_removals();
         self.tend_meeting(have_moves_changed).map_err(of_cluster)?;
         self.writer.close_entry_if_due();
         // A checkpoint's marker is committed while the log commits the checkpoint.
@@ -368,6 +372,8 @@ impl Pipeline {
             self.follow_rules();
         }
         self.take_turns()?;
+        self.tend_grants();
+        self.writer.tend_stalls();
         self.are_moves_busy |= !have_moves_changed && !self.writer.moves.all.is_empty();
         Ok(have_moves_changed)
     }
@@ -382,7 +388,10 @@ impl Pipeline {
     fn tend_deploys(&mut self) -> Result {
         let Self { writer, cluster, sources, .. } = self;
         let mut is_in_order = true;
-        for (id, moment) in cluster.deploys.awaited_sources() {
+        // Grants that were written before may have overtaken the rows' revocations too.
+        let moment = cluster.deploys.awaited_sources().map(|(_, it)| it).next();
+        let moment = moment.and(moment.max(self.unordered_until));
+        for (id, moment) in sources.ids().cartesian_product(moment) {
             sources[id].markers.complete_after(moment);
             is_in_order &= sources[id].markers.complete_as_of() > Some(moment);
         }

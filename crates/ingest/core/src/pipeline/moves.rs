@@ -18,8 +18,11 @@ use crate::writer::{Home, Move, Stage, Tenants};
 /// Moves are looked at this often, and less often by [`PAUSE_PER_MOVE`] for each.
 const PAUSE: Duration = Duration::from_millis(2);
 const PAUSE_PER_MOVE: Duration = Duration::from_micros(2);
-/// A look goes through this many chunks of members, in about a millisecond if they stay.
+/// A look goes through this many chunks of members, in about a millisecond if they stay. Each tenant's last chunk comes on top.
 const CHUNKS_AT_ONCE: usize = 16;
+/// It also hides this many rows, and this many more for each move.
+const HIDDEN_AT_ONCE: usize = 4096;
+const HIDDEN_PER_MOVE: usize = 2;
 const MOVES_NAMED: usize = 5;
 
 impl Pipeline {
@@ -36,7 +39,7 @@ impl Pipeline {
         }
         self.await_repaired_homes(tenants.as_deref());
         let Some(tenants) = tenants.filter(|_| !self.writer.moves.all.is_empty()) else {
-            self.are_moves_busy = false;
+            (self.are_moves_busy, self.writer.moves.are_exposed) = (false, false);
             self.writer.report(ProblemKind::MovingTenant, None);
             return Ok(false);
         };
@@ -44,13 +47,14 @@ impl Pipeline {
             return Ok(false);
         }
         self.next_look_at_moves = now + PAUSE + PAUSE_PER_MOVE * self.writer.moves.all.len() as u32;
+        self.hide_moves(&tenants)?;
         if !self.writer.knows_homes() {
             return Ok(false);
         }
         for &id in &tenants.shards {
             for (tenant, (_, round)) in std::mem::take(&mut self.sources[id].copies.tenants.copied) {
                 if let Some(copied) = self.writer.moves.all.get_mut(&tenant).filter(|it| it.round == round) {
-                    copied.stage = Stage::Clearing(Some(id), tenant.members());
+                    (copied.stage, copied.copied_at) = (Stage::Clearing(Some(id), tenant.members()), now);
                 }
             }
         }
@@ -59,10 +63,37 @@ impl Pipeline {
             while self.advance_move(&tenants, tenant, &mut chunks)? {}
         }
         tenants.shards.iter().for_each(|&id| self.copy_tenants(id));
-        self.are_moves_busy = self.writer.moves.are_under_way();
-        let problems = self.writer.moves.all.values().filter_map(|it| self.describe_wait(it));
-        self.writer.report(ProblemKind::MovingTenant, problems.take(MOVES_NAMED).collect_vec());
+        self.are_moves_busy = self.writer.moves.are_under_way() || self.writer.moves.are_exposed;
+        let moves = self.writer.moves.all.values();
+        let mut problems =
+            moves.clone().filter_map(|it| self.describe_wait(it)).take(MOVES_NAMED).collect_vec();
+        if problems.is_empty() {
+            problems.extend(moves.min_by_key(|it| it.since).and_then(|it| self.describe_slow_move(it)));
+        }
+        self.writer.report(ProblemKind::MovingTenant, problems);
         Ok(true)
+    }
+
+    /// Has each moving tenant's readers wait, so that neither a grant nor another source's commit has to.
+    fn hide_moves(&mut self, tenants: &Tenants) -> Result {
+        let writer = &mut self.writer;
+        let mut rows = HIDDEN_AT_ONCE + HIDDEN_PER_MOVE * writer.moves.all.len();
+        let unhidden = writer.moves.all.iter().filter(|(_, it)| it.unhidden.is_some() && tenants.are_served);
+        for tenant in unhidden.map(|(tenant, _)| *tenant).collect_vec() {
+            while rows > 0
+                && self.is_owner
+                && writer.has_room()
+                && writer.moves.all[&tenant].unhidden.is_some()
+            {
+                rows = rows.saturating_sub(writer.hide_members(tenant)?);
+            }
+        }
+        // A denial that only the new home has is in no bucket until it has been copied.
+        let is_exposed =
+            |it: &Move| it.unhidden.is_some() || tenants.deny_other_rows && it.stage.is_under_way();
+        writer.moves.are_exposed = tenants.are_served && writer.moves.all.values().any(is_exposed);
+        self.sources.ids().for_each(|id| self.note_completeness(id));
+        Ok(())
     }
 
     /// The configs have come to have other `homes` than the shards' rows were filed by.
@@ -120,10 +151,15 @@ impl Pipeline {
     /// Returns whether the move has come a step further.
     fn advance_move(&mut self, tenants: &Tenants, tenant: TenantId, chunks: &mut usize) -> Result<bool> {
         let Self { writer, sources, .. } = self;
-        let Some(Move { name, stage, since, .. }) = writer.moves.all.get(&tenant) else { return Ok(false) };
+        let Some(&Move { ref name, ref stage, ref since, copied_at, .. }) = writer.moves.all.get(&tenant)
+        else {
+            return Ok(false);
+        };
         let next = match stage.clone() {
             Stage::Opened if writer.is_commit_of_move_open(tenants.directory, tenant) => return Ok(false),
-            Stage::Approaching(home) | Stage::Copying(home) if writer.intakes[home].is_leaving => {
+            Stage::Approaching(home) | Stage::Copying(home) | Stage::AwaitingDeploy(home)
+                if writer.intakes[home].is_leaving =>
+            {
                 Stage::Opened
             }
             Stage::Opened => match writer.find_home(name)? {
@@ -132,7 +168,7 @@ impl Pipeline {
                 Home::Unclear(homes) => Stage::Stuck(homes),
             },
             Stage::Approaching(home)
-                if sources[home].complete_as_of > Some(*since) && !writer.is_kept_open(home) =>
+                if sources[home].complete_as_of > Some(*since) && !writer.is_held_open(home) =>
             {
                 Stage::Copying(home)
             }
@@ -141,17 +177,29 @@ impl Pipeline {
                 return Ok(false);
             }
             Stage::Clearing(home, members) if *chunks > 0 && writer.has_room() && self.is_owner => {
-                *chunks -= 1;
                 match writer.clear_members(tenant, home, members)? {
-                    Some(rest) => Stage::Clearing(home, rest),
+                    Some(rest) => {
+                        *chunks -= 1;
+                        Stage::Clearing(home, rest)
+                    }
                     None => Stage::Closing(home, None),
                 }
             }
             // Its copy may have left out what a query cannot read there.
-            Stage::Closing(Some(home), _) if writer.is_kept_open(home) => Stage::Approaching(home),
+            Stage::Closing(Some(home), _) | Stage::AwaitingDeploy(home) if writer.is_held_open(home) => {
+                Stage::Approaching(home)
+            }
+            Stage::Closing(Some(home), _) if tenants.unserved_shards.contains(&home) => {
+                Stage::AwaitingDeploy(home)
+            }
             Stage::Closing(home, written) => {
+                // Under steady writes the home is always about to fetch some row. Those that it lacked during the copy must have come.
+                let is_whole = home.filter(|&it| writer.is_kept_open(it)).is_none_or(|it| {
+                    sources[it].markers.complete_after(copied_at);
+                    sources[it].complete_as_of > Some(copied_at)
+                });
                 let (mut through, directory) = (written, &mut sources[tenants.directory].copies);
-                if directory.is_traced(&mut writer.of(tenants.directory), &mut through) {
+                if directory.is_traced(&mut writer.of(tenants.directory), &mut through) && is_whole {
                     writer.end_move(tenant);
                     return Ok(false);
                 } else if through == written {
@@ -159,8 +207,13 @@ impl Pipeline {
                 }
                 Stage::Closing(home, through)
             }
-            Stage::Stuck(_) | Stage::Copying(_) | Stage::Clearing(..) => return Ok(false),
+            Stage::Stuck(_) | Stage::Copying(_) | Stage::Clearing(..) | Stage::AwaitingDeploy(_) => {
+                return Ok(false);
+            }
         };
+        if matches!(next, Stage::Copying(_) | Stage::Clearing(None, _)) {
+            writer.close_pools_of(tenant);
+        }
         writer.moves.all.entry(tenant).and_modify(|it| it.stage = next);
         Ok(true)
     }
@@ -173,13 +226,28 @@ impl Pipeline {
         }
     }
 
-    /// What an operator should know of a move, if anything.
+    fn describe_slow_move(&self, Move { name, stage, since, .. }: &Move) -> Option<String> {
+        let home = |id: SourceId| &self.writer.state().sources[id].name;
+        let why = match *stage {
+            _ if self.writer.now.instant < *since + PATIENCE => return None,
+            Stage::Approaching(id) => format!("its new home `{}` is behind or held", home(id)),
+            Stage::Copying(id) => format!("its rows are being read from its new home `{}`", home(id)),
+            _ => "its move has yet to end".into(),
+        };
+        Some(format!("tablets that read tenant {name:.100} wait, because {why}"))
+    }
+
+    /// Why a move cannot go on, if it cannot.
     pub(super) fn describe_wait(&self, Move { name, stage, since, .. }: &Move) -> Option<String> {
         let why = match *stage {
             Stage::Stuck(ref homes) => {
                 format!(
                     "`homes` gives it {homes}, and must give the id of one shard. Correct its row, or add that source"
                 )
+            }
+            Stage::AwaitingDeploy(id) if *since + PATIENCE <= self.writer.now.instant => {
+                let home = &self.writer.state().sources[id].name;
+                format!("its new home `{home}` is read only by a sync config that has yet to become active")
             }
             Stage::Approaching(id) | Stage::Copying(id) if *since + PATIENCE <= self.writer.now.instant => {
                 let (source, home) = (&self.sources[id], &self.writer.state().sources[id].name);

@@ -4,6 +4,7 @@
 //! again, without that source.
 
 use bucketsync_rules::Plan;
+use tokio::time::Instant;
 
 use super::Pipeline;
 use crate::api::request::Responder;
@@ -11,13 +12,16 @@ use crate::api::sources::SourceId;
 use crate::index::overlay::{EntryNumber, RecordRead};
 use crate::index::record::RowRecord;
 use crate::rows::rules::Rules;
+use crate::shared_status::PATIENCE;
 use crate::state::State;
 use crate::stop::{Result, Stop};
-use crate::writer::SourceWriter;
+use crate::writer::{Move, SourceWriter, Stage};
 use crate::{Refusal, Reply, RowIndex};
 
 #[derive(Default)]
 pub struct Removals {
+    /// Those that have yet to begin, each with the time of its request.
+    asked: Vec<(SourceId, Instant, Responder)>,
     responders: Vec<(SourceId, Responder)>,
     /// The entry that forgets a source.
     last_entry: Option<EntryNumber>,
@@ -29,15 +33,60 @@ pub fn leaving() -> Stop {
 
 impl Pipeline {
     pub(super) fn remove_source(&mut self, name: &str, responder: Responder) {
-        match self.find_source(name).and_then(|id| self.check_removal(id)) {
-            Ok(id) => {
-                self.cluster.deploys.give_up_standbys(&mut self.writer);
-                self.writer.state_mut().sources[id].is_leaving = true;
-                self.writer.intakes[id].is_leaving = true;
-                self.removals.responders.push((id, responder));
-            }
+        match self.find_source(name) {
+            Ok(id) => self.removals.asked.push((id, self.writer.now.instant, responder)),
             Err(refusal) => _ = responder.send(Err(refusal)),
         }
+    }
+
+    /// Begins the removals that may begin. One that its operator has given up on never does.
+    pub(super) fn tend_removals(&mut self) {
+        for (id, asked, responder) in std::mem::take(&mut self.removals.asked) {
+            match self.check_removal(id).and_then(|id| self.has_read_moves(id, asked)) {
+                _ if responder.is_closed() => {}
+                Ok(true) => {
+                    self.cluster.deploys.give_up_standbys(&mut self.writer);
+                    self.writer.state_mut().sources[id].is_leaving = true;
+                    self.writer.intakes[id].is_leaving = true;
+                    self.removals.responders.push((id, responder));
+                }
+                Ok(false) => self.removals.asked.push((id, asked, responder)),
+                Err(refusal) => _ = responder.send(Err(refusal)),
+            }
+        }
+    }
+
+    /// Whether the log has the moves that drained a shard before this moment. Their tenants would otherwise lose their rows. It gives
+    /// those moves a while to end, since a row that is removed first has to be downloaded again.
+    fn has_read_moves(&mut self, id: SourceId, asked: Instant) -> Result<bool, Refusal> {
+        let Self { writer, sources, .. } = self;
+        let Some(tenants) = writer.tenants().filter(|it| it.are_served && it.shards.contains(&id)).cloned()
+        else {
+            return Ok(true);
+        };
+        let directory = &mut writer.of(tenants.directory);
+        if let Some(outage) = &sources[directory.id].outage {
+            let why = directory.naming(outage);
+            return Err(Refusal::Unavailable(format!(
+                "a shard is removed only once `homes` has been read, and {why}"
+            )));
+        }
+        sources[directory.id].markers.complete_after(asked);
+        let is_held = directory.held().values().any(|it| it.contains(tenants.homes));
+        let is_patient = directory.now.instant < asked + PATIENCE;
+        if is_held && !is_patient {
+            let why =
+                "a shard is removed only once `homes` has been read, which is held; see `bucketsync status`";
+            return Err(Refusal::Unavailable(why.into()));
+        }
+        let is_arriving = |it: &Move| match it.stage {
+            Stage::Approaching(home) | Stage::Copying(home) => home != id,
+            ref stage => stage.is_under_way(),
+        };
+        let are_known =
+            sources[directory.id].complete_as_of > Some(asked) && !directory.repairs(tenants.homes);
+        let must_wait = is_held || is_patient && directory.moves.all.values().any(is_arriving);
+        Ok(are_known && !must_wait)
     }
 
     pub(super) fn find_source(&self, name: &str) -> Result<SourceId, Refusal> {

@@ -6,23 +6,28 @@ use itertools::Itertools;
 
 use super::Pipeline;
 use super::source::SourcePipeline;
+use super::waits::with_failure;
 use crate::Phase;
 use crate::api::sources::SourceId;
-use crate::state::PublishGate;
+use crate::shared_status::PATIENCE;
+use crate::state::{Hold, PublishGate};
 
 /// A wait for another source is shown once it has lasted this long.
 const LONG_WAIT: Duration = Duration::from_secs(2);
 
 impl Pipeline {
     pub(super) fn show_status(&mut self) {
+        let grants = self.describe_waiting_grants();
         let Self { writer, cluster, sources, waits, status, .. } = self;
         let (deploys, now) = (&cluster.deploys, writer.now.instant);
         let failures = sources.iter().flat_map(|it| it.copies.failures()).collect_vec();
         let stalled_rebuild = deploys.stalled_rebuild(writer.state(), &failures);
+        let others =
+            stalled_rebuild.map(|(why, failure)| with_failure(&why, Some(failure))).into_iter().chain(grants);
         let invisible = sources.iter().find_map(|it| it.session.as_ref()?.stream.tracker.stalled_at());
         let progress =
             |table| sources.iter().find_map(|it| it.session.as_ref()?.stream.deferrals.progress(table));
-        waits.show(writer, status, &failures, stalled_rebuild, invisible, progress);
+        waits.show(writer, status, &failures, others, invisible, progress);
         for id in sources.ids() {
             let (SourcePipeline { copies, session: Some(session), .. }, writer) =
                 (&sources[id], writer.of(id))
@@ -53,15 +58,34 @@ impl Pipeline {
         &self.writer.state().sources[id].name
     }
 
+    fn describe_waiting_grants(&self) -> Option<String> {
+        let (id, _) = self.writer.awaited_by_grants().find(|&(id, moment)| {
+            moment + PATIENCE <= self.writer.now.instant && self.sources[id].revoked_as_of <= Some(moment)
+        })?;
+        Some(format!(
+            "tablets that have been given new access wait until source `{}` has been read up to that moment, since it may \
+             have revoked some of those rows. {}",
+            self.name(id),
+            Hold::REVOCATIONS_WAIT
+        ))
+    }
+
     fn show_source(&self, id: SourceId) {
         let (source, status) = (&self.sources[id], &self.writer.intakes[id].status);
         let awaited = source.session.as_ref().and_then(|it| it.stream.order.awaited);
         let awaited = awaited.filter(|&moment| moment + LONG_WAIT <= self.writer.now.instant);
         let is_awaited =
-            |other: &&SourceId| awaited.is_some() && self.sources[**other].complete_as_of <= awaited;
+            |other: &&SourceId| awaited.is_some() && self.sources[**other].revoked_as_of <= awaited;
         let others = self.cluster.deploys.dependencies(id).iter().filter(is_awaited);
         status.waits_for(others.map(|&other| self.name(other).to_owned()).collect());
-        status.roster(Vec::from_iter(self.writer.state().why_unread(id)));
+        let tenants = self.writer.tenants().filter(|it| it.shards.contains(&id) && source.outage.is_some());
+        let stops_uploads = tenants.and_then(|it| it.line_beyond_of_user).map(|line| {
+            format!(
+                "every user's write checkpoints wait for it, because the query at line {line} of the sync config can give a \
+                 user tenants that `of_user` does not"
+            )
+        });
+        status.roster(self.writer.state().why_unread(id).into_iter().chain(stops_uploads).collect());
         if source.session.is_some() {
             let is_copying = self.writer.state().sources[id].tables.under_repair().is_some();
             let phase = if is_copying { Phase::Copying } else { Phase::Streaming };

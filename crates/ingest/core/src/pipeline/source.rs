@@ -34,10 +34,11 @@ pub struct SourcePipeline {
     /// The writer has all that the source had committed before this moment. It is [`Markers::complete_as_of`], but stands still
     /// while the source is [kept open](crate::writer::Writer::is_kept_open).
     pub complete_as_of: Option<Instant>,
+    /// No tablet can be served by what the source had revoked before this moment. It is the same, but a shard's stands still while
+    /// moves [are exposed](crate::writer::Moves::are_exposed).
+    pub revoked_as_of: Option<Instant>,
     /// Since when it has had no session, once one has ended or failed to begin.
     pub down_since: Option<Instant>,
-    /// How far its markers had come when no tenant was last moving.
-    pub complete_before_moves: Option<Instant>,
     pub copies: Copies,
     pub schema: SchemaRecorder,
     pub session: Option<StreamParts>,
@@ -79,7 +80,7 @@ impl SourcePipeline {
             markers,
             complete_as_of: None,
             down_since: None,
-            complete_before_moves: None,
+            revoked_as_of: None,
             copies,
             schema,
             session,

@@ -45,7 +45,7 @@ impl Pipeline {
     /// For each source, how far its markers have come and whether it is open.
     fn what_sources_wait_for(&self) -> Vec<(Option<Instant>, bool)> {
         let both = self.sources.iter().zip(self.writer.intakes.iter());
-        both.map(|(source, intake)| (source.complete_as_of, intake.is_within_commit())).collect()
+        both.map(|(source, intake)| (source.revoked_as_of, intake.is_within_commit())).collect()
     }
 
     /// A source that is leaving is never read again, and one that is back from an absence awaits the marker of its return.
@@ -73,13 +73,7 @@ impl Pipeline {
             self.tend_eras()?;
             let postponed = self.postponed_tables(id);
             self.sources[id].start_copies(&mut self.writer.of(id), &self.cluster, &postponed);
-            let source = &mut self.sources[id];
-            if !self.writer.is_kept_open(id) {
-                source.complete_as_of = source.markers.complete_as_of();
-            }
-            if self.writer.moves.all.is_empty() {
-                source.complete_before_moves = source.complete_as_of;
-            }
+            self.note_completeness(id);
         } else if intake.is_settled() && self.sources.are_several() && self.is_owner {
             // The rows that its last commit has moved would keep a source that is down open.
             if intake.progress.transaction.is_none() && self.writer.has_room() {
@@ -89,15 +83,37 @@ impl Pipeline {
         self.sources[id].tend(&mut self.writer.of(id), self.cluster.deploys.rules_of(id)).map_err(own)
     }
 
-    fn clearance(&self, id: SourceId) -> Clearance {
-        let dependencies = self.cluster.deploys.dependencies(id).iter();
-        // A moving tenant's revocations are read only by its copy.
-        let tenants = self.writer.tenants().filter(|it| it.are_served && !it.shards.contains(&id));
-        let complete = dependencies.map(|other| match tenants.filter(|it| it.shards.contains(other)) {
-            Some(_) if !self.writer.moves.all.is_empty() => self.sources[*other].complete_before_moves,
-            _ => self.sources[*other].complete_as_of,
-        });
+    pub(super) fn note_completeness(&mut self, id: SourceId) {
+        let (writer, source) = (&self.writer, &mut self.sources[id]);
+        if !writer.is_kept_open(id) {
+            source.complete_as_of = source.markers.complete_as_of();
+        }
+        if !writer.moves.are_exposed || writer.tenants().is_none_or(|it| !it.shards.contains(&id)) {
+            source.revoked_as_of = source.complete_as_of;
+        }
+    }
+
+    /// A config that is not served yet makes nobody wait for a source which is down. Its deploy waits instead.
+    fn clearance(&mut self, id: SourceId) -> Clearance {
+        let (all, served) =
+            (self.cluster.deploys.dependencies(id), &self.writer.intakes[id].served_dependencies);
+        let is_missing = |other| self.sources[other].session.is_none() || !self.has_turns(other);
+        let skips_pending = all != served && self.sources.ids().any(is_missing);
+        if skips_pending {
+            self.unordered_until = Some(self.writer.now.instant);
+        }
+        let complete =
+            if skips_pending { served } else { all }.iter().map(|&it| self.sources[it].revoked_as_of);
         complete.min().map_or(Clearance::Free, Clearance::Before)
+    }
+
+    /// Frees the [grants](crate::writer::Writer::free_grants) that overtake no revocation any more.
+    pub(super) fn tend_grants(&mut self) {
+        let Self { writer, sources, .. } = self;
+        writer.free_grants(|id, moment| {
+            sources[id].markers.complete_after(moment);
+            sources[id].revoked_as_of > Some(moment)
+        });
     }
 
     /// Large commits that overlap, one after another, would leave no moment for a checkpoint. The first source never waits, since the

@@ -43,24 +43,20 @@ impl Waits {
         self.deadlines.values().copied().filter(|&deadline| deadline > now).min()
     }
 
-    /// `failures` are the tables whose copies fail, and `stalled_rebuild` what tablets lack for one of those.
+    /// `failures` are the tables whose copies fail, and `others` say what else tablets have long waited for.
     /// `invisible` is a transaction that the stream has long been waiting at.
     pub fn show(
         &mut self,
         writer: &mut Writer,
         status: &SharedStatus,
         failures: &[(TableId, &str)],
-        stalled_rebuild: Option<(String, &str)>,
+        others: impl Iterator<Item = String>,
         invisible: Option<u32>,
         deferral_progress: impl Fn(TableId) -> Option<String>,
     ) {
         let publish_gate = writer.publish_gate();
         let failure =
             |id: TableId| failures.iter().copied().find(|(table, _)| *table == id).map(|(_, why)| why);
-        let with_failure = |why: &str, failure: Option<&str>| match failure {
-            Some(failure) => format!("{why}; the last attempt failed: {failure}"),
-            None => why.to_owned(),
-        };
         let holds = writer.held().iter().filter(|(hold, _)| !hold.needs_operator());
         let holds = holds.map(|(hold, definitions)| match hold {
             Hold::Repair { table, .. } => (hold, definitions, failure(*table)),
@@ -87,11 +83,7 @@ impl Waits {
             )
         });
         let stall_problem = stall.filter(|_| is_overdue(Subject::Checkpoint));
-        let problems = [
-            hold_problem,
-            stall_problem.map(|why| format!("every tablet waits while {why}")),
-            stalled_rebuild.map(|(why, failure)| with_failure(&why, Some(failure))),
-        ];
+        let problems = [hold_problem, stall_problem.map(|why| format!("every tablet waits while {why}"))];
 
         let hold = failed.or(holds.first()).map(|(hold, _, failure)| match hold {
             Hold::Deferral { table, why } if let Some(progress) = deferral_progress(*table) => {
@@ -109,7 +101,7 @@ impl Waits {
             status.phase = if is_copying { Phase::Copying } else { Phase::Streaming };
             (status.stopped_because, status.held_because) = (stopped_because, held_because);
         });
-        writer.report(ProblemKind::HeldDefinition, problems.into_iter().flatten());
+        writer.report(ProblemKind::HeldDefinition, problems.into_iter().flatten().chain(others));
     }
 
     /// Starts the clock of each subject that is new, and forgets those that have stopped waiting.
@@ -127,6 +119,13 @@ impl Waits {
     /// A session that has ended says for itself why nothing is published.
     pub fn end_session(&mut self) {
         self.deadlines.remove(&Subject::Checkpoint);
+    }
+}
+
+pub fn with_failure(why: &str, failure: Option<&str>) -> String {
+    match failure {
+        Some(failure) => format!("{why}; the last attempt failed: {failure}"),
+        None => why.to_owned(),
     }
 }
 

@@ -37,6 +37,8 @@ pub enum Hold {
     Clocks,
     /// A repair of `homes` cannot see that a tenant has left a shard and come back. That shard's backlog then has the operator's copying.
     Homes,
+    /// The source has stopped at a place where any of its rows may be wrong.
+    Stalled { why: String },
 }
 
 /// Each hold, with the buckets of active definitions that it holds.
@@ -55,7 +57,7 @@ impl Hold {
     /// Whether it also doubts rows that a shard wrote before it was last cleared, which keeping the shard open does not hide.
     fn reaches_back(&self) -> bool {
         match self {
-            Self::UnrecordedMask | Self::Clocks | Self::Homes => true,
+            Self::UnrecordedMask | Self::Clocks | Self::Homes | Self::Stalled { .. } => true,
             Self::Suspended { .. }
             | Self::Unresolved { .. }
             | Self::Repair { .. }
@@ -70,7 +72,8 @@ impl Hold {
             Self::Suspended { why }
             | Self::Unresolved { why }
             | Self::Repair { why, .. }
-            | Self::Deferral { why, .. } => why,
+            | Self::Deferral { why, .. }
+            | Self::Stalled { why } => why,
             Self::Transient => {
                 "the stream has yet to pass DDL that may have given a definition another table or column"
             }
@@ -123,6 +126,16 @@ impl State {
                 hold(
                     Hold::Unresolved { why: why.to_owned() },
                     patterns.iter().map(|it| (id, it.clone())).collect(),
+                );
+            }
+            if source.is_stalled {
+                let why = format!(
+                    "source `{}` has stopped inside a commit, or before its tables were checked for DDL",
+                    source.name
+                );
+                hold(
+                    Hold::Stalled { why },
+                    source.tables.with_parked().flat_map(|it| it.1.readers.clone()).collect(),
                 );
             }
             for (&id, table) in source.tables.iter() {

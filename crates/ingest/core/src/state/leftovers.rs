@@ -40,6 +40,7 @@ impl State {
                      left_out: _,
                      held_for_clocks: _,
                      trails_homes: _,
+                     is_stalled: _,
                  }| { applies(tables, schema) },
             )
         };

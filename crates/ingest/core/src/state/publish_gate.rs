@@ -102,7 +102,9 @@ impl State {
 
     /// The buckets that a checkpoint must hold, or why this state allows none. `held` is [`State::held`].
     pub fn holds_to_publish(&self, held: &Held) -> Result<Holds, PublishGate> {
-        if let Some(&xid) = self.sources.iter().find_map(|it| it.schema.unseen().first()) {
+        if let Some(&xid) =
+            self.sources.iter().filter(|it| !it.is_stalled).find_map(|it| it.schema.unseen().first())
+        {
             return Err(PublishGate::AwaitVisibility(xid));
         }
         if self.repairs_all(held) && !self.has_new_suspension(held) {

@@ -33,6 +33,9 @@ pub struct SourceState {
     /// Whether this shard's holds cover their definitions, because keeping it open would not hide all that may be wrong.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_held_whole: bool,
+    /// Whether its definitions are held, because all that it feeds has been in doubt for a while.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_stalled: bool,
     /// Whether this shard has yet to be read up to the end of a repair of `homes`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub trails_homes: bool,

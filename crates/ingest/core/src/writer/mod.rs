@@ -12,15 +12,18 @@ mod deletes;
 mod drafts;
 mod drift;
 mod earlier_records;
+mod grants;
 mod groups;
 mod marks;
 mod moves;
 mod open_shards;
 mod placing;
+mod pools;
 mod rolling_sum;
 mod rows;
 mod sorting;
 mod source;
+mod stalls;
 mod tenants;
 mod touches;
 mod window;
@@ -38,6 +41,7 @@ use tokio::time::Instant;
 
 pub use self::drift::Drift;
 pub use self::earlier_records::EarlierRecords;
+use self::grants::Grants;
 pub use self::moves::{Home, Move, Moves, Stage, Tenants};
 use self::source::Needs;
 pub use self::source::{Intake, SourceWriter};
@@ -99,6 +103,7 @@ pub struct Writer {
     closed_bytes: usize,
     batch: BatchBuilder,
     touches: Touches,
+    grants: Grants,
     overlay: Overlay,
     /// A row's record is written along with each change to these, so the overlay shows whether the entry has anything to say.
     groups: OpenGroups,
@@ -163,6 +168,7 @@ impl Writer {
             progress: Progress { rolling_sum, ..progress },
             intakes,
             moves,
+            grants: Grants::load(index, &state, now.instant)?,
             tenants: None,
             counters: Counters::default(),
             takeover_watch: Watch::default(),
@@ -260,7 +266,8 @@ impl Writer {
 
     /// One must be in a session, since a leader takes up the record before it has any.
     fn are_all_settled(&self) -> bool {
-        self.intakes.ids().all(|id| self.intakes[id].is_settled() || self.is_kept_open(id))
+        let is_hidden = |id| self.is_kept_open(id) || self.state.sources[id].is_stalled;
+        self.intakes.ids().all(|id| self.intakes[id].is_settled() || is_hidden(id))
             && self.intakes.iter().any(|it| it.is_reviewed)
     }
 
@@ -272,6 +279,7 @@ impl Writer {
             intake.backlog.serve_all();
         }
         self.use_tenants(Tenants::of(rules));
+        self.use_orders(rules);
     }
 
     /// Serves by this catalog from the next checkpoint, which waits until every source has been reviewed under it.
@@ -566,6 +574,8 @@ impl Writer {
         }
         let publishes = is_cleared && self.progress.unpublished;
         self.assert_sound(publishes && is_whole);
+        self.store_grants();
+        self.pool_moves();
         self.announce_openings(is_cleared);
         self.extend_rolling_sum(publishes);
         let batch = std::mem::replace(&mut self.batch, BatchBuilder::new(OpId::ZERO));

@@ -2,6 +2,7 @@
 //!
 //! A change to a tenant's row of `homes` opens a *move*, in the same entry. Until the move ends, every op on the tenant's rows joins a
 //! [touched set](super::touches), which starts with all that the directory's commit has written. So no tablet sees a part of it.
+//! The buckets that have the tenant's rows join too, since those rows are frozen and may have been revoked at the new home.
 //! The row index lists the moves. Their stages are not stored, so a new leader begins each again.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,16 +12,19 @@ use std::sync::Arc;
 use bucketsync_model::OpId;
 use bucketsync_model::codec::{Reader, put_bytes, put_varint};
 use bucketsync_row_index::Key;
-use bucketsync_rules::{home_key, read_home};
+use bucketsync_rules::{Plan, home_key, read_home};
 use foldhash::HashMap;
 use itertools::Itertools;
 use tokio::time::Instant;
 
+use super::backlog::ROWS_AT_ONCE;
+use super::grants::FIRST_GRANT_SET;
+use super::pools::Destination;
 use super::touches::MoveSet;
 use super::{SourceWriter, Writer};
 use crate::RowIndex;
 use crate::api::sources::{SourceId, Sources};
-use crate::index::record::DefinitionId;
+use crate::index::record::{DefinitionId, RowRecord};
 use crate::index::tenancy::TenantId;
 use crate::placement::Link;
 use crate::rows::rules::Rules;
@@ -41,6 +45,12 @@ pub struct Tenants {
     /// The source of `homes`.
     pub directory: SourceId,
     pub shards: BTreeSet<SourceId>,
+    /// Those among them that the active config does not read, if it has tenants.
+    pub unserved_shards: BTreeSet<SourceId>,
+    /// Whether a tenant's rows can deny another source's.
+    pub deny_other_rows: bool,
+    /// The line of a query of the active config that gives users tenants which `of_user` may not.
+    pub line_beyond_of_user: Option<usize>,
     /// The definitions that have only the rows which are at home.
     pub definitions: Vec<DefinitionId>,
 }
@@ -51,16 +61,25 @@ impl Tenants {
         let definitions = rules.first().targets().filter(|it| it.is_by_tenant).map(|it| it.id).collect_vec();
         let feeds =
             |source: SourceId, id| rules[source].definition(id).is_some_and(|(_, it)| !it.tables.is_empty());
+        let shards =
+            BTreeSet::from_iter(rules.ids().filter(|&it| definitions.iter().any(|&id| feeds(it, id))));
+        let is_read =
+            |part: &Plan| part.definitions().iter().any(|it| it.is_by_tenant() && !it.tables.is_empty());
+        let is_unserved = |id: &SourceId| homes.is_active && !rules[*id].active_plan().is_some_and(is_read);
         Some(Self {
             homes: homes.id,
             are_served: homes.is_active,
             directory: rules.ids().find(|&it| feeds(it, homes.id))?,
-            shards: rules.ids().filter(|&it| definitions.iter().any(|&id| feeds(it, id))).collect(),
+            unserved_shards: shards.iter().copied().filter(is_unserved).collect(),
+            shards,
+            deny_other_rows: rules.first().plans().any(Plan::tenants_deny_other_rows),
+            line_beyond_of_user: rules.first().active_plan().and_then(Plan::line_beyond_of_user),
             definitions,
         })
     }
 }
 
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub enum Home {
     Nowhere,
     At(SourceId),
@@ -73,8 +92,12 @@ pub struct Move {
     pub stage: Stage,
     /// When the home last changed, or else when the term began.
     pub since: Instant,
+    /// When its copy last ended, if one has.
+    pub copied_at: Instant,
     /// Rises with each change of the home.
     pub round: u64,
+    /// The tenant's [members](TenantId::members) whose buckets have yet to be touched.
+    pub unhidden: Option<RangeInclusive<Key>>,
     /// The touched sets that stay open for it. The last gets its ops.
     pub(super) sets: Vec<u32>,
 }
@@ -93,6 +116,8 @@ pub enum Stage {
     Clearing(Option<SourceId>, RangeInclusive<Key>),
     /// A marker has to name the move's ops, which are in no commit.
     Closing(Option<SourceId>, Option<OpId>),
+    /// Only the pending config reads the new home, so the active config's buckets lack the tenant's rows.
+    AwaitingDeploy(SourceId),
 }
 
 impl Stage {
@@ -100,16 +125,25 @@ impl Stage {
     pub fn heard(&self) -> Option<SourceId> {
         match *self {
             Self::Opened | Self::Stuck(_) | Self::Approaching(_) => None,
-            Self::Copying(home) => Some(home),
+            Self::Copying(home) | Self::AwaitingDeploy(home) => Some(home),
             Self::Clearing(home, _) | Self::Closing(home, _) => home,
         }
+    }
+
+    /// Whether it can end without an operator or a deploy.
+    pub fn is_under_way(&self) -> bool {
+        !matches!(self, Self::Stuck(_) | Self::AwaitingDeploy(_))
     }
 }
 
 #[derive(Default)]
 pub struct Moves {
     pub all: BTreeMap<TenantId, Move>,
+    /// Whether some tablet could be served by a row that its tenant's new home has revoked.
+    pub are_exposed: bool,
     pub(super) sets: BTreeMap<u32, MoveSet>,
+    /// The sets that further moves may [join](super::pools).
+    pub(super) pools: BTreeMap<Destination, u32>,
     /// The set of the row that is being written.
     pub(super) current: Option<u32>,
     last_set: u32,
@@ -131,14 +165,23 @@ impl Moves {
                 moves.last_set = moves.last_set.max(set);
                 sets.push(set);
             }
-            moves.all.insert(tenant, Move { name, stage: Stage::Opened, since: now, round: 0, sets });
+            moves.open(tenant, name, now, sets);
         }
         Ok(moves)
     }
 
-    /// Whether any can end without an operator.
+    fn open(&mut self, tenant: TenantId, name: String, since: Instant, sets: Vec<u32>) {
+        (self.rounds, self.are_exposed) = (self.rounds + 1, true);
+        let (round, unhidden) = (self.rounds, Some(tenant.members()));
+        self.all.insert(
+            tenant,
+            Move { name, stage: Stage::Opened, since, copied_at: since, round, unhidden, sets },
+        );
+    }
+
+    /// Whether any [is](Stage::is_under_way).
     pub fn are_under_way(&self) -> bool {
-        self.all.values().any(|it| !matches!(it.stage, Stage::Stuck(_)))
+        self.all.values().any(|it| it.stage.is_under_way())
     }
 
     pub(super) fn newest_set(&self) -> Option<u32> {
@@ -146,7 +189,7 @@ impl Moves {
     }
 
     pub(super) fn add_set(&mut self, set: MoveSet) -> u32 {
-        self.last_set = self.last_set.checked_add(1).unwrap_or(FIRST_SET);
+        self.last_set = Some(self.last_set + 1).filter(|it| *it < FIRST_GRANT_SET).unwrap_or(FIRST_SET);
         self.sets.insert(self.last_set, set);
         self.last_set
     }
@@ -166,9 +209,9 @@ impl Writer {
         self.tenants.as_ref().is_some_and(|it| self.state.homes == Some(it.homes))
     }
 
-    /// Whether each tenant's rows are those of its home, once no table needs a copy.
+    /// Whether each tenant's rows under the newest config are those of its home, once no table needs a copy.
     pub fn are_tenants_at_home(&self) -> bool {
-        self.knows_homes() && self.moves.all.is_empty()
+        self.knows_homes() && self.moves.all.values().all(|it| matches!(it.stage, Stage::AwaitingDeploy(_)))
     }
 
     pub fn set_homes(&mut self, homes: Option<DefinitionId>) {
@@ -220,10 +263,47 @@ impl Writer {
 
     /// A new config may have other shards.
     pub(super) fn use_tenants(&mut self, tenants: Option<Tenants>) {
+        let shards = |it: &Tenants| (it.shards.clone(), it.unserved_shards.clone());
+        let has_other_shards = self.tenants.as_deref().map(shards) != tenants.as_ref().map(shards);
         self.tenants = tenants.map(Arc::new);
-        self.moves.homes.clear();
-        let stuck = self.moves.all.values_mut().filter(|it| matches!(it.stage, Stage::Stuck(_)));
-        stuck.for_each(|it| it.stage = Stage::Opened);
+        let Moves { all, homes, rounds, are_exposed, .. } = &mut self.moves;
+        homes.clear();
+        for moving in all.values_mut().filter(|it| has_other_shards || !it.stage.is_under_way()) {
+            (*rounds, *are_exposed) = (*rounds + 1, true);
+            (moving.stage, moving.round) = (Stage::Opened, *rounds);
+        }
+    }
+
+    /// Touches the buckets of the next of a moving tenant's rows. Returns how many rows it has looked at.
+    pub fn hide_members(&mut self, tenant: TenantId) -> Result<usize> {
+        let Some(members) = self.moves.all[&tenant].unhidden.clone() else { return Ok(0) };
+        let ((found, mut rest), mut seen) = (self.overlay.scan(members.clone(), ROWS_AT_ONCE)?, 0);
+        let rules = self.intakes.first().rules.clone();
+        for (member, value) in found {
+            if !self.pace() {
+                rest = Some(member..=*members.end());
+                break;
+            }
+            let bytes = self.get(Key::read(&mut Reader(&value))?)?;
+            let record = RowRecord::decode(&bytes)?;
+            let places = record.outputs.iter().map(|it| &it.place);
+            for place in places.filter(|_| record.tenancy.is_some_and(|it| it.tenant == tenant)) {
+                if let Some(target) = rules.target(place.definition).filter(|it| it.is_by_tenant) {
+                    self.touch_for_move(tenant, [&target.prefix, place.parameters.as_str()].concat());
+                }
+            }
+            seen += 1;
+        }
+        self.moves.all.entry(tenant).and_modify(|it| it.unhidden = rest);
+        Ok(seen)
+    }
+
+    pub(super) fn store_move(&mut self, tenant: TenantId) {
+        let (Move { name, sets, .. }, mut bytes) =
+            (&self.moves.all[&tenant], tenant.0.to_le_bytes().to_vec());
+        put_bytes(&mut bytes, name.as_bytes());
+        sets.iter().for_each(|&set| put_varint(&mut bytes, set.into()));
+        self.overlay.put(tenant.move_key(), &bytes);
     }
 
     pub fn end_move(&mut self, tenant: TenantId) {
@@ -253,18 +333,16 @@ impl SourceWriter<'_> {
         // The shards have been heard by homes that were wrong, so any of their buckets may be.
         let is_repair = self.repairs(definition);
         let (set, tenant, since) = (self.set_for_move(is_repair), self.tenant_id(&name), self.now.instant);
-        let Writer { moves, overlay, .. } = &mut **self;
+        let moves = &mut self.moves;
         let mut sets = moves.all.remove(&tenant).map(|it| it.sets).unwrap_or_default();
         if !sets.contains(&set) {
             sets.push(set);
-            moves.sets.entry(set).and_modify(|it| it.tenants += 1);
+            let set = moves.sets.get_mut(&set).expect("it is open");
+            set.tenants += 1;
+            set.newcomers.push(tenant);
         }
-        let mut bytes = tenant.0.to_le_bytes().to_vec();
-        put_bytes(&mut bytes, name.as_bytes());
-        sets.iter().for_each(|&set| put_varint(&mut bytes, set.into()));
-        overlay.put(tenant.move_key(), &bytes);
-        moves.rounds += 1;
-        moves.all.insert(tenant, Move { name, stage: Stage::Opened, since, round: moves.rounds, sets });
+        moves.open(tenant, name, since, sets);
+        self.store_move(tenant);
         Ok(())
     }
 

@@ -10,6 +10,8 @@ use super::touches::Opening;
 use super::{Intake, Writer};
 use crate::api::sources::SourceId;
 use crate::schema::tables::MAX_SOURCES;
+use crate::state::SourceState;
+use crate::table::CopyReason;
 
 /// What a shard has written since it was last right at a checkpoint, apart from its open commit. It is kept for every shard, since a hold
 /// may be raised only after the rows that it is to hide.
@@ -50,6 +52,18 @@ impl Writer {
             && (summary.held_shards.contains(&id) || !self.intakes[id].is_settled())
     }
 
+    /// Whether a shard is kept open for more than rows that are being fetched by key.
+    pub fn is_held_open(&self, id: SourceId) -> bool {
+        let SourceState { schema, tables, .. } = &self.state.sources[id];
+        self.is_kept_open(id)
+            && (!self.intakes[id].is_settled()
+                || schema.unresolved().next().is_some()
+                || schema.transient_hold().is_some()
+                || tables
+                    .values()
+                    .any(|it| it.need_urgency() == Some(CopyReason::Repair) || it.deferral.is_some()))
+    }
+
     pub(super) fn keeps_any_open(&self) -> bool {
         self.summary().may_stay_open.iter().any(|&id| self.is_kept_open(id))
     }
@@ -76,7 +90,8 @@ impl Writer {
     /// Call it before an entry that publishes. A shard with no hold is right at that checkpoint.
     pub(super) fn end_whole_holds(&mut self) {
         for id in self.intakes.ids() {
-            if self.state.sources[id].is_held_whole && !self.summary().held_shards.contains(&id) {
+            let SourceState { is_held_whole, is_stalled, .. } = self.state.sources[id];
+            if is_held_whole && !is_stalled && !self.summary().held_shards.contains(&id) {
                 self.state_mut().sources[id].is_held_whole = false;
             }
         }

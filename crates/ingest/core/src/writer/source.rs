@@ -1,21 +1,24 @@
 //! The writer as one source sees it. Code that is lent a [`SourceWriter`] reads and changes that source's state, and no other's.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Deref, DerefMut};
 use std::sync::{Arc, Weak};
 
 use bucketsync_model::SourceTime;
 use bucketsync_row_index::{Changes, Key, TableId};
 use bucketsync_source_api::{Cursor, Position};
+use tokio::time::Instant;
 
 use super::backlog::Backlog;
 use super::deletes::Deletes;
 use super::drift::Drift;
+use super::grants::{Order, SourceSet};
 use super::marks::Move;
 use super::{EarlierRecords, Writer};
 use crate::api::sources::SourceId;
 use crate::identity::{LastChange, Recorded, SourcePoint};
 use crate::index::progress::{Places, Progress, SourceProgress};
+use crate::index::record::DefinitionId;
 use crate::rows::rules::Rules;
 use crate::shared_status::SharedStatus;
 use crate::state::SourceState;
@@ -50,6 +53,12 @@ pub struct Intake {
     /// Only if there are several sources.
     pub(super) opening: Option<super::Opening>,
     pub(super) written: super::open_shards::Written,
+    /// Since when it has shut the gate, or would have but for its [stall](super::stalls).
+    pub(super) in_doubt_since: Option<Instant>,
+    /// The sources whose lookups grant or deny its rows under the active config.
+    pub served_dependencies: SourceSet,
+    /// For each lookup, whom its [grants](super::grants) wait for.
+    pub(super) grant_orders: BTreeMap<DefinitionId, Arc<[Order]>>,
     /// Whether no earlier log can have had any of its rows.
     pub is_newcomer: bool,
     /// What the row index has of it, for a source that is not stored by every entry.
@@ -89,6 +98,9 @@ impl Intake {
             closed_progress: progress,
             opening: None,
             written: Default::default(),
+            in_doubt_since: None,
+            served_dependencies: SourceSet::new(),
+            grant_orders: BTreeMap::new(),
             is_newcomer: false,
             backlog: Backlog::load(index, Key::changed_links_of(number))?,
             unmoved: None,

@@ -1,8 +1,8 @@
 //! Lets the other sources' commits be published while one source is inside a long one.
 //!
 //! With several sources, each entry says which of its ops belong to a commit that is still open. Nodes then serve a checkpoint that has a
-//! part of that commit only to the tablets that read none of the buckets which it has written. A tenant's [move](super::moves) is
-//! announced in the same way.
+//! part of that commit only to the tablets that read none of the buckets which it has written. A tenant's [move](super::moves) and
+//! a new [grant](super::grants) are announced in the same way.
 
 use std::time::Duration;
 
@@ -11,8 +11,10 @@ use foldhash::HashSet;
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::grants::RowChange;
 use super::{Intake, SourceWriter, Writer};
 use crate::api::sources::SourceId;
+use crate::index::record::DefinitionId;
 use crate::index::tenancy::TenantId;
 use crate::state::PublishGate;
 use crate::table::CopyReason;
@@ -38,8 +40,10 @@ pub(super) struct Opening {
 
 /// What the moves that one commit has opened have touched. It stays open until the last of them ends.
 pub(super) struct MoveSet {
-    opening: Opening,
+    pub opening: Opening,
     pub tenants: usize,
+    /// Those that have joined it in the open entry.
+    pub newcomers: Vec<TenantId>,
     /// The source whose open commit it starts with.
     inherits: Option<u32>,
     /// The buckets that the open entry touches with no op, and the hashes of all that were lately.
@@ -49,31 +53,48 @@ pub(super) struct MoveSet {
 
 impl MoveSet {
     fn new(opening: Opening) -> Self {
-        Self { opening, tenants: 0, inherits: None, names: Vec::new(), named: HashSet::default() }
+        let (tenants, newcomers, inherits, names, named) = Default::default();
+        Self { opening, tenants, newcomers, inherits, names, named }
+    }
+
+    pub(super) fn may_be_pooled(&self) -> bool {
+        self.inherits.is_none() && !self.opening.touches_all
+    }
+
+    /// Takes over a set that no entry has announced, of whose tenants this many were not in this one.
+    pub(super) fn absorb(&mut self, other: Self, joined: usize) {
+        other.opening.ops.into_iter().for_each(|(from, to)| self.opening.add(from, to));
+        self.names.extend(other.names);
+        self.tenants += joined;
     }
 
     pub(super) fn inherited(now: Instant) -> Self {
-        Self::new(Opening { continues: true, ..Opening::new(now, false) })
+        Self::new(Opening::continued(now))
     }
 }
 
 impl Opening {
-    fn new(since: Instant, touches_all: bool) -> Self {
+    pub(super) fn new(since: Instant, touches_all: bool) -> Self {
         Self { since, continues: false, touches_all, has_ops: false, ops: Vec::new(), moves: None }
+    }
+
+    /// For a set that an earlier leader has announced.
+    pub(super) fn continued(now: Instant) -> Self {
+        Self { continues: true, ..Self::new(now, false) }
     }
 
     /// For a commit that an earlier leader began. The nodes know what that has touched.
     /// It may be the one that has opened the newest `moves`.
     pub(super) fn inherited(intake: &Intake, moves: Option<u32>, now: Instant) -> Option<Self> {
-        intake.is_within_commit().then(|| Self {
-            continues: true,
-            has_ops: true,
-            moves,
-            ..Self::new(now, false)
-        })
+        intake.is_within_commit().then(|| Self { has_ops: true, moves, ..Self::continued(now) })
     }
 
-    fn add(&mut self, from: u32, to: u32) {
+    /// The nodes are not told what a stalled source's commit writes.
+    pub(super) fn is_in_doubt(&self, is_stalled: bool) -> bool {
+        self.touches_all || is_stalled && self.continues
+    }
+
+    pub(super) fn add(&mut self, from: u32, to: u32) {
         self.has_ops = true;
         match self.ops.last_mut().filter(|(_, end)| *end == from) {
             Some((_, end)) => *end = to,
@@ -81,7 +102,7 @@ impl Opening {
         }
     }
 
-    fn announce(&mut self, source: u32) -> OpenSource {
+    pub(super) fn announce(&mut self, source: u32) -> OpenSource {
         OpenSource {
             source,
             continues: std::mem::replace(&mut self.continues, true),
@@ -96,7 +117,7 @@ pub(super) struct Touches {
     /// Whether the nodes may take some source for open.
     is_announced: bool,
     /// Whether the log has something unpublished that is no part of an open commit.
-    has_news: bool,
+    pub has_news: bool,
     /// How many of the open entry's ops have been given to a source.
     attributed: u32,
     /// Of the names that the open entry lists.
@@ -111,6 +132,11 @@ impl Default for Touches {
 }
 
 impl Intake {
+    /// Whether its last commit has opened this set's moves.
+    pub(super) fn is_opening_moves(&self, set: u32) -> bool {
+        self.opening.as_ref().is_some_and(|it| it.moves == Some(set))
+    }
+
     fn has_ended_opening(&self) -> bool {
         self.opening.as_ref().is_some_and(|it| it.has_ops) && !self.is_within_commit()
     }
@@ -136,10 +162,11 @@ impl SourceWriter<'_> {
     }
 
     /// The op that was last pushed is this source's.
-    pub(super) fn note_op(&mut self) {
+    pub(super) fn note_op(&mut self, definition: DefinitionId, change: RowChange) {
         if !self.intakes.are_several() {
             return;
         }
+        self.note_grant(definition, change);
         let (id, end) = (self.id, self.batch.op_count());
         self.attribute_strays(end - 1);
         let Writer { intakes, touches, moves, .. } = &mut **self;
@@ -212,6 +239,7 @@ impl Writer {
         set.tenants -= 1;
         if set.tenants == 0 {
             self.moves.sets.remove(&id);
+            self.moves.pools.retain(|_, pool| *pool != id);
             (self.touches.has_news, self.progress.unpublished) = (true, true);
         }
     }
@@ -232,7 +260,7 @@ impl Writer {
             due = due.max(Some(Some(&set.opening).filter(|it| !it.touches_all)?.since));
         }
         for (id, intake) in self.intakes.ids().zip(self.intakes.iter()) {
-            if self.is_kept_open(id) {
+            if self.is_kept_open(id) || self.state.sources[id].is_stalled {
                 due = due.max(Some(self.closed_at));
             } else if intake.is_within_commit() {
                 due = due.max(Some(intake.opening.as_ref().filter(|it| !it.touches_all)?.since + PATIENCE));
@@ -304,13 +332,17 @@ impl Writer {
             } else {
                 // A repair, or the passing of time, can move rows outside any transaction.
                 let opening = intake.opening.get_or_insert_with(|| Opening::new(now, true));
-                open.push(opening.announce(self.state.sources[id].tables.source_number()));
+                let state = &self.state.sources[id];
+                open.extend(
+                    Some(opening.announce(state.tables.source_number())).filter(|_| !state.is_stalled),
+                );
             }
             self.touches.has_news |= self.intakes[id].written.was_kept_open && !is_kept_open;
             open.extend(self.announce_written(id, is_cleared));
         }
         let are_served = self.open_sets().next().is_some();
-        for (&id, MoveSet { opening, inherits, names, .. }) in &mut self.moves.sets {
+        for (&id, MoveSet { opening, newcomers, inherits, names, .. }) in &mut self.moves.sets {
+            *newcomers = Vec::new();
             let set = OpenSource {
                 inherits: inherits.take(),
                 names: std::mem::take(names),
@@ -318,6 +350,7 @@ impl Writer {
             };
             open.extend(are_served.then_some(set));
         }
+        open.extend(self.grants.announce());
         let Touches { is_announced, has_news, attributed, name_bytes } = &mut self.touches;
         (*has_news, *attributed, *name_bytes) = (*has_news && !is_cleared, 0, 0);
         if std::mem::replace(is_announced, !open.is_empty()) || !open.is_empty() {

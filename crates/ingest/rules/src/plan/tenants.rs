@@ -2,6 +2,8 @@
 //!
 //! The config's `homes` and `of_user` queries become [links](Role::Parent), so ingest can read them in its row index.
 
+mod reach;
+
 use bucketsync_model::{Fingerprint, Value};
 
 use super::{Definition, Plan};
@@ -55,6 +57,14 @@ impl Definition {
 }
 
 impl Plan {
+    /// The tenant that this column of a lookup's row names, if it is plain which.
+    pub fn tenant_in_result(result: &str, column: usize) -> Option<String> {
+        match read_tuple(result).ok()?.into_iter().nth(column)? {
+            Value::Integer(tenant) => Some(tenant.to_string()),
+            other => text(other),
+        }
+    }
+
     /// `None` if the config has no `tenants`, reads no sharded table, or was compiled for one connection.
     pub fn tenants(&self) -> Option<&Tenants> {
         self.tenants.as_ref()

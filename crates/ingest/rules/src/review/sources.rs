@@ -1,5 +1,7 @@
 //! How a config's queries cross from one source to another: which sources must wait for which, and what cannot be served.
 
+mod grants;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use bucketsync_model::{DEFAULT_TAG, Layout};

@@ -426,3 +426,62 @@ fn homes_and_of_user_are_reviewed_as_any_other_query() {
         .tenants_of("7", 0, |_, key, visit| (key == "[7]").then_some(r#"["1"]"#).into_iter().for_each(visit));
     assert_eq!(found.unwrap(), ["1"]);
 }
+
+#[test]
+fn a_new_grant_waits_for_the_other_sources_that_have_a_say_in_its_rows() {
+    let orders = |query: &str, sources| {
+        let orders = compile(&[query], sources, &usual()).unwrap().grant_orders(&usual());
+        orders
+            .into_iter()
+            .map(|it| (it.is_denial, Vec::from_iter(it.sources), it.tenant))
+            .sorted()
+            .dedup()
+            .collect_vec()
+    };
+    assert_eq!(orders(MINE, json!({})), [(false, vec![1, 2], None)]);
+    assert_eq!(orders(MINE, json!({"unordered": ["directory"]})), []);
+    assert_eq!(orders(SHARED, json!({"same_shard": true})), []);
+    assert_eq!(orders(MINE, tenants(HOMES, OF_USER)), [(false, vec![1, 2], Some(0))]);
+    assert_eq!(orders(&MINE.replace("a IN", "b IN"), tenants(HOMES, OF_USER)), [(false, vec![1, 2], None)]);
+    let banned = format!("{MINE} AND a NOT IN (SELECT a FROM @bans WHERE who = auth.user_id())");
+    assert_eq!(orders(&banned, json!({})), [(false, vec![1, 2], None), (true, vec![1, 2], None)]);
+}
+
+#[test]
+fn of_user_is_trusted_only_if_it_gives_every_tenant_that_a_query_does() {
+    let guests = "SELECT a FROM @guests WHERE who = auth.user_id()";
+    let teams = "SELECT a FROM @teams WHERE id IN (SELECT team FROM @members WHERE who = auth.user_id())";
+    let (both, admins) = (
+        format!("SELECT id FROM @orgs WHERE id IN ({OF_USER}) OR id IN ({guests})"),
+        format!("{OF_USER} AND role = 'admin'"),
+    );
+    let open = format!("SELECT id FROM @orgs WHERE open = 1 AND id IN ({OF_USER})");
+    let of = |tenants: &str| format!("SELECT * FROM t WHERE a IN ({tenants})");
+    let cases = [
+        (MINE.into(), OF_USER, true),
+        (format!("{MINE} AND b = 1"), OF_USER, true),
+        ("SELECT t.* FROM t JOIN @members m ON m.a = t.a WHERE m.who = auth.user_id()".into(), OF_USER, true),
+        (format!("SELECT * FROM t WHERE b IN (SELECT b FROM shares WHERE a IN ({OF_USER}))"), OF_USER, true),
+        (of(&admins), OF_USER, true),
+        (of(teams), teams, true),
+        (of(&both), &both, true),
+        (of(guests), &both, true),
+        (MINE.into(), &both, true),
+        (MINE.into(), &open, false),
+        (of("SELECT a FROM @members WHERE who = auth.user_id() OR deputy = auth.user_id()"), OF_USER, false),
+        (MINE.into(), &admins, false),
+        (of(guests), OF_USER, false),
+        (of(&both), OF_USER, false),
+        (MINE.replace("a IN", "b IN"), OF_USER, false),
+        (MINE.replace("SELECT a", "SELECT b"), OF_USER, false),
+        (MINE.replace("auth.user_id()", "auth.parameter('boss')"), OF_USER, false),
+        ("SELECT * FROM t WHERE a = auth.parameter('org')".into(), OF_USER, false),
+        ("SELECT * FROM t".into(), OF_USER, false),
+    ];
+    for (query, of_user, is_trusted) in cases {
+        let mut sources = tenants(HOMES, of_user);
+        sources["same_shard"] = true.into();
+        let plan = compile(&[&query], sources, &usual()).unwrap();
+        assert_eq!(plan.line_beyond_of_user().is_none(), is_trusted, "{query} beside {of_user}");
+    }
+}

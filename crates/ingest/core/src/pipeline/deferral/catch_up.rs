@@ -20,10 +20,14 @@ const SERVING: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 pub struct CatchUp {
+    /// Since when some table has been deferred. A tablet may read each in turn, so its wait does not end with one table's.
+    held_since: Option<Instant>,
     stop: Option<Stop>,
     not_before: Option<Instant>,
     /// When each table that has just been released may be held again.
     serving: BTreeMap<TableId, Instant>,
+    /// When any table may, once all have caught up.
+    serving_all: Option<Instant>,
 }
 
 enum Stop {
@@ -39,7 +43,8 @@ impl CatchUp {
 
     /// Stops the stream if the work that is left, which should take `needed`, fits the limit. While ingest `is_outrun` by huge commits,
     /// the limit is all of the readers' wait. That work only piles up, and the stream would soon have to wait for it in any case.
-    pub fn consider(&mut self, now: Instant, held_since: Instant, needed: Duration, is_outrun: bool) {
+    pub fn consider(&mut self, now: Instant, needed: Duration, is_outrun: bool) {
+        let held_since = self.held_since.unwrap_or(now);
         let limit = LEAST_LIMIT.max((now - held_since) / if is_outrun { 1 } else { WAIT_DIVISOR });
         let is_due = self.not_before.is_none_or(|it| it <= now) && held_since + LEAST_RUN <= now;
         if self.stop.is_none() && is_due && needed <= limit {
@@ -52,7 +57,17 @@ impl CatchUp {
         self.stop = Some(Stop::Unlimited);
     }
 
-    pub fn end(&mut self, now: Instant) {
+    pub fn note_hold(&mut self, now: Instant) {
+        self.held_since.get_or_insert(now);
+    }
+
+    /// No table is deferred any more.
+    pub fn note_caught_up(&mut self, now: Instant) {
+        (self.held_since, self.serving_all) = (None, Some(now + SERVING));
+        self.end(now);
+    }
+
+    fn end(&mut self, now: Instant) {
         if let Some(Stop::Limited { since, .. }) = self.stop.take() {
             self.not_before = Some(now + LEAST_RUN.max((now - since) * RUNS_PER_STOP));
         }
@@ -63,7 +78,7 @@ impl CatchUp {
     }
 
     pub fn is_serving(&self, id: TableId, now: Instant) -> bool {
-        self.serving.get(&id).is_some_and(|until| now < *until)
+        self.serving.get(&id).into_iter().chain(&self.serving_all).any(|until| now < *until)
     }
 
     pub fn note_time(&mut self, now: Instant) {
@@ -75,7 +90,13 @@ impl CatchUp {
 
     pub fn alarm(&self, now: Instant) -> Option<Instant> {
         let limit = if let Some(Stop::Limited { until, .. }) = self.stop { Some(until) } else { None };
-        self.serving.values().copied().filter(|until| now < *until).chain(limit).min()
+        self.serving
+            .values()
+            .chain(&self.serving_all)
+            .copied()
+            .filter(|until| now < *until)
+            .chain(limit)
+            .min()
     }
 }
 
@@ -86,20 +107,37 @@ mod tests {
     #[test]
     fn a_stop_is_as_long_as_the_readers_wait_has_earned_and_the_stream_then_runs_for_longer() {
         let (start, mut catch_up) = (Instant::now(), CatchUp::default());
+        catch_up.note_hold(start);
         let at = |second| start + Duration::from_secs(second);
         let mut stops_at = |second| {
             catch_up.note_time(at(second));
-            catch_up.consider(at(second), start, Duration::from_secs(2), false);
+            catch_up.consider(at(second), Duration::from_secs(2), false);
             catch_up.is_under_way(at(second))
         };
         assert_eq!([59, 60, 61, 62, 67, 68].map(&mut stops_at), [false, true, true, false, false, true]);
     }
 
     #[test]
+    fn the_readers_wait_goes_on_while_one_table_after_another_is_deferred() {
+        let (start, mut catch_up) = (Instant::now(), CatchUp::default());
+        let at = |second: u32| start + Duration::from_secs(second.into());
+        let first_stop = (0..100).find(|&second| {
+            catch_up.note_hold(at(second));
+            catch_up.note_release(TableId(second), at(second));
+            catch_up.consider(at(second), Duration::from_secs(2), false);
+            catch_up.is_under_way(at(second))
+        });
+        assert_eq!(first_stop, Some(60));
+        catch_up.note_caught_up(at(62));
+        assert!(catch_up.is_serving(TableId(1000), at(62)), "the next table would be held at once");
+    }
+
+    #[test]
     fn under_a_run_of_huge_commits_a_stop_may_be_as_long_as_the_readers_wait() {
         let (start, mut catch_up) = (Instant::now(), CatchUp::default());
+        catch_up.note_hold(start);
         let stops = [5, 6].map(|second| start + Duration::from_secs(second)).map(|now| {
-            catch_up.consider(now, start, Duration::from_secs(6), true);
+            catch_up.consider(now, Duration::from_secs(6), true);
             catch_up.is_under_way(now + Duration::from_secs(5))
         });
         assert_eq!(stops, [false, true]);

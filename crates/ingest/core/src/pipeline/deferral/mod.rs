@@ -54,16 +54,13 @@ pub struct Deferrals {
 
 /// How far one table is behind.
 struct Lag {
-    since: Instant,
-    /// Whether the row index has had changes of it since then.
+    /// Whether the row index has had changes of it since it fell behind.
     has_stored: bool,
     /// The last entry to have stored one, unless a pass that began after that has ended.
     unread: Option<EntryNumber>,
     /// How many changes have been deferred, and how many of them have since been applied or replaced, roughly.
     deferred: u64,
     done: u64,
-    /// How many commits of it have been set aside.
-    commits: u32,
 }
 
 /// One stretch of background work. The stream has its turn after a few rows that may each have waited for the disk.
@@ -108,8 +105,9 @@ impl Deferrals {
         self.passes.forget_layouts();
         let left = writer.source().tables.deferred().filter(|id| !self.tables.contains_key(id));
         for id in Vec::from_iter(left) {
-            let (since, unread) = (writer.now.instant, Some(writer.close_entry()));
-            self.tables.insert(id, Lag { since, has_stored: true, unread, deferred: 0, done: 0, commits: 0 });
+            self.catch_up.note_hold(writer.now.instant);
+            let unread = Some(writer.close_entry());
+            self.tables.insert(id, Lag { has_stored: true, unread, deferred: 0, done: 0 });
             if writer.source().tables.get(&id).and_then(|it| it.deferral).is_some_and(|it| it.is_spooled) {
                 writer
                     .void_deferral(id, "the connection to the source ended while a huge commit was applied");
@@ -243,14 +241,8 @@ impl Deferrals {
     fn begin(&mut self, writer: &mut SourceWriter, id: TableId) -> &mut Lag {
         self.tables.entry(id).or_insert_with(|| {
             writer.source_mut().tables.begin_deferral(id);
-            Lag {
-                since: writer.now.instant,
-                has_stored: false,
-                unread: None,
-                deferred: 0,
-                done: 0,
-                commits: 0,
-            }
+            self.catch_up.note_hold(writer.now.instant);
+            Lag { has_stored: false, unread: None, deferred: 0, done: 0 }
         })
     }
 
@@ -317,17 +309,14 @@ impl Deferrals {
         if !writer.intake().is_within_commit() {
             self.release(writer);
         }
-        match self.tables.values().map(|it| it.since).min() {
-            None => {
-                self.catch_up.end(now);
-                self.slice.wakes_stream = true;
-            }
-            Some(_) if !writer.allows_deferrals() => self.catch_up.insist(),
-            Some(since) if has_ended_commit || has_ended_pass => {
-                let needed = self.passes.time_needed() + self.set_aside.time_needed();
-                self.catch_up.consider(now, since, needed, self.set_aside.is_outrun)
-            }
-            Some(_) => {}
+        if self.is_idle() {
+            self.catch_up.note_caught_up(now);
+            (self.slice.wakes_stream, self.set_aside.commits_in_hold) = (true, 0);
+        } else if !writer.allows_deferrals() {
+            self.catch_up.insist();
+        } else if has_ended_commit || has_ended_pass {
+            let needed = self.passes.time_needed() + self.set_aside.time_needed();
+            self.catch_up.consider(now, needed, self.set_aside.is_outrun)
         }
         self.set_aside.is_outrun &= !has_ended_commit;
         // A pass within a transaction would miss most of it, and remove the rows that it is about to insert again.

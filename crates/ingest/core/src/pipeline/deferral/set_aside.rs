@@ -27,7 +27,7 @@ use crate::writer::SourceWriter;
 
 /// The stream waits once this many are set aside.
 const MOST_COMMITS: usize = 8;
-/// This many in one hold of a table show that they come faster than they are applied.
+/// This many, with no moment at which every table had caught up, show that they come faster than they are applied.
 const OUTRUN_COMMITS: u32 = 3;
 /// About what a change costs on four cores.
 const CHANGE_TIME: Duration = Duration::from_micros(3);
@@ -63,7 +63,9 @@ pub struct SetAside {
     /// How many of them change each table.
     tables: BTreeMap<TableId, usize>,
     changes_left: u64,
-    /// Whether, since the last one ended, another has come for a table that has not caught up after several.
+    /// How many have come since no table was last deferred.
+    pub commits_in_hold: u32,
+    /// Whether another has come since the last one ended, though the tables have not caught up after several.
     pub is_outrun: bool,
     /// Whether the stream has waited for them.
     pub is_awaited: bool,
@@ -154,15 +156,15 @@ impl Deferrals {
             writer.void_deferral(id, "it was truncated");
         }
         for (table, layout) in spooled.tables.iter().filter_map(|it| Some((it, layouts.get(&it.id)?))) {
-            let lag = self.begin(writer, layout.table);
-            (lag.deferred, lag.commits) = (lag.deferred + table.changes, lag.commits + 1);
-            self.set_aside.is_outrun |= lag.commits >= OUTRUN_COMMITS;
+            self.begin(writer, layout.table).deferred += table.changes;
             writer.source_mut().tables.edit(layout.table).deferral.get_or_insert_default().is_spooled = true;
             *self.set_aside.tables.entry(layout.table).or_default() += 1;
             self.set_aside.changes_left += table.changes;
             self.takes_new_keys(writer, layout);
         }
         if !layouts.is_empty() {
+            self.set_aside.commits_in_hold += 1;
+            self.set_aside.is_outrun |= self.set_aside.commits_in_hold >= OUTRUN_COMMITS;
             self.set_aside.commits.push_back(Commit {
                 position: writer.progress().transaction.expect("it is open").position,
                 spooled: spooled.clone(),
