@@ -35,22 +35,35 @@ pub fn databases(wanted: &Wanted) -> BTreeSet<&str> {
 
 /// What `$in` takes for a name that may end in `%`.
 pub fn pattern(name: &str) -> Bson {
-    let regex = name.strip_suffix('%').and_then(|prefix| {
-        let escape = |it: char| [it.is_ascii_punctuation().then_some('\\'), Some(it)];
-        let prefix = String::from_iter(prefix.chars().flat_map(escape).flatten());
-        Some(Regex {
-            pattern: format!("^{prefix}").try_into().ok()?,
+    name.strip_suffix('%').and_then(|prefix| regex(prefix, "")).unwrap_or_else(|| exact(name))
+}
+
+/// A change stream makes a regular expression of a name, and before MongoDB 8.3 it does not escape braces.
+pub fn is_misread_by_streams(name: &str) -> bool {
+    name.contains('{')
+}
+
+fn exact(name: &str) -> Bson {
+    is_misread_by_streams(name).then(|| regex(name, r"\z")).flatten().unwrap_or_else(|| name.into())
+}
+
+fn regex(start: &str, rest: &str) -> Option<Bson> {
+    let escape = |it: char| [it.is_ascii_punctuation().then_some('\\'), Some(it)];
+    let start = String::from_iter(start.chars().flat_map(escape).flatten());
+    Some(
+        Regex {
+            pattern: format!("^{start}{rest}").try_into().ok()?,
             options: String::new().try_into().ok()?,
-        })
-    });
-    regex.map_or_else(|| name.into(), Bson::from)
+        }
+        .into(),
+    )
 }
 
 /// A condition on a collection's name: that it is wanted in one of the [`databases`], or among `more`.
 pub fn name_filter(wanted: &Wanted, database: &str, more: &[&str]) -> Document {
     let names = wanted.names.iter().filter(|it| it.schema == database).map(|it| &*it.name);
     let patterns = wanted.wildcards.iter().filter(|it| it.schema == database).map(|it| pattern(&it.table));
-    doc! {"$in": Vec::from_iter(names.chain(more.iter().copied()).map(Bson::from).chain(patterns))}
+    doc! {"$in": Vec::from_iter(names.chain(more.iter().copied()).map(exact).chain(patterns))}
 }
 
 /// The databases that one of the [`databases`] stands for.

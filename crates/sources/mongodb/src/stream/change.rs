@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use bucketsync_source_api::{Error, Result, TableName, Tuple};
 use bytes::Bytes;
+use mongodb::bson::spec::ElementType;
 use mongodb::bson::{RawBsonRef, RawDocument, RawDocumentBuf};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -39,7 +40,7 @@ pub struct Change {
 
 pub enum Kind {
     Written(Tuple),
-    /// An update that came with no post-image: its key, and its `{_id}`.
+    /// An update that came with no sound post-image: its key, and its `{_id}`.
     Updated(String, RawDocumentBuf),
     Deleted(String),
     Created,
@@ -117,7 +118,9 @@ impl<'a> Fields<'a> {
 
     fn kind(&self, is_control: bool) -> Result<Kind> {
         let id = || self.key.ok_or_else(|| Error::protocol("it has no `documentKey`"));
-        Ok(match (self.operation, self.document) {
+        // The server makes a post-image by a shortcut that adds a field which an update has moved, and keeps its old value too.
+        let document = self.document.filter(|it| self.operation != "update" || !repeats_a_field(it));
+        Ok(match (self.operation, document) {
             ("replace", Some(document)) if is_control => match document.get_str("_id") {
                 Ok(MARKER) => Kind::Marker(document.get_str("content").ok().map(|it| it.to_owned().into())),
                 Ok(BARRIER) => Kind::Marker(None),
@@ -144,6 +147,31 @@ impl<'a> Fields<'a> {
             _ => return Err(Error::protocol("it is of no known form")),
         })
     }
+}
+
+/// At any depth. What cannot be read is left to the decoder, which says why.
+fn repeats_a_field(document: &RawDocument) -> bool {
+    let (mut unvisited, mut names) = (vec![(document, false)], Vec::new());
+    while let Some((document, is_array)) = unvisited.pop() {
+        for element in document.iter_elements().map_while(|it| it.ok()) {
+            names.extend((!is_array).then(|| element.key().as_str()));
+            if matches!(element.element_type(), ElementType::EmbeddedDocument | ElementType::Array) {
+                match element.value() {
+                    Ok(RawBsonRef::Document(child)) => unvisited.push((child, false)),
+                    Ok(RawBsonRef::Array(child)) => {
+                        unvisited.extend(RawDocument::from_bytes(child.as_bytes()).map(|it| (it, true)))
+                    }
+                    _ => {}
+                }
+            }
+        }
+        names.sort_unstable();
+        if names.windows(2).any(|pair| pair[0] == pair[1]) {
+            return true;
+        }
+        names.clear();
+    }
+    false
 }
 
 fn parts(namespace: Option<&RawDocument>) -> (&str, &str) {

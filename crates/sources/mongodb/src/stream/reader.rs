@@ -12,7 +12,7 @@ use mongodb::bson::{Timestamp, doc};
 use serde::{Deserialize, Serialize};
 
 use super::change::{Change, Kind, Parser};
-use crate::catalog::{databases, name_filter, pattern};
+use crate::catalog::{databases, is_misread_by_streams, name_filter, pattern};
 use crate::client::{Batches, Failure, Time, raw};
 use crate::control::Control;
 
@@ -129,7 +129,7 @@ fn watch(control: &Control, wanted: &Wanted, anchored: &TableName, from: Time) -
         filters.push(doc! {"ns.db": database, "operationType": "dropDatabase"});
     }
     filters.push(doc! {"operationType": "invalidate"});
-    let is_wide = all.len() > 1;
+    let is_wide = all.len() > 1 || is_misread_by_streams(own);
     let settings = doc! {
         "startAtOperationTime": Timestamp::from(from), "fullDocument": "whenAvailable",
         "showExpandedEvents": true, "allChangesForCluster": is_wide,

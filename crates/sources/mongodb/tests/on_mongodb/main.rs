@@ -7,3 +7,4 @@ mod runtime;
 mod stream;
 mod support;
 mod troubles;
+mod writes;
