@@ -79,9 +79,18 @@ pub fn quoted(name: &TableName) -> String {
     format!("{}.{}", identifier(&name.schema), identifier(&name.name))
 }
 
-/// As [`Wanted::contains`], but no wildcard stands for a cluster's record.
+/// A name in lower case, as the server makes it: one letter for each, whatever stands beside it.
+pub fn folded(name: &str) -> String {
+    name.chars().flat_map(|letter| letter.to_lowercase().next()).collect()
+}
+
+/// The server's own. They hold its password hashes, and the binlog does not show their changes as rows.
+const SYSTEM_SCHEMAS: [&str; 4] = ["mysql", "sys", "performance_schema", "information_schema"];
+
+/// As [`Wanted::contains`], but no wildcard stands for a cluster's record, or for a table of the server's own.
 pub fn is_synced(wanted: &Wanted, name: &TableName) -> bool {
-    if name.name == RECORD_TABLE { wanted.names.contains(name) } else { wanted.contains(name) }
+    let needs_naming = name.name == RECORD_TABLE || SYSTEM_SCHEMAS.contains(&&*name.schema);
+    if needs_naming { wanted.names.contains(name) } else { wanted.contains(name) }
 }
 
 impl Definition {
@@ -123,8 +132,7 @@ impl Definition {
 
     /// Column names ignore case.
     pub fn positions(&self, names: &[String]) -> Option<Vec<usize>> {
-        let position =
-            |name: &String| self.columns.iter().position(|it| it.name.to_lowercase() == name.to_lowercase());
+        let position = |name: &String| self.columns.iter().position(|it| folded(&it.name) == folded(name));
         names.iter().map(position).collect()
     }
 

@@ -27,7 +27,7 @@ fn built_in(name: &str) -> Option<Folding> {
     }
 }
 
-fn ignores_padding(name: &str) -> bool {
+pub fn ignores_padding(name: &str) -> bool {
     !name.contains("_0900_") && name != "binary"
 }
 

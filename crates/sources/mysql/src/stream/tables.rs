@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bucketsync_source_api::{TableName, Wanted};
 
 use crate::binlog::{Name, Offset};
-use crate::catalog::{Definition, ForeignKey, Reading, is_synced};
+use crate::catalog::{Definition, ForeignKey, Reading, folded, is_synced};
 use crate::gtid::Gtid;
 
 pub struct Tables {
@@ -121,10 +121,14 @@ impl Tables {
         if !self.folds_names {
             return name;
         }
-        let fold =
-            |it: &TableName| TableName { schema: it.schema.to_lowercase(), name: it.name.to_lowercase() };
-        let folded = fold(&name);
-        self.all().find(|known| fold(known) == folded).cloned().unwrap_or(folded)
+        let fold = |it: &TableName| TableName { schema: folded(&it.schema), name: folded(&it.name) };
+        let lower = fold(&name);
+        // The server leaves the newest capitals as they are, so two of its names may fold alike here.
+        let alike = self.all().filter(|known| fold(known) == lower);
+        let letters = |it: &TableName| it.schema.chars().chain(it.name.chars()).collect::<Vec<_>>();
+        let letters_as_typed =
+            |known: &&TableName| letters(known).iter().zip(letters(&name)).filter(|(a, b)| **a == *b).count();
+        alike.max_by_key(letters_as_typed).cloned().unwrap_or(lower)
     }
 
     pub fn names(&self, names: Vec<Name>) -> Vec<TableName> {
@@ -132,7 +136,7 @@ impl Tables {
     }
 
     pub fn is_in(&self, name: &TableName, database: &str) -> bool {
-        name.schema == database || self.folds_names && name.schema.to_lowercase() == database.to_lowercase()
+        name.schema == database || self.folds_names && folded(&name.schema) == folded(database)
     }
 
     /// Those that exist, have existed, or are named by a query or a foreign key.

@@ -12,6 +12,7 @@ use super::reader::Reader;
 use super::rows::Layout;
 use crate::Result;
 use crate::binlog::{Change, Event, Name, Offset, RowsEvent, Statement, TableMap};
+use crate::catalog::folded;
 use crate::departures::Departures;
 
 /// Of the rows of all prepared XA transactions. One that does not fit has its tables copied when it commits.
@@ -259,7 +260,7 @@ impl Reader {
             Statement::Rebuilds(names, indexes) => {
                 let mut names = self.tables.names(names);
                 self.note_ddl(&names);
-                let is_key = |key: &str| indexes.iter().any(|it| it.to_lowercase() == key.to_lowercase());
+                let is_key = |key: &str| indexes.iter().any(|it| folded(it) == folded(key));
                 names.retain(|name| {
                     self.tables.settled(name).is_none_or(|it| it.has_stored_columns || is_key(&it.key_index))
                 });

@@ -4,6 +4,7 @@ mod connect;
 mod failovers;
 mod migrations;
 mod moves;
+mod names;
 mod operations;
 mod stream;
 mod support;

@@ -20,6 +20,7 @@ use super::rows::Tuples;
 use super::tables::{Child, Tables};
 use crate::binlog::{Cell, Offset};
 use crate::catalog::{Action, Definition, quoted};
+use crate::collation::ignores_padding;
 use crate::column::Type;
 use crate::gtid::{Gtid, GtidSet};
 use crate::progress::Progress;
@@ -301,7 +302,10 @@ fn has_parents_text(Child { table, key }: &Child, tables: &Tables) -> bool {
     let all_match = |parent: &Arc<Definition>| {
         let mut pairs = table.positions(&key.columns)?.into_iter().zip(parent.positions(&key.referenced)?);
         Some(pairs.all(|(own, theirs)| match (&table.columns[own].ty, &parent.columns[theirs].ty) {
-            (Type::Text { .. }, Type::Text { .. }) => true,
+            // A cascade from a `CHAR` leaves its padding in a `VARCHAR`, and the binlog's key lacks it.
+            (Type::Text { is_padded: own, collation, .. }, Type::Text { is_padded: theirs, .. }) => {
+                own == theirs || ignores_padding(collation)
+            }
             (Type::Binary { .. } | Type::Blob, Type::Binary { .. } | Type::Blob) => true,
             (own, theirs) => own == theirs,
         }))
