@@ -168,6 +168,14 @@ impl Buckets {
         !self.unsettled.is_empty()
     }
 
+    /// The granted ones of a definition.
+    pub fn with_prefix(&self, prefix: &str) -> impl Iterator<Item = &Bucket> {
+        // Each name goes on with its parameters, as a JSON array.
+        let [start, end] =
+            ["[", "\\"].map(|next| find(&self.all, &[prefix, next].concat()).unwrap_or_else(|at| at));
+        self.all[start..end].iter().filter(|bucket| bucket.is_granted())
+    }
+
     /// For when the tablet has been sent that update.
     pub fn take_update(&mut self) {
         for &at in &self.unsettled {

@@ -31,6 +31,7 @@ mod lines;
 mod long_line;
 mod lookup;
 mod provenance;
+mod rivals;
 mod round;
 mod rules;
 mod session;

@@ -1,5 +1,6 @@
 //! Sends what a tablet lacks of one checkpoint: bucket by bucket, the most urgent first.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use bucketsync_model::OpId;
@@ -10,6 +11,7 @@ use crate::buckets::{Bucket, Buckets};
 use crate::download::Download;
 use crate::line_batches::{Found, Kind, Recipe};
 use crate::lines::{Sender, WORTH_COMPRESSING_ALONE};
+use crate::rivals::Rivals;
 use crate::traffic::Tally;
 use crate::{Error, Hub};
 
@@ -95,7 +97,12 @@ impl Round {
     }
 
     /// Sends one data line as a rule, or those of one run.
-    pub fn step(&mut self, buckets: &mut Buckets, mut sender: Sender) -> Result<Sent, Error> {
+    pub fn step(
+        &mut self,
+        buckets: &mut Buckets,
+        rivals: &Rivals,
+        mut sender: Sender,
+    ) -> Result<Sent, Error> {
         let checkpoint = sender.following.checkpoint;
         while let Some(&at) = self.queue.last() {
             if self.queue.len() == self.next_run
@@ -109,7 +116,7 @@ impl Round {
                 return self.send_line(buckets, at, &mut sender);
             }
             self.pass(buckets);
-            if self.priority(buckets).map_or(priority == PASSES_UPLOADS, |next| next > priority) {
+            if ends_priority(priority, self.priority(buckets)) && rivals.allow_partial(buckets, priority) {
                 sender.body.line(&Line::PartialComplete { last_op_id: checkpoint.wire(), priority });
             }
         }
@@ -208,6 +215,24 @@ impl Round {
         }
         Ok(Some(Sent::Part))
     }
+}
+
+/// Whether a partial checkpoint is due before a bucket of the `next` priority, or before the end.
+fn ends_priority(priority: u8, next: Option<u8>) -> bool {
+    next.map_or(priority == PASSES_UPLOADS, |next| next > priority)
+}
+
+/// Adds which partial checkpoints a live update would have, which depends on buckets that it does not touch.
+pub(crate) fn describe_partials(buckets: &Buckets, rivals: &Rivals, recipe: &mut Recipe) {
+    if rivals.is_empty() {
+        return;
+    }
+    let priorities = || buckets.unsettled().map(|(_, bucket)| bucket.priority);
+    let last = priorities().max();
+    let due = priorities().filter(|&it| ends_priority(it, last.filter(|&last| last > it)));
+    BTreeSet::from_iter(due)
+        .into_iter()
+        .for_each(|it| recipe.add(&[rivals.allow_partial(buckets, it).into()]));
 }
 
 fn send_line_batch<'a>(

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 
 use crate::Error;
 use crate::crowding::Crowding;
+use crate::rivals::Rivals;
 use crate::traffic::{Meter, Traffic};
 
 /// A catalog, compiled.
@@ -16,6 +17,7 @@ pub(crate) struct Rules {
     pub catalog: Arc<Catalog>,
     pub plan: Plan,
     pub crowding: Crowding,
+    pub rivals: Rivals,
     /// By definition index.
     prefixes: Vec<String>,
     /// The same. A lookup has none.
@@ -30,10 +32,12 @@ impl Rules {
                 || Error::BadConfig(format!("the leader compiled `{}` differently", definition.name));
             catalog.prefixes.get(&definition.fingerprint).cloned().ok_or_else(unknown)
         });
+        let prefixes: Vec<_> = prefixes.collect::<Result<_, _>>()?;
         let meter = |names: Vec<&str>| (!names.is_empty()).then(|| traffic.meter(&names.join(",")));
         Ok(Self {
             meters: plan.granting_streams().into_iter().map(meter).collect(),
-            prefixes: prefixes.collect::<Result<_, _>>()?,
+            rivals: Rivals::new(&plan, &prefixes),
+            prefixes,
             plan,
             catalog,
             crowding: Crowding::default(),

@@ -20,7 +20,7 @@ use crate::following::Following;
 use crate::grants::{Grants, asker};
 use crate::line_batches::{Draft, Found, Kind, Recipe};
 use crate::lines::Sender;
-use crate::round::{Round, Sent};
+use crate::round::{Round, Sent, describe_partials};
 use crate::rules::Rules;
 use crate::soft_clear::SoftClearGuard;
 use crate::write_checkpoint::WriteRecord;
@@ -163,7 +163,7 @@ impl Session {
                 reserve,
                 draft: None,
             };
-            match round.step(&mut self.buckets, sender)? {
+            match round.step(&mut self.buckets, &self.grants.rules().rivals, sender)? {
                 Sent::BeforeScan => break,
                 Sent::Part if body.len() >= bytes => break,
                 Sent::Part if free_lines > 0 && round.ops_sent > ops_before => {
@@ -501,6 +501,7 @@ impl Session {
         }
         let mut recipe = Recipe::new(Kind::Update, &self.following, body, self.takes_any_order);
         recipe.add(&[self.following.checkpoint.0, carried.is_some().into(), carried.unwrap_or(0)]);
+        describe_partials(&self.buckets, &self.rules().rivals, &mut recipe);
         self.buckets.describe_update(&mut recipe, self.bookmark.priority()).then_some(recipe)
     }
 

@@ -8,6 +8,7 @@ mod lifecycle;
 mod node;
 mod other_sdks;
 mod overload;
+mod priorities;
 mod process;
 mod proxies;
 mod raw;
