@@ -28,6 +28,8 @@ macro_rules! contract {
             a_table_that_came_and_went_while_no_leader_read_is_not_overlooked
             lost_changes_are_repaired_by_their_differences
             a_restored_source_is_followed_back
+            a_restore_that_loses_only_our_own_writes_needs_nobody
+            a_restore_to_just_before_an_unfinished_transaction_needs_nobody
             a_cold_start_from_old_disks_uses_no_id_twice
             another_database_is_read_only_once_it_is_adopted
             operators_can_validate_explain_verify_and_tear_down

@@ -262,7 +262,6 @@ pub async fn a_restored_source_is_followed_back<S: Subject>(start: impl AsyncFn(
     run.finish().await;
 }
 
-/// It is not part of [`contract!`](crate::contract), since a source may object to the loss of anything that was read.
 pub async fn a_restore_that_loses_only_our_own_writes_needs_nobody<S: Subject>(start: impl AsyncFn() -> S) {
     let mut run = Run::synced(start().await).await;
     run.write(10).await;
@@ -275,6 +274,25 @@ pub async fn a_restore_that_loses_only_our_own_writes_needs_nobody<S: Subject>(s
     run.subject.restore().await;
     run.write(10).await;
     run.lead();
+    run.finish().await;
+}
+
+pub async fn a_restore_to_just_before_an_unfinished_transaction_needs_nobody<S: Subject>(
+    start: impl AsyncFn() -> S,
+) {
+    let mut run = Run::synced(start().await).await;
+    run.leader.stop().await;
+    run.subject.back_up().await;
+    let backup = run.history.tables.clone();
+    // With no leader running, the transaction is the first thing after the backup.
+    run.leader.depose_when(|model| model.unpublished_ops() > 0);
+    run.fill("items", 3000, 1024).await;
+    run.lead();
+    run.leader.deposed().await;
+    run.history.reset(backup);
+    run.subject.restore().await;
+    run.lead();
+    run.settle().await;
     run.finish().await;
 }
 

@@ -18,7 +18,7 @@ async fn adopt(cluster: &Cluster, device: &mut Device) {
     cluster.node(0).admin(&["adopt", "--yes"]).await.unwrap();
 }
 
-async fn failovers_and_restores_cost_only_the_lost_rows(has_record: bool) {
+async fn failovers_and_restores_cost_only_the_lost_rows(has_record: bool, is_fenced: bool) {
     let mut primary = mysql();
     if has_record {
         primary.add_record_table().unwrap();
@@ -28,8 +28,9 @@ async fn failovers_and_restores_cost_only_the_lost_rows(has_record: bool) {
     let mut current = primary.replica().unwrap();
     primary.sql("UPDATE jobs SET title = 'kept' WHERE id = 1").unwrap();
     assert_eq!(device.sync(&cluster, &primary).await, 1);
-    // Otherwise the leader may write its record after the replica has caught up, and the switchover would lose that commit.
-    primary.sql("SET GLOBAL super_read_only = ON").unwrap();
+    if is_fenced {
+        primary.sql("SET GLOBAL super_read_only = ON").unwrap();
+    }
     current.catch_up_with(&primary).unwrap();
     current.promote().unwrap();
     current.take_address_of(primary).unwrap();
@@ -58,13 +59,39 @@ async fn failovers_and_restores_cost_only_the_lost_rows(has_record: bool) {
 #[tokio::test]
 #[ignore = "needs MySQL"]
 async fn failovers_and_restores_cost_only_the_lost_rows_on_mysql() {
-    failovers_and_restores_cost_only_the_lost_rows(false).await;
+    failovers_and_restores_cost_only_the_lost_rows(false, false).await;
 }
 
 #[tokio::test]
 #[ignore = "needs MySQL"]
 async fn failovers_and_restores_cost_only_the_lost_rows_on_mysql_with_a_record() {
-    failovers_and_restores_cost_only_the_lost_rows(true).await;
+    failovers_and_restores_cost_only_the_lost_rows(true, false).await;
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn failovers_and_restores_cost_only_the_lost_rows_on_mysql_with_a_fenced_primary() {
+    failovers_and_restores_cost_only_the_lost_rows(true, true).await;
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_replica_that_lacks_only_what_no_tablet_has_needs_nobody_on_mysql() {
+    for lost in ["DO 0", "INSERT INTO unread VALUES (1)"] {
+        let mut primary = mysql();
+        primary.add_record_table().unwrap();
+        primary.sql("CREATE TABLE unread (id int PRIMARY KEY)").unwrap();
+        let (cluster, mut device) = following(&primary, 1).await;
+        let mut replica = primary.replica().unwrap();
+        replica.promote().unwrap();
+        primary.sql(lost).unwrap();
+        // The leader writes this to its record, and then reads past that.
+        cluster.node(0).admin(&["devices", "revoke", "--user", "mallory"]).await.unwrap();
+        assert_eq!(device.sync(&cluster, &primary).await, 0);
+        replica.take_address_of(primary).unwrap();
+        replica.sql("DELETE FROM jobs WHERE id = 1").unwrap();
+        assert_eq!(device.sync(&cluster, &replica).await, 1, "{lost}");
+    }
 }
 
 #[tokio::test]

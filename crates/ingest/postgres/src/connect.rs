@@ -19,6 +19,7 @@ use tokio::time::Instant;
 
 use crate::control::Control;
 use crate::presence::Search;
+use crate::reload;
 use crate::session::SlotSession;
 use crate::tracker::CatalogTracker;
 
@@ -137,7 +138,20 @@ impl Approach for BySlot {
             && !self.subscription.as_mut().expect(USED_UP).is_promoted_from(wal_id(used_on)).await?)
     }
 
-    async fn find(&mut self, known: &Known, expects_slot: bool) -> Result<Presence, Error> {
+    async fn find(
+        &mut self,
+        known: &Known,
+        expects_slot: bool,
+        followed: &[Description],
+    ) -> Result<Presence, Error> {
+        let publication =
+            known.recorded.reservations.as_ref().map_or(self.publication.oid, |it| it.origin.publication);
+        let tables = followed.iter().filter_map(|it| it.decoder_as());
+        if known.last_change.published.is_some()
+            && reload::is_reloaded(tables, publication, &self.publication)
+        {
+            return Ok(Presence::Lost(reload::SIGN.into()));
+        }
         let search = Search {
             connection: &*self.control.0,
             rank: self.rank,

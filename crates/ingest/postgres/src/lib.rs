@@ -13,6 +13,7 @@ mod partition_names;
 mod presence;
 mod probes;
 mod relations;
+mod reload;
 mod replay;
 mod review;
 mod schema;

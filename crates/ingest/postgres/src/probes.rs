@@ -10,7 +10,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketsync_ingest::extension::{Copies, PresumedKey, Result, Rules, SourceSchema, SourceWriter, review};
+use bucketsync_ingest::extension::{
+    Copies, PresumedKey, Result, Rules, SourceSchema, SourceWriter, Stop, review,
+};
 use bucketsync_postgres_api::{
     CatalogScope, CatalogVersion, ObjectId, Position, Publication, ReplicaIdentity,
 };
@@ -18,6 +20,7 @@ use tokio::time::Instant;
 
 use crate::changeover::OlderWriters;
 use crate::connect::check_origin;
+use crate::reload;
 use crate::review::CatalogJudge;
 use crate::table_names::KnownNames;
 use crate::transient::has_open_names;
@@ -280,6 +283,13 @@ impl Probes {
         pasts: &Pasts,
     ) -> Result<SourceSchema> {
         check_origin(writer.source().slot, &publication)?;
+        // The next connect finds that too, and asks for an operator.
+        let followed = writer.source().tables.values().filter_map(crate::described);
+        if writer.intake().last_change.published.is_some()
+            && reload::is_reloaded(followed, publication.oid, &publication)
+        {
+            return Err(Stop::Blocked(reload::SIGN.into()));
+        }
         self.older_writers.update(&publication);
         let judge = CatalogJudge {
             rules,

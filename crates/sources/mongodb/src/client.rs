@@ -161,6 +161,8 @@ pub struct Hello {
     pub run: u64,
     /// If not, that is random.
     names_run: bool,
+    /// Of that process's present time as the primary. While it lasts, the oplog loses nothing that a majority had.
+    pub reign: u64,
     pub has_snapshots_of_capped: bool,
     /// Why it cannot be a source, and what to do about that.
     pub refusal: Option<(String, &'static str)>,
@@ -347,10 +349,14 @@ impl Hello {
             None
         };
         let process = reply.get_document("topologyVersion").and_then(|it| it.get_object_id("processId"));
+        let run =
+            process.as_ref().map_or_else(|_| rand::random(), |id| xxhash_rust::xxh3::xxh3_64(&id.bytes()));
+        let election = reply.get_object_id("electionId").map(|it| it.bytes()).unwrap_or_default();
         Ok(Self {
             host: reply.get_str("me").unwrap_or_default().into(),
             names_run: process.is_ok(),
-            run: process.map_or_else(|_| rand::random(), |id| xxhash_rust::xxh3::xxh3_64(&id.bytes())),
+            run,
+            reign: xxhash_rust::xxh3::xxh3_64_with_seed(&election, run),
             has_snapshots_of_capped: reply
                 .get_i32("maxWireVersion")
                 .is_ok_and(|it| it >= CAPPED_SNAPSHOTS_WIRE_VERSION),

@@ -153,7 +153,7 @@ impl api::Connection for Connection {
         if self.presumed_id.lock().is_some() {
             return Err(self.disown().await);
         }
-        stream::start(&self.control).await
+        stream::start(&self.control, &self.hello).await
     }
 
     async fn resume(&self, from: Resume) -> Result<Resumed> {

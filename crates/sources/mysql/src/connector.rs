@@ -70,6 +70,7 @@ impl Connector for MySql {
             known: Mutex::default(),
             keeper: Mutex::default(),
             marker_writer: OnceLock::new(),
+            presence_of_read: OnceLock::new(),
         }))
     }
 }
@@ -87,6 +88,8 @@ struct Session {
     known: Mutex<BTreeSet<TableName>>,
     keeper: Mutex<Option<Keeper>>,
     marker_writer: OnceLock<MarkerWriter>,
+    /// Of the last transaction that was read, which stands for every earlier one.
+    presence_of_read: OnceLock<Presence>,
 }
 
 struct Described {
@@ -316,13 +319,16 @@ impl Connection for Session {
     }
 
     async fn check_server(&self, cursor: Option<&str>, servers: &[String]) -> Result<Option<ServerCheck>> {
-        let place = cursor.and_then(|it| Place::parse(it.strip_prefix(stream::SHORT_OF).unwrap_or(it)));
+        let place = cursor.and_then(Place::of_cursor);
         let mut server = self.server().await?;
         validate::refuse(validate::unfit_to_follow(&mut server, &self.options).await?)?;
         if self.record.is_none() && !self.options.is_record_optional {
             return Err(record_added());
         }
-        topology::check_server(&mut server, &self.options, place.as_ref(), servers).await.map(Some)
+        let (check, presence) =
+            topology::check_server(&mut server, &self.options, place.as_ref(), servers).await?;
+        _ = self.presence_of_read.set(presence);
+        Ok(Some(check))
     }
 
     /// Any restart may hide writes: the settings may have changed just before a crash, or a run in between may have had no binlog.
@@ -331,13 +337,17 @@ impl Connection for Session {
         Some(if place.was_lossy || self.is_lossy { Restart::Lossy } else { Restart::Durable })
     }
 
-    /// The server's GTIDs show all that it has, so `check_server` has objected already if it lacks any transaction that was read.
-    async fn find(&self, _cursor: &str) -> Result<Presence> {
-        Ok(Presence::Present)
+    async fn find(&self, cursor: &str) -> Result<Presence> {
+        if let Some(proven @ Presence::Present) = self.presence_of_read.get() {
+            return Ok(proven.clone());
+        }
+        let Some(mut place) = Place::of_cursor(cursor) else { return Ok(Presence::Unknown) };
+        place.forget_record_writes();
+        place.find(&mut *self.server().await?, &self.options).await
     }
 
     async fn start(&self) -> Result<(Position, Cursor)> {
-        let place = Place::now(&mut *self.server().await?).await?;
+        let place = Place::now(&mut *self.server().await?, &self.options).await?;
         Ok((Position(1), SharedPlace::new(place).cursor()))
     }
 

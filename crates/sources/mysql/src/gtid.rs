@@ -79,10 +79,32 @@ impl GtidSet {
         all.splice(touched, [joined]);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn remove(&mut self, gtid: &Gtid) {
-        let number = gtid.number;
-        let Some(all) = self.0.get_mut(&gtid.origin) else { return };
-        let parts = |&(start, end): &(u64, u64)| [(start, end.min(number)), (start.max(number + 1), end)];
+        self.cut(&gtid.origin, gtid.number, gtid.number + 1);
+    }
+
+    pub fn without(&self, other: &Self) -> Self {
+        let mut rest = self.clone();
+        for (origin, all) in &other.0 {
+            all.iter().for_each(|&(start, end)| rest.cut(origin, start, end));
+        }
+        rest
+    }
+
+    /// The highest of each origin.
+    pub fn ends(&self) -> impl Iterator<Item = Gtid> {
+        self.0
+            .iter()
+            .filter_map(|(origin, all)| Some(Gtid { origin: origin.clone(), number: all.last()?.1 - 1 }))
+    }
+
+    fn cut(&mut self, origin: &Origin, from: u64, to: u64) {
+        let Some(all) = self.0.get_mut(origin) else { return };
+        let parts = |&(start, end): &(u64, u64)| [(start, end.min(from)), (start.max(to), end)];
         *all = all.iter().flat_map(parts).filter(|(start, end)| start < end).collect();
         self.0.retain(|_, all| !all.is_empty());
     }

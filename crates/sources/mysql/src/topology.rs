@@ -1,9 +1,9 @@
 //! A server's part in replication, and whether it may be read after the servers that were read before it.
 //!
-//! A server that lacks what we have read is behind, until it takes writes of its own. Only then has it lost that, and
-//! only an operator can say that tablets are to lose it too.
+//! A server that lacks what we have read is behind, until it takes writes of its own. Only then has it lost that. Ingest
+//! then asks whether tablets have any of it.
 
-use bucketsync_source_api::{Finding, Resumed, ServerCheck, Severity};
+use bucketsync_source_api::{Finding, Presence, ServerCheck, Severity};
 
 use crate::gtid::GtidSet;
 use crate::server::Server;
@@ -75,13 +75,14 @@ async fn show(server: &mut Server, new: &str, old: &str) -> Result<Vec<crate::wi
     server.client.query(&format!("SHOW {words}")).await
 }
 
-/// There is no `place` at first, and after a gap. `servers` have been read, the latest last.
+/// There is no `place` at first, and after a gap. `servers` have been read, the latest last. Also returns whether the server
+/// has all that was read.
 pub async fn check_server(
     server: &mut Server,
     options: &ConnectOptions,
     place: Option<&Place>,
     servers: &[String],
-) -> Result<ServerCheck> {
+) -> Result<(ServerCheck, Presence)> {
     let uuid = server.uuid().to_owned();
     // In this order, a replica that is promoted meanwhile has applied all that it ever will.
     let (is_read_only, inflow) = (server.clock_and_role().await?.1, Inflow::of(server).await?);
@@ -117,31 +118,18 @@ pub async fn check_server(
                 .into(),
         ));
     }
-    if !has_our_past && !is_last && servers.contains(&uuid) {
+    let has_the_apps_past =
+        place.map_or(is_last, |it| executed.includes(&it.applied.without(&it.record_writes)));
+    if !has_the_apps_past && !is_last && servers.contains(&uuid) {
         let objection = Some("it is a former primary, which lacks what its successor has committed".into());
-        return Ok(ServerCheck { server: uuid, objection, seems_restored: false });
+        return Ok((ServerCheck { server: uuid, objection, seems_restored: false }, Presence::Unknown));
     }
     let Some(place) = place.filter(|_| is_related) else {
-        return Ok(ServerCheck { server: uuid, objection: None, seems_restored: false });
+        return Ok((ServerCheck { server: uuid, objection: None, seems_restored: false }, Presence::Unknown));
     };
-    // The very process that was read is no copy, even if its binlog has been reset.
-    let is_same_run = place.server == (uuid.clone(), server.started().await?);
-    let has_lost = !is_same_run && (!has_our_past || has_reused_gtids(server, options, place).await?);
-    let objection = has_lost.then(|| {
-        format!(
-            "the MySQL server {uuid} lacks commits that have been read, as a copy, a restored backup or a replica that \
-             was promoted too early does"
-        )
-    });
-    Ok(ServerCheck { server: uuid, objection, seems_restored: has_lost || !has_our_past })
-}
-
-async fn has_reused_gtids(server: &mut Server, options: &ConnectOptions, place: &Place) -> Result<bool> {
-    match place.clone().resume(server, options).await {
-        Ok(outcome) => Ok(matches!(outcome, Err(Resumed::RolledBack(_)))),
-        Err(Error::Gap(_)) => Ok(false),
-        Err(error) => Err(error),
-    }
+    let presence = place.find(server, options).await?;
+    let seems_restored = !has_our_past || matches!(presence, Presence::Lost(_));
+    Ok((ServerCheck { server: uuid, objection: None, seems_restored }, presence))
 }
 
 /// Whether a primary that has restarted is not yet back in service. Its recovery has committed all that its binlog had,

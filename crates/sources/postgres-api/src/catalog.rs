@@ -85,6 +85,9 @@ pub struct Publication {
     pub parents: Vec<TableName>,
     /// Every table and view of the database, wanted or not.
     pub existing: BTreeSet<ObjectId>,
+    /// The OID of every schema.
+    #[serde(default)]
+    pub schemas: BTreeMap<String, ObjectId>,
     /// Those of them that may have been renamed, attached or detached since the transaction that created them. Each has an
     /// opaque version, which changes whenever that happens again.
     pub moves: BTreeMap<ObjectId, u64>,

@@ -263,7 +263,9 @@ impl source::Connection for Connection {
 
     async fn claim(&self, incarnation: u64, rank: u64, is_owner: bool) -> Result<Claim> {
         let slot_prefix = &self.database.slot_prefix;
-        Ok(self.sql.claim(Claimant { slot_prefix, incarnation, rank, is_owner }).await?)
+        let claim = self.sql.claim(Claimant { slot_prefix, incarnation, rank, is_owner });
+        // They share a round trip. The next leader grants what this one could not.
+        Ok(tokio::join!(claim, self.sql.grant_old_copy(slot_prefix)).0?)
     }
 
     async fn record(&self) -> Result<source::Record> {

@@ -19,7 +19,7 @@ impl Replication {
     /// As [`Self::stream`], once the server has shown that it holds what was read up to `position`. `last` is the last
     /// transaction that was begun, and is at or after `position` if it was not finished.
     pub(crate) async fn resume(
-        self,
+        mut self,
         prospect: Prospect,
         slot: &SlotName,
         publication: &str,
@@ -29,6 +29,12 @@ impl Replication {
     ) -> Result<Resumed> {
         let confirmed = prospect.confirmed_position(slot, position)?;
         let expected = last.filter(|last| last.position >= confirmed);
+        // The stream would wait for it until the app had written that far.
+        if let Some(unfinished) = expected.filter(|it| it.position >= position)
+            && self.flushed().await? <= unfinished.position
+        {
+            return Ok(Resumed::Diverged(lacks(unfinished)));
+        }
         let start = last.map_or(position, |last| last.position.max(confirmed).min(position));
         let mut stream = self.start(slot, publication, start, options).await?;
         let mut replay = Replay { position, expected, reached: start, is_skipping: false };
@@ -45,6 +51,10 @@ impl Replication {
         stream.unread = unread;
         Ok(Resumed::Stream(stream))
     }
+}
+
+fn lacks(commit: CommitId) -> String {
+    format!("it lacks transaction {}, which committed at {}", commit.id, commit.position)
 }
 
 /// Checks the part of a stream that was read before.
@@ -66,8 +76,6 @@ impl Replay {
         if self.is_over() {
             return Ok(true);
         }
-        let lacks =
-            |it: CommitId| format!("it lacks transaction {}, which committed at {}", it.id, it.position);
         if let Some(begun) = message.commit_id() {
             match self.expected.take() {
                 Some(expected) if expected != begun => return Err(lacks(expected)),

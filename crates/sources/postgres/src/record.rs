@@ -4,8 +4,9 @@
 //! as data: a write is atomic and durable, and standbys, `pg_upgrade` and dumps carry it along. For the same reason
 //! a lagging failover or a restore can bring back an older revision.
 //!
-//! Only its owner can write a large object, so each role that connects keeps its own copy, and the highest revision
-//! counts. Copies are believed only if their owner may replicate, so no other role can forge one.
+//! A large object belongs to one role, so each role that connects keeps its own copy, and the highest revision
+//! counts. Copies are believed only if their owner may replicate. The database's owner may overwrite one, as its
+//! `pg_restore` has to, and no other role can forge one.
 //!
 //! `VACUUM FULL` locks all large objects at once. No query here waits long for that, since others share its connection.
 
@@ -254,27 +255,53 @@ impl Source {
         }
     }
 
-    /// Everyone may read it, or a `pg_dump` by a role other than a superuser would fail. But `GRANT` is DDL, and an event
-    /// trigger may need the search path that other sessions have, or may fail for our role whatever we do.
     async fn create_copy(&self, place: &CopyLocations, oid: u32) -> Result<()> {
         let create =
             format!("SELECT lo_put(lo_create('{oid}'), 0, {})", bytea(&place.encode(0, &Map::new())));
-        let (grant, mut refusal) = (format!("GRANT SELECT ON LARGE OBJECT {oid} TO PUBLIC"), String::new());
+        if !self.grant_copy(oid, &create).await? {
+            self.query_objects(&create).await?;
+        }
+        Ok(())
+    }
+
+    /// Gives a copy from release 0.5 or earlier the grants that a new one has.
+    pub(crate) async fn grant_old_copy(&self, slot_prefix: &str) -> Result<()> {
+        let sql = format!(
+            "SELECT oid::bigint FROM {} JOIN pg_largeobject_metadata USING (oid)
+             WHERE is_own AND lomacl IS NOT NULL
+               AND NOT EXISTS (SELECT FROM aclexplode(lomacl) WHERE grantee = 'pg_database_owner'::regrole)",
+            CopyLocations::of(slot_prefix)?.copies()
+        );
+        for row in self.query_objects(&sql).await? {
+            self.grant_copy(row.get(0)?, "SELECT").await?;
+        }
+        Ok(())
+    }
+
+    /// Runs `first` and the grants as one transaction. Returns false if those are refused.
+    ///
+    /// Everyone may read a copy, or a `pg_dump` by a role other than a superuser would fail. The database's owner may write it, or
+    /// its `pg_restore` would stop there, before any key is restored. But `GRANT` is DDL, and an event trigger may need the
+    /// search path that other sessions have, or may fail for our role whatever we do.
+    async fn grant_copy(&self, oid: u32, first: &str) -> Result<bool> {
+        let grant = format!(
+            "GRANT SELECT ON LARGE OBJECT {oid} TO PUBLIC; GRANT UPDATE ON LARGE OBJECT {oid} TO pg_database_owner"
+        );
+        let mut refusal = String::new();
         for setting in ["", USE_USUAL_SEARCH_PATH] {
-            match self.query_objects(&format!("{create}; {setting} {grant}")).await {
+            match self.query_objects(&format!("{first}; {setting} {grant}")).await {
                 Err(error @ (Error::Server { .. } | Error::Config(_))) if !error.is_transient() => {
                     refusal = error.to_string()
                 }
-                outcome => return outcome.map(drop),
+                outcome => return outcome.map(|_| true),
             }
         }
-        self.query_objects(&create).await?;
         tracing::warn!(
             refusal,
-            "only our role can read bucketsync's record, as an event trigger refused the grant. Other roles' dumps, and a \
+            "an event trigger refused the grants on bucketsync's record. Other roles' dumps and restores, and a \
              change of our role, need a superuser to run: {grant}"
         );
-        Ok(())
+        Ok(false)
     }
 }
 

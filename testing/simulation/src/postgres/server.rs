@@ -351,6 +351,7 @@ impl FakeServer {
             // The catalog's versions stand for transactions here.
             renamed_by: all.iter().filter_map(|table| Some((table.oid, table.renamed?))).collect(),
             recent_transactions: (self.shown().0.catalog_version + 1, self.shown().0.catalog_version + 1),
+            schemas: [("public".into(), 0)].into(),
             existing: all.iter().map(|table| table.oid).collect(),
             relations: published.iter().map(|table| table.oid).collect(),
             as_of: self.end(),

@@ -12,13 +12,6 @@ use mongodb::bson::{Document, doc};
 
 mod on_mongodb {
     bucketsync_source_contract::contract!(#[ignore = "needs MongoDB"] start: super::Server::start().await);
-
-    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-    #[ignore = "needs MongoDB"]
-    async fn a_restore_that_loses_only_our_own_writes_needs_nobody() {
-        use bucketsync_source_contract::promises;
-        promises::a_restore_that_loses_only_our_own_writes_needs_nobody(super::Server::start).await;
-    }
 }
 
 /// For the testkit's futures, which the compiler cannot prove to be `Send`.

@@ -153,6 +153,12 @@ impl Postgres {
         Ok(run(psql.env("PGCLIENTENCODING", "UTF8").stdin(input))?.trim_end().to_owned())
     }
 
+    /// Runs `pg_dump`, `pg_restore` or the like against this server, as a role that needs no password.
+    pub fn tool(&self, program: &str, role: &str, arguments: &[&str]) -> Result<String> {
+        let url = format!("postgresql://{role}@{}/postgres", self.address());
+        run(self.installation.command(program).args(["--dbname", &url]).args(arguments))
+    }
+
     /// A connection without TLS, driven by a task on the current runtime.
     pub async fn client(&self) -> Result<tokio_postgres::Client> {
         let (client, connection) = tokio_postgres::connect(&self.url(), tokio_postgres::NoTls).await?;

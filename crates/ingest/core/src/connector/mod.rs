@@ -24,6 +24,7 @@ use crate::schema::SourceSchema;
 use crate::shared_status::SharedStatus;
 use crate::source::{SourceClient, SourceConnection};
 use crate::stop::{self, Stop};
+use crate::table::Description;
 
 pub fn connector(connector: impl Connector) -> Arc<dyn Source> {
     Arc::new(AnySource {
@@ -120,7 +121,7 @@ impl Approach for ByCursor {
         self.connected.control()
     }
 
-    async fn find(&mut self, known: &Known, _: bool) -> Result<Presence> {
+    async fn find(&mut self, known: &Known, _: bool, _: &[Description]) -> Result<Presence> {
         let published = known.last_change.published.as_ref().and_then(|it| it.cursor.as_ref());
         match published.filter(|_| known.recorded.database_name.as_ref() == Some(&self.name)) {
             Some(cursor) => self.connected.connection.find(&cursor.to_string()).await,

@@ -23,8 +23,10 @@ pub trait Approach: Send {
         Ok(false)
     }
 
-    /// Whether it has the [last published change](Known::last_change). It `expects_slot` unless that was given up.
-    async fn find(&mut self, known: &Known, expects_slot: bool) -> Result<Presence>;
+    /// Whether it has the [last published change](Known::last_change). It `expects_slot` unless that was given up. The `followed`
+    /// tables are as they were last described.
+    async fn find(&mut self, known: &Known, expects_slot: bool, followed: &[Description])
+    -> Result<Presence>;
 
     /// For a server of a later version: its [`upgraded_at`](crate::identity::SourceFacts::upgraded_at).
     async fn find_upgrade(&mut self, _known: &Known, _followed: &[Description]) -> Result<Option<Position>> {

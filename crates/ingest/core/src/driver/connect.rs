@@ -47,16 +47,16 @@ impl Driver {
             facts.seems_restored |= self.serve_during(approach.lacks_slot(dataset, used_on)).await?;
         }
         let expects_slot = known.slot.is_some() && !has_new_prefix && last_slot != Some(LastSlot::TornDown);
+        let followed =
+            self.decide(|it| Vec::from_iter(it.tables().values().flat_map(|it| it.description.clone())));
         // Checkpoints go on while a source is connected to, and can publish its last changes.
-        let presence = self.serve_during(approach.find(&self.known(), expects_slot)).await?;
+        let presence = self.serve_during(approach.find(&self.known(), expects_slot, &followed)).await?;
         if let (
             Some(Database::Numbered { major_version: then, .. }),
             Database::Numbered { major_version: now, .. },
         ) = (logged.map(|it| it.origin.database), facts.database)
             && now > then
         {
-            let followed =
-                self.decide(|it| Vec::from_iter(it.tables().values().flat_map(|it| it.description.clone())));
             facts.upgraded_at = self.serve_during(approach.find_upgrade(&known, &followed)).await?;
         }
         let origin = self.decide(|it| it.judge_source(facts, &presence));

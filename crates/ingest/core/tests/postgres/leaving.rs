@@ -180,6 +180,9 @@ async fn another_slot_prefix_or_publication_is_used_only_once_most_voters_have_i
     }
 }
 
+/// Keeps the application from writing to a server.
+pub const FENCE: &str = "ALTER SYSTEM SET default_transaction_read_only = on; SELECT pg_reload_conf()";
+
 /// The next leader's settings name these servers, and it has yet to reach either.
 pub fn list(rig: &mut Rig, first: SocketAddr, second: SocketAddr) {
     let uri = format!("postgresql://postgres@{first},{second}/postgres");
@@ -192,6 +195,7 @@ async fn a_stale_copy_is_not_read_for_being_listed_beside_the_source() {
     let mut rig = start().await;
     let mut copy = rig.postgres_mut().snapshot().unwrap();
     copy.restart().unwrap();
+    copy.sql(FENCE).unwrap();
     rig.sql("UPDATE items SET body = 'since the copy'");
     let source = rig.postgres.address();
     list(&mut rig, source, copy.address());
@@ -210,6 +214,7 @@ async fn an_old_primary_that_is_listed_first_does_not_hide_the_new_one() {
     promoted.promote().unwrap();
     let old = repoint(&mut rig, promoted).await;
     rig.catch_up().await;
+    old.sql(FENCE).unwrap();
     let new = rig.postgres.address();
     list(&mut rig, old.address(), new);
     rig.change_leader().await;

@@ -4,7 +4,7 @@ use bucketsync_ingest::Request;
 use bucketsync_testkit::Postgres;
 
 use crate::identity::{replace_source, repoint, start};
-use crate::leaving::list;
+use crate::leaving::{FENCE, list};
 use crate::support::{BY_LIST, ITEMS, ITEMS_BY_LIST, Rig, insert_items};
 
 const LOST_EDIT: &str = "UPDATE items SET body = 'lost' WHERE id = 1";
@@ -95,6 +95,36 @@ async fn neither_a_crash_nor_a_new_leader_ends_the_wait_for_adopt() {
 }
 
 #[tokio::test]
+async fn a_dump_that_is_loaded_in_place_waits_for_adopt() {
+    const NEW_SCHEMA: &str = "DROP SCHEMA public CASCADE; CREATE SCHEMA public";
+    for (first, options, is_leading) in [
+        ("SELECT", &["--clean"][..], true),
+        ("SELECT", &["--clean", "--single-transaction"], true),
+        ("SELECT", &["--clean"], false),
+        (NEW_SCHEMA, &["--no-publications"], true),
+        (NEW_SCHEMA, &["--no-publications"], false),
+    ] {
+        let mut rig = start().await;
+        let dump = &format!("{}/dump", rig.sql("SHOW data_directory"));
+        rig.postgres.tool("pg_dump", "postgres", &["--format=custom", "--no-blobs", "--file", dump]).unwrap();
+        rig.sql(LOST_EDIT);
+        rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+        if !is_leading {
+            rig.stop().await;
+        }
+        rig.sql(first);
+        if is_leading && first == NEW_SCHEMA {
+            await_request_to_adopt(&rig).await;
+        }
+        rig.postgres.tool("pg_restore", "postgres", &[options, &[dump.as_str()]].concat()).unwrap();
+        if !is_leading {
+            rig.lead();
+        }
+        assert_keeps_edit_until_adopted(&rig).await;
+    }
+}
+
+#[tokio::test]
 async fn a_standby_that_lacks_a_commit_which_only_a_copy_has_read_waits_for_adopt() {
     let mut rig = Rig::new(&format!("{ITEMS} {}", insert_items(1, 10)));
     let standby = rig.postgres.standby().unwrap();
@@ -174,6 +204,9 @@ async fn a_listed_standby_that_was_promoted_too_early_can_be_adopted_beside_the_
     let standby = rig.postgres.address();
     list(&mut rig, other.address(), standby);
     rig.lead();
+    await_request_to_adopt(&rig).await;
+    // Until then no write checkpoint is given.
+    other.sql(FENCE).unwrap();
     assert_keeps_edit_until_adopted(&rig).await;
 }
 

@@ -5,7 +5,7 @@ use bucketsync_model::WriteRequest;
 use bucketsync_testkit::{Postgres, Proxy};
 
 use crate::identity::start;
-use crate::leaving::list;
+use crate::leaving::{FENCE, list};
 use crate::support::{BY_LIST, ITEMS, ITEMS_BY_LIST, Rig, insert_items};
 
 /// Returns once the standby is one that commits wait for.
@@ -70,7 +70,12 @@ async fn a_write_checkpoint_waits_for_a_listed_standby_that_has_been_promoted() 
     list(&mut rig, primary, standby.address());
     rig.change_leader().await;
     rig.catch_up().await;
-    let _old = switch_to(&mut rig, standby);
+    let old = switch_to(&mut rig, standby);
+    old.sql(&insert_items(12, 12)).unwrap();
+    rig.until("the new primary's row", async || serves_item(&rig, 11).then_some(())).await;
+    // The app may have written to either.
+    assert_refuses_writes(&rig, "takes writes too").await;
+    old.sql(FENCE).unwrap();
     rig.assert_serves("by_list", ITEMS_BY_LIST).await;
 }
 
@@ -85,21 +90,71 @@ async fn an_old_primary_is_left_although_nobody_asks_for_a_write_checkpoint() {
 }
 
 #[tokio::test]
-async fn a_listed_host_that_hangs_or_is_down_stops_no_write_checkpoint() {
+async fn a_listed_host_that_hangs_stops_write_checkpoints_and_one_that_is_stopped_does_not() {
     let mut rig = start().await;
-    let (primary, silent) = (rig.postgres.address(), Proxy::start(rig.postgres.address()).await.unwrap());
-    silent.stall(true);
-    list(&mut rig, primary, silent.address());
+    let (primary, standby) = (rig.postgres.address(), add_standby(&rig).await);
+    let link = Proxy::start(standby.address()).await.unwrap();
+    list(&mut rig, primary, link.address());
     rig.change_leader().await;
     rig.catch_up().await;
+    link.stall(true);
+    standby.promote().unwrap();
+    for _ in 0..3 {
+        assert_refuses_writes(&rig, "does not answer, and may have been promoted").await;
+    }
+    drop((standby, link));
+    rig.insist(write_checkpoint()).await;
+}
+
+#[tokio::test]
+async fn a_former_primary_that_hangs_stops_no_write_checkpoint_until_it_has_been_a_standby() {
+    let mut rig = start().await;
+    let (link, standby) = (Proxy::start(rig.postgres.address()).await.unwrap(), add_standby(&rig).await);
+    list(&mut rig, link.address(), standby.address());
+    rig.change_leader().await;
+    rig.catch_up().await;
+    let record = "SELECT lo_get(oid) FROM pg_largeobject_metadata";
+    rig.until("the standby", async || (standby.sql(record).unwrap() == rig.sql(record)).then_some(())).await;
+    rig.stop().await;
+    link.stall(true);
+    let _old = switch_to(&mut rig, standby);
+    rig.lead();
+    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
     // Each would otherwise wait 2 s for the silent host.
     let began = std::time::Instant::now();
     for _ in 0..15 {
         rig.ask(write_checkpoint()).await.unwrap();
     }
     assert!(began.elapsed().as_secs() < 30);
-    drop(silent);
-    rig.ask(write_checkpoint()).await.unwrap();
+
+    let rejoined = rig.postgres.standby().unwrap();
+    link.retarget(rejoined.address());
+    link.cut();
+    link.stall(false);
+    let has_former =
+        "SELECT encode(lo_get(oid), 'escape') ~ '^[^\\n]*\"former\":..127' FROM pg_largeobject_metadata";
+    rig.until("the record to forget it", async || (rig.sql(has_former) == "f").then_some(())).await;
+    link.stall(true);
+    assert_refuses_writes(&rig, "does not answer").await;
+}
+
+#[tokio::test]
+async fn no_setting_of_our_own_role_hides_a_fence_or_passes_for_one() {
+    let all_roles = "ALTER ROLE ALL SET default_transaction_read_only = on";
+    for (own, fence) in [("on", FENCE), ("off", FENCE), ("off", all_roles), ("DEFAULT", all_roles)] {
+        let mut rig = Rig::new(&format!(
+            "{ITEMS} CREATE ROLE sync LOGIN REPLICATION; GRANT SELECT ON items TO sync;
+             ALTER ROLE sync SET default_transaction_read_only = {own}"
+        ));
+        rig.source.connection.user = "sync".into();
+        rig.change_leader().await;
+        rig.deploy(BY_LIST).await;
+        rig.catch_up().await;
+        rig.postgres.sql(fence).unwrap();
+        let is_fenced = || rig.postgres.sql("SHOW default_transaction_read_only").unwrap() == "on";
+        rig.until("the fence", async || is_fenced().then_some(())).await;
+        assert_refuses_writes(&rig, "has `default_transaction_read_only` on").await;
+    }
 }
 
 #[tokio::test]
@@ -189,8 +244,9 @@ async fn no_write_is_confirmed_while_a_listed_host_refuses_the_login() {
     // A new leader makes the checks of `validate`.
     rig.change_leader().await;
     await_warning(&rig, "so write checkpoints and cold starts wait").await;
-    let _old = switch_to(&mut rig, standby);
+    let old = switch_to(&mut rig, standby);
     assert_refuses_writes(&rig, "may have been promoted").await;
+    old.sql(FENCE).unwrap();
     operator.batch_execute(&rules("# Everyone may log in.")).await.unwrap();
     rig.assert_serves("by_list", ITEMS_BY_LIST).await;
 }
@@ -199,7 +255,7 @@ async fn no_write_is_confirmed_while_a_listed_host_refuses_the_login() {
 async fn status_names_a_listed_old_primary_that_runs_on() {
     let (mut rig, standby) = with_listed_standby().await;
     let old = switch_to(&mut rig, standby);
-    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
+    rig.until("the new primary's row", async || serves_item(&rig, 11).then_some(())).await;
     await_warning(&rig, &format!("{} and {} are both primaries", old.address(), rig.postgres.address()))
         .await;
 }
@@ -212,17 +268,6 @@ async fn known_issue_a_promotion_that_the_leader_cannot_see_lets_a_write_checkpo
     let _old = switch_to(&mut rig, standby);
     let is_confirmed = rig.ask(write_checkpoint()).await.is_ok();
     assert!(!is_confirmed || serves_item(&rig, 11), "known issue: the write is confirmed and not served");
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_two_primaries_take_writes_and_only_one_is_followed() {
-    let (mut rig, standby) = with_listed_standby().await;
-    let old = switch_to(&mut rig, standby);
-    rig.assert_serves("by_list", ITEMS_BY_LIST).await;
-    old.sql(&insert_items(12, 12)).unwrap();
-    let is_confirmed = rig.ask(write_checkpoint()).await.is_ok();
-    assert!(!is_confirmed || serves_item(&rig, 12), "known issue: the write is confirmed and not served");
 }
 
 fn serves_item(rig: &Rig, id: u32) -> bool {

@@ -33,9 +33,10 @@ const BARRIER_DELAY: Duration = Duration::from_millis(2);
 const MAX_WAITING_BYTES: usize = 4 << 20;
 const ROLLED_BACK: &str = "MongoDB's oplog lacks the last change that was read from it";
 
-pub async fn start(control: &Control) -> Result<(Position, Cursor)> {
+pub async fn start(control: &Control, hello: &Hello) -> Result<(Position, Cursor)> {
     let name = TableName { schema: control.client.options.database.clone(), name: control.collection.into() };
-    let anchor = Anchor { time: control.barrier().await?, token: None, name: name.into() };
+    let anchor =
+        Anchor { time: control.barrier().await?, token: None, name: name.into(), reign: Some(hello.reign) };
     Ok((anchor.time.next().into(), Cursor::new(anchor)))
 }
 
@@ -76,6 +77,12 @@ pub async fn resume(control: &Control, hello: &Hello, from: Resume) -> Result<Re
         Err(Error::Gap(why)) => return Ok(Resumed::Gap(why)),
         Err(error) => return Err(error),
     };
+    // It may have taken in many of the source's transactions, and nothing names the last of them.
+    if from.unfinished.is_some() && anchor.reign != Some(hello.reign) {
+        let why =
+            "MongoDB has restarted or failed over, and may lack the transaction that we were partway through";
+        return Ok(Resumed::Gap(why.into()));
+    }
     let (sender, events) = mpsc::channel(2);
     let configures = control.client.options.post_images == PostImages::AutoConfigure;
     let follower = Follower {

@@ -26,11 +26,14 @@ pub struct Anchor {
     pub token: Option<u64>,
     /// Its collection stays in the filter, even if no query reads it any more.
     pub name: Arc<TableName>,
+    /// The [reign](crate::client::Hello::reign) of the primary that it was read from.
+    #[serde(default)]
+    pub reign: Option<u64>,
 }
 
 impl Anchor {
-    pub fn of(change: &Change) -> Self {
-        Self { time: change.time, token: Some(change.token), name: change.name.clone() }
+    pub fn of(change: &Change, reign: u64) -> Self {
+        Self { time: change.time, token: Some(change.token), name: change.name.clone(), reign: Some(reign) }
     }
 }
 

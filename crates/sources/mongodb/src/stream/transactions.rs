@@ -127,7 +127,7 @@ impl Transactions {
     async fn deliver_as_one(&mut self, changes: Vec<Change>, wanted: &Wanted) -> Result<()> {
         let changes = self.end_at_limit(changes, wanted).await?;
         let Some(last) = changes.last() else { return Ok(()) };
-        self.anchor = Anchor::of(last);
+        self.anchor = Anchor::of(last, self.hello.reign);
         // A copy whose snapshot is said to contain a drop would not start again, though the collection may be back by now.
         let is_inexact =
             |it: &Change| matches!(it.kind, Kind::Updated(..) | Kind::Dropped | Kind::Renamed(_));
@@ -152,7 +152,7 @@ impl Transactions {
         let Some(past) = past else { return Ok(changes) };
         let rest = changes.split_off(past);
         if let Some(last) = changes.last() {
-            self.anchor = Anchor::of(last);
+            self.anchor = Anchor::of(last, self.hello.reign);
         }
         self.translate(changes, END_UNKNOWN, wanted).await?;
         self.close();

@@ -28,6 +28,10 @@ pub struct Offset {
 }
 
 impl Offset {
+    pub fn file(self) -> u64 {
+        self.file
+    }
+
     /// A file's name ends in its number.
     pub fn new(file: &[u8], byte: u64) -> Result<Self> {
         let number = || str::from_utf8(file.rsplit(|&it| it == b'.').next()?).ok()?.parse().ok();

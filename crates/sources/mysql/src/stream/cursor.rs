@@ -8,6 +8,7 @@ use std::time::Duration;
 use bucketsync_source_api::{Cursor, Resumed, TableName};
 use serde::{Deserialize, Serialize};
 
+use super::landmarks::Landmarks;
 use crate::binlog::{Dump, Event, Item, Offset, Start, Statement};
 use crate::departures::Departures;
 use crate::gtid::GtidSet;
@@ -26,6 +27,14 @@ pub struct Place {
     pub last: Option<Start>,
     /// Where that one starts in the binlog of `server`, if it was read from there.
     pub last_at: Option<Offset>,
+    #[serde(default)]
+    pub landmarks: Landmarks,
+    /// Those of `applied` that follow all the others, and wrote only our record. To lose them is to lose no row.
+    #[serde(default, skip_serializing_if = "GtidSet::is_empty")]
+    pub record_writes: GtidSet,
+    /// The number of a binlog file of `server`, before which all has been read.
+    #[serde(default)]
+    pub file: u64,
     /// The one that was being read.
     pub server: Run,
     /// Whether that run was ever seen to be [lossy](Server::is_lossy). A restart undoes a `SET GLOBAL`.
@@ -42,15 +51,29 @@ pub struct Place {
 }
 
 impl Place {
-    pub async fn now(server: &mut Server) -> Result<Self> {
-        let run = server.run().await?;
+    pub async fn now(server: &mut Server, options: &ConnectOptions) -> Result<Self> {
+        let (run, file) = (server.run().await?, server.log_status().await?.end.file());
         let applied = server.executed().await?;
         // The catalog's times are whole seconds, so only from the next one do they tell what is new.
         let now = server.clock().await?;
         let second = now.as_secs() + 1;
         tokio::time::sleep(Duration::from_secs(second) - now).await;
-        let was_lossy = server.is_lossy();
-        Ok(Self { applied, server: run, was_lossy, unlogged: Unlogged::since(second), ..Self::default() })
+        let (was_lossy, unlogged) = (server.is_lossy(), Unlogged::since(second));
+        let landmarks = Landmarks::of_own(server, options, &applied).await?;
+        Ok(Self { applied, landmarks, file, server: run, was_lossy, unlogged, ..Self::default() })
+    }
+
+    /// Of a stored cursor, even one that cannot be resumed from.
+    pub fn of_cursor(cursor: &str) -> Option<Self> {
+        Self::parse(cursor.strip_prefix(SHORT_OF).unwrap_or(cursor))
+    }
+
+    /// Goes back to before the last writes of our record.
+    pub fn forget_record_writes(&mut self) {
+        if !self.record_writes.is_empty() {
+            self.applied = self.applied.without(&std::mem::take(&mut self.record_writes));
+            (self.last, self.last_at) = (self.landmarks.latest().cloned(), None);
+        }
     }
 
     pub fn parse(text: &str) -> Option<Self> {
@@ -63,6 +86,9 @@ impl Place {
         server: &mut Server,
         options: &ConnectOptions,
     ) -> Result<Result<Dump, Resumed>> {
+        if !server.executed().await?.includes(&self.record_writes) {
+            self.forget_record_writes();
+        }
         if server.executed_within(&self.applied, 1).await?.is_none() {
             let (ours, theirs) = (&self.applied, server.executed().await?);
             let why = format!(
@@ -78,15 +104,17 @@ impl Place {
         let earlier_at = self.last_at.filter(|_| self.server.0 == run.0);
         let is_same_run = std::mem::replace(&mut self.server, run) == self.server;
         self.last_at.take_if(|_| !is_same_run);
+        self.file = if is_same_run { self.file } else { 0 };
         self.was_lossy = self.was_lossy && is_same_run || server.is_lossy();
         let run = &self.server;
         let Some(last) = self.last.as_ref().filter(|last| !purged.contains(&last.gtid)) else {
-            let why = "MySQL has restarted, and its binlog no longer shows that it was not restored";
-            return Ok(if is_same_run {
-                Ok(open(options, run, &self.applied).await?)
-            } else {
-                Err(Resumed::Gap(why.into()))
-            });
+            // GTIDs say nothing of the commits that have none, and the server would leave out the files of those.
+            let why = match (is_same_run, self.file == server.log_status().await?.end.file()) {
+                (true, true) => return Ok(Ok(open(options, run, &self.applied).await?)),
+                (true, false) => "MySQL has purged the binlog at which we stopped",
+                (false, _) => "MySQL has restarted, and its binlog no longer shows that it was not restored",
+            };
+            return Ok(Err(Resumed::Gap(why.into())));
         };
         let but_last = |set: &GtidSet| {
             let mut set = set.clone();
@@ -186,11 +214,28 @@ impl SharedPlace {
         self.run = Some((first, start, at));
     }
 
+    /// As [`Self::pass`], for a transaction that wrote only our record.
+    pub fn pass_record_write(&mut self, start: Start, at: Offset) {
+        let place = self.place_mut();
+        // A place of release 0.5 has no landmarks.
+        if let Some(last) = place.last.take().filter(|_| place.record_writes.is_empty()) {
+            place.landmarks.note(last);
+        }
+        place.applied.insert(&start.gtid);
+        place.record_writes.insert(&start.gtid);
+        (place.last, place.last_at) = (Some(start), Some(at));
+    }
+
+    pub fn file(&self) -> u64 {
+        self.base.file
+    }
+
     pub fn place_mut(&mut self) -> &mut Place {
         let place = Arc::make_mut(&mut self.base);
         if let Some((first, last, at)) = self.run.take() {
             place.applied.add(&last.gtid.origin, first, last.gtid.number + 1);
-            (place.last, place.last_at) = (Some(last), Some(at));
+            place.landmarks.note(last.clone());
+            (place.last, place.last_at, place.record_writes) = (Some(last), Some(at), GtidSet::default());
         }
         place
     }

@@ -5,6 +5,7 @@
 mod cascades;
 mod completion;
 mod cursor;
+mod landmarks;
 mod output;
 mod reader;
 mod rows;

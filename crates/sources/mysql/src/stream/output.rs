@@ -87,9 +87,12 @@ impl Output {
         self.start = Some(start);
     }
 
-    pub fn end(&mut self, at: Offset) {
+    pub fn end(&mut self, at: Offset, is_record_write: bool) {
         let Some(start) = self.start.take() else { return };
-        self.shared_place.pass(start, at);
+        match is_record_write && !self.is_begun {
+            true => self.shared_place.pass_record_write(start, at),
+            false => self.shared_place.pass(start, at),
+        }
         if self.unfinished.is_none() {
             self.position.0 += 1;
             self.recopied.clear();

@@ -167,6 +167,10 @@ impl Reader {
             self.output.shared_place.place_mut().was_lossy = true;
             self.output.step();
         }
+        if is_pause && self.output.shared_place.file() < passed.file() {
+            self.output.shared_place.place_mut().file = passed.file();
+            self.output.step();
+        }
         let times = self.progress.state().times.take_if(|it| it.before <= passed);
         times.into_iter().for_each(|times| self.check_times(times));
         loop {

@@ -12,7 +12,7 @@ use super::reader::Reader;
 use super::rows::Layout;
 use crate::Result;
 use crate::binlog::{Change, Event, Name, Offset, RowsEvent, Statement, TableMap};
-use crate::catalog::folded;
+use crate::catalog::{RECORD_TABLE, folded};
 use crate::departures::Departures;
 
 /// Of the rows of all prepared XA transactions. One that does not fit has its tables copied when it commits.
@@ -36,6 +36,8 @@ pub struct Transaction {
     written: Vec<Arc<Layout>>,
     /// If it is the first half of an XA transaction, which may yet be rolled back.
     xa: Option<(String, Held)>,
+    /// Whether it has written our record and done nothing else. `None` until it has done anything.
+    is_record_write: Option<bool>,
 }
 
 impl Transaction {
@@ -71,10 +73,22 @@ impl Reader {
         self.transaction.maps.clear();
         self.transaction.written.clear();
         self.transaction.xa = None;
-        self.output.end(at);
+        self.output.end(at, self.transaction.is_record_write.take() == Some(true));
     }
 
     pub async fn apply(&mut self, event: Event) -> Result<()> {
+        let is_of_record = match &event {
+            Event::TableMap(map) => Some(
+                map.table == RECORD_TABLE
+                    && map.database.eq_ignore_ascii_case(self.options.database.as_bytes()),
+            ),
+            Event::Rows(_) | Event::Skipped(_) | Event::Note => None,
+            Event::Statement(Statement::Begin | Statement::Commit) => None,
+            _ => Some(false),
+        };
+        if let Some(is_of_record) = is_of_record {
+            *self.transaction.is_record_write.get_or_insert(true) &= is_of_record;
+        }
         let held = match event {
             Event::Statement(Statement::XaStart(id)) => {
                 let held = Held { events: Some(Vec::new()), bytes: 0, tables: Some(BTreeSet::new()) };

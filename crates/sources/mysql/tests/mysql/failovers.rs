@@ -1,7 +1,7 @@
 //! Which server may be read after another, and when a marker may pass on one that takes no writes.
 
 use anyhow::Result;
-use bucketsync_source_api::{Confirmation, Connection, Connector, Event, Restart, ServerCheck};
+use bucketsync_source_api::{Confirmation, Connection, Connector, Event, Presence, Restart, ServerCheck};
 use bucketsync_testkit::{MySql, Port, Proxy, wait_for};
 
 use crate::support::{Follower, options};
@@ -14,6 +14,14 @@ async fn check_server(mysql: &MySql, follower: &Follower, servers: &[String]) ->
         .check_server(Some(&follower.place.1), servers)
         .await?
         .expect("MySQL tells its servers apart"))
+}
+
+async fn find(mysql: &MySql, cursor: &str) -> Result<Presence> {
+    Ok(bucketsync_mysql::MySql::new(options(mysql)).connect().await?.find(cursor).await?)
+}
+
+fn is_present(presence: Presence) -> bool {
+    matches!(presence, Presence::Present)
 }
 
 async fn is_withheld(connection: &dyn Connection, because: &str) -> Result<bool> {
@@ -47,7 +55,60 @@ async fn a_server_that_may_catch_up_is_waited_for_on_mysql() -> Result<()> {
         );
     }
     replica.sql("SET GLOBAL read_only = OFF")?;
-    assert!(check_server(&replica, &follower, &servers).await?.objection.is_some());
+    assert!(matches!(find(&replica, &follower.place.1).await?, Presence::Lost(_)));
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_replica_that_lacks_only_writes_of_the_record_continues_the_stream_on_mysql() -> Result<()> {
+    let mut primary = MySql::start()?;
+    primary.add_record_table()?;
+    primary.sql(TABLE)?;
+    let (mut follower, mut replica) = (Follower::start(&primary, &["t"]).await?, primary.replica()?);
+    replica.promote()?;
+    let record = follower.connection.record().await?;
+    assert!(follower.connection.update_record(&record, "field", 1.into()).await?);
+    follower.events().await?;
+    replica.take_address_of(primary)?;
+    assert!(is_present(find(&replica, &follower.place.1).await?));
+    follower.resume().await?;
+    replica.sql("DELETE FROM t")?;
+    assert_eq!(follower.story().await?, "-1;");
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_reused_gtid_is_noticed_although_a_later_replicated_transaction_is_back_on_mysql() -> Result<()> {
+    const REPLICATED: &str = "SET gtid_next = '00000000-0000-0000-0000-0000000000aa:1';
+        SET original_commit_timestamp = 1700000000000000; INSERT INTO t VALUES (3)";
+    let mut mysql = MySql::start()?;
+    mysql.sql(TABLE)?;
+    let (mut restored, mut follower) = (mysql.snapshot()?, Follower::start(&mysql, &["t"]).await?);
+    let first_copy = follower.place.1.clone();
+    mysql.sql(&format!("DELETE FROM t; {REPLICATED}"))?;
+    assert_eq!(follower.story().await?, "-1; +3;");
+    restored.take_address_of(mysql)?;
+    restored.sql(&format!("INSERT INTO t VALUES (2); {REPLICATED}"))?;
+    assert!(matches!(find(&restored, &follower.place.1).await?, Presence::Lost(_)));
+    assert!(is_present(find(&restored, &first_copy).await?));
+    restored.lose_log()?;
+    assert_eq!(find(&restored, &follower.place.1).await?, Presence::Unknown);
+    Ok(())
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
+async fn a_purged_commit_that_had_no_gtid_is_a_gap_on_mysql() -> Result<()> {
+    let mysql = MySql::start()?;
+    mysql.sql(TABLE)?;
+    let mut follower = Follower::start(&mysql, &["t"]).await?;
+    follower.stop();
+    let mode = |mode| format!("SET GLOBAL gtid_mode = ON_PERMISSIVE; SET GLOBAL gtid_mode = {mode};");
+    mysql.sql(&format!("{} DELETE FROM t; {}", mode("OFF_PERMISSIVE"), mode("ON")))?;
+    mysql.lose_log()?;
+    assert!(follower.resume().await.is_err_and(|it| it.to_string().starts_with("gap: MySQL has purged")));
     Ok(())
 }
 

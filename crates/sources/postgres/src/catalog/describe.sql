@@ -48,6 +48,7 @@ SELECT p.oid::int8, p.puballtables AS has_all_tables, p.pubviaroot AS via_partit
             FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
             LEFT JOIN pg_publication_rel r ON r.prrelid = c.oid AND r.prpubid = p.oid
             WHERE c.relkind IN ('r', 'p', 'f', 'v', 'm') AND c.relpersistence <> 't' AND c.oid >= 16384) it) AS relations,
+       (SELECT json_object_agg(nspname, oid::int8) FROM pg_namespace) AS schemas,
        (SELECT coalesce(json_agg(it ORDER BY child, inhseqno), '[]') FROM (
             SELECT inhrelid::int8 AS child, inhparent::int8 AS parent, inhseqno, xmin::text AS version,
                    inhdetachpending AS is_detaching

@@ -30,6 +30,7 @@ pub(super) struct PublicationRow {
     options: RowVersion,
     omitted_actions: Vec<String>,
     relations: Vec<RelationRow>,
+    schemas: BTreeMap<String, Oid>,
     links: Vec<LinkRow>,
     pub unsettled: Vec<Edit>,
     pub attributes: Vec<AttributeRows>,
@@ -403,6 +404,7 @@ impl<'c> PgCatalog<'c> {
             partitioned: selection.partitioned,
             parents: selection.parents,
             existing: self.relations.keys().copied().collect(),
+            schemas: self.publication.schemas.clone(),
             moves: self.relations.values().filter_map(|it| Some((it.oid, it.last_move()?))).collect(),
             renamed_by: self.relations.values().filter_map(|it| Some((it.oid, it.renamed_by()?))).collect(),
             renamed_into: self

@@ -2,9 +2,11 @@
 //! here, so they cannot differ in how they are secured or in how they print values.
 
 mod driver;
+mod former_primaries;
 mod hosts;
 mod login;
 mod primary;
+mod read_only;
 mod scram;
 mod socket;
 mod tls;
@@ -62,6 +64,8 @@ pub(crate) enum Purpose {
     Check,
     /// As `Check`, by a WAL sender.
     CheckAsSender,
+    /// As `Check`, by a physical WAL sender. It has no settings of a role or a database, and takes no SQL.
+    Physical,
 }
 
 impl Purpose {
@@ -76,7 +80,7 @@ impl Purpose {
         // It covers the time until the first query.
         let idle =
             if self == Self::Replication { format!("-c {IDLE_TIMEOUT}={limit}") } else { String::new() };
-        let is_check = matches!(self, Self::Check | Self::CheckAsSender);
+        let is_check = matches!(self, Self::Check | Self::CheckAsSender | Self::Physical);
         let writable = if is_check { "" } else { "-c default_transaction_read_only=off" };
         format!(
             "{commit} {idle} {writable} -c idle_in_transaction_session_timeout={limit} -c tcp_user_timeout={unread} -c lock_timeout={lock}"

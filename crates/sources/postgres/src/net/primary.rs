@@ -4,8 +4,9 @@
 //! | --- | --- |
 //! | Another server at the address, by its start time | The server is left |
 //! | A primary on a later timeline, at another listed host or at another address of one | The server is left, unless an operator has gone back from that one |
-//! | A refusal by any host, or that the server has been made read-only | No write is confirmed |
-//! | That another host is down or silent | It is passed over, or every failover would stop write checkpoints |
+//! | That the server has been made read-only | No write is confirmed |
+//! | That another host takes writes, refuses the login or is silent | No write is confirmed |
+//! | That another host is a standby, read-only or stopped, or is a silent [former primary](FormerPrimaries) | It is passed over |
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -16,8 +17,10 @@ use futures::future::join_all;
 use tokio::sync::{Mutex, OnceCell};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::former_primaries::FormerPrimaries;
 use super::hosts::{is_absent, resolve};
-use super::socket::Endpoint;
+use super::read_only::is_read_only;
+use super::socket::{Endpoint, is_unreachable};
 use super::{Connection, Purpose, Row, within};
 use crate::slot::application_name;
 use crate::{ConnectOptions, Error, HostAddress, Result, Source, WalId};
@@ -27,10 +30,6 @@ const TOO_MANY_CONNECTIONS: &str = "53300";
 /// Another host that takes longer than this is silent. Until it answers again, it is asked in the background.
 const PATIENCE: Duration = Duration::from_secs(2);
 
-/// A value that was set for our role alone says nothing of the application's sessions.
-const IS_READ_ONLY: &str = "
-    SELECT FROM pg_settings WHERE current_setting('default_transaction_read_only')::bool
-      AND name = 'default_transaction_read_only' AND source IN ('configuration file', 'command line', 'database')";
 const READ_ONLY: &str = "Postgres has `default_transaction_read_only` on, so the app may be writing to another server. \
      Point `uri` at the primary, or turn that setting off";
 /// A WAL file's name begins with its timeline. The control file has a promotion only after the next checkpoint.
@@ -44,16 +43,39 @@ pub(crate) struct PrimaryWatch {
     wal_id: OnceCell<WalId>,
     /// For each listed host that was silent at the last check, the call that is under way.
     silent: Vec<Mutex<Option<AbortOnDropHandle<Answer>>>>,
+    former: Mutex<FormerPrimaries>,
     is_left: AtomicBool,
+}
+
+/// What the other hosts have shown, by their names.
+#[derive(Default)]
+pub(crate) struct Others {
+    /// Why one that has answered may have the app's writes.
+    doubt: Option<String>,
+    standbys: Vec<String>,
+    silent: Vec<String>,
 }
 
 /// What was found at the addresses of one host.
 #[derive(Default)]
 struct Answer {
-    primaries: Vec<(Endpoint, Result<WalId>)>,
+    primaries: Vec<(Endpoint, Result<Primary>)>,
+    has_standby: bool,
     /// Of a server that runs, and may be a primary or a standby.
     refusal: Option<Error>,
     is_silent: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Primary {
+    wal_id: WalId,
+    /// As [`ServerInfo::started`](super::ServerInfo::started).
+    started: f64,
+    is_read_only: bool,
+}
+
+fn name_of(host: &HostAddress) -> String {
+    format!("{}:{}", host.name, host.port)
 }
 
 impl PrimaryWatch {
@@ -65,6 +87,7 @@ impl PrimaryWatch {
             sql,
             wal_id: OnceCell::new(),
             silent,
+            former: Mutex::default(),
             is_left: false.into(),
         }
     }
@@ -75,9 +98,22 @@ impl PrimaryWatch {
 
     pub async fn confirm(&self, is_given_up: IsGivenUp) -> source::Result<Confirmation> {
         let (address, others) = tokio::join!(self.check_address(), self.check_other_hosts(is_given_up));
-        Ok(match (others?, address?) {
-            (others, Confirmation::Given) => others,
-            (_, withheld) => withheld,
+        let (Others { doubt, standbys, silent }, address) = (others?, address?);
+        let (hosts, mut former) = (self.options.hosts(), self.former.lock().await);
+        // It is tried again at the next check. Until then, a former primary may be waited for.
+        if hosts.len() > 1
+            && let Err(error) =
+                former.keep(&self.sql, &self.slot_prefix, &name_of(&hosts[self.sql.place]), &standbys).await
+        {
+            tracing::debug!(%error, "cannot keep the former primaries in the record");
+        }
+        let is_suspect = |name: &&String| !former.contains(name) || standbys.contains(name);
+        let unheard = silent.iter().find(is_suspect).map(|name| {
+            format!("{name} does not answer, and may have been promoted. If it is gone for good, take it out of `uri`")
+        });
+        Ok(match (doubt.or(unheard), address) {
+            (Some(why), Confirmation::Given) => Confirmation::Withheld(why),
+            (_, address) => address,
         })
     }
 
@@ -89,7 +125,7 @@ impl PrimaryWatch {
                 )
                 .await?;
             let is_read_only =
-                !within(self.options.query_timeout, fresh.query(IS_READ_ONLY)).await?.is_empty();
+                within(self.options.query_timeout, is_read_only(&mut fresh, &self.options)).await;
             let started = fresh.server.started;
             fresh.close().await;
             Result::Ok((started, is_read_only))
@@ -99,29 +135,34 @@ impl PrimaryWatch {
             Ok((started, _)) if started != self.sql.started => {
                 Err(self.leave("Postgres's address now leads to another server".into()))
             }
-            Ok((_, true)) => Ok(Confirmation::Withheld(READ_ONLY.into())),
-            Ok((_, false)) => Ok(Confirmation::Given),
-            Err(error) => Ok(Confirmation::Withheld(format!(
+            Ok((_, Ok(true))) => Ok(Confirmation::Withheld(READ_ONLY.into())),
+            Ok((_, Ok(false))) => Ok(Confirmation::Given),
+            Ok((_, Err(error))) | Err(error) => Ok(Confirmation::Withheld(format!(
                 "it takes a new connection to see that Postgres is still the primary, and that failed: {error}"
             ))),
         }
     }
 
     /// Fails if a standby has been promoted in this server's place, and has later connections go there.
-    pub async fn check_other_hosts(&self, is_given_up: IsGivenUp) -> source::Result<Confirmation> {
+    pub async fn check_other_hosts(&self, is_given_up: IsGivenUp) -> source::Result<Others> {
         let hosts = self.options.hosts();
         let answers = join_all(hosts.iter().enumerate().map(|(place, host)| self.ask(place, host))).await;
-        let mut confirmation = Confirmation::Given;
+        let mut others = Others::default();
         for (host, answer) in hosts.iter().zip(answers) {
-            let name = format!("{}:{}", host.name, host.port);
+            let name = name_of(host);
+            others.standbys.extend(answer.has_standby.then(|| name.clone()));
+            others.silent.extend(answer.is_silent.then(|| name.clone()));
             if let Some(error) = answer.refusal {
-                confirmation = Confirmation::Withheld(format!(
+                others.doubt = Some(format!(
                     "{name} refuses the login, and may have been promoted: {error}. Let the role log in there, or take \
                      {name} out of `uri`"
                 ));
             }
             for (endpoint, theirs) in answer.primaries {
-                match self.is_successor(host, &endpoint, theirs, is_given_up).await {
+                // Two addresses may lead to our own server.
+                let takes_writes =
+                    theirs.as_ref().is_ok_and(|it| it.started != self.sql.started && !it.is_read_only);
+                match self.is_successor(host, &endpoint, theirs.map(|it| it.wal_id), is_given_up).await {
                     Ok(true) => {
                         self.options.prefer(host.clone(), endpoint);
                         let own = &hosts[self.sql.place];
@@ -131,15 +172,21 @@ impl PrimaryWatch {
                             own.name, own.port
                         )));
                     }
+                    Ok(false) if takes_writes => {
+                        others.doubt = Some(format!(
+                            "{name} takes writes too, and tablets do not get those. Stop it, make it read-only or a \
+                             standby, or take it out of `uri`"
+                        ));
+                    }
                     Ok(false) => {}
                     Err(error) => {
                         let why = format!("{name} is a primary too, and the two cannot be compared: {error}");
-                        confirmation = Confirmation::Withheld(why);
+                        others.doubt = Some(why);
                     }
                 }
             }
         }
-        Ok(confirmation)
+        Ok(others)
     }
 
     async fn is_successor(
@@ -173,7 +220,7 @@ impl PrimaryWatch {
         let mut background = self.silent[place].lock().await;
         let earlier = match background.take_if(|it| it.is_finished()) {
             Some(ended) => ended.await.ok().filter(|it| it.is_silent),
-            None if background.is_some() => return Answer::default(),
+            None if background.is_some() => return Answer { is_silent: true, ..Answer::default() },
             None => None,
         };
         let answer = match earlier {
@@ -203,7 +250,7 @@ pub(crate) async fn find_rivals(options: &ConnectOptions, sql: &Source) -> Resul
     let mut rivals = Vec::new();
     for (host, answer) in hosts.iter().zip(join_all(hosts.iter().enumerate().map(ask)).await) {
         rivals.extend(answer.refusal.map(|error| (host.clone(), Rival::Refusing(error))));
-        for theirs in answer.primaries.into_iter().filter_map(|(_, wal_id)| wal_id.ok()) {
+        for theirs in answer.primaries.into_iter().filter_map(|(_, it)| Some(it.ok()?.wal_id)) {
             let ours = wal_id(&sql.query(WAL_ID).await?)?;
             if theirs.system_id == ours.system_id && theirs.timeline != ours.timeline {
                 rivals.push((host.clone(), Rival::Primary));
@@ -228,17 +275,22 @@ async fn ask_host(
     let outcomes =
         join_all(endpoints.iter().map(|it| tokio::time::timeout(PATIENCE, ask_server(it, &options)))).await;
     let (mut answer, mut refusals, mut admitted) = (Answer::default(), Vec::new(), Vec::new());
+    let (mut silent, mut stopped) = (Vec::new(), Vec::new());
     for (endpoint, outcome) in endpoints.into_iter().zip(outcomes) {
         match outcome {
             Ok(Ok(primary)) => {
                 admitted.push(endpoint.is_ipv6());
-                answer.primaries.extend(primary.map(|wal_id| (endpoint, wal_id)));
+                answer.has_standby |= primary.is_none();
+                answer.primaries.extend(primary.map(|it| (endpoint, it)));
             }
-            Ok(Err(error)) if is_absent(&error) => {}
+            Ok(Err(error)) if is_unreachable(&error) => silent.push(endpoint.is_ipv6()),
+            Ok(Err(error)) if is_absent(&error) => stopped.push(endpoint.is_ipv6()),
             Ok(Err(error)) => refusals.push((endpoint.is_ipv6(), error)),
-            Err(_) => answer.is_silent = true,
+            Err(_) => silent.push(endpoint.is_ipv6()),
         }
     }
+    // A node often has a route for only one IP version.
+    answer.is_silent = silent.iter().any(|is_ipv6| !admitted.iter().chain(&stopped).any(|it| it != is_ipv6));
     // pg_hba.conf often admits only one IP version.
     answer.refusal =
         refusals.into_iter().find(|(is_ipv6, _)| !admitted.contains(&!is_ipv6)).map(|(_, error)| error);
@@ -246,7 +298,7 @@ async fn ask_host(
 }
 
 /// Fails if the login does. A standby gives `None`.
-async fn ask_server(endpoint: &Endpoint, options: &ConnectOptions) -> Result<Option<Result<WalId>>> {
+async fn ask_server(endpoint: &Endpoint, options: &ConnectOptions) -> Result<Option<Result<Primary>>> {
     let mut connection =
         log_in(
             |name, purpose| async move { Connection::open(endpoint.clone(), options, &name, purpose).await },
@@ -254,7 +306,11 @@ async fn ask_server(endpoint: &Endpoint, options: &ConnectOptions) -> Result<Opt
         .await?;
     let found = match connection.server.is_standby {
         true => None,
-        false => Some(connection.query(WAL_ID).await.and_then(|rows| wal_id(&rows))),
+        false => {
+            let is_read_only = is_read_only(&mut connection, options).await.unwrap_or(false);
+            let (started, rows) = (connection.server.started, connection.query(WAL_ID).await);
+            Some(rows.and_then(|rows| Ok(Primary { wal_id: wal_id(&rows)?, started, is_read_only })))
+        }
     };
     connection.close().await;
     Ok(found)

@@ -16,6 +16,23 @@ use crate::{ConnectOptions, Error, Result, SslMode};
 /// How long the peer's kernel may leave packets unanswered.
 const LINK_TIMEOUT: Duration = Duration::from_secs(15);
 
+const UNREACHABLE: &str = "the host does not answer";
+
+fn failure_to_connect(error: io::Error) -> Error {
+    use io::ErrorKind::{HostUnreachable, NetworkDown, NetworkUnreachable, TimedOut};
+    match error.kind() {
+        HostUnreachable | NetworkDown | NetworkUnreachable | TimedOut => {
+            Error::Connection(format!("{UNREACHABLE}: {error}"))
+        }
+        _ => error.into(),
+    }
+}
+
+/// Whether it was the network that failed, so that a server may well run there.
+pub(super) fn is_unreachable(error: &Error) -> bool {
+    matches!(error, Error::Connection(why) if why.starts_with(UNREACHABLE))
+}
+
 pub(super) trait Socket: AsyncRead + AsyncWrite + Send + Sync + Unpin {
     fn raw(&self) -> SockRef<'_>;
 
@@ -65,7 +82,7 @@ impl Endpoint {
             Self::Unix(path) => return Ok(Box::new(UnixStream::connect(path).await?)),
             Self::Tcp { host, address } => (host, address),
         };
-        let mut tcp = TcpStream::connect(address).await?;
+        let mut tcp = TcpStream::connect(address).await.map_err(failure_to_connect)?;
         tcp.set_nodelay(true)?;
         let probes = TcpKeepalive::new().with_time(LINK_TIMEOUT / 3).with_interval(LINK_TIMEOUT / 3);
         tcp.raw().set_tcp_keepalive(&probes)?;

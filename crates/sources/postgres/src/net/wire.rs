@@ -100,13 +100,18 @@ impl Connection {
             ("application_name", application_name),
             ("options", settings.trim()),
         ];
-        let replication = matches!(purpose, Purpose::Replication | Purpose::CheckAsSender)
-            .then_some(("replication", "database"));
+        let replication = match purpose {
+            Purpose::Replication | Purpose::CheckAsSender => Some(("replication", "database")),
+            Purpose::Physical => Some(("replication", "true")),
+            _ => None,
+        };
         let parameters = parameters.into_iter().chain(replication);
         connection.send(|out| frontend::startup_message(parameters, out)).await?;
         login::authenticate(&mut connection, options).await?;
         connection.rows().await.map_err(super::explain_refused_login)?;
-        connection.server = super::check_session(&connection.query(&purpose.first_query()).await?)?;
+        if purpose != Purpose::Physical {
+            connection.server = super::check_session(&connection.query(&purpose.first_query()).await?)?;
+        }
         Ok(connection)
     }
 

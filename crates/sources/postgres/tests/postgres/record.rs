@@ -115,3 +115,21 @@ async fn a_write_is_not_twice_the_size_of_the_record() {
     );
     assert!((3000..6000).contains(&sent.parse::<usize>().unwrap()), "{sent} bytes");
 }
+
+/// It may not drop the record, and `pg_restore` goes on after that error. It would stop at a record that it may not write.
+#[tokio::test]
+async fn the_databases_owner_can_load_a_dump_that_has_the_record() {
+    let db = Db::start(
+        "CREATE ROLE app LOGIN; CREATE ROLE sync LOGIN REPLICATION; ALTER DATABASE postgres OWNER TO app;
+         CREATE TABLE t (id int PRIMARY KEY); ALTER TABLE t OWNER TO app",
+    )
+    .await;
+    let (source, dump) = (connect_as(&db, "sync").await, &format!("{}/dump", db.sql("SHOW data_directory")));
+    write(&source, "", "dumped").await;
+    db.postgres.tool("pg_dump", "app", &["--format=custom", "--file", dump]).unwrap();
+    write(&source, "", "a later and longer one").await;
+    db.sql("ALTER TABLE t DROP CONSTRAINT t_pkey");
+    let outcome = db.postgres.tool("pg_restore", "app", &["--clean", "--if-exists", "--no-owner", dump]);
+    assert_eq!(db.sql("SELECT count(*) FROM pg_constraint WHERE conname = 't_pkey'"), "1", "{outcome:?}");
+    assert_eq!(read(&source, "").await.unwrap(), "dumped");
+}
