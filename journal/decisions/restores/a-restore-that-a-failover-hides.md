@@ -29,3 +29,5 @@ The first must need nobody, so the second cannot be stopped by anything that is 
 | Ask for `adopt` after any failover that no leader saw | Every failover that also takes the nodes down, as the loss of a zone can, would need a person. |
 
 None was built. The issue stays among the known ones, with its test, beside the other commits that are lost without a sign. A restore to a recovery target begins a new timeline, and is always noticed.
+
+The table misses one difference: when the standby started. [A later decision](a-source-is-read-only-on-proof.md) goes by that.

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use bucketsync_ingest::{Phase, Reply, Request, Status};
+use bucketsync_ingest::{Phase, ProblemKind, Reply, Request, Status};
 use bucketsync_model::WriteRequest;
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -64,7 +64,9 @@ impl Operator {
 fn advice_in(status: &Status, sources: &[Postgres]) -> Option<Advice> {
     let problems = status.problems.iter().map(|it| &it.message);
     let says = |words| problems.clone().chain(&status.stopped_because).any(|it| it.contains(words));
-    let refusals = status.problems.iter().filter(|it| it.message.contains("run `bucketsync adopt"));
+    // Other problems may quote a refusal, and are of no source.
+    let refusals = status.problems.iter().filter(|it| it.kind == ProblemKind::SourceIdentity);
+    let refusals = refusals.filter(|it| it.message.contains("run `bucketsync adopt"));
     let place = |id: Option<&str>| sources.iter().position(|it| Some(it.id) == id).unwrap_or(FIRST);
     let wants_deploy = says("until you run `bucketsync deploy`");
     // The others are not looked at again until the first is read.

@@ -111,6 +111,15 @@ fn every_tenant_has_the_rows_of_its_home_through_moves() {
     assert_sound(Mix::Disasters, Topology::Tenants, 0..24, &paths);
 }
 
+/// Each of these broke a promise in release 0.5.0.
+#[test]
+fn seeds_that_once_failed_hold() {
+    for seed in [77100120182, 77100120175, 77100050168, 77100260103] {
+        assert_sound(Mix::Disasters, Topology::Tenants, seed..seed + 1, &[]);
+    }
+    assert_sound(Mix::Disasters, Topology::SeveralSources, 77100240149..77100240150, &[]);
+}
+
 #[test]
 fn a_run_repeats_from_its_seed() {
     let alone = [Mix::Nodes, Mix::Disasters, Mix::Ingest].map(|mix| (mix, Topology::OneSource));

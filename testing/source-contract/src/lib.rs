@@ -30,6 +30,7 @@ macro_rules! contract {
             a_restored_source_is_followed_back
             a_restore_that_loses_only_our_own_writes_needs_nobody
             a_restore_to_just_before_an_unfinished_transaction_needs_nobody
+            drawn_disasters_take_no_published_commit_back_unasked
             a_cold_start_from_old_disks_uses_no_id_twice
             another_database_is_read_only_once_it_is_adopted
             operators_can_validate_explain_verify_and_tear_down

@@ -1,5 +1,7 @@
 //! One function for each promise. Each is given a way to start a new source.
 
+mod disasters;
+
 use std::time::Duration;
 
 use bucketsync_ingest::{Reply, Request, SourceRow, validate};
@@ -8,6 +10,7 @@ use bucketsync_source_api::Severity;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+pub use self::disasters::drawn_disasters_take_no_published_commit_back_unasked;
 use crate::history::{History, SYNCED};
 use crate::{Disks, Leader, Migration, Row, Subject, Write};
 

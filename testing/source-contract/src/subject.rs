@@ -52,6 +52,9 @@ pub trait Subject: Send + Sync + 'static {
     /// Makes all the changes so far impossible to stream. No leader is reading.
     async fn lose_changes(&mut self);
 
+    /// Stops the server and starts it again, with all its commits. A source that has no process need do nothing.
+    async fn restart(&mut self, _is_crash: bool) {}
+
     async fn back_up(&mut self);
 
     /// Puts the whole server back as it was at the backup, at the same address. No leader is reading.

@@ -308,6 +308,28 @@ async fn a_restored_shard_keeps_its_rows_until_it_is_adopted_while_the_others_go
 }
 
 #[tokio::test]
+async fn a_second_cluster_waits_for_a_shared_source() {
+    let (ours, theirs, shared) = (directory(), directory(), shard(1));
+    let connections = |own| vec![connection("directory", own, None), connection("s1", &shared, None)];
+    let cluster = start(1, RULES, &ours, connections(&ours)).await;
+    let mut watcher = Watcher::new(&cluster, "ada");
+    watcher.reach(cluster.node(0), &ALL_OLD[..2]).await;
+    let readers =
+        || shared.sql("SELECT slot_name, active_pid FROM pg_replication_slots WHERE NOT temporary").unwrap();
+    let before = readers();
+    let newcomer = Cluster::builder(BINARY, &theirs, RULES)
+        .voters(1)
+        .configure(|config| config["replication"]["connections"] = connections(&theirs).into())
+        .build()
+        .unwrap();
+    newcomer.node(0).start().unwrap();
+    await_report(newcomer.node(0), "another cluster is reading this database").await;
+    shared.sql("UPDATE jobs SET title = 'new' WHERE id = 1").unwrap();
+    watcher.reach(cluster.node(0), &[(1, "new"), (2, "old")]).await;
+    assert_eq!(readers(), before);
+}
+
+#[tokio::test]
 async fn one_database_is_refused_under_a_second_id_but_one_server_may_have_two_shards() {
     let (directory, s1) = (directory(), shard(1));
     s1.sql("CREATE DATABASE other").unwrap();

@@ -47,6 +47,8 @@ enum Exit {
     Behind(String),
     /// It has been without a leader for longer than absent voters are waited for.
     Leaderless,
+    /// It has led, and found another owner in the record.
+    Superseded,
     Other,
 }
 
@@ -62,7 +64,7 @@ impl Supervisor {
     }
 
     async fn supervise(&self) -> io::Result<Infallible> {
-        let mut waited = Duration::ZERO;
+        let (mut waited, mut is_superseded) = (Duration::ZERO, false);
         loop {
             if self.storage.is_damaged() {
                 self.lifecycle.enter(Phase::Preparing(None));
@@ -71,13 +73,15 @@ impl Supervisor {
                 }
                 self.storage.repair().await?;
             }
-            let outcome = self.rejoiner.recover(std::mem::take(&mut waited)).await?;
+            let outcome = self.rejoiner.recover(std::mem::take(&mut waited), is_superseded).await?;
             if !matches!(outcome, Outcome::StartOver) {
                 self.discovery.close_order();
             }
             match outcome {
                 Outcome::Vote { enrolment, sponsor } => {
-                    if let Exit::Leaderless = self.vote(enrolment, sponsor).await? {
+                    let exit = self.vote(enrolment, sponsor).await?;
+                    is_superseded = matches!(exit, Exit::Superseded);
+                    if let Exit::Leaderless = exit {
                         waited = GRACE;
                     }
                 }
@@ -202,7 +206,7 @@ impl Supervisor {
             Superseded = self.leadership.lead_when_elected(voter) => {
                 tracing::warn!("another cluster, or a later start of this one, now owns the source");
                 self.sync_state.set(false);
-                Ok(Exit::Other)
+                Ok(Exit::Superseded)
             }
         }
     }

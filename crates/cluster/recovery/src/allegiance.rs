@@ -38,6 +38,13 @@ impl<'a, N: Name> View<'a, N> {
         }
     }
 
+    /// Whether the record has been read, and names no other start than the one that this node of the survey is in.
+    pub fn may_own_source(&self, name: &N) -> bool {
+        let report = self.survey.reports.get(name).or(self.survey.strangers.get(name));
+        let incarnation = report.and_then(|it| it.lineage.incarnation());
+        self.record.is_ok_and(|record| record.is_none_or(|it| Some(it.incarnation) == incarnation))
+    }
+
     /// Whether most of the seeds are members of its cluster.
     pub(crate) fn is_seeded(&self, report: &Report<N>) -> bool {
         self.seeds.iter().filter(|seed| report.membership.has_member(seed)).count() * 2 > self.seeds.len()

@@ -133,9 +133,13 @@ impl Approach for BySlot {
         } else {
             self.control.0.has_slot(dataset).await?
         };
-        Ok(!has_slot
-            && used_on.system_id == self.server.wal_id.system_id
-            && !self.subscription.as_mut().expect(USED_UP).is_promoted_from(wal_id(used_on)).await?)
+        if has_slot || used_on.system_id != self.server.wal_id.system_id {
+            return Ok(false);
+        }
+        // A backup of a promoted standby has its history too, but has recovered further.
+        let subscription = self.subscription.as_mut().expect(USED_UP);
+        Ok(!subscription.is_promoted_from(wal_id(used_on)).await?
+            || self.control.0.recovered_to().await? > Some(subscription.timeline_start().await?))
     }
 
     async fn find(
@@ -158,6 +162,12 @@ impl Approach for BySlot {
             server: self.server,
             slot: self.slot.as_ref(),
             accepted_start_us: known.recorded.reservations.as_ref().map(|it| it.server_started_us),
+            accepted_timeline: known
+                .recorded
+                .reservations
+                .as_ref()
+                .and_then(|it| it.origin.database.timeline()),
+            read_at: known.progress.last_commit.map(|it| it.time),
             expects_slot,
         };
         let (presence, subscription) =

@@ -6,21 +6,24 @@
 //! | Sign, in this order | Verdict |
 //! | --- | --- |
 //! | Its WAL, or the timeline of the change, ends before the change | Lost |
-//! | It is on a later timeline, or has run ever since it was last accepted | Present |
+//! | It has run ever since it was last accepted | Present |
 //! | Its recovery ended before the change | Lost |
 //! | Our slot has been acknowledged past the change | Present |
+//! | Its timeline descends from a later one that was accepted | Present |
+//! | It was promoted, and has run since before the old primary was last read | Present |
 //! | Our slot can send the change's transaction again | As that shows |
+//! | It was promoted, and has started since. It may be the standby of a backup | Unknown |
 //! | Its recovery ended after the change | Present |
 //! | The slot is invalid, or we have given it up | Unknown |
 //! | The slot is missing, as in a base backup that was started twice | Lost |
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bucketsync_ingest::extension::{LastChange, SourcePoint, Timeline};
 use bucketsync_postgres_api::{
     Connection, Continuity, Error, Result, Resumed, Server, SlotStatus, Subscription, WalId,
 };
-use bucketsync_source_api::Presence;
+use bucketsync_source_api::{Presence, Proof};
 
 const SLOTLESS: &str = "it has restarted without bucketsync's slot, so it cannot show that it has them";
 /// A server may have only one WAL sender to spare, and takes a moment to end the last.
@@ -35,6 +38,10 @@ pub struct Search<'a> {
     pub slot: Option<&'a SlotStatus>,
     /// When the server that was last accepted had started.
     pub accepted_start_us: Option<u64>,
+    /// Its timeline.
+    pub accepted_timeline: Option<Timeline>,
+    /// When the last transaction that was read had committed.
+    pub read_at: Option<SystemTime>,
     /// False during a gap, after a teardown, and under a new slot prefix.
     pub expects_slot: bool,
 }
@@ -68,7 +75,7 @@ impl Search<'_> {
             ..
         }) = last.published.as_ref().filter(|it| it.timeline.is_some_and(|it| it.system_id == now.system_id))
         else {
-            return Ok(Presence::Present);
+            return Ok(Presence::Present(Proof::NotNeeded));
         };
         let subscription = unused.as_mut().expect("it is used up only below");
         if let Continuity::Broken(why) =
@@ -76,8 +83,8 @@ impl Search<'_> {
         {
             return Ok(Presence::Lost(why));
         }
-        if now.timeline > timeline || self.accepted_start_us == Some(started_us) {
-            return Ok(Presence::Present);
+        if self.accepted_start_us == Some(started_us) {
+            return Ok(Presence::Present(Proof::SameProcess));
         }
         let recovered_to = self.connection.recovered_to().await?;
         if let Some(end) = recovered_to.filter(|&end| end < position) {
@@ -86,22 +93,37 @@ impl Search<'_> {
             )));
         }
         if self.slot.is_some_and(|it| it.confirmed_flush >= Some(position)) {
-            return Ok(Presence::Present);
+            return Ok(Presence::Present(Proof::Acknowledged));
         }
+        if let Some(Timeline { system_id, timeline }) =
+            self.accepted_timeline.filter(|it| it.timeline > timeline)
+            && let Continuity::Proven =
+                subscription.continuity(WalId { system_id, timeline }, position).await?
+        {
+            return Ok(Presence::Present(Proof::ProvenTimeline));
+        }
+        let since_1970 = |us| UNIX_EPOCH + Duration::from_micros(us);
+        let read_at = [self.read_at, last_commit.map(|it| it.time), self.accepted_start_us.map(since_1970)];
+        if now.timeline > timeline && read_at.into_iter().any(|it| it > Some(since_1970(started_us))) {
+            return Ok(Presence::Present(Proof::RunningStandby));
+        }
+        let is_promoted =
+            now.timeline > timeline && subscription.is_promoted_from(WalId { system_id, timeline }).await?;
         if self.slot.is_some_and(|it| !it.lost)
             && let Some(subscription) = unused.take()
         {
             // This acknowledges nothing, and ends no other reader of the slot.
             match subscription.resume(position, last_commit).await {
-                Ok(Resumed::Stream(_)) => return Ok(Presence::Present),
+                Ok(Resumed::Stream(_)) => return Ok(Presence::Present(Proof::SameTransaction)),
                 Ok(Resumed::Diverged(why)) => return Ok(Presence::Lost(why)),
                 Err(Error::Gap(_) | Error::Undecodable(_)) => {}
                 Err(error) => return Err(error),
             }
         }
         Ok(match recovered_to {
+            _ if is_promoted => Presence::Unknown,
             // It may be a second recovery, of a backup that has been written to since the first.
-            Some(_) if !last.was_missed => Presence::Present,
+            Some(_) if !last.was_missed => Presence::Present(Proof::Recovery),
             _ if self.slot.is_some() || !self.expects_slot => Presence::Unknown,
             _ => Presence::Lost(SLOTLESS.into()),
         })

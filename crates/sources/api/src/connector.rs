@@ -69,6 +69,11 @@ pub trait Connection: Database {
         Ok(run.map_or(database, |run| format!("run {run}")))
     }
 
+    /// Names the server's process, for a source that gives no [`Identity::run`]. It changes at each start, and may be read at any time.
+    fn process(&self) -> Option<u64> {
+        None
+    }
+
     /// A place to resume from, such that every later snapshot contains all the transactions before it. Every table is then
     /// copied. It may be lower than positions from before a gap.
     async fn start(&self) -> Result<(Position, Cursor)>;
@@ -108,11 +113,33 @@ pub struct ServerCheck {
 /// What a source can show of a transaction that was read from it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Presence {
-    Present,
+    Present(Proof),
     /// With the sign of that, as a clause.
     Lost(String),
-    /// Its log no longer reaches back that far. Ingest then goes by whether the record has gone back.
+    /// It has no proof, as when its log no longer reaches back that far. It is read only if it is the very
+    /// [process](Connection::process) that was read last.
     Unknown,
+}
+
+/// Why a source is sure to have a transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Proof {
+    /// Its process has run ever since it was last known to have it.
+    SameProcess,
+    /// Its log has that very transaction, or a later one that was read, with the same id and time.
+    SameTransaction,
+    /// It has the transaction's id, which another server gave out. So this one cannot have used it again.
+    ForeignId,
+    /// Our slot has been acknowledged past it, which we do only on a server that has it.
+    Acknowledged,
+    /// Its timeline descends from one that began after the transaction, and was proven to have it.
+    ProvenTimeline,
+    /// It was a running standby while the old primary was being read, and was promoted past the transaction.
+    RunningStandby,
+    /// It has started by a recovery that ended past the transaction, and no server was found to lack that.
+    Recovery,
+    /// There is nothing to prove: tablets have no change, or have it from a database that is told apart by its identity.
+    NotNeeded,
 }
 
 pub struct Resume {

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use async_trait::async_trait;
 use bucketsync_source_api::{
     self as api, Catalog, Confirmation, ControlRecord, Cursor, Error, Finding, Identity, Plan, Position,
-    Presence, ReaderLock, Result, Resume, Resumed, ServerCheck, Wanted,
+    Presence, Proof, ReaderLock, Result, Resume, Resumed, ServerCheck, Wanted,
 };
 use mongodb::bson::doc;
 use parking_lot::Mutex;
@@ -132,15 +132,17 @@ impl api::Connection for Connection {
         // Looking takes a write, which a database that was never ours is spared.
         let (Some(cursor), Some(_)) = (cursor, self.control.identity().await?) else { return Ok(None) };
         let presence = stream::find(&self.control, cursor).await?;
-        self.has_all_read.store(presence == Presence::Present, SeqCst);
+        self.has_all_read.store(matches!(presence, Presence::Present(_)), SeqCst);
         let seems_restored = matches!(presence, Presence::Lost(_));
         Ok(Some(ServerCheck { server: String::new(), objection: None, seems_restored }))
     }
 
     /// A database that has no id is not written to yet. It is disowned unless its oplog continues all that was read.
     async fn find(&self, cursor: &str) -> Result<Presence> {
-        if self.has_all_read.load(SeqCst) || self.presumed_id.lock().is_some() {
-            return Ok(Presence::Present);
+        if self.has_all_read.load(SeqCst) {
+            return Ok(Presence::Present(Proof::SameTransaction));
+        } else if self.presumed_id.lock().is_some() {
+            return Ok(Presence::Present(Proof::NotNeeded));
         }
         stream::find(&self.control, cursor).await
     }

@@ -338,12 +338,16 @@ impl Connection for Session {
     }
 
     async fn find(&self, cursor: &str) -> Result<Presence> {
-        if let Some(proven @ Presence::Present) = self.presence_of_read.get() {
+        if let Some(proven @ Presence::Present(_)) = self.presence_of_read.get() {
             return Ok(proven.clone());
         }
         let Some(mut place) = Place::of_cursor(cursor) else { return Ok(Presence::Unknown) };
         place.forget_record_writes();
         place.find(&mut *self.server().await?, &self.options).await
+    }
+
+    fn process(&self) -> Option<u64> {
+        Some(xxhash_rust::xxh3::xxh3_64_with_seed(self.run.0.as_bytes(), self.run.1))
     }
 
     async fn start(&self) -> Result<(Position, Cursor)> {

@@ -112,6 +112,10 @@ impl Server {
         self.client.query_one("SELECT @@GLOBAL.gtid_executed").await?.parse(0)
     }
 
+    pub async fn has_gtids_on(&mut self) -> Result<bool> {
+        Ok(self.client.query_one("SELECT @@GLOBAL.gtid_mode").await?.text(0) == "ON")
+    }
+
     pub async fn purged(&mut self) -> Result<GtidSet> {
         self.client.query_one("SELECT @@GLOBAL.gtid_purged").await?.parse(0)
     }

@@ -18,6 +18,9 @@ pub trait Subscription: Send {
     /// Whether this server went on from `earlier` by promotions alone, with no recovery to a point in time among them.
     async fn is_promoted_from(&mut self, earlier: WalId) -> Result<bool>;
 
+    /// Where its present timeline began, or zero.
+    async fn timeline_start(&mut self) -> Result<Position>;
+
     /// Any later snapshot sees every transaction that commits below the position that is returned. It may wait for open
     /// transactions, however long they take; dropping the future gives up.
     async fn create_slot(&mut self) -> Result<Position>;

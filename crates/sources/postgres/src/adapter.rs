@@ -381,6 +381,10 @@ impl source::Subscription for Subscription {
         Ok(self.replication.is_promoted_from(earlier).await?)
     }
 
+    async fn timeline_start(&mut self) -> Result<Lsn> {
+        Ok(self.replication.timeline_start().await?)
+    }
+
     async fn create_slot(&mut self) -> Result<Lsn> {
         Ok(self.replication.create_slot(&self.slot).await?)
     }

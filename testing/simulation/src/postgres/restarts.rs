@@ -11,6 +11,12 @@ use rand::Rng;
 use super::database::Commit;
 use super::dead_entries::DeadEntries;
 use super::server::FakeServer;
+use crate::world::date;
+
+/// Since 1970, at this millisecond of the run.
+pub(super) fn micros(now: u64) -> u64 {
+    date(now).as_micros() as u64
+}
 
 /// All that the server's disk holds at one moment.
 #[derive(Clone)]
@@ -21,6 +27,7 @@ pub struct Image {
     record: Record,
     timelines: Timelines,
     last_xid: u32,
+    standbys_since: u64,
 }
 
 /// How a server starts from an image.
@@ -63,6 +70,8 @@ pub struct Past {
     branches: Vec<Vec<Arc<Commit>>>,
     commit_count: u64,
     promotions: u32,
+    /// When the standbys were started. A restore has them made anew.
+    standbys_since: u64,
     pub(super) snapshots: u64,
     /// A snapshot has been taken on an old primary. Nothing shows that it had no commit which the successor lacks.
     pub has_copied_old_primary: bool,
@@ -113,12 +122,13 @@ impl FakeServer {
             record: self.record.clone(),
             timelines: self.timelines.clone(),
             last_xid: self.last_xid,
+            standbys_since: self.past.standbys_since,
         }
     }
 
     /// Ends every connection and open transaction. A slot may go back to where it was last saved.
     pub fn restart(&mut self) {
-        self.started_us = (self.started_us + 1).max(self.now * 1000);
+        self.started_us = (self.started_us + 1).max(micros(self.now));
         self.recovered_to = self.rng.random_bool(0.5).then(|| self.end());
         self.connections.clear();
         self.open.clear();
@@ -138,7 +148,7 @@ impl FakeServer {
 
     /// A server that is started from the image takes this one's address.
     pub fn restore(&mut self, image: Image, recovery: Recovery) {
-        let Image { commits, dead_entries, slots, record, timelines, last_xid } = image;
+        let Image { commits, dead_entries, slots, record, timelines, last_xid, standbys_since } = image;
         let is_promotion = matches!(recovery, Recovery::Promotion { .. });
         let loses_commits = shared(&commits, &self.commits) < self.commits.len();
         // A promotion also explains away the missing slot of an earlier restore.
@@ -150,8 +160,12 @@ impl FakeServer {
             self.past.forgot_unseen_at = Some(self.now);
         }
         let earlier = std::mem::replace(&mut self.commits, commits);
-        if loses_commits {
+        // The image may also bring back commits that had been lost.
+        if loses_commits || earlier.len() < self.commits.len() {
             self.past.branches.push(earlier);
+            self.past.standbys_since = if is_promotion { standbys_since } else { self.now };
+        }
+        if loses_commits {
             (self.past.forgot_at, self.past.has_gone_back) = (Some(self.now), true);
         }
         (self.dead_entries, self.record, self.timelines, self.last_xid) =
@@ -179,6 +193,7 @@ impl FakeServer {
             self.recovered_to = Some(self.end());
         }
         if is_promotion {
+            self.started_us = micros(standbys_since) + 500 + u64::from(self.past.promotions);
             (self.past.has_seemed_restored, self.past.has_restarted) = earlier_signs;
         }
     }
@@ -221,7 +236,7 @@ impl FakeServer {
     pub fn lose_slots(&mut self) {
         self.slots.clear();
         // Nodes that have been away cannot tell that the restart came first.
-        self.past.has_seemed_restored |= self.started_us > 1;
+        self.past.has_seemed_restored |= self.started_us != micros(1);
     }
 
     /// As `vacuumlo` or the load of a dump would.
@@ -254,6 +269,10 @@ impl FakeServer {
             true => Continuity::Proven,
             false => Continuity::Broken(format!("it has timeline {} only up to {end:?}", earlier.timeline)),
         }
+    }
+
+    pub(super) fn timeline_start(&self) -> Position {
+        self.timelines.ends.values().map(|(end, _)| *end).max().unwrap_or_default()
     }
 
     pub(super) fn is_promoted_from(&self, earlier: WalId) -> bool {

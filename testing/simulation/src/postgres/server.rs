@@ -139,7 +139,7 @@ impl FakeServer {
             record: Record::default(),
             owner: None,
             timelines: Timelines::default(),
-            started_us: 1,
+            started_us: super::restarts::micros(1),
             recovered_to: None,
             down_until: 0,
             stalls_until: 0,

@@ -36,6 +36,10 @@ impl Subscription for FakeSubscription {
         self.wire.call(|server| server.is_promoted_from(earlier)).await
     }
 
+    async fn timeline_start(&mut self) -> Result<Position> {
+        self.wire.call(|server| server.timeline_start()).await
+    }
+
     async fn create_slot(&mut self) -> Result<Position> {
         let (wire, dataset) = (&self.wire, self.wire.dataset);
         let oldest = |server: &mut FakeServer| server.open.iter().map(|it| it.xid).min();

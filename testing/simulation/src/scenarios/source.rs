@@ -94,6 +94,47 @@ fn a_restore_of_both_sides_that_shows_undoes_no_deploy() {
     }
 }
 
+/// Its history has the promotion, which would explain the missing slot.
+#[test]
+fn a_backup_of_a_promoted_standby_that_no_leader_had_read_undoes_no_deploy() {
+    let mut world = clusters(1, 0).next().unwrap();
+    keep_down(&mut world, 0);
+    fail_over(&mut world, true);
+    run_for(&mut world, 1000);
+    let (disks, image) = (world.nodes[0].disks.copy(), world.around.sources[FIRST].lock().image());
+    world.nodes[0].idle_until = 0;
+    world.await_recovery();
+    world.deploy("# Later\nbucket_definitions:\n  ids: {data: [SELECT id FROM items]}\n".into());
+    run_for(&mut world, 4000);
+    world.replace_disks(0, disks);
+    restore_source(&mut world, image, Recovery::BaseBackup);
+    settle(&mut world);
+    assert_eq!(world.counted("`deploy` when asked"), 1);
+}
+
+#[test]
+fn superseded_voters_stop_electing() {
+    for mut world in clusters(3, 0).take(4) {
+        let record = world.record().unwrap();
+        let foreign = bucketsync_cluster::Owner { history: 1, incarnation: 1, ..record };
+        world.replace_record(Some(foreign));
+        time_until(&mut world, |world| (0..3).any(|at| reason(world, at).contains("voters recover")));
+    }
+}
+
+#[test]
+fn a_known_replica_is_filled_while_the_witness_is_down() {
+    for mut world in clusters(3, 1).take(4) {
+        let (leader, source) = (world.leader().unwrap(), world.around.sources[FIRST].clone());
+        source.lock().down_until = FOR_EVER;
+        source.lock().restart();
+        keep_down(&mut world, leader);
+        time_until(&mut world, |world| world.leader().is_some());
+        world.replace_disks(3, Disks::empty());
+        time_until(&mut world, |world| are_ready(world, &[3]));
+    }
+}
+
 /// Such disks have no slot of their own to miss, whether they have given it up or have yet to make their first.
 #[test]
 fn a_backup_from_between_two_slots_undoes_no_deploy() {
@@ -152,17 +193,31 @@ fn a_backup_from_a_branch_that_was_given_up_waits_for_adopt() {
 }
 
 #[test]
+fn a_failover_hides_no_restore_from_nodes_that_were_away() {
+    assert_eq!(adoptions_after_a_restore_and(|world| fail_over(world, false)), 1);
+}
+
+#[test]
 #[should_panic(expected = "known issue: commits were taken back unasked")]
-fn known_issue_a_failover_hides_a_restore_from_nodes_that_were_away() {
+fn known_issue_a_second_recovery_hides_a_restore_from_nodes_that_were_away() {
+    let adoptions = adoptions_after_a_restore_and(|world| {
+        let image = world.around.sources[FIRST].lock().image();
+        restore_source(world, image, Recovery::BaseBackup);
+    });
+    assert_eq!(adoptions, 1, "known issue: commits were taken back unasked");
+}
+
+/// The restored server writes past what tablets have, and no node runs until after the second event.
+fn adoptions_after_a_restore_and(second: impl FnOnce(&mut World)) -> u64 {
     let mut world = clusters(1, 0).next().unwrap();
     let image = back_up_source(&mut world);
     keep_down(&mut world, 0);
     restore_source(&mut world, image, Recovery::BaseBackup);
     run_for(&mut world, 8000);
-    fail_over(&mut world, false);
+    second(&mut world);
     world.nodes[0].idle_until = 0;
     settle(&mut world);
-    assert_eq!(world.counted(ADOPTIONS), 1, "known issue: commits were taken back unasked");
+    world.counted(ADOPTIONS)
 }
 
 #[test]

@@ -92,6 +92,14 @@ impl Subject for Server {
         block_on(self.server.lose_log()).unwrap();
     }
 
+    async fn restart(&mut self, is_crash: bool) {
+        // A crash would otherwise lose the writes that were not yet journaled.
+        block_on(self.server.admin(doc! {"fsync": 1})).unwrap();
+        if is_crash { self.server.crash() } else { self.server.stop() }.unwrap();
+        block_on(self.server.restart()).unwrap();
+        self.app = self.server.database().await.unwrap();
+    }
+
     async fn back_up(&mut self) {
         self.backup = Some(block_on(self.server.back_up()).unwrap());
     }

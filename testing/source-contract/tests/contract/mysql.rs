@@ -67,6 +67,11 @@ impl Subject for Server {
         self.mysql.lose_log().unwrap();
     }
 
+    async fn restart(&mut self, is_crash: bool) {
+        if is_crash { self.mysql.crash() } else { self.mysql.stop() }.unwrap();
+        self.mysql.restart().unwrap();
+    }
+
     async fn back_up(&mut self) {
         self.backup = Some(self.mysql.snapshot().unwrap());
     }

@@ -67,6 +67,12 @@ impl Subject for Server {
             .unwrap();
     }
 
+    async fn restart(&mut self, is_crash: bool) {
+        if is_crash { self.postgres.crash() } else { self.postgres.stop() }.unwrap();
+        self.postgres.restart().unwrap();
+        self.client = self.postgres.client().await.unwrap();
+    }
+
     async fn back_up(&mut self) {
         self.backup = Some(self.postgres.snapshot().unwrap());
         self.client = self.postgres.client().await.unwrap();

@@ -306,16 +306,21 @@ impl Reconfigurer {
         Ok(false)
     }
 
-    /// Returns once the record has the name of this read replica, or the source is found to keep none.
+    /// Returns once the record has the name of this read replica, or the source is found to keep none. While the source is down,
+    /// it is enough that the replica has been given data before.
     pub async fn record_replica(&self, leader: &Voter, name: String) -> Result<(), Error> {
-        self.known_replicas.add([name.clone()]);
-        if self.known_replicas.is_recorded(&name) {
-            return Ok(());
+        let known = &self.known_replicas;
+        if !known.is_recorded(&name) {
+            known.add_applicant(name.clone());
+            let _only = self.recording_replicas.lock().await;
+            if !known.is_recorded(&name) {
+                match self.recorded_replicas(leader, &[]).await {
+                    Err(Error::Unavailable(_)) if known.names().contains(&name) => {}
+                    outcome => drop(outcome?),
+                }
+            }
         }
-        let _only = self.recording_replicas.lock().await;
-        if !self.known_replicas.is_recorded(&name) {
-            self.recorded_replicas(leader, &[]).await?;
-        }
+        known.add([name]);
         Ok(())
     }
 

@@ -52,7 +52,10 @@ pub struct Rejoiner {
 
 impl Rejoiner {
     /// Stays outside Raft under one nonce. Absent voters have had `head_start` to answer already.
-    pub async fn recover(&self, head_start: Duration) -> io::Result<Outcome> {
+    ///
+    /// A node that `is_superseded` rejoins only a leader that the record names. The others would otherwise keep their majority,
+    /// and give up the lead in turn for ever.
+    pub async fn recover(&self, head_start: Duration, is_superseded: bool) -> io::Result<Outcome> {
         let (nonce, began) = (self.tasks.random(), Instant::now());
         let restores = self.coordinator.restores();
         let mut polling = WitnessPolling::new();
@@ -80,6 +83,9 @@ impl Rejoiner {
             let (reason, is_candidate) = match next_step(&view) {
                 Step::Accept { name, coordinator, admission } => {
                     return Ok(self.enrol(name, coordinator, admission, Roster::default(), None));
+                }
+                Step::AskToJoin { leader, .. } if is_superseded && !view.may_own_source(&leader) => {
+                    (Some(format!("the source database to name the cluster of {leader} as its owner")), false)
                 }
                 Step::AskToJoin { name, leader } => match self.ask_to_join(&name, &leader).await {
                     Some((admission, roster)) => return Ok(self.enrol(name, leader, admission, roster, None)),

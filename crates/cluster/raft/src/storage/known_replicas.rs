@@ -26,6 +26,8 @@ pub struct KnownReplicas {
     names: Mutex<BTreeSet<String>>,
     /// As they are on disk.
     saved: tokio::sync::Mutex<BTreeSet<String>>,
+    /// On the leader: those that wait for the record to have their names. They have been given no data.
+    applicants: Mutex<BTreeSet<String>>,
     /// On the leader: those that the record had when it was last read.
     recorded: Mutex<BTreeSet<String>>,
 }
@@ -34,11 +36,16 @@ impl KnownReplicas {
     /// Blocks while it reads its file.
     pub fn open(log: Arc<Log>, file: Sidecar) -> Self {
         let names: BTreeSet<String> = file.load().unwrap_or_default();
-        Self { log, file, names: names.clone().into(), saved: names.into(), recorded: Mutex::default() }
+        let (applicants, recorded) = Default::default();
+        Self { log, file, names: names.clone().into(), saved: names.into(), applicants, recorded }
     }
 
     pub fn add(&self, names: impl IntoIterator<Item = String>) {
         self.names.lock().extend(names);
+    }
+
+    pub fn add_applicant(&self, name: String) {
+        self.applicants.lock().insert(name);
     }
 
     /// A voter is known from the log, and an operator answers for one that is removed.
@@ -51,11 +58,13 @@ impl KnownReplicas {
     /// What the record should list, if it now lists `recorded`.
     pub fn to_record(&self, recorded: &BTreeSet<String>, gone: &[String]) -> BTreeSet<String> {
         let voters = named(&self.log.membership()).voters();
-        let kept = recorded.iter().filter(|name| !voters.contains(*name) && !gone.contains(name));
+        let applicants = self.applicants.lock().clone();
+        let kept = recorded.union(&applicants).filter(|name| !voters.contains(*name) && !gone.contains(name));
         kept.cloned().chain(self.names()).collect()
     }
 
     pub fn note_recorded(&self, names: BTreeSet<String>) {
+        self.applicants.lock().retain(|name| !names.contains(name));
         *self.recorded.lock() = names;
     }
 
@@ -64,7 +73,7 @@ impl KnownReplicas {
     }
 
     pub async fn forget(&self, gone: &[String]) -> io::Result<()> {
-        for names in [&self.names, &self.recorded] {
+        for names in [&self.names, &self.applicants, &self.recorded] {
             names.lock().retain(|name| !gone.contains(name));
         }
         self.save().await

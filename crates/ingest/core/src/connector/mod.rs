@@ -8,8 +8,8 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bucketsync_rules::Plan;
 use bucketsync_source_api::{
-    Connection, Connector, ControlStore, Finding, Identity, Presence, Result, Resume, Resumed, Severity,
-    Snapshotter, Table, TableName, Wanted,
+    Connection, Connector, ControlStore, Finding, Identity, Presence, Proof, Result, Resume, Resumed,
+    Severity, Snapshotter, Table, TableName, Wanted,
 };
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -98,6 +98,7 @@ impl Source for AnySource {
         let facts = SourceFacts {
             name: Some(name.clone()),
             run: run.filter(|_| keeps_record),
+            process: run.or(connection.process()),
             keeps_record,
             seems_restored: server_check.as_ref().is_some_and(|it| it.seems_restored),
             objection: server_check.as_ref().and_then(|it| it.objection.clone()),
@@ -125,7 +126,7 @@ impl Approach for ByCursor {
         let published = known.last_change.published.as_ref().and_then(|it| it.cursor.as_ref());
         match published.filter(|_| known.recorded.database_name.as_ref() == Some(&self.name)) {
             Some(cursor) => self.connected.connection.find(&cursor.to_string()).await,
-            None => Ok(Presence::Present),
+            None => Ok(Presence::Present(Proof::NotNeeded)),
         }
     }
 

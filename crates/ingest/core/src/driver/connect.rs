@@ -189,7 +189,10 @@ impl Driver {
             }
             control.update_record(record, OWNER_FIELD, serde_json::Value::Null).await?;
         }
-        self.lock(control, is_owner).await??;
+        // Another cluster's dataset is taken over only once nobody reads it.
+        let is_ours = found.is_none_or(|it| it.dataset == marks.dataset)
+            || self.decide(|it| it.is_copy_of_first(found));
+        self.lock(control, is_owner && is_ours).await??;
         let (marks, _) = self.reserve(control, None, found, marks).await?;
         self.decide(|it| it.join(marks));
         let schema = record::schema(record)?;

@@ -13,6 +13,8 @@ pub struct SourceFacts {
     pub name: Option<String>,
     /// As [`Identity::run`](bucketsync_source_api::Identity::run).
     pub run: Option<u64>,
+    /// As [`Connection::process`](bucketsync_source_api::Connection::process), or else the run.
+    pub process: Option<u64>,
     /// As [`SourceConnection::instance`](crate::SourceConnection::instance).
     pub instance: String,
     /// Of the host that has answered.
@@ -47,6 +49,7 @@ impl SourceFacts {
             database,
             name: None,
             run: None,
+            process: None,
             instance,
             address,
             server: None,

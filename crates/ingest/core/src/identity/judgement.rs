@@ -121,7 +121,7 @@ mod tests {
     }
 
     fn after(change: impl FnOnce(&mut Case)) -> Option<u64> {
-        let known = Origin { database: database(1, 2, 5, 15), publication: 9, epoch: 3 };
+        let known = Origin { database: database(1, 2, 5, 15), publication: 9, epoch: 3, adopted: None };
         let evidence = Evidence {
             known,
             position: Some(Position(100)),
@@ -130,6 +130,7 @@ mod tests {
             has_our_slot: true,
             recorded: Some(known),
             is_record_current: true,
+            is_same_process: false,
         };
         let facts = SourceFacts::new(known.database, String::new(), String::new(), Default::default());
         let mut case = Case { facts: SourceFacts { publication: 9, ..facts }, evidence };

@@ -27,6 +27,9 @@ const MAX_GAPS: usize = 16;
 pub struct Loss {
     /// For each cold start that is not yet confirmed, the last id that its log had and the one that it went on from.
     gaps: Vec<(OpId, OpId)>,
+    /// Whether one of those cold starts has lost something, or may have. A later one does not make that good.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    is_found: bool,
     /// Every checkpoint that may have been lost is below this.
     before: Option<OpId>,
     /// From this era on, every node has tagged the positions of cut downloads. Release 0.1 did not.
@@ -68,6 +71,11 @@ impl Loss {
         !self.gaps.is_empty()
     }
 
+    /// Whether a cold start has yet to be confirmed, and nothing has shown a loss since the last that was.
+    pub fn is_unsuspected(&self) -> bool {
+        self.is_undecided() && !self.is_found
+    }
+
     /// Whether a marker that names this id, as committed in this dataset, shows that the log has lost entries.
     pub fn is_shown_by(&self, id: OpId) -> bool {
         self.gaps.iter().any(|&(last, next)| last < id && id < next)
@@ -78,7 +86,7 @@ impl Loss {
         tracing::info!(
             "checkpoints may have been lost; a tablet that had one will download its buckets again"
         );
-        (self.gaps, self.before) = (Vec::new(), Some(last_id));
+        (self.gaps, self.is_found, self.before) = (Vec::new(), true, Some(last_id));
     }
 
     pub fn has_happened(&self) -> bool {
@@ -87,12 +95,30 @@ impl Loss {
 
     /// Ends the search, and returns an id above every checkpoint that may have been lost.
     pub fn decide(&mut self) -> Option<OpId> {
-        self.gaps.clear();
+        (self.gaps, self.is_found) = (Vec::new(), false);
         self.before
     }
 
     /// Whether a download that aims at this id would be taken for one that aimed at a lost checkpoint.
     pub fn shares_era_with(&self, id: OpId) -> bool {
         self.before.is_some_and(|before| before.era() == id.era())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_loss_counts_through_further_cold_starts_until_one_is_confirmed() {
+        let (mut loss, id) = (Loss::default(), |era| Era(era).start());
+        loss.note_cold_start(id(1), id(2));
+        assert!(loss.is_unsuspected());
+        loss.assume(id(2));
+        loss.note_cold_start(id(2), id(3));
+        assert!(loss.is_undecided() && !loss.is_unsuspected());
+        loss.decide();
+        loss.note_cold_start(id(3), id(4));
+        assert!(loss.is_unsuspected());
     }
 }

@@ -91,6 +91,9 @@ pub struct Recorded {
     /// What a connector calls the database.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub database_name: Option<String>,
+    /// The [process](SourceFacts::process) of the server that was last accepted, for a source that has no slots.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub process: Option<u64>,
     /// Stands in for the source's copy, where that keeps no record. It is committed before it is acted on, so that every later
     /// leader knows of it.
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -2,7 +2,7 @@
 //!
 //! The log reads further than it has to remember: heartbeats, commits to other tables, and commits that wait for a standby.
 //! A failover may lose those and take nothing from a tablet. So the log also keeps the place of the last *published change*,
-//! and the source must show at each connect that it has that place.
+//! and the source must [prove](bucketsync_source_api::Proof) at each connect that it has that place.
 
 use bucketsync_source_api::{CommitId, Cursor, Position, Presence};
 use serde::{Deserialize, Serialize};
@@ -67,13 +67,17 @@ impl LastChange {
     /// Why the server needs an operator's word, given what it has shown of the published change.
     pub fn objection(&self, presence: &Presence, evidence: &Evidence) -> Option<String> {
         let sign = match presence {
-            Presence::Present => return None,
-            Presence::Lost(sign) => sign,
-            Presence::Unknown if self.was_missed => "nothing shows that it has them again",
-            Presence::Unknown if evidence.recorded.is_some() && !evidence.is_record_current => {
-                "bucketsync's record there has gone back"
+            Presence::Present(_) => return None,
+            // An election can roll back a member of MongoDB while its process runs on.
+            Presence::Unknown if evidence.is_same_process && !self.was_missed => return None,
+            Presence::Unknown => {
+                return Some(
+                    "nothing shows whether it lacks commits that have been read and published. It has restarted or taken \
+                     over, and its log does not tell that from a restored backup"
+                        .into(),
+                );
             }
-            Presence::Unknown => return None,
+            Presence::Lost(sign) => sign,
         };
         Some(format!(
             "it lacks commits that have been read and published, as a restored backup or a standby that was promoted too \
@@ -105,9 +109,10 @@ mod tests {
     }
 
     #[test]
-    fn a_source_that_cannot_tell_is_read_unless_something_has_gone_back() {
-        let known = Origin { database: Database::Named { name_hash: 1 }, publication: 0, epoch: 3 };
-        let objects = |presence, was_missed, is_record_current| {
+    fn a_source_with_no_proof_is_read_only_if_it_is_the_process_that_was_read() {
+        let known =
+            Origin { database: Database::Named { name_hash: 1 }, publication: 0, epoch: 3, adopted: None };
+        let objects = |presence, was_missed, is_same_process| {
             let evidence = Evidence {
                 known,
                 position: None,
@@ -115,14 +120,15 @@ mod tests {
                 is_known_list: true,
                 has_our_slot: true,
                 recorded: Some(known),
-                is_record_current,
+                is_record_current: true,
+                is_same_process,
             };
             LastChange { was_missed, ..LastChange::default() }.objection(&presence, &evidence).is_some()
         };
         assert!(!objects(Presence::Unknown, false, true));
         assert!(objects(Presence::Unknown, true, true));
         assert!(objects(Presence::Unknown, false, false));
-        assert!(!objects(Presence::Present, true, false));
+        assert!(!objects(Presence::Present(bucketsync_source_api::Proof::Acknowledged), true, false));
         assert!(objects(Presence::Lost(String::new()), false, true));
     }
 }

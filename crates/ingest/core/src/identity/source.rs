@@ -48,6 +48,9 @@ pub struct Origin {
     pub publication: ObjectId,
     /// Rises with each move to another copy. One that we have left keeps the older epoch in its record.
     pub epoch: u64,
+    /// The last epoch that began by `adopt`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub adopted: Option<u64>,
 }
 
 /// What the log and the record say of a server, for the [judge](super::judge).
@@ -65,4 +68,6 @@ pub struct Evidence {
     pub recorded: Option<Origin>,
     /// Whether that record is as new as the log's copy.
     pub is_record_current: bool,
+    /// Whether it is the process that was last accepted.
+    pub is_same_process: bool,
 }

@@ -47,6 +47,7 @@ impl Pipeline {
 
     /// Whether the first source's stream has gone on from the log to the present, and no marker has shown a loss.
     pub(super) fn is_nothing_lost(&self) -> bool {
-        self.writer.may_be_replay() && self.sources.first().markers.has_passed_one()
+        self.writer.state().identity.recorded.loss.is_unsuspected()
+            && self.sources.first().markers.has_passed_one()
     }
 }

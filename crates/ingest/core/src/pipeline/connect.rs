@@ -104,9 +104,11 @@ impl Connecting<'_> {
             (&mut self.pipeline.writer.of(self.id), &mut self.pipeline.sources[self.id].vetting);
         let origin = vetting.judge_source(writer, facts, |evidence| {
             let epoch = judge(facts, evidence)?;
-            // These disks are old, and a later leader has accepted this very server. A higher epoch alone does not show that: a
-            // backup from a branch that was given up can have one too. But op ids go on rising from one branch to the next.
-            let is_later = |it: Origin| it.epoch > evidence.known.epoch && it.database == facts.database;
+            // These disks are old, and an operator has since adopted this very server. That a later leader has accepted it is not
+            // enough, since its disks may have been older still. Nor does the epoch alone show the order: a backup from a branch that
+            // was given up can have a higher one. But op ids go on rising from one branch to the next.
+            let is_later =
+                |it: Origin| it.adopted > Some(evidence.known.epoch) && it.database == facts.database;
             let is_accepted = is_cold_start && has_later_ids && evidence.recorded.is_some_and(is_later);
             let objection = last_change.objection(presence, evidence).filter(|_| !is_accepted);
             is_missed = objection.is_some();
@@ -116,11 +118,12 @@ impl Connecting<'_> {
         let (is_adopted, intake) = (vetting.has_adopted(facts.database), writer.intake_mut());
         match (&origin, presence) {
             (Err(_), _) => intake.last_change.was_missed |= is_missed,
-            (Ok(_), Presence::Present | Presence::Unknown) if !is_adopted => {
+            (Ok(_), Presence::Present(_) | Presence::Unknown) if !is_adopted => {
                 intake.last_change.was_missed = false
             }
             (Ok(_), _) => intake.last_change = LastChange::default(),
         }
+        tracing::debug!(?presence, is_accepted = origin.is_ok(), "has the source the last published change?");
         let accepted = crate::Accepted { instance: facts.instance.clone(), is_adopted };
         intake.status.update(|status| status.accepted = origin.is_ok().then_some(accepted));
         origin

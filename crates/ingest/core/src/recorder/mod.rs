@@ -358,7 +358,8 @@ pub fn ensure_config_is_current(writer: &mut Writer) -> Result {
             writer,
             format!(
                 "the source seems to have been restored while the nodes were down. If they were restored too, what came after \
-                 sync config {} is lost: deploys, revocations of devices and changes of voters. Nobody is served until you run \
+                 sync config {} is lost: deploys, revocations of devices and changes of voters. Tablets may also have the \
+                 last copy of commits that the source has lost, and will lose those. Nobody is served until you run \
                  `bucketsync deploy` with the current config. First make sure that no other nodes still serve",
                 state.configs.newest().map_or(0, |it| it.version)
             ),

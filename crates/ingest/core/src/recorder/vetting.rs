@@ -23,6 +23,7 @@ pub struct Vetting {
     settings: Option<Settings>,
     are_settings_confirmed: bool,
     database_name: Option<String>,
+    process: Option<u64>,
     /// The [instance](SourceFacts::instance) that the last connection was allowed to read.
     pub instance: Option<String>,
     /// Whether no log of this dataset had read the source before this term.
@@ -63,7 +64,12 @@ impl Vetting {
                 Database::Numbered { oid, major_version, .. } => (oid, major_version),
                 Database::Named { .. } => (0, 0),
             };
-            Origin { database: Database::Numbered { timeline, oid, major_version }, publication, epoch: 0 }
+            Origin {
+                database: Database::Numbered { timeline, oid, major_version },
+                publication,
+                epoch: 0,
+                adopted: None,
+            }
         });
         let known = logged.map(|logged| logged.origin).or(inferred);
         let earlier =
@@ -88,15 +94,18 @@ impl Vetting {
                     is_known_list: addresses.is_empty() || addresses.contains(&self.hosts),
                     has_our_slot: has_our_slot && is_same_prefix,
                     recorded: ours.filter(|_| is_same_prefix).map(|ours| ours.origin),
+                    is_same_process: facts.process.is_some() && facts.process == recorded.process,
                     is_record_current: ours.map(|it| it.serial) >= Some(logged.map_or(0, |it| it.serial)),
                 })
             },
         );
-        let highest = known.into_iter().chain(ours.map(|ours| ours.origin)).map(|origin| origin.epoch).max();
-        self.refused = verdict.is_err().then_some(database);
+        let origins = known.into_iter().chain(ours.map(|ours| ours.origin));
+        let highest = origins.clone().map(|origin| origin.epoch).max();
+        let (mut adopted, is_refused) = (origins.filter_map(|origin| origin.adopted).max(), verdict.is_err());
+        self.refused = is_refused.then_some(database);
         let epoch = match verdict {
             Ok(epoch) => epoch.max(highest.unwrap_or(0)),
-            Err(_) if self.adopted == Some(database) => highest.unwrap_or(0) + 1,
+            Err(_) if self.adopted == Some(database) => *adopted.insert(highest.unwrap_or(0) + 1),
             Err(why) => {
                 return Err(await_operator(
                     writer,
@@ -108,8 +117,8 @@ impl Vetting {
             }
         };
         self.is_newcomer |= known.is_none() && ours.is_none();
-        self.instance = Some(facts.instance.clone());
-        Ok(Origin { database, publication, epoch })
+        (self.instance, self.process) = (Some(facts.instance.clone()), facts.process);
+        Ok(Origin { database, publication, epoch, adopted })
     }
 
     /// The log has just been given reservations with this origin, in place of the `earlier` one. Returns why the slot cannot be used,
@@ -122,7 +131,7 @@ impl Vetting {
         origin: Origin,
     ) -> Option<&'static str> {
         let recorded = writer.recorded_mut();
-        recorded.database_name = self.database_name.clone();
+        (recorded.database_name, recorded.process) = (self.database_name.clone(), self.process);
         let settings = std::mem::replace(&mut recorded.settings, self.settings.clone());
         let has_new_prefix =
             settings.zip(self.settings.as_ref()).is_some_and(|(then, now)| then.slot != now.slot);

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bucketsync_source_api::{
-    ChangeStream, Cursor, Error, Event, Position, Presence, Result, Resume, Resumed, TableName, Wanted,
+    ChangeStream, Cursor, Error, Event, Position, Presence, Proof, Result, Resume, Resumed, TableName, Wanted,
 };
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
@@ -43,7 +43,7 @@ pub async fn start(control: &Control, hello: &Hello) -> Result<(Position, Cursor
 /// Looks for the cursor's change in the oplog.
 pub async fn find(control: &Control, cursor: &str) -> Result<Presence> {
     match seek(control, cursor, Arc::default()).await {
-        Ok(Some(_)) => Ok(Presence::Present),
+        Ok(Some(_)) => Ok(Presence::Present(Proof::SameTransaction)),
         Ok(None) => Ok(Presence::Lost("the last of them is not in its oplog".into())),
         Err(Error::Gap(_) | Error::Undecodable(_)) => Ok(Presence::Unknown),
         Err(error) => Err(error),

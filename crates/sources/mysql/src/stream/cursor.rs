@@ -32,7 +32,7 @@ pub struct Place {
     /// Those of `applied` that follow all the others, and wrote only our record. To lose them is to lose no row.
     #[serde(default, skip_serializing_if = "GtidSet::is_empty")]
     pub record_writes: GtidSet,
-    /// The number of a binlog file of `server`, before which all has been read.
+    /// The number of a binlog file of `server`, before which all has been read, and in which every commit has a GTID.
     #[serde(default)]
     pub file: u64,
     /// The one that was being read.
@@ -108,8 +108,9 @@ impl Place {
         self.was_lossy = self.was_lossy && is_same_run || server.is_lossy();
         let run = &self.server;
         let Some(last) = self.last.as_ref().filter(|last| !purged.contains(&last.gtid)) else {
-            // GTIDs say nothing of the commits that have none, and the server would leave out the files of those.
-            let why = match (is_same_run, self.file == server.log_status().await?.end.file()) {
+            // GTIDs say nothing of the commits that have none, and the server would leave out the files of those. Each change
+            // of `gtid_mode` begins a file, so it takes two to have such commits.
+            let why = match (is_same_run, server.log_status().await?.end.file() <= self.file + 1) {
                 (true, true) => return Ok(Ok(open(options, run, &self.applied).await?)),
                 (true, false) => "MySQL has purged the binlog at which we stopped",
                 (false, _) => "MySQL has restarted, and its binlog no longer shows that it was not restored",

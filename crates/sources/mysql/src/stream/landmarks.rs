@@ -3,7 +3,7 @@
 //! GTIDs alone do not show that, since a restored server gives the lost ones to new transactions. So a place also keeps
 //! *landmarks*: the last transaction of each origin, with its commit time. The server's binlog must have the same times.
 
-use bucketsync_source_api::Presence;
+use bucketsync_source_api::{Presence, Proof};
 use serde::{Deserialize, Serialize};
 
 use super::Place;
@@ -44,7 +44,7 @@ impl Place {
     pub async fn find(&self, server: &mut Server, options: &ConnectOptions) -> Result<Presence> {
         // The very process that was read is no copy, even if its binlog has been reset.
         if self.server == server.run().await? {
-            return Ok(Presence::Present);
+            return Ok(Presence::Present(Proof::SameProcess));
         }
         let lacking = self.applied.without(&server.executed().await?);
         if !lacking.is_empty() {
@@ -61,8 +61,11 @@ impl Place {
                 found => is_found |= found.is_some(),
             }
         }
-        let may_have_reused = !self.applied.written_by(server.uuid()).is_empty();
-        Ok(if is_found || !may_have_reused { Presence::Present } else { Presence::Unknown })
+        Ok(match is_found {
+            true => Presence::Present(Proof::SameTransaction),
+            false if self.applied.written_by(server.uuid()).is_empty() => Presence::Present(Proof::ForeignId),
+            false => Presence::Unknown,
+        })
     }
 }
 

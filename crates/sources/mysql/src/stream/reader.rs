@@ -167,7 +167,7 @@ impl Reader {
             self.output.shared_place.place_mut().was_lossy = true;
             self.output.step();
         }
-        if is_pause && self.output.shared_place.file() < passed.file() {
+        if is_pause && self.output.shared_place.file() < passed.file() && self.server.has_gtids_on().await? {
             self.output.shared_place.place_mut().file = passed.file();
             self.output.step();
         }

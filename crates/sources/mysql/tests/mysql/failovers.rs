@@ -21,7 +21,7 @@ async fn find(mysql: &MySql, cursor: &str) -> Result<Presence> {
 }
 
 fn is_present(presence: Presence) -> bool {
-    matches!(presence, Presence::Present)
+    matches!(presence, Presence::Present(_))
 }
 
 async fn is_withheld(connection: &dyn Connection, because: &str) -> Result<bool> {

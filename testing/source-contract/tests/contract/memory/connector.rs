@@ -189,7 +189,7 @@ impl Connection for MemoryConnector {
     async fn find(&self, cursor: &str) -> Result<Presence> {
         let is_logged = cursor == "0" || self.server.lock().log.iter().any(|it| it.id.to_string() == cursor);
         Ok(if is_logged {
-            Presence::Present
+            Presence::Present(bucketsync_source_api::Proof::SameTransaction)
         } else {
             Presence::Lost("its log has no such transaction".into())
         })
