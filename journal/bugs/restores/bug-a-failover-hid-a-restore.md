@@ -16,7 +16,7 @@ See [the decision](../../decisions/restores/a-source-is-read-only-on-proof.md).
 
 ## Cost
 
-A standby that has no slot, and started after the leader last read the old primary, waits for `adopt`.
+A standby that has no slot, and started after the leader last read the old primary, can wait for `adopt`.
 
 ## Tests
 

@@ -9,7 +9,7 @@ hour, so that test seldom said anything.
 ## The rule
 
 `Presence::Present` carries a `Proof`, so a connector cannot give it by default. `Unknown` waits for `adopt`, unless the server is the very process that was
-accepted last. `LastChange::objection` is the one place that decides. A transaction that is partly in the log is resumed only on proof too, and is otherwise a gap.
+accepted last, or has a write of our reservations that followed the change. `LastChange::objection` is the one place that decides. A transaction that is partly in the log is resumed only on proof too, and is otherwise a gap.
 
 | Source | Proof of the last published change | Proof of an unfinished transaction |
 | --- | --- | --- |
@@ -29,6 +29,10 @@ A standby has no slot, and its WAL cannot be read by an ordinary role. It looks 
 | The standby has run since before our last read | Chosen. A restore comes after that read, and its standbys must be made anew |
 
 The chosen proof compares the standby's clock with the primary's. A restore, its writes and a new standby would have to fit within their difference.
+
+Alone, it was too strict: eight tests of ordinary failovers came to wait for `adopt`, since their standbys restart or are made at the last moment. Two more signs mended that.
+A write of the reservations after the change is exact, and costs nothing where one is made anyway, as at each deploy. And a running leader allows a standby a minute to
+start. That one is a bound and no proof, and a leader that is frozen counts its minute from when it wakes.
 
 ## What it costs
 

@@ -168,6 +168,7 @@ impl Approach for BySlot {
                 .as_ref()
                 .and_then(|it| it.origin.database.timeline()),
             read_at: known.progress.last_commit.map(|it| it.time),
+            unread_for: known.unread_for,
             expects_slot,
         };
         let (presence, subscription) =

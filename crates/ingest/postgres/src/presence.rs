@@ -12,7 +12,8 @@
 //! | Its timeline descends from a later one that was accepted | Present |
 //! | It was promoted, and has run since before the old primary was last read | Present |
 //! | Our slot can send the change's transaction again | As that shows |
-//! | It was promoted, and has started since. It may be the standby of a backup | Unknown |
+//! | It was promoted, and started within a minute of this leader's losing the old primary | Present |
+//! | It was promoted, and started later. It may be the standby of a backup | Unknown |
 //! | Its recovery ended after the change | Present |
 //! | The slot is invalid, or we have given it up | Unknown |
 //! | The slot is missing, as in a base backup that was started twice | Lost |
@@ -29,6 +30,8 @@ const SLOTLESS: &str = "it has restarted without bucketsync's slot, so it cannot
 /// A server may have only one WAL sender to spare, and takes a moment to end the last.
 const SENDER_RELEASE: Duration = Duration::from_millis(50);
 const SENDER_ATTEMPTS: u32 = 20;
+/// To hide a restore, a backup must be started, write on, and have a standby made of it, all unseen by a leader that keeps calling.
+const SHORTEST_RESTORE: Duration = Duration::from_secs(60);
 
 pub struct Search<'a> {
     pub connection: &'a dyn Connection,
@@ -42,6 +45,8 @@ pub struct Search<'a> {
     pub accepted_timeline: Option<Timeline>,
     /// When the last transaction that was read had committed.
     pub read_at: Option<SystemTime>,
+    /// As [`Known::unread_for`](bucketsync_ingest::extension::Known::unread_for).
+    pub unread_for: Option<Duration>,
     /// False during a gap, after a teardown, and under a new slot prefix.
     pub expects_slot: bool,
 }
@@ -121,12 +126,23 @@ impl Search<'_> {
             }
         }
         Ok(match recovered_to {
+            _ if is_promoted && !last.was_missed && self.has_started_promptly().await? => {
+                Presence::Present(Proof::PromptFailover)
+            }
             _ if is_promoted => Presence::Unknown,
             // It may be a second recovery, of a backup that has been written to since the first.
             Some(_) if !last.was_missed => Presence::Present(Proof::Recovery),
             _ if self.slot.is_some() || !self.expects_slot => Presence::Unknown,
             _ => Presence::Lost(SLOTLESS.into()),
         })
+    }
+
+    /// Each of the two durations is by one clock.
+    async fn has_started_promptly(&self) -> Result<bool> {
+        let Some(unread_for) = self.unread_for else { return Ok(false) };
+        let uptime =
+            self.connection.clock().await?.saturating_sub(Duration::from_micros(self.server.started_us));
+        Ok(unread_for < uptime + SHORTEST_RESTORE)
     }
 
     async fn subscribe_again(&self) -> Result<Box<dyn Subscription>> {

@@ -117,7 +117,7 @@ pub enum Presence {
     /// With the sign of that, as a clause.
     Lost(String),
     /// It has no proof, as when its log no longer reaches back that far. It is read only if it is the very
-    /// [process](Connection::process) that was read last.
+    /// [process](Connection::process) that was read last, or has a write of the record that followed the transaction.
     Unknown,
 }
 
@@ -136,6 +136,8 @@ pub enum Proof {
     ProvenTimeline,
     /// It was a running standby while the old primary was being read, and was promoted past the transaction.
     RunningStandby,
+    /// It was promoted past the transaction, and started too soon after the old primary was lost for a restore to lie in between.
+    PromptFailover,
     /// It has started by a recovery that ended past the transaction, and no server was found to lack that.
     Recovery,
     /// There is nothing to prove: tablets have no change, or have it from a database that is told apart by its identity.

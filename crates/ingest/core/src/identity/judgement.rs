@@ -131,6 +131,7 @@ mod tests {
             recorded: Some(known),
             is_record_current: true,
             is_same_process: false,
+            has_later_write: false,
         };
         let facts = SourceFacts::new(known.database, String::new(), String::new(), Default::default());
         let mut case = Case { facts: SourceFacts { publication: 9, ..facts }, evidence };

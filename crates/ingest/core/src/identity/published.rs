@@ -32,6 +32,9 @@ pub struct LastChange {
     /// A later one, which the next checkpoint will cover.
     #[serde(skip_serializing_if = "Option::is_none")]
     unpublished: Option<SourcePoint>,
+    /// The serial of the first reservations that were written after both of those. A server that has that write has them too.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub sealed_by: Option<u64>,
     /// Whether a server has been found to lack the published one. The signs of that fade as the server runs on, so from then
     /// on only proof lets a server in.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
@@ -51,7 +54,7 @@ impl LastChange {
             point.timeline.is_some() && point.timeline == last.timeline && point.position < last.position
         };
         if !last.is_some_and(is_earlier) {
-            self.unpublished = Some(point);
+            (self.unpublished, self.sealed_by) = (Some(point), None);
         }
     }
 
@@ -68,8 +71,11 @@ impl LastChange {
     pub fn objection(&self, presence: &Presence, evidence: &Evidence) -> Option<String> {
         let sign = match presence {
             Presence::Present(_) => return None,
-            // An election can roll back a member of MongoDB while its process runs on.
-            Presence::Unknown if evidence.is_same_process && !self.was_missed => return None,
+            Presence::Unknown
+                if (evidence.is_same_process || evidence.has_later_write) && !self.was_missed =>
+            {
+                return None;
+            }
             Presence::Unknown => {
                 return Some(
                     "nothing shows whether it lacks commits that have been read and published. It has restarted or taken \
@@ -122,6 +128,7 @@ mod tests {
                 recorded: Some(known),
                 is_record_current: true,
                 is_same_process,
+                has_later_write: false,
             };
             LastChange { was_missed, ..LastChange::default() }.objection(&presence, &evidence).is_some()
         };

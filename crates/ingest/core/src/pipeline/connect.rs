@@ -3,6 +3,8 @@
 //! The first source keeps the cluster's record: its op ids, its deploys and its revocations. Any other has a record too, which
 //! serves only to recognize it. So the others are read only once the first has shown that this cluster is the owner.
 
+use std::time::Duration;
+
 use bucketsync_source_api::{Cursor, ObjectId, Position, Presence, Restart};
 
 use super::Pipeline;
@@ -37,6 +39,8 @@ pub struct Known {
     pub last_change: LastChange,
     /// Whether no leader has taken up the source since the voters last started together.
     pub is_cold_start: bool,
+    /// How long ago this leader's last session with it ended, if there was one.
+    pub unread_for: Option<Duration>,
 }
 
 /// The pipeline, as it is lent to the code that connects to one source.
@@ -64,7 +68,11 @@ impl Connecting<'_> {
         let (state, intake) = (self.pipeline.writer.state(), &self.pipeline.writer.intakes[self.id]);
         let (source, recorded) = (&state.sources[self.id], state.recorded(self.id));
         let incarnation = self.pipeline.cluster.recorder.incarnation();
+        let SourcePipeline { vetting, down_since, .. } = &self.pipeline.sources[self.id];
         Known {
+            unread_for: down_since
+                .filter(|_| vetting.has_followed)
+                .map(|it| self.pipeline.writer.now.instant - it),
             dataset: state.dataset(self.id),
             recorded: recorded.clone(),
             slot: source.slot,
@@ -348,6 +356,7 @@ impl Connecting<'_> {
         if self.id == SourceId::FIRST {
             cluster.recorder.note_continuity(writer);
         }
+        sources[self.id].vetting.has_followed = true;
         sources[self.id].vetting.remember_address(&mut writer.of(self.id));
     }
 

@@ -306,6 +306,7 @@ impl Recorder {
             "watermarks went back, from {before:?} to {marks:?}"
         );
         if self.keeps_record {
+            writer.intakes.first_mut().last_change.sealed_by.get_or_insert(before.serial + 1);
             self.unsent = Some(ReservationWrite { expected: before, marks }.into());
         } else {
             promise(&mut writer.of(SourceId::FIRST), marks);

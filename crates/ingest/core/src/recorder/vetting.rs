@@ -28,6 +28,8 @@ pub struct Vetting {
     pub instance: Option<String>,
     /// Whether no log of this dataset had read the source before this term.
     pub is_newcomer: bool,
+    /// Whether this term has had a session with it.
+    pub has_followed: bool,
 }
 
 impl Vetting {
@@ -95,6 +97,12 @@ impl Vetting {
                     has_our_slot: has_our_slot && is_same_prefix,
                     recorded: ours.filter(|_| is_same_prefix).map(|ours| ours.origin),
                     is_same_process: facts.process.is_some() && facts.process == recorded.process,
+                    has_later_write: facts.keeps_record
+                        && ours.zip(logged).is_some_and(|(ours, logged)| {
+                            ours.server_started_us == logged.server_started_us
+                                && ours.serial
+                                    >= writer.intake().last_change.sealed_by.unwrap_or(logged.serial + 1)
+                        }),
                     is_record_current: ours.map(|it| it.serial) >= Some(logged.map_or(0, |it| it.serial)),
                 })
             },

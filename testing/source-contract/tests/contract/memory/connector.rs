@@ -206,6 +206,12 @@ impl Connection for MemoryConnector {
             last if last != from.cursor.parse().ok() => {
                 Resumed::RolledBack("it lacks our last transaction".into())
             }
+            _ if from
+                .unfinished
+                .is_some_and(|it| server.log.get(next).is_none_or(|logged| logged.id != it.id)) =>
+            {
+                Resumed::Gap("it lacks the unfinished transaction".into())
+            }
             _ if next < server.oldest => Resumed::Gap("its log has expired".into()),
             _ => Resumed::Stream(Box::new(MemoryStream {
                 connector: self.clone(),
