@@ -15,7 +15,7 @@
 //! | It was promoted, and started within a minute of this leader's losing the old primary | Present |
 //! | It was promoted, and started later. It may be the standby of a backup | Unknown |
 //! | Its recovery ended after the change | Present |
-//! | The slot is invalid, or we have given it up | Unknown |
+//! | The slot is invalid, or we have given it up, or a later timeline explains its loss | Unknown |
 //! | The slot is missing, as in a base backup that was started twice | Lost |
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -132,7 +132,7 @@ impl Search<'_> {
             _ if is_promoted => Presence::Unknown,
             // It may be a second recovery, of a backup that has been written to since the first.
             Some(_) if !last.was_missed => Presence::Present(Proof::Recovery),
-            _ if self.slot.is_some() || !self.expects_slot => Presence::Unknown,
+            _ if self.slot.is_some() || !self.expects_slot || now.timeline > timeline => Presence::Unknown,
             _ => Presence::Lost(SLOTLESS.into()),
         })
     }

@@ -116,9 +116,12 @@ fn a_backup_of_a_promoted_standby_that_no_leader_had_read_undoes_no_deploy() {
 fn superseded_voters_stop_electing() {
     for mut world in clusters(3, 0).take(4) {
         let record = world.record().unwrap();
-        let foreign = bucketsync_cluster::Owner { history: 1, incarnation: 1, ..record };
+        let (ours, foreign) =
+            (record.history, bucketsync_cluster::Owner { history: 1, incarnation: 1, ..record });
         world.replace_record(Some(foreign));
-        time_until(&mut world, |world| (0..3).any(|at| reason(world, at).contains("voters recover")));
+        // It names these voters and nobody reads the source, so their cold start takes it back.
+        time_until(&mut world, |world| world.record().is_some_and(|it| it.history == ours));
+        settle(&mut world);
     }
 }
 

@@ -70,6 +70,6 @@ pub struct Evidence {
     pub is_record_current: bool,
     /// Whether it is the process that was last accepted.
     pub is_same_process: bool,
-    /// Whether its record has a write that was made on that process, after the last change.
+    /// Whether its record has a write that was made after the last change.
     pub has_later_write: bool,
 }

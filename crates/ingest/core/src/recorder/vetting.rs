@@ -85,6 +85,7 @@ impl Vetting {
         }
         // What is under another prefix has not been kept up, even if it was once ours.
         let is_same_prefix = earlier.is_none_or(|(then, now)| then.slot == now.slot);
+        let seal = writer.intake().last_change.sealed_by.unwrap_or(logged.map_or(0, |it| it.serial) + 1);
         let verdict = known.map_or_else(
             || judge_newcomer(writer, found),
             |origin| {
@@ -97,12 +98,7 @@ impl Vetting {
                     has_our_slot: has_our_slot && is_same_prefix,
                     recorded: ours.filter(|_| is_same_prefix).map(|ours| ours.origin),
                     is_same_process: facts.process.is_some() && facts.process == recorded.process,
-                    has_later_write: facts.keeps_record
-                        && ours.zip(logged).is_some_and(|(ours, logged)| {
-                            ours.server_started_us == logged.server_started_us
-                                && ours.serial
-                                    >= writer.intake().last_change.sealed_by.unwrap_or(logged.serial + 1)
-                        }),
+                    has_later_write: facts.keeps_record && ours.map(|it| it.serial) >= Some(seal),
                     is_record_current: ours.map(|it| it.serial) >= Some(logged.map_or(0, |it| it.serial)),
                 })
             },

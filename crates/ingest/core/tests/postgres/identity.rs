@@ -525,7 +525,10 @@ async fn a_masked_column_that_was_renamed_stays_hidden_after_a_restore_beside_a_
     rig.deploy("bucket_definitions:\n  by_list:\n    data: [\"SELECT *, '***' AS body FROM items\"]").await;
     rig.sql("ALTER TABLE items RENAME body TO secret");
     rig.catch_up().await;
-    let (backup, standby) = (back_up(&rig), promoted_copy(&rig));
+    let standby = promoted_copy(&rig);
+    // The backup shows that the standby was running beside the old primary.
+    rig.catch_up().await;
+    let backup = back_up(&rig);
     rig.insist(Request::OpenEra).await;
     rig.stop().await;
     replace_source(&mut rig, standby);
