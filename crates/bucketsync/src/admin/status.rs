@@ -248,6 +248,9 @@ fn problems(own: &Report, source: Option<&ingest::Status>, nodes: &[Member]) -> 
         Some(source) => {
             problems.extend(source.stopped_because.iter().map(|why| format!("ingest has stopped: {why}")));
             problems.extend(source.sources.iter().filter_map(describe_trouble));
+            problems.extend(
+                source.contested_because.iter().map(|why| format!("write checkpoints are refused: {why}")),
+            );
             problems.extend(source.problems.iter().map(|problem| problem.message.clone()));
             let deploy_error = source.deploy.as_ref().and_then(|deploy| deploy.error.as_ref());
             problems.extend(deploy_error.map(|why| format!("the deploy is stuck: {why}")));

@@ -189,6 +189,7 @@ fn add_source(cluster: &mut Status, named: SourceStatus, own: Status) {
         (all.staleness_ms, all.heartbeat_latency_ms) = (Some(0), Some(0.0));
     }
     cluster.warnings.extend(own.warnings.iter().map(name));
+    cluster.contested_because = cluster.contested_because.take().or(own.contested_because.as_ref().map(name));
     cluster.late_because = cluster.late_because.take().or(own.late_because.as_ref().map(name));
     all.copy = all.copy.take().or(its.copy.clone());
     all.lag_bytes = all.lag_bytes.max(its.lag_bytes);

@@ -68,6 +68,8 @@ pub enum Confirmation {
     Given,
     /// Why the app's writes may have gone to another server. This one can still be read.
     Withheld(String),
+    /// The same, because of another server that the settings list. Nobody means to run so, and an operator has to act.
+    Contested(String),
 }
 
 /// One revision of a small JSON object in the source, which outlives the nodes' disks. Revision 0 is the absence of one.

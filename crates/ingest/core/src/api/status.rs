@@ -31,6 +31,9 @@ pub struct Status {
     /// What every tablet waits for, while checkpoints are late but have not stopped.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub late_because: Option<String>,
+    /// Why write checkpoints are refused, if another of the source's hosts may have the app's writes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub contested_because: Option<String>,
     /// Why rows that the source no longer has may still be live here, even once the stream has caught up.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub leftovers: Option<String>,

@@ -209,12 +209,14 @@ impl Markers {
         let answered = self.primary.finish(matches!(confirmation, Confirmation::Given), spacing).into_iter();
         self.note_completeness();
         self.doubt = None;
+        let contest = if let Confirmation::Contested(why) = &confirmation { Some(why.clone()) } else { None };
+        self.status.update(|status| status.contested_because = contest);
         match confirmation {
             Confirmation::Given => {
                 self.status.unconfirmed(None);
                 answered.for_each(|pending| self.await_marker(pending));
             }
-            Confirmation::Withheld(why) => {
+            Confirmation::Withheld(why) | Confirmation::Contested(why) => {
                 self.status.unconfirmed(Some(&why));
                 answered.for_each(|pending| pending.refuse(&why));
                 self.doubt = Some(why);

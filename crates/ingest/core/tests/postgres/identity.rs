@@ -531,7 +531,8 @@ async fn a_masked_column_that_was_renamed_stays_hidden_after_a_restore_beside_a_
     let backup = back_up(&rig);
     rig.insist(Request::OpenEra).await;
     rig.stop().await;
-    replace_source(&mut rig, standby);
+    rig.source.connection.port = standby.port();
+    *rig.postgres_mut() = standby;
     start_on(&mut rig, &backup);
     let masked = "SELECT '[]'::jsonb, jsonb_build_object('id', id, 'list', list, 'body', '***') FROM items";
     rig.assert_serves("by_list", masked).await;

@@ -75,6 +75,7 @@ async fn a_write_checkpoint_waits_for_a_listed_standby_that_has_been_promoted() 
     rig.until("the new primary's row", async || serves_item(&rig, 11).then_some(())).await;
     // The app may have written to either.
     assert_refuses_writes(&rig, "takes writes too").await;
+    assert!(rig.handle().status().contested_because.is_some());
     old.sql(FENCE).unwrap();
     rig.assert_serves("by_list", ITEMS_BY_LIST).await;
 }

@@ -112,7 +112,7 @@ impl PrimaryWatch {
             format!("{name} does not answer, and may have been promoted. If it is gone for good, take it out of `uri`")
         });
         Ok(match (doubt.or(unheard), address) {
-            (Some(why), Confirmation::Given) => Confirmation::Withheld(why),
+            (Some(why), Confirmation::Given) => Confirmation::Contested(why),
             (_, address) => address,
         })
     }
