@@ -55,6 +55,11 @@ async fn a_rare_form_or_a_selected_value_is_as_in_postgres_or_is_refused() {
         numeric | NULL | SELECT id, coalesce(a, '010') AS v FROM t | without quotes
         numeric | NULL | SELECT id, coalesce(a, '0.00') AS v FROM t | same
         numrange | '[1,5)' | SELECT id, concat('in ', a) AS v FROM t | hex(
+        int | 7 | SELECT id, a / 4::numeric AS v FROM t | with a point
+        int | 7 | coalesce(a, 0::numeric) / (id + id) > 3 | with a point
+        int | 7 | a - 1::numeric / 4 < 7 | with a point
+        int | 7 | SELECT id, a / 4.0 AS v FROM t | same
+        int | 7 | a::numeric / 4::numeric > 1::numeric | same
         int | 7 | SELECT id, a::numeric / 3 AS v FROM t | same
         money | 20 | SELECT id, a::numeric AS v FROM t | compute it in a column
         citext | 'BOB' | SELECT id, replace(a, 'bob', '***') AS v FROM t | lower(a)

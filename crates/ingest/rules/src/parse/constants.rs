@@ -20,6 +20,9 @@ pub fn departure(call: &Scalar, folded: &Scalar) -> Option<Form> {
         F::CastInteger if matches!(arguments[0].as_literal(), Some(Value::Real(_))) => {
             (F::Round, Form::InexactConstant)
         }
+        F::CastNumeric => {
+            return matches!(folded.as_literal(), Some(Value::Integer(_))).then_some(Form::WholeNumeric);
+        }
         F::Lower => (F::AsciiLower, Form::CaseOfConstant),
         F::Upper => (F::AsciiUpper, Form::CaseOfConstant),
         _ => (function.exact()?, Form::InexactConstant),

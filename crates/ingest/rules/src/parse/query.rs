@@ -121,6 +121,8 @@ pub enum Form {
     OrderAfterEquality,
     /// A constant quotient of integers that had a fraction.
     CutQuotient,
+    /// A constant that is cast to `numeric`, and is kept as an integer.
+    WholeNumeric,
     /// A constant whose letters beyond ASCII have changed case.
     CaseOfConstant,
     /// A list that a request's value is looked for in. It has become one equality for each item.

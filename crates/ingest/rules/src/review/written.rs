@@ -2,6 +2,8 @@
 //!
 //! Fingerprints do not tell them apart, so none can be given another meaning. Each error names a form that does agree.
 
+use std::cell::LazyCell;
+
 use bucketsync_model::Value;
 use sqlparser::ast;
 
@@ -28,6 +30,10 @@ pub fn check(Split { query, branches }: &Split, typing: &Typing, report: &mut Re
     let has_ascii_case = (0..query.sources.0.len())
         .flat_map(|source| typing.tables(source))
         .any(|table| table.columns.iter().any(|it| it.modifier == TypeModifier::AsciiCase));
+    let cuts_a_quotient = LazyCell::new(|| {
+        query.notes.iter().any(|it| matches!(it.0, Form::CutQuotient))
+            || expressions(query, branches).iter().any(|it| divides_whole_constants(&typing.of(it.0)))
+    });
     for (form, Test { value, span }) in &query.notes {
         if let (Form::Backslash, Database::MySql, Some(Value::Text(text))) =
             (form, database, value.as_literal())
@@ -88,6 +94,10 @@ pub fn check(Split { query, branches }: &Split, typing: &Typing, report: &mut Re
                 "the source keeps the fraction of this quotient, and queries do not",
                 "write its value",
             )),
+            (Form::WholeNumeric, Database::Postgres) if *cuts_a_quotient => Some((
+                "queries take this constant for an integer, and so would drop the fraction of a quotient",
+                "write it with a point, as in `4.0` for `4::numeric`",
+            )),
             (Form::CaseOfConstant, Database::Postgres) if has_ascii_case => Some((
                 "under the collation C, Postgres changes the case of no letter beyond ASCII",
                 "write the constant in the case that is meant",
@@ -143,6 +153,14 @@ fn unescaped_by_mysql(text: &str) -> Option<String> {
         }
     }
     Some(meant)
+}
+
+/// Whether some part may divide as integers do, and has a whole constant in either operand.
+fn divides_whole_constants(value: &Typed) -> bool {
+    value.function() == Some(F::Divide)
+        && matches!(value.of.sql, Sql::Integer | Sql::Number)
+        && value.expr.any_part(&|it| matches!(it.as_literal(), Some(Value::Integer(_))))
+        || value.arguments.iter().any(divides_whole_constants)
 }
 
 /// Whether some part rounds an exact number that is made of this constant.
