@@ -27,6 +27,11 @@ impl BucketPattern {
         Self(format!("[{}][{}]", positions.join(","), values.join(",")))
     }
 
+    /// Matches the bucket that has these parameters.
+    pub fn only(array: &str) -> Self {
+        Self::fixing(parameters(&array[1..]).filter(|it| !it.is_empty()).enumerate())
+    }
+
     pub fn is_all(&self) -> bool {
         self.0.is_empty()
     }

@@ -14,6 +14,7 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use bucketsync_model::codec::{Malformed, Reader, put_bytes, put_varint};
 use bucketsync_model::filter::Signature;
 use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 
@@ -208,6 +209,11 @@ impl Key {
         Self::from_bits(TableId::TOTALS.hashed_records().start().bits() | self.bits() & ROW_MASK)
     }
 
+    /// Reverses [`Key::totals`].
+    pub fn group_of_totals(self) -> Self {
+        Self::from_bits(self.bits() & (HASHED - 1) | GROUP)
+    }
+
     /// A link with no value, whose readers are this one's members.
     pub fn members(self) -> Self {
         Self::from_bits(self.bits() ^ 1 << 119)
@@ -343,6 +349,17 @@ impl Key {
 
     fn from_parts(upper: u128, low: u64) -> Self {
         Self { high: (upper >> 64) as u64, middle: upper as u64, low }
+    }
+
+    /// The integer that this record's subkeys spell, if it is keyed by one.
+    pub fn integer(self) -> Option<u64> {
+        (self.bits() & HASHED == 0).then_some(self.low)
+    }
+
+    /// A key whose subkeys do not spell this record's integer. XXH3 will not do: whoever knew one row's integer could work out the seed.
+    pub fn concealed(self, seed: u64) -> Self {
+        let hash = SipHasher13::new_with_keys(seed, self.table().0.into()).hash(&self.low.to_le_bytes());
+        Self::from_bits(self.table().hashed_records().start().bits() | u128::from(hash))
     }
 
     /// Appends the subkey of one of the row's outputs: up to 11 characters in all but extreme cases.

@@ -4,20 +4,21 @@ use std::borrow::Cow;
 
 use bucketsync_model::Period;
 use bucketsync_row_index::Key;
-use bucketsync_rules::{GroupMember, GroupPlan};
+use bucketsync_rules::{GroupMember, GroupPlan, UNKNOWN_ROW};
 
 use super::{Group, OpenGroups, Read, Result};
 use crate::index::marks::{GroupRole, Mark, Marks, Membership};
 use crate::index::record::DefinitionId;
 use crate::placement::Draft;
-use crate::rows::joins::Joins;
+use crate::rows::room::CROWDED;
+use crate::rows::rules::Rules;
 
 /// Of one row, as by the elements of an array. Each rewrites a few kilobytes, and all have to fit one entry.
 const MAX_GROUPS: usize = 1000;
 const TOO_MANY_GROUPS: &str = "it is in over 1,000 groups";
 
 pub struct Admission<'a> {
-    pub joins: &'a Joins,
+    pub rules: &'a Rules,
     pub groups: &'a OpenGroups,
     pub read: Read<'a>,
     pub seed: u64,
@@ -46,16 +47,26 @@ impl Admission<'_> {
         if drafts.iter().all(|it| GroupMember::of(it.parameters).is_none()) {
             return Ok(joining);
         }
-        for draft in std::mem::take(drafts) {
+        // The active config comes first, so no other takes its groups.
+        let (served, others): (Vec<_>, Vec<_>) = drafts.drain(..).partition(|it| self.is_served(it));
+        for draft in served.into_iter().chain(others) {
             let Some(member) = GroupMember::of(draft.parameters) else {
                 drafts.push(draft);
                 continue;
             };
-            if draft.period.contains(self.clock)
-                && self.join(&draft, member, &mut joining)? == Some(GroupRole::Shown)
-            {
-                drafts.push(Draft { parameters: member.parameters, ..draft });
-                continue;
+            if draft.period.contains(self.clock) {
+                let in_bucket = Draft { parameters: member.parameters, ..draft };
+                let placed = match self.join(&draft, member, &mut joining)? {
+                    // A row that cannot be sent only keeps its place from the others.
+                    Some(role) => {
+                        (role == GroupRole::Shown && draft.data != UNKNOWN_ROW).then_some(in_bucket)
+                    }
+                    None => Some(Draft { data: UNKNOWN_ROW, ..in_bucket }),
+                };
+                if let Some(placed) = placed {
+                    drafts.push(placed);
+                    continue;
+                }
             }
             let edges = [draft.period.from, draft.period.until].into_iter();
             let due = edges.filter(|&edge| self.clock < edge && edge < Period::ALWAYS.until).map(Mark::Due);
@@ -66,22 +77,31 @@ impl Admission<'_> {
         Ok(joining)
     }
 
+    fn is_served(&self, draft: &Draft) -> bool {
+        self.rules.target(draft.definition).is_some_and(|it| it.is_active)
+    }
+
+    /// `None` if the row has no room for the group.
+    ///
     /// A row that stays in its group keeps its role until the group is settled, so an edit of a shown row costs one op.
     fn join(&self, draft: &Draft, member: GroupMember, joining: &mut Joining) -> Result<Option<GroupRole>> {
         let (definition, values) = (draft.definition, member.values());
-        let plan = self.joins.query(definition, draft.query).group.as_ref().expect("its query has groups");
+        let plan =
+            self.rules.joins().query(definition, draft.query).group.as_ref().expect("its query has groups");
         let key = match plan {
             GroupPlan::First(_) => Key::group(self.seed, definition, &[member.group]),
             GroupPlan::Totals(_) => {
                 Key::group(self.seed, definition, &[member.group, draft.object_id, draft.data])
             }
         };
-        if joining.memberships.len() == MAX_GROUPS {
-            joining.failures.push((TOO_MANY_GROUPS, definition));
-            return Ok(None);
-        }
         if let Some(joined) = joining.memberships.iter().find(|it| it.group == key) {
             return Ok(Some(joined.role));
+        }
+        if joining.memberships.len() == MAX_GROUPS {
+            joining
+                .failures
+                .push((if self.is_served(draft) { TOO_MANY_GROUPS } else { CROWDED }, definition));
+            return Ok(None);
         }
         let role = match self.marks.membership(key) {
             Some(earlier) => earlier.role,

@@ -7,6 +7,7 @@
 //! So copies, repairs, `TRUNCATE` and the tidying after a deploy need to know nothing of groups. They write rows.
 
 mod admission;
+pub mod gaps;
 mod open;
 mod tree;
 

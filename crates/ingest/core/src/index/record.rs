@@ -28,6 +28,7 @@ const HAS_ID: u8 = 2;
 const HAS_DISCRIMINATOR: u8 = 4;
 const ID_IS_UUID: u8 = 8;
 const PARAMETER_IS_UUID: u8 = 16;
+const HIDES_KEY: u8 = 32;
 
 /// What surrounds a UUID that is a whole id, and one that is a bucket's only parameter.
 type Affixes = (&'static [u8], &'static [u8]);
@@ -136,6 +137,8 @@ pub struct OutputKey<'a> {
     pub object_type: Option<&'a str>,
     pub object_id: Name<'a>,
     pub discriminator: u32,
+    /// Whether its subkey is made of the [concealed](bucketsync_row_index::Key::concealed) key.
+    pub hides_key: bool,
 }
 
 /// The live PUT of one output.
@@ -197,10 +200,10 @@ impl<'a> RowRecord<'a> {
                 object_id = Name::decode(&mut reader, flags & ID_IS_UUID != 0, BARE)?;
             }
             let discriminator = if flags & HAS_DISCRIMINATOR != 0 { reader.varint32()? } else { 0 };
-            let id = reader.varint()?;
+            let (id, hides_key) = (reader.varint()?, flags & HIDES_KEY != 0);
             let born = id.checked_sub(reader.varint()?).ok_or(Malformed("a row was born before op 0"))?;
             record.outputs.push(Live {
-                place: OutputKey { definition, parameters, object_type, object_id, discriminator },
+                place: OutputKey { definition, parameters, object_type, object_id, discriminator, hides_key },
                 put: Replaced { id: OpId(id), digest: Digest(reader.u64()?), size: reader.varint32()? },
                 born: OpId(born),
             });
@@ -260,6 +263,7 @@ impl<'a> RowRecord<'a> {
                 flag(place.object_type.is_some(), HAS_TYPE)
                     | flag(has_id, HAS_ID)
                     | flag(place.discriminator != 0, HAS_DISCRIMINATOR)
+                    | flag(place.hides_key, HIDES_KEY)
                     | flag(id_uuid.is_some(), ID_IS_UUID)
                     | flag(parameter_uuid.is_some(), PARAMETER_IS_UUID),
             );
@@ -373,6 +377,7 @@ mod tests {
                     object_type: object_type.as_deref(),
                     object_id: Name::Borrowed(object_id),
                     discriminator: *discriminator,
+                    hides_key: number % 2 == 0,
                 },
                 put: Replaced { id: OpId(1 << 40), digest: Digest(u64::MAX), size: *number },
                 born: OpId((*number).into()),

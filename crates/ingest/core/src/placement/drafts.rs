@@ -2,7 +2,7 @@
 
 use bucketsync_model::Period;
 use bucketsync_model::codec::{Malformed, Reader, put_bytes, put_varint};
-use bucketsync_rules::as_key_parts;
+use bucketsync_rules::{UNKNOWN_ROW, as_key_parts};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::index::record::DefinitionId;
@@ -11,6 +11,7 @@ use crate::rows::outputs::Output;
 
 const HAS_TYPE: u8 = 1;
 const HAS_PERIOD: u8 = 2;
+const HIDES_KEY: u8 = 128;
 /// The rest of a draft's first byte says how far back its data is among the distinct ones, or 0 if that follows.
 const FLAG_BITS: u8 = 2;
 const FARTHEST_DATA: usize = 16;
@@ -27,6 +28,8 @@ pub struct Draft<'a> {
     pub object_id: &'a str,
     pub period: Period,
     pub data: &'a str,
+    /// As [`OutputKey::hides_key`](crate::index::record::OutputKey::hides_key).
+    pub hides_key: bool,
 }
 
 /// The key and the result of a grant's draft, in a form that is compared without parsing.
@@ -62,6 +65,7 @@ impl<'a> Draft<'a> {
             object_id: row.object_id,
             period,
             data: row.data,
+            hides_key: place.hides_key,
         }
     }
 
@@ -70,6 +74,11 @@ impl<'a> Draft<'a> {
         let Period { from, until } = self.period;
         let from = if from <= clock { Period::ALWAYS.from } else { from };
         (clock < until).then_some(Self { period: Period { from, until }, ..self })
+    }
+
+    /// Whether it only [stands for](bucketsync_rules::BoundTable::evaluate_for_all_time) a row that has failed in a query with groups.
+    pub fn is_sign(&self, joins: &Joins) -> bool {
+        self.data == UNKNOWN_ROW && joins.is_grouped(self.definition)
     }
 
     pub fn is_conditional(&self, joins: &Joins) -> bool {
@@ -117,6 +126,7 @@ impl<'a> Draft<'a> {
             discriminator,
             data: self.data,
             is_joined: false,
+            hides_key: self.hides_key,
         }
     }
 
@@ -130,7 +140,7 @@ impl<'a> Draft<'a> {
             texts
                 .into_iter()
                 .chain([numbers.as_flattened()])
-                .fold(hash, |hash, it| xxh3_64_with_seed(it, hash))
+                .fold(hash ^ u64::from(it.hides_key), |hash, it| xxh3_64_with_seed(it, hash))
         })
     }
 
@@ -140,8 +150,9 @@ impl<'a> Draft<'a> {
         for draft in drafts {
             let back = distinct.iter().rev().take(FARTHEST_DATA).position(|it| *it == draft.data);
             let has_period = draft.period != Period::ALWAYS;
-            let flags =
-                (u8::from(draft.object_type.is_some()) * HAS_TYPE) | (u8::from(has_period) * HAS_PERIOD);
+            let flags = (u8::from(draft.object_type.is_some()) * HAS_TYPE)
+                | (u8::from(has_period) * HAS_PERIOD)
+                | (u8::from(draft.hides_key) * HIDES_KEY);
             out.push(back.map_or(0, |back| back as u8 + 1) << FLAG_BITS | flags);
             put_varint(&mut out, draft.definition.into());
             // A takeover can change a query's index.
@@ -176,14 +187,23 @@ impl<'a> Draft<'a> {
                 0 => Period::ALWAYS,
                 _ => Period { from: reader.u64()?.cast_signed(), until: reader.u64()?.cast_signed() },
             };
-            let back = usize::from(flags >> FLAG_BITS);
+            let (back, hides_key) = (usize::from((flags & !HIDES_KEY) >> FLAG_BITS), flags & HIDES_KEY != 0);
             if back == 0 {
                 distinct.push(reader.str()?);
             }
             let data =
                 *distinct.iter().rev().nth(back.saturating_sub(1)).ok_or(Malformed("a draft has no data"))?;
             if let Some(query) = joins.find_query(definition, id) {
-                drafts.push(Self { definition, query, parameters, object_type, object_id, period, data });
+                drafts.push(Self {
+                    definition,
+                    query,
+                    parameters,
+                    object_type,
+                    object_id,
+                    period,
+                    data,
+                    hides_key,
+                });
             } else if !edited.contains(&definition) {
                 edited.push(definition);
             }

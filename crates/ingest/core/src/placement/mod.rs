@@ -11,9 +11,11 @@ use std::borrow::Cow;
 use std::cell::OnceCell;
 use std::collections::BTreeSet;
 
-use bucketsync_model::Period;
+use bucketsync_model::{BucketPattern, Period};
 use bucketsync_row_index::{Key, Value};
-use bucketsync_rules::{Hop, MAX_CLASS_BYTES, MAX_CLASS_ROWS, MAX_PARAMETER_BYTES, Role, UNKNOWN_ROW};
+use bucketsync_rules::{
+    Hop, MAX_CLASS_BYTES, MAX_CLASS_ROWS, MAX_PARAMETER_BYTES, Role, UNKNOWN_KEY, UNKNOWN_ROW,
+};
 
 pub use self::drafts::{Draft, Sides};
 pub use self::links::{Link, Links, unfinished_rows};
@@ -24,6 +26,7 @@ use crate::index::tenancy::Tenancy;
 use crate::rows::outputs::{Outputs, Target};
 use crate::rows::room::{Room, TOO_LARGE};
 use crate::rows::rules::Rules;
+use crate::table::Readers;
 
 /// A user's first grants each give the bucket of what is shared, which all who share it read. Later ones copy its rows into the
 /// user's own bucket. A stock client is as quick with this many buckets as with one.
@@ -49,7 +52,9 @@ type Result<T = ()> = std::result::Result<T, IndexError>;
 pub struct Placer<'a> {
     pub rules: &'a Rules,
     pub read: &'a dyn Fn(Key) -> Result<Value>,
+    /// Of this source's links.
     pub seed: u64,
+    pub subkey_seed: u64,
     pub clock: i64,
     pub table: &'a str,
     pub row: Key,
@@ -77,6 +82,8 @@ pub struct Placement {
     shared_bytes: [usize; 2],
     /// Why some outputs are left out, and of which definitions.
     pub failures: Vec<(&'static str, DefinitionId)>,
+    /// The buckets in which the row is a [gap](crate::groups::gaps).
+    pub gaps: Readers,
 }
 
 /// A draft in one of its buckets.
@@ -100,6 +107,10 @@ impl Placer<'_> {
         let mut last_in = foldhash::HashMap::default();
         for draft in drafts.iter().filter(|it| it.period.contains(self.clock)) {
             let Some(target) = self.rules.target(draft.definition) else { continue };
+            if draft.is_sign(self.rules.joins()) {
+                self.place_gap(draft, &mut placement)?;
+                continue;
+            }
             let is_full = placement.failures.last() == Some(&(TOO_LARGE, draft.definition))
                 && draft.object_type != Some("");
             if !self.is_filed(draft, drafts, &mut placement)? || is_full {
@@ -156,10 +167,20 @@ impl Placer<'_> {
             for (Placed { draft, parameters, data, target }, discriminator) in same.iter().zip(0..) {
                 let output =
                     bucketsync_rules::Output { data, ..draft.output(self.table, parameters, discriminator) };
-                placement.outputs.push(target.subkey(self.row, self.tenancy), self.table, target, output);
+                let subkey = target.subkey((self.row, self.tenancy), draft.hides_key, self.subkey_seed);
+                placement.outputs.push(subkey, self.table, target, output);
             }
         }
         Ok(placement)
+    }
+
+    fn place_gap(&self, draft: &Draft, placement: &mut Placement) -> Result {
+        let buckets = match draft.parameters {
+            UNKNOWN_KEY => vec![BucketPattern::ALL],
+            _ => self.follow(draft, 0, placement)?.iter().map(|it| BucketPattern::only(it)).collect(),
+        };
+        placement.gaps.extend(buckets.into_iter().map(|it| (draft.definition, it)));
+        Ok(())
     }
 
     /// The parameters of each bucket that the draft's joins lead to.

@@ -40,6 +40,11 @@ impl Copies {
             );
             self.abandon_reconciliation_with(writer, id);
         }
+        if let Some(id) = writer.source().left_out.table_to_recount() {
+            writer.source_mut().left_out.start_recount(id);
+            require(writer, id, CopyReason::Repair, "many of its rows were missing from their groups");
+            self.abandon_reconciliation_with(writer, id);
+        }
         let (tables, now) = (&writer.source().tables, writer.now.instant);
         self.paused_until.take_if(|until| *until <= now);
         self.backoffs.retain(|id, _| tables.get(id).is_some_and(|table| table.urgency().is_some()));

@@ -195,7 +195,8 @@ impl Range {
 
 /// Of all that a comparison looks at.
 fn hash(key: Key, place: &OutputKey, digest: Digest) -> u64 {
-    let OutputKey { definition, parameters, object_type, object_id, discriminator } = place;
+    // The digest covers the subkey.
+    let OutputKey { definition, parameters, object_type, object_id, discriminator, hides_key: _ } = place;
     let [high, middle, low] = key.to_words();
     let numbers = [high, middle, low, digest.0, u64::from(*definition) << 32 | u64::from(*discriminator)];
     let numbers = numbers.map(u64::to_le_bytes);

@@ -355,5 +355,12 @@ impl Verification {
 /// For a row that is drafted in a definition, and may be in none of its buckets.
 fn somewhere_in(definition: DefinitionId) -> OutputKey<'static> {
     let unknown = Name::Borrowed("");
-    OutputKey { definition, parameters: unknown, object_type: None, object_id: unknown, discriminator: 0 }
+    OutputKey {
+        definition,
+        parameters: unknown,
+        object_type: None,
+        object_id: unknown,
+        discriminator: 0,
+        hides_key: false,
+    }
 }

@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicBool;
 use bucketsync_model::Period;
 use bucketsync_row_index::{Key, TableId};
 use bucketsync_rules::Scratch;
-use bucketsync_rules::{MAX_PARAMETER_BYTES, UNKNOWN_KEY, UNKNOWN_ROW};
+use bucketsync_rules::{GroupMember, MAX_PARAMETER_BYTES, UNKNOWN_KEY, UNKNOWN_ROW};
 use bucketsync_source_api::{
     Column, ColumnType, Error, Field, OldTuple, RowDecoder, RowIdentity, Table, TableName, Tuple,
 };
@@ -440,10 +440,15 @@ impl Layout {
             Err(why) => (decode(None)?, &last[..], Err(why)),
         };
         let (mut outcome, mut in_doubt) = (Ok(()), None);
+        let awaits_values = fields.missing.iter().any(|&index| table.reads()[index]);
         let evaluated = table.evaluate_for_all_time(&row, unknown, scratch, |period, output| {
             let target = targets[output.definition].as_ref();
             let Some(target) = target.filter(|it| !it.is_by_tenant || tenancy.is_some()) else { return };
-            let key = target.subkey(key, tenancy);
+            if awaits_values && output.data == UNKNOWN_ROW && table.is_grouped(output.definition) {
+                return;
+            }
+            let output = bucketsync_rules::Output { hides_key: target.must_hide_key(key, &output), ..output };
+            let key = target.subkey((key, tenancy), output.hides_key, self.seed);
             let names = [&target.prefix, output.parameters, output.object_type, output.object_id];
             let mut fits = || match output.is_joined || period != Period::ALWAYS {
                 true => draft_room.take(names, output.data, out.ends_with(output.data)),
@@ -456,19 +461,25 @@ impl Layout {
             } else {
                 return out.push_during(period, key, &self.name.name, target, output);
             }
-            // A denial must not take the row for absent. It knows by itself that a key may be too long.
-            if table.denies(output.definition)
-                && output.parameters.len() <= MAX_PARAMETER_BYTES
-                && in_doubt.replace(target.id) != Some(target.id)
-            {
-                // The rules' own sign of this kind has the discriminator 0.
-                let sign = bucketsync_rules::Output {
-                    parameters: UNKNOWN_KEY,
-                    data: UNKNOWN_ROW,
-                    discriminator: 1,
-                    ..output
-                };
-                out.push(key, &self.name.name, target, sign);
+            // Neither a denial nor a group may take the row for absent. The rules' own signs have the discriminator 0.
+            let sign = |parameters| bucketsync_rules::Output {
+                parameters,
+                object_type: "",
+                object_id: "",
+                data: UNKNOWN_ROW,
+                discriminator: 1,
+                hides_key: false,
+                ..output
+            };
+            let (is_grouped, parameters) = (table.is_grouped(output.definition), parameters_of_sign(&output));
+            // No request can name a bucket whose parameters are too long, and a denial knows by itself that a key may be.
+            if !is_grouped && !table.denies(output.definition) || parameters.len() > MAX_PARAMETER_BYTES {
+                return;
+            }
+            if is_grouped && draft_room.take([&target.prefix, parameters], "", true) {
+                out.push_during(period, key, &self.name.name, target, sign(parameters));
+            } else if in_doubt.replace(target.id) != Some(target.id) {
+                out.push(key, &self.name.name, target, sign(UNKNOWN_KEY));
             }
         });
         decoded?;
@@ -510,6 +521,12 @@ impl Layout {
         }
         format!("row ({key:.MAX_KEY_CHARS_SHOWN$}) of {}", self.name)
     }
+}
+
+/// For an output that does not fit. A ranked row keeps its place in its group, and a counted one only names its bucket.
+fn parameters_of_sign<'a>(output: &bucketsync_rules::Output<'a>) -> &'a str {
+    let keeps_rank = !output.object_type.is_empty() && output.parameters.len() <= MAX_PARAMETER_BYTES;
+    GroupMember::of(output.parameters).filter(|_| !keeps_rank).map_or(output.parameters, |it| it.parameters)
 }
 
 /// A value that cannot be printed is of unknown length, and so may be large.

@@ -8,8 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use bucketsync_row_index::{Key, TableId};
 use serde::{Deserialize, Serialize};
 
+use crate::groups::gaps::Gaps;
 use crate::index::record::DefinitionId;
-use crate::table::SyncedTable;
+use crate::table::{Readers, SyncedTable};
 use crate::{Problem, ProblemKind};
 
 const ROWS_NAMED: usize = 10;
@@ -38,6 +39,8 @@ struct TableRows {
     /// As [`Omission::is_crowded`], for any of the rows. Absent if release 0.4.0 left them out, which counted some copies twice.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     is_crowded: Option<bool>,
+    #[serde(default, skip_serializing_if = "Gaps::is_empty")]
+    gaps: Gaps,
 }
 
 impl LeftOut {
@@ -66,6 +69,26 @@ impl LeftOut {
             self.0.remove(&key.table());
         }
         is_changed
+    }
+
+    /// As [`Gaps::update`], after [`Self::update`]. `None` if no row of the table is left out, so that it has no gaps.
+    pub fn update_gaps(&mut self, key: Key, buckets: Readers, why: Option<&str>) -> Option<bool> {
+        self.0.get_mut(&key.table()).map(|rows| rows.gaps.update(key, buckets, why))
+    }
+
+    /// As [`Gaps::iter`].
+    pub fn gaps(&self) -> impl Iterator<Item = (&Readers, &str)> {
+        self.0.values().flat_map(|rows| rows.gaps.iter())
+    }
+
+    /// As [`Gaps::need_recount`].
+    pub fn table_to_recount(&self) -> Option<TableId> {
+        self.0.iter().find(|(_, rows)| rows.gaps.need_recount()).map(|(&table, _)| table)
+    }
+
+    /// As [`Gaps::start_recount`].
+    pub fn start_recount(&mut self, table: TableId) {
+        self.0.entry(table).and_modify(|rows| rows.gaps.start_recount());
     }
 
     /// A table with a row that was left out of a definition which is gone, or by an earlier count. It may fit now.

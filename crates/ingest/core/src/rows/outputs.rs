@@ -24,9 +24,20 @@ pub struct Target {
 }
 
 impl Target {
-    /// What a row's subkeys are made from. A tenant's must not change when it moves.
-    pub fn subkey(&self, record: Key, tenancy: Option<Tenancy>) -> Key {
-        tenancy.filter(|_| self.is_by_tenant).map_or(record, Tenancy::subkey)
+    /// What an output's subkey is made from. A tenant's must not change when it moves.
+    pub fn subkey(&self, (record, tenancy): (Key, Option<Tenancy>), hides_key: bool, seed: u64) -> Key {
+        match tenancy.filter(|_| self.is_by_tenant) {
+            Some(tenancy) => tenancy.subkey(),
+            None if hides_key => record.concealed(seed),
+            None => record,
+        }
+    }
+
+    /// Whether a plain subkey would tell tablets a key that the output does not.
+    pub fn must_hide_key(&self, record: Key, output: &bucketsync_rules::Output) -> bool {
+        output.hides_key
+            && !self.is_by_tenant
+            && record.integer().is_some_and(|key| output.object_id.parse() != Ok(key))
     }
 }
 
@@ -58,6 +69,7 @@ struct Spans {
     discriminator: u32,
     query: u32,
     has_own_type: bool,
+    hides_key: bool,
     is_contested: bool,
     is_joined: bool,
     period: Period,
@@ -125,6 +137,7 @@ impl Outputs {
             is_joined: output.is_joined,
             period,
             has_own_type: output.object_type != table,
+            hides_key: output.hides_key,
             digest: Digest(0),
             cuts: [prefix.start, parameters.start, object_type.start, object_id.start, object_id.end, end],
             data,
@@ -177,6 +190,7 @@ impl Spans {
             object_type: self.has_own_type.then_some(row.object_type),
             object_id: Name::Borrowed(row.object_id),
             discriminator: self.discriminator,
+            hides_key: self.hides_key,
         };
         Output {
             place,

@@ -3,6 +3,10 @@
 //! A client shows the copy with the highest op id in any of its buckets, and that has to be the last query's. So a
 //! row's copies are put in the config's order, and one that has not changed is put again after an earlier one that has.
 //! Configs share buckets, so one order serves them all as far as it can.
+//!
+//! Each query's totals are in records of their own, so the writer keeps [those](Overlaps::rival_totals) in order across records.
+
+use std::collections::BTreeSet;
 
 use bucketsync_model::OpId;
 use bucketsync_rules::{Plan, TablePattern};
@@ -31,6 +35,7 @@ struct Query {
     columns: u64,
     /// The same in every definition that has the query.
     contents: u64,
+    has_totals: bool,
 }
 
 impl Order {
@@ -47,8 +52,22 @@ impl Order {
             alias: query.alias.map(str::to_owned),
             columns: query.columns,
             contents,
+            has_totals: query.has_totals,
         });
         Self { is_active, queries: queries.collect() }
+    }
+
+    /// The definitions of each two queries that count one table's rows into one table of the client. The earlier comes first.
+    fn pairs_of_totals(&self) -> impl Iterator<Item = (DefinitionId, DefinitionId)> {
+        let totals = self.queries.iter().filter(|it| it.has_totals);
+        let alike = totals.into_group_map_by(|Query { table, alias, .. }| {
+            (&table.tag.name, &table.schema, &table.table, alias.as_ref().unwrap_or(&table.table))
+        });
+        let pairs = alike.into_values().flat_map(|all| all.into_iter().tuple_combinations());
+        // The branches of one query agree in every row.
+        pairs
+            .filter(|(a, b): &(&Query, &Query)| a.table.place != b.table.place)
+            .map(|(a, b)| (a.id.0, b.id.0))
     }
 
     /// The queries on a table with these names that differ from another for the same table of the client.
@@ -91,6 +110,14 @@ pub struct Overlaps {
     /// Those that rows are kept in. Any that contradicts the ones before it is left out.
     orders: Vec<Order>,
     ranks: HashMap<QueryId, Rank>,
+    totals: HashMap<DefinitionId, RivalTotals>,
+}
+
+/// The other definitions that may give a row of one's totals, by their places in the config.
+#[derive(Default)]
+pub struct RivalTotals {
+    pub earlier: BTreeSet<DefinitionId>,
+    pub later: BTreeSet<DefinitionId>,
 }
 
 impl Overlaps {
@@ -113,9 +140,21 @@ impl Overlaps {
             }
             merged.extend(rest);
             merged.iter().zip(1..).for_each(|(id, nth)| ranks.entry(*id).or_default().position = nth);
+            for (earlier, later) in order.pairs_of_totals() {
+                overlaps.totals.entry(earlier).or_default().later.insert(later);
+                overlaps.totals.entry(later).or_default().earlier.insert(earlier);
+            }
             overlaps.orders.push(order);
         }
         overlaps
+    }
+
+    pub fn rival_totals(&self, definition: DefinitionId) -> Option<&RivalTotals> {
+        self.totals.get(&definition)
+    }
+
+    pub fn has_rival_totals(&self) -> bool {
+        !self.totals.is_empty()
     }
 
     /// Whether some config gives the rows of a table with these names in more than one form.

@@ -23,6 +23,8 @@ pub enum Hold {
     Suspended { why: String },
     /// A table or a deciding column is out of reach, or a deploy would refuse the query. A migration or a deploy ends it.
     Unresolved { why: String },
+    /// A row has failed, and is a [gap](crate::groups::gaps) in totals or among first rows. A change to the row, or a deploy, ends it.
+    Gap { why: String },
     /// The table's rows may be wrong until it has been copied.
     Repair { table: TableId, why: String },
     /// Some of the table's changes have yet to be applied.
@@ -51,7 +53,7 @@ impl Hold {
 
     /// Whether the hold lasts until an operator acts. The others end by themselves.
     pub fn needs_operator(&self) -> bool {
-        matches!(self, Self::Suspended { .. } | Self::Unresolved { .. })
+        matches!(self, Self::Suspended { .. } | Self::Unresolved { .. } | Self::Gap { .. })
     }
 
     /// Whether it also doubts rows that a shard wrote before it was last cleared, which keeping the shard open does not hide.
@@ -60,6 +62,7 @@ impl Hold {
             Self::UnrecordedMask | Self::Clocks | Self::Homes | Self::Stalled { .. } => true,
             Self::Suspended { .. }
             | Self::Unresolved { .. }
+            | Self::Gap { .. }
             | Self::Repair { .. }
             | Self::Deferral { .. }
             | Self::Transient
@@ -71,6 +74,7 @@ impl Hold {
         match self {
             Self::Suspended { why }
             | Self::Unresolved { why }
+            | Self::Gap { why }
             | Self::Repair { why, .. }
             | Self::Deferral { why, .. }
             | Self::Stalled { why } => why,
@@ -137,6 +141,12 @@ impl State {
                     Hold::Stalled { why },
                     source.tables.with_parked().flat_map(|it| it.1.readers.clone()).collect(),
                 );
+            }
+            for (buckets, why) in source.left_out.gaps() {
+                let why = format!(
+                    "its totals or first rows cannot be told, since {why}. Fix: mend or delete the row"
+                );
+                hold(Hold::Gap { why }, buckets.clone());
             }
             for (&id, table) in source.tables.iter() {
                 if source.trails_homes {

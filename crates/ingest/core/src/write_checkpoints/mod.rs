@@ -297,6 +297,7 @@ impl WriteCheckpoints {
         if let Some((bucket, record)) = published {
             let output = bucketsync_rules::Output {
                 is_joined: false,
+                hides_key: false,
                 definition: 0,
                 query: 0,
                 parameters: &bucket[WRITE_CHECKPOINT_PREFIX.len()..],

@@ -21,6 +21,7 @@ use crate::rows::outputs::Output;
 use crate::rows::room::{CROWDED, DraftRoom, Room, TOO_LARGE};
 use crate::rows::rules::Rules;
 use crate::stop::Result;
+use crate::table::Readers;
 
 /// What a row with drafts is to become.
 pub struct PlacedRow<'a> {
@@ -166,7 +167,7 @@ impl SourceWriter<'_> {
         // A row that is in no bucket may still be named as left out.
         let first = drafts.first().copied();
         let admission = Admission {
-            joins,
+            rules,
             groups: &self.groups,
             read,
             seed: self.state.seed,
@@ -179,6 +180,7 @@ impl SourceWriter<'_> {
             rules,
             read,
             seed: self.state.link_seed(self.id),
+            subkey_seed: self.state.seed,
             clock,
             table,
             row: key,
@@ -191,6 +193,9 @@ impl SourceWriter<'_> {
         marks.marks = std::mem::take(&mut placement.marks);
         marks.memberships = joining.memberships;
         placement.failures.extend(joining.failures);
+        placement
+            .gaps
+            .extend(Readers::from_iter(unplaced.iter().map(|it| it.1).filter(|&it| joins.is_grouped(it))));
         if !ends.is_empty() || joining.due.is_some() {
             marks.marks.extend(joining.due);
             marks.marks.extend(
@@ -314,7 +319,22 @@ impl SourceWriter<'_> {
         let (marks, is_left_out) = (row.marks.encode(), row.marks.is_left_out || row.omission.is_some());
         let record = RowRecord { marks: &marks, is_left_out, ..record.shortened() };
         let new = NewRow { kept, omission: row.omission.as_ref(), lapsed: &row.untouched, ..NewRow::none() };
-        self.write_outputs(rules, table, key, &stored.shortened(), record, new.with_outputs(row.outputs()))
-            .map(|is_visible| is_visible || changes_served_group)
+        let had_gaps = stored.is_left_out && self.source().left_out.gaps().next().is_some();
+        let is_visible = self.write_outputs(
+            rules,
+            table,
+            key,
+            &stored.shortened(),
+            record,
+            new.with_outputs(row.outputs()),
+        )?;
+        if had_gaps || !row.placement.gaps.is_empty() {
+            let (id, why) = (self.id, row.omission.as_ref().map(|it| &*it.message));
+            // The holds are worked out again.
+            if self.state.sources[id].left_out.update_gaps(key, row.placement.gaps, why).unwrap_or(true) {
+                self.state_mut();
+            }
+        }
+        Ok(is_visible || changes_served_group)
     }
 }

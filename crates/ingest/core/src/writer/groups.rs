@@ -31,6 +31,10 @@ impl SourceWriter<'_> {
         for pair in earlier.iter().merge_join_by(next, |a, b| a.group.cmp(&b.group)) {
             let (key, (was, is)) = (pair.clone().into_left().group, pair.left_and_right());
             if was == is {
+                let is_copied = || self.source().tables.get(&row.table()).is_some_and(|it| it.need.is_some());
+                if rules.overlaps().has_rival_totals() && is_copied() {
+                    self.note_copied_member(rules, key)?;
+                }
                 continue;
             }
             let known =
@@ -124,6 +128,7 @@ impl SourceWriter<'_> {
                 discriminator: 0,
                 data: &data,
                 is_joined: !query.hops.is_empty(),
+                hides_key: false,
             };
             outputs.push(group.key().totals(), "", target, output);
         }

@@ -19,6 +19,7 @@ mod moves;
 mod open_shards;
 mod placing;
 mod pools;
+mod rival_totals;
 mod rolling_sum;
 mod rows;
 mod sorting;

@@ -1,7 +1,7 @@
 //! Turns the difference between a row's record and its outputs into ops, and into its next record.
 
-use bucketsync_model::{Change, Replaced, Row};
-use bucketsync_row_index::Key;
+use bucketsync_model::{Change, OpId, Replaced, Row};
+use bucketsync_row_index::{Key, TableId};
 
 use super::grants::RowChange;
 use super::{SourceWriter, Writer};
@@ -62,13 +62,15 @@ impl SourceWriter<'_> {
         let (mut is_visible, ops_before) = (false, self.batch.op_count());
         let is_served =
             |it: &Output| rules.target(it.place.definition).is_some_and(|target| target.is_active);
-        let mut contested = Vec::new();
+        let (mut contested, is_totals) = (Vec::new(), key.table() == TableId::TOTALS);
+        let to_beat = if is_totals { self.newest_rival(rules, stored)? } else { OpId::ZERO };
         for comparison in compare(stored, new.outputs) {
             if let Some(copy) = comparison.contested() {
                 contested.push(copy);
                 continue;
             }
             let (old, output) = match comparison {
+                Comparison::Same(live, output) if live.put.id < to_beat => (Some(live), output),
                 Comparison::Same(live, _) => {
                     record.outputs.push(live);
                     continue;
@@ -110,6 +112,9 @@ impl SourceWriter<'_> {
         self.progress.unpublished |= has_ops;
         if record.kept.is_some() && record.kept != stored.kept {
             self.overlay.put(key.kept(), new.kept);
+        }
+        if is_totals {
+            self.note_totals(rules, key, stored, &record)?;
         }
         self.store(key, stored, &record, new.omission);
         Ok(is_visible)
@@ -194,10 +199,10 @@ impl SourceWriter<'_> {
         &mut self,
         target: &Target,
         table: &str,
-        (key, tenancy): (Key, Option<Tenancy>),
+        row: (Key, Option<Tenancy>),
         Live { place, put, born }: &Live,
     ) {
-        let (prefix, key) = (target.prefix.as_str(), target.subkey(key, tenancy));
+        let (prefix, key) = (target.prefix.as_str(), target.subkey(row, place.hides_key, self.state.seed));
         if let Some(drift) = &mut self.intake_mut().since_verified {
             drift.note(
                 place.definition,
@@ -227,7 +232,7 @@ impl SourceWriter<'_> {
 mod tests {
     use std::sync::Arc;
 
-    use bucketsync_row_index::{Changes, TableId};
+    use bucketsync_row_index::Changes;
     use rand::SeedableRng;
 
     use super::*;
@@ -253,7 +258,14 @@ mod tests {
         let (parameters, object_id) = (Name::Borrowed("[]"), Name::Borrowed("1"));
         let row = Row { object_type: "t", object_id: "1", subkey: "", data };
         let output = Output {
-            place: OutputKey { definition: 1, parameters, object_type: None, object_id, discriminator: 0 },
+            place: OutputKey {
+                definition: 1,
+                parameters,
+                object_type: None,
+                object_id,
+                discriminator: 0,
+                hides_key: false,
+            },
             bucket: "all[]",
             digest: row.digest(),
             row,

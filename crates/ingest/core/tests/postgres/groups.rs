@@ -62,9 +62,9 @@ fn cases(limit: u32) -> Vec<Case> {
         ),
         (
             "rates",
-            format!("SELECT ifnull(tag, '-') AS id, sum(rate) AS rate FROM posts AS rates WHERE {ONE} GROUP BY 1"),
+            format!("SELECT channel || '.' || ifnull(tag, '-') AS id, sum(rate) AS rate FROM posts AS rates WHERE {ONE} GROUP BY channel, ifnull(tag, '-')"),
             &["id", "rate"],
-            "SELECT channel AS p, coalesce(tag, '-') AS id, trim_scale(sum(rate)) AS rate FROM posts WHERE channel IS NOT NULL GROUP BY 1, 2".into(),
+            "SELECT channel AS p, channel || '.' || coalesce(tag, '-') AS id, trim_scale(sum(rate)) AS rate FROM posts WHERE channel IS NOT NULL GROUP BY 1, 2".into(),
         ),
     ]
 }

@@ -224,5 +224,6 @@ async fn a_table_with_a_key_and_no_id_gets_ids_of_its_keys_until_it_has_a_column
     assert!(format!("{refusal:?}").contains("of the key is masked"), "{refusal:?}");
 
     rig.sql("ALTER TABLE lines ADD id int; UPDATE lines SET id = 7 WHERE b = 1");
-    rig.until("the new ids", async || (ids() == ["k", "", "7"]).then_some(())).await;
+    rig.until("the new ids", async || (ids() == ["k", "7"]).then_some(())).await;
+    rig.has_problem("the id is NULL").await;
 }

@@ -3,6 +3,7 @@
 //! Rules still see one row at a time. For such a query they give a [`GroupMember`]: an output that also names the row's group, and has the
 //! values by which the row is ranked or counted. Ingest keeps the groups in its row index. [`Groups`] does the same in memory.
 
+pub(crate) mod id;
 mod sort_key;
 mod totals;
 mod types;

@@ -18,6 +18,7 @@ pub struct SyncedQuery<'a> {
     pub alias: Option<&'a str>,
     /// Equal for two queries that make the same of a row.
     pub columns: u64,
+    pub has_totals: bool,
 }
 
 impl Definition {
@@ -25,17 +26,27 @@ impl Definition {
         self.selections.iter().enumerate().filter_map(|(query, selection)| {
             let Shape::Object { rename, .. } = &selection.shape else { return None };
             Some(SyncedQuery {
+                has_totals: selection.has_totals(),
                 query,
                 order: selection.order,
                 table: &selection.table,
                 alias: rename.as_deref(),
-                columns: xxh3_64(selection.shape.canonical().as_bytes()),
+                columns: xxh3_64(selection.form().as_bytes()),
             })
         })
     }
 }
 
 impl Selection {
+    fn has_totals(&self) -> bool {
+        self.grouping.as_ref().is_some_and(|it| it.has_totals())
+    }
+
+    /// What decides the columns of a row that it gives. Totals also depend on which rows are counted.
+    fn form(&self) -> String {
+        if self.has_totals() { self.canonical() } else { self.shape.canonical() }
+    }
+
     /// Whether the two may put one source row into one table of the client, in different forms.
     pub fn is_rival_of(&self, other: &Self) -> bool {
         let (Shape::Object { rename: ours, .. }, Shape::Object { rename: theirs, .. }) =

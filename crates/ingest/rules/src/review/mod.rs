@@ -21,6 +21,7 @@ mod spellings;
 pub mod synced;
 mod tenants;
 mod ties;
+mod totals;
 mod types;
 mod wildcards;
 mod written;
@@ -64,6 +65,7 @@ impl Queries {
             review_queries(queries, &tables, report);
         }
         rivals::check(self, &tables, report);
+        totals::check_rivals(self, report);
     }
 }
 
@@ -183,6 +185,7 @@ fn review_query<'q, 't>(
         columns::check(query, typing, report);
     }
     grouping::check(query, typing, report);
+    totals::check(split, typing, report);
     differences::check_query(query, typing, report);
     for branch in branches {
         let typing = typing.within(branch);

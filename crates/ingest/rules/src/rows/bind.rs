@@ -235,8 +235,9 @@ impl<'a> Binder<'a> {
                 if let Some(grouping) = self.selection.grouping.as_ref().filter(|it| it.has_totals()) =>
             {
                 let is_total = |it: &&Member| matches!(it, Member::Named(name, _) if grouping.totals().iter().any(|it| it.name == *name));
-                let object =
+                let mut object =
                     self.object("", &Vec::from_iter(members.iter().filter(|it| !is_total(it)).cloned()));
+                object.id = object.id.map(|id| self.id_of_group(id, grouping, members));
                 BoundShape::Object(self.into.objects.insert_full(object).0)
             }
             Shape::Object { rename, members } => {
@@ -375,7 +376,10 @@ impl<'a> Binder<'a> {
             value.expr = value.expr.clone().respelt();
         }
         let id = values.get("id").map(|id| self.tester.id(id));
-        let id = id.or_else(|| has_star.then(|| self.id_of_key(members)).flatten());
+        let made_id = (id.is_none() && has_star).then(|| self.id_of_key(members)).flatten();
+        let sends = |column: &usize| values.values().any(|it| spells(&it.expr, *column));
+        let hides_key = self.key.len() <= 1 && made_id.is_none() && !self.key.iter().any(sends);
+        let id = id.or(made_id);
         let mut sparse = self.starred(|star| star == Star::UnlessNull);
         sparse
             .retain(|name| !members.iter().any(|it| matches!(it, Member::Named(named, _) if named == name)));
@@ -384,7 +388,13 @@ impl<'a> Binder<'a> {
             push_string(&mut key, name);
             Entry { key: key + ":", value, is_sparse: sparse.contains(&name) }
         });
-        Object { object_type: object_type.to_owned(), id, members: members.collect(), others: None }
+        Object {
+            object_type: object_type.to_owned(),
+            id,
+            members: members.collect(),
+            others: None,
+            hides_key,
+        }
     }
 
     /// For a table with no `id`. There is none if a mask hides a part of the key.
@@ -514,5 +524,14 @@ impl<'a> Binder<'a> {
             Some(_) => {}
             None => missing.push(MissingColumn { name: name.to_owned(), place, remedy }),
         }
+    }
+}
+
+/// Whether a selected value is this column, or its text.
+fn spells(value: &Expr<Cell>, column: usize) -> bool {
+    match value {
+        Expr::Leaf(Cell::Column(index) | Cell::Tested(index)) => *index == column,
+        Expr::Call(Function::CastText | Function::Sent, arguments) => spells(&arguments[0], column),
+        _ => false,
     }
 }

@@ -109,11 +109,14 @@ impl Binder<'_> {
             named: values.keys().map(|name| name.to_string()).collect(),
             skips_private,
         });
+        let key = Field::Column("_id".into()).to_string();
+        let is_starred = skips_private == Some(false) && !values.contains_key("_id");
+        let hides_key = !is_starred && values.values().all(|it| it.text != key);
         let members = values.into_iter().map(|(name, value)| {
             let mut key = String::new();
             push_string(&mut key, name);
             Entry { key: key + ":", value, is_sparse: false }
         });
-        Object { object_type: object_type.to_owned(), id, members: members.collect(), others }
+        Object { object_type: object_type.to_owned(), id, members: members.collect(), others, hides_key }
     }
 }

@@ -17,6 +17,7 @@ pub struct BoundGroup {
     /// It ends with the table's key, which settles ties.
     order: Vec<Sorted>,
     totals: Vec<BoundTotal>,
+    is_ranked: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -55,7 +56,8 @@ impl Binder<'_> {
                 }
             }
         }
-        Some(BoundGroup { by, order, totals: grouping.totals().iter().map(|it| self.total(it)).collect() })
+        let totals = grouping.totals().iter().map(|it| self.total(it)).collect();
+        Some(BoundGroup { by, order, totals, is_ranked: !grouping.has_totals() })
     }
 
     /// The values that identify a row in the source.
@@ -89,6 +91,10 @@ impl Binder<'_> {
 }
 
 impl BoundGroup {
+    pub(super) fn is_ranked(&self) -> bool {
+        self.is_ranked
+    }
+
     pub(super) fn values(&self) -> impl Iterator<Item = &Bound> {
         self.by.iter().chain(&self.order).chain(self.totals.iter().map(|it| &it.of)).map(|it| &it.value)
     }

@@ -108,6 +108,7 @@ impl Group {
             object_id,
             discriminator,
             data,
+            hides_key: false,
             is_joined: false,
         }
     }

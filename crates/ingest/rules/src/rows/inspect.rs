@@ -65,6 +65,21 @@ impl BoundTable {
         }
     }
 
+    /// Whether release 0.5.0 may have given a row another id or subkey, or left a row out of its group. `is_sure` says of a column that it
+    /// is never NULL, and is no time.
+    pub fn may_name_rows_otherwise(&self, is_sure: impl Fn(usize) -> bool, has_numbers_as_key: bool) -> bool {
+        let has_sure_id = |id: &Bound| match &id.expr {
+            Expr::Leaf(Cell::Column(column) | Cell::Tested(column)) => is_sure(*column),
+            Expr::Call(F::WholeField, field) => field[1] == Expr::text("_id"),
+            id => id.calls(F::IdOfKey),
+        };
+        self.groups().next().is_some()
+            || self
+                .objects
+                .iter()
+                .any(|it| it.hides_key && has_numbers_as_key || !it.id.iter().all(has_sure_id))
+    }
+
     /// For the same queries and columns under other types.
     pub fn computes_as(&self, other: &Self) -> bool {
         self.expressions().eq(other.expressions()) && self.groups().eq(other.groups())

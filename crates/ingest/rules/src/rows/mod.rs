@@ -6,6 +6,7 @@
 mod ascii_case;
 mod bind;
 mod bind_document;
+mod group_id;
 mod grouped;
 pub mod groups_in_memory;
 mod inspect;
@@ -142,6 +143,8 @@ pub struct Output<'a> {
     pub data: &'a str,
     /// Whether ingest has yet to place it, by its query's [`Hop`](crate::Hop)s, its definition's [`Role`](crate::Role) or its group.
     pub is_joined: bool,
+    /// Whether the row may have a key of one column that its query does not send.
+    pub hides_key: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -196,6 +199,8 @@ struct Object {
     id: Option<Bound>,
     members: Vec<Entry>,
     others: Option<OtherFields>,
+    /// As [`Output::hides_key`].
+    hides_key: bool,
 }
 
 /// What `*` gives of a document.
@@ -313,6 +318,9 @@ impl BoundTable {
 
     /// As [`BoundTable::evaluate`], for all time. Each output comes with a period in which it holds, and may come again with
     /// another. One that needs any of the `unknown` columns fails.
+    ///
+    /// A row that fails in a query with groups leaves a sign, whose data is [`UNKNOWN_ROW`](crate::UNKNOWN_ROW). If its rank is known, the
+    /// sign is a member of its group. Otherwise the sign has just its bucket's parameters, or [`UNKNOWN_KEY`](crate::UNKNOWN_KEY).
     pub fn evaluate_for_all_time(
         &self,
         row: &[Value],
@@ -331,6 +339,11 @@ impl BoundTable {
     /// As [`Definition::denies`](crate::Definition::denies).
     pub fn denies(&self, definition: usize) -> bool {
         self.definitions.binary_search(&definition).is_ok_and(|nth| self.selections[nth][0].denies)
+    }
+
+    /// As [`Definition::is_grouped`](crate::Definition::is_grouped).
+    pub fn is_grouped(&self, definition: usize) -> bool {
+        self.definitions.binary_search(&definition).is_ok_and(|nth| self.selections[nth][0].group.is_some())
     }
 
     /// For each query that gives nothing for this row: its definition, its line in the config, and why.

@@ -24,6 +24,7 @@ const MAX_OUTPUT_BYTES: usize = 40 << 20;
 const TOO_LARGE: Failure = "the row's copies in all its buckets add up to over 30 MiB";
 /// How often one row's conditions may read the clock, over all its stretches of time.
 const MAX_READINGS: usize = 1_000_000;
+const NO_ID: Failure = "the id is NULL";
 
 /// Buffers that one thread reuses from row to row, with any [`BoundTable`].
 #[derive(Debug, Default)]
@@ -73,6 +74,10 @@ pub struct Run<'t, 'r> {
     is_abandoned: bool,
     /// Whether an object that has been written holds only for a time, as when the clock decides a mask.
     has_timed_object: bool,
+    /// Whether a row that fails in a query with groups [leaves a sign](BoundTable::evaluate_for_all_time).
+    leaves_signs: bool,
+    /// Why the current query has left signs in place of its row.
+    signed_failure: Option<Failed<'t>>,
     pub failure: Option<Failed<'t>>,
 }
 
@@ -91,6 +96,8 @@ impl<'t, 'r> Run<'t, 'r> {
             text_start,
             is_abandoned: false,
             has_timed_object: false,
+            leaves_signs: false,
+            signed_failure: None,
             failure: None,
         }
     }
@@ -109,6 +116,7 @@ impl<'t, 'r> Run<'t, 'r> {
         sink: &mut impl FnMut(Period, Output<'_>),
     ) {
         let (clock, mut from) = (self.row.clock.as_ref().expect("the row has a clock"), i64::MIN);
+        self.leaves_signs = true;
         let most_readings = clock.readings() + MAX_READINGS;
         for _ in (0..MAX_STRETCHES).take_while(|_| clock.readings() <= most_readings) {
             clock.set(from);
@@ -125,7 +133,7 @@ impl<'t, 'r> Run<'t, 'r> {
         let keys = selections.iter().flat_map(|it| &it.keys);
         let timed = filters.chain(values).chain(keys).find(|it| it.expr.reads_clock());
         self.failure = self.failure.or(timed.map(|bound| (bound, TOO_MANY_STRETCHES)));
-        if selections[0].denies {
+        if self.needs_sign(&selections[0]) {
             (self.scratch.text, self.scratch.outputs, self.selection) = Default::default();
             self.output_unknown(&selections[0]);
             self.deliver(definition, selections, &mut |output| {
@@ -197,6 +205,7 @@ impl<'t, 'r> Run<'t, 'r> {
                 discriminator,
                 data,
                 is_joined,
+                hides_key: made.payload.object.is_some_and(|it| self.table.objects[it].hides_key),
             });
         }
     }
@@ -216,13 +225,18 @@ impl<'t, 'r> Run<'t, 'r> {
             self.scratch.outputs.truncate(before);
             self.scratch.text.truncate(self.text_start);
         }
-        if selection.denies && self.failure.is_some() {
+        if self.failure.is_some() && self.needs_sign(selection) {
             self.output_unknown(selection);
         }
-        self.failure = earlier_failure.or(self.failure);
+        self.failure = earlier_failure.or(self.failure).or(self.signed_failure.take());
     }
 
-    /// Leaves a sign of the row under its key, so that a denial does not take it for absent.
+    /// Whether the query's other rows would mislead if one were taken for absent.
+    fn needs_sign(&self, selection: &BoundSelection) -> bool {
+        selection.denies || self.leaves_signs && selection.group.is_some()
+    }
+
+    /// Leaves a sign of the row under its key.
     fn output_unknown(&mut self, selection: &BoundSelection) {
         let text = &mut self.scratch.text;
         let start = text.len();
@@ -231,11 +245,19 @@ impl<'t, 'r> Run<'t, 'r> {
             _ => Err(()),
         });
         match push_keys(text, keys) {
-            Ok(true) => {}
+            Ok(true) => {
+                selection.seal.iter().for_each(|it| text.replace_range(start.., &it.apply(&text[start..])))
+            }
             Ok(false) => return text.truncate(start),
             _ => text.replace_range(start.., UNKNOWN_KEY),
         }
         let parameters = start..text.len();
+        self.file_sign(selection, parameters);
+    }
+
+    fn file_sign(&mut self, selection: &BoundSelection, parameters: Range<usize>) {
+        let text = &mut self.scratch.text;
+        text.truncate(parameters.end);
         text.push_str(UNKNOWN_ROW);
         let payload = Payload { data: parameters.end..text.len(), ..Payload::default() };
         self.file(selection, parameters, payload);
@@ -314,8 +336,11 @@ impl<'t, 'r> Run<'t, 'r> {
         if let Some(seal) = &selection.seal {
             text.replace_range(start.., &seal.apply(&text[start..]));
         }
-        if let Some(group) = &selection.group {
-            group.append_to(text, self.row, group_bytes)?;
+        let bucket = start..text.len();
+        if let Some(group) = &selection.group
+            && let Err(failed) = group.append_to(text, self.row, group_bytes)
+        {
+            return self.fail_in(selection, bucket, failed);
         }
         let parameters = start..text.len();
         let payload = match &selection.shape {
@@ -323,11 +348,22 @@ impl<'t, 'r> Run<'t, 'r> {
                 Some(written) => written.clone(),
                 empty => {
                     let readings = self.row.clock.as_ref().map(Clock::readings);
-                    let written = self.table.objects[*index].write(*index, self.row, object_text);
-                    self.has_timed_object |= readings != self.row.clock.as_ref().map(Clock::readings);
                     // It would fail for every other element too.
-                    self.is_abandoned |= written.is_err();
-                    empty.insert(written?).clone()
+                    let written = match self.signed_failure {
+                        Some(failed) => Err(failed),
+                        None => self.table.objects[*index].write(*index, self.row, object_text),
+                    };
+                    self.has_timed_object |= readings != self.row.clock.as_ref().map(Clock::readings);
+                    match written {
+                        Ok(written) => empty.insert(written).clone(),
+                        Err(failed) => {
+                            let is_ranked = selection.group.as_ref().is_some_and(|it| it.is_ranked());
+                            let signed =
+                                self.fail_in(selection, if is_ranked { parameters } else { bucket }, failed);
+                            self.is_abandoned |= signed.is_err();
+                            return signed;
+                        }
+                    }
                 }
             },
             BoundShape::Tuple(values) => {
@@ -347,13 +383,32 @@ impl<'t, 'r> Run<'t, 'r> {
         self.file(selection, parameters, payload);
         Ok(())
     }
+
+    /// Fails a row whose bucket is known.
+    fn fail_in(
+        &mut self,
+        selection: &BoundSelection,
+        parameters: Range<usize>,
+        failed: Failed<'t>,
+    ) -> Result<(), Failed<'t>> {
+        if !self.leaves_signs || selection.group.is_none() {
+            return Err(failed);
+        }
+        self.signed_failure = Some(failed);
+        self.file_sign(selection, parameters);
+        Ok(())
+    }
 }
 
 impl Object {
     /// Blobs have no JSON form that tablets know, so they are left out. As an id, one is in hexadecimal.
     fn write(&self, index: usize, row: &Row, text: &mut String) -> Result<Payload, Failed<'_>> {
         let id_start = text.len();
-        match self.id.as_ref().map(|id| id.eval(row)).transpose()? {
+        let id = self.id.as_ref().map(|id| match id.eval(row)? {
+            Value::Null => Err((id, NO_ID)),
+            value => Ok(value),
+        });
+        match id.transpose()? {
             None => {}
             Some(id) if id == Value::NAN => text.push_str("NaN"),
             Some(ref id) if let Some(Subtyped { subtype, bytes }) = Subtyped::of(id) => {

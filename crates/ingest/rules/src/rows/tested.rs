@@ -147,11 +147,12 @@ impl<'a> Tester<'a> {
                 });
                 Expr::Call(*function, arguments.collect())
             }
-            // Tablets get fewer digits of MySQL's numbers, one character for several of its codes, and NULL for a date that does not exist.
+            // Tablets get fewer digits of MySQL's numbers, one character for several of its codes, and NULL or the end of 9999 for many times.
             Expr::Leaf(cell)
                 if is_wide_column(value)
+                    || value.of.sql.is_time()
                     || value.of.database == Database::MySql
-                        && (value.of.sql.is_time() || matches!(value.of.sql, Sql::Text | Sql::Enum(_))) =>
+                        && matches!(value.of.sql, Sql::Text | Sql::Enum(_)) =>
             {
                 Expr::Leaf(tested(cell))
             }

@@ -1,5 +1,7 @@
 //! A Postgres, and one leader after another ingesting from it.
 
+pub mod tablet;
+
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
