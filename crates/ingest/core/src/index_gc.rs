@@ -112,7 +112,7 @@ impl IndexGc {
                 record.kept = (!values.is_empty()).then(|| xxh3_64(&values));
                 writer.replace_kept(key, &values);
             }
-            writer.replace(key, &stored, &record);
+            writer.replace(key, &stored, &record)?;
         }
         Ok(())
     }

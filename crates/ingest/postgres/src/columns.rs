@@ -46,8 +46,6 @@ impl Comparison<'_> {
         let (were, dropped): (Vec<_>, Vec<_>) =
             before.columns(&then.columns).partition(|it| self.remains(it.number));
         require(kept.len() == were.len() && dropped.is_empty(), COLUMNS)?;
-        // Until now `*` has made the rows' ids of their keys.
-        require(added.iter().all(|it| it.name != "id"), COLUMNS)?;
         for (now, then) in kept.iter().zip(&were) {
             let keeps_name = now.name == then.name
                 || is_only_a_stand_in(self.now, evolution, now.number)

@@ -37,7 +37,7 @@ pub(super) fn follow(
     let renamed: BTreeMap<_, _> = renamed.collect();
     for (&id, name) in &renamed {
         let table = tables.edit(id);
-        table.name = name.clone();
+        table.rename(name.clone());
         let renamed = crate::described(table).map(|it| Table { name: name.clone(), ..it.clone() });
         table.description = renamed.map(crate::description);
     }

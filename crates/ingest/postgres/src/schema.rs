@@ -35,6 +35,12 @@ impl OwnForm for WholeTable {
         &whole(table).renamed
     }
 
+    fn key_of_ancestor<'t>(&self, table: &'t source::Table, name: &TableName) -> &'t [String] {
+        let table = whole(table);
+        let nth = table.partition_of.iter().position(|it| it == name || table.present(it) == name);
+        nth.and_then(|nth| table.ancestor_keys.get(nth)).map_or(&[], Vec::as_slice)
+    }
+
     fn is_filtered(&self, table: &source::Table) -> bool {
         whole(table).filtered_by.is_some()
     }

@@ -206,6 +206,7 @@ impl FakeTable {
             renamed: Vec::new(),
             partition_of: Vec::new(),
             inherited_columns: Vec::new(),
+            ancestor_keys: Vec::new(),
             columns: self.columns.iter().map(column).collect(),
             unstreamed: Vec::new(),
             unstreamed_numbers: Vec::new(),

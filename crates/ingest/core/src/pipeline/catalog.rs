@@ -120,8 +120,9 @@ pub fn review(
         writer.state_mut().upgrade_masks(rules, database);
     }
     let (others, before) = (tables_of_others(writer), described_for_others(writer.state(), writer.id));
+    let ids_of_shards = &crate::schema::ids::rules_of_shards(writer.state(), writer.id);
     let source = writer.source_mut();
-    let review = Review { rules, schema, others: &others, database, judge };
+    let review = Review { rules, schema, others: &others, ids_of_shards, database, judge };
     let outcome = review.apply(&mut source.schema, &mut source.tables)?;
     // A new type here can raise or end a fault in a query that ties these tables to another source's.
     if !before.is_empty() && before != described_for_others(writer.state(), writer.id) {

@@ -173,7 +173,7 @@ impl RowWriter {
             let bytes = writer.get(*record_read)?;
             let stored = RowRecord::decode(&bytes)?;
             if stored.copies > 1 && !layout.has_key() {
-                writer.replace(key, &stored, &RowRecord { copies: stored.copies - 1, ..stored.clone() });
+                writer.replace(key, &stored, &RowRecord { copies: stored.copies - 1, ..stored.clone() })?;
             } else if row.new.is_none() {
                 writer.delete(rules, table, key, &bytes)?;
             } else {

@@ -70,6 +70,8 @@ pub struct Copies {
     pub(super) transaction: Option<CommitId>,
     /// What is left of a step for which the log had no room.
     pub(super) unfinished: Option<(ReconciliationId, TableId, TableStep)>,
+    /// False if a table may [linger](crate::table::SyncedTable::lingers).
+    pub(super) has_no_lingering_table: bool,
     pub(super) wants_marker: bool,
     /// The restart of the stream that a marker has been asked for.
     pub(super) awaited_restart: Option<Position>,

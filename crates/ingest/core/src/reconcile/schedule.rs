@@ -45,6 +45,12 @@ impl Copies {
             require(writer, id, CopyReason::Repair, "many of its rows were missing from their groups");
             self.abandon_reconciliation_with(writer, id);
         }
+        if writer.moves.all.is_empty() && !std::mem::replace(&mut self.has_no_lingering_table, true) {
+            let lingering = writer.source().tables.iter().filter(|(_, it)| it.lingers()).map(|(id, _)| *id);
+            for id in lingering.collect_vec() {
+                require(writer, id, CopyReason::Check, "it left while a tenant was moving");
+            }
+        }
         let (tables, now) = (&writer.source().tables, writer.now.instant);
         self.paused_until.take_if(|until| *until <= now);
         self.backoffs.retain(|id, _| tables.get(id).is_some_and(|table| table.urgency().is_some()));

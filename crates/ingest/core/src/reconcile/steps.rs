@@ -376,7 +376,7 @@ impl Copies {
                 verification.compare_groups(key.table(), &table.name, rules, &marks, &Marks::default());
             }
             if evaluated.omission.is_some() || stored.is_left_out {
-                writer.note_omission(key, &stored, evaluated.omission.as_deref());
+                writer.note_omission(key, &stored, evaluated.omission.as_deref())?;
             }
         } else if writer.write(
             rules,
@@ -446,7 +446,7 @@ impl Copies {
         let bytes = writer.get(key)?;
         let stored = RowRecord::decode(&bytes)?;
         if copies > 0 {
-            writer.replace(key, &stored, &RowRecord { copies, ..stored.clone() });
+            writer.replace(key, &stored, &RowRecord { copies, ..stored.clone() })?;
             return Ok(());
         }
         let is_visible = writer.remove(&self.rules, &table.name.name, key, &stored)?;
@@ -521,7 +521,12 @@ impl Copies {
         self.backoffs.remove(&table);
         let Some(Readable { description, extent, layout }) = readable else {
             self.incomplete.forget(table);
-            return writer.source_mut().tables.forget(table);
+            if writer.moves.all.is_empty() {
+                return writer.source_mut().tables.forget(table);
+            }
+            // A moving tenant's rows keep their ops for its new home, and nothing could name them without their table.
+            self.has_no_lingering_table = false;
+            return writer.source_mut().tables.edit(table).need = None;
         };
         // Its need may have grown beyond the partitions that were read.
         let is_of_use = |it: &SyncedTable| extent == RowScope::Whole || !it.needs_whole_copy();

@@ -261,7 +261,7 @@ impl Verification {
             self.compare_groups(key.table(), table, rules, &marks, &placed.marks);
         }
         if placed.omission.is_some() || stored.is_left_out {
-            writer.note_omission(key, &stored, placed.omission.as_ref());
+            writer.note_omission(key, &stored, placed.omission.as_ref())?;
         }
         Ok(())
     }

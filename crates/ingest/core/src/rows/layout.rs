@@ -177,8 +177,9 @@ impl Layout {
         let is_default =
             description.is_public_an_alias && description.aliases.iter().any(|it| it.schema == UNQUALIFIED);
         let schema = if is_default { UNQUALIFIED } else { &tracked.name.schema };
-        let name =
-            [schema, &tracked.name.name].iter().fold(seed, |hash, it| xxh3_64_with_seed(it.as_bytes(), hash));
+        let name = [schema, tracked.tenancy_name()]
+            .iter()
+            .fold(seed, |hash, it| xxh3_64_with_seed(it.as_bytes(), hash));
         Self {
             tenant: bindings.iter().find_map(|it| it.table.tenant_column()).map(|column| (column, name)),
             table,

@@ -456,6 +456,7 @@ pub fn views(table: &Table, star: impl Fn(&str) -> Star) -> Vec<View<'_>> {
             columns: columns.collect(),
             types: types.clone(),
             key: key.clone(),
+            id_columns: Vec::new(),
             has_synced_keys: false,
             named_by: match nth {
                 _ if !table.is_public_an_alias || name.schema != UNQUALIFIED => NamedBy::Any,
@@ -474,7 +475,12 @@ fn views_for<'t>(table: &'t Table, evolution: &Evolution) -> Vec<View<'t>> {
             table,
             |name| if evolution.sparse_columns.contains(name) { Star::UnlessNull } else { Star::Always },
         );
-    views.into_iter().map(|it| View { has_synced_keys: evolution.has_synced_keys, ..it }).collect()
+    let views = views.into_iter().zip(table.names()).map(|(view, name)| View {
+        has_synced_keys: evolution.has_synced_keys,
+        id_columns: evolution.id_rule(name).map_or(Vec::new(), |it| it.indexes_in(table)),
+        ..view
+    });
+    views.collect()
 }
 
 /// Whether a definition reads a table that has any of these names.

@@ -16,6 +16,7 @@ use crate::index::record::DefinitionId;
 use crate::rows::outputs::Target;
 use crate::rows::rules::Rules;
 use crate::schema::SourceSchema;
+use crate::schema::ids::Misfit;
 use crate::schema::source_tables::source_tables;
 use crate::schema::tables::Tables;
 use crate::table::CopyReason;
@@ -36,6 +37,7 @@ pub(super) fn review(
     rules: &Rules,
     schema: &SourceSchema,
     others: &[SourceTable],
+    misfits: Vec<Misfit>,
 ) -> Verdict {
     let (all, mut verdict) = (with_former_names(tables, schema), Verdict::default());
     let faults = rules.faults(&all, others, schema.has_ascii_case);
@@ -62,6 +64,10 @@ pub(super) fn review(
             let why = Finding::from(fault.error.clone()).to_string();
             verdict.held.push((target.id, why, if suspects.is_some() { culprits } else { Vec::new() }));
         }
+    }
+    for Misfit { table, reader, why } in misfits {
+        faulty_readers.entry(table).or_default().insert(reader.id);
+        verdict.held.extend(reader.is_active.then(|| (reader.id, why, vec![table])));
     }
     for (id, table) in tables.iter_mut() {
         let faulty = faulty_readers.remove(&id).unwrap_or_default();

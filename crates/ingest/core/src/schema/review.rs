@@ -11,6 +11,7 @@ use bucketsync_row_index::TableId;
 use bucketsync_source_api::{Absence, ObjectId, TableName};
 use itertools::Itertools;
 
+use super::ids::{IdReview, Misfit, ShardsRules};
 use super::names::{Subject, Unresolved, unresolved};
 use super::served::followed_names;
 use super::state::{SchemaState, UnresolvedDefinition};
@@ -29,6 +30,7 @@ pub struct Review<'a> {
     pub schema: &'a SourceSchema,
     /// The other sources' tables, with their tags.
     pub others: &'a [bucketsync_rules::SourceTable],
+    pub ids_of_shards: &'a ShardsRules,
     pub database: Database,
     pub judge: &'a dyn Judge,
 }
@@ -92,6 +94,7 @@ impl Review<'_> {
     pub fn apply(&self, state: &mut SchemaState, tables: &mut Tables) -> Result<Outcome> {
         let known = masks::described_names(tables);
         let rules = self.rules;
+        let ids = IdReview::begin(tables, rules);
         self.judge.begin(state, tables);
         let names = rules.active_plan().map(|plan| unresolved(plan, self.schema)).unwrap_or_default();
         let held = self.definitions_to_hold(state, tables, &names);
@@ -146,7 +149,11 @@ impl Review<'_> {
         let fed = self.add_readers(tables);
         self.limit_stars(state, tables, &known, &mut outcome);
         self.follow_columns(state, tables, &names, &were_held, &mut outcome);
-        self.hold_faulty_definitions(state, tables, &mut outcome);
+        let ids = ids.finish(tables, &state.served_before, self.ids_of_shards);
+        outcome.changed.extend(&ids.affected);
+        outcome.outdated.extend(ids.affected);
+        outcome.missing_tables.extend(ids.problems);
+        self.hold_faulty_definitions(state, tables, ids.misfits, &mut outcome);
         self.judge.finish(state, tables);
         self.check_earlier_meanings(tables, &mut outcome);
         drop_former_readers(state, tables, fed);
@@ -263,8 +270,15 @@ impl Review<'_> {
             .extend(renames::problems(state, tables, self.rules, |it| lacking.contains_key(&it.name)));
     }
 
-    fn hold_faulty_definitions(&self, state: &mut SchemaState, tables: &mut Tables, outcome: &mut Outcome) {
-        let faults::Verdict { held, affected } = faults::review(tables, self.rules, self.schema, self.others);
+    fn hold_faulty_definitions(
+        &self,
+        state: &mut SchemaState,
+        tables: &mut Tables,
+        misfits: Vec<Misfit>,
+        outcome: &mut Outcome,
+    ) {
+        let faults::Verdict { held, affected } =
+            faults::review(tables, self.rules, self.schema, self.others, misfits);
         for (id, why, culprits) in held {
             state.hold(id, why, culprits.iter().map(|it| &tables[it]));
         }

@@ -10,10 +10,11 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::identities::Identities;
-use super::{SchemaState, SeenRenames};
+use super::{SchemaState, SeenRenames, ids};
 use crate::identity::Database;
 use crate::rows::rules::Rules;
 use crate::schema::tables::Tables;
+use crate::table::IdRule;
 
 /// Names are hashed, since there may be thousands and the record is written whole. A collision can at worst hold a
 /// definition whose table is missing.
@@ -26,6 +27,9 @@ pub struct ServedTables {
     pub seen_renames: Option<SeenRenames>,
     #[serde(default, skip_serializing_if = "Identities::is_empty")]
     pub identities: Identities,
+    /// Each way in which `*` makes ids, with the names that have it.
+    #[serde(default, skip_serializing_if = "<[_]>::is_empty")]
+    id_rules: Box<[(IdRule, BTreeSet<u32>)]>,
 }
 
 impl ServedTables {
@@ -35,7 +39,12 @@ impl ServedTables {
         let lost = schema.unresolved.values().flat_map(|it| &it.tables).map(hash).collect();
         let is_same = (&followed, &lost) == (&self.followed, &self.lost);
         let seen_renames = if is_same { &self.seen_renames } else { &schema.seen_renames };
+        let mut id_rules = BTreeMap::<_, BTreeSet<_>>::new();
+        for (name, rule) in ids::served_rules(tables, rules) {
+            id_rules.entry(rule.clone()).or_default().insert(hash(name));
+        }
         Self {
+            id_rules: id_rules.into_iter().collect(),
             followed,
             lost,
             seen_renames: seen_renames.clone(),
@@ -51,6 +60,10 @@ impl ServedTables {
     /// Whether the log knows of them all, and so of the renames since.
     pub fn is_within(&self, schema: &SchemaState, tables: &Tables) -> bool {
         self.followed.is_subset(&hashed(schema, tables))
+    }
+
+    pub(super) fn id_rule(&self, name: &TableName) -> Option<&IdRule> {
+        self.id_rules.iter().find(|(_, names)| names.contains(&hash(name))).map(|(rule, _)| rule)
     }
 
     pub(super) fn was_lost(&self, name: &TableName) -> bool {

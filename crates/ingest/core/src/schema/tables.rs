@@ -140,6 +140,12 @@ impl Tables {
             .next()
             .ok_or_else(|| Stop::Blocked("table numbers have run out".into()))?;
         let mut table = SyncedTable::new(name, description);
+        let is_namesake = |it: &SyncedTable| {
+            it.tenancy_name.as_ref() == Some(&table.name.name) && it.name.schema == table.name.schema
+        };
+        if self.with_parked().any(|(_, it)| is_namesake(it)) {
+            table.tenancy_name = Some(format!("{}\0{}", table.name.name, id.0));
+        }
         table.readers = rules.buckets_fed_by(&table);
         if self.hashes_new_tables {
             table.record_order = RecordOrder::Hash;
@@ -219,8 +225,9 @@ impl Tables {
         self.parked.retain(|_, table| table.readers.ids().any(|id| rules.target(id).is_some()));
         self.followed.retain(|&id, table| {
             // One that may be wrong can have rows in buckets that its present names do not explain.
-            let is_read =
-                rules.readers(table.names()).next().is_some() || table.urgency() >= Some(CopyReason::Check);
+            let is_read = rules.readers(table.names()).next().is_some()
+                || table.urgency() >= Some(CopyReason::Check)
+                || table.lingers();
             if !is_read || earlier.readers(table.names()).any(|reader| rules.target(reader.id).is_none()) {
                 self.untidy.insert(id);
             }

@@ -39,6 +39,9 @@ pub trait OwnForm: Debug + Sync {
     /// Those of them that are described under a former name, each with its name in the source.
     fn renamed<'t>(&self, table: &'t Table) -> &'t [(TableName, TableName)];
 
+    /// The key that the table with this name has across its partitions, of which `table` is one. Empty if there is none.
+    fn key_of_ancestor<'t>(&self, table: &'t Table, name: &TableName) -> &'t [String];
+
     /// Whether only some of its rows are streamed.
     fn is_filtered(&self, table: &Table) -> bool;
 }
@@ -70,6 +73,10 @@ impl Description {
 
     pub fn renamed(&self) -> &[(TableName, TableName)] {
         if let Form::Own(form) = self.1 { form.renamed(self) } else { &[] }
+    }
+
+    pub fn key_of_ancestor(&self, name: &TableName) -> &[String] {
+        if let Form::Own(form) = self.1 { form.key_of_ancestor(self, name) } else { &[] }
     }
 
     pub fn is_filtered(&self) -> bool {

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bucketsync_rules::{Renamed, StarLimit};
-use bucketsync_source_api::{ObjectId, Position, Table};
+use bucketsync_source_api::{ObjectId, Position, Table, TableName};
 use serde::{Deserialize, Serialize};
 
+use super::IdRule;
 use crate::index::record::DefinitionId;
 
 /// What a table's past DDL still means for reading it. Each position in it is one at which the catalog was read: a
@@ -28,6 +29,9 @@ pub struct Evolution {
     /// The definitions with a query that does not fit the table's columns. Their rows of it are not kept up.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub faulty_readers: BTreeSet<DefinitionId>,
+    /// How `*` makes its rows' ids, for each name under which a query leaves that to `*`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub id_rules: Vec<(TableName, IdRule)>,
     /// Partitions of which we hold no row.
     pub empty_partitions: BTreeSet<ObjectId>,
     /// New partitions, which may have lost rows unseen before the catalog showed them.
@@ -120,6 +124,10 @@ impl Evolution {
     /// The name under which a column's large values are kept. It outlasts a rename that is followed.
     pub fn kept_name<'a>(&'a self, column: &'a str) -> &'a str {
         self.renames.iter().find(|it| it.is_followed && it.to == column).map_or(column, |it| &it.from)
+    }
+
+    pub fn id_rule(&self, name: &TableName) -> Option<&IdRule> {
+        self.id_rules.iter().find(|it| it.0 == *name).map(|(_, rule)| rule)
     }
 
     /// What a column that the stream gives under a followed name is called now.

@@ -2,6 +2,7 @@
 
 mod description;
 mod evolution;
+mod id_rule;
 mod readers;
 mod record_order;
 
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::description::{Description, OwnForm};
 pub use self::evolution::{Evolution, Lineage, NewLabels, Rename};
+pub use self::id_rule::{IdRule, has_column};
 pub use self::readers::Readers;
 pub use self::record_order::RecordOrder;
 
@@ -34,8 +36,14 @@ pub struct SyncedTable {
     /// Whether its rows have been filed by the table of types. Release 0.4.1 had none.
     #[serde(default, skip_serializing_if = "is_default")]
     pub follows_type_table: bool,
+    /// Whether its rows have been given their ids and subkeys by a release after 0.5.0.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub has_checked_ids: bool,
     #[serde(default, skip_serializing_if = "is_default")]
     pub record_order: RecordOrder,
+    /// What stands for it in its rows' [tenancies](crate::index::tenancy::Tenancy), if not its name. No two tables of a source share one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tenancy_name: Option<String>,
     /// The buckets that it can feed and, while it has a need, those that may still hold rows of it.
     #[serde(default)]
     pub readers: Readers,
@@ -126,6 +134,8 @@ impl SyncedTable {
             keeps_every_value: false,
             heeds_types: true,
             follows_type_table: true,
+            has_checked_ids: true,
+            tenancy_name: None,
             record_order: RecordOrder::Key,
             readers: Readers::default(),
             evolution: Evolution::default(),
@@ -156,6 +166,11 @@ impl SyncedTable {
         self.need.as_ref().map(|need| need.urgency)
     }
 
+    /// Whether it has left the source, and is kept only for the rows of tenants that are moving.
+    pub fn lingers(&self) -> bool {
+        self.description.is_none() && self.urgency().is_none()
+    }
+
     pub fn has_sound_deferral(&self) -> bool {
         self.deferral.is_some_and(|it| !it.is_void)
     }
@@ -167,6 +182,16 @@ impl SyncedTable {
     /// The names that queries may read it under, nearest first.
     pub fn names(&self) -> impl Iterator<Item = &TableName> + Clone {
         std::iter::once(&self.name).chain(self.description.iter().flat_map(|table| &table.aliases))
+    }
+
+    pub fn tenancy_name(&self) -> &str {
+        self.tenancy_name.as_ref().unwrap_or(&self.name.name)
+    }
+
+    /// Its rows keep their subkeys.
+    pub fn rename(&mut self, name: TableName) {
+        let former = std::mem::replace(&mut self.name, name).name;
+        self.tenancy_name.get_or_insert(former);
     }
 
     /// The furthest table that it is a partition or child of, or else itself.

@@ -10,9 +10,9 @@ use itertools::Itertools;
 use crate::api::finding::Finding;
 use crate::rows::rules::{ReaderIndex, wanted_by};
 use crate::schema::SourceSchema;
-use crate::schema::masks;
 use crate::schema::names::unresolved;
 use crate::schema::source_tables::source_tables;
+use crate::schema::{ids, masks};
 use crate::source::SourceClient;
 
 /// Checks the source, and the tables and columns that `plan` reads from it. Errors come first.
@@ -78,7 +78,8 @@ pub fn check_plan(plan: &Plan, schema: &SourceSchema) -> Vec<Finding> {
     let names = unresolved(plan, schema).into_iter().map(|it| it.finding).unique_by(ToString::to_string);
     let tables = source_tables(schema.tables());
     let of_case = plan.case_faults(&tables, schema.has_ascii_case).into_iter().map(|it| it.error).dedup();
-    let review = plan.review(&tables).into_iter().chain(of_case).map(Finding::from);
+    let review =
+        plan.review(&tables).into_iter().chain(of_case).map(Finding::from).chain(ids::findings(plan, schema));
     let warnings = [bypassed_row_security(plan, schema), masks::warnings(plan, schema)];
     let accepted = plan.accepted_warnings();
     let is_accepted = |it: &Finding| {

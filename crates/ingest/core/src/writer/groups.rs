@@ -106,7 +106,7 @@ impl SourceWriter<'_> {
         let mut marks = Marks::decode(stored.marks)?;
         *marks.memberships.iter_mut().find(|it| **it == from).ok_or(NO_GROUP)? = to;
         let (marks, stored) = (marks.encode(), stored.shortened());
-        self.replace(row, &stored, &RowRecord { marks: &marks, ..stored.clone() });
+        self.replace(row, &stored, &RowRecord { marks: &marks, ..stored.clone() })?;
         let marks = self.place_again(rules, row)?;
         self.count_placed_marks(marks + 1);
         Ok(())

@@ -39,7 +39,7 @@ impl SourceWriter<'_> {
             self.move_marks(&self.intake().rules.clone(), &marks.marks, wanted, Links::default())?;
         let marks = marks.encode();
         let stored = stored.shortened();
-        self.replace(row, &stored, &RowRecord { marks: &marks, ..stored.clone() });
+        self.replace(row, &stored, &RowRecord { marks: &marks, ..stored.clone() })?;
         Ok(true)
     }
 

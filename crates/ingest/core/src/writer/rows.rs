@@ -116,7 +116,7 @@ impl SourceWriter<'_> {
         if is_totals {
             self.note_totals(rules, key, stored, &record)?;
         }
-        self.store(key, stored, &record, new.omission);
+        self.store(key, stored, &record, new.omission)?;
         Ok(is_visible)
     }
 
@@ -133,10 +133,10 @@ impl SourceWriter<'_> {
     }
 
     /// Records whether a row is left out, and changes nothing else about it.
-    pub fn note_omission(&mut self, key: Key, stored: &RowRecord, omission: Option<&Omission>) {
+    pub fn note_omission(&mut self, key: Key, stored: &RowRecord, omission: Option<&Omission>) -> Result {
         let record =
             RowRecord { is_left_out: omission.is_some(), copies: stored.copies.max(1), ..stored.clone() };
-        self.store(key, stored, &record, omission);
+        self.store(key, stored, &record, omission)
     }
 
     /// [`Self::write`] for a row that no longer exists.
@@ -150,8 +150,8 @@ impl SourceWriter<'_> {
     }
 
     /// Changes a record, with no op.
-    pub fn replace<'a>(&mut self, key: Key, stored: &RowRecord<'a>, record: &RowRecord<'a>) {
-        self.store(key, stored, record, None);
+    pub fn replace<'a>(&mut self, key: Key, stored: &RowRecord<'a>, record: &RowRecord<'a>) -> Result {
+        self.store(key, stored, record, None)
     }
 
     fn store<'a>(
@@ -160,7 +160,7 @@ impl SourceWriter<'_> {
         stored: &RowRecord<'a>,
         record: &RowRecord<'a>,
         omission: Option<&Omission>,
-    ) {
+    ) -> Result {
         self.takeover_watch.note(key.table(), record);
         if omission.is_some() || stored.is_left_out && !record.is_left_out {
             self.counters.poison_rows += u64::from(omission.is_some());
@@ -168,7 +168,7 @@ impl SourceWriter<'_> {
             self.state_changed |= self.state.sources[id].left_out.update(key, stored.is_left_out, omission);
         }
         if stored.tenancy.is_some() || record.tenancy.is_some() {
-            self.store_member(key, stored, record);
+            self.store_member(key, stored, record)?;
         }
         if stored.kept.is_some() && record.kept.is_none() {
             self.overlay.put(key.kept(), &[]);
@@ -181,6 +181,7 @@ impl SourceWriter<'_> {
             record.encode(bytes);
             overlay.put(key, bytes);
         }
+        Ok(())
     }
 
     fn push_put<'a>(&mut self, old: Option<Live<'a>>, output: Output<'a>) -> Live<'a> {
@@ -229,7 +230,7 @@ impl SourceWriter<'_> {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use std::sync::Arc;
 
     use bucketsync_row_index::Changes;
@@ -247,7 +248,7 @@ mod tests {
         Key::record(TableId(1), 0, &[Some("1")])
     }
 
-    fn open(index: &Arc<RowIndex>) -> Writer {
+    pub fn open(index: &Arc<RowIndex>) -> Writer {
         let now = Now { instant: tokio::time::Instant::now(), unix: Default::default() };
         let (status, mut rng) = (Arc::new(SharedStatus::new(1)), SeedableRng::seed_from_u64(1));
         let only = crate::state::Listed { id: "default", tags: &Default::default() };

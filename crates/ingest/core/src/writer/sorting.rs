@@ -38,7 +38,7 @@ impl SourceWriter<'_> {
             self.rename_member(earlier, key, member)?;
         }
 
-        self.store_member(key, &RowRecord::default(), &record);
+        self.store_member(key, &RowRecord::default(), &record)?;
         values.push((earlier, key, bytes.clone()));
         for (from, to, value) in values {
             self.overlay.put(from, &[]);

@@ -44,7 +44,7 @@ impl SourceWriter<'_> {
             None => {}
             Some(heard) if heard == Some(self.id) => changed |= self.take_over(key, new.tenancy)?,
             // Nothing could name such rows later.
-            Some(_) if self.intake().is_leaving || self.has_lost_table(key) => is_at_home = false,
+            Some(_) if self.intake().is_leaving => is_at_home = false,
             Some(_) => {
                 is_at_home = false;
                 lapsed.extend(self.tenants().into_iter().flat_map(|it| &it.definitions));
@@ -75,10 +75,6 @@ impl SourceWriter<'_> {
         Ok(self.write_row(rules, table, key, &stored, new)? || is_visible)
     }
 
-    fn has_lost_table(&self, key: Key) -> bool {
-        self.source().tables.get(&key.table()).is_some_and(|it| it.description.is_none())
-    }
-
     /// Whether a row of this source, with this tenant, is in the tenant's buckets. The tenant must not be moving.
     pub fn is_at_home(&mut self, tenant: &str) -> Result<bool> {
         let id = self.tenant_id(tenant);
@@ -88,9 +84,9 @@ impl SourceWriter<'_> {
     /// Moves the row's ops into its record, if another record has them. Returns whether one did.
     fn take_over(&mut self, key: Key, tenancy: Option<Tenancy>) -> Result<bool> {
         let Some(tenancy) = tenancy else { return Ok(false) };
-        let member = self.get(tenancy.member())?;
-        let holder = (!member.is_empty()).then(|| Key::read(&mut Reader(&member))).transpose()?;
-        let Some(holder) = holder.filter(|it| it.table() != key.table()) else { return Ok(false) };
+        let Some(holder) = self.holder(tenancy)?.filter(|it| it.table() != key.table()) else {
+            return Ok(false);
+        };
         let (theirs, ours) = (self.get(holder)?, self.get(key)?);
         let (held, stored) = (RowRecord::decode(&theirs)?, RowRecord::decode(&ours)?);
         if held.tenancy != Some(tenancy) {
@@ -113,7 +109,7 @@ impl SourceWriter<'_> {
         let outputs = stored.outputs.iter().merge_by(taken, |a, b| a.place < b.place).copied().collect();
         let record = RowRecord { outputs, tenancy: Some(tenancy), copies: 1, ..stored.clone() };
         self.note_earlier_record(key, &stored);
-        self.replace(key, &stored, &record);
+        self.replace(key, &stored, &record)?;
         Ok(true)
     }
 
@@ -134,21 +130,33 @@ impl SourceWriter<'_> {
         }
         self.moves.current = None;
         self.note_earlier_record(key, &stored);
-        self.replace(key, &stored, &RowRecord { outputs: outputs.into(), tenancy: None, ..stored.clone() });
+        self.replace(key, &stored, &RowRecord { outputs: outputs.into(), tenancy: None, ..stored.clone() })?;
         self.place_again_in(&rules, key, |it| !is_by_tenant(&rules, it))?;
         Ok(is_visible)
     }
 
-    /// Keeps the [members](Tenancy::member) in step with a record that is being replaced.
-    pub(super) fn store_member(&mut self, key: Key, stored: &RowRecord, record: &RowRecord) {
+    /// The record that holds a row's ops.
+    fn holder(&self, tenancy: Tenancy) -> Result<Option<Key>> {
+        let member = self.get(tenancy.member())?;
+        Ok((!member.is_empty()).then(|| Key::read(&mut Reader(&member))).transpose()?)
+    }
+
+    /// Keeps the [members](Tenancy::member) in step with a record that is being replaced. A table that is read again may have taken over
+    /// a member, before the records from its last time were tidied away.
+    pub(super) fn store_member(&mut self, key: Key, stored: &RowRecord, record: &RowRecord) -> Result {
         let member = |it: &RowRecord| Some((it.tenancy.filter(|_| !it.is_empty())?, it.copies == 0));
         let (was, is) = (member(stored), member(record));
         if was != is {
-            was.inspect(|(tenancy, _)| self.overlay.put(tenancy.member(), &[]));
+            if let Some((tenancy, _)) = was
+                && self.holder(tenancy)?.is_some_and(|it| it.table() == key.table())
+            {
+                self.overlay.put(tenancy.member(), &[]);
+            }
             if let Some((tenancy, is_deleted)) = is {
                 self.overlay.put(tenancy.member(), &[&key.to_bytes()[..], &[is_deleted.into()]].concat());
             }
         }
+        Ok(())
     }
 }
 
@@ -185,4 +193,31 @@ impl Writer {
 
 fn is_by_tenant(rules: &Rules, definition: DefinitionId) -> bool {
     rules.target(definition).is_some_and(|it| it.is_by_tenant)
+}
+
+#[cfg(test)]
+mod tests {
+    use bucketsync_row_index::TableId;
+
+    use super::*;
+    use crate::RowIndex;
+
+    #[test]
+    fn a_record_that_is_tidied_away_leaves_its_successor_listed() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut writer = crate::writer::rows::tests::open(&RowIndex::open(directory.path()).unwrap());
+        let (mut writer, none) = (writer.of(SourceId::FIRST), RowRecord::default());
+        let tenancy = Tenancy { tenant: TenantId(1), row: 2 };
+        let record = RowRecord { copies: 1, marks_key: true, tenancy: Some(tenancy), ..none.clone() };
+        let [old, new] = [1, 2].map(|table| Key::record(TableId(table), 0, &[Some("7")]));
+        for (key, stored, next, holder) in [
+            (old, &none, &record, Some(old)),
+            (new, &none, &record, Some(new)),
+            (old, &record, &none, Some(new)),
+            (new, &record, &none, None),
+        ] {
+            writer.replace(key, stored, next).unwrap();
+            assert_eq!(writer.holder(tenancy).unwrap(), holder);
+        }
+    }
 }

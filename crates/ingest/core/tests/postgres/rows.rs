@@ -199,7 +199,7 @@ async fn a_rows_buckets_can_be_explained() {
 }
 
 #[tokio::test]
-async fn a_table_with_a_key_and_no_id_gets_ids_of_its_keys_until_it_has_a_column_for_them() {
+async fn a_table_with_a_key_and_no_id_gets_ids_of_its_keys() {
     let schema = "CREATE TABLE lines (a text, b int, PRIMARY KEY (b, a)); INSERT INTO lines VALUES ('x\",1', 2), ('x', 1);
         CREATE TABLE codes (code text PRIMARY KEY); INSERT INTO codes VALUES ('k')";
     let config = |list: &str| {
@@ -224,6 +224,7 @@ async fn a_table_with_a_key_and_no_id_gets_ids_of_its_keys_until_it_has_a_column
     assert!(format!("{refusal:?}").contains("of the key is masked"), "{refusal:?}");
 
     rig.sql("ALTER TABLE lines ADD id int; UPDATE lines SET id = 7 WHERE b = 1");
-    rig.until("the new ids", async || (ids() == ["k", "7"]).then_some(())).await;
-    rig.has_problem("the id is NULL").await;
+    rig.has_problem("has gained a column id").await;
+    rig.catch_up().await;
+    assert_eq!(ids(), ["k", r#"["x",1]"#, r#"["x\",1",2]"#]);
 }

@@ -3,8 +3,8 @@
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Definition;
-use super::selection::{Selection, Shape};
-use crate::leaves::TablePattern;
+use super::selection::{Member, Selection, Shape};
+use crate::leaves::{Field, TablePattern};
 
 /// A query whose rows tablets get.
 #[derive(Clone, Debug)]
@@ -19,14 +19,25 @@ pub struct SyncedQuery<'a> {
     /// Equal for two queries that make the same of a row.
     pub columns: u64,
     pub has_totals: bool,
+    /// Whether it has a `*`, and names no `id`.
+    pub leaves_id_to_star: bool,
+    /// Whether a table's name or its schema's decides who gets its rows.
+    pub is_divided_by_name: bool,
 }
 
 impl Definition {
     pub fn synced_queries(&self) -> impl Iterator<Item = SyncedQuery<'_>> {
-        self.selections.iter().enumerate().filter_map(|(query, selection)| {
+        let is_name = |field: &Field| matches!(field, Field::Schema | Field::TableName | Field::TableSuffix);
+        self.selections.iter().enumerate().filter_map(move |(query, selection)| {
             let Shape::Object { rename, .. } = &selection.shape else { return None };
             Some(SyncedQuery {
                 has_totals: selection.has_totals(),
+                leaves_id_to_star: selection.leaves_id_to_star(),
+                is_divided_by_name: selection
+                    .keys
+                    .iter()
+                    .chain(&selection.filters)
+                    .any(|it| it.any_leaf(is_name)),
                 query,
                 order: selection.order,
                 table: &selection.table,
@@ -38,6 +49,12 @@ impl Definition {
 }
 
 impl Selection {
+    pub(crate) fn leaves_id_to_star(&self) -> bool {
+        let Shape::Object { members, .. } = &self.shape else { return false };
+        members.iter().any(|it| !matches!(it, Member::Named(..)))
+            && !members.iter().any(|it| matches!(it, Member::Named(name, _) if name == "id"))
+    }
+
     fn has_totals(&self) -> bool {
         self.grouping.as_ref().is_some_and(|it| it.has_totals())
     }

@@ -3,12 +3,16 @@
 use indexmap::IndexMap;
 
 use super::super::dialect::Dialect;
-use super::types::{BLOB, ColumnType, NULL, Typing};
+use super::types::{BLOB, ColumnType, NULL, SourceTable, Type, Typing};
 use crate::diagnostic::report::{Problem, Report, Span};
 use crate::expr::{Expr, Function};
 use crate::groups::check_digits;
 use crate::leaves::Field;
 use crate::parse::query::{ItemKind, Query, Scalar, SourceId, Term};
+use crate::source_types::SourceColumn;
+use crate::typing::Database;
+
+const LOSES_ROWS: &str = "so a tablet would keep only one of the rows";
 
 /// Checks the `SELECT` list of a query whose rows are synced.
 pub fn check(query: &Query, typing: &Typing, report: &mut Report) {
@@ -34,58 +38,81 @@ pub fn check(query: &Query, typing: &Typing, report: &mut Report) {
     let star = star.map(|(_, source, span)| (source, span));
 
     let fix = "select a unique value `AS id`, such as `a || '.' || b AS id` for a key of two columns";
-    let mut refuse = |span: &Span, cause: String| {
-        report.error(Problem::new(
-            span.clone(),
-            format!("{cause}, so a tablet would keep only one of the rows"),
-            fix,
-        ));
-    };
+    let refusal =
+        |span: &Span, cause: String| Problem::new(span.clone(), format!("{cause}, {LOSES_ROWS}"), fix);
     let source = match (id, star) {
         (Some((Expr::Leaf(Term::Field(source, Field::Column(name))), span)), _) => {
             Some((*source, name.as_str(), span))
         }
         (Some((value, span)), _) if typing.of(value).of.sort() == Some(BLOB) => {
-            return refuse(span, "the id is a blob, which is not synced".into());
+            return report.error(refusal(span, "the id is a blob, which is not synced".into()));
         }
-        (Some(_), _) => None,
+        (Some((value, span)), _) => {
+            if let Some(name) = cut_time_in(value, query, typing) {
+                report.error(loses_digits(span, name));
+            }
+            None
+        }
         (None, Some((source, span))) => Some((source, "id", span)),
         // Compiling has warned of this. It waits for a table, since a config with no tables is not being deployed.
         (None, None) if (0..query.sources.0.len()).any(|source| typing.tables(source).next().is_some()) => {
-            return refuse(&query.span, "the query selects no `id`".into());
+            return report.error(refusal(&query.span, "the query selects no `id`".into()));
         }
         (None, None) => None,
     };
     let Some((source, name, span)) = source else { return };
     for table in typing.tables(source) {
-        match table.column(name).map(|column| &column.class) {
+        let is_cut = |column: &SourceColumn| is_cut(table, column, query);
+        match table.column(name) {
             // `*` then makes an id of the key.
             None if id.is_none() && !table.key.is_empty() => {
                 for column in table.key.iter().filter_map(|it| table.column(it)) {
-                    let value = Expr::Leaf(Term::Field(source, Field::Column(column.name.clone())));
                     if is_masked(source, &column.name) {
-                        refuse(span, format!("there is no `id`, and `{}` of the key is masked", column.name));
-                    } else if check_digits(&typing.of(&value).of, query.options).is_err() {
-                        refuse(
-                            span,
-                            format!(
-                                "`{}` loses digits without `timestamp_max_precision: microseconds`",
-                                column.name
-                            ),
-                        );
+                        let cause = format!("there is no `id`, and `{}` of the key is masked", column.name);
+                        report.error(refusal(span, cause));
+                    } else if is_cut(column) {
+                        report.error(loses_digits(span, &column.name));
                     }
                 }
             }
-            None => refuse(span, format!("{}.{} has no column `{name}`", table.schema, table.name)),
-            Some(ColumnType::Blob) => {
-                refuse(span, format!("`{name}` is a blob, which is not synced without `hex`"))
+            None => {
+                report.error(refusal(span, format!("{}.{} has no column `{name}`", table.schema, table.name)))
             }
-            Some(_) if table.column(name).is_some_and(|it| it.is_cut_to_milliseconds(query.options)) => {
-                refuse(span, format!("`{name}` loses digits without `timestamp_max_precision: microseconds`"))
+            Some(column) if column.class == ColumnType::Blob => {
+                report.error(refusal(span, format!("`{name}` is a blob, which is not synced without `hex`")))
             }
+            Some(column) if is_cut(column) => report.error(loses_digits(span, name)),
             Some(_) => {}
         }
     }
+}
+
+fn is_cut(table: &SourceTable, column: &SourceColumn, query: &Query) -> bool {
+    let database = Database::of(table.columns.iter().map(|it| (&it.class, it.modifier)));
+    check_digits(&Type::of_column(column, database), query.options).is_err()
+}
+
+/// A time that loses digits in a computed id, unless the id has all of the table's key besides.
+fn cut_time_in<'t>(id: &Scalar, query: &Query, typing: &Typing<'t, '_>) -> Option<&'t str> {
+    let mut named = Vec::new();
+    id.visit_leaves(&mut |term| {
+        if let Term::Field(source, Field::Column(name)) = term {
+            named.push((*source, name.clone()));
+        }
+    });
+    typing.tables(named.first()?.0).find_map(|table| {
+        let columns = named.iter().filter_map(|(_, name)| table.column(name));
+        let (cut, whole): (Vec<_>, Vec<_>) = columns.partition(|it| is_cut(table, it, query));
+        let has_key =
+            !table.key.is_empty() && table.key.iter().all(|name| whole.iter().any(|it| it.name == *name));
+        cut.first().filter(|_| !has_key).map(|it| it.name.as_str())
+    })
+}
+
+fn loses_digits(span: &Span, column: &str) -> Problem {
+    let message =
+        format!("`{column}` loses digits without `timestamp_max_precision: microseconds`, {LOSES_ROWS}");
+    Problem::new(span.clone(), message, "set `timestamp_max_precision: microseconds` under `config`")
 }
 
 /// Each column, and the last `*`, comes after its place in the list.

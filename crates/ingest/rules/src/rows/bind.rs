@@ -52,6 +52,7 @@ impl Plan {
             misread: views[0].misread_columns(),
             missing: Vec::new(),
             hidden: Vec::new(),
+            has_masked_id: false,
             tenant_column: None,
         };
         let [lower, upper] = CASES.map(|case| LazyCell::new(move || self.partners(case)));
@@ -73,6 +74,7 @@ impl Plan {
                         table: view.table,
                         columns: &columns,
                         key: &view.key,
+                        id_columns: &view.id_columns,
                         document: stars.iter().position(|star| *star == Star::Fields),
                         stars,
                         tester: Tester::new(&view.types, self.options, self.keeps_json_nulls),
@@ -116,6 +118,7 @@ pub(super) struct Binder<'a> {
     table: &'a str,
     columns: &'a [&'a str],
     pub key: &'a [usize],
+    id_columns: &'a [usize],
     stars: Vec<Star>,
     pub tester: Tester<'a>,
     /// False if the query's pattern only seems to name the table.
@@ -237,6 +240,7 @@ impl<'a> Binder<'a> {
                 let is_total = |it: &&Member| matches!(it, Member::Named(name, _) if grouping.totals().iter().any(|it| it.name == *name));
                 let mut object =
                     self.object("", &Vec::from_iter(members.iter().filter(|it| !is_total(it)).cloned()));
+                object.hides_key = false;
                 object.id = object.id.map(|id| self.id_of_group(id, grouping, members));
                 BoundShape::Object(self.into.objects.insert_full(object).0)
             }
@@ -343,6 +347,15 @@ impl<'a> Binder<'a> {
             return self.document_object(object_type, members, column);
         }
         self.limit_star(members);
+        let star_gives_id = self.selection.leaves_id_to_star();
+        let made_id = (star_gives_id && self.makes_ids_of_key()).then(|| self.id_of_key(members));
+        if made_id.is_some() {
+            self.columns
+                .iter()
+                .zip(&mut self.stars)
+                .filter(|it| *it.0 == "id")
+                .for_each(|it| *it.1 = Star::Never);
+        }
         // A value that is left out keeps its name from `*`, since it may have been a mask.
         let mut values: IndexMap<_, Option<Bound>> = IndexMap::new();
         for member in members {
@@ -368,15 +381,17 @@ impl<'a> Binder<'a> {
         }
         let mut values: IndexMap<_, _> =
             values.into_iter().filter_map(|(name, value)| Some((name, value?))).collect();
-        let has_star = members.iter().any(|member| !matches!(member, Member::Named(..)));
-        if has_star && !values.contains_key("id") && self.renamed.iter().any(|it| it.from == "id") {
-            values.insert("id", self.expr(&Expr::Leaf(Field::Column("id".into()))));
+        if star_gives_id && made_id.is_none() && !values.contains_key("id") {
+            self.into.has_masked_id |= self.columns.contains(&"id");
+            if self.renamed.iter().any(|it| it.from == "id") {
+                values.insert("id", self.expr(&Expr::Leaf(Field::Column("id".into()))));
+            }
         }
         for value in values.values_mut().filter(|_| self.respells) {
             value.expr = value.expr.clone().respelt();
         }
         let id = values.get("id").map(|id| self.tester.id(id));
-        let made_id = (id.is_none() && has_star).then(|| self.id_of_key(members)).flatten();
+        let made_id = made_id.flatten();
         let sends = |column: &usize| values.values().any(|it| spells(&it.expr, *column));
         let hides_key = self.key.len() <= 1 && made_id.is_none() && !self.key.iter().any(sends);
         let id = id.or(made_id);
@@ -397,13 +412,23 @@ impl<'a> Binder<'a> {
         }
     }
 
-    /// For a table with no `id`. There is none if a mask hides a part of the key.
+    /// A table that has not been given [its own way](View::id_columns) does so while it has never had an `id`.
+    fn makes_ids_of_key(&self) -> bool {
+        !self.id_columns.is_empty()
+            || !self.columns.contains(&"id") && self.renamed.iter().all(|it| it.from != "id")
+    }
+
+    /// There is none if the query hides a part of the key.
     fn id_of_key(&mut self, members: &[Member]) -> Option<Bound> {
-        let is_masked = |&column: &usize| mask(members, self.columns[column]).is_some();
-        if self.key.is_empty() || self.key.iter().any(is_masked) {
+        let key = if self.id_columns.is_empty() { self.key } else { self.id_columns };
+        let is_hidden = |&column: &usize| {
+            self.stars[column] == Star::Never || mask(members, self.columns[column]).is_some()
+        };
+        if key.is_empty() || key.iter().any(is_hidden) {
+            self.into.has_masked_id |= !key.is_empty();
             return None;
         }
-        let parts = Vec::from_iter(self.key.iter().map(|&column| self.read(column)));
+        let parts = Vec::from_iter(key.iter().map(|&column| self.read(column)));
         let expr = Expr::Call(Function::IdOfKey, parts.iter().map(|it| self.tester.key(it)).collect());
         Some(Bound { expr, text: "the table's key".into(), in_loop: None })
     }

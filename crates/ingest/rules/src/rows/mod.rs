@@ -42,6 +42,8 @@ pub struct BoundTable {
     misread: Vec<usize>,
     missing: Vec<MissingColumn>,
     hidden: Vec<HiddenColumn>,
+    /// Whether a query has no id, since a mask keeps a part of the key from its `*`.
+    has_masked_id: bool,
     tenant_column: Option<usize>,
 }
 
@@ -92,6 +94,8 @@ pub struct View<'a> {
     pub types: Vec<(&'a ColumnType, TypeModifier)>,
     /// The indexes of the columns that identify a row. There are none if rows can be identical.
     pub key: Vec<usize>,
+    /// If there are any, `*` makes the rows' ids of these columns, in this order, and leaves out a column `id`.
+    pub id_columns: Vec<usize>,
     pub named_by: NamedBy,
     /// Whether a request also finds an infinite time by the text that tablets get for it, as under release 0.3.
     pub has_synced_keys: bool,
@@ -286,6 +290,11 @@ impl BoundTable {
     /// The column that names a row's tenant, if a definition [by tenant](crate::Definition::is_by_tenant) reads the table.
     pub fn tenant_column(&self) -> Option<usize> {
         self.tenant_column
+    }
+
+    /// Whether `*` would have to make an id of a column that it may not give.
+    pub fn has_masked_id(&self) -> bool {
+        self.has_masked_id
     }
 
     pub fn hidden_columns(&self) -> &[HiddenColumn] {

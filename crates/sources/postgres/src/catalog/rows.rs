@@ -538,6 +538,12 @@ impl<'c> PgCatalog<'c> {
             .iter()
             .filter(|_| !table.is_partition)
             .map(|ancestor| self.columns(ancestor.oid).map(|column| column.name.clone()).collect());
+        let has_keyed_ancestor =
+            table.is_partition && ancestors.iter().any(|it| self.keys.contains_key(&it.oid));
+        let ancestor_keys = ancestors
+            .iter()
+            .filter(|_| has_keyed_ancestor)
+            .map(|ancestor| self.key(ancestor.oid).into_iter().flatten().map(String::from).collect());
         let membership = self.ancestry(table).map(|(relation, link)| {
             let entries =
                 relation.entry.map(|oid| oid.to_string()).into_iter().chain(relation.schema_entry.clone());
@@ -559,6 +565,7 @@ impl<'c> PgCatalog<'c> {
             renamed: Vec::new(),
             partition_of: ancestors.iter().map(|ancestor| ancestor.name.clone()).collect(),
             inherited_columns: inherited_columns.collect(),
+            ancestor_keys: ancestor_keys.collect(),
             is_key_presumed: presumed_key.is_some(),
             identity: presumed_key.map_or(identity, ReplicaIdentity::Key),
             logs_whole_rows: table.replica_identity == IdentitySetting::Full,

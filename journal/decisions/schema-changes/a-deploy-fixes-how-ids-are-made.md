@@ -1,0 +1,29 @@
+# A deploy fixes how ids are made
+
+In 0.5.0, `*` chose a row's id anew for each partition and after each migration: the column `id` if there was one, and else the table's key in its own order of columns. Testers found four bugs in that one choice, and checksums showed none of them.
+
+## The design
+
+Each table stores an *id rule* for each name under which a query leaves its ids to `*`. A rule is `id`, or the key's columns in order. While an active query uses the name, the rule stays:
+
+- A new partition or shard takes the rule of its relatives, and nodes with empty disks take it from the source's record.
+- A renamed column of the key is followed by its number.
+- A table that does not fit its rule is treated like one whose types no longer fit: its rows stay, and its readers are held.
+- A table of 0.5.0 takes the rule that its stored description gives, before the source is described again. So its ids stay.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| A rule for each definition | Any edit of a filter makes a new definition, which would take a new rule and rename every row. |
+| A rule for each query's pattern | Tenants' tables under a wildcard may differ at the first deploy, and 0.5.0 served them. |
+| Hold the readers when a column `id` is added | Simpler, and the ids would always be those of a fresh cluster. But adding a nullable column is the first step of a routine migration, and it would stop all sync for those tablets. |
+| **A rule for each table and name, which hides a later `id`** | Nothing stops until the key itself changes. A fresh cluster with no record gives other ids, so `status` asks for `SELECT *, id`. |
+
+For tables that each have a key of their own, the table's name could go into the id. That would change the ids of everybody whose keys come from one sequence, and again whenever a partition is renamed. Such a query is refused instead, unless the key has a UUID. To tell a parent's key from a partition's own, Postgres's description now has the keys of a partition's ancestors.
+
+## What it costs
+
+- A key that is moved to other columns now holds the query until a deploy. It used to rename every row in silence.
+- Beside a mask, `*` gives no renamed column. So renaming a column of the key holds such a query too.
+- After the upgrade, a table is compared with the source once if its id can be NULL, its query hides its key, or its rows are grouped.
