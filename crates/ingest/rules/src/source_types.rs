@@ -165,11 +165,4 @@ impl SourceColumn {
     fn precision(&self) -> Option<i16> {
         self.type_name.split(['(', ',', ')']).nth(1)?.parse().ok()
     }
-
-    /// Whether it has more digits after the second than the three that it keeps by default.
-    pub(crate) fn is_cut_to_milliseconds(&self, options: ValueOptions) -> bool {
-        self.class == ColumnType::IsoTimestamp
-            && options.max_subsecond_digits.is_none()
-            && ["(4)", "(5)", "(6)"].iter().any(|it| self.type_name.ends_with(it))
-    }
 }
