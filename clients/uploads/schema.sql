@@ -1,4 +1,5 @@
 -- What bucketsync-uploads keeps in Postgres. Give the role that devices write as no right on these tables.
+-- Run this file again after each upgrade of the package.
 
 -- Each upload that has been answered, so that a repeat gets the same answer.
 CREATE TABLE IF NOT EXISTS uploads (
@@ -6,6 +7,8 @@ CREATE TABLE IF NOT EXISTS uploads (
   refusal text,
   received_at timestamptz NOT NULL DEFAULT now()
 );
+-- The device's run under which the upload's changes are stamped.
+ALTER TABLE uploads ADD IF NOT EXISTS run text;
 
 -- Each upload that was refused, whole. The type `json` takes any text, while `jsonb` refuses some characters.
 CREATE TABLE IF NOT EXISTS refused_uploads (
@@ -22,16 +25,39 @@ CREATE TABLE IF NOT EXISTS refused_uploads (
   settled_at timestamptz
 );
 CREATE INDEX IF NOT EXISTS refused_uploads_open ON refused_uploads (id) WHERE outcome IS NULL;
+CREATE INDEX IF NOT EXISTS refused_uploads_open_by_user ON refused_uploads (user_id) WHERE outcome IS NULL;
+-- Digests of the rows that the upload writes, and what its device has had stored in those rows since.
+ALTER TABLE refused_uploads ADD IF NOT EXISTS row_keys text[], ADD IF NOT EXISTS later_writes json;
 
--- Notes which upload and transaction last changed each column, whoever writes.
+-- Notes which upload and transaction last changed each column, whoever writes. src/stamps.js reads the stamps.
 CREATE OR REPLACE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS $$
 DECLARE
-  stamp text := concat(current_setting('app.device', true), '/', pg_current_xact_id());
+  upload text := nullif(current_setting('app.device', true), '');
+  write jsonb := nullif(current_setting('app.write', true), '');
+  -- The time tells apart the transactions of two servers that have the same number.
+  suffix text := concat('/', pg_current_xact_id(), '-', to_hex(extract(epoch FROM now())::bigint));
+  old_row jsonb;
+  new_row jsonb;
 BEGIN
+  -- The row has moved here from another partition, or is being copied.
+  IF TG_OP = 'INSERT' AND NEW.stamps::text LIKE '{"%' THEN
+    RETURN NEW;
+  END IF;
+  BEGIN
+    old_row := to_jsonb(OLD);
+    new_row := to_jsonb(NEW);
+  EXCEPTION WHEN data_exception THEN
+    -- A `json` column can hold escapes that `jsonb` refuses, so they are compared as letters.
+    old_row := replace(to_json(OLD)::text, E'\\u', E'\\/u');
+    new_row := replace(to_json(NEW)::text, E'\\u', E'\\/u');
+  END;
   NEW.stamps := coalesce(OLD.stamps, '{}') || (
-    SELECT coalesce(jsonb_object_agg(key, stamp), '{}')
-    FROM jsonb_each(to_jsonb(NEW) - 'id' - 'stamps')
-    WHERE value IS DISTINCT FROM to_jsonb(OLD) -> key
+    SELECT coalesce(jsonb_object_agg(key, concat(upload || CASE
+      WHEN pg_trigger_depth() > 1 AND write -> 'isView' = 'false' THEN '.effect'
+      WHEN write -> 'corrected' ? key THEN '.office'
+      ELSE '' END, suffix)), '{}')
+    FROM jsonb_each(new_row - 'id' - 'stamps')
+    WHERE value IS DISTINCT FROM old_row -> key
   );
   RETURN NEW;
 END $$;

@@ -248,7 +248,7 @@ test('an upload that hangs, and a deletion that a foreign key refuses, are told 
   hangs = false;
   await expect
     .poll(() => page.locator('#refused li').allTextContents())
-    .toEqual([expect.stringContaining('someone else has added something to it')]);
+    .toEqual([expect.stringContaining('something else still belongs to it')]);
 });
 
 test('work on a job that was reassigned while its technician was offline reaches the office', async () => {
@@ -271,6 +271,10 @@ test('work on a job that was reassigned while its technician was offline reaches
   const office = await browser.newPage();
   await office.goto(`${siteLink.url}/office.html`);
   expect(await office.getByRole('article').textContent()).toMatch(/tech-1.*"done": 1/s);
+  expect(await office.getByRole('article').textContent()).toContain('Pole 4417');
+  const colleague = await browser.newPage();
+  await colleague.goto(office.url());
+  await colleague.getByRole('article').waitFor();
   await office.getByRole('button', { name: 'Try again' }).click();
   await expect.poll(() => office.getByRole('alert').textContent()).toContain('It was not applied');
   expect(await testbed.sql('SELECT FROM inspections WHERE done')).toEqual([]);
@@ -279,6 +283,11 @@ test('work on a job that was reassigned while its technician was offline reaches
   expect(await testbed.sql('SELECT title, crew FROM inspections WHERE done')).toEqual([
     { title: 'Pole 4417: cracked crossarm', crew: 'south' },
   ]);
+  await colleague.getByRole('button', { name: 'Discard' }).click();
+  await expect.poll(() => colleague.getByRole('alert').textContent()).toContain('It was not discarded');
+  await colleague.route('**/api/office/refused', (route) => route.abort());
+  await colleague.reload();
+  await expect.poll(() => colleague.getByRole('status').textContent()).toContain('Reload');
 });
 
 test('an app from before a column was renamed goes on writing to it', async () => {
@@ -307,4 +316,49 @@ test('an app from before a column was renamed goes on writing to it', async () =
   await page.reload();
   await expect.poll(() => page.getByLabel('Pole 4417').isChecked()).toBe(true);
   expect(await page.locator('#refused').isVisible()).toBe(false);
+});
+
+test('while a photo is being saved, the example says so, and asks before a reload', async () => {
+  const { testbed, siteLink, page, status } = await startExample();
+  await page.goto(siteLink.url);
+  await expect.poll(status).toBe('Up to date');
+  // Reading the photo lasts until the test lets it go on.
+  await page.evaluate(`{
+    const read = FileReader.prototype.readAsDataURL;
+    FileReader.prototype.readAsDataURL = function (file) { window.goOn = () => read.call(this, file); };
+  }`);
+  await page.getByText('Photos').first().click();
+  const photo = { name: 'pole.png', mimeType: 'image/png', buffer: await page.screenshot() };
+  await page.getByLabel('Add a photo').first().setInputFiles(photo);
+  expect(await status()).toBe('Saving, keep this page open');
+  const asked = page.waitForEvent('dialog');
+  await page.evaluate('void setTimeout(() => location.reload())');
+  await (await asked).dismiss();
+  await page.evaluate('goOn()');
+  await expect.poll(status).toBe('Up to date');
+  await expect.poll(() => testbed.sql('SELECT FROM photo_files')).toHaveLength(1);
+});
+
+test('an inspection is deleted with its unopened photos, unless one is new to the device', async () => {
+  const { testbed, syncLink, siteLink, page, titles, status } = await startExample();
+  const addPhoto = (title: string) =>
+    testbed.sql(
+      'INSERT INTO photos SELECT gen_random_uuid(), id FROM inspections WHERE title LIKE $1',
+      title,
+    );
+  await addPhoto('Pole%');
+  await testbed.sql("UPDATE inspections SET title = 'Pole' WHERE title LIKE 'Pole%'");
+  await page.goto(siteLink.url);
+  await expect.poll(titles).toContain('Pole');
+  await Promise.all([syncLink.goOffline(), siteLink.goOffline()]);
+  for (const left of [1, 0]) {
+    await page.getByRole('button', { name: 'Delete' }).first().click();
+    await expect.poll(titles).toHaveLength(left);
+  }
+  await addPhoto('Substation%');
+  await Promise.all([syncLink.goOnline(), siteLink.goOnline()]);
+  await expect.poll(titles).toEqual(['Substation 12: transformer oil level']);
+  await expect.poll(status).toBe('Up to date');
+  expect(await page.locator('#refused li').textContent()).toContain('someone else has changed photos since');
+  expect(await testbed.sql('SELECT FROM photos')).toHaveLength(1);
 });

@@ -12,7 +12,10 @@ import { expect, onTestFinished, test } from 'vitest';
 
 async function open() {
   const dbLocation = await mkdtemp(join(tmpdir(), 'bucketsync-sdk-'));
-  const schema = new Schema({ notes: new Table({ text: column.text, serial: column.integer }) });
+  const schema = new Schema({
+    notes: new Table({ text: column.text, serial: column.integer }),
+    readings: new Table({ level: column.real, stamps: column.text }, { trackPrevious: true }),
+  });
   const db = new PowerSyncDatabase({ schema, database: { dbFilename: 'notes.db', dbLocation } });
   onTestFinished(() => db.close().then(() => rm(dbLocation, { recursive: true })));
   return db;
@@ -68,4 +71,14 @@ test('an integer keeps every digit', async () => {
     7,
     '-9007199254740995',
   ]);
+});
+
+test("an app's own text in `stamps` blocks nothing", async () => {
+  const db = await open();
+  await db.execute("INSERT INTO readings (id, level, stamps) VALUES ('a', 1, '')");
+  await db.execute('UPDATE readings SET level = 2');
+  const refused: Refused[] = [];
+  const upload = uploadTo(await serve(() => [413, '']), { onRefused: (it) => refused.push(it) });
+  await upload(db).then(() => upload(db));
+  expect(refused[1].upload.writes).toEqual([expect.objectContaining({ data: { level: 2 }, seen: {} })]);
 });

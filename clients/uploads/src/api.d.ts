@@ -17,6 +17,18 @@ export interface Upload {
   sequence: number;
   writes: Write[];
   appVersion?: string;
+  /** Devices of 0.5.0 send none. */
+  history?: History;
+}
+
+/** Tells apart the copies of one device's database, which share `device` and `sequence`. */
+export interface History {
+  /** The same in each attempt of an upload. It differs for an equal write that a copy has made by itself. */
+  mark: string;
+  /** A random name, which lasts until the app syncs or restarts. */
+  run: string;
+  /** For each run since the device last synced, the last `sequence` that was answered. */
+  earlier: Record<string, number>;
 }
 
 export interface Outcome {
@@ -24,4 +36,8 @@ export interface Outcome {
   refusal: string | null;
   /** False if the backend could not read the upload, so that only the device has it. */
   isKept: boolean;
+  /** For an upload that has a `history`: the run under which the upload was first answered. */
+  run?: string;
+  /** For an upload that has a `history`: how many of its first writes this answers. The device sends the rest anew. */
+  count?: number;
 }

@@ -24,7 +24,13 @@ export interface TableOptions {
   formerNames?: Record<string, string[]>;
   /** Columns that older apps still write, and whose values are left out. */
   droppedColumns?: string[];
+  /** The form in which devices write each `bytea` column. `postgres` is `\x` and hexadecimal digits. */
+  encodings?: Record<string, Encoding>;
+  /** Says that no two rows ever have the same `id`, although the table's key has further columns. */
+  uniqueIds?: boolean;
 }
+
+export type Encoding = 'base64' | 'hex' | 'postgres';
 
 /** Gives the rest of the transaction the user's own rights. */
 export type ActAs = (postgres: PoolClient, user: string) => Promise<unknown>;
@@ -38,6 +44,8 @@ export interface Options {
   reasons?: Record<string, string>;
   /** The largest upload. The default is 16 MiB. */
   maxBytes?: number;
+  /** With shards: whether the upload's tenant lives in `pool`'s database. It is asked last, just before the commit. */
+  isHome?(user: string, upload: Upload): boolean | Promise<boolean>;
 }
 
 export interface RefusedUpload {
@@ -63,6 +71,8 @@ export interface ApplyOptions {
 
 export class Uploads {
   constructor(options: Options);
+  /** Throws if a table is not fit for uploads, and says what to change. Call it when the backend starts. */
+  check(): Promise<void>;
   /** Reads a request's body, and stores it as `store` does. Send the result to the device as JSON. */
   receive(user: string, body: AsyncIterable<Uint8Array>): Promise<Outcome>;
   /** Stores all of the writes, or none. Any failure but a refusal is thrown, so that the device tries again. */

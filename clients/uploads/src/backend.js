@@ -1,17 +1,18 @@
 // The backend's side. An upload's writes, or else the upload itself, are committed together with its receipt.
 
-import { createHash } from 'node:crypto';
+import { corrections, keep, noteLaterWrites, reopen, settle, wordsOf } from './kept.js';
+import { transaction, trial, yieldingTransaction } from './postgres.js';
+import { claim } from './receipts.js';
 import { asRefusal } from './refusal.js';
-import { checkOptions, checkRule, checkUpload } from './shape.js';
+import { checkOptions, checkRule, checkWrites, parseUpload } from './shape.js';
+import { describe, faultsOf } from './table.js';
 import { Writer } from './writer.js';
 
 /** @import { PoolClient, QueryResult } from 'pg' */
 /** @import * as api from './backend-api.js' */
+/** @import { LaterWrite } from './kept.js' */
 
 const DEFAULT_MAX_BYTES = 16 * 2 ** 20;
-
-/** @param {unknown} value */
-const digest = (value) => createHash('sha256').update(JSON.stringify(value)).digest('base64url');
 
 /** @type {typeof api.withClaims} */
 export const withClaims = (role) => (postgres, user) =>
@@ -38,6 +39,24 @@ export class Uploads {
     this.#options = options;
   }
 
+  /** @type {api.Uploads['check']} */
+  async check() {
+    const faults = await transaction(this.#options.pool, async (postgres) => {
+      const found = [];
+      const own = 'SELECT run, row_keys, later_writes FROM uploads, refused_uploads LIMIT 0';
+      if (!(await trial(postgres, () => postgres.query(own))))
+        found.push(
+          "Run this version's schema.sql, and grant the backend's role `uploads` and `refused_uploads`",
+        );
+      for (const [name, options] of Object.entries(this.#options.tables)) {
+        const table = await trial(postgres, () => describe(postgres, name, options));
+        found.push(...(table ? faultsOf(table) : [`The backend's role finds no table for \`${name}\``]));
+      }
+      return found;
+    });
+    if (faults.length > 0) throw new Error(faults.join('\n'));
+  }
+
   /** @type {api.Uploads['receive']} */
   async receive(user, body) {
     const chunks = [];
@@ -46,36 +65,38 @@ export class Uploads {
     for await (const chunk of body) if ((room -= chunk.length) >= 0) chunks.push(chunk);
     if (room < 0) return { refusal: 'it is too large for the server', isKept: false };
     // The device's side sends only JSON. So this throws if something else has read the body, and the device keeps its writes.
-    return this.store(user, JSON.parse(Buffer.concat(chunks).toString()));
+    return this.store(user, Buffer.concat(chunks));
   }
 
   /** @type {api.Uploads['store']} */
-  async store(user, upload) {
+  async store(user, body) {
     checkName(user, 'the user');
-    if (upload === undefined) throw new TypeError('there is no upload to store');
-    // The app's version is left out, since the app can be updated between two attempts.
-    const { device, sequence, writes } = /** @type {Partial<api.Upload>} */ (upload ?? {});
-    const key = digest([user, { device, sequence, writes }]);
-    return this.#transaction(async (postgres) => {
-      // If an earlier attempt is still running, this waits for it.
-      const claim = await postgres.query('INSERT INTO uploads (key) VALUES ($1) ON CONFLICT DO NOTHING', [
-        key,
-      ]);
-      if (claim.rowCount === 0) {
-        /** @type {QueryResult<{ refusal: string | null }>} */
-        const { rows } = await postgres.query('SELECT refusal FROM uploads WHERE key = $1', [key]);
-        return { refusal: rows[0].refusal, isKept: true };
-      }
-      const refusal = await this.#attempt(postgres, user, upload);
-      if (refusal) {
-        await postgres.query('UPDATE uploads SET refusal = $2 WHERE key = $1', [key, refusal.message]);
-        await postgres.query(
-          'INSERT INTO refused_uploads (user_id, upload, reason, detail) VALUES ($1, $2, $3, $4)',
-          [user, JSON.stringify(upload), refusal.message, refusal.detail],
-        );
-      }
-      return { refusal: refusal?.message ?? null, isKept: true };
-    });
+    const upload = parseUpload(body);
+    const { refusal, run, count } = await yieldingTransaction(this.#options.pool, (postgres) =>
+      this.#answer(postgres, user, upload),
+    );
+    if (upload.history) return { refusal, isKept: true, run, count };
+    if (count === upload.writes.length) return { refusal, isKept: true };
+    // A device of 0.5.0 takes any answer for that of all its writes, so the rest are stored now.
+    const rest = { ...upload, sequence: upload.sequence + count, writes: upload.writes.slice(count) };
+    return { refusal: (await this.store(user, rest)).refusal ?? refusal, isKept: true };
+  }
+
+  /**
+   * @param {PoolClient} postgres
+   * @param {string} user
+   * @param {api.Upload} upload
+   */
+  async #answer(postgres, user, upload) {
+    const receipt = await claim(postgres, user, upload);
+    if (!('key' in receipt)) return receipt;
+    const refusal = await this.#attempt(postgres, user, upload);
+    if (refusal) {
+      const words = await wordsOf(postgres, refusal);
+      await postgres.query('UPDATE uploads SET refusal = $2 WHERE key = $1', [receipt.key, words[0]]);
+      await keep(postgres, user, upload, words);
+    }
+    return { refusal: refusal?.message ?? null, run: upload.history?.run, count: upload.writes.length };
   }
 
   /** @type {api.Uploads['refused']} */
@@ -92,31 +113,32 @@ export class Uploads {
 
   /** @type {api.Uploads['applyAgain']} */
   async applyAgain(id, { by, as, conflicts, writes }) {
+    checkName(by, '`by`');
     checkRule(conflicts);
-    return this.#transaction(async (postgres) => {
+    return yieldingTransaction(this.#options.pool, async (postgres) => {
       // The upload is settled first, since the user's role may not write to this table. That also locks its row.
       const refused = await settle(postgres, id, 'applied', by);
       if (!refused) return { refusal: 'somebody has dealt with it already' };
       const upload = writes ? { ...refused.upload, writes } : refused.upload;
-      const refusal = await this.#attempt(postgres, refused.user_id, upload, { as, conflicts });
-      if (refusal)
-        await postgres.query(
-          `UPDATE refused_uploads
-           SET (outcome, settled_by, settled_at, reason, detail) = (NULL, NULL, NULL, $2, $3) WHERE id = $1`,
-          [id, refusal.message, refusal.detail],
-        );
+      const again = { id, as, conflicts, sent: refused.upload, later: refused.later ?? [] };
+      const refusal = await this.#attempt(postgres, refused.user, upload, again);
+      if (refusal) await reopen(postgres, id, refusal);
       return { refusal: refusal?.message ?? null };
     });
   }
 
   /** @type {api.Uploads['discard']} */
   async discard(id, { by }) {
-    return (await this.#transaction((postgres) => settle(postgres, id, 'discarded', by))) !== undefined;
+    checkName(by, '`by`');
+    const refused = await transaction(this.#options.pool, (postgres) =>
+      settle(postgres, id, 'discarded', by),
+    );
+    return refused !== undefined;
   }
 
   /** @type {api.Uploads['asUser']} */
   asUser(user, work) {
-    return this.#transaction(async (postgres) => {
+    return transaction(this.#options.pool, async (postgres) => {
       await this.#options.actAs(postgres, user);
       return work(postgres);
     });
@@ -126,64 +148,28 @@ export class Uploads {
    * Returns the refusal, if there is one. If there is none, the transaction is left with the user's rights.
    * @param {PoolClient} postgres
    * @param {string} user
-   * @param {unknown} upload
-   * @param {Pick<api.ApplyOptions, 'as' | 'conflicts'>} options
+   * @param {api.Upload} upload
+   * @param {Pick<api.ApplyOptions, 'as' | 'conflicts'> & { id: string, sent: unknown, later: LaterWrite[] }} [again]
    */
-  async #attempt(postgres, user, upload, { as = user, conflicts } = {}) {
+  async #attempt(postgres, user, upload, again) {
     const { actAs, tables, reasons = {} } = this.#options;
     await postgres.query('SAVEPOINT attempt');
-    // A failure of this is the backend's own, and refuses no upload.
-    await actAs(postgres, as);
+    // A failure of these is the backend's own, and refuses no upload.
+    await noteLaterWrites(postgres, user, upload, again?.id);
+    await actAs(postgres, again?.as ?? user);
+    let refusal;
     try {
-      checkUpload(upload);
-      const origin = { user, device: digest([user, upload.device]).slice(0, 12), sequence: upload.sequence };
-      await new Writer(postgres, tables, origin, conflicts).apply(upload.writes);
+      checkWrites(upload);
+      const retry = again && { ...again, corrected: corrections(again.sent, upload.writes) };
+      await new Writer(postgres, tables, user, upload, retry).apply();
     } catch (error) {
-      const refusal = asRefusal(error, reasons);
+      refusal = asRefusal(error, reasons);
       if (!refusal) throw error;
       await postgres.query('ROLLBACK TO attempt');
-      return refusal;
     }
+    // A shard loses a tenant's rows only after it has ceased to be the home. So if it still is, what was missing is gone.
+    if (this.#options.isHome && !(await this.#options.isHome(user, upload)))
+      throw new Error("this database is not the home of the upload's tenant");
+    return refusal;
   }
-
-  /**
-   * @template T
-   * @param {(postgres: PoolClient) => Promise<T>} work
-   */
-  async #transaction(work) {
-    const postgres = await this.#options.pool.connect();
-    // A connection that breaks also fails its query, which reports it. With no listener, it would end the process.
-    const ignore = () => {};
-    postgres.on('error', ignore);
-    let isCommitted = false;
-    try {
-      await postgres.query('BEGIN');
-      const result = await work(postgres);
-      await postgres.query('COMMIT');
-      isCommitted = true;
-      return result;
-    } finally {
-      if (isCommitted) postgres.off('error', ignore);
-      // Closing the connection rolls its transaction back.
-      postgres.release(!isCommitted);
-    }
-  }
-}
-
-/**
- * Returns the refused upload, unless it was settled already.
- * @param {PoolClient} postgres
- * @param {string} id
- * @param {'applied' | 'discarded'} outcome
- * @param {string} by
- */
-async function settle(postgres, id, outcome, by) {
-  checkName(by, '`by`');
-  /** @type {QueryResult<{ user_id: string, upload: api.Upload }>} */
-  const { rows } = await postgres.query(
-    `UPDATE refused_uploads SET (outcome, settled_by, settled_at) = ($2, $3, now())
-     WHERE id = $1 AND outcome IS NULL RETURNING user_id, upload`,
-    [id, outcome, by],
-  );
-  return rows.at(0);
 }

@@ -16,6 +16,8 @@ export interface Entry {
 export interface Database {
   getClientId(): Promise<string>;
   getAll<Row>(sql: string, parameters: unknown[]): Promise<Row[]>;
+  execute(sql: string, parameters?: unknown[]): Promise<unknown>;
+  getCrudBatch(limit: number): Promise<{ complete(): Promise<void> } | null>;
   getNextCrudTransaction(): Promise<{ crud: Entry[]; complete(): Promise<void> } | null>;
 }
 

@@ -1,5 +1,7 @@
 // The device's side. A transaction leaves the SDK's queue only once the backend has stored or refused it.
 
+import { Ledger } from './ledger.js';
+
 /** @import * as api from './device-api.js' */
 
 const DEFAULT_TIMEOUT_MS = 10_000;
@@ -71,10 +73,22 @@ async function exactData(db, { clientId, opData }) {
  */
 async function writeOf(db, entry) {
   const { op, table, id, previousValues } = entry;
-  const stamps = previousValues?.stamps;
-  /** @type {unknown} */
-  const seen = typeof stamps === 'string' ? JSON.parse(stamps) : {};
-  return { op, table, id, data: await exactData(db, entry), seen: /** @type {api.Stamps} */ (seen) };
+  return { op, table, id, data: await exactData(db, entry), seen: parseStamps(previousValues?.stamps) };
+}
+
+/**
+ * An app can write anything to `stamps`, as in a row that it inserts. The device has then seen no stamp.
+ * @param {unknown} text
+ * @returns {api.Stamps}
+ */
+function parseStamps(text) {
+  try {
+    /** @type {unknown} */
+    const stamps = JSON.parse(String(text));
+    return typeof stamps === 'object' && !Array.isArray(stamps) ? /** @type {api.Stamps} */ (stamps) : {};
+  } catch {
+    return {};
+  }
 }
 
 /**
@@ -96,7 +110,7 @@ async function send(url, upload, options) {
   // Another program's answer, such as a hotel's login page, must not pass for a receipt.
   if (answer?.refusal !== null && typeof answer?.refusal !== 'string')
     throw new Error('the server cannot be reached', { cause: answer });
-  return { refusal: answer.refusal, isKept: answer.isKept === true };
+  return { ...answer, refusal: answer.refusal, isKept: answer.isKept === true };
 }
 
 /** @type {typeof api.uploadTo} */
@@ -107,14 +121,24 @@ export function uploadTo(url, options) {
     const transaction = await db.getNextCrudTransaction();
     if (!transaction) return;
     const entries = transaction.crud;
+    const sequence = entries[0].clientId;
+    const ledger = await Ledger.open(db, sequence);
     const upload = {
       device: await db.getClientId(),
-      sequence: entries[0].clientId,
+      sequence,
       writes: await Promise.all(entries.map((entry) => writeOf(db, entry))),
       appVersion: options.appVersion,
+      history: ledger.history,
     };
-    const { refusal, isKept } = await send(url, upload, options);
-    if (refusal !== null) await options.onRefused({ upload, entries, reason: refusal, isKept }, db);
-    await transaction.complete();
+    const { refusal, isKept, run, count = entries.length } = await send(url, upload, options);
+    if (isKept) await ledger.noteAnswer(run);
+    if (refusal !== null) {
+      const refused = { ...upload, writes: upload.writes.slice(0, count) };
+      await options.onRefused(
+        { upload: refused, entries: entries.slice(0, count), reason: refusal, isKept },
+        db,
+      );
+    }
+    await (count < entries.length ? await db.getCrudBatch(count) : transaction)?.complete();
   };
 }

@@ -14,10 +14,12 @@ export class Refusal extends Error {
 }
 
 export const OUT_OF_DATE = 'this version of the app no longer fits the database';
-const BAD_VALUE = 'one of its values is not allowed';
+export const BAD_VALUE = 'one of its values is not allowed';
+const NO_PARENT = 'what it belongs to does not exist';
+const STILL_USED = 'something else still belongs to it';
 
 /**
- * Postgres's errors that a retry cannot cure, by their code or else its class.
+ * Words for Postgres's errors, by their code or else its class.
  * @type {Record<string, string | ((error: DatabaseError) => string) | undefined>}
  */
 const WORDS = {
@@ -26,9 +28,14 @@ const WORDS = {
   22001: 'one of its texts is too long',
   22003: 'one of its numbers is too large',
   23: BAD_VALUE,
-  23001: 'something else still belongs to it',
+  23001: STILL_USED,
   23502: ({ column }) => `${column ?? 'a value'} must be filled in`,
-  23503: 'someone else has added something to it since, or has deleted what it belongs to',
+  23503: ({ message }) =>
+    message.startsWith('update or delete')
+      ? STILL_USED
+      : message.startsWith('insert or update')
+        ? NO_PARENT
+        : `${STILL_USED}, or ${NO_PARENT}`,
   23505: 'another entry already has one of its values',
   '23P01': 'it overlaps another entry',
   42: OUT_OF_DATE,
@@ -38,15 +45,18 @@ const WORDS = {
   P0: BAD_VALUE,
 };
 
-/** The codes by which an app's trigger asks for another try: a rollback, a lack of resources, a shutdown or a lock. */
-const PASSING = /^(08|40|53|57|58|55P03)/;
+/**
+ * The errors that are the server's and not the upload's: a lost connection, a read-only server, a rollback, a lack of
+ * resources, a lock, a shutdown, or damage. Every other error refuses the upload, since a retry would only repeat it.
+ */
+const PASSING = /^(08|25006|25P0[34]|40|53|55006|55P03|57|58|72|F0|XX)/;
 
 /**
  * The app's own trigger has chosen these words with `RAISE`, and may have given them any code.
  * @param {DatabaseError} error
  */
 const raised = ({ code = '', routine, message }) =>
-  code === 'P0001' || (routine === 'exec_stmt_raise' && !PASSING.test(code)) ? message : undefined;
+  code === 'P0001' || routine === 'exec_stmt_raise' ? message : undefined;
 
 /**
  * @param {unknown} thrown
@@ -58,8 +68,8 @@ export function asRefusal(thrown, reasons) {
   if (!(thrown instanceof Error && 'severity' in thrown)) return undefined;
   const error = /** @type {DatabaseError} */ (thrown);
   const { code = '', constraint = '' } = error;
-  const words = raised(error) ?? WORDS[code] ?? WORDS[code.slice(0, 2)];
-  if (words === undefined) return undefined;
+  if (PASSING.test(code) || error.severity === 'FATAL') return undefined;
+  const words = raised(error) ?? WORDS[code] ?? WORDS[code.slice(0, 2)] ?? 'the database cannot accept it';
   const general = typeof words === 'string' ? words : words(error);
   const detail = [error.message, error.detail].filter(Boolean).join('. ');
   return new Refusal(Object.hasOwn(reasons, constraint) ? reasons[constraint] : general, detail);

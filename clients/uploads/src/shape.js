@@ -6,13 +6,22 @@ import { Refusal } from './refusal.js';
 
 /** @type {unknown[]} */
 export const VERDICTS = ['refuse', 'device-wins', 'server-wins'];
-const TABLE_OPTIONS = ['table', 'schema', 'conflicts', 'formerNames', 'droppedColumns'];
+const TABLE_OPTIONS = [
+  'table',
+  'schema',
+  'conflicts',
+  'formerNames',
+  'droppedColumns',
+  'encodings',
+  'uniqueIds',
+];
+const ENCODINGS = ['base64', 'hex', 'postgres'];
 
 /**
  * @param {unknown} value
  * @returns {value is Record<string, unknown>}
  */
-const isObject = (value) => typeof value === 'object' && value !== null && !Array.isArray(value);
+export const isObject = (value) => typeof value === 'object' && value !== null && !Array.isArray(value);
 
 /** @param {unknown} rule */
 export function checkRule(rule) {
@@ -29,6 +38,8 @@ export function checkOptions({ actAs, tables }) {
     const unknown = Object.keys(table).find((key) => !TABLE_OPTIONS.includes(key));
     if (unknown) throw new TypeError(`${name}: \`${unknown}\` is not one of ${TABLE_OPTIONS.join(', ')}`);
     checkRule(table.conflicts);
+    if (Object.values(table.encodings ?? {}).some((encoding) => !ENCODINGS.includes(encoding)))
+      throw new TypeError(`${name}: each of \`encodings\` must be one of ${ENCODINGS.join(', ')}`);
     const renamed = Object.entries(table.formerNames ?? {});
     const dropped = table.droppedColumns ?? [];
     if (!Array.isArray(dropped) || renamed.some(([, former]) => !Array.isArray(former)))
@@ -39,8 +50,11 @@ export function checkOptions({ actAs, tables }) {
   }
 }
 
-/** @param {unknown} write */
-function isWrite(write) {
+/**
+ * @param {unknown} write
+ * @returns {write is api.Write}
+ */
+export function isWrite(write) {
   if (!isObject(write)) return false;
   const [data, seen] = [write.data ?? {}, write.seen ?? {}];
   return (
@@ -54,16 +68,40 @@ function isWrite(write) {
   );
 }
 
+/** @param {unknown} history */
+const isHistory = (history) =>
+  isObject(history) &&
+  typeof history.mark === 'string' &&
+  typeof history.run === 'string' &&
+  /^\w{1,64}$/.test(history.run) &&
+  isObject(history.earlier);
+
 /**
+ * Whether this has all that names an upload. Its writes may still be unreadable.
  * @param {unknown} upload
- * @returns {asserts upload is api.Upload}
+ * @returns {upload is api.Upload}
  */
-export function checkUpload(upload) {
-  const isUpload =
-    isObject(upload) &&
-    typeof upload.device === 'string' &&
-    Number.isSafeInteger(upload.sequence) &&
-    Array.isArray(upload.writes) &&
-    upload.writes.every(isWrite);
-  if (!isUpload) throw new Refusal('the server cannot read it');
+export const isUpload = (upload) =>
+  isObject(upload) &&
+  typeof upload.device === 'string' &&
+  Number.isSafeInteger(upload.sequence) &&
+  Array.isArray(upload.writes) &&
+  (upload.history === undefined || isHistory(upload.history));
+
+/**
+ * A body that is no upload has lost its writes on the way, as to a framework that did not parse it. That is the
+ * backend's fault, so this refuses nothing, and the device keeps its writes.
+ * @param {unknown} body
+ */
+export function parseUpload(body) {
+  /** @type {unknown} */
+  const upload =
+    typeof body === 'string' || body instanceof Uint8Array ? JSON.parse(Buffer.from(body).toString()) : body;
+  if (!isUpload(upload)) throw new TypeError("this is not an upload: pass the request's body, as JSON");
+  return upload;
+}
+
+/** @param {unknown} upload */
+export function checkWrites(upload) {
+  if (!isUpload(upload) || !upload.writes.every(isWrite)) throw new Refusal('the server cannot read it');
 }

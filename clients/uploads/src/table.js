@@ -1,68 +1,159 @@
-// What an upload needs to know of a table, from Postgres's catalog.
+// What an upload needs to know of a table, from Postgres's catalog, and whether the table is fit for uploads.
 
-/** @import { PoolClient } from 'pg' */
+/** @import { PoolClient, QueryResult } from 'pg' */
+/** @import * as api from './backend-api.js' */
 
 /**
- * @typedef {object} Table
- * @property {string} name Quoted for SQL.
- * @property {boolean} isView A view can hide rows, and its stamps come from another table.
- * @property {boolean} isStamped Whether the trigger `stamp` runs for it.
- * @property {Map<string, string>} nested The type of each column that is an array or a composite.
+ * @typedef {object} Column
+ * @property {string} name
+ * @property {string} type For a cast.
+ * @property {number} typeId
+ * @property {string} baseType The name of its type, or of the type that its domain is made from.
+ * @property {boolean} isGenerated
+ * @property {boolean} isCounted Whether a sequence fills it.
+ *
+ * @typedef {object} Part A table that holds rows: this one, a partition, a child, or one with stamps beneath a view.
+ * @property {string} name
+ * @property {string[]} columns
+ * @property {string | null} stamper The last trigger that stamps each update.
+ * @property {string | null} later A trigger that can change the row after that one.
+ *
+ * @typedef {object} Catalog
+ * @property {string} kind
+ * @property {boolean} hasChildren Whether tables inherit from it, which its indexes do not cover.
+ * @property {boolean} canSkip Whether a trigger or a rule may put something else in the place of a write.
+ * @property {boolean} canReadIds
+ * @property {number | null} keyWidth The fewest columns of a unique index that has `id`.
+ * @property {Column[]} columnList
+ * @property {Part[]} parts
+ *
+ * @typedef {Catalog & { name: string, options: api.TableOptions, columns: Map<string, Column> }} Table
+ * Its name is quoted for SQL.
  */
 
+// In `tgtype`, 1 is FOR EACH ROW, 2 is BEFORE, 16 is UPDATE and 64 is INSTEAD OF. Triggers run in their names' order.
 const DESCRIBE = `
-  SELECT relkind = 'v' AS "isView",
-    EXISTS (SELECT FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid
-      WHERE tgrelid = pg_class.oid AND proname = 'stamp' AND tgenabled IN ('O', 'A')) AS "isStamped",
-    ARRAY (SELECT ARRAY [attname::text, format_type(atttypid, -1)]
+  WITH RECURSIVE family (oid) AS (
+    SELECT $1::regclass::oid
+    UNION
+    SELECT below FROM family, LATERAL (
+      SELECT inhrelid FROM pg_inherits WHERE inhparent = family.oid
+      UNION ALL
+      SELECT refobjid FROM pg_rewrite JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = pg_rewrite.oid
+      WHERE ev_class = family.oid AND ev_type = '1' AND refclassid = 'pg_class'::regclass
+        AND (SELECT attname FROM pg_attribute WHERE attrelid = refobjid AND attnum = refobjsubid) = 'stamps'
+    ) AS _ (below)
+  ), triggers AS (
+    SELECT tgrelid, tgname, tgtype, proname = 'stamp' AND tgattr = '' AND tgqual IS NULL AS stamps,
+      proname IN ('stamp', 'suppress_redundant_updates_trigger') AS is_known
+    FROM family JOIN pg_trigger ON tgrelid = family.oid JOIN pg_proc ON pg_proc.oid = tgfoid
+    WHERE tgenabled IN ('O', 'A') AND tgtype & 1 = 1 AND tgtype & 66 <> 0
+  )
+  SELECT relkind AS kind,
+    relkind <> 'p' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = root.oid) AS "hasChildren",
+    relhasrules OR EXISTS (SELECT FROM triggers WHERE NOT is_known) AS "canSkip",
+    (SELECT has_column_privilege(attrelid, attnum, 'SELECT') FROM pg_attribute
+      WHERE attrelid = root.oid AND attname = 'id') AS "canReadIds",
+    (SELECT min(indnkeyatts) FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attname = 'id'
+      WHERE indrelid = root.oid AND indisunique AND indisvalid AND indpred IS NULL
+        AND attnum = ANY ((indkey::int2[])[0:indnkeyatts - 1])) AS "keyWidth",
+    (SELECT coalesce(json_agg(json_build_object(
+        'name', attname, 'type', format_type(atttypid, atttypmod), 'typeId', atttypid::bigint,
+        'baseType', format_type(coalesce(nullif(typbasetype, 0), atttypid), NULL), 'isGenerated', attgenerated <> '',
+        'isCounted', attidentity <> '' OR EXISTS (SELECT FROM pg_attrdef
+          WHERE adrelid = attrelid AND adnum = attnum AND pg_get_expr(adbin, adrelid) LIKE 'nextval(%'))), '[]')
       FROM pg_attribute JOIN pg_type ON pg_type.oid = atttypid
-      WHERE attrelid = pg_class.oid AND typcategory IN ('A', 'C')) AS nested
-  FROM pg_class WHERE oid = $1::regclass`;
+      WHERE attrelid = root.oid AND attnum > 0) AS "columnList",
+    (SELECT coalesce(json_agg(json_build_object(
+        'name', oid::regclass::text, 'stamper', quote_ident(stamper),
+        'columns', CASE WHEN root.relkind = 'v' THEN ARRAY (SELECT attname FROM pg_attribute WHERE attrelid = part.oid) ELSE '{}' END,
+        'later', (SELECT quote_ident(max(tgname::text COLLATE "C")) FROM triggers
+          WHERE tgrelid = part.oid AND tgtype & 18 = 18 AND NOT is_known AND tgname > stamper))
+        ORDER BY part.oid), '[]')
+      FROM family JOIN pg_class AS part USING (oid), LATERAL (
+        SELECT max(tgname::text COLLATE "C") FROM triggers WHERE tgrelid = part.oid AND tgtype & 18 = 18 AND stamps
+      ) AS _ (stamper)
+      WHERE part.relkind <> 'v' AND (part.relkind <> 'p' OR part.oid = root.oid)) AS parts
+  FROM pg_class AS root WHERE oid = $1::regclass`;
 
 /**
  * @param {PoolClient} postgres
- * @param {string[]} path The table's schema, if one is named, and its name.
+ * @param {string} alias The name that devices have for the table.
+ * @param {api.TableOptions} options
  * @returns {Promise<Table>}
  */
-export async function describe(postgres, path) {
+export async function describe(postgres, alias, options) {
+  const path = [...(options.schema ? [options.schema] : []), options.table ?? alias];
   const name = path.map((part) => postgres.escapeIdentifier(part)).join('.');
-  /** @type {import('pg').QueryResult<{ isView: boolean, isStamped: boolean, nested: [string, string][] }>} */
+  /** @type {QueryResult<Catalog>} */
   const { rows } = await postgres.query(DESCRIBE, [name]);
-  return { ...rows[0], name, nested: new Map(rows[0].nested) };
+  return { ...rows[0], name, options, columns: new Map(rows[0].columnList.map((it) => [it.name, it])) };
+}
+
+/** @param {Table} table */
+export const hasStamps = ({ options }) => options.conflicts !== 'device-wins';
+
+/**
+ * Whether Postgres itself keeps two rows from having one id.
+ * @param {Table} table
+ */
+export const enforcesIds = ({ keyWidth, hasChildren }) => keyWidth === 1 && !hasChildren;
+
+/**
+ * Where ids are counted within a tenant or a parent, a device's id does not say which row it means. Finding only one
+ * such row proves nothing, since the device's own may have gone.
+ * @param {Table} table
+ */
+export function idFault({ name, kind, keyWidth, columns, options }) {
+  const id = columns.get('id');
+  if (!id) return `${name} has no column \`id\``;
+  if ((keyWidth ?? 1) === 1 || options.uniqueIds || id.baseType === 'uuid' || id.isCounted) return undefined;
+  // Postgres makes a partitioned table's key include the partition's columns, so that key says nothing of its ids.
+  if (kind === 'p' && !['smallint', 'integer', 'bigint', 'numeric'].includes(id.baseType)) return undefined;
+  return (
+    `${name} has a key of several columns, so two rows may have one id. If they never do, give it ` +
+    '`uniqueIds: true`. Otherwise give devices a column `id` that is unique in the table'
+  );
 }
 
 /**
- * The SQL for a column's value. Devices have arrays and composites as JSON, and Postgres's own text also passes.
+ * Why a change of the table could go without a stamp, so that an edit would overwrite it unseen.
  * @param {Table} table
- * @param {[string, unknown]} column Its name and its value.
- * @param {number} parameter
  */
-export function slot({ nested }, [name, value], parameter) {
-  const type = nested.get(name);
-  if (!type || typeof value !== 'string' || !isJsonContainer(value)) return `$${parameter}`;
-  return `(SELECT v FROM json_to_record(json_build_object('v', $${parameter}::json)) AS _(v ${type}))`;
-}
-
-/** @param {string} text */
-function isJsonContainer(text) {
-  try {
-    // `{}` is also Postgres's text for an empty array.
-    return text !== '{}' && typeof JSON.parse(text) === 'object';
-  } catch {
-    return false;
+export function stampFault({ name, parts }) {
+  if (parts.length === 0)
+    return `${name} shows no table's \`stamps\`. Add them, or give it \`conflicts: 'device-wins'\``;
+  for (const { name, stamper, later } of parts) {
+    if (stamper === null)
+      return (
+        `${name} has no stamps, by which conflicts are found. Give it \`conflicts: 'device-wins'\`, or run: ` +
+        `ALTER TABLE ${name} ADD IF NOT EXISTS stamps jsonb; ` +
+        `CREATE TRIGGER stamp BEFORE INSERT OR UPDATE ON ${name} FOR EACH ROW EXECUTE FUNCTION stamp()`
+      );
+    if (later !== null)
+      return (
+        `On ${name}, the trigger ${later} runs after ${stamper}, so its changes get no stamps. Triggers run in the ` +
+        `order of their names, so run: ALTER TRIGGER ${stamper} ON ${name} RENAME TO "~stamp"`
+      );
   }
 }
 
 /**
- * Without the trigger no conflict would be found, and an edit would overwrite any other. The fault is the backend's,
- * so this refuses nothing, and the device tries again.
  * @param {Table} table
+ * @param {string} column
  */
-export function checkStamps({ name, isView, isStamped }) {
-  if (isStamped || isView) return;
-  throw new Error(
-    `${name} has no stamps, by which conflicts are found. Give it \`conflicts: 'device-wins'\`, or run: ` +
-      `ALTER TABLE ${name} ADD IF NOT EXISTS stamps jsonb; ` +
-      `CREATE TRIGGER stamp BEFORE INSERT OR UPDATE ON ${name} FOR EACH ROW EXECUTE FUNCTION stamp()`,
+export const encodingFault = ({ name }, column) =>
+  `${name} has bytes in ${column}. Say how devices write them, with \`encodings: { ${column}: 'base64' }\`, 'hex' or 'postgres'`;
+
+/** @param {Table} table */
+export function faultsOf(table) {
+  const bytes = table.columnList.filter(
+    (it) =>
+      it.baseType === 'bytea' && !it.isGenerated && !Object.hasOwn(table.options.encodings ?? {}, it.name),
   );
+  return [
+    idFault(table),
+    hasStamps(table) ? stampFault(table) : undefined,
+    ...bytes.map(({ name }) => encodingFault(table, name)),
+  ].filter((fault) => fault !== undefined);
 }

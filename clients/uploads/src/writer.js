@@ -1,216 +1,217 @@
-// Applies one upload's writes, and finds conflicts without clocks.
-//
-// A trigger stamps each column with the upload that last changed it, and each write carries the stamps that its device
-// had seen. A stamp is `device.sequence/transaction`. A change that came by no upload has only the last part.
+// Applies one upload's writes, and settles their conflicts by each table's rule.
 
+import { presentName, underPresentNames } from './names.js';
+import { asciiJson } from './postgres.js';
 import { OUT_OF_DATE, Refusal } from './refusal.js';
+import { MissingRow, Row } from './row.js';
 import { VERDICTS } from './shape.js';
-import { checkStamps, describe, slot } from './table.js';
+import { Author, doubtfulColumns, fillingColumns, unseenColumns } from './stamps.js';
+import { describe, enforcesIds, hasStamps, stampFault } from './table.js';
+import { Values } from './values.js';
 
 /** @import { PoolClient } from 'pg' */
 /** @import * as api from './backend-api.js' */
+/** @import { LaterWrite } from './kept.js' */
+/** @import { Cells } from './row.js' */
 /** @import { Table } from './table.js' */
 
 /**
- * Puts each value under its column's present name. Of two values for one column, that of the later name stays.
- * @template T
- * @param {Record<string, T> | undefined} values
- * @param {api.TableOptions} table
+ * @typedef {object} Retry The office's second try of a refused upload.
+ * @property {api.ConflictRule} [conflicts] Takes the place of each table's own rule.
+ * @property {string[][]} corrected For each write, the columns whose value is the office's.
+ * @property {LaterWrite[]} later What the device has had stored since.
  */
-function underPresentNames(values, { formerNames = {}, droppedColumns = [] }) {
-  const named = new Map(Object.entries(values ?? {}));
-  for (const [present, formers] of Object.entries(formerNames))
-    for (const former of formers) {
-      if (named.has(former) && !named.has(present)) named.set(present, /** @type {T} */ (named.get(former)));
-      named.delete(former);
-    }
-  for (const name of droppedColumns) named.delete(name);
-  return named;
-}
 
-class MissingRow extends Refusal {
-  constructor() {
-    super('it has been deleted, or you may no longer change it');
-  }
-}
-
-/** One row, by its `id`. */
-class Row {
-  /**
-   * @param {PoolClient} postgres
-   * @param {Table} table
-   * @param {string} id
-   */
-  constructor(postgres, table, id) {
-    this.postgres = postgres;
-    this.table = table;
-    this.id = id;
-  }
-
-  /** @param {Map<string, unknown>} values */
-  async insert(values) {
-    const columns = ['id', ...values.keys()].map((name) => this.postgres.escapeIdentifier(name));
-    const slots = ['$1', ...[...values].map((column, at) => slot(this.table, column, at + 2))];
-    const sql = `INSERT INTO ${this.table.name} (${columns.join()}) VALUES (${slots.join()})`;
-    await this.postgres.query(sql, [this.id, ...values.values()]);
-  }
-
-  /** @param {Map<string, unknown>} values */
-  async update(values) {
-    if (values.size === 0) return;
-    const set = [...values].map(
-      (column, at) => `${this.postgres.escapeIdentifier(column[0])} = ${slot(this.table, column, at + 2)}`,
-    );
-    await this.#find(`UPDATE ${this.table.name} SET ${set.join()} WHERE id = $1`, ...values.values());
-  }
-
-  async delete() {
-    await this.#find(`DELETE FROM ${this.table.name} WHERE id = $1`);
-  }
-
-  /** Whether the row is sure not to exist, rather than hidden from the user. This looks with the backend's own rights. */
-  async isGone() {
-    if (this.table.isView) return false;
-    // With `row_security` off, a policy that could hide the row makes the query fail.
-    await this.postgres.query('SAVEPOINT search; SET LOCAL ROLE NONE; SET LOCAL row_security = off');
-    const isGone = await this.postgres.query(`SELECT FROM ${this.table.name} WHERE id = $1`, [this.id]).then(
-      ({ rowCount }) => rowCount === 0,
-      () => false,
-    );
-    await this.postgres.query('ROLLBACK TO search; RELEASE search');
-    return isGone;
-  }
-
-  /** Also locks the row. */
-  async stamps() {
-    return (
-      (await this.#find(`SELECT stamps FROM ${this.table.name} WHERE id = $1 FOR UPDATE`))[0].stamps ?? {}
-    );
-  }
-
-  /**
-   * @param {string} sql
-   * @param {unknown[]} values
-   */
-  async #find(sql, ...values) {
-    /** @type {import('pg').QueryResult<{ stamps: api.Stamps | null }>} */
-    const { rowCount, rows } = await this.postgres.query(sql, [this.id, ...values]);
-    if (!rowCount) throw new MissingRow();
-    return rows;
-  }
-}
+/** What a refusal says for each kind of conflict. */
+const REASONS = {
+  unseen: (/** @type {string} */ columns) => `someone else has changed ${columns} since`,
+  doubtful: (/** @type {string} */ columns) =>
+    `someone else may have changed ${columns} since, under another name`,
+  later: (/** @type {string} */ columns) => `the same device has changed ${columns} since`,
+  deleted: () => 'the same device has deleted it since',
+};
 
 export class Writer {
   /** @type {Map<string, Table>} */
   #described = new Map();
+  /** @type {Map<string, LaterWrite[]>} By id. */
+  #later = new Map();
+  #announced = '';
 
   /**
    * @param {PoolClient} postgres
    * @param {Record<string, api.TableOptions>} tables
-   * @param {{ user: string, device: string, sequence: number }} origin
-   * @param {api.ConflictRule} [rule] Takes the place of each table's own.
+   * @param {string} user
+   * @param {api.Upload} upload
+   * @param {Retry} [retry]
    */
-  constructor(postgres, tables, origin, rule) {
+  constructor(postgres, tables, user, upload, retry) {
     this.postgres = postgres;
     this.tables = tables;
-    this.origin = origin;
-    this.rule = rule;
+    this.user = user;
+    this.upload = upload;
+    this.retry = retry;
+    this.author = new Author(user, upload);
+    this.values = new Values(postgres);
+    for (const it of retry?.later ?? []) this.#later.set(it[1], [...(this.#later.get(it[1]) ?? []), it]);
   }
 
-  /** @param {api.Write[]} writes */
-  async apply(writes) {
-    const { device, sequence } = this.origin;
-    await this.postgres.query("SELECT set_config('app.device', $1, true)", [`${device}.${sequence}`]);
-    for (const write of writes) await this.#apply(write);
+  async apply() {
+    for (const [at, write] of this.upload.writes.entries()) {
+      const table = await this.#describe(write.table);
+      await this.#announce(table, this.retry?.corrected[at] ?? []);
+      await this.#apply(new Row(this.postgres, table, write.id), write);
+    }
     await this.postgres.query('SET CONSTRAINTS ALL IMMEDIATE');
   }
 
-  /** @param {api.Write} write */
-  async #apply(write) {
-    if (!Object.hasOwn(this.tables, write.table))
-      throw new Refusal(OUT_OF_DATE, `${JSON.stringify(write.table)} is not among the backend's tables`);
-    const table = this.tables[write.table];
-    const name = [...(table.schema ? [table.schema] : []), table.table ?? write.table];
-    const described = this.#described.get(write.table) ?? (await describe(this.postgres, name));
-    this.#described.set(write.table, described);
-    const row = new Row(this.postgres, described, write.id);
-    const values = underPresentNames(write.data, table);
-    if (write.op === 'PUT') return row.insert(values);
+  /** @param {string} name */
+  async #describe(name) {
+    if (!Object.hasOwn(this.tables, name))
+      throw new Refusal(OUT_OF_DATE, `${JSON.stringify(name)} is not among the backend's tables`);
+    const table = this.#described.get(name) ?? (await describe(this.postgres, name, this.tables[name]));
+    this.#described.set(name, table);
+    return table;
+  }
+
+  /**
+   * Tells `stamp()` whose write comes next.
+   * @param {Table} table
+   * @param {string[]} corrected
+   */
+  async #announce({ kind, options }, corrected) {
+    const write = asciiJson({
+      isView: kind === 'v',
+      corrected: corrected.map((it) => presentName(it, options)),
+    });
+    if (write === this.#announced) return;
+    this.#announced = write;
+    await this.postgres.query(
+      "SELECT set_config('app.device', $1, true), set_config('app.write', $2, true)",
+      [this.author.name, write],
+    );
+  }
+
+  /**
+   * @param {Row} row
+   * @param {api.Write} sent
+   */
+  async #apply(row, sent) {
+    const { table } = row;
+    const data = underPresentNames(sent.data, table.options);
+    // A row that an app has copied has another row's stamps.
+    if (table.parts.some(({ stamper }) => stamper !== null)) data.delete('stamps');
+    const write = { ...sent, data: Object.fromEntries(data) };
+    /** @type {Cells} */
+    const cells = new Map();
+    for (const [name, value] of data) cells.set(name, await this.values.forPostgres(table, name, value));
+    if (write.op === 'PUT') return this.#insert(row, write, cells);
+
+    // The fault is the backend's, so this refuses nothing, and the device tries again.
+    const fault = hasStamps(table) && stampFault(table);
+    if (fault) throw new Error(fault);
+    if (write.op === 'PATCH') return this.#update(row, write, cells);
     try {
-      await this.#change(row, table, write, values);
+      await this.#delete(row, write);
     } catch (error) {
       // Somebody else, or a cascade, has made the same deletion.
-      const isDone = write.op === 'DELETE' && error instanceof MissingRow && (await row.isGone());
-      if (!isDone) throw error;
+      if (!(error instanceof MissingRow && (await row.isGone()))) throw error;
     }
   }
 
   /**
    * @param {Row} row
-   * @param {api.TableOptions} table
    * @param {api.Write} write
-   * @param {Map<string, unknown>} values
+   * @param {Cells} cells
    */
-  async #change(row, table, write, values) {
-    const hasStamps = table.conflicts !== 'device-wins';
-    if (hasStamps) checkStamps(row.table);
-    const conflicts = hasStamps ? await this.#conflicts(row, table, write, values) : [];
-    const rule = this.rule ?? table.conflicts ?? 'refuse';
-    const lost = await this.#settle(conflicts, rule, { ...write, data: Object.fromEntries(values) });
-    if (write.op === 'PATCH') await row.update(new Map([...values].filter(([name]) => !lost.includes(name))));
-    else if (lost.length === 0) await row.delete();
+  async #insert(row, write, cells) {
+    const deleted = this.#laterColumns(row).includes(null) ? ['id'] : [];
+    if ((await this.#settle(row, write, 'deleted', deleted)).length === 0) await row.insert(cells);
+  }
+
+  /**
+   * @param {Row} row
+   * @param {api.Write} write
+   * @param {Cells} cells Those that lose a conflict are taken out.
+   */
+  async #update(row, write, cells) {
+    const isStamped = hasStamps(row.table);
+    const stamps = isStamped || !enforcesIds(row.table) ? await row.find({ lock: isStamped }) : {};
+    const unseen = unseenColumns(row, stamps, write, this.author);
+    /** @type {Set<string>} */
+    const judged = new Set();
+    /** @type {(kind: keyof REASONS, columns: string[]) => Promise<void>} */
+    const judge = async (kind, columns) => {
+      const fresh = columns.filter((name) => !judged.has(name));
+      for (const name of fresh) judged.add(name);
+      for (const lost of await this.#settle(row, write, kind, fresh)) cells.delete(lost);
+    };
+    // Writing the value that is there already undoes nothing.
+    /** @param {(string | null)[]} columns */
+    const changing = (columns) =>
+      row.differing(new Map([...cells].filter(([name]) => columns.includes(name))));
+
+    await judge('later', await changing(this.#laterColumns(row)));
+    await judge('unseen', await changing(unseen));
+    await judge('unseen', await fillingColumns(row, cells, unseen));
+    await judge('doubtful', await changing(doubtfulColumns(row, unseen, [...cells.keys()])));
+    await row.update(cells);
+  }
+
+  /**
+   * @param {Row} row
+   * @param {api.Write} write
+   */
+  async #delete(row, write) {
+    const later = this.#laterColumns(row).filter((name) => name !== null);
+    for (let isDone = false; !isDone;) {
+      const stamps = await row.find();
+      const unseen = unseenColumns(row, stamps, write, this.author).filter((name) => !later.includes(name));
+      const lost = [
+        ...(await this.#settle(row, write, 'later', later)),
+        ...(await this.#settle(row, write, 'unseen', unseen)),
+      ];
+      isDone = lost.length > 0 || (await row.delete(stamps));
+    }
+  }
+
+  /**
+   * The row's columns that the device has written since this upload was refused, with null for a deletion.
+   * @param {Row} row
+   */
+  #laterColumns({ table, id }) {
+    /** @type {(alias: string, options?: api.TableOptions) => string} */
+    const place = (alias, options) => JSON.stringify([options?.schema, options?.table ?? alias]);
+    const [own] = [...this.#described].flatMap(([alias, it]) =>
+      it === table ? [place(alias, it.options)] : [],
+    );
+    const columns = (this.#later.get(id) ?? [])
+      .filter(([alias]) => place(alias, this.tables[alias]) === own)
+      .map(([, , column]) => (column === null ? null : presentName(column, table.options)));
+    return [...new Set(columns)].filter((name) => name !== undefined);
   }
 
   /**
    * Returns the columns in which the server's value stays.
-   * @param {string[]} conflicts
-   * @param {api.ConflictRule} rule
+   * @param {Row} row
    * @param {api.Write} write
+   * @param {keyof REASONS} kind
+   * @param {string[]} conflicts
    */
-  async #settle(conflicts, rule, write) {
+  async #settle({ table }, write, kind, conflicts) {
     const [refused, lost] = /** @type {string[][]} */ ([[], []]);
+    // A table's rule is for two writers. Only the office can put a device's older write over its newer one.
+    const isOwn = kind === 'later' || kind === 'deleted';
+    const rule = this.retry?.conflicts ?? (isOwn ? undefined : table.options.conflicts) ?? 'refuse';
     for (const column of conflicts) {
-      const verdict =
-        typeof rule === 'function' ? await rule({ user: this.origin.user, write, column }) : rule;
+      const verdict = typeof rule === 'function' ? await rule({ user: this.user, write, column }) : rule;
       if (!VERDICTS.includes(verdict))
         throw new TypeError(`a rule for conflicts returned ${String(verdict)}`);
-      if (verdict === 'refuse') refused.push(column);
-      if (verdict === 'server-wins') lost.push(column);
+      // No edit is dropped on a doubt.
+      if (verdict !== 'device-wins')
+        (verdict === 'refuse' || kind === 'doubtful' ? refused : lost).push(column);
     }
-    if (refused.length > 0) throw new Refusal(`someone else has changed ${refused.join(' and ')} since`);
+    if (refused.length > 0) throw new Refusal(REASONS[kind](refused.join(' and ')));
     return lost;
-  }
-
-  /**
-   * The columns in which the write would undo a change that its device had not seen.
-   * @param {Row} row
-   * @param {api.TableOptions} table
-   * @param {api.Write} write
-   * @param {Map<string, unknown>} values
-   */
-  async #conflicts(row, table, write, values) {
-    const [before, seen] = [await row.stamps(), write.seen].map((it) => underPresentNames(it, table));
-    const unseen = [...before]
-      .filter(([column, stamp]) => stamp !== seen.get(column) && !this.#isEarlierInQueue(stamp))
-      .map(([column]) => column);
-    if (write.op === 'DELETE') return unseen;
-    const written = unseen.filter((column) => values.has(column));
-    if (written.length === 0) return [];
-
-    // Writing the value that is there already undoes nothing. Only Postgres knows that 1 is `true`, so it is asked.
-    await this.postgres.query('SAVEPOINT trial');
-    await row.update(values);
-    const after = underPresentNames(await row.stamps(), table);
-    await this.postgres.query('ROLLBACK TO trial; RELEASE trial');
-    return written.filter((column) => after.get(column) !== before.get(column));
-  }
-
-  /**
-   * The device has seen its own earlier writes. It had not seen its later ones, which an office's second try can meet.
-   * @param {string} stamp
-   */
-  #isEarlierInQueue(stamp) {
-    const [device, sequence] = stamp.split(/[./]/);
-    return device === this.origin.device && Number(sequence) <= this.origin.sequence;
   }
 }

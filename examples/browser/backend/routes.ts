@@ -19,6 +19,8 @@ export const RULES: Omit<Options, 'pool'> = {
   reasons: { is_an_image: 'a photo must be a JPEG, PNG or WebP image' },
 };
 
+const UUID = /^[\da-f]{8}(-[\da-f]{4}){3}-[\da-f]{12}$/;
+
 /** Put your login here. Until then, everyone is the same technician. */
 const userOf: (request: IncomingMessage) => string = () => 'tech-1';
 /** Put the office's login here, and throw for anybody else. The office reads every user's refused writes. */
@@ -44,6 +46,19 @@ async function photo(uploads: Uploads, user: string, id: unknown) {
   return (await uploads.asUser(user, (postgres) => postgres.query<object>(query, [id]))).rows[0] ?? {};
 }
 
+/** The refused uploads, and the title of each inspection that they write to, by its id. */
+async function refusals(uploads: Uploads, officer: string) {
+  const refused = await uploads.refused();
+  const ids = refused.flatMap(({ upload }) => upload.writes.map((write) => write?.id));
+  const query = 'SELECT id, title FROM inspections WHERE id = ANY ($1)';
+  const { rows } = await uploads.asUser(officer, (postgres) =>
+    postgres.query<{ id: string; title: string }>(query, [ids.filter((id) => UUID.test(id))]),
+  );
+  return { refused, titles: Object.fromEntries(rows.map(({ id, title }) => [id, title])) };
+}
+
+export type Refusals = Awaited<ReturnType<typeof refusals>>;
+
 export interface Decision {
   id: string;
   action: 'retry' | 'overrule' | 'discard';
@@ -51,17 +66,19 @@ export interface Decision {
 
 /** A retry has the technician's own rights. To overrule is to write with the office's, over any newer change. */
 async function decide(uploads: Uploads, by: string, { id, action }: Decision) {
-  if (action === 'discard') return uploads.discard(id, { by }).then(() => ({ refusal: null }));
+  if (action === 'discard')
+    return { refusal: (await uploads.discard(id, { by })) ? null : 'somebody has dealt with it already' };
   return uploads.applyAgain(id, action === 'overrule' ? { by, as: by, conflicts: 'device-wins' } : { by });
 }
 
 export const backend: Plugin = {
   name: 'backend',
-  configurePreviewServer({ middlewares, httpServer }) {
+  async configurePreviewServer({ middlewares, httpServer }) {
     const key = base64url.decode(setting('PS_TOKEN_KEY'));
     const pool = new pg.Pool({ connectionString: setting('PS_DATABASE_URL') }).on('error', console.error);
     httpServer.on('close', () => void pool.end());
     const uploads = new Uploads({ pool, ...RULES });
+    await uploads.check();
 
     const route = (
       path: string,
@@ -77,7 +94,7 @@ export const backend: Plugin = {
     route('/api/credentials', userOf, (user) => credentials(key, user));
     route('/api/write', userOf, (user, request) => uploads.receive(user, request));
     route('/api/photo', userOf, async (user, request) => photo(uploads, user, await json(request)));
-    route('/api/office/refused', officerOf, () => uploads.refused());
+    route('/api/office/refused', officerOf, (officer) => refusals(uploads, officer));
     route('/api/office/decide', officerOf, async (officer, request) =>
       decide(uploads, officer, (await json(request)) as Decision),
     );

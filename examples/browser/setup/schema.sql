@@ -16,12 +16,13 @@ CREATE TABLE inspections (
   crew text NOT NULL DEFAULT (my_crews())[1],
   title text NOT NULL,
   done boolean NOT NULL DEFAULT false,
+  photos integer NOT NULL DEFAULT 0, -- How many have been added.
   stamps jsonb
 );
 
 CREATE TABLE photos (
   id uuid PRIMARY KEY,
-  inspection_id uuid NOT NULL REFERENCES inspections
+  inspection_id uuid NOT NULL REFERENCES inspections ON DELETE CASCADE
 );
 
 -- The images themselves are not synced. A device fetches those that it shows.
@@ -32,6 +33,14 @@ CREATE TABLE photo_files (
 
 -- Stamps show which changes a device had seen.
 CREATE TRIGGER stamp BEFORE INSERT OR UPDATE ON inspections FOR EACH ROW EXECUTE FUNCTION stamp();
+
+-- A new photo changes its inspection. So deleting an inspection is a conflict if it has gained a photo unseen.
+CREATE FUNCTION count_photo() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path FROM CURRENT AS $$
+BEGIN
+  UPDATE inspections SET photos = photos + 1 WHERE id = NEW.inspection_id;
+  RETURN NULL;
+END $$;
+CREATE TRIGGER count_photo AFTER INSERT ON photos FOR EACH ROW EXECUTE FUNCTION count_photo();
 
 -- What a user may do. The sync config says separately what they are sent.
 CREATE ROLE app_user;

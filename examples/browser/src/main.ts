@@ -14,6 +14,8 @@ interface Refused {
   reason: string;
 }
 
+const SAVING = 'Saving, keep this page open';
+
 const form = document.querySelector('form')!;
 const input = form.querySelector('input')!;
 const list = document.querySelector('#inspections')!;
@@ -61,6 +63,29 @@ input.disabled = form.querySelector('button')!.disabled = false;
 
 const db = await opening;
 
+/** How many changes are on their way into the database. Until they are there, closing the page would lose them. */
+let saving = 0;
+/** Why the last change could not be saved. */
+let unsaved = '';
+
+async function saveChange(change: () => Promise<unknown>) {
+  saving++;
+  unsaved = '';
+  status.textContent = SAVING;
+  try {
+    await change();
+  } catch (error) {
+    unsaved = `Your change was not saved: ${(error as Error).message}`;
+  }
+  saving--;
+  await showStatus();
+}
+
+// The browser then asks before it leaves the page.
+addEventListener('beforeunload', (event) => {
+  if (saving > 0) event.preventDefault();
+});
+
 /** By inspection id. An item keeps its element from one change to the next, and so keeps the focus. */
 const items = new Map<string, HTMLLIElement>();
 
@@ -68,15 +93,19 @@ function createItem(id: string) {
   const item = document.importNode(template.content, true).querySelector('li')!;
   const checkbox = item.querySelector('input')!;
   checkbox.onchange = () =>
-    db.execute('UPDATE inspections SET done = ? WHERE id = ?', [Number(checkbox.checked), id]);
+    saveChange(() =>
+      db.execute('UPDATE inspections SET done = ? WHERE id = ?', [Number(checkbox.checked), id]),
+    );
   item.querySelector('button')!.onclick = async (event) => {
     // By the second click of a double click, the next item has moved under the pointer.
     if (event.detail > 1) return;
-    // If it has a photo that this device has not seen, Postgres's foreign key refuses this.
-    await db.writeTransaction(async (transaction) => {
-      await transaction.execute('DELETE FROM photos WHERE inspection_id = ?', [id]);
-      await transaction.execute('DELETE FROM inspections WHERE id = ?', [id]);
-    });
+    // Postgres also deletes the photos that this device has not opened.
+    await saveChange(() =>
+      db.writeTransaction(async (transaction) => {
+        await transaction.execute('DELETE FROM photos WHERE inspection_id = ?', [id]);
+        await transaction.execute('DELETE FROM inspections WHERE id = ?', [id]);
+      }),
+    );
   };
 
   const [panel, picker] = [
@@ -88,10 +117,11 @@ function createItem(id: string) {
     void shown?.then((hide) => hide());
     shown = panel.open ? showPhotos(db, id, panel.querySelector('div')!) : undefined;
   };
-  picker.onchange = async () => {
-    for (const file of picker.files ?? []) await addPhoto(db, id, file);
-    picker.value = '';
-  };
+  picker.onchange = () =>
+    saveChange(async () => {
+      for (const file of picker.files ?? []) await addPhoto(db, id, file);
+      picker.value = '';
+    });
   items.set(id, item);
   return item;
 }
@@ -121,9 +151,11 @@ async function showStatus() {
   const isBehind = downloading || !hasSynced || count > 0;
   const progress = failure ? 'Upload failing' : isBehind ? 'Syncing' : 'Up to date';
   const state = connected ? progress : 'Offline';
-  status.textContent = count > 0 ? `${state}, ${count} to upload` : state;
+  status.textContent = saving > 0 ? SAVING : count > 0 ? `${state}, ${count} to upload` : state;
   status.classList.toggle('connected', connected && !failure);
-  problem.textContent = failure ? `Your changes are kept, and will be sent again: ${failure.message}` : '';
+  problem.textContent = failure
+    ? `Your changes are kept, and will be sent again: ${failure.message}`
+    : unsaved;
 }
 
 function showRefused(rows: readonly Readonly<Refused>[]) {

@@ -25,7 +25,10 @@ export async function showPhotos(db: PowerSyncDatabase, inspection: string, gall
 /** The row and its image are uploaded in one transaction, so no device ever gets a photo that it cannot fetch. */
 export async function addPhoto(db: PowerSyncDatabase, inspection: string, file: File) {
   const reader = new FileReader();
-  await new Promise((onload, onerror) => Object.assign(reader, { onload, onerror }).readAsDataURL(file));
+  await new Promise((onload, reject) => {
+    const onerror = () => reject(new Error('the photo cannot be read'));
+    Object.assign(reader, { onload, onerror }).readAsDataURL(file);
+  });
   const id = crypto.randomUUID();
   await db.writeTransaction(async (transaction) => {
     await transaction.execute('INSERT INTO photos (id, inspection_id) VALUES (?, ?)', [id, inspection]);

@@ -1,0 +1,111 @@
+// Finds conflicts without clocks.
+//
+// A trigger stamps each column with the upload that last changed it, and each write carries the stamps that its device
+// had seen. A stamp is `run.sequence/transaction`, and a change that came by no upload has only the last part. After
+// the sequence, `.office` marks a value that the office corrected, and `.effect` one that a trigger wrote to a row.
+
+import { presentName } from './names.js';
+import { trial } from './postgres.js';
+import { digest } from './receipts.js';
+
+/** @import * as api from './backend-api.js' */
+/** @import { Cells, Row } from './row.js' */
+
+/** Which stamps are those of an upload, and of what its device had sent before it. */
+export class Author {
+  /**
+   * @param {string} user
+   * @param {api.Upload} upload
+   */
+  constructor(user, { device, sequence, history }) {
+    /** @param {string} run All uploads of a device of 0.5.0 have the run ''. */
+    const nameOf = (run) => digest(run === '' ? [user, device] : [user, device, run]).slice(0, 12);
+    const earlier = Object.entries(history?.earlier ?? { '': sequence });
+    this.earlier = new Map(earlier.map(([run, last]) => [nameOf(run), last]));
+    this.name = `${nameOf(history?.run ?? '')}.${sequence}`;
+  }
+
+  /**
+   * A device knows the values that it wrote. It does not know what they set off in other rows, but deleting such a row
+   * undoes nobody else's work.
+   * @param {unknown} stamp
+   * @param {boolean} isDeletion
+   */
+  knows(stamp, isDeletion) {
+    const [run, sequence, kind] = String(stamp).split('/')[0].split('.');
+    const isThis = `${run}.${sequence}` === this.name;
+    if (kind === 'office') return isThis;
+    if (kind === 'effect' && !isDeletion) return false;
+    return isThis || Number(sequence) <= (this.earlier.get(run) ?? -1);
+  }
+}
+
+/**
+ * The columns that have changed without the write's device having seen it, by their present names.
+ * @param {Row} row
+ * @param {api.Stamps} stamps
+ * @param {api.Write} write
+ * @param {Author} author
+ */
+export function unseenColumns({ table }, stamps, write, author) {
+  const seen = new Map(Object.entries(write.seen ?? {}));
+  const names = Object.entries(stamps)
+    .filter(([name, stamp]) => stamp !== seen.get(name) && !author.knows(stamp, write.op === 'DELETE'))
+    .map(([name]) => presentName(name, table.options))
+    .filter((name) => name !== undefined)
+    // A trigger sees no generated value, so each update stamps it. It changes only with the columns that it is made of.
+    .filter((name) => !table.columns.get(name)?.isGenerated);
+  return [...new Set(names)];
+}
+
+/**
+ * The written columns that an unseen stamp may belong to, although it has another name. A column may have had that name
+ * for a while, and a view may show it under a new one.
+ * @param {Row} row
+ * @param {string[]} unseen
+ * @param {string[]} written
+ */
+export function doubtfulColumns({ table }, unseen, written) {
+  if (unseen.every((name) => table.columns.has(name))) return [];
+  if (table.kind !== 'v') return written;
+  return written.filter((name) => !table.parts.some(({ columns }) => columns.includes(name)));
+}
+
+/**
+ * The written columns from which a trigger fills another column, over a value that somebody has put there directly.
+ * For example, `minutes` fills `seconds`.
+ *
+ * Each written column is set, set back, and set again. A filled column follows it to and fro, unlike a time of last
+ * change or a counter. If the filled column also returns to its first value, it held nothing of its own.
+ * @param {Row} row
+ * @param {Cells} cells
+ * @param {string[]} unseen
+ */
+export async function fillingColumns(row, cells, unseen) {
+  const others = unseen.filter((name) => !cells.has(name) && row.table.columns.has(name));
+  if (!row.table.canSkip || others.length === 0 || cells.size === 0) return [];
+  /** @param {Cells} values */
+  const after = async (values) => {
+    await row.update(values);
+    return row.read(others);
+  };
+  const found = await trial(row.postgres, async () => {
+    const first = await row.read([...others, ...cells.keys()]);
+    const set = await after(cells);
+    const changed = others.filter((name) => set.get(name) !== first.get(name));
+    const filling = [];
+    for (const [column, value] of changed.length > 0 ? cells : []) {
+      const fills = await trial(row.postgres, async () => {
+        const back = await after(new Map([[column, first.get(column)]]));
+        const again = await after(new Map([[column, value]]));
+        return changed.some(
+          (it) =>
+            again.get(it) === set.get(it) && back.get(it) !== set.get(it) && back.get(it) !== first.get(it),
+        );
+      });
+      if (fills) filling.push(column);
+    }
+    return filling;
+  });
+  return found ?? [];
+}

@@ -1,0 +1,260 @@
+// The backend's side of bucketsync-uploads, on the tables and faults for which an upload could go astray.
+
+import { createHash } from 'node:crypto';
+import { Uploads, withClaims, type Options, type TableOptions, type Write } from 'bucketsync-uploads/backend';
+import pg from 'pg';
+import { afterAll, beforeAll, expect, onTestFinished, test } from 'vitest';
+import { uploadsSchema } from '../support/example-schema.ts';
+import { Testbed } from '../support/testbed.ts';
+
+const testbed = new Testbed();
+beforeAll(() => testbed.createSource('CREATE ROLE app_user'));
+afterAll(() => testbed.stop());
+
+const by = 'office';
+const stamped = (table: string) => `ALTER TABLE ${table} ADD IF NOT EXISTS stamps jsonb;
+  CREATE TRIGGER stamp BEFORE INSERT OR UPDATE ON ${table} FOR EACH ROW EXECUTE FUNCTION stamp()`;
+const JOBS = `CREATE TABLE jobs (id text PRIMARY KEY, note text, n int CHECK (n < 100)); ${stamped('jobs')};
+  INSERT INTO jobs VALUES ('a', 'old', 1), ('b', 'old', 1)`;
+const trigger = (name: string, when: string, body: string) => `
+  CREATE FUNCTION ${name}() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN ${body}; END $$;
+  CREATE TRIGGER ${name} ${when} ON jobs FOR EACH ROW EXECUTE FUNCTION ${name}()`;
+
+let databases = 0;
+
+/** A database of its own with the table `jobs`, and a device that has just synced it. */
+async function field(schema: string, jobs: TableOptions = {}, encoding = 'UTF8') {
+  const url = Object.assign(new URL(testbed.postgresUrl), { pathname: `/field${++databases}` });
+  await testbed.sql(`CREATE DATABASE field${databases} TEMPLATE template0 ENCODING '${encoding}' LOCALE 'C'`);
+  const pool = new pg.Pool({ connectionString: url.href, max: 2, options: '-c client_encoding=UTF8' });
+  onTestFinished(() => pool.on('error', () => {}).end());
+  const sql = async (text: string) => (await pool.query<Record<string, unknown>>(text)).rows;
+  await sql(`${await uploadsSchema()}; ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES TO app_user; ${schema}`);
+  const backend = (options: Partial<Options> = {}) =>
+    new Uploads({ pool, actAs: withClaims('app_user'), tables: { jobs }, ...options });
+  const synced = jobs.conflicts === 'device-wins' ? [] : await sql('SELECT id, stamps FROM jobs');
+  const write = (op: string, id: string, data?: Write['data']) =>
+    ({ op, table: 'jobs', id, data, seen: synced.find((row) => row.id === id)?.stamps }) as Write;
+  let sequence = 0;
+  const send = async (...writes: Write[]) =>
+    (await backend().store('ann', { device: 'd', sequence: (sequence += 10), writes })).refusal;
+  const column = async (name: string) =>
+    (await sql(`SELECT ${name} AS v FROM jobs ORDER BY id, 1`)).map(({ v }) => v);
+  const patch = (data: Write['data'], id = 'a') => write('PATCH', id, data);
+  return { url, sql, backend, write, patch, send, column };
+}
+
+test('ids that are counted within a crew change no row, even if only one has that id', async () => {
+  const { sql, backend, write, patch, send, column } = await field(
+    `CREATE TABLE jobs (crew text, id int, note text, PRIMARY KEY (crew, id));
+     INSERT INTO jobs VALUES ('north', 1, 'old'), ('south', 1, 'old'), ('south', 2, 'old')`,
+    { conflicts: 'device-wins' },
+  );
+  for (const it of [write('DELETE', '1'), patch({ note: 'new' }, '1'), patch({ note: 'new' }, '2')])
+    expect(await send(it)).toBe('its id does not tell it apart from other entries');
+  await expect(backend().check()).rejects.toThrow('uniqueIds');
+  const vouched = backend({ tables: { jobs: { conflicts: 'device-wins', uniqueIds: true } } });
+  for (const { id } of await vouched.refused()) await vouched.applyAgain(id, { by });
+  expect([await column('note'), await sql('SELECT FROM refused_uploads WHERE outcome IS NULL')]).toEqual([
+    ['old', 'old', 'new'],
+    [{}, {}],
+  ]);
+});
+
+test.each([
+  [trigger('trg_hold', 'BEFORE UPDATE', 'RETURN NEW'), 'ALTER TRIGGER stamp ON jobs RENAME TO "~stamp"'],
+  ['CREATE TABLE repairs () INHERITS (jobs)', stamped('repairs').replace('\n ', '')],
+])('a change that would get no stamp stops edits, and the error has the cure (%#)', async (fault, cure) => {
+  const { sql, backend, patch, send, column } = await field(`${JOBS}; ${fault}`);
+  await expect(send(patch({ note: 'new' }))).rejects.toThrow(cure);
+  await expect(backend().check()).rejects.toThrow(cure);
+  await sql(cure);
+  await backend().check();
+  expect([await send(patch({ note: 'new' })), await column('note')]).toEqual([null, ['new', 'old']]);
+});
+
+test('bytes are stored as bytes, or else the upload is kept', async () => {
+  const { backend, write, send, column } = await field('CREATE TABLE jobs (id text PRIMARY KEY, ink bytea)', {
+    conflicts: 'device-wins',
+  });
+  await expect(backend().check()).rejects.toThrow('encodings');
+  for (const ink of ['AP8=', 'not base64!']) expect(await send(write('PUT', ink, { ink }))).not.toBeNull();
+  const told = backend({ tables: { jobs: { conflicts: 'device-wins', encodings: { ink: 'base64' } } } });
+  for (const { id } of await told.refused()) await told.applyAgain(id, { by });
+  expect(await column('ink::text')).toEqual(['\\x00ff']);
+});
+
+test("a trigger's own work counts as the write, and a write that it drops is kept", async () => {
+  const { write, patch, send, column } = await field(`${JOBS}; CREATE TABLE audit (id text);
+    ${trigger('hide', 'BEFORE DELETE', "UPDATE jobs SET n = -1 WHERE id = OLD.id AND id = 'a'; INSERT INTO audit VALUES (OLD.id); RETURN NULL")};
+    ${trigger('deny', 'BEFORE INSERT OR UPDATE', "IF NEW.note = 'no' THEN RETURN NULL; END IF; RETURN NEW")}`);
+  for (const it of [write('DELETE', 'b'), patch({ note: 'no' }), write('PUT', 'c', { note: 'no' })])
+    expect(await send(it)).toContain('you may not make this change');
+  expect([await send(write('DELETE', 'a')), await column('n')]).toEqual([null, [-1, 1]]);
+});
+
+test('a user who may delete and not update can delete, beside a generated column too', async () => {
+  const { sql, write, send, column } = await field(`${JOBS}; REVOKE UPDATE ON jobs FROM app_user;
+    ALTER TABLE jobs ADD twice int GENERATED ALWAYS AS (n * 2) STORED`);
+  await sql('UPDATE jobs SET n = n');
+  expect([await send(write('DELETE', 'a')), await column('id')]).toEqual([null, ['b']]);
+});
+
+test('a write that Postgres will never take is kept, whatever its error and the encoding', async () => {
+  const { backend, patch, send } = await field(
+    `${JOBS}; ${trigger('sort', 'BEFORE UPDATE', 'CASE NEW.n WHEN 1 THEN RETURN NEW; END CASE')}`,
+    {},
+    'WIN1252',
+  );
+  const writes = [patch({ n: 2 }), patch({ note: '👍' }), { ...patch({}), table: '👍' }];
+  for (const write of writes) expect(await send(write)).not.toBeNull();
+  expect((await backend().refused()).flatMap(({ upload }) => upload.writes)).toEqual(writes);
+});
+
+test("a locked row does not hold the pool from other users' uploads", async () => {
+  const { url, patch, send, column } = await field(JOBS);
+  const office = new pg.Client(url.href);
+  await office.connect();
+  await office.query("BEGIN; SELECT FROM jobs WHERE id = 'a' FOR UPDATE");
+  const waiting = Promise.allSettled([1, 2, 3].map((n) => send(patch({ n }))));
+  try {
+    let answer: unknown;
+    void send(patch({ note: 'new' }, 'b')).then((refusal) => (answer = refusal));
+    await expect.poll(() => answer).toBeNull();
+  } finally {
+    await office.end();
+    await waiting;
+  }
+  expect(await column('note')).toEqual(['old', 'new']);
+});
+
+test("the office's correction is somebody else's change to the device", async () => {
+  const { backend, patch, send, column } = await field(JOBS);
+  await send(patch({ n: 420 }));
+  const [{ id }] = await backend().refused();
+  const writes = [patch({ n: 42, note: 'unsafe' }), patch({ n: 43 })];
+  expect(await backend().applyAgain(id, { by, writes })).toEqual({ refusal: null });
+  expect(await send(patch({ note: 'fine' }))).toBe('someone else has changed note since');
+  expect(await column('note')).toEqual(['unsafe', 'old']);
+});
+
+test('a second try does not undo a later write that changed nothing', async () => {
+  const { sql, backend, write, patch, send, column } = await field(JOBS);
+  for (const it of [write('PUT', 'c', { title: 'x' }), patch({ title: 'x', n: 2 })]) await send(it);
+  // As 0.5.0 kept it.
+  await sql('UPDATE refused_uploads SET row_keys = NULL WHERE id = 1');
+  expect(await send(write('DELETE', 'c'), patch({ n: 1 }))).toBeNull();
+  const deployed = backend({ tables: { jobs: { formerNames: { note: ['title'] } } } });
+  const refusals = [];
+  for (const { id } of await deployed.refused())
+    refusals.push((await deployed.applyAgain(id, { by })).refusal);
+  expect(refusals).toEqual(['the same device has deleted it since', 'the same device has changed n since']);
+  expect(await column('n')).toEqual([1, 1]);
+});
+
+test.each([{}, { formerNames: { note: ['title'] } }])(
+  'an undone rename hides no conflict (%#)',
+  async (options) => {
+    const { sql, patch, send, column } = await field(JOBS, options);
+    await sql(
+      "ALTER TABLE jobs RENAME note TO title; UPDATE jobs SET title = 'office'; ALTER TABLE jobs RENAME title TO note",
+    );
+    expect(await send(patch({ note: 'device' }))).toContain('changed note since');
+    expect(await column('note')).toEqual(['office', 'office']);
+  },
+);
+
+test('a view that renames a column hides no conflict', async () => {
+  const { sql, patch, send } = await field(
+    `${JOBS}; CREATE VIEW shown AS SELECT id, note AS title, n, stamps FROM jobs`,
+    { table: 'shown' },
+  );
+  await sql("UPDATE jobs SET note = 'office'");
+  expect(await send(patch({ title: 'device' }))).toContain('changed title since');
+  expect(await send(patch({ n: 2 }))).toBeNull();
+});
+
+test('a column that a trigger fills conflicts only if somebody has set it directly', async () => {
+  const { sql, patch, send, column } = await field(`${JOBS};
+    ALTER TABLE jobs ADD seconds int DEFAULT 60, ADD summary text, ADD version int DEFAULT 0;
+    ${trigger('fill', 'BEFORE UPDATE OF n', 'NEW.seconds := NEW.n * 60; RETURN NEW')};
+    ${trigger('keep', 'BEFORE UPDATE', 'NEW.summary := NEW.note || NEW.n; NEW.version := OLD.version + 1; RETURN NEW')}`);
+  await sql("UPDATE jobs SET seconds = 5400 WHERE id = 'a'; UPDATE jobs SET note = 'office' WHERE id = 'b'");
+  expect(await send(patch({ n: 2 }))).toBe('someone else has changed n since');
+  expect(await send(patch({ n: 2 }, 'b'))).toBeNull();
+  expect([await column('seconds'), await column('version')]).toEqual([
+    [5400, 120],
+    [1, 2],
+  ]);
+});
+
+test("what an upload's trigger writes to another row is not taken as seen", async () => {
+  const { write, patch, send } = await field(
+    `${JOBS}; ${trigger('hold', 'AFTER UPDATE OF n', "UPDATE jobs SET note = 'on hold' WHERE id = 'b'; RETURN NULL")}`,
+  );
+  expect(await send(patch({ n: 2 }))).toBeNull();
+  expect(await send(patch({ note: 'done' }, 'b'))).toContain('changed note since');
+  expect(await send(write('DELETE', 'b'))).toBeNull();
+});
+
+test('under server-wins, a value that is dropped breaks no constraint', async () => {
+  const { sql, patch, send, column } = await field(JOBS, { conflicts: 'server-wins' });
+  await sql('UPDATE jobs SET n = 2');
+  expect(await send(patch({ n: 420, note: 'new' }))).toBeNull();
+  expect(await column('note || n')).toEqual(['new2', 'old2']);
+});
+
+test('a row whose json has an escaped NUL can be stamped', async () => {
+  const { sql, patch, send } = await field(`${JOBS}; ALTER TABLE jobs ADD raw json`);
+  await sql(`UPDATE jobs SET raw = '"\\u0000"'`);
+  expect(await send(patch({ n: 2 }))).toBeNull();
+  expect(await send(patch({ raw: '1' }))).toContain('changed raw since');
+});
+
+test('a body that is no upload gets no answer, and one that is still text is parsed', async () => {
+  const { backend, patch, column } = await field(JOBS);
+  for (const body of [{}, null, '[object Object]'])
+    await expect(backend().store('ann', body)).rejects.toThrow();
+  const text = (id: string) => JSON.stringify({ device: 'd', sequence: 1, writes: [patch({ n: 2 }, id)] });
+  for (const body of [text('a'), Buffer.from(text('b'))]) await backend().store('ann', body);
+  expect(await column('n')).toEqual([2, 2]);
+});
+
+test("a deletion that reaches a tenant's old shard stays queued", async () => {
+  const { sql, backend, write } = await field(JOBS);
+  await sql('DELETE FROM jobs');
+  const upload = { device: 'd', sequence: 1, writes: [write('DELETE', 'a')] };
+  await expect(backend({ isHome: () => false }).store('ann', upload)).rejects.toThrow('not the home');
+  expect(await sql('SELECT FROM uploads')).toEqual([]);
+});
+
+test("0.5.0's tables upgrade in place, and its receipts and stamps still count", async () => {
+  const { sql, backend, patch, column } = await field(JOBS);
+  const digest = (value: unknown) => createHash('sha256').update(JSON.stringify(value)).digest('base64url');
+  const first = { device: 'd', sequence: 1, writes: [patch({ n: 2 })] };
+  await sql(`
+    ALTER TABLE uploads DROP run; ALTER TABLE refused_uploads DROP row_keys, DROP later_writes;
+    INSERT INTO uploads (key) VALUES ('${digest(['ann', first])}');
+    SET LOCAL session_replication_role = replica;
+    UPDATE jobs SET n = 7, stamps = stamps || '{"n": "${digest(['ann', 'd']).slice(0, 12)}.1/750"}' WHERE id = 'a'`);
+  await expect(backend().check()).rejects.toThrow('schema.sql');
+  await sql(await uploadsSchema());
+
+  // The SDK has joined a second transaction to the first. An updated app is told to send that one by itself.
+  const grown = { ...first, writes: [...first.writes, patch({ note: 'new' })] };
+  const history = { mark: 'm', run: 'r', earlier: { '': 0 } };
+  expect(await backend().store('ann', { ...grown, history })).toMatchObject({
+    refusal: null,
+    run: '',
+    count: 1,
+  });
+  expect(await backend().store('ann', grown)).toEqual({ refusal: null, isKept: true });
+  expect(await column('note || n')).toEqual(['new7', 'old1']);
+  const next = {
+    device: 'd',
+    sequence: 3,
+    writes: [patch({ n: 8 })],
+    history: { ...history, earlier: { '': 2 } },
+  };
+  expect([(await backend().store('ann', next)).refusal, await column('n')]).toEqual([null, [8, 1]]);
+});
