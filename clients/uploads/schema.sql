@@ -1,7 +1,7 @@
 -- What bucketsync-uploads keeps in Postgres. Give the role that devices write as no right on these tables.
 -- Run this file again after each upgrade of the package.
 
--- Each upload that has been answered, so that a repeat gets the same answer.
+-- Each write that has been answered, so that a repeat gets the same answer.
 CREATE TABLE IF NOT EXISTS uploads (
   key text PRIMARY KEY,
   refusal text,

@@ -13,7 +13,7 @@ export interface Write {
 /** One of a device's transactions. */
 export interface Upload {
   device: string;
-  /** Rises with each of the device's transactions. */
+  /** The first write's place in the device's queue. The other writes have the next places. */
   sequence: number;
   writes: Write[];
   appVersion?: string;
@@ -23,11 +23,11 @@ export interface Upload {
 
 /** Tells apart the copies of one device's database, which share `device` and `sequence`. */
 export interface History {
-  /** The same in each attempt of an upload. It differs for an equal write that a copy has made by itself. */
-  mark: string;
+  /** One for each write, and the same in each attempt. An equal write that a copy has made by itself has another. */
+  marks: string[];
   /** A random name, which lasts until the app syncs or restarts. */
   run: string;
-  /** For each run since the device last synced, the last `sequence` that was answered. */
+  /** For each run since the device last synced, the place of the last write that was answered. */
   earlier: Record<string, number>;
 }
 

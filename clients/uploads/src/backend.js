@@ -89,11 +89,11 @@ export class Uploads {
    */
   async #answer(postgres, user, upload) {
     const receipt = await claim(postgres, user, upload);
-    if (!('key' in receipt)) return receipt;
+    if (!('keys' in receipt)) return receipt;
     const refusal = await this.#attempt(postgres, user, upload);
     if (refusal) {
       const words = await wordsOf(postgres, refusal);
-      await postgres.query('UPDATE uploads SET refusal = $2 WHERE key = $1', [receipt.key, words[0]]);
+      await postgres.query('UPDATE uploads SET refusal = $2 WHERE key = ANY ($1)', [receipt.keys, words[0]]);
       await keep(postgres, user, upload, words);
     }
     return { refusal: refusal?.message ?? null, run: upload.history?.run, count: upload.writes.length };
@@ -160,7 +160,7 @@ export class Uploads {
     let refusal;
     try {
       checkWrites(upload);
-      const retry = again && { ...again, corrected: corrections(again.sent, upload.writes) };
+      const retry = again && { ...again, ...corrections(again.sent, upload.writes) };
       await new Writer(postgres, tables, user, upload, retry).apply();
     } catch (error) {
       refusal = asRefusal(error, reasons);

@@ -122,7 +122,7 @@ export function uploadTo(url, options) {
     if (!transaction) return;
     const entries = transaction.crud;
     const sequence = entries[0].clientId;
-    const ledger = await Ledger.open(db, sequence);
+    const ledger = await Ledger.open(db, sequence, entries.length);
     const upload = {
       device: await db.getClientId(),
       sequence,
@@ -131,7 +131,7 @@ export function uploadTo(url, options) {
       history: ledger.history,
     };
     const { refusal, isKept, run, count = entries.length } = await send(url, upload, options);
-    if (isKept) await ledger.noteAnswer(run);
+    if (isKept) await ledger.noteAnswer(count, run);
     if (refusal !== null) {
       const refused = { ...upload, writes: upload.writes.slice(0, count) };
       await options.onRefused(

@@ -111,7 +111,7 @@ export async function reopen(postgres, id, refusal) {
 }
 
 /**
- * For each corrected write, the columns whose value the office has supplied.
+ * For each corrected write, the columns whose value the office has supplied. Also how many writes the device had sent.
  * @param {unknown} refused The upload as the device sent it.
  * @param {api.Write[]} writes
  */
@@ -120,5 +120,8 @@ export function corrections(refused, writes) {
   const cells = ({ table, id, data }) =>
     Object.entries(data ?? {}).map(([column, value]) => [column, JSON.stringify([table, id, column, value])]);
   const sent = new Set(writesOf(refused).flatMap((write) => cells(write).map(([, cell]) => cell)));
-  return writes.map((write) => cells(write).flatMap(([column, cell]) => (sent.has(cell) ? [] : [column])));
+  const corrected = writes.map((write) =>
+    cells(write).flatMap(([column, cell]) => (sent.has(cell) ? [] : [column])),
+  );
+  return { corrected, sentCount: writesOf(refused).length };
 }

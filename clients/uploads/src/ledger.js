@@ -19,21 +19,16 @@ const TRIGGERS = [
 // The SDK applies only priority 0 while it has writes queued, so `syncedAt` is the same for all of the queue.
 const READ = `SELECT hex(randomblob(8)) AS random,
   (SELECT 'synced ' || coalesce(max(last_synced_at), '') FROM ps_sync_state WHERE priority > 0) AS syncedAt,
-  (SELECT value FROM ps_kv WHERE key = ?) AS mark, (SELECT value FROM ps_kv WHERE key = ?) AS answered`;
+  (SELECT value FROM ps_kv WHERE key = '${ANSWERED}') AS answered`;
+
+const QUEUED = `SELECT value AS mark FROM ps_crud JOIN ps_kv ON key = '${MARK}' || id WHERE id < ? ORDER BY id`;
+const MARK_OLDER = `INSERT OR IGNORE INTO ps_kv (key, value) SELECT '${MARK}' || id, ? FROM ps_crud WHERE id < ?`;
 
 /**
  * Only in memory, so that no copy of a database goes on with the original's run.
  * @type {WeakMap<api.Database, { syncedAt: string, run: string }>}
  */
 const runs = new WeakMap();
-
-/**
- * @param {api.Database} db
- * @param {string} key
- * @param {string} value
- */
-const save = (db, key, value) =>
-  db.execute('INSERT OR REPLACE INTO ps_kv (key, value) VALUES (?, ?)', [key, value]);
 
 export class Ledger {
   /**
@@ -52,13 +47,16 @@ export class Ledger {
   /**
    * @param {api.Database} db
    * @param {number} sequence That of the upload which is about to be sent.
+   * @param {number} count How many writes it has.
    */
-  static async open(db, sequence) {
+  static async open(db, sequence, count) {
     if (!runs.has(db)) for (const sql of TRIGGERS) await db.execute(sql);
-    /** @type {{ random: string, syncedAt: string, mark: string | null, answered: string | null }[]} */
-    const [{ random, syncedAt, mark, answered }] = await db.getAll(READ, [MARK + sequence, ANSWERED]);
-    // This write is older than the triggers. A copy that has synced since the backup still gets another mark.
-    if (mark === null) await save(db, MARK + sequence, syncedAt);
+    /** @type {{ random: string, syncedAt: string, answered: string | null }[]} */
+    const [{ random, syncedAt, answered }] = await db.getAll(READ, []);
+    // For writes that are older than the triggers. A copy that has synced since the backup still gets other marks.
+    await db.execute(MARK_OLDER, [syncedAt, sequence + count]);
+    /** @type {{ mark: string }[]} */
+    const queued = await db.getAll(QUEUED, [sequence + count]);
 
     const last = runs.get(db);
     const run = last?.syncedAt === syncedAt ? last.run : random;
@@ -70,12 +68,18 @@ export class Ledger {
     const known = /** @type {{ syncedAt: string, earlier: Record<string, number> }} */ (parsed);
     // After a sync, the rows' own stamps say what the device has seen.
     const earlier = known.syncedAt === syncedAt ? known.earlier : {};
-    return new Ledger(db, sequence, syncedAt, { mark: mark ?? syncedAt, run, earlier });
+    return new Ledger(db, sequence, syncedAt, { marks: queued.map(({ mark }) => mark), run, earlier });
   }
 
-  /** @param {string} run A backend of 0.5.0 names none. */
-  async noteAnswer(run = '') {
-    const earlier = { ...this.history.earlier, [run]: this.sequence };
-    await save(this.db, ANSWERED, JSON.stringify({ syncedAt: this.syncedAt, earlier }));
+  /**
+   * @param {number} count How many writes were answered.
+   * @param {string} run A backend of 0.5.0 names none.
+   */
+  async noteAnswer(count, run = '') {
+    const earlier = { ...this.history.earlier, [run]: this.sequence + count - 1 };
+    await this.db.execute('INSERT OR REPLACE INTO ps_kv (key, value) VALUES (?, ?)', [
+      ANSWERED,
+      JSON.stringify({ syncedAt: this.syncedAt, earlier }),
+    ]);
   }
 }

@@ -1,7 +1,8 @@
 // Receipts, by which a repeated upload gets its first answer.
 //
 // After a statement has failed, the SDK can give two transactions one number, and hand them over as one. An upload can
-// so have grown since its first attempt. Therefore each run of its first writes is looked up, and not only the whole.
+// so have grown since its first attempt, or since a backup of its device. Therefore each write has a receipt, whose key
+// covers the upload up to that write.
 
 import { createHash } from 'node:crypto';
 
@@ -12,15 +13,15 @@ import { createHash } from 'node:crypto';
 export const digest = (value) => createHash('sha256').update(JSON.stringify(value)).digest('base64url');
 
 /**
- * The keys of the upload's first 0, 1, 2… writes. Each is `digest([user, { ...name, writes }])`. With no mark, they are
- * the keys of 0.5.0. The app's version is left out, since the app can be updated between two attempts.
+ * The keys of the upload's first 0, 1, 2… writes. Each is `digest([user, { device, sequence, writes }])`.
+ * The app's version is left out, since the app can be updated between two attempts.
  * @param {string} user
  * @param {api.Upload} upload
- * @param {string} [mark]
+ * @param {unknown[]} writes
  */
-function keysOf(user, { device, sequence, writes }, mark) {
+function keysOf(user, { device, sequence }, writes) {
   const end = ']}]';
-  const start = JSON.stringify([user, { device, sequence, mark, writes: [] }]).slice(0, -end.length);
+  const start = JSON.stringify([user, { device, sequence, writes: [] }]).slice(0, -end.length);
   const hash = createHash('sha256').update(start);
   const key = () => hash.copy().update(end).digest('base64url');
   const keys = [key()];
@@ -32,18 +33,28 @@ function keysOf(user, { device, sequence, writes }, mark) {
 }
 
 /**
- * Returns the answer that the upload, or its first `count` writes, have had. If there is none, it makes a receipt and
- * returns that receipt's key.
+ * Returns the answer that the upload's first `count` writes have had. If there is none, it makes the upload's receipts
+ * and returns their keys.
  * @param {PoolClient} postgres
  * @param {string} user
  * @param {api.Upload} upload
- * @returns {Promise<{ key: string } | { refusal: string | null, run: string, count: number }>}
+ * @returns {Promise<{ keys: string[] } | { refusal: string | null, run: string, count: number }>}
  */
 export async function claim(postgres, user, upload) {
-  const keys = keysOf(user, upload, upload.history?.mark);
+  const { writes, history } = upload;
+  // 0.5.0 has no marks, and may have sent or answered this upload before an update.
+  const unmarked = keysOf(user, upload, writes);
+  const marked = history
+    ? keysOf(
+        user,
+        upload,
+        writes.map((write, at) => [history.marks[at], write]),
+      )
+    : [];
+  const first = Math.min(1, writes.length);
   const counts = new Map(
-    [keys, upload.history ? keysOf(user, upload) : []].flatMap((list) =>
-      list.map((key, count) => /** @type {const} */ ([key, count])).slice(Math.min(1, upload.writes.length)),
+    [unmarked, marked].flatMap((list) =>
+      list.map((key, count) => /** @type {const} */ ([key, count])).slice(first),
     ),
   );
   // If an earlier attempt is still running, this waits for it.
@@ -56,7 +67,8 @@ export async function claim(postgres, user, upload) {
   );
   const answers = rows.map(({ key, ...answer }) => ({ ...answer, count: counts.get(key) ?? 0 }));
   if (answers.length > 0) return answers.reduce((a, b) => (b.count > a.count ? b : a));
-  const key = keys[upload.writes.length];
-  await postgres.query('INSERT INTO uploads (key, run) VALUES ($1, $2)', [key, upload.history?.run]);
-  return { key };
+  // Without marks, an equal first write may be a new one, so only the whole upload has a receipt.
+  const keys = history ? marked.slice(first) : unmarked.slice(-1);
+  await postgres.query('INSERT INTO uploads (key, run) SELECT unnest($1::text[]), $2', [keys, history?.run]);
+  return { keys };
 }

@@ -40,7 +40,9 @@ export class Row {
   /** @param {Cells} cells */
   async insert(cells) {
     const { table } = this;
-    if (!enforcesIds(table) && table.canReadIds && !this.#idFault() && (await this.#select('')).length > 0)
+    // Without a key, the search would read all of the table.
+    const mayRepeat = table.keyWidth !== null && !enforcesIds(table);
+    if (mayRepeat && table.canReadIds && !this.#idFault() && (await this.#select('')).length > 0)
       throw new Refusal(
         'another entry already has one of its values',
         `${table.name} has a row with this id`,

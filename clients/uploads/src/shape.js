@@ -71,7 +71,7 @@ export function isWrite(write) {
 /** @param {unknown} history */
 const isHistory = (history) =>
   isObject(history) &&
-  typeof history.mark === 'string' &&
+  Array.isArray(history.marks) &&
   typeof history.run === 'string' &&
   /^\w{1,64}$/.test(history.run) &&
   isObject(history.earlier);

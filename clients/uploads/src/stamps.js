@@ -1,8 +1,9 @@
 // Finds conflicts without clocks.
 //
 // A trigger stamps each column with the upload that last changed it, and each write carries the stamps that its device
-// had seen. A stamp is `run.sequence/transaction`, and a change that came by no upload has only the last part. After
-// the sequence, `.office` marks a value that the office corrected, and `.effect` one that a trigger wrote to a row.
+// had seen. A stamp is `run.place/transaction`, with the write's place in its device's queue. A change that came by no
+// upload has only the last part. After the place, `.office` marks a value that the office corrected, and `.effect` one
+// that a trigger wrote to a row.
 
 import { presentName } from './names.js';
 import { trial } from './postgres.js';
@@ -16,13 +17,22 @@ export class Author {
   /**
    * @param {string} user
    * @param {api.Upload} upload
+   * @param {number} count How many writes the device has sent.
    */
-  constructor(user, { device, sequence, history }) {
+  constructor(user, { device, sequence, history }, count) {
     /** @param {string} run All uploads of a device of 0.5.0 have the run ''. */
     const nameOf = (run) => digest(run === '' ? [user, device] : [user, device, run]).slice(0, 12);
     const earlier = Object.entries(history?.earlier ?? { '': sequence });
     this.earlier = new Map(earlier.map(([run, last]) => [nameOf(run), last]));
-    this.name = `${nameOf(history?.run ?? '')}.${sequence}`;
+    this.run = nameOf(history?.run ?? '');
+    this.first = sequence;
+    // A device of 0.5.0 gets one answer for all of an upload, so its writes need no places of their own.
+    this.last = history ? sequence + Math.max(count - 1, 0) : sequence;
+  }
+
+  /** @param {number} at A write's index in the upload. */
+  nameOf(at) {
+    return `${this.run}.${Math.min(this.first + at, this.last)}`;
   }
 
   /**
@@ -32,11 +42,11 @@ export class Author {
    * @param {boolean} isDeletion
    */
   knows(stamp, isDeletion) {
-    const [run, sequence, kind] = String(stamp).split('/')[0].split('.');
-    const isThis = `${run}.${sequence}` === this.name;
+    const [run, place, kind] = String(stamp).split('/')[0].split('.');
+    const isThis = run === this.run && Number(place) >= this.first && Number(place) <= this.last;
     if (kind === 'office') return isThis;
     if (kind === 'effect' && !isDeletion) return false;
-    return isThis || Number(sequence) <= (this.earlier.get(run) ?? -1);
+    return isThis || Number(place) <= (this.earlier.get(run) ?? -1);
   }
 }
 

@@ -19,6 +19,7 @@ import { Values } from './values.js';
  * @typedef {object} Retry The office's second try of a refused upload.
  * @property {api.ConflictRule} [conflicts] Takes the place of each table's own rule.
  * @property {string[][]} corrected For each write, the columns whose value is the office's.
+ * @property {number} sentCount How many writes the device had sent.
  * @property {LaterWrite[]} later What the device has had stored since.
  */
 
@@ -36,7 +37,6 @@ export class Writer {
   #described = new Map();
   /** @type {Map<string, LaterWrite[]>} By id. */
   #later = new Map();
-  #announced = '';
 
   /**
    * @param {PoolClient} postgres
@@ -51,7 +51,7 @@ export class Writer {
     this.user = user;
     this.upload = upload;
     this.retry = retry;
-    this.author = new Author(user, upload);
+    this.author = new Author(user, upload, retry?.sentCount ?? upload.writes.length);
     this.values = new Values(postgres);
     for (const it of retry?.later ?? []) this.#later.set(it[1], [...(this.#later.get(it[1]) ?? []), it]);
   }
@@ -59,7 +59,7 @@ export class Writer {
   async apply() {
     for (const [at, write] of this.upload.writes.entries()) {
       const table = await this.#describe(write.table);
-      await this.#announce(table, this.retry?.corrected[at] ?? []);
+      await this.#announce(table, at);
       await this.#apply(new Row(this.postgres, table, write.id), write);
     }
     await this.postgres.query('SET CONSTRAINTS ALL IMMEDIATE');
@@ -77,18 +77,13 @@ export class Writer {
   /**
    * Tells `stamp()` whose write comes next.
    * @param {Table} table
-   * @param {string[]} corrected
+   * @param {number} at
    */
-  async #announce({ kind, options }, corrected) {
-    const write = asciiJson({
-      isView: kind === 'v',
-      corrected: corrected.map((it) => presentName(it, options)),
-    });
-    if (write === this.#announced) return;
-    this.#announced = write;
+  async #announce({ kind, options }, at) {
+    const corrected = (this.retry?.corrected[at] ?? []).map((it) => presentName(it, options));
     await this.postgres.query(
       "SELECT set_config('app.device', $1, true), set_config('app.write', $2, true)",
-      [this.author.name, write],
+      [this.author.nameOf(at), asciiJson({ isView: kind === 'v', corrected })],
     );
   }
 

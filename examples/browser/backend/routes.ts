@@ -19,7 +19,7 @@ export const RULES: Omit<Options, 'pool'> = {
   reasons: { is_an_image: 'a photo must be a JPEG, PNG or WebP image' },
 };
 
-const UUID = /^[\da-f]{8}(-[\da-f]{4}){3}-[\da-f]{12}$/;
+const UUIDS = /[\da-f]{8}(?:-[\da-f]{4}){3}-[\da-f]{12}/g;
 
 /** Put your login here. Until then, everyone is the same technician. */
 const userOf: (request: IncomingMessage) => string = () => 'tech-1';
@@ -49,10 +49,11 @@ async function photo(uploads: Uploads, user: string, id: unknown) {
 /** The refused uploads, and the title of each inspection that they write to, by its id. */
 async function refusals(uploads: Uploads, officer: string) {
   const refused = await uploads.refused();
-  const ids = refused.flatMap(({ upload }) => upload.writes.map((write) => write?.id));
+  // What is kept may be unreadable, so the ids are picked from its text.
+  const ids = JSON.stringify(refused.map(({ upload }) => upload)).match(UUIDS) ?? [];
   const query = 'SELECT id, title FROM inspections WHERE id = ANY ($1)';
   const { rows } = await uploads.asUser(officer, (postgres) =>
-    postgres.query<{ id: string; title: string }>(query, [ids.filter((id) => UUID.test(id))]),
+    postgres.query<{ id: string; title: string }>(query, [ids]),
   );
   return { refused, titles: Object.fromEntries(rows.map(({ id, title }) => [id, title])) };
 }

@@ -35,8 +35,8 @@ function describe(
       : typeof value === 'string' && value.length > 200
         ? `${value.slice(0, 200)}…`
         : value;
-  const writes = upload.writes.map((write) => ({ inspection: titles[write?.id], ...write }));
-  article.querySelector('pre')!.textContent = JSON.stringify(writes, shorten, 2);
+  const writes = upload?.writes?.map((write) => ({ inspection: titles[write?.id], ...write }));
+  article.querySelector('pre')!.textContent = JSON.stringify(writes ?? upload, shorten, 2);
   for (const button of article.querySelectorAll('button'))
     button.onclick = (event) => {
       // By the second click of a double click, the next upload has moved under the pointer.

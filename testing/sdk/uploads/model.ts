@@ -82,13 +82,14 @@ export class Model {
     return isStored;
   }
 
-  private write({ op, id, data }: Write, upload: Upload) {
+  private write(write: Write, upload: Upload) {
+    const { op, id, data } = write;
     const { rule } = this.shape;
     const later = upload.later.filter((it) => it.id === id);
     const cells = this.rows.get(id);
     if (op === 'PUT') {
       if (later.some((it) => it.op === 'DELETE') || data.grade === 'bad') return false;
-      this.insert(id, data, upload);
+      this.insert(id, data, write);
       return true;
     }
     if (!cells) return op === 'DELETE';
@@ -96,15 +97,17 @@ export class Model {
     const changes = (name: string) => op === 'DELETE' || (name in data && data[name] !== cells[name].value);
     if (later.some((it) => Object.keys(it.data).some(changes))) return false;
     const knows = (name: string, by: Change) =>
-      by === upload || upload.earlier.has(by) || by === upload.synced.get(id)?.[name]?.by;
+      upload.writes.includes(by as Write) ||
+      upload.earlier.has(by) ||
+      by === upload.synced.get(id)?.[name]?.by;
     const conflicts = Object.keys(cells).filter(
       (name) => rule !== 'device-wins' && changes(name) && !knows(name, cells[name].by),
     );
     if (conflicts.length > 0 && rule === 'refuse') return false;
-    if (op === 'DELETE' && conflicts.length === 0) this.delete(id, upload);
+    if (op === 'DELETE' && conflicts.length === 0) this.delete(id, write);
     const rest = Object.fromEntries(Object.entries(data).filter(([name]) => !conflicts.includes(name)));
     if (rest.grade === 'bad') return false;
-    if (Object.keys(rest).length > 0) this.update(id, rest, upload);
+    if (Object.keys(rest).length > 0) this.update(id, rest, write);
     return true;
   }
 }

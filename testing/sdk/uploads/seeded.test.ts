@@ -101,8 +101,6 @@ interface Phone {
   earlier: Set<Change>;
   shown: Map<string, Values>;
   queue: Write[];
-  /** The SDK will join the next transaction to the last. */
-  isJoining: boolean;
 }
 
 test.concurrent.for(plans)('seed $seed', async ({ pick, shape, table, home }, { expect, onTestFinished }) => {
@@ -199,10 +197,11 @@ test.concurrent.for(plans)('seed $seed', async ({ pick, shape, table, home }, { 
   }
 
   async function write(phone: Phone) {
-    phone.isJoining = pick([true, false, false, false]);
+    // After a failed statement, the SDK joins the next transaction to this one.
+    const catchesError = pick([true, false, false]);
     await phone.db.writeTransaction(async (transaction) => {
       const taken = `INSERT INTO samples (id) VALUES ('1')`;
-      if (phone.isJoining) await expect(transaction.execute(taken)).rejects.toThrow('UNIQUE');
+      if (catchesError) await expect(transaction.execute(taken)).rejects.toThrow('UNIQUE');
       for (let left = pick([1, 1, 2, 3]); left > 0; left--) {
         const [write, sql] = drawWrite(phone);
         story.push(`  ${write.op} ${write.id} ${JSON.stringify(write.data, edited)}`);
@@ -222,9 +221,9 @@ test.concurrent.for(plans)('seed $seed', async ({ pick, shape, table, home }, { 
     if (isLost) return expect(uploadData(db)).rejects.toThrow('cannot be reached');
     await uploadData(db);
     const answer = queue[0].answer!;
-    expect(told.splice(0)).toEqual(answer.isRefused ? [answer.writes.length] : []);
-    phone.earlier.add(answer);
-    queue.splice(0, answer.writes.length);
+    const answered = queue.splice(0, writes.filter((it) => it.answer === answer).length);
+    expect(told.splice(0)).toEqual(answer.isRefused ? [answered.length] : []);
+    for (const write of answered) phone.earlier.add(write);
     expect((await db.getUploadQueueStats()).count).toBe(queue.length);
   }
 
@@ -251,7 +250,6 @@ test.concurrent.for(plans)('seed $seed', async ({ pick, shape, table, home }, { 
 
   /** Restores a backup of one phone in the place of another, or of itself. Its first owner may go on too. */
   async function restore(from: Phone) {
-    if (from.isJoining && from.queue.length > 0) return;
     const folder = await mkdtemp(join(root, 'phone-'));
     await from.db.close();
     await cp(from.folder, folder, { recursive: true });
@@ -326,7 +324,6 @@ test.concurrent.for(plans)('seed $seed', async ({ pick, shape, table, home }, { 
       earlier: new Set<Change>(),
       shown: new Map(),
       queue: [],
-      isJoining: false,
     };
     const phone: Phone = { ...empty, db: await open(folder), folder, client: {} };
     phones.push(phone);
@@ -342,7 +339,7 @@ test.concurrent.for(plans)('seed $seed', async ({ pick, shape, table, home }, { 
     [officeEdits, 4],
     [sync, 2],
     [officeRetries, 2],
-    [restore, 1],
+    [restore, 2],
     [move, 1],
   ] as const;
   const steps = weights.flatMap(([step, weight]) =>

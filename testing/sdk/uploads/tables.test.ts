@@ -242,7 +242,7 @@ test("0.5.0's tables upgrade in place, and its receipts and stamps still count",
 
   // The SDK has joined a second transaction to the first. An updated app is told to send that one by itself.
   const grown = { ...first, writes: [...first.writes, patch({ note: 'new' })] };
-  const history = { mark: 'm', run: 'r', earlier: { '': 0 } };
+  const history = { marks: ['m', 'n'], run: 'r', earlier: { '': 0 } };
   expect(await backend().store('ann', { ...grown, history })).toMatchObject({
     refusal: null,
     run: '',
