@@ -38,6 +38,7 @@ DECLARE
   suffix text := concat('/', pg_current_xact_id(), '-', to_hex(extract(epoch FROM now())::bigint));
   old_row jsonb;
   new_row jsonb;
+  is_effect boolean;
 BEGIN
   -- The row has moved here from another partition, or is being copied.
   IF TG_OP = 'INSERT' AND NEW.stamps::text LIKE '{"%' THEN
@@ -51,9 +52,12 @@ BEGIN
     old_row := replace(to_json(OLD)::text, E'\\u', E'\\/u');
     new_row := replace(to_json(NEW)::text, E'\\u', E'\\/u');
   END;
+  -- Another trigger is writing, and is not just passing the device's write on to a view's table or to a child.
+  is_effect := pg_trigger_depth() > 1 AND write -> 'isView' = 'false'
+    AND NOT (TG_OP = 'INSERT' AND new_row ->> 'id' = write ->> 'id');
   NEW.stamps := coalesce(OLD.stamps, '{}') || (
     SELECT coalesce(jsonb_object_agg(key, concat(upload || CASE
-      WHEN pg_trigger_depth() > 1 AND write -> 'isView' = 'false' THEN '.effect'
+      WHEN is_effect THEN '.effect'
       WHEN write -> 'corrected' ? key THEN '.office'
       ELSE '' END, suffix)), '{}')
     FROM jsonb_each(new_row - 'id' - 'stamps')

@@ -83,7 +83,7 @@ export class Writer {
     const corrected = (this.retry?.corrected[at] ?? []).map((it) => presentName(it, options));
     await this.postgres.query(
       "SELECT set_config('app.device', $1, true), set_config('app.write', $2, true)",
-      [this.author.nameOf(at), asciiJson({ isView: kind === 'v', corrected })],
+      [this.author.nameOf(at), asciiJson({ id: this.upload.writes[at].id, isView: kind === 'v', corrected })],
     );
   }
 

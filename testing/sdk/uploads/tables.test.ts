@@ -258,3 +258,11 @@ test("0.5.0's tables upgrade in place, and its receipts and stamps still count",
   };
   expect([(await backend().store('ann', next)).refusal, await column('n')]).toEqual([null, [8, 1]]);
 });
+
+test("an insert that a trigger routes to a child is the device's own", async () => {
+  const { write, patch, send, column } = await field(`${JOBS};
+    CREATE TABLE repairs () INHERITS (jobs); ${stamped('repairs')};
+    ${trigger('route', 'BEFORE INSERT', 'INSERT INTO repairs SELECT NEW.*; RETURN NULL')}`);
+  expect([await send(write('PUT', 'c', { n: 2 })), await send(patch({ n: 3 }, 'c'))]).toEqual([null, null]);
+  expect(await column('n')).toEqual([1, 1, 3]);
+});
