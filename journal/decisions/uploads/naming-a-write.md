@@ -31,4 +31,6 @@ A run also ends at each sync. So when the office applies a refused write, a devi
 it, and a device that has taken it back has not.
 
 The guard is `testing/sdk/uploads/seeded.test.ts`. It copies a tenant within one database, so it does not cover the
-routing between real shards.
+routing between real shards. Four faults were planted in the package, and four seeds run on each. The seeds caught
+constant marks and restamped inserts. They missed a receipt for only the last write, and later writes that were not
+noted. `tables.test.ts` has a test for each of those two.

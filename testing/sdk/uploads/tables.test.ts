@@ -266,3 +266,20 @@ test("an insert that a trigger routes to a child is the device's own", async () 
   expect([await send(write('PUT', 'c', { n: 2 })), await send(patch({ n: 3 }, 'c'))]).toEqual([null, null]);
   expect(await column('n')).toEqual([1, 1, 3]);
 });
+
+test("a backup that has only an upload's first write repeats nothing, and has not seen the rest", async () => {
+  const { backend, patch, column } = await field(JOBS);
+  const store = (sequence: number, writes: Write[], marks: string[], run: string, earlier = {}) =>
+    backend().store('ann', { device: 'd', sequence, writes, history: { marks, run, earlier } });
+  await store(1, [patch({ n: 2 }), patch({ n: 3, note: 'original' })], ['m1', 'm2'], 'original');
+  expect(await store(1, [patch({ n: 2 })], ['m1'], 'copy')).toMatchObject({
+    refusal: null,
+    run: 'original',
+    count: 1,
+  });
+  const { refusal } = await store(2, [patch({ note: 'copy' })], ['m3'], 'copy', { original: 1 });
+  expect([refusal, await column('note || n')]).toEqual([
+    'someone else has changed note since',
+    ['original3', 'old1'],
+  ]);
+});
