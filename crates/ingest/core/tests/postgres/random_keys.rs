@@ -170,6 +170,8 @@ async fn run(is_partitioned: bool, is_masked: bool) {
             rig.lead();
         }
         if !stock.has_first_key() {
+            // Nothing could follow a rename whose table is replaced before it is seen.
+            rig.write_checkpoint("seen", None).await;
             rig.has_problem("tablets that read `s0` wait").await;
             continue;
         }
