@@ -50,6 +50,29 @@ impl Layout {
         self.tagged(tag).nth(1).is_some()
     }
 
+    /// The `current` sources, with the tags under which a config that was deployed for this layout reads them. A source keeps the tags
+    /// that it had at the deploy.
+    ///
+    /// A config for one connection reads the first source whatever its tags, and takes another for a shard if both have `default`.
+    pub fn within(&self, current: &Self) -> Self {
+        let mut layout = current.clone();
+        let takes_shards = current.tagged(DEFAULT_TAG).next() == Some(0);
+        for (nth, source) in layout.sources.iter_mut().enumerate() {
+            if self.is_single() {
+                let is_read = nth == 0 || takes_shards && source.tags.contains(DEFAULT_TAG);
+                source.tags = is_read.then(|| DEFAULT_TAG.into()).into_iter().collect();
+            } else if let Some(at) = self.position(&source.id) {
+                source.tags.clone_from(&self.sources[at].tags);
+            }
+        }
+        layout
+    }
+
+    /// Whether configs that were deployed for these two layouts read a tag from the same ones of the `current` sources.
+    pub fn reads_alike(&self, other: &Self, tag: &str, current: &Self) -> bool {
+        self == other || self.within(current).tagged(tag).eq(other.within(current).tagged(tag))
+    }
+
     pub fn tags(&self) -> BTreeSet<&str> {
         self.sources.iter().flat_map(|it| &it.tags).map(String::as_str).collect()
     }

@@ -27,12 +27,16 @@ pub struct DeployRequest {
     pub config: String,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub before_migration: bool,
+    /// The version that `config` is the text of, which then has the meaning that it had.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rollback: Option<u64>,
 }
 
 pub async fn post(State(node): Shared, Json(request): Json<DeployRequest>) -> Answer<DeployReply> {
-    let request = match request.before_migration {
-        true => Request::DeployBeforeMigration { config: request.config },
-        false => Request::Deploy { config: request.config },
+    let request = match request {
+        DeployRequest { rollback: Some(version), .. } => Request::Rollback { version },
+        DeployRequest { config, before_migration: true, .. } => Request::DeployBeforeMigration { config },
+        DeployRequest { config, .. } => Request::Deploy { config },
     };
     let Reply::Deploy(reply) = ask_ingest(&node, request).await? else {
         return Err(Refused::unexpected_reply());
@@ -62,11 +66,12 @@ pub async fn dry_run(State(node): Shared, Json(request): Json<DeployRequest>) ->
         silent.map(|(name, _)| format!("{name} did not answer, so its tablets are not counted")).collect();
     let (tablets, sample) = merge(answers.into_iter().flatten());
 
-    let DeployRequest { config, before_migration } = request;
+    let DeployRequest { config, before_migration, rollback } = request;
     let limits = &node.config.limits;
     let limits = Limits { buckets: limits.max_buckets, lookup_results: limits.max_parameter_results };
-    let request =
-        Request::Preview(PreviewRequest { config, before_migration, tablets, sample, limits }.into());
+    let request = Request::Preview(
+        PreviewRequest { config, before_migration, rollback, tablets, sample, limits }.into(),
+    );
     // It takes as long as reading the tables does.
     let Reply::Preview(mut preview) = node.ingest.request(request).await? else {
         return Err(Refused::unexpected_reply());

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use bucketsync_ingest::{ConfigHistory, ConfigVersion, DeployReply, Preview};
-use bucketsync_rules::Plan;
+use bucketsync_rules::{Plan, Revision};
 use clap::Args;
 use tokio::time::sleep;
 
@@ -34,7 +34,9 @@ impl Deploy {
         let path = self.file.display().to_string();
         let config =
             bucketsync_config::read_text(&self.file).with_context(|| format!("cannot read {path}"))?;
-        self.rollout.run(&path, DeployRequest { config, before_migration: self.before_migration }).await
+        self.rollout
+            .run(&path, DeployRequest { config, before_migration: self.before_migration, rollback: None })
+            .await
     }
 }
 
@@ -59,15 +61,18 @@ impl Rollback {
             None => history.previous().context("there is no earlier sync config to go back to")?,
         };
         let origin = format!("sync config {version}");
+        // A leader of release 0.5.0 would give the text the source's meaning of NULL.
+        let had_earlier_nulls =
+            language_revision.and_then(Revision::numbered).is_some_and(|it| !it.has_source_nulls());
+        ensure!(
+            history.takes_rollbacks || !had_earlier_nulls,
+            "the upgrade has to be finished first; or deploy the text of {origin} with `nulls: powersync` under `config`"
+        );
         eprintln!("Going back to the text of {origin}.");
-        // A leader that names no revision has only one meaning of NULL, and would refuse the setting.
-        let text =
-            language_revision.map_or_else(|| config.clone(), |it| Plan::text_with_its_nulls(config, it));
-        if text != *config {
-            eprintln!("It gets `nulls: powersync`, which is the meaning that it had.");
-        }
+        let rollback = history.takes_rollbacks.then_some(*version);
         // One that never became active may have been waiting for its migration.
-        self.rollout.run(&origin, DeployRequest { config: text, before_migration: *is_unfinished }).await
+        let request = DeployRequest { config: config.clone(), before_migration: *is_unfinished, rollback };
+        self.rollout.run(&origin, request).await
     }
 }
 

@@ -77,6 +77,20 @@ async fn renames_that_leave_the_catalog_as_it_was_lift_no_mask_on_mysql() {
 
 #[tokio::test]
 #[ignore = "needs MySQL"]
+async fn renames_under_another_name_of_the_table_lift_no_mask_on_mysql() {
+    let swap = SWAP.replace("jobs", "other");
+    let in_steps = "ALTER TABLE other RENAME COLUMN secret TO spare; ALTER TABLE other DROP b;
+        ALTER TABLE other RENAME COLUMN spare TO b; ALTER TABLE other ADD secret int";
+    let away = "RENAME TABLE jobs TO other";
+    let copied = "CREATE TABLE other LIKE jobs; INSERT INTO other SELECT * FROM jobs; DROP TABLE jobs";
+    for (start, renames) in [(away, &*swap), (away, in_steps), (copied, &*swap)] {
+        let migration = format!("{start}; {renames}; RENAME TABLE other TO jobs");
+        assert_eq!(after_unseen(&migration).await, "a=1", "{migration}");
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs MySQL"]
 #[should_panic(expected = "known issue")]
 async fn known_issue_a_swap_that_leaves_no_trace_lifts_a_mask_on_mysql() {
     let row = after_unseen(&format!("SET sql_log_bin = 0; {SWAP}; SET sql_log_bin = 1")).await;

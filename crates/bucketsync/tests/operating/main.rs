@@ -18,6 +18,7 @@ mod far_sites;
 mod groups;
 mod joins;
 mod last_release;
+mod layouts;
 mod lifecycle;
 mod limits;
 mod manual;

@@ -3,7 +3,7 @@
 
 use std::path::Path;
 
-use bucketsync_testkit::{Cluster, Postgres, wait_for};
+use bucketsync_testkit::{Cluster, Postgres, Scratch, wait_for};
 
 use crate::support::*;
 use crate::upgrade::{copy, plant_record, save_record};
@@ -92,14 +92,45 @@ async fn a_config_in_service_keeps_its_rows_until_a_deploy_names_a_meaning() {
     site.await_status(LISTED, false).await;
     node.admin(&["rollback"]).await.unwrap();
     assert_eq!(site.served().await, (vec!["open".into(), "unknown".into()], buckets));
-    node.deploy(UNNAMED).await.unwrap();
+    site.await_status(LISTED, true).await;
+
+    // The bare text is what an earlier release's `rollback` sends.
+    node.deploy(&named("source")).await.unwrap();
+    assert_has(&format!("{:#}", node.deploy(UNNAMED).await.unwrap_err()), "when it was in service");
+    let edited = format!("# Edited.\n{UNNAMED}");
+    node.deploy(&edited).await.unwrap();
     assert_eq!(site.served().await.0, ["open"]);
+    std::fs::write(site.cluster.sync_config_path(), edited).unwrap();
 
     // The record now says that this text has the source's meaning.
     node.kill();
     node.wipe().unwrap();
     node.start().unwrap();
     assert_eq!(site.served().await.0, ["open"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restored_disks_keep_the_meaning_of_a_config_of_release_0_4_that_they_have_lost() {
+    let site = Site::start(UNNAMED, true);
+    let (node, backup) = (site.cluster.node(0), Scratch::new("backup").unwrap());
+    site.served().await;
+    node.deploy(&UNNAMED.replace("NOT private", "private = false")).await.unwrap();
+    node.stop().await.unwrap();
+    copy(&node.data_dir(), backup.path());
+    node.start().unwrap();
+    site.served().await;
+    node.admin(&["rollback"]).await.unwrap();
+
+    node.kill();
+    node.wipe().unwrap();
+    copy(backup.path(), &node.data_dir());
+    std::fs::write(site.cluster.sync_config_path(), named("source")).unwrap();
+    node.start().unwrap();
+    site.await_status("these nodes have lost it", true).await;
+    let edited = node.deploy(&format!("# Edited.\n{UNNAMED}")).await;
+    assert_has(&format!("{:#}", edited.unwrap_err()), "`nulls: source`");
+    node.deploy(UNNAMED).await.unwrap();
+    assert_eq!(site.served().await.0, ["open", "unknown"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

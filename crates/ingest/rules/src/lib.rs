@@ -79,7 +79,7 @@ pub use groups::{GroupMember, GroupPlan, Totals, TotalsRow};
 pub use leaves::{TablePattern, Tag};
 pub use plan::anti_joins::{MAX_CLASS_BYTES, MAX_CLASS_ROWS};
 pub use plan::joins::{Hop, QueryPlan, Role, as_key_parts};
-pub use plan::masks::{Mask, MaskId, MaskKind, StarLimit};
+pub use plan::masks::{Mask, MaskId, MaskKind, NewColumns, StarLimit};
 pub use plan::synced_query::SyncedQuery;
 pub use plan::tenants::{Tenants, home_key, read_home};
 pub use plan::{Definition, DefinitionKind, Fault, Plan};

@@ -114,7 +114,7 @@ pub enum Event {
     /// Ingest describes the tables again before it goes on. One that has come, gone or got another id or revision is copied,
     /// or has its rows removed. The description may be of a later time, so DDL that changes rows needs a `Recopy` too.
     SchemaChanged,
-    /// Columns of this table have been given these names, in any case of letters. A source whose columns have no lasting
+    /// Columns of this table have lost or gained these names, in any case of letters. A source whose columns have no lasting
     /// numbers sends it before the `SchemaChanged`, since renames can leave a description as it was.
     ColumnsRenamed {
         table: TableName,

@@ -80,6 +80,8 @@ pub enum Request {
     /// Stops the stream until no table is behind it, and lets none fall behind until the next [`Request::OpenEra`], for a few minutes at most.
     /// Answered with [`Reply::Noted`].
     FinishBulkChanges,
+    /// As [`Request::Deploy`], for a version in the [`ConfigHistory`], with the meaning that it had.
+    Rollback { version: u64 },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

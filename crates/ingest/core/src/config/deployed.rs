@@ -1,29 +1,25 @@
 //! The active sync config, the one being deployed, those on standby, and the name prefixes of their definitions.
 //!
-//! A definition keeps its prefix for as long as any of them has it. Once none does, the prefix is
+//! A definition keeps its prefix for as long as any of them has it, fed by the same sources. Once none does, the prefix is
 //! retired for good, and the same definition would come back under a new one. An edited definition may take over the
 //! prefix of the one that it replaces.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bucketsync_model::{Catalog, Fingerprint, Seals};
-use bucketsync_rules::{Plan, Revision};
+use bucketsync_model::{Catalog, Fingerprint, Layout, Seals};
+use bucketsync_rules::{Definition, Plan};
 use itertools::Itertools;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::config::files::{ConfigFiles, spellings};
+use crate::config::files::{ConfigFiles, is_same_text, remember, spellings};
+use crate::config::meaning::{ConfigId, Meaning, has_source_nulls};
 use crate::index::record::DefinitionId;
 
 /// Identifies a config file's text, for [`Request::OfferConfig`](crate::Request).
 pub fn config_hash(config: &str) -> u64 {
     xxh3_64(config.as_bytes())
-}
-
-/// Whether a stored config has the source's meaning of NULL, unless it names another.
-pub fn has_source_nulls(catalog: &Catalog) -> bool {
-    Revision::numbered(catalog.language_revision).is_none_or(Revision::has_source_nulls)
 }
 
 /// Two, so that a hasty second deploy does not cost the way back to the last good config.
@@ -62,9 +58,12 @@ pub struct Configs {
     /// The latest versions that were undone once they had been checked. The history leaves them out.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub undone_versions: Vec<u64>,
-    /// While no config is active: the one by which tablets have rows all the same.
+    /// The config by which tablets have rows, while that is not the active one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     predecessor: Option<Predecessor>,
+    /// The hashes of the texts that have had PowerSync's meaning of NULL without saying so.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    texts_with_earlier_nulls: Vec<u64>,
     last_definition: DefinitionId,
     last_version: u64,
     #[serde(flatten)]
@@ -80,6 +79,9 @@ pub struct Unchecked {
     pub file: Option<u64>,
     /// The text of the pending config that it replaced.
     pub displaced: Option<String>,
+    /// That config's meaning. Release 0.5.0 stored none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub displaced_meaning: Option<Meaning>,
     pub files_before: ConfigFiles,
 }
 
@@ -88,9 +90,11 @@ pub struct Unchecked {
 struct Predecessor {
     /// Of its text, if that is known.
     hash: Option<u64>,
-    /// As in [`ConfigMark`](crate::identity::ConfigMark).
+    /// As in its [`ConfigId`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_source_nulls: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_for_one_source: bool,
 }
 
 /// A config that was replaced. Its buckets are served to nobody but kept up, so that going back to it needs no copy, and
@@ -158,16 +162,16 @@ impl Configs {
     }
 
     /// Makes this the pending config, in place of any other. Returns its version, and the indexes of the
-    /// plan's definitions that get new buckets: those that no config had, and those in `renamed`.
+    /// plan's definitions that get new buckets: those that no config had from the same `current` sources, and those in `renamed`.
     pub fn propose(
         &mut self,
         config: &str,
-        plan: &Plan,
+        (plan, current): (&Plan, &Layout),
         renamed: &[usize],
         rng: &mut impl Rng,
     ) -> (u64, Vec<usize>) {
         self.last_version += 1;
-        (self.last_version, self.propose_as(self.last_version, config, plan, renamed, rng))
+        (self.last_version, self.propose_as(self.last_version, config, (plan, current), renamed, rng))
     }
 
     /// [`Configs::propose`] with a version that has been given out.
@@ -175,7 +179,7 @@ impl Configs {
         &mut self,
         version: u64,
         config: &str,
-        plan: &Plan,
+        (plan, current): (&Plan, &Layout),
         renamed: &[usize],
         rng: &mut impl Rng,
     ) -> Vec<usize> {
@@ -189,14 +193,15 @@ impl Configs {
             fit: plan.fit(),
             layout: plan.layout().clone(),
         };
-        let all = plan.definitions().iter().map(|it| it.fingerprint).enumerate();
-        let fresh = all.filter(|(index, it)| renamed.contains(index) || self.prefix_of(*it).is_none());
-        let mut fresh = fresh.map(|(_, it)| it).collect();
+        let all = plan.definitions().iter().enumerate();
+        let fresh =
+            all.filter(|(index, it)| renamed.contains(index) || self.prefix_of(plan, it, current).is_none());
+        let mut fresh = fresh.map(|(_, it)| it.fingerprint).collect();
         catalog.joins.add_dependents(&mut fresh);
         let mut new = Vec::new();
         for (index, definition) in plan.definitions().iter().enumerate() {
             let prefix = self
-                .prefix_of(definition.fingerprint)
+                .prefix_of(plan, definition, current)
                 .filter(|_| !fresh.contains(&definition.fingerprint))
                 .unwrap_or_else(|| {
                     new.push(index);
@@ -204,6 +209,7 @@ impl Configs {
                 });
             catalog.prefixes.insert(definition.fingerprint, prefix);
         }
+        self.note_text(config, catalog.language_revision);
         self.pending = Some(catalog);
         self.retire_unused();
         new
@@ -286,6 +292,7 @@ impl Configs {
     pub fn is_sealing(&self) -> bool {
         self.active.as_ref().zip(self.pending.as_ref()).is_some_and(|(active, pending)| {
             (&active.config, active.language_revision) == (&pending.config, pending.language_revision)
+                && active.layout == pending.layout
                 && (active.seals != pending.seals || active.fit != pending.fit)
         })
     }
@@ -296,20 +303,52 @@ impl Configs {
         self.has_lost_predecessor() && self.predecessor.is_some_and(|it| it.hash == pending)
     }
 
-    /// No config is active, but tablets have rows by an earlier one. `hash` is of its text, if that is known.
-    pub fn note_predecessor(&mut self, hash: Option<u64>, has_source_nulls: bool) {
-        self.predecessor = Some(Predecessor { hash, has_source_nulls });
+    /// Tablets have rows by a config that these disks lack. Its text may not be the one that `id` has.
+    pub fn note_predecessor(&mut self, id: ConfigId, is_its_text: bool) {
+        self.predecessor = Some(Predecessor {
+            hash: is_its_text.then_some(id.hash),
+            has_source_nulls: id.has_source_nulls,
+            is_for_one_source: id.is_for_one_source(),
+        });
+    }
+
+    /// An operator has said that the active config is the current one.
+    pub fn forget_predecessor(&mut self) {
+        self.predecessor = None;
+    }
+
+    /// The meaning among the `current` sources of the lost config by which tablets have rows, if that had this text.
+    pub fn lost_meaning(&self, config: &str, current: &Layout) -> Option<Meaning> {
+        let lost = self.predecessor.filter(|it| it.hash.is_some_and(|it| spellings(config).contains(&it)))?;
+        Some(Meaning::recalled(lost.has_source_nulls, lost.is_for_one_source, current))
     }
 
     /// Whether tablets have rows by a lost config that had PowerSync's meaning of NULL without saying so.
     pub fn has_lost_earlier_nulls(&self) -> bool {
-        self.has_lost_predecessor() && self.predecessor.is_some_and(|it| !it.has_source_nulls)
+        self.predecessor.is_some_and(|it| !it.has_source_nulls)
     }
 
-    /// Whether this is the text of that config.
-    pub fn resumes_earlier_nulls(&self, config: &str) -> bool {
-        let hash = self.predecessor.and_then(|it| it.hash);
-        self.has_lost_earlier_nulls() && hash.is_some_and(|it| spellings(config).contains(&it))
+    /// The active config, unless another is known to have replaced it.
+    pub fn in_service(&self) -> Option<&Catalog> {
+        self.active.as_ref().filter(|_| self.predecessor.is_none_or(|it| it.hash.is_none()))
+    }
+
+    /// This text has been deployed under this revision of the language.
+    pub fn note_text(&mut self, config: &str, language_revision: u32) {
+        let hash = config_hash(config);
+        if !has_source_nulls(language_revision) && !self.texts_with_earlier_nulls.contains(&hash) {
+            remember(&mut self.texts_with_earlier_nulls, hash);
+        }
+    }
+
+    /// Whether this text has had PowerSync's meaning of NULL without saying so, and is not in service with the source's.
+    pub fn had_earlier_nulls(&self, config: &str) -> bool {
+        let is_current =
+            |it: &Catalog| has_source_nulls(it.language_revision) && is_same_text(&it.config, config);
+        !self.texts_with_earlier_nulls.is_empty()
+            && spellings(config).iter().any(|it| self.texts_with_earlier_nulls.contains(it))
+            && !self.in_service().is_some_and(is_current)
+            && self.lost_meaning(config, &Layout::default()).is_none()
     }
 
     /// Whether tablets have rows by a config that is not known here.
@@ -375,7 +414,7 @@ impl Configs {
     /// Gives up on every config. Nodes go on serving the active one's last checkpoint.
     pub fn abandon(&mut self) {
         if let Some(active) = self.active.take() {
-            self.note_predecessor(Some(config_hash(&active.config)), has_source_nulls(&active));
+            self.note_predecessor(ConfigId::of(&active), true);
         }
         self.pending = None;
         self.keep_standbys(0);
@@ -386,12 +425,14 @@ impl Configs {
         self.active.is_none() && !self.retired.is_empty()
     }
 
-    fn catalogs(&self) -> impl Iterator<Item = &Catalog> {
+    /// The active config, the pending one and the standbys.
+    pub fn catalogs(&self) -> impl Iterator<Item = &Catalog> {
         self.active.iter().chain(&self.pending).chain(self.standbys().map(|it| &it.catalog))
     }
 
-    fn prefix_of(&self, fingerprint: Fingerprint) -> Option<String> {
-        self.catalogs().find_map(|catalog| catalog.prefixes.get(&fingerprint)).cloned()
+    fn prefix_of(&self, plan: &Plan, definition: &Definition, current: &Layout) -> Option<String> {
+        let mut alike = self.catalogs().filter(|it| plan.is_fed_as_under(definition, &it.layout, current));
+        alike.find_map(|catalog| catalog.prefixes.get(&definition.fingerprint)).cloned()
     }
 
     fn add_definition(&mut self, name: &str, rng: &mut impl Rng) -> String {

@@ -3,3 +3,4 @@
 pub mod deployed;
 pub mod files;
 pub mod history;
+pub mod meaning;

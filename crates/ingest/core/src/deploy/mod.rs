@@ -5,13 +5,17 @@
 //!
 //! | File | Decides |
 //! | --- | --- |
+//! | `proposal` | Which text and meaning a request stands for |
 //! | `takeover` | Which edited definitions keep the buckets of those that they replace |
+//! | `misfed` | How buckets are repaired that release 0.5.0 kept through a change of sources |
 //! | `rebuild` | When a definition that is built again switches to its new buckets |
 //! | `source_rules` | Each source's part of the rules, and whom it waits for |
 //! | `standby` | How long a replaced config is kept up for a rollback |
 //! | `unchecked` | Whether a deploy that came while the source was away is undone |
 //! | `upgrade` | What to do about a stored config whose meaning has changed |
 
+mod misfed;
+mod proposal;
 mod rebuild;
 mod source_rules;
 mod standby;
@@ -26,20 +30,22 @@ use std::time::Duration;
 use bucketsync_model::{Catalog, Event};
 use bucketsync_row_index::TableId;
 use bucketsync_rules::Plan;
-use bucketsync_source_api::Wanted;
 use itertools::Itertools;
 use rand::rngs::StdRng;
 use tokio::time::Instant;
 
+use self::proposal::Kind;
+pub use self::proposal::Proposal;
 pub use self::source_rules::SourceRules;
 use self::takeover::Takeovers;
 use crate::api::request::Responder;
 use crate::api::sources::{SourceId, Sources};
 use crate::config::deployed::Configs;
-use crate::config::files::{Offer, is_same_text, spellings};
+use crate::config::files::{Offer, is_same_text};
+use crate::config::meaning::{ConfigId, Meaning};
 use crate::recorder::Recorder;
 use crate::rows::definition_diff::{Count, DefinitionDiff};
-use crate::rows::rules::{ReaderIndex, Rules, wanted_by};
+use crate::rows::rules::{ReaderIndex, Rules};
 use crate::schema::{Schemas, SourceSchema};
 use crate::shared_status::SharedStatus;
 use crate::state::{SourceState, State};
@@ -47,36 +53,13 @@ use crate::stop::{self, Stop};
 use crate::table::{CopyReason, SyncedTable};
 use crate::validate::admission::{self, IfMissing, admit};
 use crate::writer::{Intake, SourceWriter, Writer};
-use crate::{DeployReply, DeployStatus, Options, Refusal, Reply, Request, config_hash};
+use crate::{DeployReply, DeployStatus, Options, Refusal, Reply, RowIndex, config_hash};
 
 /// Gives every node time to move its tablets to the new config before the old buckets go.
 const RETIREMENT: Duration = Duration::from_secs(2);
 
 const UNCHECKED: &str = "the leader is not reading the source, so it checks this config later, and undoes the deploy \
                          if it would have refused it";
-
-/// A request that brings a sync config.
-pub struct Proposal {
-    pub request: Request,
-    pub responder: Responder,
-    /// The descriptions of its tables, by the sources that have given one so far.
-    pub schemas: Vec<Arc<SourceSchema>>,
-}
-
-impl Proposal {
-    pub fn new(request: Request, responder: Responder) -> Self {
-        Self { request, responder, schemas: Vec::new() }
-    }
-
-    pub fn config(&self) -> &str {
-        match &self.request {
-            Request::Deploy { config }
-            | Request::DeployBeforeMigration { config }
-            | Request::OfferConfig { config, .. } => config,
-            other => unreachable!("{other:?} brings no config"),
-        }
-    }
-}
 
 pub struct Deploys {
     /// The stored configs, compiled. They are replaced whenever the configs change.
@@ -115,11 +98,12 @@ impl Deploys {
     /// Compiles the stored configs.
     pub fn open(
         writer: &mut Writer,
+        index: &RowIndex,
         incarnation: u64,
         options: &Options,
         status: Arc<SharedStatus>,
         rng: StdRng,
-    ) -> Self {
+    ) -> stop::Result<Self> {
         let configs = &writer.state().configs;
         status.update(|status| status.config_version = configs.active.as_ref().map_or(0, |it| it.version));
         let (rules, broken_config) = match Rules::compile(configs) {
@@ -150,8 +134,11 @@ impl Deploys {
         if deploys.broken_config.is_none() {
             deploys.show(writer.state(), None);
             deploys.hold_changed_definitions(writer);
+            if misfed::repair(writer, index, &deploys.rules, &mut deploys.rng)? {
+                deploys.recompile(writer);
+            }
         }
-        deploys
+        Ok(deploys)
     }
 
     /// The rules with only this source's tables.
@@ -174,13 +161,6 @@ impl Deploys {
 
     pub fn schema_of(&self, id: SourceId) -> Option<Arc<SourceSchema>> {
         self.reviews[id].clone()
-    }
-
-    /// The tables that a source has to describe for a proposal.
-    pub fn wanted_by(&self, state: &State, proposal: &Proposal, id: SourceId) -> Wanted {
-        let layout = state.layout();
-        let plan = Plan::compile_for(proposal.config(), &layout);
-        plan.map(|plan| wanted_by(plan.of_source(&layout, id.nth()).definitions())).unwrap_or_default()
     }
 
     /// The diff that [`Self::tend`] has asked for.
@@ -234,7 +214,7 @@ impl Deploys {
     fn note_reviews(&mut self, writer: &mut Writer, schema: Schemas) {
         let find_obstacle = |plan| match writer.state().configs.is_sealing() {
             true => self.obstacle_to_sealing(writer.state(), plan),
-            false => admission::find_obstacle(&writer.state().configs, Some(&schema), plan),
+            false => admission::find_obstacle(writer.state(), Some(&schema), plan),
         };
         self.obstacle = self.rules.pending_plan().and_then(find_obstacle);
         let configs = &writer.state().configs;
@@ -327,8 +307,9 @@ impl Deploys {
     /// The pending config with no fit, if it needs another. One that is only being sealed keeps its meaning.
     fn plan_to_refit(&self, writer: &Writer) -> Option<Plan> {
         let Configs { active, pending: Some(pending), .. } = &writer.state().configs else { return None };
-        if active.as_ref().is_some_and(|it| (&it.config, it.fit) == (&pending.config, pending.fit))
-            || self.schema.as_ref()?.best_fit(self.rules.pending_plan()?) == pending.fit
+        if active.as_ref().is_some_and(|it| {
+            (&it.config, it.fit, &it.layout) == (&pending.config, pending.fit, &pending.layout)
+        }) || self.schema.as_ref()?.best_fit(self.rules.pending_plan()?) == pending.fit
         {
             return None;
         }
@@ -364,7 +345,9 @@ impl Deploys {
         }
         let config = active.config.clone();
         let renamed = Vec::from_iter(standby::make_way_for(writer, &self.rules, &plan));
-        let (version, new) = writer.state_mut().configs.propose(&config, &plan, &renamed, &mut self.rng);
+        let current = writer.state().layout_in_use();
+        let (version, new) =
+            writer.state_mut().configs.propose(&config, (&plan, &current), &renamed, &mut self.rng);
         self.start_copies(writer, &plan, version, &new);
         true
     }
@@ -416,28 +399,30 @@ impl Deploys {
         }
     }
 
-    pub fn propose(&mut self, writer: &mut Writer, Proposal { request, responder, schemas }: Proposal) {
+    pub fn propose(&mut self, writer: &mut Writer, proposal: Proposal) {
+        let meaning = proposal.meaning(writer.state());
+        let Proposal { config, kind, responder, schemas } = proposal;
         // A later review may have left out the tables that only this config reads.
         let described = self.reviews.try_map_ids(|id| schemas.get(id.nth()).cloned().ok_or(())).ok();
-        let described = described.map(|each| Schemas { each, layout: writer.state().layout() });
-        let reviewed = std::mem::replace(&mut self.schema, described);
-        match request {
-            Request::Deploy { config } => self.deploy(writer, &config, IfMissing::Refuse, responder),
-            Request::DeployBeforeMigration { config } => {
-                self.deploy(writer, &config, IfMissing::Wait, responder)
+        let layout = meaning.layout.within(&writer.state().layout_in_use());
+        let reviewed = std::mem::replace(&mut self.schema, described.map(|each| Schemas { each, layout }));
+        match kind {
+            Kind::Deploy(if_missing) | Kind::Rollback(if_missing, _) => {
+                self.deploy(writer, (&config, &meaning), if_missing, responder)
             }
-            Request::OfferConfig { config, previous, previous_version } => {
-                let offer = Offer { file: config_hash(&config), previous, previous_version };
-                self.offer(writer, &config, offer, responder)
-            }
-            other => unreachable!("{other:?} brings no config"),
+            Kind::Offer(offer) => self.offer(writer, (&config, &meaning), offer, responder),
         }
         self.schema = reviewed;
     }
 
-    fn deploy(&mut self, writer: &mut Writer, config: &str, if_missing: IfMissing, responder: Responder) {
-        let plan = admission::compile(&writer.state().configs, config, &writer.state().layout());
-        let outcome = plan.and_then(|plan| self.start_deploy(writer, config, plan, if_missing));
+    fn deploy(
+        &mut self,
+        writer: &mut Writer,
+        (config, meaning): (&str, &Meaning),
+        if_missing: IfMissing,
+        responder: Responder,
+    ) {
+        let outcome = self.start_deploy(writer, config, meaning, if_missing);
         if outcome.is_ok() {
             let (incarnation, state) = (self.incarnation, writer.state_mut());
             state.identity.torn_down = None;
@@ -447,7 +432,13 @@ impl Deploys {
         answer(writer, outcome, responder);
     }
 
-    fn offer(&mut self, writer: &mut Writer, config: &str, offer: Offer, responder: Responder) {
+    fn offer(
+        &mut self,
+        writer: &mut Writer,
+        (config, meaning): (&str, &Meaning),
+        offer: Offer,
+        responder: Responder,
+    ) {
         if writer.state().configs.newest().is_some_and(|it| is_same_text(&it.config, config)) {
             writer.state_mut().configs.files.note_respelling(offer.file);
         }
@@ -456,7 +447,7 @@ impl Deploys {
             configs.newest().is_none() || configs.files.is_edit(configs.files.recognize(config, offer));
         // After a restore, any other file may be older than the config that was lost.
         let lost = writer.state().identity.recorded.required_config;
-        if !lost.map_or(is_news, |lost| spellings(config).contains(&lost.hash)) {
+        if !lost.map_or(is_news, |lost| lost.id.has_text(config)) {
             let version = configs.newest().map_or(0, |newest| newest.version);
             if is_news {
                 writer.state_mut().configs.files.note(file);
@@ -467,14 +458,12 @@ impl Deploys {
                 responder,
             );
         }
-        let configs = &writer.state().configs;
-        let plan = admission::compile_restored(
-            configs,
-            config,
-            lost.is_none_or(|it| it.has_source_nulls),
-            &writer.state().layout(),
-        );
-        let outcome = plan.and_then(|plan| self.start_deploy(writer, config, plan, IfMissing::Wait));
+        let outcome = self.start_deploy(writer, config, meaning, IfMissing::Wait);
+        if let (Ok(_), Some(required)) = (&outcome, &mut writer.state_mut().identity.recorded.required_config)
+        {
+            // Shards may have come or gone since it was deployed.
+            required.id = ConfigId::of_text(file);
+        }
         let Configs { files, unchecked_deploys, .. } = &mut writer.state_mut().configs;
         if let (Ok(_), Some(unchecked)) = (&outcome, unchecked_deploys.last_mut()) {
             unchecked.file = Some(file);
@@ -491,11 +480,13 @@ impl Deploys {
         &mut self,
         writer: &mut Writer,
         config: &str,
-        plan: Plan,
+        meaning: &Meaning,
         if_missing: IfMissing,
     ) -> Result<DeployReply, Refusal> {
+        let plan = admission::compile(&writer.state().configs, config, meaning)?;
+        leave_out_unfit_sources(writer, &plan);
         let plan = self.seal(writer, self.fit(plan));
-        self.of_sources.admit(writer.state(), &self.rules, &plan)?;
+        SourceRules::admit(writer.state(), &self.rules, &plan)?;
         let mut warnings =
             admit((writer.state(), &self.of_sources.rules), self.schema.as_ref(), &plan, if_missing)?;
         if let Some(newest) = writer.state().configs.newest()
@@ -527,8 +518,9 @@ impl Deploys {
             state.abandon_configs();
         }
         state.configs.files.note_mixed_line_ends(config);
-        let displaced = state.configs.pending.as_ref().map(|pending| pending.config.clone());
-        let (version, new) = state.configs.propose(config, &plan, &renamed, &mut self.rng);
+        let displaced = state.configs.pending.as_ref().map(|it| (it.config.clone(), Meaning::of(it)));
+        let current = state.layout_in_use();
+        let (version, new) = state.configs.propose(config, (&plan, &current), &renamed, &mut self.rng);
         if self.schema.is_none() && state.configs.active.is_some() {
             state.configs.note_unchecked(version, if_missing, displaced);
             warnings.push(UNCHECKED.into());
@@ -541,12 +533,13 @@ impl Deploys {
 
     /// Gives the pending config another plan, under the same version.
     fn replace_plan(&mut self, writer: &mut Writer, plan: &Plan) {
+        leave_out_unfit_sources(writer, plan);
         let mut renamed = upgrade::definitions_with_other_columns(writer, &self.rules, plan);
         renamed.extend(upgrade::definitions_begun_otherwise(writer, &self.rules, plan));
         renamed.extend(standby::make_way_for(writer, &self.rules, plan));
-        let configs = &mut writer.state_mut().configs;
+        let (current, configs) = (writer.state().layout_in_use(), &mut writer.state_mut().configs);
         let Catalog { version, config, .. } = configs.pending.clone().expect("a config is pending");
-        let new = configs.propose_as(version, &config, plan, &renamed, &mut self.rng);
+        let new = configs.propose_as(version, &config, (plan, &current), &renamed, &mut self.rng);
         self.start_copies(writer, plan, version, &new);
     }
 
@@ -587,7 +580,7 @@ impl Deploys {
 
     /// Gives new buckets to the definitions that have these prefixes.
     pub fn rebuild(&mut self, writer: &mut Writer, prefixes: &BTreeSet<String>, responder: Responder) {
-        rebuild::replace(writer, &self.rules, &mut self.rng, prefixes);
+        rebuild::replace(writer, &self.rules, &mut self.rng, prefixes, rebuild::DAMAGED);
         self.recompile(writer);
         writer.when_committed(|_| _ = responder.send(Ok(Reply::Noted)));
     }
@@ -621,6 +614,13 @@ impl Deploys {
             state.sources[id].tables.follow_rules(&earlier.rules[id], self.rules_of(id));
         }
         writer.use_rules(&self.of_sources.rules);
+    }
+}
+
+/// Empty disks have lost which sources were waiting for a deploy, along with the config that they did not fit.
+fn leave_out_unfit_sources(writer: &mut Writer, plan: &Plan) {
+    if writer.state().configs.active.is_none() && *plan.layout() != writer.state().layout() {
+        writer.state_mut().leave_out_unfit_sources(plan);
     }
 }
 

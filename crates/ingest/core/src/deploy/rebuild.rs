@@ -17,10 +17,16 @@ use crate::state::State;
 use crate::table::{CopyReason, SyncedTable};
 use crate::writer::Writer;
 
-const DAMAGED: &str = "verify found that the buckets differ";
+pub const DAMAGED: &str = "verify found that the buckets differ";
 
 /// Gives up the buckets with these prefixes. Those that are served go once their replacements are complete.
-pub fn replace(writer: &mut Writer, rules: &Rules, rng: &mut StdRng, prefixes: &BTreeSet<String>) {
+pub fn replace(
+    writer: &mut Writer,
+    rules: &Rules,
+    rng: &mut StdRng,
+    prefixes: &BTreeSet<String>,
+    reason: &str,
+) {
     let configs = &writer.state().configs;
     let is_damaged = |id: &DefinitionId| prefixes.contains(&configs.definitions[id]);
     let active = configs.active_definitions();
@@ -31,8 +37,8 @@ pub fn replace(writer: &mut Writer, rules: &Rules, rng: &mut StdRng, prefixes: &
     let pending = unserved.copied().filter(|&id| configs.is_in_newest(id)).collect();
 
     to_rebuild.iter().for_each(|&id| writer.state_mut().configs.start_rebuild(id, rng));
-    require_tables(writer, rules, &to_rebuild, DAMAGED);
-    in_pending_config(writer, rules, rng, &pending, DAMAGED);
+    require_tables(writer, rules, &to_rebuild, reason);
+    in_pending_config(writer, rules, rng, &pending, reason);
     let configs = &mut writer.state_mut().configs;
     if has_standby {
         configs.keep_standbys(0);

@@ -31,7 +31,13 @@ impl SourceRules {
     }
 
     /// Refuses a plan that the sources could not change over to from the active one.
-    pub fn admit(&self, state: &State, whole: &Rules, plan: &Plan) -> Result<(), Refusal> {
+    pub fn admit(state: &State, whole: &Rules, plan: &Plan) -> Result<(), Refusal> {
+        if let Some(why) = state.why_unfit(plan) {
+            return Err(Refusal::Invalid(format!(
+                "this config was deployed for other sources than the cluster has now: {why}. Fix: check its text with \
+                 `deploy --dry-run`, and deploy that"
+            )));
+        }
         let (layout, Some(active)) = (state.layout_in_use(), whole.active_plan()) else { return Ok(()) };
         if layout.is_single() {
             return Ok(());
@@ -49,21 +55,6 @@ impl SourceRules {
                  wait for each other. Fix: first deploy a config that has neither, or that has them `unordered`"
                     .into(),
             ));
-        }
-        for ((source, rules), part) in
-            layout.sources.iter().zip(self.rules.iter()).zip(plan.of_each_source(&layout))
-        {
-            let served = rules.active_plan().into_iter().flat_map(Plan::definitions);
-            for earlier in served {
-                let kept = part.definitions().iter().find(|it| it.fingerprint == earlier.fingerprint);
-                if kept.is_some_and(|it| it.tables.len() < earlier.tables.len()) {
-                    return Err(Refusal::Invalid(format!(
-                        "`{}` has rows from source `{}`, which this config would no longer read for it. Fix: name that \
-                         source's tag in the query, or first deploy a config without the query",
-                        earlier.name, source.id
-                    )));
-                }
-            }
         }
         Ok(())
     }

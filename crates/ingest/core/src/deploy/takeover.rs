@@ -7,6 +7,8 @@
 //! 3. Otherwise the switch gives it the predecessor's name and, in the same entry, has the tables repaired in which the
 //!    two differ. Their readers are held meanwhile, so they go from the old config to the new at one checkpoint.
 //!
+//! A query that other sources are to feed, such as a new shard, counts as edited.
+//!
 //! Nothing is stored before the switch, so any leader can start again. The switch leaves an ordinary repair.
 
 use std::collections::BTreeSet;
@@ -16,7 +18,7 @@ use bucketsync_row_index::TableId;
 use bucketsync_rules::TablePattern;
 use itertools::Itertools;
 
-use crate::config::deployed::{Configs, Takeover};
+use crate::config::deployed::Takeover;
 use crate::rows::definition_diff::{Count, DefinitionDiff, MAX_EDITED_ROWS, Question, Watch};
 use crate::rows::rules::Rules;
 use crate::schema::Schemas;
@@ -96,7 +98,7 @@ impl Takeovers {
         if !Arc::ptr_eq(&self.rules, rules) {
             *self = Self {
                 rules: rules.clone(),
-                candidates: find_candidates(&writer.state().configs, rules),
+                candidates: find_candidates(writer.state(), rules),
                 ..Self::default()
             };
             writer.takeover_watch = Watch::default();
@@ -193,10 +195,9 @@ impl Takeovers {
 }
 
 /// Pairs each definition that only the pending config has with one that it replaces, if there is one.
-fn find_candidates(configs: &Configs, rules: &Rules) -> Vec<Candidate> {
-    if configs.pending.is_none() {
-        return Vec::new();
-    }
+fn find_candidates(state: &State, rules: &Rules) -> Vec<Candidate> {
+    let (configs, current) = (&state.configs, state.layout_in_use());
+    let Some(plan) = rules.pending_plan() else { return Vec::new() };
     let (pending, replaced): (Vec<_>, Vec<_>) =
         rules.definitions().partition(|(_, it)| configs.is_in_newest(it.id));
     let heirs = pending.into_iter().filter(|(_, it)| !it.is_active && !configs.is_on_standby(it.id));
@@ -208,13 +209,17 @@ fn find_candidates(configs: &Configs, rules: &Rules) -> Vec<Candidate> {
             .filter(|(_, it)| candidates.iter().all(|taken| taken.takeover.predecessor != it.id));
         let home =
             configs.former_home(definition.fingerprint).filter(|&id| free.clone().any(|(_, it)| it.id == id));
-        let active = free.filter(|(_, it)| it.is_active).map(|&(definition, it)| (it.id, definition));
+        // Where the same sources feed both, an equal definition has been given new buckets on purpose.
+        let is_refed =
+            configs.active.iter().any(|it| !plan.is_fed_as_under(definition, &it.layout, &current));
+        let active =
+            free.filter(|(own, it)| it.is_active && (is_refed || own.fingerprint != definition.fingerprint));
+        let active = active.map(|&(definition, it)| (it.id, definition));
         let Some(predecessor) = home.or_else(|| definition.find_predecessor(active)) else { continue };
-        let both = rules.pending_plan().zip(rules.definition(predecessor));
-        let (plan, (earlier, original)) = both.expect("both have compiled");
+        let (earlier, original) = rules.definition(predecessor).expect("it has compiled");
         candidates.push(Candidate {
             takeover: Takeover { heir: heir.id, predecessor },
-            edited: plan.edited_tables(definition, earlier, original),
+            edited: plan.edited_tables(definition, earlier, original, &current),
             differing: BTreeSet::new(),
             is_rollback: home.is_some(),
         });

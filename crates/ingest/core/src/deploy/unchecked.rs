@@ -4,23 +4,31 @@
 use super::Deploys;
 use crate::config::deployed::{Configs, Unchecked};
 use crate::config::files::remember;
-use crate::validate::admission::{IfMissing, MAX_CONFIG_BYTES, admit, compile_restored};
+use crate::config::meaning::Meaning;
+use crate::validate::admission::{IfMissing, MAX_CONFIG_BYTES, admit, new_meaning};
 use crate::writer::Writer;
 
 const DEPLOYS_KEPT: usize = 16;
 
 impl Configs {
     /// Forgets the oldest unchecked deploys if the state has no room for them.
-    pub(super) fn note_unchecked(&mut self, version: u64, if_missing: IfMissing, displaced: Option<String>) {
+    pub(super) fn note_unchecked(
+        &mut self,
+        version: u64,
+        if_missing: IfMissing,
+        displaced: Option<(String, Meaning)>,
+    ) {
+        let (displaced, displaced_meaning) = displaced.unzip();
         let (may_wait, files_before) = (if_missing == IfMissing::Wait, self.files.clone());
         let deploys = &mut self.unchecked_deploys;
-        deploys.push(Unchecked { version, may_wait, file: None, displaced, files_before });
+        deploys.push(Unchecked { version, may_wait, file: None, displaced, displaced_meaning, files_before });
         let bytes = |deploys: &[Unchecked]| {
             deploys.iter().flat_map(|it| &it.displaced).map(String::len).sum::<usize>()
         };
         while deploys.len() > DEPLOYS_KEPT || deploys.len() > 1 && bytes(deploys) > MAX_CONFIG_BYTES {
             let oldest = deploys.remove(0);
             (deploys[0].displaced, deploys[0].files_before) = (oldest.displaced, oldest.files_before);
+            deploys[0].displaced_meaning = oldest.displaced_meaning;
         }
     }
 }
@@ -29,7 +37,9 @@ impl Deploys {
     /// Checks the newest of them. Returns whether the configs have changed.
     pub(super) fn undo_if_refused(&mut self, writer: &mut Writer) -> bool {
         let mut earlier = std::mem::take(&mut writer.state_mut().configs.unchecked_deploys);
-        let Some(Unchecked { version, may_wait, file, displaced, files_before }) = earlier.pop() else {
+        let Some(Unchecked { version, may_wait, file, displaced, displaced_meaning, files_before }) =
+            earlier.pop()
+        else {
             return false;
         };
         let state = writer.state();
@@ -44,11 +54,16 @@ impl Deploys {
         };
         tracing::warn!(version, "a sync config was not deployed: {why}");
 
-        let config = displaced.unwrap_or_else(|| active.config.clone());
-        let plan = compile_restored(&state.configs, &config, true, &state.layout());
+        let (config, meaning) = match displaced {
+            Some(config) => {
+                let meaning = displaced_meaning.unwrap_or_else(|| new_meaning(state, &config));
+                (config, meaning)
+            }
+            None => (active.config.clone(), Meaning::of(active)),
+        };
         // The description does not cover its tables. It was admitted before, or is checked next.
         let schema = self.schema.take();
-        let outcome = plan.and_then(|plan| self.start_deploy(writer, &config, plan, IfMissing::Wait));
+        let outcome = self.start_deploy(writer, &config, &meaning, IfMissing::Wait);
         self.schema = schema;
         let configs = &mut writer.state_mut().configs;
         configs.unchecked_deploys.clear();

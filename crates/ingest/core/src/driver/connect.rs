@@ -179,8 +179,9 @@ impl Driver {
         let (marks, is_owner) =
             (self.decide(|it| it.plan_join(facts, origin))?, self.decide(|it| it.is_proven_owner()));
         if record.fields.contains_key(OWNER_FIELD) {
-            // A shard that was split from the first source has brought that one's record along.
-            if !(is_owner && self.decide(|it| it.is_copy_of_first(found))) {
+            // A shard that was split from the first source has brought that one's record along. One that was listed first by mistake
+            // has been claimed by a cold start, and never read.
+            if !(is_owner && (found.is_none() || self.decide(|it| it.is_copy_of_first(found)))) {
                 return Err(Stop::Blocked(
                     "its record says that it is the first source of a cluster. Tear that cluster down, or give this \
                      connection another slot_name_prefix"

@@ -33,6 +33,8 @@ use crate::{Deposed, Request};
 const LAST_RETRY: Duration = Duration::from_secs(1);
 /// Making such an entry again is costly, and only an operator can make it smaller.
 const OVERSIZED_RETRY: Duration = Duration::from_secs(10);
+const MISORDERED: &str = "service.yaml lists another connection before the cluster's first source. Fix: put each new source \
+                          at the end of `replication.connections`, under an id that no other has had";
 const MISSING: &str =
     "the leader's service.yaml does not list it. Put it back there, or run `bucketsync sources remove`";
 
@@ -128,6 +130,7 @@ impl<'a> Term<'a> {
     async fn run(&mut self, refusal: Option<Oversized>) -> Result {
         for id in self.readers.ids() {
             let stop = match (&self.readers[id].source, &refusal) {
+                (None, _) if id == SourceId::FIRST => Some(MISORDERED.into()),
                 (None, _) => Some(MISSING.into()),
                 (_, refusal) => refusal.as_ref().map(ToString::to_string),
             };

@@ -35,6 +35,7 @@ pub use self::published::{LastChange, SourcePoint};
 pub use self::replay::{LostStretches, RollingSum, SumMark, Waypoints};
 pub use self::reservations::{ConfigMark, RecoveryPlan, Reservations, Successor};
 pub use self::source::{Database, DatabaseId, Evidence, Origin, Timeline};
+use crate::config::meaning::ConfigId;
 
 /// This module's part of the replicated state.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -145,7 +146,7 @@ impl Recorded {
     pub fn accept_config(&mut self, config: &str, incarnation: u64) {
         let hash = crate::config_hash(config);
         if let Some(required) = &mut self.required_config {
-            required.hash = hash;
+            required.id = ConfigId::of_text(hash);
         }
         if self.reservations.as_ref().is_none_or(|marks| marks.incarnation != incarnation) {
             self.early_deploy = Some(EarlyDeploy { incarnation, hash });

@@ -11,10 +11,10 @@ use serde::{Deserialize, Serialize};
 
 use super::limits::afford;
 use super::source::Origin;
-use crate::config::deployed::{Configs, has_source_nulls};
+use crate::config::deployed::Configs;
 use crate::config::files::spellings;
 use crate::config::files::{TEXTS_REMEMBERED, remember};
-use crate::config_hash;
+use crate::config::meaning::ConfigId;
 
 /// The clock's floor for ids rises at 64,000 a second, which is under half of an era in an hour.
 const IDS_PER_MS: u64 = 64;
@@ -59,10 +59,8 @@ pub struct Reservations {
 pub struct ConfigMark {
     pub version: u64,
     pub is_active: bool,
-    pub hash: u64,
-    /// Whether it was deployed with the source's meaning of NULL as the default. Up to release 0.4, none was.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub has_source_nulls: bool,
+    #[serde(flatten)]
+    pub id: ConfigId,
 }
 
 impl ConfigMark {
@@ -71,15 +69,14 @@ impl ConfigMark {
 
     /// The mark once `catalog` is the newest config.
     pub fn advanced(self, catalog: &Catalog, is_active: bool) -> Self {
-        let hash = config_hash(&catalog.config);
-        let is_same = hash == self.hash;
+        let id = ConfigId::of(catalog);
+        let is_same = id.hash == self.id.hash && self.id.admits(id);
         let version = catalog.version.max(self.version + u64::from(!is_same));
-        let has_source_nulls = if is_same { self.has_source_nulls } else { has_source_nulls(catalog) };
-        Self { version, is_active: is_active || is_same && self.is_active, hash, has_source_nulls }
+        Self { version, is_active: is_active || is_same && self.is_active, id }
     }
 
     pub fn is_of(&self, catalog: Option<&Catalog>) -> bool {
-        catalog.is_some_and(|catalog| spellings(&catalog.config).contains(&self.hash))
+        catalog.is_some_and(|catalog| self.id.is_of(catalog))
     }
 }
 
@@ -290,8 +287,8 @@ impl Successor<'_> {
         if self.is_founder || found.dataset == self.dataset || theirs == ConfigMark::default() {
             return theirs;
         }
-        let version =
-            if theirs.hash == ours.hash { ours.version } else { theirs.version.max(ours.version + 1) };
+        let is_same = theirs.id.hash == ours.id.hash && theirs.id.admits(ours.id);
+        let version = if is_same { ours.version } else { theirs.version.max(ours.version + 1) };
         ConfigMark { version, ..theirs }
     }
 
@@ -303,33 +300,36 @@ impl Successor<'_> {
             .chain(found)
             .all(|it| Some(it.server_started_us) != self.server_started_us);
         let hash = self.early_deploy.unwrap_or(ConfigMark::UNKNOWN_HASH);
+        let last = self.own_mark().max(found.map(|it| it.config).unwrap_or_default());
         (self.seems_restored && is_new_run).then(|| ConfigMark {
-            version: self.own_mark().version.max(found.map_or(0, |it| it.config.version)) + 1,
+            version: last.version + 1,
             is_active: true,
-            hash,
-            has_source_nulls: true,
+            id: last.id.succeeded_by(hash),
         })
     }
 
     /// The config that must be active before anything is published, given the source's mark.
     fn required_config(&self, found: &Reservations, theirs: ConfigMark) -> Option<ConfigMark> {
         let (ours, configs) = (self.own_mark(), self.configs);
-        if (theirs.version, theirs.hash) == (ours.version, ours.hash) {
+        if (theirs.version, theirs.id.hash) == (ours.version, ours.id.hash) && theirs.id.admits(ours.id) {
             // The log has that deploy, but may have lost the switch to it. Its newest config is that one or a later.
             let has_lost_switch = theirs.is_active && !theirs.is_of(configs.active.as_ref());
-            let newest =
-                configs.newest().map(|newest| ConfigMark { hash: config_hash(&newest.config), ..theirs });
+            let newest = configs
+                .newest()
+                .map(|newest| ConfigMark { id: ConfigId::of_text(ConfigId::of(newest).hash), ..theirs });
             return self.required_config.or(newest.filter(|_| has_lost_switch));
         }
         let is_lost = if self.is_founder && found.dataset != self.dataset {
             // A file that the last cluster never saw is an edit, and is deployed as it would have been there.
             let may_be_old = |hash| found.files.contains(&hash) || found.files.len() >= TEXTS_REMEMBERED;
             let hashes = configs.newest().map_or(Vec::new(), |newest| spellings(&newest.config));
-            configs.is_from_file() && hashes.iter().copied().any(may_be_old) && !hashes.contains(&theirs.hash)
+            configs.is_from_file()
+                && hashes.iter().copied().any(may_be_old)
+                && !hashes.contains(&theirs.id.hash)
         } else {
             theirs.version >= ours.version
         };
-        let required = ConfigMark { hash: self.early_deploy.unwrap_or(theirs.hash), ..theirs };
+        let required = ConfigMark { id: self.early_deploy.map_or(theirs.id, ConfigId::of_text), ..theirs };
         is_lost.then_some(required).or(self.required_config)
     }
 }

@@ -89,11 +89,8 @@ impl Inspector {
     }
 
     pub async fn config_history(&self) -> Result<ConfigHistory, Refusal> {
-        let load = |index: &RowIndex| {
-            let State { configs, identity, .. } = State::load(index, None)?.unwrap_or_default();
-            let lost = identity.recorded.required_config.filter(|it| !it.is_of(configs.active.as_ref()));
-            ConfigHistory::load(index, &configs, lost.map(|it| it.version))
-        };
+        let load =
+            |index: &RowIndex| ConfigHistory::load(index, &State::load(index, None)?.unwrap_or_default());
         self.read(load).await
     }
 

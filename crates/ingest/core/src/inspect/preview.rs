@@ -49,6 +49,9 @@ pub(super) const MAX_PARENTS: usize = 500_000;
 pub struct PreviewRequest {
     pub config: String,
     pub before_migration: bool,
+    /// The version whose meaning the config has, if this is the dry run of a rollback.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rollback: Option<u64>,
     /// How many tablets the nodes know of, and the requests of up to [`SAMPLED_TABLETS`] of them.
     pub tablets: u64,
     pub sample: Vec<Asker>,
@@ -85,8 +88,13 @@ impl Inspector {
         let _turn = self.previewing.try_lock().map_err(busy)?;
         request.sample.truncate(SAMPLED_TABLETS);
         let state = self.state().await?;
-        let (layout, in_use) = (state.layout(), state.layout_in_use());
-        let new = admission::compile(&state.configs, &request.config, &layout)?;
+        let meaning = match request.rollback {
+            Some(version) => self.config_history().await?.recall(version)?.1,
+            None => admission::new_meaning(&state, &request.config),
+        };
+        let in_use = state.layout_in_use();
+        let layout = meaning.layout.within(&in_use);
+        let new = admission::compile(&state.configs, &request.config, &meaning)?;
         let old = state.configs.active.as_ref().map(Plan::compile_stored).transpose();
         let old =
             old.map_err(|why| Refusal::Unavailable(format!("the active config does not compile: {why}")))?;
@@ -108,7 +116,7 @@ impl Inspector {
         let if_missing = if request.before_migration { IfMissing::Wait } else { IfMissing::Refuse };
         let whole = Arc::new(Rules::compile(&state.configs).map_err(Refusal::Unavailable)?);
         let served = SourceRules::compile(&state, &whole);
-        served.admit(&state, &whole, &new)?;
+        SourceRules::admit(&state, &whole, &new)?;
         let warnings = admission::admit((&state, &served.rules), Some(&schemas), &new, if_missing)?;
 
         let (old_unjoined, new_unjoined) = (old.as_ref().and_then(Plan::unjoined), new.unjoined());
@@ -157,7 +165,7 @@ impl Inspector {
         let limits =
             state.sources.ids().flat_map(|id| star_limits(&state, id, &served.rules[id], &comparison));
         let (limits, tables) = (limits.dedup().collect_vec(), schemas.source_tables());
-        let mut tally = Tally::new(old, new, readers, Schema { tables: &tables, limits: &limits });
+        let mut tally = Tally::new(old, new, &in_use, readers, Schema { tables: &tables, limits: &limits });
         tally.regrouping = regrouping.unwrap_or_default();
         let differs = |&(id, table): &TableOf| {
             comparison.plans.iter().any(|it| {

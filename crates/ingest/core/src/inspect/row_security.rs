@@ -72,6 +72,7 @@ pub async fn compare_with_row_security(
     let request = PreviewRequest {
         config: String::new(),
         before_migration: false,
+        rollback: None,
         tablets: 0,
         sample: users.into(),
         limits,

@@ -1,5 +1,7 @@
 //! What tablets would not have to download in a deploy, because edited definitions keep their buckets.
 
+use std::collections::BTreeSet;
+
 use bucketsync_model::Fingerprint;
 use bucketsync_rules::{Output, Plan};
 use foldhash::HashMap;
@@ -32,12 +34,12 @@ pub struct Savings {
 }
 
 impl Savings {
-    pub fn new(old: &Plan, new: &Plan) -> Self {
-        let lacks =
-            |plan: &Plan, fingerprint| plan.definitions().iter().all(|it| it.fingerprint != fingerprint);
-        let replaced: Vec<_> = old.definitions().iter().filter(|it| lacks(new, it.fingerprint)).collect();
+    /// `kept` has the definitions that the deploy leaves as they are.
+    pub fn new(old: &Plan, new: &Plan, kept: &BTreeSet<Fingerprint>) -> Self {
+        let replaced: Vec<_> =
+            old.definitions().iter().filter(|it| !kept.contains(&it.fingerprint)).collect();
         let mut savings = Self::default();
-        for heir in new.definitions().iter().filter(|it| lacks(old, it.fingerprint)) {
+        for heir in new.definitions().iter().filter(|it| !kept.contains(&it.fingerprint)) {
             let free = replaced.iter().filter(|it| !savings.by_definition.contains_key(&it.fingerprint));
             let Some(predecessor) = heir.find_predecessor(free.map(|&it| (it.fingerprint, it))) else {
                 continue;

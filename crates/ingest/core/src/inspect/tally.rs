@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bucketsync_model::Fingerprint;
+use bucketsync_model::{Fingerprint, Layout};
 use bucketsync_rules::{DefinitionKind, Output, Plan, Schema};
 use foldhash::HashMap;
 use itertools::Itertools;
@@ -95,10 +95,19 @@ struct Surplus {
 }
 
 impl Tally {
-    pub fn new(old: Option<&Plan>, new: &Plan, readers: [Readers; 2], schema: Schema) -> Self {
-        let fingerprints =
-            |plan: &Plan| plan.definitions().iter().map(|it| it.fingerprint).collect::<BTreeSet<_>>();
-        let kept = &old.map(fingerprints).unwrap_or_default() & &fingerprints(new);
+    pub fn new(
+        old: Option<&Plan>,
+        new: &Plan,
+        current: &Layout,
+        readers: [Readers; 2],
+        schema: Schema,
+    ) -> Self {
+        let mut kept = BTreeSet::new();
+        if let Some(old) = old {
+            let alike = new.definitions().iter().filter(|it| new.is_fed_as_under(it, old.layout(), current));
+            kept = &BTreeSet::from_iter(alike.map(|it| it.fingerprint))
+                & &old.definitions().iter().map(|it| it.fingerprint).collect();
+        }
         let (mut definitions, mut entries, mut by_name) = (Vec::new(), HashMap::default(), BTreeMap::new());
         // For each entry and side: whether it is there, and the ways in which it is granted.
         let mut grants: Vec<[Option<BTreeSet<String>>; 2]> = Vec::new();
@@ -155,7 +164,7 @@ impl Tally {
             places,
             holders,
             gains,
-            savings: old.map(|old| Savings::new(old, new)).unwrap_or_default(),
+            savings: old.map(|old| Savings::new(old, new, &kept)).unwrap_or_default(),
             regrouping: Regrouping::default(),
             losers: 0,
             rows_gained: 0,

@@ -119,6 +119,7 @@ pub fn review(
     if writer.id == SourceId::FIRST {
         writer.state_mut().upgrade_masks(rules, database);
     }
+    inherit_pins(writer, rules);
     let (others, before) = (tables_of_others(writer), described_for_others(writer.state(), writer.id));
     let ids_of_shards = &crate::schema::ids::rules_of_shards(writer.state(), writer.id);
     let source = writer.source_mut();
@@ -141,6 +142,19 @@ pub fn review(
     let intake = writer.intake_mut();
     (intake.is_reviewed, intake.was_reviewed) = (true, false);
     Ok(())
+}
+
+/// A source may meet the table of a mask long after the others have. A mask that is new to tablets is pinned by each source for itself.
+fn inherit_pins(writer: &mut SourceWriter, rules: &Rules) {
+    let state = writer.state();
+    if !state.sources.are_several() {
+        return;
+    }
+    let served = rules.definitions().filter(|(_, it)| it.is_active || state.configs.has_lost_predecessor());
+    let served = Vec::from_iter(served.flat_map(|(it, _)| it.masks()).map(|it| it.id()));
+    let mut masks = writer.source().schema.masks.clone();
+    masks.inherit(state.sources.iter().map(|it| &it.schema.masks), |it| served.contains(it));
+    writer.source_mut().schema.masks = masks;
 }
 
 /// A source's tables as it last described them. There are none if it is the only source.

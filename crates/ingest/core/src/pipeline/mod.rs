@@ -151,7 +151,7 @@ impl Pipeline {
         });
         let cluster = ClusterParts {
             recorder: Recorder::new(incarnation, bucketsync_model::Branch(rng.random()), options),
-            deploys: Deploys::open(&mut writer, incarnation, options, status.clone(), rng),
+            deploys: Deploys::open(&mut writer, &index, incarnation, options, status.clone(), rng)?,
             revoker: Revoker::default(),
             write_checkpoints: WriteCheckpoints::new(options.clients_per_user),
         };

@@ -33,9 +33,14 @@ impl Pipeline {
             (
                 request @ (Request::Deploy { .. }
                 | Request::DeployBeforeMigration { .. }
+                | Request::Rollback { .. }
                 | Request::OfferConfig { .. }),
                 _,
-            ) => self.describe_for(Proposal::new(request, responder)),
+            ) => {
+                if let Some(proposal) = Proposal::new(request, responder, writer.state(), &source.index)? {
+                    self.describe_for(proposal)
+                }
+            }
             (Request::Adopt, _) => self.adopt(responder),
             (Request::AdoptSource { id }, _) => match self.find_source(&id) {
                 Ok(id) => self.sources[id].vetting.adopt_source(responder),
@@ -116,7 +121,7 @@ impl Pipeline {
         let next = sources.ids().nth(described).filter(|_| sources.iter().all(|it| it.session.is_some()));
         match next.and_then(|id| Some((id, sources[id].session.as_mut()?))) {
             Some((id, session)) => {
-                let wanted = cluster.deploys.wanted_by(writer.state(), &proposal, id);
+                let wanted = proposal.wanted(writer.state(), id);
                 session.catalog.describe_for(proposal, wanted)
             }
             None => cluster.deploys.propose(writer, proposal),

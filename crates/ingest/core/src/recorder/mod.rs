@@ -164,10 +164,16 @@ impl Recorder {
             && found.dataset != recovery.reservations.dataset
             && found.config != ConfigMark::default()
         {
-            writer.state_mut().configs.note_predecessor(
-                found.config.is_active.then_some(found.config.hash),
-                found.config.has_source_nulls,
-            );
+            writer.state_mut().configs.note_predecessor(found.config.id, found.config.is_active);
+        } else if recovery
+            .required_config
+            .is_some_and(|it| Some(it) != state.identity.recorded.required_config)
+            && !recovery.reservations.config.is_of(state.configs.active.as_ref())
+        {
+            // Any other mark stands for deploys that the source has lost too.
+            let lost = recovery.reservations.config;
+            let is_known = facts.reservations.as_ref().is_some_and(|it| it.config == lost && lost.is_active);
+            writer.state_mut().configs.note_predecessor(lost.id, is_known);
         }
         let known = writer.state().identity.recorded.known_config;
         if !recovery.is_founding && known.is_some_and(|it| it.version < recovery.reservations.config.version)
@@ -292,7 +298,9 @@ impl Recorder {
         }
         // This goes into the same entry as the switch.
         if now.1 && writer.state().identity.recorded.awaits_config() {
-            writer.state_mut().identity.recorded.required_config = None;
+            let state = writer.state_mut();
+            state.identity.recorded.required_config = None;
+            state.configs.forget_predecessor();
         }
         self.recorded_config = Some(now);
         Ok(true)
@@ -355,7 +363,7 @@ pub fn ensure_config_is_current(writer: &mut Writer) -> Result {
     let writer = &mut writer.of(SourceId::FIRST);
     let state = writer.state();
     match state.identity.recorded.required_config.filter(|required| !required.is_of(state.configs.newest())) {
-        Some(required) if required.hash == ConfigMark::UNKNOWN_HASH => Err(await_operator(
+        Some(required) if required.id.hash == ConfigMark::UNKNOWN_HASH => Err(await_operator(
             writer,
             format!(
                 "the source seems to have been restored while the nodes were down. If they were restored too, what came after \

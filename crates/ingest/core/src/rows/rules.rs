@@ -326,26 +326,29 @@ impl Rules {
         evolution: &Evolution,
         wanted: impl Fn(&Target) -> bool,
     ) -> Vec<Binding> {
-        let (mut bindings, renamed, views) =
-            (Vec::new(), evolution.renamed(table), views_for(table, evolution));
+        let (mut bindings, renamed) = (Vec::new(), evolution.renamed(table));
         for (layer, is_active) in self.layers() {
             let is_faulty = |target: &Target| evolution.faulty_readers.contains(&target.id);
             let wanted = layer.readers_of(table).filter(|(_, target)| wanted(target) && !is_faulty(target));
-            let definitions = wanted.map(|(definition, _)| definition).collect_vec();
-            if definitions.is_empty() {
-                continue;
+            let mut by_views = BTreeMap::<_, Vec<_>>::new();
+            for (definition, target) in wanted {
+                let is_outgoing = evolution.outgoing_stars.iter().any(|it| it.0 == target.id);
+                by_views.entry(is_outgoing.then_some(target.id)).or_default().push(definition);
             }
-            let bind = |them: &[usize]| {
-                layer.plan.bind_views(&views, &renamed, &evolution.star_limits, them.to_vec())
-            };
-            let mut table = bind(&definitions);
-            if !table.is_sound() {
-                let resolves = |&definition: &usize| bind(&[definition]).is_sound();
-                table = bind(&definitions.into_iter().filter(resolves).collect_vec());
-            }
-            if !table.is_empty() {
-                let (values, targets) = (layer.plan.value_options(), layer.targets.clone());
-                bindings.push(Binding { table, values, targets, is_active });
+            for (outgoing, definitions) in by_views {
+                let views = views_for(table, evolution, outgoing);
+                let bind = |them: &[usize]| {
+                    layer.plan.bind_views(&views, &renamed, &evolution.star_limits, them.to_vec())
+                };
+                let mut table = bind(&definitions);
+                if !table.is_sound() {
+                    let resolves = |&definition: &usize| bind(&[definition]).is_sound();
+                    table = bind(&definitions.into_iter().filter(resolves).collect_vec());
+                }
+                if !table.is_empty() {
+                    let (values, targets) = (layer.plan.value_options(), layer.targets.clone());
+                    bindings.push(Binding { table, values, targets, is_active });
+                }
             }
         }
         bindings
@@ -357,9 +360,10 @@ impl Rules {
         table: &Table,
         evolution: &Evolution,
     ) -> impl Iterator<Item = (&Target, BoundTable)> + use<'_> {
-        let (mut all, renamed, views) = (Vec::new(), evolution.renamed(table), views_for(table, evolution));
+        let (mut all, renamed) = (Vec::new(), evolution.renamed(table));
         for (layer, _) in self.layers() {
             all.extend(layer.readers_of(table).map(|(definition, target)| {
+                let views = views_for(table, evolution, Some(target.id));
                 (target, layer.plan.bind_views(&views, &renamed, &evolution.star_limits, [definition]))
             }));
         }
@@ -468,13 +472,13 @@ pub fn views(table: &Table, star: impl Fn(&str) -> Star) -> Vec<View<'_>> {
     views.collect()
 }
 
-/// The [`views`], with what `*` makes of each column.
-fn views_for<'t>(table: &'t Table, evolution: &Evolution) -> Vec<View<'t>> {
-    let views =
-        views(
-            table,
-            |name| if evolution.sparse_columns.contains(name) { Star::UnlessNull } else { Star::Always },
-        );
+/// The [`views`], with what `*` makes of each column. A `reader` that a pending config replaces may get fewer.
+fn views_for<'t>(table: &'t Table, evolution: &Evolution, reader: Option<DefinitionId>) -> Vec<View<'t>> {
+    let views = views(table, |name| match reader {
+        Some(reader) if evolution.keeps_back(reader, name) => Star::Never,
+        _ if evolution.sparse_columns.contains(name) => Star::UnlessNull,
+        _ => Star::Always,
+    });
     let views = views.into_iter().zip(table.names()).map(|(view, name)| View {
         has_synced_keys: evolution.has_synced_keys,
         id_columns: evolution.id_rule(name).map_or(Vec::new(), |it| it.indexes_in(table)),

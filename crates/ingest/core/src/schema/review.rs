@@ -95,6 +95,7 @@ impl Review<'_> {
         let known = masks::described_names(tables);
         let rules = self.rules;
         let ids = IdReview::begin(tables, rules);
+        let given = masks::outgoing::Given::by(tables, rules);
         self.judge.begin(state, tables);
         let names = rules.active_plan().map(|plan| unresolved(plan, self.schema)).unwrap_or_default();
         let held = self.definitions_to_hold(state, tables, &names);
@@ -147,6 +148,9 @@ impl Review<'_> {
             outcome.changed.push(id);
         }
         let fed = self.add_readers(tables);
+        let limited = given.apply(tables, rules);
+        outcome.changed.extend(&limited);
+        outcome.outdated.extend(limited);
         self.limit_stars(state, tables, &known, &mut outcome);
         self.follow_columns(state, tables, &names, &were_held, &mut outcome);
         let ids = ids.finish(tables, &state.served_before, self.ids_of_shards);

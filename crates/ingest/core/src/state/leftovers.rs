@@ -22,6 +22,7 @@ impl State {
             removed_sources: _,
             is_in_full_repair: _,
             homes: _,
+            first_source_id: _,
         } = self;
         let any = |applies: fn(&Tables, &SchemaState) -> bool| {
             sources.iter().any(

@@ -64,6 +64,9 @@ pub struct State {
     /// The ids of the sources that have been removed. A voter with an old service config must not bring one back.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub removed_sources: BTreeSet<String>,
+    /// The id of the service config's first connection, unless that is `default`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    first_source_id: Option<String>,
     /// The definition of `homes` by which the shards' rows are filed, once the row index has all of it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub homes: Option<DefinitionId>,

@@ -1,11 +1,11 @@
 //! Brings the cluster's sources in line with the leader's service config, at the start of a term.
 //!
-//! The first connection in the config is always the first source, whatever its id. The others are known by their ids. A source that
+//! Sources are known by their ids. The first connection is the first source, and may be given a new id. A source that
 //! has been read stays when the config lacks it, and counts as down, since voters get a new config one by one.
 
 use std::collections::BTreeSet;
 
-use bucketsync_model::Layout;
+use bucketsync_model::{DEFAULT_TAG, Layout};
 use bucketsync_rules::{Plan, Severity};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -49,12 +49,10 @@ impl State {
         let is_gone = |source: &SourceState| self.removed_sources.contains(&source.name);
         // So a misspelt id goes once it is corrected.
         self.sources.retain(|source| !is_gone(source) && (is_listed(source) || source.has_been_read()));
-        if self.sources.iter().skip(1).any(|source| source.name == first.id) {
-            return vec![format!(
-                "source `{}` must be the first connection in service.yaml, because it keeps the cluster's record",
-                self.sources.first().name
-            )];
+        if let Some(why) = self.misorder(listed) {
+            return vec![why];
         }
+        self.first_source_id = Some(first.id.to_owned()).filter(|it| it != DEFAULT_TAG);
         let mut refusals = Vec::new();
         for connection in others {
             let known = self.sources.iter().find(|it| self.sources.are_several() && it.name == connection.id);
@@ -73,13 +71,66 @@ impl State {
         refusals
     }
 
-    /// Why a source is not read under the newest config, if that is because the config does not fit it.
+    /// The id that the first source was last listed with.
+    fn first_id(&self) -> &str {
+        let name = Some(&*self.sources.first().name).filter(|it| !it.is_empty());
+        self.first_source_id.as_deref().or(name).unwrap_or(DEFAULT_TAG)
+    }
+
+    /// Says so if another connection has been put before the first source.
+    fn misorder(&self, listed: &[Listed]) -> Option<String> {
+        let is_misordered = self.sources.iter().skip(1).any(|source| source.name == listed[0].id)
+            || self.identity.recorded.reservations.is_some()
+                && listed[1..].iter().any(|it| it.id == self.first_id());
+        is_misordered.then(|| {
+            format!(
+                "source `{}` must be the first connection in service.yaml, because it keeps the cluster's record. Put a new \
+                 source at the end, under an id that no other has had",
+                self.first_id()
+            )
+        })
+    }
+
+    pub fn has_had_several_sources(&self) -> bool {
+        self.sources.are_several() || !self.removed_sources.is_empty()
+    }
+
+    /// Why a plan that was compiled for other sources cannot be served from these.
+    pub fn why_unfit(&self, plan: &Plan) -> Option<String> {
+        if !self.sources.are_several() && !plan.layout().is_single() {
+            let own = &plan.layout().sources[0].tags;
+            let mut tags = plan.definitions().iter().flat_map(|it| &it.tables).map(|it| &it.tag.name);
+            return tags
+                .find(|it| !own.contains(*it))
+                .map(|tag| format!("no connection has the tag `{tag}`"));
+        }
+        let mut errors = plan.layout_errors(&self.layout_in_use()).into_iter();
+        errors.find(|it| it.severity == Severity::Error).map(|it| it.message)
+    }
+
+    /// Decides again which sources wait for a deploy, as if each had been added under this plan.
+    pub fn leave_out_unfit_sources(&mut self, plan: &Plan) {
+        let added = Vec::from_iter(self.sources.ids().skip(1));
+        added.iter().for_each(|&id| self.sources[id].awaits_deploy = true);
+        for id in added {
+            self.sources[id].awaits_deploy = false;
+            self.sources[id].awaits_deploy = self.why_unfit(plan).is_some();
+        }
+    }
+
+    /// Why a source is not read under the newest config, if that is because the config was deployed without it.
     pub fn why_unread(&self, id: SourceId) -> Option<String> {
         let (source, newest) = (&self.sources[id], self.configs.newest()?);
-        (source.awaits_deploy && newest.layout.position(&source.name).is_none()).then(|| {
+        let is_shard_of_first =
+            || [source, self.sources.first()].iter().all(|it| it.tags.contains(DEFAULT_TAG));
+        let is_unread = id != SourceId::FIRST
+            && newest.layout.position(&source.name).is_none()
+            && (source.awaits_deploy || newest.layout.is_single() && !is_shard_of_first());
+        let why = if source.awaits_deploy { "does not fit it" } else { "ignores tags" };
+        is_unread.then(|| {
             format!(
-                "its rows are not synced, because sync config {} was deployed without it and does not fit it. Check the \
-                 config with `bucketsync validate`, and deploy it again",
+                "its rows are not synced, because sync config {} was deployed without it and {why}. Check the config with \
+                 `bucketsync validate`, and deploy it again",
                 newest.version
             )
         })
@@ -88,7 +139,7 @@ impl State {
     /// Which of the `listed` connections is this source.
     pub fn place_in(&self, listed: &[Listed], id: SourceId) -> Option<usize> {
         match id {
-            SourceId::FIRST => Some(0),
+            SourceId::FIRST => self.misorder(listed).is_none().then_some(0),
             _ => (1..listed.len()).find(|&nth| listed[nth].id == self.sources[id].name),
         }
     }
@@ -104,6 +155,9 @@ impl State {
             .ok_or_else(|| refuse(&format!("a cluster has at most {MAX_SOURCES} sources")))?;
         let used = self.sources.iter().map(|it| it.tables.last_id()).max().unwrap_or_default();
         if !self.sources.are_several() {
+            if !self.may_be_misfed() {
+                self.note_well_fed();
+            }
             let source = self.sources.first_mut();
             (source.name, source.tags) = (first.id.into(), first.tags.clone());
             source.tables.take_share(0, used);
@@ -119,12 +173,11 @@ impl State {
             ..SourceState::default()
         };
         source.tables.take_share(number, used);
+        source.schema.masks.inherit(self.sources.iter().map(|it| &it.schema.masks), |_| true);
         self.sources.push(source);
-        let layout = self.layout_in_use();
         let mut plans =
             self.configs.active.iter().chain(&self.configs.pending).flat_map(Plan::compile_stored);
-        let is_unfit =
-            plans.any(|plan| plan.layout_errors(&layout).iter().any(|it| it.severity == Severity::Error));
+        let is_unfit = plans.any(|plan| self.why_unfit(&plan).is_some());
         self.sources.iter_mut().next_back().expect("it has been added").awaits_deploy = is_unfit;
         Ok(())
     }

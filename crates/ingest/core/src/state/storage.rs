@@ -13,6 +13,7 @@ use crate::api::sources::Sources;
 use crate::config::history::{self, HistoryWriter};
 use crate::index::json::{decode, encode};
 use crate::table::OwnForm;
+use crate::{ConfigVersion, config_hash};
 use crate::{IndexError, RowIndex};
 
 impl State {
@@ -26,7 +27,13 @@ impl State {
                 stored.each_mut().map(|all| all.extract_if(.., |&id, _| tables.owns(id)).collect());
             tables.restore(followed, parked);
         }
-        state.upgrade(&history::hashes(index)?);
+        let mut deployed = Vec::new();
+        for each in history::stored_versions(index) {
+            let ConfigVersion { config, language_revision, .. } = each?;
+            state.configs.note_text(&config, language_revision.unwrap_or_default());
+            deployed.push(config_hash(&config));
+        }
+        state.upgrade(&deployed);
         Ok(Some(state))
     }
 

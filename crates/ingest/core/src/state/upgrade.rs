@@ -30,12 +30,20 @@ pub struct Upgrades {
     /// Release 0.3 put no limit on `*` beside a mask.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     has_star_limits: bool,
+    /// Release 0.5.0 kept buckets through changes of sources. It is set only in a cluster that has had several.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    is_well_fed: bool,
 }
 
 impl Upgrades {
     /// Of a log that has never been written to. Its first review finds no table to pin.
-    pub const NEW: Self =
-        Self { tidies_values: true, is_filed_anew: true, has_exact_times: true, has_star_limits: false };
+    pub const NEW: Self = Self {
+        tidies_values: true,
+        is_filed_anew: true,
+        has_exact_times: true,
+        has_star_limits: false,
+        is_well_fed: false,
+    };
 }
 
 impl State {
@@ -50,6 +58,15 @@ impl State {
         if !is_current && let Ok(rules) = Rules::compile(&self.configs) {
             self.upgrade_tables(&rules);
         }
+    }
+
+    /// Whether release 0.5.0 may have kept buckets through a change of sources.
+    pub fn may_be_misfed(&self) -> bool {
+        !self.upgrades.is_well_fed && self.has_had_several_sources()
+    }
+
+    pub fn note_well_fed(&mut self) {
+        self.upgrades.is_well_fed = true;
     }
 
     /// The releases concerned had only one source.
@@ -157,7 +174,12 @@ mod tests {
     fn upgraded(fields: Value) -> SyncedTable {
         let config = "bucket_definitions: {a: {data: [SELECT * FROM a]}, b: {data: [SELECT * FROM b]}}";
         let mut state = State::default();
-        state.configs.propose(config, &Plan::compile(config).unwrap(), &[], &mut StdRng::seed_from_u64(0));
+        state.configs.propose(
+            config,
+            (&Plan::compile(config).unwrap(), &Default::default()),
+            &[],
+            &mut StdRng::seed_from_u64(0),
+        );
         state.configs.activate(&[], 0, None);
         let mut table = json!({"name": {"schema": "public", "name": "a"}, "keeps_every_value": false});
         table.as_object_mut().unwrap().extend(fields.as_object().unwrap().clone());
@@ -198,7 +220,12 @@ mod tests {
         let [first, second, _] = texts.each_ref().map(|it| config_hash(it));
         let upgraded = |stored: Value, newest: &str| {
             let mut configs = Configs::default();
-            configs.propose(newest, &Plan::compile(newest).unwrap(), &[], &mut StdRng::seed_from_u64(0));
+            configs.propose(
+                newest,
+                (&Plan::compile(newest).unwrap(), &Default::default()),
+                &[],
+                &mut StdRng::seed_from_u64(0),
+            );
             configs.files = from_value(stored).unwrap();
             upgrade_files(&mut configs, &[]);
             configs.files

@@ -26,6 +26,9 @@ pub struct Evolution {
     /// What `*` gives beside each mask of its readers.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub star_limits: Vec<StarLimit>,
+    /// All that `*` gives in each reader that the pending config replaces by a stricter one.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub outgoing_stars: Vec<(DefinitionId, BTreeSet<String>)>,
     /// The definitions with a query that does not fit the table's columns. Their rows of it are not kept up.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub faulty_readers: BTreeSet<DefinitionId>,
@@ -119,6 +122,12 @@ impl Evolution {
             Some(Renamed { from: &rename.from, column, is_followed: rename.is_followed })
         };
         self.renames.iter().filter_map(renamed).collect()
+    }
+
+    /// Whether a pending config keeps this column from a reader's `*`.
+    pub fn keeps_back(&self, reader: DefinitionId, column: &str) -> bool {
+        let mut limits = self.outgoing_stars.iter().filter(|it| it.0 == reader);
+        limits.any(|(_, given)| !given.contains(column) && !given.contains(self.kept_name(column)))
     }
 
     /// The name under which a column's large values are kept. It outlasts a rename that is followed.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use bucketsync_model::{Catalog, Layout};
+use bucketsync_model::{Catalog, Fingerprint};
 use bucketsync_rules::Plan;
 use bucketsync_source_api::{Severity, Table};
 use itertools::Itertools;
@@ -11,8 +11,9 @@ use itertools::Itertools;
 use crate::Refusal;
 use crate::api::finding::Finding;
 use crate::api::sources::Sources;
-use crate::config::deployed::{Configs, has_source_nulls};
+use crate::config::deployed::Configs;
 use crate::config::files::is_same_text;
+use crate::config::meaning::{Meaning, has_source_nulls};
 use crate::rows::rules::Rules;
 use crate::schema::names::{Subject, absent, unresolved};
 use crate::schema::{Schemas, SourceSchema};
@@ -39,71 +40,88 @@ struct Assessment {
     warnings: Vec<Finding>,
 }
 
+/// The meaning that an operator's deploy gives a text. The config in service keeps its meaning of NULL if its catalog is lost.
+pub fn new_meaning(state: &State, config: &str) -> Meaning {
+    let layout = state.layout();
+    let lost = state.configs.lost_meaning(config, &layout);
+    Meaning { has_source_nulls: lost.is_none_or(|it| it.has_source_nulls), layout }
+}
+
+/// The meaning of a node's file. One that has the text of the config in service, or of the pending one, is that config.
+pub fn meaning_of_file(state: &State, config: &str) -> Meaning {
+    let (configs, layout) = (&state.configs, state.layout());
+    let required = state.identity.recorded.required_config.filter(|it| it.id.has_text(config));
+    let known = configs.pending.iter().chain(&configs.active).find(|it| is_same_text(&it.config, config));
+    (required.filter(|it| !it.is_of(configs.newest())).map(|it| it.id.meaning(&layout)))
+        .or_else(|| known.map(Meaning::of))
+        .or_else(|| configs.lost_meaning(config, &layout))
+        .unwrap_or(Meaning { has_source_nulls: true, layout })
+}
+
 /// Streams that are new get joins at ingest. A config that is active or on standby gets those that it had.
-pub fn compile(configs: &Configs, config: &str, layout: &Layout) -> Result<Plan, Refusal> {
+pub fn compile(configs: &Configs, config: &str, meaning: &Meaning) -> Result<Plan, Refusal> {
     if config.len() > MAX_CONFIG_BYTES {
         return Err(Refusal::Invalid("the sync config is over 1 MiB".into()));
     }
-    if configs.resumes_earlier_nulls(config) {
-        return compile_restored(configs, config, false, layout);
-    }
-    let mut known = configs.active.iter().chain(configs.standbys().map(|it| &it.catalog));
-    let plan = match (known.find(|it| it.config == config), &configs.active) {
-        (Some(same), _) => Plan::compile_again(same, layout),
-        (None, Some(active)) => Plan::compile_after(config, active, layout),
-        (None, None) => Plan::compile_joined_for(config, layout),
+    let layout = &meaning.layout;
+    let plan = if meaning.has_source_nulls {
+        let mut known = configs.active.iter().chain(configs.standbys().map(|it| &it.catalog));
+        match (known.find(|it| it.config == config), &configs.active) {
+            (Some(same), _) => Plan::compile_again(same, layout),
+            (None, Some(active)) => Plan::compile_after(config, active, layout),
+            (None, None) => Plan::compile_joined_for(config, layout),
+        }
+    } else {
+        match configs.catalogs().find(|it| is_same_text(&it.config, config) && Meaning::of(it) == *meaning) {
+            Some(same) => Plan::compile_unsealed(&Catalog {
+                config: config.into(),
+                fit: Default::default(),
+                ..same.clone()
+            }),
+            None => Plan::compile_resumed(config, layout),
+        }
     };
     plan.map_err(|errors| Refusal::Invalid(errors.to_string()))
 }
 
-/// Compiles a config that is put back in service, with the meaning that it had. `had_source_nulls` tells that meaning if no catalog
-/// of the text is left.
-pub fn compile_restored(
-    configs: &Configs,
-    config: &str,
-    had_source_nulls: bool,
-    layout: &Layout,
-) -> Result<Plan, Refusal> {
-    let plan = match configs.pending.iter().chain(&configs.active).find(|it| is_same_text(&it.config, config))
-    {
-        Some(same) if !has_source_nulls(same) => Plan::compile_unsealed(&Catalog {
-            config: config.into(),
-            fit: Default::default(),
-            ..same.clone()
-        }),
-        _ if !had_source_nulls => Plan::compile_resumed(config),
-        _ => return compile(configs, config, layout),
-    };
-    plan.map_err(|errors| Refusal::Invalid(errors.to_string()))
-}
-
-/// The plan to deploy instead of a pending config that turns out to be the one by which tablets have their rows.
+/// The plan to deploy instead of a pending config that turns out to be the one by which tablets have their rows. An operator's deploy
+/// is for the sources that it was made with.
 pub fn resume(configs: &Configs) -> Option<Plan> {
-    let pending = configs.pending.as_ref().filter(|it| has_source_nulls(it))?;
-    configs.resumes_earlier_nulls(&pending.config).then(|| Plan::compile_resumed(&pending.config).ok())?
+    let pending = configs.pending.as_ref()?;
+    let (own, mut lost) = (Meaning::of(pending), configs.lost_meaning(&pending.config, &pending.layout)?);
+    lost.has_source_nulls &= own.has_source_nulls;
+    if !configs.is_from_file() || configs.active.is_some() {
+        lost.layout = own.layout.clone();
+    }
+    (lost != own).then(|| compile(configs, &pending.config, &lost).ok())?
 }
 
-/// Refuses a plan that would change the meaning of NULL for tablets without saying so.
+/// Refuses a plan that would change the meaning of NULL, for tablets or for its text, without saying so.
 fn unnamed_nulls(configs: &Configs, plan: &Plan) -> Option<Finding> {
-    let earlier = configs.active.as_ref().filter(|it| !has_source_nulls(it));
-    if !plan.revision().has_source_nulls() || earlier.is_none() && !configs.has_lost_earlier_nulls() {
+    let is_affected = |it: &Catalog| {
+        !has_source_nulls(it.language_revision)
+            && !Plan::compile_stored(it).is_ok_and(|it| it.queries_that_depend_on_nulls().is_empty())
+    };
+    let earlier = if !plan.revision().has_source_nulls() {
         return None;
-    }
-    let in_service = earlier.and_then(|it| Plan::compile_stored(it).ok());
-    if in_service.is_some_and(|it| it.queries_that_depend_on_nulls().is_empty()) {
+    } else if configs.has_lost_earlier_nulls() || configs.in_service().is_some_and(is_affected) {
+        "the sync config in service takes NULL for false, as PowerSync does, and this one"
+    } else if configs.had_earlier_nulls(plan.text()) {
+        "this sync config took NULL for false when it was in service, as PowerSync does, and it"
+    } else {
         return None;
-    }
+    };
     let places = plan.queries_that_depend_on_nulls();
     Some(Finding {
         severity: Severity::Error,
         place: Some(places.first()?.clone()),
         problem: format!(
-            "the sync config in service takes NULL for false, as PowerSync does, and this one does not say what NULL \
-             means. That decides the rows or the buckets of the queries on these lines: {}",
+            "{earlier} does not say what NULL means. That decides the rows or the buckets of the queries on these lines: {}",
             places.iter().map(|it| it.line).dedup().join(", ")
         ),
-        fix: "under `config`, put `nulls: source` for the source's rows, or `nulls: powersync` to keep the present ones"
-            .into(),
+        fix:
+            "under `config`, put `nulls: source` for the source's rows, or `nulls: powersync` for PowerSync's"
+                .into(),
         is_missing_table: false,
     })
 }
@@ -130,7 +148,7 @@ pub fn admit(
     plan: &Plan,
     if_missing: IfMissing,
 ) -> Result<Vec<String>, Refusal> {
-    let Assessment { mut errors, missing, mut warnings } = assess(&state.configs, schemas, plan);
+    let Assessment { mut errors, missing, mut warnings } = assess(state, schemas, plan);
     match if_missing {
         IfMissing::Refuse => errors.extend(missing),
         IfMissing::Wait => warnings.extend(missing),
@@ -156,12 +174,13 @@ pub fn admit(
 }
 
 /// Why the pending config cannot become active even once its tables are copied.
-pub fn find_obstacle(configs: &Configs, schemas: Option<&Schemas>, pending: &Plan) -> Option<String> {
+pub fn find_obstacle(state: &State, schemas: Option<&Schemas>, pending: &Plan) -> Option<String> {
+    let configs = &state.configs;
     // A config that was in service is built again whatever has become of the source, and what is wrong in it is held.
     if configs.is_resuming() || configs.is_sealing() {
         return None;
     }
-    let Assessment { mut errors, missing, .. } = assess(configs, schemas, pending);
+    let Assessment { mut errors, missing, .. } = assess(state, schemas, pending);
     // A cluster that starts afresh holds the definitions concerned, and serves the others.
     if !configs.is_starting() {
         errors.extend(missing);
@@ -170,12 +189,20 @@ pub fn find_obstacle(configs: &Configs, schemas: Option<&Schemas>, pending: &Pla
 }
 
 /// Finds little until the source's catalog has been read.
-fn assess(configs: &Configs, schemas: Option<&Schemas>, plan: &Plan) -> Assessment {
+fn assess(state: &State, schemas: Option<&Schemas>, plan: &Plan) -> Assessment {
+    let (configs, in_use) = (&state.configs, &state.layout_in_use());
     let mut assessment = Assessment::default();
     assessment.errors.extend(unnamed_nulls(configs, plan));
     let Some(schemas @ Schemas { each, layout }) = schemas else { return assessment };
+    let mut kept = BTreeSet::new();
+    if let Some(active) = &configs.active {
+        let known = plan.definitions().iter().filter(|it| active.prefixes.contains_key(&it.fingerprint));
+        kept.extend(
+            known.filter(|it| plan.is_fed_as_under(it, &active.layout, in_use)).map(|it| it.fingerprint),
+        );
+    }
     schemas.ask(plan, |id, schema, part| {
-        let Assessment { errors, missing, warnings } = assess_source(configs, schema, part);
+        let Assessment { errors, missing, warnings } = assess_source(configs, schema, part, &kept);
         let name = |finding: Finding| match layout.sources.get(id.nth()) {
             Some(source) => {
                 Finding { problem: format!("in source `{}`, {}", source.id, finding.problem), ..finding }
@@ -195,12 +222,16 @@ fn assess(configs: &Configs, schemas: Option<&Schemas>, plan: &Plan) -> Assessme
     assessment
 }
 
-fn assess_source(configs: &Configs, schema: &SourceSchema, plan: &Plan) -> Assessment {
+/// `kept` has the definitions whose buckets are being served.
+fn assess_source(
+    configs: &Configs,
+    schema: &SourceSchema,
+    plan: &Plan,
+    kept: &BTreeSet<Fingerprint>,
+) -> Assessment {
     let mut assessment = Assessment::default();
-    let active = configs.active.iter().flat_map(|it| it.prefixes.keys());
-    let active: BTreeSet<_> = active.copied().collect();
-    let kept = plan.definitions().iter().filter(|it| active.contains(&it.fingerprint)).count();
-    let replaces = kept < active.len() || configs.has_lost_predecessor();
+    let served = configs.active.as_ref().map_or(0, |it| it.prefixes.len());
+    let replaces = kept.len() < served || configs.has_lost_predecessor();
 
     // What is missing from an active definition is no worse after the switch.
     let (mut names, mut blocking) = (BTreeSet::new(), BTreeSet::new());
@@ -213,10 +244,10 @@ fn assess_source(configs: &Configs, schema: &SourceSchema, plan: &Plan) -> Asses
             _ if definition.denies() => true,
             Subject::Table(_) => replaces,
             // Its readers would be held from the switch on, which costs nothing only if nobody is served yet.
-            Subject::Unpublished(_) if active.is_empty() && !replaces => false,
+            Subject::Unpublished(_) if served == 0 && !replaces => false,
             Subject::Unpublished(tables) => tables.iter().any(|it| schema.is_needed(it, &definition.tables)),
         };
-        if blocks && !active.contains(&definition.fingerprint) {
+        if blocks && !kept.contains(&definition.fingerprint) {
             blocking.insert(name.finding.to_string());
         }
         names.insert(name.finding.to_string());

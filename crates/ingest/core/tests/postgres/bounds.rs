@@ -206,7 +206,8 @@ async fn a_dry_run_samples_fewer_tablets_than_would_outgrow_its_memory() {
         let (config, tablets) = (config.replacen("SELECT id", "SELECT *", 1), users.end - users.start);
         let (sample, limits) = (users.map(asker).collect(), Default::default());
         rig.ask(Request::Preview(
-            PreviewRequest { config, before_migration: false, tablets, sample, limits }.into(),
+            PreviewRequest { config, before_migration: false, rollback: None, tablets, sample, limits }
+                .into(),
         ))
         .await
     };

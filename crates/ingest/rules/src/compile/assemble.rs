@@ -103,7 +103,7 @@ fn attempt(
         layout: config.layout.clone(),
         source_options: config.source_options.clone(),
         tenants,
-        source_id: String::new(),
+        source_id: config.layout.sources.first().map(|it| it.id.clone()).unwrap_or_default(),
         queries,
         ambiguous_keys: config.ambiguous_keys.clone(),
         dialect: config.dialect,

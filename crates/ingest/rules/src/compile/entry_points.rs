@@ -78,13 +78,8 @@ impl Plan {
     }
 
     /// Compiles a config that an earlier release deployed, and whose catalog is lost.
-    pub fn compile_resumed(config: &str) -> Result<Self, Diagnostics> {
-        compile(
-            config,
-            Some(Revision::Spares),
-            &|_, asked| asked.unwrap_or(Joining::ByNames),
-            &Layout::default(),
-        )
+    pub fn compile_resumed(config: &str, layout: &Layout) -> Result<Self, Diagnostics> {
+        compile(config, Some(Revision::Spares), &|_, asked| asked.unwrap_or(Joining::ByNames), layout)
     }
 
     /// Compiles a config to be deployed again with the joins that it had.

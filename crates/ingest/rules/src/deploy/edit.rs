@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use bucketsync_model::Layout;
+
 use crate::leaves::TablePattern;
 use crate::plan::selection::Selection;
 use crate::plan::{Definition, DefinitionKind, Plan};
@@ -13,7 +15,6 @@ impl Definition {
         let is_namesake = |it: &Self| {
             [it.kind, self.kind] == [DefinitionKind::Data; 2]
                 && it.name == self.name
-                && it.fingerprint != self.fingerprint
                 // Their rows have other subkeys.
                 && it.is_by_tenant() == self.is_by_tenant()
                 // A repair of their table would not show which totals or ranks differ.
@@ -37,12 +38,13 @@ impl Definition {
 }
 
 impl Plan {
-    /// The tables of which `definition` may hold other rows than `predecessor` does under the `earlier` plan.
+    /// The tables of which `definition` may hold other rows than `predecessor` does under the `earlier` plan, given the `current` sources.
     pub fn edited_tables(
         &self,
         definition: &Definition,
         earlier: &Self,
         predecessor: &Definition,
+        current: &Layout,
     ) -> Vec<TablePattern> {
         let writes_alike = self.options == earlier.options
             && self.dialect == earlier.dialect
@@ -50,6 +52,10 @@ impl Plan {
         let shared =
             if writes_alike { &definition.queries() & &predecessor.queries() } else { BTreeSet::new() };
         let all = definition.selections.iter().chain(&predecessor.selections);
-        all.filter(|it| !shared.contains(&it.canonical())).map(|it| it.table.clone()).collect()
+        let is_unedited = |it: &Selection| {
+            shared.contains(&it.canonical())
+                && self.layout.reads_alike(&earlier.layout, &it.table.tag.name, current)
+        };
+        all.filter(|it| !is_unedited(it)).map(|it| it.table.clone()).collect()
     }
 }

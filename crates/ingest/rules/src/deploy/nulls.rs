@@ -8,7 +8,6 @@ use crate::expr::Function as F;
 use crate::parse::config::Joining;
 use crate::parse::queries::Split;
 use crate::parse::query::Scalar;
-use crate::parse::yaml;
 use crate::plan::Plan;
 use crate::review::nulls::expressions;
 
@@ -66,26 +65,4 @@ impl Plan {
         };
         places.into_iter().map(warn).collect()
     }
-
-    /// The text of a config that was stored with this revision, such that a deploy now reads NULL as it was read then.
-    pub fn text_with_its_nulls(config: &str, language_revision: u32) -> String {
-        let catalog =
-            bucketsync_model::Catalog { config: config.into(), language_revision, ..Default::default() };
-        let is_concerned = Self::compile_stored(&catalog).is_ok_and(|it| !it.earlier_nulls().is_empty());
-        is_concerned.then(|| with_powersync_nulls(config)).flatten().unwrap_or_else(|| config.into())
-    }
-}
-
-/// Writes `nulls: powersync` before the first key of `config`, in whichever style of YAML that has.
-fn with_powersync_nulls(config: &str) -> Option<String> {
-    let yaml::Yaml::Map(top) = yaml::parse(config).ok()?.value else { return None };
-    let (first, entry) = match top.iter().find(|(key, _)| key.name == "config").map(|(_, node)| &node.value) {
-        Some(yaml::Yaml::Map(options)) => (&options.first()?.0, "nulls: powersync"),
-        _ => (&top.first()?.0, "config: {nulls: powersync}"),
-    };
-    let (before, after) = config.split_at(first.span.start);
-    let indent = " ".repeat(Report::new(config).place(&first.span).column - 1);
-    let mut styles =
-        [format!("\n{indent}"), ", ".into()].into_iter().map(|it| [before, entry, &it, after].concat());
-    styles.find(|text| Plan::compile(text).is_ok_and(|it| it.names_nulls()))
 }

@@ -3,7 +3,7 @@
 use bucketsync_model::{Catalog, Layout};
 
 use crate::leaves::TablePattern;
-use crate::plan::Plan;
+use crate::plan::{Definition, Plan};
 
 impl Plan {
     /// [`Self::of_source`] for each of the `current` sources.
@@ -22,6 +22,12 @@ impl Plan {
         (0..current.sources.len()).map(part).collect()
     }
 
+    /// Whether the `current` sources feed one of its definitions as they do under a config that was deployed for `other`. Only then do
+    /// equal fingerprints stand for equal rows.
+    pub fn is_fed_as_under(&self, definition: &Definition, other: &Layout, current: &Layout) -> bool {
+        definition.tables.iter().all(|it| self.layout.reads_alike(other, &it.tag.name, current))
+    }
+
     /// The plan as the `nth` source of `current` is to apply it. Definitions and their queries keep their indexes and fingerprints, but
     /// [`Definition::tables`](crate::Definition::tables) lists only this source's, and no other source's table matches a name.
     #[must_use]
@@ -33,6 +39,7 @@ impl Plan {
             definition.selections.iter_mut().for_each(|it| mark(&mut it.table));
             definition.tables.retain(|it| source.tags.contains(&it.tag.name));
         }
-        Self { source_id: source.id, ..self }
+        // The first source may have been given another id while it was the only one.
+        if nth == 0 && !self.layout.is_single() { self } else { Self { source_id: source.id, ..self } }
     }
 }

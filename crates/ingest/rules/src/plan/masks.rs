@@ -46,6 +46,15 @@ pub struct StarLimit {
     pub columns: BTreeSet<String>,
 }
 
+/// What a query does with a column that it does not name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NewColumns {
+    Sent,
+    /// It has a mask beside `*`.
+    MaybeMasked,
+    LeftOut,
+}
+
 impl Mask<'_> {
     pub fn id(&self) -> MaskId {
         MaskId {
@@ -75,6 +84,20 @@ impl StarLimit {
 }
 
 impl Definition {
+    /// The table of each query that syncs rows, with what the query makes of a column that the table may yet gain.
+    pub fn new_columns(&self) -> impl Iterator<Item = (&TablePattern, NewColumns)> {
+        self.selections.iter().filter_map(|Selection { table, shape, .. }| {
+            let Shape::Object { members, .. } = shape else { return None };
+            let is_mask = |it: &Member| matches!(it, Member::Named(name, _) if mask(members, name).is_some());
+            let fate = match members.iter().all(|it| matches!(it, Member::Named(..))) {
+                true => NewColumns::LeftOut,
+                false if members.iter().any(is_mask) => NewColumns::MaybeMasked,
+                false => NewColumns::Sent,
+            };
+            Some((table, fate))
+        })
+    }
+
     pub fn masks(&self) -> impl Iterator<Item = Mask<'_>> {
         self.selections.iter().filter(|it| !it.table.tag.is_foreign).flat_map(
             |Selection { table, shape, .. }| {

@@ -13,7 +13,7 @@ pub mod tenants;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use bucketsync_model::{DEFAULT_TAG, Fingerprint, Fit, Layout, Seals, Value};
+use bucketsync_model::{Fingerprint, Fit, Layout, Seals, Value};
 use indexmap::IndexMap;
 use serde::Serialize;
 
@@ -49,7 +49,7 @@ pub struct Plan {
     pub(crate) layout: Layout,
     pub(crate) source_options: SourceOptions,
     pub(crate) tenants: Option<crate::Tenants>,
-    /// The source that it is [the part of](Plan::of_source), if any.
+    /// The source that it is [the part of](Plan::of_source), or else the first of its layout, which is never removed.
     pub(crate) source_id: String,
 }
 
@@ -57,6 +57,11 @@ impl Plan {
     /// The revision to store it with.
     pub fn revision(&self) -> Revision {
         self.revision
+    }
+
+    /// The config that it was compiled from.
+    pub fn text(&self) -> &str {
+        self.queries.config()
     }
 
     pub fn reads_clock(&self) -> bool {
@@ -142,21 +147,9 @@ impl Plan {
         &self.layout
     }
 
-    /// The `current` sources, with the tags under which this plan reads them. A source keeps the tags that it had at the deploy.
-    ///
-    /// A plan for one connection reads the first source whatever its tags, and takes another for a shard if both have `default`.
+    /// The `current` sources, with [the tags under which this plan reads them](Layout::within).
     pub fn layout_within(&self, current: &Layout) -> Layout {
-        let mut layout = current.clone();
-        let takes_shards = current.tagged(DEFAULT_TAG).next() == Some(0);
-        for (nth, source) in layout.sources.iter_mut().enumerate() {
-            if self.layout.is_single() {
-                let is_read = nth == 0 || takes_shards && source.tags.contains(DEFAULT_TAG);
-                source.tags = is_read.then(|| DEFAULT_TAG.into()).into_iter().collect();
-            } else if let Some(at) = self.layout.position(&source.id) {
-                source.tags.clone_from(&self.layout.sources[at].tags);
-            }
-        }
-        layout
+        self.layout.within(current)
     }
 }
 

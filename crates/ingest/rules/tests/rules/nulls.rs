@@ -132,22 +132,6 @@ streams:
     assert!(
         matches!(&found[..], [only] if only.message.starts_with("`SELECT * FROM u WHERE NOT flag` still"))
     );
-
-    // A rollback gives it the key, in any style of YAML.
-    let block = config.replace(" {edition: 3}", "\n  edition: 3");
-    let legacy = "bucket_definitions:\n  b:\n    data: [SELECT * FROM t WHERE NOT flag]";
-    for text in [
-        config,
-        &block,
-        legacy,
-        &stream("SELECT * FROM t WHERE NOT flag"),
-        &self::config(1, "SELECT * FROM t WHERE NOT flag"),
-    ] {
-        let named = compile(&Plan::text_with_its_nulls(text, Revision::Spares as u32));
-        assert!(named.names_nulls(), "{text}");
-        assert_eq!(fingerprints(&named), fingerprints(&stored_by_0_4(text)), "{text}");
-        assert_eq!(Plan::text_with_its_nulls(text, Revision::Current as u32), text);
-    }
 }
 
 #[test]

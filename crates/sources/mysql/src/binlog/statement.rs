@@ -24,13 +24,13 @@ pub enum Statement {
     Rebuilds(Vec<Name>, Vec<String>),
     CreatesIfAbsent(Name),
     Drops(Vec<Name>),
-    /// Each table gets the second name, in this order. The first may have changed too, and its columns have got these names.
+    /// Each table gets the second name, in this order. The first may have changed too, and its columns have lost or gained these names.
     Renames(Vec<[Name; 2]>, Vec<String>),
     /// Each is emptied, and keeps its definition.
     Truncate(Name),
     /// Their rows or definitions may be anything now.
     Changes(Vec<Name>),
-    /// The same, and columns of the first have been given these names.
+    /// The same, and columns of the first have lost or gained these names.
     RenamesColumns(Vec<Name>, Vec<String>),
     DropDatabase(String),
     Unknown,
@@ -206,7 +206,7 @@ impl Parser<'_> {
                 if is_index {
                     indexes.push(self.identifier()?);
                 } else if self.eat("COLUMN") {
-                    columns.extend(self.new_column_name());
+                    columns.extend(self.column_names().into_iter().flatten());
                 } else {
                     self.eat("TO AS");
                     self.eat_sign('=');
@@ -215,7 +215,7 @@ impl Parser<'_> {
                 is_index
             } else if self.eat("CHANGE") {
                 self.eat("COLUMN");
-                columns.extend(self.new_column_name());
+                columns.extend(self.column_names().into_iter().flatten());
                 false
             } else {
                 self.eat(HARMLESS_OPTIONS)
@@ -239,11 +239,12 @@ impl Parser<'_> {
         })
     }
 
-    /// The second of a column's two names, unless it is the first again.
-    fn new_column_name(&mut self) -> Option<String> {
+    /// A column's old and new name, unless they are one.
+    fn column_names(&mut self) -> Option<[String; 2]> {
         let old = self.identifier()?;
         self.eat("TO");
-        self.identifier().filter(|new| new.to_lowercase() != old.to_lowercase())
+        let new = self.identifier().filter(|new| new.to_lowercase() != old.to_lowercase())?;
+        Some([old, new])
     }
 }
 
@@ -362,7 +363,7 @@ mod tests {
             ),
             Statement::RenamesColumns(
                 vec![("app".into(), "a".into())],
-                vec!["y".into(), "to".into(), "r".into()]
+                ["x", "y", "p", "to", "q", "r"].map(Into::into).into()
             )
         );
     }

@@ -1,25 +1,28 @@
 //! Beside a mask, `*` gives only the columns that it gave when the mask was first deployed.
 //!
 //! A migration can take masked values to any new name, in ways that no catalog shows. So nothing follows the masked column.
-//! A [`Pin`] lists the others, and never gains a column. It outlasts its query, its tables and the nodes' disks.
+//! A [`Pin`] lists the others, and never gains a column. It outlasts its query, its tables and the nodes' disks,
+//! and a source that meets the mask later takes it over by names.
 //!
 //! | File | Says |
 //! | --- | --- |
 //! | `pin` | Which columns of a table are the listed ones, after any DDL |
 //! | `orphan` | Which columns a new mask may be meant for, if none has its name |
 //! | `copies` | What `*` gives beside a mask on a table that may be a copy of a masked one |
+//! | `outgoing` | What `*` gives in a query that the pending config replaces |
 //! | `earlier` | What releases that followed masked columns have stored |
 
 mod copies;
 mod earlier;
 mod orphan;
+pub(super) mod outgoing;
 mod pin;
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bucketsync_row_index::TableId;
-use bucketsync_rules::{Definition, Mask, MaskKind, StarLimit};
+use bucketsync_rules::{Definition, Mask, MaskId, MaskKind, StarLimit};
 use bucketsync_source_api::{Table, TableName};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -47,10 +50,9 @@ impl Masks {
         &self.pins
     }
 
-    /// Columns of this table have been given these names, so any of them may now have masked values.
+    /// Columns of this table have lost or gained these names, so any of them may now have masked values.
     pub fn note_renames(&mut self, table: &TableName, names: &[String]) {
-        let pins = self.pins.iter_mut().filter(|it| it.mask.matches(&table.schema, &table.name));
-        pins.for_each(|pin| pin.forget_names_in_any_case(names));
+        self.pins.iter_mut().for_each(|pin| pin.note_column_renames(table, names));
     }
 
     /// Adds what the source's record knows. Either may be the older, so a column has to be in both.
@@ -63,6 +65,24 @@ impl Masks {
         }
         let unknown = earlier.into_iter().filter(|it| !self.earlier.contains(it)).collect_vec();
         self.earlier.extend(unknown);
+    }
+
+    /// Takes over the `chosen` pins that it lacks from the other sources.
+    pub fn inherit<'a>(
+        &mut self,
+        others: impl Iterator<Item = &'a Self>,
+        is_chosen: impl Fn(&MaskId) -> bool,
+    ) {
+        let is_new = |pin: &&Pin| is_chosen(&pin.mask) && self.pins.iter().all(|it| it.mask != pin.mask);
+        let inherited = others.flat_map(|it| &it.pins).filter(is_new).map(Pin::by_names).collect_vec();
+        self.merge(&inherited, Vec::new());
+    }
+
+    /// Leaves out the columns that any of the `sources` does beside the same mask.
+    pub fn withhold_like(&mut self, sources: &[Self]) {
+        for theirs in sources.iter().flat_map(|it| &it.pins) {
+            self.pins.iter_mut().filter(|it| it.mask == theirs.mask).for_each(|it| it.withhold_like(theirs));
+        }
     }
 
     /// Pins just what tables that have no limits are serving, so that no row changes.

@@ -53,6 +53,17 @@ impl Pin {
         }
     }
 
+    /// The same for a source that has seen none of its tables.
+    pub(super) fn by_names(&self) -> Self {
+        Self { database: (0, 0), seen: Vec::new(), parts: BTreeSet::new(), ..self.clone() }
+    }
+
+    /// Leaves out what another source's pin has, as well.
+    pub(super) fn withhold_like(&mut self, other: &Self) {
+        let given = other.withheld.iter().filter(|it| self.names.contains(*it) && **it != self.mask.name);
+        self.suspects.extend(Vec::from_iter(given.cloned()));
+    }
+
     pub(super) fn suspects(&self) -> &BTreeSet<String> {
         &self.suspects
     }
@@ -71,8 +82,17 @@ impl Pin {
         self.names.retain(|it| !names.contains(it));
     }
 
-    pub(super) fn forget_names_in_any_case(&mut self, names: &[String]) {
-        let names = BTreeSet::from_iter(names.iter().map(|it| it.to_lowercase()));
+    /// Any other table may be the masked one under a passing name, or a copy that is to replace it. So its renames count too, if
+    /// they are of a name that masked values may have.
+    pub(super) fn note_column_renames(&mut self, table: &TableName, names: &[String]) {
+        let mut names = BTreeSet::from_iter(names.iter().map(|it| it.to_lowercase()));
+        if !self.mask.matches(&table.schema, &table.name) {
+            if !self.hides_values() || !self.withheld.iter().any(|it| names.contains(&it.to_lowercase())) {
+                return;
+            }
+            names.remove(&self.mask.name.to_lowercase());
+            self.withheld.extend(names.iter().cloned());
+        }
         self.names.retain(|it| !names.contains(&it.to_lowercase()));
     }
 
