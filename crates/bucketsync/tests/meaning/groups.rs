@@ -231,3 +231,38 @@ async fn groups_are_ranked_and_counted_as_in_the_source_on_mongodb() {
         }
     }
 }
+
+#[tokio::test]
+#[ignore = "needs MongoDB"]
+async fn ties_go_by_the_order_of_ids_of_any_type_on_mongodb() {
+    let oid = ObjectId::from_bytes([7; 12]);
+    let scalars = [
+        bson!(9),
+        bson!(10),
+        bson!(-2.5),
+        bson!("z"),
+        bson!(""),
+        oid.into(),
+        bson!(true),
+        DateTime::from_millis(5).into(),
+    ];
+    let members =
+        scalars.iter().cloned().chain([Bson::Null, bson!([9, 1]), bson!([10]), bson!({"a": 9}), bson!({})]);
+    let compound =
+        members.flat_map(|it| [bson!({"site": "a", "n": &it}), bson!({"n": &it}), bson!({"n": &it, "a": 1})]);
+    let ids = compound.chain(scalars.clone()).collect_vec();
+    let server = MongoDb::start().await.unwrap();
+    let collection = server.database().await.unwrap().collection::<Document>("t");
+    collection
+        .insert_many(ids.iter().zip(0..).map(|(id, n)| doc! {"_id": id, "n": n, "day": 1}))
+        .await
+        .unwrap();
+    let copied = crate::mongodb::copy(&server).await;
+    let sorted = collection.find(doc! {}).sort(doc! {"_id": 1}).await.unwrap();
+    let sorted: Vec<Document> = sorted.try_collect().await.unwrap();
+    for limit in 1..=ids.len() {
+        let query = format!("SELECT n AS id FROM t QUALIFY row_number() OVER (ORDER BY day DESC) <= {limit}");
+        let wanted = Ids::from_iter(sorted[..limit].iter().map(|it| it.get("n").unwrap().to_string()));
+        assert_eq!(Ids::from_iter(serve(&copied, &query).unwrap().rows.into_keys()), wanted, "{query}");
+    }
+}

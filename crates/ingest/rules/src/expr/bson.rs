@@ -100,7 +100,20 @@ pub fn by_shape(value: Value<'_>) -> Value<'_> {
     Tagged::put(tag, value)
 }
 
-fn children(json: &str) -> Result<Vec<(Option<String>, Value<'_>)>, Failure> {
+/// Each has its name, unless it is an array's element.
+type Members<'a> = Vec<(Option<String>, Value<'a>)>;
+
+/// `None` unless it is a subdocument or an array.
+pub fn members_of<'a>(value: &'a Value) -> Result<Option<Members<'a>>, Failure> {
+    Tagged::of(value).filter(|it| it.tag == Tag::Nested).map(|it| children(it.text)).transpose()
+}
+
+/// The place of its type in MongoDB's order.
+pub fn rank_of(value: &Value) -> u8 {
+    class(value) as u8
+}
+
+fn children(json: &str) -> Result<Members<'_>, Failure> {
     let mut all = Vec::new();
     json::children(json, |key, child| all.push(of_json(child).map(|it| (key.map(str::to_owned), it))))?;
     all.into_iter().collect()
@@ -173,7 +186,7 @@ pub fn sort_form(value: &Value) -> Result<Option<(u8, Vec<u8>)>, Failure> {
         Class::Date => (Time::parse(text)?.micros.cast_unsigned() ^ 1 << 127).to_be_bytes().into(),
         Class::ObjectId | Class::Boolean | Class::MaxKey => text.into(),
     };
-    Ok(Some((class(value) as u8, bytes)))
+    Ok(Some((rank_of(value), bytes)))
 }
 
 /// A binary's length, subtype and bytes, by which MongoDB sorts it.

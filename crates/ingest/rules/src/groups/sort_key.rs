@@ -4,7 +4,7 @@
 
 use bucketsync_model::{FarTime, Tag, Tagged, Value, WideNumber};
 
-use crate::expr::{Failure, Time, as_text, sort_form};
+use crate::expr::{Failure, Time, as_text, members_of, rank_of, sort_form};
 use crate::typing::{Origin, Sql, Type};
 
 /// A value's first byte. Descending order inverts all bytes but that of NULL, so these keep clear of both ends.
@@ -34,6 +34,8 @@ pub enum Sorting {
     Plain,
     /// A document's field with its tag, in MongoDB's order of types. NaN is the least number.
     Field,
+    /// The same for a document's `_id`, which settles ties, and so has an order even if it is a subdocument.
+    Id,
     /// Text that spells a number.
     Numeric,
     /// Text that spells a date, a time of day or both, with the greatest unit first.
@@ -63,6 +65,15 @@ impl Sorting {
         if self == Self::Field { Self::Plain } else { self }
     }
 
+    pub fn of_key(of: &Type) -> Self {
+        Some(Self::of(of)).filter(|it| *it != Self::Field).unwrap_or(Self::Id)
+    }
+
+    /// Whether it sorts values that have their tags.
+    pub fn is_by_bson(self) -> bool {
+        matches!(self, Self::Field | Self::Id)
+    }
+
     pub fn push(self, out: &mut Vec<u8>, value: &Value, direction: Direction) -> Result<(), Failure> {
         let start = out.len();
         match value {
@@ -77,7 +88,17 @@ impl Sorting {
             _ if let Some(Tagged { tag: Tag::Spelt, text }) = Tagged::of(value) => {
                 push_bytes(out, class::TEXT, text.as_bytes())
             }
-            _ if self == Self::Field
+            _ if self == Self::Id
+                && let Some(members) = members_of(value)? =>
+            {
+                out.push(class::BLOB + rank_of(value));
+                for (name, member) in members {
+                    push_bytes(out, rank_of(&member) + 1, name.unwrap_or_default().as_bytes());
+                    self.push(out, &member, Direction::default())?;
+                }
+                out.push(0);
+            }
+            _ if self.is_by_bson()
                 && let Some((rank, bytes)) = sort_form(value)? =>
             {
                 push_bytes(out, class::BLOB + rank, &bytes)
@@ -99,7 +120,7 @@ impl Sorting {
                             .as_bytes(),
                     );
                 }
-                Self::Plain | Self::Field => push_bytes(out, class::TEXT, text.as_bytes()),
+                Self::Plain | Self::Field | Self::Id => push_bytes(out, class::TEXT, text.as_bytes()),
             },
         }
         if direction.is_descending {
@@ -115,7 +136,7 @@ impl Sorting {
         let (digits, exponent) = size.split_once(['e', 'E']).unwrap_or((size, "0"));
         let significant = digits.trim_start_matches(['0', '.']);
         out.push(match size {
-            "NaN" if self == Self::Field => class::NAN_FIRST,
+            "NaN" if self.is_by_bson() => class::NAN_FIRST,
             "NaN" => class::NAN_LAST,
             "Infinity" if is_negative => class::MINUS_INFINITY,
             "Infinity" => class::INFINITY,

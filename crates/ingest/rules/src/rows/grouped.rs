@@ -48,9 +48,10 @@ impl Binder<'_> {
         }));
         if let Keeps::First { .. } = grouping.keeps {
             for part in self.key_parts() {
-                let value = self.tester.key(&part);
+                let sorting = Sorting::of_key(&self.tester.type_of_value(&part));
+                let value =
+                    if sorting.is_by_bson() { self.tester.typed_key(&part) } else { self.tester.key(&part) };
                 if order.iter().all(|it| it.value.expr != value) {
-                    let sorting = Sorting::of(&self.tester.type_of_value(&part)).of_any_field();
                     let value = Bound { expr: value, text: "the table's key".into(), in_loop: None };
                     order.push(Sorted { value, sorting, direction: Direction::default() });
                 }

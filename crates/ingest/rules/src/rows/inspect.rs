@@ -80,6 +80,20 @@ impl BoundTable {
                 .any(|it| it.hides_key && has_numbers_as_key || !it.id.iter().all(has_sure_id))
     }
 
+    /// Whether its values may differ from those of release 0.5.0, which had other casts of members, substrings and sums of times.
+    pub fn may_compute_otherwise(&self) -> bool {
+        let is_new = |expr: &Expr<Cell>| match expr {
+            Expr::Call(F::CastInteger | F::CastReal, cast) => cast[0]
+                .any_part(&|it| matches!(it, Expr::Call(function, _) if function.extraction().is_some())),
+            Expr::Call(F::ExactOfMember | F::UpTo9999, _) => true,
+            _ => matches!(
+                expr,
+                Expr::Call(F::SubstringOfPostgres | F::SubstringOfMySql | F::SubstringWithin, _)
+            ),
+        };
+        self.expressions().any(|it| it.any_part(&is_new))
+    }
+
     /// For the same queries and columns under other types.
     pub fn computes_as(&self, other: &Self) -> bool {
         self.expressions().eq(other.expressions()) && self.groups().eq(other.groups())
