@@ -96,6 +96,7 @@ pub enum Trial {
     KeepTime,
     BeNearSource,
     HaveGrants,
+    HaveRoom,
 }
 
 impl Question {

@@ -11,6 +11,7 @@ use tokio::time::Instant;
 use crate::api::sources::Sources;
 use crate::delay::Delay;
 use crate::index::progress::Progress;
+use crate::stop::Stop;
 use crate::{Counters, Problem, Reading, SourceStatus, Status};
 
 /// A wait that should end by itself is overdue after this long.
@@ -105,6 +106,10 @@ impl SharedStatus {
         change(&mut self.0.lock().status);
     }
 
+    pub fn note_failure(&self, stop: &Stop) {
+        self.0.lock().status.scratch_failures += u64::from(matches!(stop, Stop::Scratch(_)));
+    }
+
     pub fn committed(&self, progress: &Progress, positions: &Sources<Position>, counters: Counters) {
         let Figures { status, sources, .. } = &mut *self.0.lock();
         (status.checkpoint, status.reading.committed_lsn, status.counters) =
@@ -188,6 +193,7 @@ fn add_source(cluster: &mut Status, named: SourceStatus, own: Status) {
         (all.slot, cluster.accepted) = (its.slot.clone(), own.accepted);
         (all.staleness_ms, all.heartbeat_latency_ms) = (Some(0), Some(0.0));
     }
+    cluster.scratch_failures += own.scratch_failures;
     cluster.warnings.extend(own.warnings.iter().map(name));
     cluster.contested_because = cluster.contested_because.take().or(own.contested_because.as_ref().map(name));
     cluster.late_because = cluster.late_because.take().or(own.late_because.as_ref().map(name));

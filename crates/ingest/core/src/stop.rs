@@ -1,6 +1,7 @@
 //! Why ingest cannot go on as it was, sorted by what it does next.
 
 use bucketsync_model::codec::Malformed;
+use bucketsync_source_api::Error;
 
 use crate::{Deposed, IndexError};
 
@@ -8,13 +9,19 @@ use crate::{Deposed, IndexError};
 pub enum Stop {
     /// Connect again.
     #[error(transparent)]
-    Source(bucketsync_source_api::Error),
+    Source(Error),
     /// Changes have been missed. Replace the slot, and compare every table with a snapshot.
     #[error("{0}")]
     Gap(String),
     /// An operator has to act. Look again now and then.
     #[error("{0}")]
     Blocked(String),
+    /// The log cannot take an entry. Try again now and then, and at last go on as after a gap.
+    #[error("{0}")]
+    Oversized(String),
+    /// This node's disk has failed a file that only a copy needs. Start that again, here or under a leader with more room.
+    #[error("a scratch file in the row index's directory failed: {0}")]
+    Scratch(String),
     /// An operator has asked us to leave the source alone.
     #[error("replication was torn down; deploy a sync config, or restart the cluster, to start again")]
     TornDown,
@@ -27,18 +34,25 @@ pub enum Stop {
 }
 
 impl Stop {
-    /// What was in the file is needed only by a copy, which starts again.
     pub fn scratch(error: impl std::fmt::Display) -> Self {
-        Self::Blocked(format!("a scratch file in the row index's directory failed: {error}"))
+        Self::Scratch(error.to_string())
+    }
+
+    /// For a failure to read or apply the stream. The same bytes would make no more sense to the next stream.
+    pub fn in_stream(self) -> Self {
+        match self {
+            Self::Source(Error::Protocol(what)) => Self::Source(Error::Undecodable(what)),
+            other => other,
+        }
     }
 }
 
 pub type Result<T = (), E = Stop> = std::result::Result<T, E>;
 
-impl From<bucketsync_source_api::Error> for Stop {
-    fn from(error: bucketsync_source_api::Error) -> Self {
+impl From<Error> for Stop {
+    fn from(error: Error) -> Self {
         match error {
-            bucketsync_source_api::Error::Gap(why) => Self::Gap(why),
+            Error::Gap(why) => Self::Gap(why),
             _ => Self::Source(error),
         }
     }

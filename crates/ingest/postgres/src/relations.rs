@@ -76,7 +76,7 @@ impl Relations {
     }
 
     pub fn checks_changes(&self, writer: &SourceWriter, layout: &Layout, oid: ObjectId) -> bool {
-        self.labels.contains_key(&oid) || may_lose_identity(writer, layout)
+        self.labels.get(&oid).is_some_and(|it| it.may_object(writer)) || may_lose_identity(writer, layout)
     }
 
     /// A change has come in a shape that cannot be read as the table's. Usually the stream is older than the description.

@@ -104,6 +104,7 @@ impl SchemaTracker for CatalogTracker {
                 self.relations.declare(writer, copies, relation, directly_after)
             }
             Some(Message::Unprintable { reason }) => Declared::Undeliverable(reason.clone()),
+            Some(Message::MaySpool) => Declared::FallbackOver,
             _ => unreachable!("Postgres's stream has no {event:?}"),
         }
     }

@@ -33,6 +33,19 @@ impl Labels {
         (!columns.is_empty()).then_some(Self { columns, new_labels, older_writers })
     }
 
+    /// Whether [`Self::check`] can find anything in the open transaction.
+    pub fn may_object(&self, writer: &SourceWriter) -> bool {
+        self.in_doubt(writer).is_some() || self.columns.iter().any(|(_, it)| !it.named_objects.is_empty())
+    }
+
+    /// The new labels, if the open transaction may be older than their names.
+    fn in_doubt(&self, writer: &SourceWriter) -> Option<&NewLabels> {
+        let commit = writer.progress().last_commit.expect("a change is within a transaction");
+        self.new_labels
+            .as_ref()
+            .filter(|it| commit.position < it.before || self.older_writers.contains(&commit.id))
+    }
+
     /// Has the table copied if a change may hold an enum label or an object under a name that it has since lost. An object can
     /// come and go between two descriptions, so its name is always checked.
     pub fn check(
@@ -42,10 +55,7 @@ impl Labels {
         layout: &Layout,
         row: RowMessage,
     ) -> Result {
-        let commit = writer.progress().last_commit.expect("a change is within a transaction");
-        let is_older =
-            |labels: &&NewLabels| commit.position < labels.before || self.older_writers.contains(&commit.id);
-        let labels = self.new_labels.as_ref().filter(is_older);
+        let labels = self.in_doubt(writer);
         let is_current = |column: &Column, text: &str| {
             labels.is_none_or(|it| confirms(it, column, text))
                 && column.named_objects.values().all(|it| it.confirms(text, ObjectId::MAX))

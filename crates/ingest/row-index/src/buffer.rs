@@ -156,9 +156,14 @@ impl Buffer {
         self.ordered.range(keys).filter_map(|&key| Some((key, self.get(key)?)))
     }
 
-    /// The start of a range of the ordered index, in which it has no more than `most` keys.
+    /// The start of a range of the ordered index, in which it has no more than `most` keys, and values of a few megabytes.
     pub fn narrow(&self, keys: RangeInclusive<Key>, most: usize) -> RangeInclusive<Key> {
-        *keys.start()..=*self.ordered.range(keys.clone()).nth(most - 1).unwrap_or(keys.end())
+        let mut bytes = 0;
+        let last = self.ordered.range(keys.clone()).zip(1..).find(|&(&key, count)| {
+            bytes += self.get(key).map_or(0, <[u8]>::len);
+            count == most || bytes >= crate::LOOKUP_BYTES
+        });
+        *keys.start()..=*last.map_or(keys.end(), |(key, _)| key)
     }
 
     /// Each key and its value, in order.

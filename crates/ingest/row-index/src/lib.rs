@@ -236,6 +236,11 @@ impl RowIndex {
         &self.nameless_files
     }
 
+    /// The bytes that are free for such files. `None` if none can be written.
+    pub fn scratch_room(&self) -> Option<u64> {
+        self.nameless_files.create().append(&[&[0]]).ok().and(self.free_bytes().ok())
+    }
+
     pub fn get(&self, key: Key) -> Result<Value, IndexError> {
         self.tree.lookups.fetch_add(1, Ordering::Relaxed);
         let layers = self.tree.layers.read();
@@ -401,17 +406,24 @@ impl RowIndex {
         std::iter::from_fn(move || next().transpose()).take_while_inclusive(Result::is_ok)
     }
 
-    /// Reads the start of a range of the ordered index, in time that follows `most`. Returns that many entries at most, and the
-    /// key up to which there are no others.
+    /// Reads the start of a range of the ordered index, in time that follows `most`. Returns that many entries at most, fewer if
+    /// they pass a few megabytes, and the key up to which there are no others.
     pub fn scan(
         &self,
         keys: RangeInclusive<Key>,
         most: usize,
     ) -> Result<(Vec<(Key, Value)>, Key), IndexError> {
         let keys = self.tree.layers.read().buffers().fold(keys, |keys, buffer| buffer.narrow(keys, most));
-        let entries: Vec<_> = self.range(keys.clone()).take(most).try_collect()?;
-        let end = entries.get(most - 1).map_or(*keys.end(), |(key, _)| *key);
-        Ok((entries, end))
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        for entry in self.range(keys.clone()) {
+            let (key, value) = entry?;
+            bytes += value.len();
+            entries.push((key, value));
+            if entries.len() == most || bytes >= LOOKUP_BYTES {
+                return Ok((entries, key));
+            }
+        }
+        Ok((entries, *keys.end()))
     }
 
     /// Of whole runs, not of single records.

@@ -60,6 +60,8 @@ pub enum Message {
     Unprintable {
         reason: String,
     },
+    /// Only between transactions: this stream does without a spool, and one that starts after its next commit would have one.
+    MaySpool,
     /// Only between transactions: every transaction whose `commit_lsn` is below `position` has been delivered, so
     /// it may be stored, acknowledged and resumed from like a commit's `end_lsn`. It is above every earlier one.
     Idle {

@@ -44,6 +44,8 @@ pub(crate) fn parse_body(tag: u8, mut bytes: Bytes) -> Result<Option<Message>> {
         }
         b'M' => return marker(bytes),
         b'O' | b'Y' => return Ok(None),
+        // Postgres 18 reports the rollback of a large transaction even if it has sent nothing of it.
+        b'A' => return Ok(None),
         tag => return Err(Error::protocol(format!("unknown pgoutput message {tag:#04x}"))),
     }))
 }

@@ -12,7 +12,7 @@ use crate::crashes::{Attempt, may_crash};
 use crate::encoding::Encoding;
 use crate::net::{self, Connection, Row};
 use crate::slot::{application_name, status_query};
-use crate::spool::Spool;
+use crate::spool::{Spool, Spooling};
 use crate::sql::{as_json, from_json};
 use crate::standbys::FeedbackLimit;
 use crate::{
@@ -238,7 +238,7 @@ impl Replication {
 
     /// The slot must just have been found readable from `start`.
     pub(crate) async fn start(
-        self,
+        mut self,
         slot: &SlotName,
         publication: &str,
         start: Lsn,
@@ -247,15 +247,19 @@ impl Replication {
         // Replication commands have no backslash escapes.
         let publication = escape_identifier(publication).replace('\'', "''");
         let version = self.connection.server.version;
-        let spooling = options.spooling.clone().filter(|it| it.applies(start, version));
-        let spool = spooling.map(|spooling| Spool::new(spooling, version));
+        let (spool, detour) = match options.spooling.as_ref().filter(|_| Spooling::suits(version)) {
+            Some(it) if it.suspension.covers(start) => {
+                (None, Some(it.suspension.detour(self.flushed().await?, tokio::time::Instant::now())))
+            }
+            spooling => (spooling.map(|it| Spool::new(it.clone(), version)), None),
+        };
         let protocol =
             if spool.is_some() { "proto_version '2', streaming 'on'" } else { "proto_version '1'" };
         let command = format!(
             "START_REPLICATION SLOT \"{slot}\" LOGICAL {start} \
              ({protocol}, publication_names '{publication}', messages 'true')"
         );
-        Stream::start(self, &command, slot.clone(), start, options, spool).await
+        Stream::start(self, &command, slot.clone(), start, options, spool, detour).await
     }
 
     /// It takes one round trip.

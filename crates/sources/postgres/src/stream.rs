@@ -18,7 +18,7 @@ use crate::crashes::Attempt;
 use crate::net::{self, Connection, Frame, Row};
 use crate::pace::{NEARBY, NetworkPath, Pace};
 use crate::pgoutput::{self, POSTGRES_EPOCH, parse_message};
-use crate::spool::{Spool, Spooling, rule_out_rollbacks};
+use crate::spool::{Detour, Spool, Spooling, rule_out_rollbacks};
 use crate::standbys::{Feedback, FeedbackLimit};
 use crate::{Acknowledger, ConnectOptions, Error, Lsn, Message, Replication, Result, SlotName, Source};
 
@@ -90,6 +90,7 @@ impl Stream {
         start: Lsn,
         options: StreamOptions,
         mut spool: Option<Spool>,
+        detour: Option<Detour>,
     ) -> Result<Self> {
         let previews = spool.as_mut().map(Spool::previews);
         let timeout = options.silence_limit.as_millis();
@@ -119,6 +120,7 @@ impl Stream {
             delivered: start,
             transaction: None,
             spool,
+            detour,
             batch_bytes: 0,
             reply_due: true,
             reported_at: Instant::now(),
@@ -167,6 +169,7 @@ struct Reader {
     /// When the transaction that is being received committed.
     transaction: Option<SystemTime>,
     spool: Option<Spool>,
+    detour: Option<Detour>,
     /// The size of the batch that is being gathered.
     batch_bytes: usize,
     pace: Pace,
@@ -207,6 +210,7 @@ impl Reader {
                 ended = self.run(out) => ended,
             }
             .inspect_err(|error| self.suspend_spool_after(error))
+            .map_err(|error| if let Error::Protocol(what) = error { Error::Undecodable(what) } else { error })
         })
     }
 
@@ -335,6 +339,9 @@ impl Reader {
                 _ => return Err(Error::Connection("the server ended the stream".into())),
             }
         }
+        let is_over =
+            |it: &mut Detour| self.transaction.is_none() && it.end_if_due(self.delivered, Instant::now());
+        batch.extend(self.detour.take_if(is_over).map(|_| Message::MaySpool));
         if let Some(attempt) = &self.attempt {
             attempt.note_delivered(self.delivered);
         }

@@ -48,12 +48,27 @@ pub struct Outcome {
     /// What a check of the source found. Some may be no matter of grants, and so be shared by all.
     #[serde(default)]
     errors: Option<usize>,
+    /// The bytes that are free for scratch files, if one can be written.
+    #[serde(default)]
+    room: Option<u64>,
+}
+
+impl Outcome {
+    fn is_better(&self, own: &Self, trial: Trial) -> bool {
+        let does_better = match trial {
+            Trial::HaveGrants => self.errors.is_some() && self.errors < own.errors,
+            // How much a copy needs is not known. The margin keeps the lead from going round among disks that are alike.
+            Trial::HaveRoom => self.room > own.room.map(|bytes| bytes.saturating_mul(2)),
+            _ => self.passed,
+        };
+        does_better && self.is_ready_to_lead && self.source == own.source
+    }
 }
 
 impl Trial {
     pub async fn take(self, node: &Node) -> Outcome {
         let source = sources::open(&node.config, None);
-        let mut errors = None;
+        let (mut errors, mut room) = (None, None);
         let passed = match self {
             Self::HaveGrants => {
                 let clients = sources::open_all(&node.config, None).iter().map(|it| it.client()).collect();
@@ -63,6 +78,11 @@ impl Trial {
             }
             Self::ReachSource => {
                 timeout(CONNECT_LIMIT, sources::is_reachable(&node.config)).await == Ok(true)
+            }
+            Self::HaveRoom => {
+                let index = node.machine.index.clone();
+                room = blocking(move || index.scratch_room()).await;
+                false
             }
             Self::KeepTime => blocking(keeps_time).await,
             Self::BeNearSource => {
@@ -83,14 +103,16 @@ impl Trial {
         let status = node.cluster.status();
         let is_ready_to_lead =
             status.role == Role::Follower && status.in_sync && !node.draining.is_cancelled();
-        Outcome { passed, source: source.address(), is_ready_to_lead, errors }
+        Outcome { passed, source: source.address(), is_ready_to_lead, errors, room }
     }
 
     /// The trial that could explain what is wrong with ingest, given its status at the last check.
     fn suggested_by(status: &Status, earlier: &Status) -> Option<Self> {
         // A new leader would begin a copy, or a transaction that is partly read, all over again.
         let is_moving = status.checkpoint > earlier.checkpoint && status.copy.is_none();
+        let known_failures = if status.term == earlier.term { earlier.scratch_failures } else { 0 };
         match status.phase {
+            _ if status.scratch_failures > known_failures => Some(Self::HaveRoom),
             Phase::Connecting | Phase::Stopped => Some(Self::ReachSource),
             Phase::Streaming if is_moving && status.staleness_ms > Some(LATE_MS) => Some(Self::KeepTime),
             Phase::Streaming
@@ -106,6 +128,7 @@ impl Trial {
         match self {
             Self::ReachSource => "this node cannot connect to the source and another voter can",
             Self::HaveGrants => "this node's login lacks a grant that another voter's has",
+            Self::HaveRoom => "a scratch file has failed on this node, and another voter has far more room",
             Self::BeNearSource => "this node is far from the source and another voter is near it",
             Self::KeepTime => {
                 "commits are late, and this node is short of processor time while another voter is not"
@@ -147,15 +170,10 @@ async fn better_voters(node: &Arc<Node>, trial: Trial) -> Vec<String> {
         return Vec::new();
     }
     let outcomes = node.ask_each::<Outcome>(&others, Question::Trial(trial), TRIAL_LIMIT).await;
-    let does_better = |it: &Outcome| match trial {
-        Trial::HaveGrants => it.errors.is_some() && it.errors < own.errors,
-        _ => it.passed,
-    };
-    let is_better = |it: &Outcome| does_better(it) && it.is_ready_to_lead && it.source == own.source;
     others
         .into_iter()
         .zip(outcomes)
-        .filter(|(_, it)| it.as_ref().is_ok_and(is_better))
+        .filter(|(_, it)| it.as_ref().is_ok_and(|it| it.is_better(&own, trial)))
         .map(|(name, _)| name)
         .collect()
 }
@@ -184,7 +202,7 @@ impl Rest {
 }
 
 pub async fn hand_over_while_unfit(node: &Arc<Node>) -> Infallible {
-    let (mut earlier, mut failures, mut rests) = (Status::default(), (None, 0), <[Rest; 4]>::default());
+    let (mut earlier, mut failures, mut rests) = (Status::default(), (None, 0), <[Rest; 5]>::default());
     // The term in which no voter was last found to be nearer the source, and when.
     let mut settled = None::<(u64, Instant)>;
     let mut grants_checked = Instant::now();
@@ -202,8 +220,12 @@ pub async fn hand_over_while_unfit(node: &Arc<Node>) -> Infallible {
             grants_checked = Instant::now();
         }
         let checks_grants = may_lack_a_grant(&status) && are_grants_due || failed == Some(Trial::HaveGrants);
-        let trial =
-            if checks_grants { Some(Trial::HaveGrants) } else { Trial::suggested_by(&status, &earlier) };
+        let suggested = Trial::suggested_by(&status, &earlier);
+        let trial = if checks_grants && suggested != Some(Trial::HaveRoom) {
+            Some(Trial::HaveGrants)
+        } else {
+            suggested
+        };
         let trial = trial.filter(|&trial| rests[trial as usize].is_over());
         earlier = status;
         let Some(trial) = trial.filter(|_| node.cluster.status().voters.len() > 1) else { continue };
@@ -222,12 +244,37 @@ pub async fn hand_over_while_unfit(node: &Arc<Node>) -> Infallible {
             continue;
         }
         let rounds = if failed == Some(trial) { rounds + 1 } else { 1 };
-        if rounds < ROUNDS && trial != Trial::BeNearSource {
+        if rounds < ROUNDS && !matches!(trial, Trial::BeNearSource | Trial::HaveRoom) {
             failures = (Some(trial), rounds);
         } else {
             warn!("{}, so it hands over the lead", trial.failure());
             leader.hand_over_to(successors);
             rests[trial as usize].begin();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_leader_whose_scratch_file_fails_looks_for_a_voter_with_far_more_room() {
+        let status = |term, scratch_failures| Status { term, scratch_failures, ..Status::default() };
+        let looks = |now, earlier| Trial::suggested_by(&now, &earlier) == Some(Trial::HaveRoom);
+        assert!(looks(status(1, 1), status(1, 0)) && looks(status(2, 1), status(1, 5)));
+        assert!(!looks(status(1, 1), status(1, 1)) && !looks(status(2, 0), status(1, 1)));
+
+        let outcome = |room| Outcome {
+            passed: false,
+            source: String::new(),
+            is_ready_to_lead: true,
+            errors: None,
+            room,
+        };
+        let pairs =
+            [(Some(25), Some(860)), (None, Some(1)), (Some(25), Some(40)), (Some(25), None), (None, None)];
+        let hands_over = pairs.map(|(own, other)| outcome(other).is_better(&outcome(own), Trial::HaveRoom));
+        assert_eq!(hands_over, [true, true, false, false, false]);
     }
 }

@@ -56,6 +56,9 @@ pub struct Status {
     /// source's, and each other figure is the worst.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub sources: Vec<SourceStatus>,
+    /// How often a scratch file has failed in this term, as for want of room.
+    #[serde(skip)]
+    pub scratch_failures: u64,
     /// The database that the last connection was allowed to read.
     #[serde(skip)]
     pub accepted: Option<Accepted>,

@@ -37,7 +37,11 @@ pub async fn run(
 ) {
     let (gate, mut open_since) = (preparer.index.gate(), None);
     let chunks = futures::stream::try_unfold((chunks, unread), |(mut chunks, mut unread)| async {
-        let chunk = (chunks.next().await?, Instant::now(), chunks.has_commit());
+        let chunk = (
+            chunks.next().await.map_err(|it| Stop::from(it).in_stream())?,
+            Instant::now(),
+            chunks.has_commit(),
+        );
         if unread.borrow().has_committed() {
             _ = unread.wait_for(|unread| !unread.has_committed()).await;
         }

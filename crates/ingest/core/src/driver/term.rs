@@ -31,7 +31,7 @@ use crate::stop::{Result, Stop};
 use crate::{Deposed, Request};
 
 const LAST_RETRY: Duration = Duration::from_secs(1);
-/// Making such an entry again is costly, and only an operator can make it smaller.
+/// Making such an entry again is costly, and an operator may need time to make it smaller.
 const OVERSIZED_RETRY: Duration = Duration::from_secs(10);
 const MISORDERED: &str = "service.yaml lists another connection before the cluster's first source. Fix: put each new source \
                           at the end of `replication.connections`, under an id that no other has had";
@@ -78,10 +78,10 @@ enum News {
 
 /// Returns only when the term is over.
 pub async fn run_term(around: Surroundings, status: Arc<SharedStatus>, mut inbox: Inbox) -> Result {
-    let (mut refusal, mut reconnects) = (None, 0);
+    let (mut refusal, mut earlier) = (None, None::<Arc<Shared>>);
     loop {
         let mut term = Term::open(&around, status.clone(), inbox)?;
-        term.shared.pipeline.lock().resume_reconnects(reconnects);
+        earlier.take().inspect(|it| term.shared.pipeline.lock().succeed(&it.pipeline.lock()));
         let outcome = term.run(refusal).await;
         if !matches!(outcome, Ok(()) | Err(Stop::Deposed(_))) {
             return outcome;
@@ -92,7 +92,7 @@ pub async fn run_term(around: Surroundings, status: Arc<SharedStatus>, mut inbox
         if refusal.is_none() {
             outcome?;
         }
-        (inbox, reconnects) = (term.inbox, term.shared.pipeline.lock().reconnects());
+        (inbox, earlier) = (term.inbox, Some(term.shared));
     }
 }
 
@@ -130,11 +130,11 @@ impl<'a> Term<'a> {
     async fn run(&mut self, refusal: Option<Oversized>) -> Result {
         for id in self.readers.ids() {
             let stop = match (&self.readers[id].source, &refusal) {
-                (None, _) if id == SourceId::FIRST => Some(MISORDERED.into()),
-                (None, _) => Some(MISSING.into()),
-                (_, refusal) => refusal.as_ref().map(ToString::to_string),
+                (None, _) if id == SourceId::FIRST => Some(Stop::Blocked(MISORDERED.into())),
+                (None, _) => Some(Stop::Blocked(MISSING.into())),
+                (_, refusal) => refusal.as_ref().map(|it| Stop::Oversized(it.to_string())),
             };
-            stop.map(|why| self.shared.pipeline.lock().end_session(id, &Stop::Blocked(why)));
+            stop.map(|stop| self.shared.pipeline.lock().end_session(id, &stop));
             self.connect(id, if refusal.is_some() { OVERSIZED_RETRY } else { Duration::ZERO }, None);
         }
         while !self.shared.pipeline.lock().is_outdated() {

@@ -148,7 +148,7 @@ impl Overlay {
         Ok(())
     }
 
-    /// The first entries in a range of the ordered index, and the rest of the range. They are twice `most` at most, and may be none
+    /// The first entries in a range of the ordered index, and the rest of the range. They are twice `most` and a few megabytes at most, and may be none
     /// although more follow.
     pub fn scan(&self, keys: RangeInclusive<Key>, most: usize) -> Result<Scanned, IndexError> {
         let recent = [&self.older.values, &self.newer.values];
@@ -248,6 +248,31 @@ mod tests {
         (0..800).for_each(|id| writes(id).iter().for_each(|value| overlay.put(key(id), value)));
         index.apply(1, &overlay.close_entry(0).finish()).unwrap();
         (0..800).for_each(|id| assert_eq!(*index.get(key(id)).unwrap(), writes(id)[2]));
+    }
+
+    #[test]
+    fn a_scan_takes_few_wide_values_at_once_wherever_they_are() {
+        let directory = tempfile::tempdir().unwrap();
+        let index = RowIndex::open(directory.path()).unwrap();
+        let mut overlay = Overlay::new(index.clone());
+        (0..40).for_each(|id| {
+            overlay.put(Key::record(TableId(1), 0, &[Some(&id.to_string())]).deleted(), &vec![id; 1 << 20])
+        });
+        let check = |overlay: &Overlay| {
+            let (mut rest, mut found) = (Some(Key::DELETED), Vec::new());
+            while let Some(keys) = rest {
+                let entries;
+                (entries, rest) = overlay.scan(keys, 512).unwrap();
+                assert!(entries.len() <= 12, "{} MB were read at once", entries.len());
+                found.extend(entries.iter().map(|(_, value)| value[0]));
+            }
+            assert!(found.into_iter().sorted().eq(0..40));
+        };
+        check(&overlay);
+        index.apply(1, &overlay.close_entry(0).finish()).unwrap();
+        check(&Overlay::new(index.clone()));
+        index.flush().unwrap();
+        check(&Overlay::new(index));
     }
 
     #[test]

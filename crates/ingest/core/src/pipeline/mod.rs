@@ -45,6 +45,7 @@ mod moves;
 mod order;
 mod primary;
 mod readings;
+mod recurrence;
 mod removal;
 mod report;
 mod requests;
@@ -205,9 +206,13 @@ impl Pipeline {
         self.writer.counters.reconnects
     }
 
-    /// Goes on from the count of an earlier pipeline of this term, since it ranks connections.
-    pub fn resume_reconnects(&mut self, reconnects: u64) {
-        self.writer.counters.reconnects = reconnects;
+    /// Goes on from the counts of an earlier pipeline of this term. That of its attempts ranks connections.
+    pub fn succeed(&mut self, earlier: &Self) {
+        self.writer.counters.reconnects = earlier.reconnects();
+        if self.sources.ids().eq(earlier.sources.ids()) {
+            let sources = self.sources.iter_mut().zip(earlier.sources.iter());
+            sources.for_each(|(source, earlier)| source.recurrence = earlier.recurrence);
+        }
     }
 
     /// Whether the sources other than the first may be read.

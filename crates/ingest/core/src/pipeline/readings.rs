@@ -31,20 +31,19 @@ impl Readings {
         self.has_just_declared = false;
     }
 
-    /// Returns why the rest of the transaction cannot be had, if that is what the event says.
     pub fn declare(
         &mut self,
         tracker: &mut dyn SchemaTracker,
         writer: &mut SourceWriter,
         copies: &mut Copies,
         event: &Event,
-    ) -> Option<String> {
-        match tracker.declare(writer, copies, event, std::mem::replace(&mut self.has_just_declared, true)) {
-            Declared::Nothing => {}
-            Declared::Changed(table) => _ = self.readings.remove(&table),
-            Declared::Undeliverable(reason) => return Some(reason),
+    ) -> Declared {
+        let declared =
+            tracker.declare(writer, copies, event, std::mem::replace(&mut self.has_just_declared, true));
+        if let Declared::Changed(table) = declared {
+            self.readings.remove(&table);
         }
-        None
+        declared
     }
 
     pub fn get(

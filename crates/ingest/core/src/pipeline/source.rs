@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bucketsync_row_index::TableId;
-use bucketsync_source_api::{Error, Position};
+use bucketsync_source_api::Position;
 use tokio::time::Instant;
 
 use super::catalog::CatalogWatch;
 use super::event::{SourceAction, SourceEvent};
 use super::markers::Markers;
 use super::order::Clearance;
+use super::recurrence::Recurrence;
 use super::stream::StreamReader;
 use super::{ClusterParts, time};
 use crate::deploy::Proposal;
@@ -22,9 +23,6 @@ use crate::rows::rules::Rules;
 use crate::stop::{Result, Stop};
 use crate::writer::SourceWriter;
 use crate::{Options, RowIndex};
-
-/// The slot is replaced once this many streams in a row could not be decoded at one position.
-const DECODING_ATTEMPTS: u32 = 3;
 
 pub struct SourcePipeline {
     /// Its place among the connections of this node's service config, unless they lack it.
@@ -48,8 +46,7 @@ pub struct SourcePipeline {
     pub actions: Vec<SourceAction>,
     pub index: Arc<RowIndex>,
     keeps_key_order: bool,
-    /// Where the stream last could not be decoded, and how often.
-    undecodable: (Position, u32),
+    pub recurrence: Recurrence,
 }
 
 pub struct StreamParts {
@@ -73,7 +70,7 @@ impl SourcePipeline {
         copies: Copies,
         options: &Options,
     ) -> Self {
-        let (schema, session, outage, actions, undecodable) = Default::default();
+        let (schema, session, outage, actions, recurrence) = Default::default();
         Self {
             connection,
             vetting,
@@ -88,7 +85,7 @@ impl SourcePipeline {
             actions,
             index,
             keeps_key_order: options.keeps_key_order,
-            undecodable,
+            recurrence,
         }
     }
 
@@ -124,12 +121,8 @@ impl SourcePipeline {
         }
         self.copies.end_session(&reason);
         self.markers.end_session();
-        if let Stop::Source(Error::Undecodable(_)) = stop {
-            let (position, (earlier, attempts)) = (writer.progress().position, self.undecodable);
-            self.undecodable = (position, if position == earlier { attempts + 1 } else { 1 });
-        }
-        if matches!(stop, Stop::Gap(_)) || self.undecodable.1 >= DECODING_ATTEMPTS {
-            self.undecodable.1 = 0;
+        writer.intake().status.note_failure(stop);
+        if self.recurrence.is_gap(stop, writer.progress().position) {
             abandon_slot(writer, rules, &reason);
         }
         self.outage = Some(reason);
@@ -259,7 +252,7 @@ impl SourcePipeline {
         let pass_marker = |writer: &mut SourceWriter, copies: &mut _, content: &_| {
             markers.pass(writer, rules, recorder, write_checkpoints, copies, content)
         };
-        stream.read(writer, copies, &mut session.catalog, pass_marker, actions)?;
+        stream.read(writer, copies, &mut session.catalog, pass_marker, actions).map_err(Stop::in_stream)?;
         writer.defer_unserved_groups(copies.is_extending(writer));
         writer.place_unserved_rows()?;
         if writer.source().schema.transient_hold().is_some_and(|it| it.until <= writer.progress().position) {

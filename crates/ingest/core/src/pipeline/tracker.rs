@@ -116,6 +116,8 @@ pub enum Declared {
     Changed(ObjectId),
     /// The rest of the transaction cannot be had, for this reason.
     Undeliverable(String),
+    /// The stream has passed what it had to be read in a slower way for, and should start again.
+    FallbackOver,
 }
 
 #[derive(Clone)]

@@ -69,7 +69,10 @@ impl Copies {
                 return Err(stop);
             }
             Step::Table(table, step) => self.take_table_step(writer, id, table, step)?,
-            Step::Failed(stop) => self.fail_reconciliation(writer, id, &stop),
+            Step::Failed(stop) => {
+                writer.intake().status.note_failure(&stop);
+                self.fail_reconciliation(writer, id, &stop)
+            }
         }
         Ok(())
     }
@@ -121,7 +124,10 @@ impl Copies {
                 self.reconciliation_table(id, table).read_before = Some(self.catalog_reads + 1);
                 self.reconciliation(id).advanced_at = writer.now.instant;
             }
-            TableStep::Failed(stop) => self.fail_tables(writer, id, &[table], &stop),
+            TableStep::Failed(stop) => {
+                writer.intake().status.note_failure(&stop);
+                self.fail_tables(writer, id, &[table], &stop)
+            }
         }
         Ok(())
     }

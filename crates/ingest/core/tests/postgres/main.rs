@@ -10,6 +10,7 @@ mod crashes;
 mod deferrals;
 mod deploys;
 mod empty_disks;
+mod fallbacks;
 mod faults;
 mod gaps;
 mod groups;

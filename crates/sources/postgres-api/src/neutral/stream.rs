@@ -71,6 +71,8 @@ fn event(message: Message) -> Event {
             // It is always within a transaction, which has the time.
             Event::Marker { content, time: SystemTime::UNIX_EPOCH }
         }
-        Message::Relation(_) | Message::Unprintable { .. } => Event::Native(Arc::new(message)),
+        Message::Relation(_) | Message::Unprintable { .. } | Message::MaySpool => {
+            Event::Native(Arc::new(message))
+        }
     }
 }

@@ -4,17 +4,18 @@
 //! sees no difference: it gets the same messages, in commit order, and nothing of what was rolled back. But a huge transaction may
 //! come as an [outline](Message::Spooled), with a reader of its own.
 //!
-//! Where that is in doubt, or there is no room, the stream fails, and the next one asks only for committed transactions.
+//! Where that is in doubt, or there is no room, the stream fails, and the next one asks only for committed transactions, [for a while](suspension).
 
 mod file;
 mod outline;
 mod previews;
 mod rollbacks;
+mod suspension;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{HashMap, VecDeque};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
 use bucketsync_disk::{Dir, NamelessFiles};
@@ -25,6 +26,8 @@ use self::file::SpoolFile;
 use self::outline::Outline;
 use self::previews::Previewer;
 pub(crate) use self::rollbacks::rule_out_rollbacks;
+pub(crate) use self::suspension::Detour;
+use self::suspension::Suspension;
 use crate::pgoutput::{self, parse_message};
 use crate::{Error, Lsn, Message, Relation, Result, Source};
 
@@ -55,8 +58,7 @@ pub struct Spooling {
     pub piece_bytes: Option<u64>,
     /// A transaction with this many changes comes as an outline.
     pub outlined_changes: u64,
-    /// Streams that start below this position do not spool.
-    suspended_below: Arc<AtomicU64>,
+    pub(crate) suspension: Suspension,
     pub(crate) spare: SpareConnection,
 }
 
@@ -83,7 +85,7 @@ impl Spooling {
             max_bytes: MAX_BYTES,
             piece_bytes: None,
             outlined_changes: OUTLINED_CHANGES,
-            suspended_below: Arc::default(),
+            suspension: Suspension::default(),
             spare: SpareConnection::default(),
         }
     }
@@ -94,9 +96,8 @@ impl Spooling {
     }
 
     /// Before 14.7 and 15.2, Postgres never says that a transaction which it has begun to send was ended by a crash.
-    pub(crate) fn applies(&self, start: Lsn, server_version: u32) -> bool {
+    pub(crate) fn suits(server_version: u32) -> bool {
         matches!(server_version, 140_007..150_000 | 150_002..)
-            && start.0 >= self.suspended_below.load(Ordering::Relaxed)
     }
 }
 
@@ -160,7 +161,7 @@ impl Spool {
 
     /// Has streams do without a spool until they have got past `position`.
     pub fn suspend_through(&self, position: Lsn) {
-        self.options.suspended_below.store(position.0 + 1, Ordering::Relaxed);
+        self.options.suspension.begin(Lsn(position.0 + 1));
     }
 
     /// Takes a pgoutput message, and returns it unless it is of an open transaction. Call [`Self::next_committed`] until
@@ -302,7 +303,7 @@ impl Spool {
         let is_huge = weight >= self.options.outlined_changes;
         let (mut first, mut transaction) = (VecDeque::from([begin]), Some(transaction));
         if let Some(huge) = transaction.take_if(|it| is_huge && it.outline.stands_for_the_whole()) {
-            first.extend(huge.into_outline(self.options.suspended_below.clone(), end_lsn));
+            first.extend(huge.into_outline(self.options.suspension.clone(), end_lsn));
         }
         self.committed = Some(Committed { unchecked, first, transaction, commit });
         Ok(())
@@ -380,11 +381,10 @@ impl Transaction {
 
     /// Its declarations, and then the message that stands for its changes. If those cannot be read, streams do without a spool until
     /// they have passed its `end`.
-    fn into_outline(mut self, suspended_below: Arc<AtomicU64>, end: Lsn) -> impl Iterator<Item = Message> {
+    fn into_outline(mut self, suspension: Suspension, end: Lsn) -> impl Iterator<Item = Message> {
         let (declarations, tables, few) = std::mem::take(&mut self.outline).finish();
         let batches = std::iter::from_fn(move || {
-            let batch =
-                self.pop_changes().inspect_err(|_| _ = suspended_below.fetch_max(end.0, Ordering::Relaxed));
+            let batch = self.pop_changes().inspect_err(|_| suspension.begin(end));
             Some(batch.map_err(Into::into)).filter(|batch| !batch.as_ref().is_ok_and(Vec::is_empty))
         });
         declarations.into_iter().map(Message::Relation).chain([Message::spooled(tables, few, batches)])

@@ -44,6 +44,8 @@ pub struct Deferrals {
     tables: BTreeMap<TableId, Lag>,
     /// Whether each table that has had a bulk change since the last review is read in a way that allows deferring.
     verdicts: BTreeMap<TableId, bool>,
+    /// The table whose hints the stream has last renewed, since the last event. No hint outlasts its reason by more than a chunk.
+    hinted: Option<TableId>,
     passes: Passes,
     set_aside: SetAside,
     catch_up: CatchUp,
@@ -185,7 +187,9 @@ impl Deferrals {
         let bulk = bulk.filter(|it| it.tables().contains(&row.table));
         let is_slow = bulk.is_some_and(|it| it.is_slow(row.table));
         // This also tells the workers.
-        let may_defer = bulk.is_some() && !is_prepared && self.may_defer(writer, copies, rules, layout);
+        let may_defer = bulk.is_some()
+            && (self.hinted.replace(layout.table) != Some(layout.table) || !is_prepared)
+            && self.may_defer(writer, copies, rules, layout);
         if !is_slow && self.is_idle() {
             return Ok(Route::Apply);
         }
@@ -295,7 +299,7 @@ impl Deferrals {
     ) -> Result {
         let now = writer.now.instant;
         self.catch_up.note_time(now);
-        self.slice = Slice::default();
+        (self.slice, self.hinted) = (Slice::default(), None);
         if self.is_idle() || !writer.is_reviewed() {
             return Ok(());
         }

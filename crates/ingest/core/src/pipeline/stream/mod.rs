@@ -12,7 +12,7 @@ use foldhash::HashSet;
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use self::spooled::SpooledCommit;
+use self::spooled::{Aside, SET_ASIDE, SpooledCommit};
 use super::catalog::CatalogWatch;
 use super::deferral::{Deferrals, Readers, Route};
 use super::event::SourceAction;
@@ -20,7 +20,7 @@ use super::markers::MarkerOutcome;
 use super::order::{Clearance, Order};
 use super::readings::{Readings, stored_table};
 use super::row::{RowWriter, migrate_records};
-use super::tracker::{Reading, SchemaTracker};
+use super::tracker::{Declared, Reading, SchemaTracker};
 use crate::RowIndex;
 use crate::delay::{BusiestTable, Delay};
 use crate::index::overlay::RecordRead;
@@ -77,6 +77,8 @@ pub struct StreamReader {
     rows_truncated: usize,
     /// Why the source cannot finish the current transaction, once it has said so.
     undeliverable: Option<String>,
+    /// Whether the source has said that a new stream would do better than this one.
+    is_outdone: bool,
     readings: Readings,
     busiest: BusiestTable,
 }
@@ -112,6 +114,7 @@ impl StreamReader {
             changes_ignored: 0,
             rows_truncated: 0,
             undeliverable: None,
+            is_outdone: false,
             readings,
             busiest: BusiestTable::default(),
         }
@@ -210,11 +213,7 @@ impl StreamReader {
             }
             while let Some(((message, prepared), rest)) = messages[next..].split_first_mut() {
                 let outcome = match &*message {
-                    _ if !self.spooled.is_set_aside
-                        && (!writer.place_before_reading()? || !writer.pace()) =>
-                    {
-                        Outcome::Later
-                    }
+                    _ if !writer.place_before_reading()? || !writer.pace() => Outcome::Later,
                     Event::Begin(_)
                         if writer.progress().transaction.is_none()
                             && self.deferrals.holds_stream(writer.now.instant) =>
@@ -249,6 +248,15 @@ impl StreamReader {
                                 Outcome::Applied
                             }
                         }
+                    }
+                    Event::Insert { .. }
+                    | Event::Update { .. }
+                    | Event::Delete { .. }
+                    | Event::Truncate { .. }
+                    | Event::Spooled(_)
+                        if matches!(self.spooled.aside, Aside::CutShort) =>
+                    {
+                        self.pass_over(writer, copies, message)?
                     }
                     Event::Insert { .. }
                     | Event::Fetched { .. }
@@ -381,7 +389,12 @@ impl StreamReader {
 
     /// The session goes on, and so do its copies.
     fn restart(&mut self, writer: &mut SourceWriter) -> SourceAction {
-        tracing::info!("the stream starts again, so that the source works out afresh how to send each table");
+        match std::mem::take(&mut self.is_outdone) {
+            true => tracing::info!("the stream starts again, so that large transactions are spooled again"),
+            false => tracing::info!(
+                "the stream starts again, so that the source works out afresh how to send each table"
+            ),
+        }
         writer.source_mut().schema.note_restarted();
         let SourceProgress { position, last_commit, .. } = *writer.progress();
         self.tracker.restart();
@@ -399,10 +412,15 @@ impl StreamReader {
         {
             return Err(transaction_lost());
         }
-        if progress.transaction.get_or_insert(fresh).position != begun.position {
+        let logged = *progress.transaction.get_or_insert(fresh);
+        if logged.position != begun.position {
             return Err(transaction_lost());
         }
         (progress.last_commit, self.changes_seen, self.tables_seen) = (Some(begun), Some(0), 0);
+        if logged.tables_done == Some(SET_ASIDE) {
+            (self.changes_seen, self.tables_seen) = (Some(logged.changes_done), SET_ASIDE);
+            self.spooled.aside = Aside::CutShort;
+        }
         self.changes_ignored = 0;
         self.readings.begin_transaction();
         copies.begin_transaction(begun);
@@ -427,11 +445,17 @@ impl StreamReader {
                     logged.filter(is_whole).ok_or_else(transaction_lost)?;
                 (progress.transaction, progress.position) = (None, *end);
                 writer.intake_mut().cursor.clone_from(cursor);
-                if std::mem::take(&mut self.spooled.is_set_aside) || changes_done > self.changes_ignored {
+                let was_set_aside = !matches!(std::mem::take(&mut self.spooled.aside), Aside::No);
+                if was_set_aside || changes_done > self.changes_ignored {
                     writer.note_change(*end);
                 }
                 writer.counters.transactions += u64::from(changes_done > 0);
-                if writer.source().schema.restart_stream_at().is_some_and(|at| at <= position) {
+                let restarts = match writer.source().schema.restart_stream_at() {
+                    Some(at) => at <= position,
+                    // The next stream may fail as the last did, and so end the session. A copy might then never finish.
+                    None => self.is_outdone && copies.status(writer.now.instant).is_none(),
+                };
+                if restarts {
                     return Ok(Outcome::Restart);
                 }
             }
@@ -453,8 +477,10 @@ impl StreamReader {
                     copies.lose_track(writer, id, reason);
                 }
             }
-            _ => {
-                if let Some(reason) = self.readings.declare(tracker, writer, copies, event) {
+            _ => match self.readings.declare(tracker, writer, copies, event) {
+                Declared::Nothing | Declared::Changed(_) => {}
+                Declared::FallbackOver => self.is_outdone = true,
+                Declared::Undeliverable(reason) => {
                     let begun = writer.progress().transaction.zip(writer.progress().last_commit);
                     let (logged, transaction) = begun.ok_or_else(|| Error::protocol(&reason))?;
                     actions.push(SourceAction::FindChangedTables {
@@ -464,7 +490,7 @@ impl StreamReader {
                     self.undeliverable = Some(reason);
                     return Ok(Outcome::Later);
                 }
-            }
+            },
         }
         Ok(Outcome::Applied)
     }
@@ -490,7 +516,10 @@ impl StreamReader {
         let (Some(seen), Some(transaction)) = (self.changes_seen, writer.progress().transaction) else {
             return Err(outside_transaction());
         };
-        let tables_seen = hash_tables(self.tables_seen, message);
+        let tables_seen = match self.spooled.aside {
+            Aside::No => hash_tables(self.tables_seen, message),
+            _ => SET_ASIDE,
+        };
         // An earlier session or leader may have got further into this transaction.
         if seen >= transaction.changes_done {
             if self.differs_from(transaction) {
