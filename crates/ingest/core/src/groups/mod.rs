@@ -11,6 +11,8 @@ pub mod gaps;
 mod open;
 mod tree;
 
+use std::cmp::Ordering;
+
 use bucketsync_model::codec::{Malformed, Reader, put_bytes, put_varint};
 use bucketsync_row_index::Key;
 use bucketsync_rules::{Totals, TotalsRow};
@@ -25,6 +27,8 @@ use crate::index::record::DefinitionId;
 
 type Result<T = ()> = std::result::Result<T, IndexError>;
 
+/// A member is judged out of its turn if fewer than this many turns come before it.
+const MOST_TURNS_AHEAD: u64 = 256;
 const RANKED: u8 = 0;
 const COUNTED: u8 = 1;
 const OF_ANOTHER_KIND: Malformed = Malformed("a row is a member of another kind of group");
@@ -252,9 +256,7 @@ impl Group {
     pub fn next_turn(&self, read: Read) -> Result<Option<Turn>> {
         let Kind::Ranked { limit, shown, hidden } = &self.kind else { return Ok(None) };
         let (found, from, to) = match shown.len().cmp(&u64::from(*limit)) {
-            std::cmp::Ordering::Greater => {
-                (shown.last(&self.pages, read)?, GroupRole::Shown, GroupRole::Hidden)
-            }
+            Ordering::Greater => (shown.last(&self.pages, read)?, GroupRole::Shown, GroupRole::Hidden),
             room => {
                 let mut next = hidden.first(&self.pages, read)?;
                 if room.is_eq() && next.is_some() && shown.last(&self.pages, read)? < next {
@@ -267,6 +269,23 @@ impl Group {
         let (values, row) = split_entry(&found)?;
         let member = |role| Membership { group: self.key, role, values: values.to_vec() };
         Ok(Some(Turn { row, from: member(from), to: member(to) }))
+    }
+
+    /// The role that a later turn would give this member, if that is another and the turn is near.
+    pub fn later_role(&self, row: Key, member: &Membership, read: Read) -> Result<Option<GroupRole>> {
+        let Kind::Ranked { limit, shown, hidden } = &self.kind else { return Ok(None) };
+        let (entry, limit) = (entry(&member.values, row), u64::from(*limit));
+        let hidden_before = |most| hidden.count(Ordering::Less, &entry, most, &self.pages, read);
+        let shown_after = |most| shown.count(Ordering::Greater, &entry, most, &self.pages, read);
+        Ok(if member.role == GroupRole::Shown {
+            let spare =
+                (shown.len() + hidden_before(MOST_TURNS_AHEAD)?).saturating_sub(limit).min(MOST_TURNS_AHEAD);
+            (spare > 0 && shown_after(spare)? < spare).then_some(GroupRole::Hidden)
+        } else {
+            let free =
+                (limit + shown_after(MOST_TURNS_AHEAD)?).saturating_sub(shown.len()).min(MOST_TURNS_AHEAD);
+            (free > 0 && hidden_before(free)? < free).then_some(GroupRole::Shown)
+        })
     }
 
     /// The parameters, the id and the data of its row of totals.

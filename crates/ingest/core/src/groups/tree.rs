@@ -5,6 +5,7 @@
 //! one goes when it is empty.
 
 use std::borrow::Cow;
+use std::cmp::Ordering;
 use std::ops::Range;
 
 use bucketsync_model::codec::{Malformed, Reader, put_bytes, put_varint};
@@ -169,6 +170,28 @@ impl Tree {
 
     pub fn contains(&self, entry: &[u8], pages: &Pages, read: Read) -> Result<bool> {
         Ok(self.find(pages, read, |page, height| floor(page, height, entry))?.is_some_and(|it| it == entry))
+    }
+
+    /// How many entries are less than this one, or greater, up to `most`. It reads no more than those.
+    pub fn count(&self, side: Ordering, entry: &[u8], most: u64, pages: &Pages, read: Read) -> Result<u64> {
+        let (mut count, mut unread, mut page) = (0, Vec::new(), (Cow::Borrowed(&*self.root), self.height));
+        loop {
+            let mut all = items(&page.0, page.1).collect::<Result<Vec<_>>>()?;
+            if side.is_lt() {
+                all.reverse();
+            }
+            if page.1 > 0 {
+                unread.extend(all.iter().map(|it| (it.child, page.1 - 1)));
+            } else {
+                let found = all.iter().rev().take_while(|it| it.key.cmp(entry) == side).count();
+                count += found as u64;
+                if found < all.len() || count >= most {
+                    unread.clear();
+                }
+            }
+            let Some((number, height)) = unread.pop() else { return Ok(count.min(most)) };
+            page = (pages.get(number, read)?, height);
+        }
     }
 
     /// Goes down by the item that `choose` takes from each page.

@@ -168,6 +168,11 @@ impl Backlog {
         self.passes.push(Pass::of_links(urgency, std::mem::take(links)));
     }
 
+    /// Whether the pass at hand has yet to finish this link or group.
+    pub fn is_in_pass(&self, link: Key) -> bool {
+        self.passes.last().is_some_and(|pass| pass.links.binary_search_by(|it| link.cmp(it)).is_ok())
+    }
+
     /// Of the pass at hand.
     pub fn urgency(&self) -> Option<Urgency> {
         self.passes.last().map(|it| it.urgency)

@@ -98,13 +98,26 @@ impl SourceWriter<'_> {
         }
     }
 
-    /// Shows or hides one member.
+    /// Shows or hides one member. To place a row costs as much as it has groups, so it takes its turns in all that are being settled.
     fn take_turn(&mut self, rules: &Rules, Turn { row, from, to }: Turn) -> Result {
         self.move_member(row, Some(&from), Some(&to), (from.group, None))?;
         let bytes = self.get(row)?;
         let stored = RowRecord::decode(&bytes)?;
         let mut marks = Marks::decode(stored.marks)?;
         *marks.memberships.iter_mut().find(|it| **it == from).ok_or(NO_GROUP)? = to;
+        for member in marks.memberships.iter_mut().filter(|it| it.group != from.group) {
+            if !self.intake().backlog.is_in_pass(member.group) {
+                continue;
+            }
+            let read = &|key: Key| self.overlay.get(key.into());
+            let group = self.groups.get(member.group, read)?.ok_or(NO_GROUP)?;
+            if let Some(role) =
+                group.later_role(row, member, read)?.filter(|_| rules.joins().has(group.definition))
+            {
+                let was = Membership { role: std::mem::replace(&mut member.role, role), ..member.clone() };
+                self.move_member(row, Some(&was), Some(member), (was.group, None))?;
+            }
+        }
         let (marks, stored) = (marks.encode(), stored.shortened());
         self.replace(row, &stored, &RowRecord { marks: &marks, ..stored.clone() })?;
         let marks = self.place_again(rules, row)?;

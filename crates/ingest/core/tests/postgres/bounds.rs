@@ -269,6 +269,31 @@ async fn a_parent_with_many_members_is_updated_without_parsing_each_pair() {
     assert_eq!(rig.verify(false).await.rows_differing, 0);
 }
 
+/// Each notice has its own 900 of 1,000 readers. To place a row once for each group would write 180,000 records of 30 kB.
+#[tokio::test]
+async fn a_commit_places_a_row_about_once_for_all_its_ranked_groups() {
+    let add = |first: u32, last: u32| {
+        format!(
+            "INSERT INTO notices SELECT n, n * 37 % 101 + n / 101 * 70, (SELECT array_agg(u::text) FROM generate_series(1, 1000) u
+             WHERE abs(hashtext(u || '/' || n)::int8) % 10 > 0) FROM generate_series({first}, {last}) n"
+        )
+    };
+    let schema =
+        format!("CREATE TABLE notices (id int PRIMARY KEY, at int, readers text[]); {}", add(1, 100));
+    let config = "{config: {edition: 3}, streams: {s: {query:
+        'SELECT id FROM notices WHERE auth.user_id() IN readers ORDER BY at DESC, id LIMIT 80'}}}";
+    let last = "SELECT jsonb_build_array(u), jsonb_build_object('id', id) FROM (
+        SELECT u, id, rank() OVER (PARTITION BY u ORDER BY at DESC, id) FROM notices, unnest(readers) u) ranked WHERE rank <= 80";
+    let rig = Rig::start_unsealed(&schema, config).await;
+    for change in
+        [add(101, 200), "DELETE FROM notices WHERE id % 3 = 0".into(), "UPDATE notices SET at = -at".into()]
+    {
+        rig.sql(&change);
+        rig.assert_serves("s", last).await;
+    }
+    assert_eq!(rig.verify(false).await.rows_differing, 0);
+}
+
 #[tokio::test]
 async fn a_table_whose_description_outgrows_an_entry_holds_only_its_own_readers() {
     let labels = Vec::from_iter((0..2000).map(|n| format!("'{n:060}'"))).join(",");

@@ -188,7 +188,7 @@ fn garbling_proxy(server: SocketAddr, needle: &'static [u8]) -> SocketAddr {
 #[tokio::test]
 async fn a_change_that_never_makes_sense_costs_the_slot_and_no_row() {
     // The connector finds the first fault, in a message, and ingest the second, in a row.
-    for needle in [&b"N\0\x03t\0\0\0\x03777"[..], b"t\0\0\0\x06poison"] {
+    for needle in [&b"N\0\x03t\0\0\0\x0577777"[..], b"t\0\0\0\x06poison"] {
         let mut rig = Rig::new(SCHEMA);
         let (server, url) = (rig.postgres.address(), rig.postgres.url());
         let url = url.replace(&server.to_string(), &garbling_proxy(server, needle).to_string());
@@ -196,7 +196,7 @@ async fn a_change_that_never_makes_sense_costs_the_slot_and_no_row() {
             ConnectOptions { ssl_mode: SslMode::Disable, ..ConnectOptions::from_uri(&url).unwrap() };
         let rig = start(rig).await;
         let copied = rig.handle().status().counters.rows_copied;
-        rig.sql("INSERT INTO photos VALUES (777, 0, 'poison')");
+        rig.sql("INSERT INTO photos VALUES (77777, 0, 'poison')");
         rig.status_until("a copy", |it| it.counters.rows_copied > copied).await;
         assert_comes_to_defer(&rig, BACKFILL).await;
     }
