@@ -148,7 +148,8 @@ async fn a_failed_import_does_not_stop_a_stream_with_no_spool_on_postgres_18() {
     rig.deploy(CONFIG).await;
     rig.stop().await;
     rig.sql(
-        "BEGIN; SAVEPOINT a; INSERT INTO readings SELECT generate_series(10000, 30000); RELEASE a; ROLLBACK",
+        "BEGIN; SAVEPOINT a; INSERT INTO readings VALUES (0); RELEASE a;
+         INSERT INTO readings SELECT generate_series(10000, 30000); ROLLBACK",
     );
     rig.sql("UPDATE albums SET n = 1");
     rig.lead();
