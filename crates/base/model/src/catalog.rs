@@ -49,6 +49,9 @@ pub struct Fit {
     /// Where a match takes rows away, a request's text also matches the number that it starts with, or else 0, and a JSON member
     /// with spaces at its end.
     pub compares_as_mysql: bool,
+    /// Between two documents, a string does not match the ObjectId, UUID or date that it spells.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub matches_by_type: bool,
 }
 
 impl Fit {
@@ -64,7 +67,14 @@ impl Fit {
             document_tags: self.document_tags | other.document_tags,
             has_text_members: self.has_text_members || other.has_text_members,
             compares_as_mysql: self.compares_as_mysql || other.compares_as_mysql,
+            matches_by_type: self.matches_by_type || other.matches_by_type,
         }
+    }
+
+    /// This fit for a config that has been `stored` with another. Only a deploy of a new text changes which documents match.
+    #[must_use]
+    pub fn keeping_matches_of(self, stored: Self) -> Self {
+        if stored.has_booleans() { Self { matches_by_type: stored.matches_by_type, ..self } } else { self }
     }
 
     pub fn is_none(&self) -> bool {

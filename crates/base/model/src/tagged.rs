@@ -14,10 +14,13 @@ pub enum Tag {
     Nested,
     /// Text that a query wrote or computed. SQL has no constant for an id or a date, so such text takes the type of what it meets.
     Spelt,
+    /// A string that is spelt as an id, a date or a subdocument is synced, in a key that must not take it for one.
+    Lookalike,
 }
 
 impl Tag {
-    const ALL: [Self; 6] = [Self::Boolean, Self::ObjectId, Self::Uuid, Self::Date, Self::Nested, Self::Spelt];
+    const ALL: [Self; 7] =
+        [Self::Boolean, Self::ObjectId, Self::Uuid, Self::Date, Self::Nested, Self::Spelt, Self::Lookalike];
     /// No source stores a key with a NUL.
     const IN_JSON: &'static str = r#"{"\u0000"#;
     const OPENINGS: [&'static str; 4] =
@@ -66,7 +69,7 @@ impl Tag {
     }
 }
 
-/// What comparisons and keys read for a value with a tag. It never becomes an id or a synced value, and a key keeps only a boolean's tag.
+/// What comparisons and keys read for a value with a tag. It never becomes an id or a synced value, and a key keeps only the tag of a boolean or a lookalike.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Tagged<'a> {
     pub tag: Tag,

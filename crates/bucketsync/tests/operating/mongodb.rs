@@ -88,6 +88,51 @@ async fn owners(app: &Database) -> u64 {
 }
 
 #[tokio::test]
+#[ignore = "needs the program of release 0.5.0, which RELEASE_0_5_0 names"]
+async fn strings_join_ids_after_an_upgrade_from_release_0_5_0_until_a_deploy_says_otherwise() {
+    let server = MongoDb::start().await.unwrap();
+    let (app, crew) = (server.database().await.unwrap(), mongodb::bson::oid::ObjectId::new());
+    app.collection("members").insert_one(doc! {"user_id": "ada", "crew": crew.to_hex()}).await.unwrap();
+    let jobs = [
+        doc! {"_id": 1, "crew": crew, "title": "id"},
+        doc! {"_id": 2, "crew": crew.to_hex(), "title": "string"},
+    ];
+    app.collection("jobs").insert_many(jobs).await.unwrap();
+    let (old, unnamed) = (std::env::var("RELEASE_0_5_0").unwrap(), config(MY_JOBS));
+    let cluster = Cluster::builder(BINARY, &server, &unnamed).voters(1).build().unwrap();
+    let (node, mut device) = (cluster.node(0), Device::new(&cluster));
+    node.set_binary(old.into());
+    node.start().unwrap();
+    node.wait_ready().await.unwrap();
+    sync(&mut device, &cluster, &titles(&app, doc! {}).await).await;
+    node.set_binary(BINARY.into());
+    node.restart().unwrap();
+    let is_listed = async || {
+        let status = node.admin_output(&["status", "--json"]).await.ok()?;
+        String::from_utf8_lossy(&status.stdout).contains("`matches: source`").then_some(())
+    };
+    wait_for("the queries in `status`", is_listed).await.unwrap();
+    assert_has(
+        &format!("{:#}", node.deploy(&format!("{unnamed}# Edited\n")).await.unwrap_err()),
+        "`matches: source`",
+    );
+
+    let named = |meaning| unnamed.replace("edition: 3", &format!("edition: 3, matches: {meaning}"));
+    let cast = named("source").replace("SELECT crew", "SELECT CAST(crew AS text)");
+    for (nth, (text, has_both)) in
+        [(unnamed.clone(), true), (named("source"), false), (named("powersync"), true), (cast, true)]
+            .into_iter()
+            .enumerate()
+    {
+        node.deploy(&text).await.unwrap();
+        let rename = doc! {"$set": {"title": format!("after deploy {nth}")}};
+        app.collection::<Document>("jobs").update_many(doc! {}, rename).await.unwrap();
+        let wanted = if has_both { titles(&app, doc! {}).await } else { adas_titles(&app).await };
+        sync(&mut device, &cluster, &wanted).await;
+    }
+}
+
+#[tokio::test]
 #[ignore = "needs MongoDB"]
 async fn on_mongodb_equal_numbers_of_any_type_give_one_row_of_totals() {
     let server = MongoDb::start().await.unwrap();

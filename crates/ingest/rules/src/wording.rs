@@ -12,7 +12,7 @@ use crate::plan::joins::{Hop, Role, parts};
 use crate::plan::selection::Shape;
 use crate::plan::{Denial, Grant, InputValue, Plan, Route, Slot, Step, Stream, Tree};
 use crate::resolve::querier::Querier;
-use crate::resolve::{Limits, LookupRow, Search, Verdict, Walk};
+use crate::resolve::{Limits, LookupRow, Search, Verdict, Walk, unmarked};
 
 const KEYS_NAMED: usize = 5;
 
@@ -383,13 +383,13 @@ impl Trace<'_> {
                     format!("`{}` has no element", self.words.expr(array))
                 }
                 Step::Lookup { definition, key: key_exprs } => {
-                    for (path, key) in
-                        paths.iter().filter_map(|path| Some((path, self.key(key_exprs, path)?)))
-                    {
-                        lookup(*definition, &key, &mut |row| {
-                            read_tuple(row).into_iter().for_each(|it| go_on(path, it))
-                        });
-                        keys.insert(key);
+                    for path in &paths {
+                        for key in self.walk.granting_keys(*definition, key_exprs, &path.values) {
+                            lookup(*definition, &key, &mut |row| {
+                                read_tuple(row).into_iter().for_each(|it| go_on(path, it))
+                            });
+                        }
+                        keys.extend(self.key(key_exprs, path));
                     }
                     if keys.is_empty() {
                         return self.null_in(key_exprs, &paths[0]);
@@ -409,7 +409,8 @@ impl Trace<'_> {
         let definition = &self.words.plan.definitions[self.row.definition];
         let is_wanted = |path: &&Path| {
             let name = |key| if self.row.is_unsealed { key } else { definition.name_for(key) };
-            self.key(&route.parameters, path).is_some_and(|key| self.row.keys.contains(&name(key)))
+            let keys = self.walk.granting_keys(self.row.definition, &route.parameters, &path.values);
+            keys.into_iter().any(|key| self.row.keys.contains(&name(key)))
         };
         if let Some(denial) = paths.iter().filter(is_wanted).find_map(|path| path.denial.clone()) {
             return denial;
@@ -436,10 +437,17 @@ impl Trace<'_> {
         known.find_map(|(nth, expr)| {
             let (name, alone) = (self.words.plan.name_of_part(self.row, nth)?, std::slice::from_ref(expr));
             let given: BTreeSet<_> = paths.iter().filter_map(|path| self.key(alone, path)).collect();
+            let parameters = &self.words.route.parameters;
+            let keys = paths
+                .iter()
+                .flat_map(|it| self.walk.granting_keys(self.row.definition, parameters, &it.values));
+            let spelt = BTreeSet::from_iter(keys.filter_map(|key| part_of_key(&key, nth)));
             if given.is_empty() {
                 return Some(self.null_in(alone, &paths[0]));
             }
-            let needed = self.row_values(nth).filter(|it| it.is_disjoint(&given))?;
+            let needed = self
+                .row_values(nth)
+                .filter(|it| it.is_disjoint(if spelt.is_empty() { &given } else { &spelt }))?;
             let user = match *expr {
                 Expr::Leaf(Slot::Produced { step, .. }) if let Some(rows) = searched.get(&step) => {
                     format!("the user has only {}, from {rows}", list(&given, "and"))
@@ -481,7 +489,7 @@ impl Trace<'_> {
                 Slot::Produced { step, column } => path.values[step].get(column),
                 Slot::Argument(_) => None,
             };
-            value.map(Value::borrowed).ok_or("an input has no value")
+            value.map(|it| unmarked(it.borrowed())).ok_or("an input has no value")
         })
     }
 

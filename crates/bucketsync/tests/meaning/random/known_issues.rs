@@ -146,11 +146,11 @@ async fn known_issue_a_grant_ignores_the_collation_on_mysql() {
     .await;
 }
 
-/// Keys and lookups' results keep no type but a boolean's, so that an app may store an id as a string in one collection.
+/// A denial goes by the synced text, so that no spelling of a claim or a cast escapes it.
 #[tokio::test]
 #[ignore = "needs MongoDB"]
-async fn known_issue_a_string_matches_the_id_that_it_spells_in_another_document() {
-    on_mongodb(r#"["65f0000000000000000000a1", {"$oid": "65f0000000000000000000a1"}] | {"$expr": {"$eq": [{"$first": "$a"}, {"$last": "$a"}]}} | a ->> 0 IN (SELECT o.a ->> 1 FROM t AS o) | extra 1"#).await;
+async fn known_issue_a_denial_by_a_string_also_takes_the_id_that_it_spells_on_mongodb() {
+    on_mongodb(r#"["65f0000000000000000000a1", {"$oid": "65f0000000000000000000a1"}] | {"$expr": {"$ne": [{"$first": "$a"}, {"$last": "$a"}]}} | a ->> 0 NOT IN (SELECT o.a ->> 1 FROM t AS o) | missing 1"#).await;
 }
 
 #[tokio::test]

@@ -252,7 +252,7 @@ impl Deploys {
             return Ok(());
         }
         if let Some(plan) = self.better_plan.take() {
-            let plan = self.seal(writer, self.fit(plan));
+            let plan = self.seal(writer, self.fit(writer, plan));
             self.replace_plan(writer, &plan);
             return Ok(());
         }
@@ -297,9 +297,9 @@ impl Deploys {
         Ok(())
     }
 
-    fn fit(&self, plan: Plan) -> Plan {
+    fn fit(&self, writer: &Writer, plan: Plan) -> Plan {
         match &self.schema {
-            Some(schema) => schema.fitted(plan),
+            Some(schema) => schema.fitted(&writer.state().configs, plan),
             None => plan,
         }
     }
@@ -309,7 +309,8 @@ impl Deploys {
         let Configs { active, pending: Some(pending), .. } = &writer.state().configs else { return None };
         if active.as_ref().is_some_and(|it| {
             (&it.config, it.fit, &it.layout) == (&pending.config, pending.fit, &pending.layout)
-        }) || self.schema.as_ref()?.best_fit(self.rules.pending_plan()?) == pending.fit
+        }) || self.schema.as_ref()?.fit_among(&writer.state().configs, self.rules.pending_plan()?)
+            == pending.fit
         {
             return None;
         }
@@ -334,7 +335,10 @@ impl Deploys {
             return false;
         };
         // An earlier release may have known one kind of fit and not another.
-        let fit = self.schema.as_ref().map_or(active.fit, |it| it.best_fit(&plan).with(active.fit));
+        let fit = self
+            .schema
+            .as_ref()
+            .map_or(active.fit, |it| it.fit_among(&writer.state().configs, &plan).with(active.fit));
         let plan = self.seal(writer, plan.fitted(fit));
         if (plan.seals(), plan.fit()) == (&active.seals, active.fit) {
             return false;
@@ -485,7 +489,7 @@ impl Deploys {
     ) -> Result<DeployReply, Refusal> {
         let plan = admission::compile(&writer.state().configs, config, meaning)?;
         leave_out_unfit_sources(writer, &plan);
-        let plan = self.seal(writer, self.fit(plan));
+        let plan = self.seal(writer, self.fit(writer, plan));
         SourceRules::admit(writer.state(), &self.rules, &plan)?;
         let mut warnings =
             admit((writer.state(), &self.of_sources.rules), self.schema.as_ref(), &plan, if_missing)?;

@@ -9,6 +9,8 @@ use bucketsync_source_api::{Absence, ObjectId, Table, TableName};
 
 use super::source_tables::source_tables;
 use crate::api::sources::{SourceId, Sources};
+use crate::config::deployed::Configs;
+use crate::config::files::is_same_text;
 use crate::table::Description;
 
 /// What the rules make the schema of a table that a query names without one.
@@ -79,8 +81,15 @@ impl Schemas {
         fits.iter().copied().fold(Fit::default(), Fit::with)
     }
 
-    pub fn fitted(&self, plan: Plan) -> Plan {
-        let fit = self.best_fit(&plan);
+    /// The best fit that leaves a text the meaning which it has among the stored `configs`.
+    pub fn fit_among(&self, configs: &Configs, plan: &Plan) -> Fit {
+        let mut same = configs.catalogs().filter(|it| is_same_text(&it.config, plan.text()));
+        let stored = same.find(|it| it.fit.has_booleans()).map(|it| it.fit);
+        self.best_fit(plan).keeping_matches_of(stored.unwrap_or_default())
+    }
+
+    pub fn fitted(&self, configs: &Configs, plan: Plan) -> Plan {
+        let fit = self.fit_among(configs, &plan);
         plan.fitted(fit)
     }
 }

@@ -193,6 +193,8 @@ fn assess(state: &State, schemas: Option<&Schemas>, plan: &Plan) -> Assessment {
     let (configs, in_use) = (&state.configs, &state.layout_in_use());
     let mut assessment = Assessment::default();
     assessment.errors.extend(unnamed_nulls(configs, plan));
+    let in_service = || Plan::compile_stored(configs.in_service()?).ok();
+    assessment.errors.extend(plan.unnamed_matches(in_service).map(Finding::from));
     let Some(schemas @ Schemas { each, layout }) = schemas else { return assessment };
     let mut kept = BTreeSet::new();
     if let Some(active) = &configs.active {

@@ -67,7 +67,7 @@ fn attempt(
         ..Shared::default()
     };
     let mut streams = IndexMap::new();
-    let mut queries = Queries::new(report.text, config.nulls.is_some());
+    let mut queries = Queries::new(report.text, config.nulls.is_some(), config.matches);
     check_named_queries(config, &[&config.with], report);
     for entry in &config.entries {
         let mut builder = Builder {

@@ -3,6 +3,7 @@
 pub mod access;
 mod edit;
 mod hidden;
+mod matches;
 mod nulls;
 mod sources;
 pub mod upgrade;

@@ -172,9 +172,19 @@ impl Plan {
                 && definition.may_match_booleans()
             || (definition.selections.iter())
                 .any(|it| it.matches_a_member() && self.has_text_members(it) != earlier.has_text_members(it))
+            || self.lookalikes(definition) != earlier.lookalikes(definition)
             || definition.denies() && self.requested_keys(definition) != earlier.requested_keys(definition)
             || self.changes_case_otherwise(definition, earlier, definition)
                 && read().flat_map(|it| &it.columns).any(|it| it.modifier.has_ascii_case())
+    }
+
+    /// Which keys and results of this plan's definition with that fingerprint mark a lookalike, and which have both spellings.
+    fn lookalikes(&self, definition: &Definition) -> Vec<[&[usize]; 2]> {
+        let own = self.definitions.iter().filter(|it| it.fingerprint == definition.fingerprint);
+        let all = own.flat_map(|it| &it.selections).map(|it| &it.lookalikes);
+        let mut all = Vec::from_iter(all.map(|it| [&it.marked[..], &it.in_both_spellings[..]]));
+        while all.pop_if(|it| it.iter().all(|it| it.is_empty())).is_some() {}
+        all
     }
 
     /// Only JSON is filed otherwise for these.

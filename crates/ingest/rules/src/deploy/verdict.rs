@@ -41,6 +41,7 @@ impl Plan {
         found.extend(self.queries.review(tables).into_iter().filter(|it| !self.warnings.contains(it)));
         found.extend(self.queries.review_nulls(tables).into_iter().filter(|it| !self.warnings.contains(it)));
         found.extend(self.earlier_nulls());
+        found.extend(self.warn_of_earlier_matches());
         found
     }
 

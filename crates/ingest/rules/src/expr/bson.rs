@@ -41,7 +41,7 @@ fn class(value: &Value) -> Class {
             Tag::Date => Class::Date,
             Tag::Nested if text.starts_with('[') => Class::Array,
             Tag::Nested => Class::Object,
-            Tag::Spelt => Class::String,
+            Tag::Spelt | Tag::Lookalike => Class::String,
         },
         (_, Value::Null) => Class::Null,
         (_, Value::Text(_)) => Class::String,
@@ -87,17 +87,25 @@ pub fn prepared(array: &Value, prepare: impl FnOnce(Value) -> Outcome) -> Outcom
     Ok(Tagged::put(Tag::Nested, prepare(json)?).into_owned())
 }
 
-/// Puts a tag back on a lookup's result, which has kept none but a boolean's. So a string that is spelt as another type counts as one.
+/// Puts a tag back on a lookup's result. A string that is spelt as another type counts as one, unless it is marked as a lookalike.
 pub fn by_shape(value: Value<'_>) -> Value<'_> {
-    let Value::Text(text) = &value else { return value };
-    let tag = match text {
+    match shape_of(&value) {
+        Some(tag) => Tagged::put(tag, value),
+        None if Tagged::of(&value).is_some_and(|it| it.tag == Tag::Lookalike) => Tagged::remove(value),
+        None => value,
+    }
+}
+
+/// The type other than a string whose values are synced as such text.
+pub fn shape_of(value: &Value) -> Option<Tag> {
+    let Value::Text(text) = value else { return None };
+    Some(match text {
         _ if untyped::canonical_object_id(text).is_some_and(|it| it == *text) => Tag::ObjectId,
         _ if untyped::canonical_uuid(text).is_some_and(|it| it == *text) => Tag::Uuid,
-        _ if untyped::date(&value).is_some() => Tag::Date,
-        _ if !untyped::has_an_order(&value) => Tag::Nested,
-        _ => return value,
-    };
-    Tagged::put(tag, value)
+        _ if untyped::date(value).is_some() => Tag::Date,
+        _ if !untyped::has_an_order(value) => Tag::Nested,
+        _ => return None,
+    })
 }
 
 /// Each has its name, unless it is an array's element.

@@ -14,6 +14,14 @@ pub const UNKNOWN_ROW: &str = "null";
 /// Where a denial's lookup has an [`UNKNOWN_ROW`] whose key is not known either. No other key has a NULL.
 pub const UNKNOWN_KEY: &str = "[null]";
 
+/// What goes before a [lookalike](Tag::Lookalike)'s JSON. A `}` goes after it.
+const LOOKALIKE: &str = r#"{"string":"#;
+
+/// The JSON of the string, if this part of a key is a lookalike.
+pub fn lookalike_in(part: &str) -> Option<&str> {
+    part.strip_prefix(LOOKALIKE)?.strip_suffix('}')
+}
+
 /// Appends a value so that [`read_tuple`] gives it back. A blob becomes `{"hex":"…"}`.
 pub fn push_value(out: &mut String, value: &Value) {
     match value {
@@ -23,6 +31,11 @@ pub fn push_value(out: &mut String, value: &Value) {
         Value::Text(text) => push_string(out, text),
         _ if let Some(Tagged { tag, text }) = Tagged::of(value) => match tag {
             Tag::Boolean => out.push_str(if text == "1" { "true" } else { "false" }),
+            Tag::Lookalike => {
+                out.push_str(LOOKALIKE);
+                push_string(out, text);
+                out.push('}');
+            }
             Tag::Nested => push_string(out, &Tag::strip_to_booleans(text)),
             _ => push_string(out, text),
         },
@@ -86,6 +99,9 @@ pub fn read_tuple(text: &str) -> Result<Vec<Value<'_>>, Failure> {
             Some(digits) => hex::decode(digits).map(|blob| Value::Blob(blob.into())).or(Err(json::MALFORMED)),
             None if matches!(child, "true" | "false") => {
                 json::to_value(child).map(|it| Tagged::put(Tag::Boolean, it))
+            }
+            None if let Some(string) = lookalike_in(child) => {
+                json::to_value(string).map(|it| Tagged::put(Tag::Lookalike, it))
             }
             None => json::to_value(child),
         });

@@ -94,6 +94,9 @@ fn call<'a, Leaf>(
             Ok(Tagged::put(tag.expect("it is a tag's number"), arguments[0].eval_at(clock, read)?))
         }
         Function::TaggedByShape => arguments[0].eval_at(clock, read).map(bson::by_shape),
+        Function::MarkedLookalike => arguments[0]
+            .eval_at(clock, read)
+            .map(|it| if bson::shape_of(&it).is_some() { Tagged::put(Tag::Lookalike, it) } else { it }),
         Function::Untagged => arguments[0].eval_at(clock, read).map(Tagged::remove),
         Function::TextOfElement => Ok(match arguments[0].eval_at(clock, read)? {
             Value::Null => Value::Null,

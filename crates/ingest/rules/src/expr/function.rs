@@ -172,6 +172,8 @@ functions! {
     /// A value with the tag that its spelling suggests, and a value without its tag.
     TaggedByShape = "tagged_by_shape", Syntax;
     Untagged = "untagged", Syntax;
+    /// A key, which is marked if it is a [lookalike](bucketsync_model::Tag::Lookalike).
+    MarkedLookalike = "marked_lookalike", Syntax;
     /// The text of an array's element, which may be a boolean with its tag.
     TextOfElement = "text_of_element", Syntax;
     /// Its argument without its tag. It fails for a boolean.

@@ -26,7 +26,7 @@ mod untyped;
 use std::fmt;
 use std::hash::{Hash, Hasher};
 
-pub use bson::{members_of, rank_of, sort_form};
+pub use bson::{members_of, rank_of, shape_of, sort_form};
 use bucketsync_model::{FarTime, Value};
 pub use calendar::{Kind, Time};
 pub use clock::{COMMON_SLOT, Clock, LASTING_SLOT, MAX_STRETCHES, TOO_MANY_STRETCHES, check_constant};

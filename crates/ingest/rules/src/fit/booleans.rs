@@ -90,7 +90,7 @@ impl Route {
 }
 
 /// Whether it is a field, a member of one, a number that is computed, or a choice that may give one.
-fn is_uncast(value: &Expr<Field>) -> bool {
+pub(crate) fn is_uncast(value: &Expr<Field>) -> bool {
     match value {
         Expr::Leaf(field) => matches!(field, Field::Column(_) | Field::Element(_)),
         Expr::Call(function @ (F::Case | F::Coalesce | F::Nullif), choices) => choices

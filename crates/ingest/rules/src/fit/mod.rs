@@ -5,6 +5,7 @@
 
 pub mod booleans;
 pub mod letter_case;
+mod lookalikes;
 mod loose_tests;
 pub mod members;
 mod named_members;
@@ -13,6 +14,8 @@ use bucketsync_model::Fit;
 use itertools::Itertools;
 
 use self::members::keep_booleans_of_elements;
+use crate::dialect::Revision;
+use crate::parse::config::Matches;
 use crate::plan::selection::Selection;
 use crate::plan::{Plan, Route, routed_mut};
 use crate::source_types::SourceTable;
@@ -29,11 +32,16 @@ impl Plan {
         let has_documents = tables.iter().all(SourceTable::has_documents);
         let has_keys = self.selections().any(|it| !it.keys.is_empty() || !it.results().is_empty());
         let of_documents = own().filter(|_| has_documents && has_keys).unique_by(|it| &it.table.tag.name);
+        let document_tags = of_documents.fold(0, |bits, it| bits | self.bit_of_tag(it));
         Fit {
             has_ascii_case: has_ascii_case && self.nodes_should_keep_to_ascii(tables),
-            document_tags: of_documents.fold(0, |bits, it| bits | self.bit_of_tag(it)),
+            document_tags,
             has_text_members: !has_documents && own().any(|it| self.needs_text_members(it)),
             compares_as_mysql: own().any(|it| self.should_compare_as_mysql(it, tables)),
+            matches_by_type: document_tags != 0
+                && self.revision > Revision::Spares
+                && self.queries.matches != Some(Matches::AsSynced)
+                && self.tied_to_others().next().is_some(),
         }
     }
 
@@ -41,6 +49,9 @@ impl Plan {
     pub fn fitted(mut self, fit: Fit) -> Self {
         assert!(self.fit.is_none(), "a plan is fitted once");
         self.fit = fit;
+        if fit.matches_by_type {
+            self.mark_lookalikes();
+        }
         if fit.has_ascii_case {
             self.keep_nodes_to_ascii();
         }

@@ -23,6 +23,8 @@ pub struct Config {
     pub logic: Logic,
     /// The value of `nulls`, if it is given.
     pub nulls: Option<Logic>,
+    /// The value of `matches`, if it is given.
+    pub matches: Option<Matches>,
     pub fixed_json_extract: bool,
     pub with: NamedQueries,
     pub entries: Vec<Entry>,
@@ -34,6 +36,14 @@ pub struct Config {
     pub tenant_queries: Option<TenantQueries>,
     /// Why the whole config is refused, although an earlier release took it.
     pub refusal: Option<Problem>,
+}
+
+/// When the values of two documents are equal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Matches {
+    AsInSource,
+    /// A string also equals the ObjectId, UUID or date that is synced as that text.
+    AsSynced,
 }
 
 pub type NamedQueries = IndexMap<String, Sql>;
@@ -202,6 +212,7 @@ impl Reader<'_, '_> {
             booleans,
             tables,
             nulls,
+            matches,
         ] = self.fields(
             node,
             [
@@ -216,6 +227,7 @@ impl Reader<'_, '_> {
                 "fixed_booleans_in_json",
                 "source_table_options",
                 "nulls",
+                "matches",
             ],
         );
         let edition = edition.map_or(1, |edition| self.integer(Some(edition), 1, 3).unwrap_or(2));
@@ -252,7 +264,12 @@ impl Reader<'_, '_> {
             Yaml::Text(name) if name == "powersync" => Some(Logic::TwoValued),
             _ => None,
         });
-        (edition, Config { options, dialect, nulls, fixed_json_extract, ..Config::default() })
+        let matches = self.scalar(matches, "`source` or `powersync`", |value| match value {
+            Yaml::Text(name) if name == "source" => Some(Matches::AsInSource),
+            Yaml::Text(name) if name == "powersync" => Some(Matches::AsSynced),
+            _ => None,
+        });
+        (edition, Config { options, dialect, nulls, matches, fixed_json_extract, ..Config::default() })
     }
 
     fn source_options(&mut self, field: Field) -> (SourceOptions, Option<TenantQueries>) {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::branch::Branch;
+use super::config::Matches;
 use super::query::{Query, Source};
 use crate::leaves::TablePattern;
 
@@ -25,6 +26,7 @@ pub struct Queries {
     pub are_default: Vec<bool>,
     /// Whether the config has the key `nulls`.
     pub names_nulls: bool,
+    pub matches: Option<Matches>,
 }
 
 impl Queries {
@@ -32,13 +34,14 @@ impl Queries {
         &self.config
     }
 
-    pub fn new(config: &str, names_nulls: bool) -> Self {
+    pub fn new(config: &str, names_nulls: bool, matches: Option<Matches>) -> Self {
         Self {
             config: config.into(),
             entries: Vec::new(),
             of_tenants: Vec::new(),
             are_default: Vec::new(),
             names_nulls,
+            matches,
         }
     }
 

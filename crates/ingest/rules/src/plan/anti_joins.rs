@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 
 use super::joins::{Hop, array, parts};
 use super::notes::{self, Match};
-use crate::expr::encode::{UNKNOWN_ROW, push_string, read_tuple};
+use crate::expr::encode::{UNKNOWN_ROW, lookalike_in, push_string, read_tuple};
 
 /// The class of the rows that the link has no result for.
 pub(crate) const UNNAMED: &str = "";
@@ -53,7 +53,8 @@ impl Hop {
         let all = parts(parameters);
         let own = Vec::from_iter(self.key.iter().map(|&at| all[at]));
         let (values, nulls) = own.split_at(own.len() / 2);
-        let key = self.key(parameters);
+        // A denial goes by a value's synced text.
+        let key = array(values.iter().map(|it| lookalike_in(it).unwrap_or(it)));
         let has_null = nulls.iter().any(|it| matches!(*it, "1" | "true"));
         let spellings =
             if has_null { Vec::new() } else { [vec![key.clone()], notes::other_keys(&key)].concat() };

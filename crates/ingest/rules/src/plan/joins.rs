@@ -60,15 +60,30 @@ pub struct QueryPlan<'a> {
 }
 
 impl Plan {
-    /// The value that each of the parameters of a query's buckets has, with the query or the link that computes it.
-    pub(crate) fn parameters_of<'p>(&'p self, query: &'p Selection) -> Vec<(&'p Selection, &'p Expr<Field>)> {
-        query.hops.iter().fold(query.keys.iter().map(|it| (query, it)).collect(), |parameters, hop| {
+    /// The value that each of the parameters of a query's buckets has.
+    pub(crate) fn parameters_of<'p>(&'p self, query: &'p Selection) -> Vec<Computed<'p>> {
+        self.parameters_before(query, query.hops.len())
+    }
+
+    /// The same, as the query's `nth` hop finds them.
+    pub(crate) fn parameters_before<'p>(&'p self, query: &'p Selection, nth: usize) -> Vec<Computed<'p>> {
+        query.hops[..nth].iter().fold(query.keys.iter().map(|it| (query, it)).collect(), |parameters, hop| {
             let link = &self.definitions[hop.link].selections[0];
+            let added = match hop.is_anti_join() {
+                // A test for NULL stands in for the class.
+                true => Vec::from_iter(
+                    hop.key.iter().take(hop.key.len() / 2 + 1).filter_map(|&at| parameters.get(at).copied()),
+                ),
+                false => link.results().iter().map(|it| (link, it)).collect(),
+            };
             let kept = parameters.into_iter().enumerate().filter(|(at, _)| !hop.key.contains(at));
-            kept.map(|(_, it)| it).chain(link.results().iter().map(|it| (link, it))).collect()
+            kept.map(|(_, it)| it).chain(added).collect()
         })
     }
 }
+
+/// A key or a result, with the query or the link that computes it.
+pub(crate) type Computed<'p> = (&'p Selection, &'p Expr<Field>);
 
 impl Hop {
     /// The key to look up for a row that has these parameters so far.

@@ -43,6 +43,19 @@ pub struct Selection {
     pub seal: Option<Arc<Seal>>,
     /// If it has totals, the shape has a stand-in of the same type for each.
     pub grouping: Option<Grouping<Field>>,
+    /// Its plan's fit sets this, so it is in no fingerprint.
+    pub lookalikes: Lookalikes,
+}
+
+/// How a query spells the strings that [must not be taken for another type](crate::fit::lookalikes). Its values are numbered from its
+/// keys on to its results.
+#[derive(Clone, Debug, Default)]
+pub struct Lookalikes {
+    pub marked: Vec<usize>,
+    /// Text that has no BSON type, and is matched with a value that is marked.
+    pub in_both_spellings: Vec<usize>,
+    /// For each parameter of its definition's buckets.
+    pub are_parameters_marked: Vec<bool>,
 }
 
 #[derive(Clone, Debug)]

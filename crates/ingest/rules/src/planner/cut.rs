@@ -120,6 +120,7 @@ impl Part {
             locates_tenants: false,
             seal: None,
             grouping: None,
+            lookalikes: Default::default(),
         }
     }
 }

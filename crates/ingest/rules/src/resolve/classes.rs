@@ -22,7 +22,7 @@ impl Search<'_> {
         self.weigh(walk, key, outer)?;
         let (class, key) = key.split_first().expect("it has a class");
         let mut wanted = self.certain(walk.retyped_keys(key, outer)).unwrap_or_default();
-        wanted.extend(self.certain(walk.key(key, outer)).flatten());
+        wanted.extend(self.certain(walk.key(definition, key, outer)).flatten());
         if wanted.is_empty() {
             return Ok(());
         }

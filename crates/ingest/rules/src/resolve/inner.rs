@@ -137,6 +137,7 @@ impl Search<'_> {
         }
         let inner = Walk {
             is_negated: !walk.is_negated,
+            matches_by_type: false,
             requested_arguments: walk.requested_among(&denial.arguments),
             ..walk.inner(&denial.route, &arguments)
         };
@@ -193,7 +194,8 @@ impl Search<'_> {
 
     pub(super) fn add_result(&mut self, walk: &Walk, frame: Option<&Frame>) -> Result<(), LimitError> {
         self.weigh(walk, &walk.route.parameters, frame)?;
-        let values = walk.route.parameters.iter().map(|it| walk.eval(it, frame).map(Value::into_owned));
+        let values =
+            walk.route.parameters.iter().map(|it| walk.eval_marked(it, frame).map(Value::into_owned));
         let Some(values) = self.certain(values.collect::<Result<Vec<_>, _>>()) else { return Ok(()) };
         let identity = identity(&values);
         self.spend(walk, identity.len() / BYTES_PER_STEP)?;

@@ -6,6 +6,7 @@
 mod classes;
 mod inner;
 mod limits;
+mod lookalikes;
 pub mod querier;
 mod search;
 pub mod spares;
@@ -21,6 +22,7 @@ use serde::Serialize;
 
 pub(crate) use self::inner::Verdict;
 pub use self::limits::{LimitError, Limits, REFERENCE_BYTES};
+pub(crate) use self::lookalikes::unmarked;
 use self::querier::{Instance, Querier, Reference};
 pub(crate) use self::search::Search;
 pub use self::usage::NearLimit;
@@ -226,6 +228,7 @@ impl Querier {
             numbered_user: self.numbered_user.as_deref(),
             fresh_start,
             is_negated: false,
+            matches_by_type: plan.fit.matches_by_type,
             is_uncounted: leads_to_ends || grant.is_split_off,
             clock,
         }

@@ -221,13 +221,15 @@ impl<'a> Search<'a> {
                 self.weigh(walk, key, outer)?;
                 let retyped = match walk.is_negated {
                     true => walk.retyped_keys(key, outer),
-                    false => walk.keys_by_user_number(*definition, key, outer),
+                    false => walk.other_granting_keys(*definition, key, outer),
                 };
                 for retyped in self.certain(retyped).unwrap_or_default() {
                     self.look_again(walk, step, (&(*definition, retyped.clone()), &retyped), outer)?;
                     self.follow_loose_rows(walk, step, (*definition, &retyped), outer)?;
                 }
-                let Some(key) = self.certain(walk.key(key, outer)).flatten() else { return Ok(()) };
+                let Some(key) = self.certain(walk.key(*definition, key, outer)).flatten() else {
+                    return Ok(());
+                };
                 if walk.arguments.is_some() {
                     self.note_unfiled_rows(walk, *definition, &key)?;
                     self.follow_loose_rows(walk, step, (*definition, &key), outer)?;
@@ -279,10 +281,10 @@ impl<'a> Search<'a> {
                 let (values, definition) = (&walk.grant.route.parameters, walk.grant.definition);
                 self.weigh(walk, values, outer)?;
                 let name = |parameters| walk.plan.definitions[definition].name_for(parameters);
-                if let Ok(Some(parameters)) = walk.key(values, outer) {
+                if let Ok(Some(parameters)) = walk.key(definition, values, outer) {
                     self.grant(walk, name(parameters), outer)?;
                 }
-                for parameters in walk.keys_by_user_number(definition, values, outer).unwrap_or_default() {
+                for parameters in walk.other_granting_keys(definition, values, outer).unwrap_or_default() {
                     self.grant(&Walk { is_uncounted: true, ..*walk }, name(parameters), outer)?;
                 }
             }

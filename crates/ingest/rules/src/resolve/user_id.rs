@@ -7,15 +7,11 @@ use std::borrow::Cow;
 use bucketsync_model::Value;
 
 use super::querier::JsonObject;
-use super::walk::{Frame, Walk};
-use crate::expr::encode::push_keys;
-use crate::expr::{Expr, Failure, Function, json, spelt_integer};
+use super::walk::Walk;
+use crate::expr::{Expr, Function, json, spelt_integer};
 use crate::fit::members::is_member;
 use crate::leaves::{Document, Field};
 use crate::plan::{Plan, Slot, Step};
-
-/// The id in this many parts of one key makes 64 keys.
-const MAX_PARTS: usize = 6;
 
 /// The id of a user whom a number can stand for.
 #[derive(Clone, Debug, PartialEq)]
@@ -67,35 +63,16 @@ impl NumberedUser {
 }
 
 impl Walk<'_> {
-    /// The other keys of a definition that grant to this user, in which the id is a number.
-    pub(super) fn keys_by_user_number(
+    /// The number that this `part` of a definition's key also stands for, if `expr` has given the user's id for it.
+    pub(super) fn user_number(
         &self,
-        definition: usize,
-        values: &[Expr<Slot>],
-        frame: Option<&Frame>,
-    ) -> Result<Vec<String>, Failure> {
-        let Some(user) = self.numbered_user.filter(|_| values.iter().any(|it| self.may_give_user_id(it)))
-        else {
-            return Ok(Vec::new());
-        };
-        let mut all = vec![values.iter().map(|it| self.eval(it, frame)).collect::<Result<Vec<_>, _>>()?];
-        for (nth, value) in values.iter().enumerate() {
-            if all[0][nth] == user.text
-                && self.may_give_user_id(value)
-                && user.may_be_in(self.plan, definition, nth)
-            {
-                let count = Some(all.len())
-                    .filter(|it| *it < 1 << MAX_PARTS)
-                    .ok_or("a key has the user's id too often")?;
-                all.extend_from_within(..);
-                all[count..].iter_mut().for_each(|it| it[nth] = user.number.borrowed());
-            }
-        }
-        let keys = all.into_iter().skip(1).filter_map(|values| {
-            let mut key = String::new();
-            push_keys::<()>(&mut key, values.into_iter().map(Ok)).ok()?.then_some(key)
-        });
-        Ok(keys.collect())
+        (definition, nth): (usize, usize),
+        expr: &Expr<Slot>,
+        part: &Value,
+    ) -> Option<Value<'static>> {
+        let user = self.numbered_user.filter(|it| it.text == *part)?;
+        (self.may_give_user_id(expr) && user.may_be_in(self.plan, definition, nth))
+            .then(|| user.number.clone())
     }
 
     fn may_give_user_id(&self, value: &Expr<Slot>) -> bool {

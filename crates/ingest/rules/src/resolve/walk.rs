@@ -2,6 +2,7 @@
 
 use bucketsync_model::{Fit, Tag, Tagged, Value};
 
+use super::lookalikes::{as_lookalike, compares_fields, unmarked};
 use super::querier::Instance;
 use super::search::BucketRef;
 use super::user_id::NumberedUser;
@@ -20,19 +21,38 @@ pub(super) fn respellings<'v>(
     fit: Fit,
     is_requested: impl Fn(usize) -> bool,
 ) -> Result<Vec<Vec<Value<'v>>>, Failure> {
-    let mut all = vec![values.to_vec()];
-    for (nth, value) in values.iter().enumerate().filter(|(nth, _)| is_requested(*nth)) {
+    variants(values, |nth| if is_requested(nth) { spellings(&values[nth], fit) } else { Vec::new() })
+}
+
+/// Each other list that has, in any of its places, one of the `others` for that place.
+fn variants<'v>(
+    values: &[Value<'v>],
+    others: impl Fn(usize) -> Vec<Value<'static>>,
+) -> Result<Vec<Vec<Value<'v>>>, Failure> {
+    let mut all = Vec::new();
+    for nth in 0..values.len() {
+        let others = others(nth);
+        all.extend((all.is_empty() && !others.is_empty()).then(|| values.to_vec()));
         let count = all.len();
-        for other in spellings(value, fit) {
+        for other in others {
             let start = all.len();
             if start + count > MAX_RESPELLINGS {
-                return Err("a denial's claims have too many spellings");
+                return Err("the claims in one key have too many spellings");
             }
             all.extend_from_within(..count);
             all[start..].iter_mut().for_each(|it| it[nth] = other.clone());
         }
     }
-    Ok(all.split_off(1))
+    Ok(all.split_off(all.len().min(1)))
+}
+
+/// Leaves out the lists that have a NULL.
+fn as_keys(lists: Vec<Vec<Value>>) -> Vec<String> {
+    let keys = lists.into_iter().filter_map(|values| {
+        let mut key = String::new();
+        push_keys::<()>(&mut key, values.into_iter().map(Ok)).ok()?.then_some(key)
+    });
+    keys.collect()
 }
 
 fn spellings(value: &Value, fit: Fit) -> Vec<Value<'static>> {
@@ -93,6 +113,8 @@ pub(crate) struct Walk<'a> {
     pub(super) requested_arguments: u64,
     /// Whether an odd number of denials lie around the route.
     pub(super) is_negated: bool,
+    /// As in [`Fit`], but never within a denial.
+    pub(super) matches_by_type: bool,
     pub(super) instance: Instance<'a>,
     pub(super) connection_values: &'a [InputValue],
     pub(super) numbered_user: Option<&'a NumberedUser>,
@@ -138,17 +160,19 @@ impl Walk<'_> {
     }
 
     pub(super) fn eval<'a>(&'a self, expr: &'a Expr<Slot>, frame: Option<&'a Frame<'a>>) -> Outcome<'a> {
-        expr.eval_at(self.clock, &|slot| {
-            let value = match *slot {
-                Slot::Connection(index) => self.connection_values[index].as_ref().ok(),
-                Slot::Subscription(index) => self.instance.values[index].as_ref().ok(),
-                Slot::Argument(index) => self.arguments.and_then(|arguments| arguments.get(index)),
-                Slot::Produced { step, column } => {
-                    frames(frame).find(|frame| frame.step == step).and_then(|frame| frame.values.get(column))
-                }
-            };
-            value.map(Value::borrowed).ok_or("an input has no value")
-        })
+        expr.eval_at(self.clock, &|slot| self.read(*slot, frame).map(unmarked))
+    }
+
+    pub(super) fn read<'a>(&'a self, slot: Slot, frame: Option<&'a Frame<'a>>) -> Outcome<'a> {
+        let value = match slot {
+            Slot::Connection(index) => self.connection_values[index].as_ref().ok(),
+            Slot::Subscription(index) => self.instance.values[index].as_ref().ok(),
+            Slot::Argument(index) => self.arguments.and_then(|arguments| arguments.get(index)),
+            Slot::Produced { step, column } => {
+                frames(frame).find(|frame| frame.step == step).and_then(|frame| frame.values.get(column))
+            }
+        };
+        value.map(Value::borrowed).ok_or("an input has no value")
     }
 
     /// Fails if it reads a NULL that stands for an absent field.
@@ -162,17 +186,70 @@ impl Walk<'_> {
                 matches!(*slot, Slot::Produced { step, column } if step == frame.step && frame.values[column] == Value::Null)
             })
         };
-        if frames(frame).any(is_absent) { Err(ABSENT) } else { self.eval(expr, frame) }
+        match frames(frame).any(is_absent) {
+            true => Err(ABSENT),
+            false if self.matches_by_type && compares_fields(expr) => {
+                expr.eval_at(self.clock, &|slot| self.read(*slot, frame))
+            }
+            false => self.eval(expr, frame),
+        }
     }
 
     pub(super) fn key(
         &self,
+        definition: usize,
         values: &[Expr<Slot>],
         frame: Option<&Frame>,
     ) -> Result<Option<String>, Failure> {
         // Enough for a UUID.
         let mut key = String::with_capacity(40);
-        Ok(push_keys(&mut key, values.iter().map(|value| self.eval(value, frame)))?.then_some(key))
+        let parts = values.iter().enumerate().map(|(nth, it)| self.part_of_key((definition, nth), it, frame));
+        Ok(push_keys(&mut key, parts)?.then_some(key))
+    }
+
+    /// The other keys of a definition that grant: with the user's id as a number, or with text as a lookalike.
+    pub(super) fn other_granting_keys(
+        &self,
+        definition: usize,
+        values: &[Expr<Slot>],
+        frame: Option<&Frame>,
+    ) -> Result<Vec<String>, Failure> {
+        if !self.matches_by_type && self.numbered_user.is_none() {
+            return Ok(Vec::new());
+        }
+        let parts = values.iter().enumerate().map(|(nth, it)| self.part_of_key((definition, nth), it, frame));
+        let parts = parts.collect::<Result<Vec<_>, _>>()?;
+        let others = |nth: usize| {
+            let number = self.user_number((definition, nth), &values[nth], &parts[nth]);
+            Vec::from_iter(number.or_else(|| as_lookalike(&parts[nth])))
+        };
+        Ok(as_keys(variants(&parts, others)?))
+    }
+
+    /// Every key of a definition that grants, once the route's steps have `produced` these values.
+    pub(crate) fn granting_keys(
+        &self,
+        definition: usize,
+        values: &[Expr<Slot>],
+        produced: &[Vec<Value>],
+    ) -> Vec<String> {
+        self.granting_keys_after(None, (definition, values), produced)
+    }
+
+    fn granting_keys_after(
+        &self,
+        outer: Option<&Frame>,
+        wanted: (usize, &[Expr<Slot>]),
+        produced: &[Vec<Value>],
+    ) -> Vec<String> {
+        let step = outer.map_or(0, |it| it.step + 1);
+        let Some(values) = produced.get(step) else {
+            let others = self.other_granting_keys(wanted.0, wanted.1, outer).unwrap_or_default();
+            return self.key(wanted.0, wanted.1, outer).ok().flatten().into_iter().chain(others).collect();
+        };
+        let frame =
+            Frame { step, values, notes: &[], is_doubtful: false, source: None, derivation: &[], outer };
+        self.granting_keys_after(Some(&frame), wanted, produced)
     }
 
     /// The other keys that a denial's values stand for, since an issuer or a client may send 7 for "7", or the reverse.
@@ -185,13 +262,7 @@ impl Walk<'_> {
             return Ok(Vec::new());
         }
         let own = Vec::from_iter(values.iter().map(|it| self.eval(it, frame).unwrap_or_default()));
-        let keys = respellings(&own, self.plan.fit, |nth| self.reads_request(&values[nth]))?
-            .into_iter()
-            .filter_map(|values| {
-                let mut key = String::new();
-                push_keys::<()>(&mut key, values.into_iter().map(Ok)).ok()?.then_some(key)
-            });
-        Ok(keys.collect())
+        Ok(as_keys(respellings(&own, self.plan.fit, |nth| self.reads_request(&values[nth]))?))
     }
 
     pub(super) fn reads_request(&self, value: &Expr<Slot>) -> bool {

@@ -99,7 +99,7 @@ impl Tester<'_> {
 }
 
 impl BoundSelection {
-    fn matched_values(&mut self) -> impl Iterator<Item = &mut Expr<Cell>> {
+    pub(super) fn matched_values(&mut self) -> impl Iterator<Item = &mut Expr<Cell>> {
         let results = if let BoundShape::Tuple(values) = &mut self.shape { &mut values[..] } else { &mut [] };
         let arrays = self.levels.iter_mut().flat_map(|it| &mut it.expands);
         self.keys.iter_mut().chain(results).chain(arrays).map(|it| &mut it.expr)

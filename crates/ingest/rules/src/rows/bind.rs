@@ -254,7 +254,7 @@ impl<'a> Binder<'a> {
             .map(|it| if has_synced_keys { Bound { expr: as_synced(it.expr), ..it } } else { it })
             .collect();
         let (line, order) = (self.selection.table.place.line, *order);
-        let bound = BoundSelection {
+        let mut bound = BoundSelection {
             line,
             query,
             order,
@@ -271,6 +271,7 @@ impl<'a> Binder<'a> {
             seal: self.selection.seal.clone().filter(|_| self.selection.hops.is_empty()),
             shared: Vec::new(),
         };
+        other_spellings.extend(bound.mark_lookalikes(&self.selection.lookalikes));
         let mut all = self.tester.in_ascii_case(bound, other_spellings, partners);
         all.iter_mut().for_each(BoundSelection::hoist);
         all

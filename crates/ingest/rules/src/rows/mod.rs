@@ -10,6 +10,7 @@ mod group_id;
 mod grouped;
 pub mod groups_in_memory;
 mod inspect;
+mod lookalikes;
 mod loops;
 mod patterns;
 mod run;

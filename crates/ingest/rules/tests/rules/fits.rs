@@ -66,3 +66,40 @@ fn a_denial_finds_a_member_that_is_filed_only_under_its_number() {
         assert_eq!(granted.unwrap().len(), buckets, "{user}");
     }
 }
+
+#[test]
+fn a_config_in_service_matches_documents_by_their_text_until_a_deploy_says_otherwise() {
+    let tables = [table(ColumnType::Document)];
+    let deployed = |condition: &str, matches: Option<&str>| {
+        let mut config = json!({"config": {"edition": 3}, "streams": {"s": {"query": format!("SELECT * FROM t WHERE {condition}")}}});
+        matches.into_iter().for_each(|it| config["config"]["matches"] = it.into());
+        let plan = Plan::compile(&config.to_string()).unwrap();
+        let fit = plan.best_fit(&tables, false);
+        (plan, fit)
+    };
+    let new = |condition, matches| {
+        let (plan, fit) = deployed(condition, matches);
+        plan.fitted(fit)
+    };
+    let earlier = |condition| {
+        let (plan, fit) = deployed(condition, None);
+        plan.fitted(fit.keeping_matches_of(Fit { matches_by_type: false, ..fit }))
+    };
+    let warns = |plan: &Plan| plan.review(&tables).iter().any(|it| it.fix.contains("matches: source"));
+    let (joined, cast) = ("a IN (SELECT o.a FROM t AS o)", "a IN (SELECT CAST(o.a AS text) FROM t AS o)");
+
+    assert!(warns(&earlier(joined)) && !warns(&earlier(cast)) && !warns(&new(joined, None)));
+    assert!(new(joined, None).unnamed_matches(|| Some(earlier(joined))).is_some());
+    assert!(new(joined, None).unnamed_matches(|| Some(new(joined, None))).is_none());
+    assert!(new(joined, None).unnamed_matches(|| Some(new(joined, Some("powersync")))).is_some());
+    assert!(new(cast, None).unnamed_matches(|| Some(earlier(joined))).is_none());
+    for (matches, is_refiled) in [("source", true), ("powersync", false)] {
+        let plan = new(joined, Some(matches));
+        assert!(plan.unnamed_matches(|| Some(earlier(joined))).is_none() && !warns(&plan));
+        assert!(
+            plan.definitions()
+                .iter()
+                .all(|it| plan.may_write_otherwise(&earlier(joined), it, &tables) == is_refiled)
+        );
+    }
+}

@@ -1,0 +1,86 @@
+//! On MongoDB a string does not match the ObjectId, UUID or date that it spells in another document, unless the query casts it.
+
+use bucketsync_testkit::MongoDb;
+use futures::TryStreamExt;
+use itertools::Itertools;
+use mongodb::bson::{Bson, DateTime, Document, Uuid, doc, oid::ObjectId};
+use serde_json::json;
+
+use crate::copied::Ids;
+use crate::mongodb::copy;
+use crate::service::{Edition, Request, Service};
+
+const OID: &str = "65f0000000000000000000a1";
+const UUID: &str = "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11";
+const DATE: &str = "2024-03-06T12:00:00.000Z";
+
+#[tokio::test]
+#[ignore = "needs MongoDB"]
+async fn a_string_matches_only_a_string_in_another_document_on_mongodb() {
+    let typed: [Bson; 4] = [
+        ObjectId::parse_str(OID).unwrap().into(),
+        Uuid::parse_str(UUID).unwrap().into(),
+        DateTime::parse_rfc3339_str(DATE).unwrap().into(),
+        "plain".into(),
+    ];
+    let texts = [OID, UUID, DATE, "plain"];
+    let values = typed.into_iter().chain(texts.map(Bson::from)).collect_vec();
+    let server = MongoDb::start().await.unwrap();
+    let collection = server.database().await.unwrap().collection::<Document>("t");
+    let documents = values
+        .iter()
+        .zip(0..)
+        .map(|(it, id)| doc! {"_id": id, "id": it, "a": it, "list": [it], "who": format!("u{id}")});
+    collection.insert_many(documents.collect_vec()).await.unwrap();
+    let copied = copy(&server).await;
+    let served = |query: &str, nth: usize| {
+        let claims =
+            json!({"sub": format!("u{nth}"), "text": texts[nth % texts.len()]}).as_object().unwrap().clone();
+        let request = Request { query: query.into(), edition: Edition::Three, claims };
+        Ids::from_iter(Service::new(&copied).serve(&request).expect(query).rows.into_keys())
+    };
+    let (mine, select) = ("FROM t AS o WHERE o.who = auth.user_id()", "SELECT t._id AS id FROM t WHERE");
+    let tree = |seed: &str| {
+        format!(
+            "WITH RECURSIVE r AS ({seed} UNION SELECT p.a FROM t AS p JOIN r ON p.id = r.a) {select} t.a IN (SELECT a FROM r)"
+        )
+    };
+    for nth in 0..values.len() {
+        let lookup = doc! {"from": "t", "localField": "a", "foreignField": "a", "as": "found"};
+        let pipeline = [doc! {"$match": {"_id": nth as i32}}, doc! {"$lookup": lookup}];
+        let found: Vec<Document> = collection.aggregate(pipeline).await.unwrap().try_collect().await.unwrap();
+        let found = found[0].get_array("found").unwrap().iter();
+        let by_type =
+            Ids::from_iter(found.map(|it| it.as_document().unwrap().get("_id").unwrap().to_string()));
+        let by_text =
+            Ids::from([nth % texts.len(), nth % texts.len() + texts.len()].map(|it| it.to_string()));
+        for (query, wanted) in [
+            (format!("{select} t.a IN (SELECT o.a {mine})"), &by_type),
+            (format!("{select} t.a IN (SELECT o.id {mine})"), &by_type),
+            (format!("{select} t.id IN (SELECT o.a {mine})"), &by_type),
+            (format!("{select} t.list && (SELECT o.a {mine})"), &by_type),
+            (format!("{select} EXISTS (SELECT 1 {mine} AND t.a IN o.list)"), &by_type),
+            (format!("{select} t.a IN (SELECT p.a FROM t AS p WHERE p.a IN (SELECT o.a {mine}))"), &by_type),
+            (format!("{select} t.a IN (SELECT o.a {mine}) AND t.a = auth.parameter('text')"), &by_type),
+            (tree(&format!("SELECT o.a {mine}")), &by_type),
+            (tree("SELECT auth.parameter('text') AS a"), &by_text),
+            (format!("{select} CAST(t.a AS text) IN (SELECT o.a {mine})"), &by_text),
+            (format!("{select} t.a IN (SELECT CAST(o.a AS text) {mine})"), &by_text),
+            (format!("{select} t.a IN (SELECT o.a {mine}) OR t.a = auth.parameter('text')"), &by_text),
+            (
+                format!("{select} t.a IN (SELECT o.a {mine}) OR CAST(t.id AS text) IN (SELECT o.a {mine})"),
+                &by_text,
+            ),
+            (
+                format!("{select} t.a IN (SELECT o.id {mine}) OR CAST(t.a AS text) IN (SELECT o.id {mine})"),
+                &by_text,
+            ),
+        ] {
+            assert_eq!(served(&query, nth), *wanted, "{query} for {}", values[nth]);
+        }
+        let denied = format!(
+            "{select} t.a IN (SELECT p.a FROM t AS p) AND NOT EXISTS (SELECT 1 {mine} AND o.a = t.a)"
+        );
+        assert!(served(&denied, nth).is_disjoint(&by_type) && served(&denied, nth).len() >= values.len() - 2);
+    }
+}
