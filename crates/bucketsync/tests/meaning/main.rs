@@ -10,6 +10,7 @@ mod mongodb;
 mod mysql;
 mod postgres;
 mod random;
+mod rare_types;
 mod service;
 
 /// The items of a list that is separated by `;`.

@@ -19,7 +19,7 @@ const EVERYDAY: &str = "due < 'infinity' AND due > '2000-01-01' AND due - '2024-
     at > CASE WHEN id > 30 THEN at ELSE '2024-03-04' END; coalesce(local, '2024-03-02') >= local;
     CASE WHEN id > 30 THEN local ELSE '2024-03-02' END >= local";
 
-async fn ask(client: &Client, query: &str) -> Option<Ids> {
+pub async fn ask(client: &Client, query: &str) -> Option<Ids> {
     let rows = client.simple_query(query).await.ok()?.into_iter().filter_map(|message| match message {
         SimpleQueryMessage::Row(row) if row.get(row.len() - 1) != Some("hidden") => {
             Some(row.get(0)?.to_owned())

@@ -113,6 +113,8 @@ pub enum TypeModifier {
     AsciiCase,
     /// Postgres's `jsonb`, in which a scalar is its own first and last element.
     BinaryJson { has_ascii_case: bool },
+    /// A row of fields. It is NULL if they all are, and not NULL if none is.
+    Composite,
     /// An array of collated texts, which the source does not keep as JSON.
     Set(Collation),
 }

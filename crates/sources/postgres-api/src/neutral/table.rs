@@ -74,6 +74,9 @@ impl RowDecoder for Table {
         if name == "jsonb" {
             return TypeModifier::BinaryJson { has_ascii_case: *has_ascii_case };
         }
+        if matches!(ty, Type::Composite(_)) {
+            return TypeModifier::Composite;
+        }
         // The catalog says so of any domain.
         if *has_ascii_case
             && !matches!(class_of(ty, name, None), ColumnType::Float | ColumnType::Numeric | ColumnType::Date)

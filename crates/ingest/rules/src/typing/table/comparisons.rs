@@ -9,7 +9,7 @@ use super::numbers::{AS_REAL, WIDENED, has_lost_digits};
 use super::text::as_text;
 use super::{refusals, spelling, times};
 use crate::expr::{Collation, Function as F, as_real, is_true, spelt_number};
-use crate::source_types::{ColumnType, SourceColumn, ValueOptions};
+use crate::source_types::{ColumnType, SourceColumn, TypeModifier, ValueOptions};
 
 const UNPADDED: Read = Read::Through(&[F::Rtrim]);
 const EXACT: Option<Pair> = Some(Pair { reads: [Read::AsIs, Read::AsIs], method: Method::Plain, flaw: None });
@@ -58,6 +58,13 @@ pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>], options: ValueOption
         (F::Nullif, Sql::Untyped(Origin::Member)) if operands[1].of.text.collation.is_some() => {
             Type { sql: Sql::Mixed, ..first.of }
         }
+        // Postgres converts the integer in order to compare it, and gives that.
+        (F::Nullif, Sql::Integer)
+            if first.of.database == Database::Postgres
+                && matches!(operands[1].of.sql, Sql::Decimal | Sql::Numeric(_)) =>
+        {
+            Type { sql: Sql::Decimal, ..first.of }
+        }
         (F::Nullif, _) => first.of,
         _ => Type::new(Sql::Boolean, 0),
     };
@@ -93,6 +100,14 @@ pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>], options: ValueOption
     let flaw = flaw.or_else(|| {
         (function == F::Nullif && first.of.is_quoted)
             .then(|| Flaw::of(&first.of, Harm::OtherValue, advice::QUOTED.0, advice::QUOTED.1))
+    });
+    let flaw = flaw.or_else(|| {
+        let is_composite = matches!(first.of.sql, Sql::Other | Sql::Json(_))
+            && first.of.column.is_some_and(|it| it.modifier == TypeModifier::Composite);
+        (function == F::Is && is_composite && operands[1].of.sql == Sql::Null).then(|| {
+            let what = "of which Postgres tests each field for NULL";
+            Flaw::of(&first.of, Harm::Strays, what, "write `CAST(COLUMN AS text)`")
+        })
     });
     Entry { pairs, flaw, ..Entry::of_type(gives) }
 }

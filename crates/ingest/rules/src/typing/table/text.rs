@@ -49,8 +49,19 @@ pub fn entry<'t>(function: F, operands: &[Operand<'_, 't>], options: ValueOption
         (F::CastText, Sql::Untyped(Origin::Member)) if first.is_extracted_on_a_node() => {
             of_texts(function, operands).map(|entry| entry.reading([]))
         }
-        // Queries keep the padding, so the text compares as the column does.
-        (F::CastText, Sql::Padded(_)) => Some(Entry::of_type(first.of)),
+        (F::Trim | F::Ltrim | F::Rtrim, _)
+            if operands.iter().any(|it| it.of.is_of_mysql())
+                && operands
+                    .get(1)
+                    .is_some_and(|it| it.text().is_none_or(|text| text.chars().count() != 1)) =>
+        {
+            let what = "from which MySQL trims a whole word, and queries each of its letters";
+            let fix = "trim one letter, or write `CASE WHEN COLUMN LIKE 'word%' THEN substring(COLUMN, 5) ELSE COLUMN END`";
+            Some(Entry {
+                flaw: Some(Flaw::of(&first.of, Harm::OtherValue, what, fix)),
+                ..of_texts(function, operands)?
+            })
+        }
         (F::CastText, Sql::Timestamp { .. }) => {
             Some(Entry::of_type(Type { sql: Sql::TimestampText, ..first.of }))
         }
