@@ -28,3 +28,5 @@ to finish its TLS handshake, and that takes several turns behind the tablets' ha
 **Cost.** If no node answers, none is cut, and tablets wait for their SDK's own limit. A late HAProxy still refuses new tablets while it has marked every node down. It has not run on a fleet.
 
 **Tests.** `haproxy_cuts_no_stream_while_all_of_its_checks_time_out`, which failed before, and the older one in which a silent node is cut.
+
+**Left, from a tester of this fix.** After a reload, HAProxy's old process keeps its streams and runs no checks, so it cuts none of a frozen node's. The config of 0.5.0 did the same.

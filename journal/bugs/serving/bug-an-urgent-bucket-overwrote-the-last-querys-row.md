@@ -24,3 +24,6 @@ looks only at rows with ops that have not been applied. The later query's copy h
 **Left wrong.** A device that shows the earlier query's columns keeps them until the row changes, or until the app clears its database.
 
 **Test.** `no_partial_checkpoint_would_hide_a_later_querys_row_that_the_tablet_has`. It failed before.
+
+**A tester of this fix** found two gaps. We had assumed that one definition's buckets have one priority, and that two wildcards overlap only if one matches the other's text. Both are closed, and tested by
+`rivals_are_found_within_one_definition_and_between_crossing_wildcards`.

@@ -9,7 +9,7 @@ use bucketsync_store::TabletPosition;
 
 use crate::buckets::Buckets;
 
-/// The queries that may give a row which another definition's query gives in another form.
+/// The queries that may give a row which another query gives in another form.
 pub(crate) struct Rivals(Vec<Query>);
 
 #[derive(Clone)]
@@ -23,14 +23,23 @@ struct Query {
 }
 
 impl Query {
+    /// One definition's queries can be rivals too, since each of its buckets has a priority of its own.
     fn is_rival_of(&self, other: &Self) -> bool {
-        let reads = |a: &Self, b: &Self| a.table.matches(&b.table.schema, &b.table.table);
-        let name = if reads(self, other) { &other.table.table } else { &self.table.table };
         self.columns != other.columns
-            && (reads(self, other) || reads(other, self))
-            && self.alias.as_ref().unwrap_or(name) == other.alias.as_ref().unwrap_or(name)
-            && self.prefix != other.prefix
+            && may_be_equal(&self.table.schema, &other.table.schema)
+            && may_be_equal(&self.table.table, &other.table.table)
+            && may_be_equal(self.clients_table(), other.clients_table())
     }
+
+    fn clients_table(&self) -> &str {
+        self.alias.as_ref().unwrap_or(&self.table.table)
+    }
+}
+
+/// For two names, either of which may end in the wildcard `%`.
+fn may_be_equal(a: &str, b: &str) -> bool {
+    let covers = |a: &str, b: &str| a.strip_suffix('%').is_some_and(|start| b.starts_with(start));
+    a == b || covers(a, b) || covers(b, a)
 }
 
 impl Rivals {

@@ -64,3 +64,31 @@ async fn no_partial_checkpoint_would_hide_a_later_querys_row_that_the_tablet_has
         }
     }
 }
+
+#[tokio::test]
+async fn rivals_are_found_within_one_definition_and_between_crossing_wildcards() {
+    let in_one = "
+bucket_definitions:
+  list:
+    parameters: [\"SELECT 'north' AS crew, 1 AS _priority\", \"SELECT 'south' AS crew\"]
+    data: ['SELECT id FROM items WHERE crew = bucket.crew', 'SELECT id, body FROM items WHERE lead = bucket.crew']
+";
+    let crossing = r#"
+bucket_definitions:
+  list: {priority: 1, data: ['SELECT id FROM "%".items']}
+  details: {data: ['SELECT id, body FROM "item%"']}
+"#;
+    for (config, urgent, held) in
+        [(in_one, r#"list#t["north"]"#, r#"list#t["south"]"#), (crossing, "list#t[]", "details#t[]")]
+    {
+        let node = Node::start(options()).await;
+        node.cluster.deploy(2, config);
+        [urgent, held].iter().for_each(|bucket| node.cluster.put(bucket, [("1".into(), "{}".into())]));
+        assert!(has_partial(&mut open(&node, "ann", json!([])).await).await, "a first sync");
+        let after = node.cluster.store.head(held).unwrap().last_op.wire().0.to_string();
+        assert!(
+            !has_partial(&mut open(&node, "ann", json!([{"name": held, "after": after}])).await).await,
+            "{config}"
+        );
+    }
+}
