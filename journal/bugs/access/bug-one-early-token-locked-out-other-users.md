@@ -14,3 +14,6 @@
 tablets for about four minutes, when our clock reaches its `iat`, if that user's device was revoked at about the time that it was signed or later.
 
 **Test.** `one_token_that_is_hours_ahead_does_not_age_the_tokens_of_now`. It failed before.
+
+**A tester of this fix** found that one cached token, retried for hours, filled the list of ranges, whose two oldest were then joined into one of many hours. A token that is shown again now adds nothing, and a full list
+forgets its oldest range. The test is `neither_a_retried_token_nor_many_clocks_widen_a_range`.

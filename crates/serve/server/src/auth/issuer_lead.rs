@@ -16,7 +16,7 @@ use crate::refusal::{Reason, Refusal};
 const REACH_MS: u64 = 2 * 60 * 1000;
 /// No token lasts for longer after its `iat`.
 const KEPT_MS: u64 = 7 * 24 * 3600 * 1000;
-/// For each key. Past this, the two oldest are joined.
+/// For each key. Past this, the oldest is forgotten: a range that joined two would cover sound tokens.
 const MAX_LEADS: usize = 64;
 
 #[derive(Default)]
@@ -36,6 +36,12 @@ impl Lead {
         self.excess_ms = self.excess_ms.max(other.excess_ms);
         self.from_unix_ms = self.from_unix_ms.min(other.from_unix_ms);
         self.until_unix_ms = self.until_unix_ms.max(other.until_unix_ms);
+    }
+
+    fn covers(&self, other: &Self) -> bool {
+        self.from_unix_ms <= other.from_unix_ms
+            && other.until_unix_ms <= self.until_unix_ms
+            && other.excess_ms <= self.excess_ms
     }
 
     /// Whether they look like two sightings of one clock.
@@ -80,12 +86,40 @@ impl IssuerLeads {
 
 fn remember(leads: &mut Vec<Lead>, lead: Lead, now_unix_ms: u64) {
     leads.retain(|lead| now_unix_ms <= lead.until_unix_ms + KEPT_MS);
+    // A token that is shown again is less far ahead each time, and tells nothing new.
+    if leads.iter().any(|known| known.covers(&lead)) {
+        return;
+    }
     match leads.iter_mut().find(|known| known.continues(&lead)) {
         Some(known) => known.join(lead),
         None => leads.push(lead),
     }
     if leads.len() > MAX_LEADS {
-        let oldest = leads.remove(0);
-        leads[0].join(oldest);
+        leads.remove(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOUR_MS: u64 = 3_600_000;
+
+    #[test]
+    fn neither_a_retried_token_nor_many_clocks_widen_a_range() {
+        let mut leads = Vec::new();
+        let mut see = |issued: u64, now: u64| {
+            let lead = Lead {
+                excess_ms: issued - now,
+                from_unix_ms: issued - REACH_MS,
+                until_unix_ms: issued + REACH_MS,
+            };
+            remember(&mut leads, lead, now);
+            assert!(leads.iter().all(|it| it.until_unix_ms - it.from_unix_ms == 2 * REACH_MS));
+            leads.len()
+        };
+        see(HOUR_MS + 60_000, HOUR_MS);
+        (0..400).for_each(|minute| assert_eq!(see(9 * HOUR_MS, HOUR_MS + minute * 60_000), 2));
+        (10..100).for_each(|hour| _ = see(hour * HOUR_MS, 8 * HOUR_MS));
     }
 }
