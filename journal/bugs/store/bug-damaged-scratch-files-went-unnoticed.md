@@ -8,8 +8,10 @@ row said `90 mg` for `10 mg` in a reply of 200. `status` had no problem either t
 **Cause.** Six parts wrote files with no names, each in its own way. Four had a checksum of their own, of three kinds. These two had none.
 
 **Fix.** `NamelessFile` is the only such file, and has no unchecked read. A write returns an `Extent`, which keeps the CRC in memory, and bytes are read back only by that. A checksum in the file
-would miss a lost write where an older block was. The four other checks are deleted. A copy that meets damage starts again, and a snapshot's request fails. A copy's files are now among those that
-`erase` closes itself.
+would miss a lost write where an older block was. The four other checks are deleted. A copy that meets damage starts again, and a snapshot's request fails.
+
+**A wrong turn.** We first put a copy's files among those that `erase` closes itself. A tester of the fix found that a deploy or `verify` which began during `erase` then failed. `erase` already waits for
+the copies that are older than it, or restarts them, so their files are their own again. The test is `a_copys_file_outlasts_an_erasures_rewrite_of_the_index`.
 
 **Not done.** The two external sorts are still two. One sorts fixed keys and reads ranges of them in parallel, and the other sorts records of any length once. They share only the file.
 

@@ -16,6 +16,7 @@ use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
 
 use super::host::{Host, blocking};
+use super::seen::scratch_file;
 use crate::stop::{Result, Stop};
 
 /// Of the row index. A default cloud volume reads a part in 64 ms, which is as long as the stream's reads wait behind it.
@@ -74,7 +75,7 @@ pub struct Spool {
 
 impl Spool {
     pub fn create(plan: Arc<Plan>, index: &RowIndex) -> Result<Self> {
-        let file = index.nameless_files().create();
+        let file = scratch_file(index);
         let most_bytes = (plan.index_bytes * 2).min(index.free_bytes()? / 4);
         let parts = plan.parts.iter().map(|_| Mutex::default()).collect();
         Ok(Self { plan, file, gate: index.gate(), most_bytes, parts })

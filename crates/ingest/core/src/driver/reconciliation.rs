@@ -19,7 +19,7 @@ use tokio::time::{Instant, timeout};
 use super::arrivals::Arrivals;
 use super::by_key::{Plan, Spool};
 use super::host::{Host, blocking, blocking_chunks};
-use super::seen::{Seen, Sorted};
+use super::seen::{Seen, Sorted, scratch_file};
 use super::{migration, unchanged};
 use crate::index::record::RowRecord;
 use crate::reconcile::{Job, Keys, Readable, ReconciliationId, Step, Sums, TableStep, Tally};
@@ -183,7 +183,7 @@ impl Task {
         }
         // A first copy has nothing to remove, and nor has a copy of some partitions.
         let mut seen = (is_whole && has_records || job.is_counted)
-            .then(|| Seen::new(self.preparer.index.nameless_files().create(), self.memory.seen_keys));
+            .then(|| Seen::new(scratch_file(&self.preparer.index), self.memory.seen_keys));
         if let Some(readable @ Readable { description, layout, extent }) = &job.readable {
             if layout.order == RecordOrder::Migrating && has_records && !matches!(extent, RowScope::Keys(_)) {
                 self.migrate(reading, job, readable).await?;
@@ -283,7 +283,7 @@ impl Task {
         let selection = Selection { table: description, needed: &layout.identity_columns(), extent };
         let mut copy = reading.snapshot.read(&selection, self.connections).await?;
         let (mut seen, mut reported_at) =
-            (Seen::new(index.nameless_files().create(), self.memory.seen_keys), Instant::now());
+            (Seen::new(scratch_file(index), self.memory.seen_keys), Instant::now());
         while let Some(tuples) = copy.try_next().await? {
             let (layout, class, gate) = (layout.clone(), job.class, index.gate());
             let add = move || {

@@ -4,12 +4,18 @@ use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use bucketsync_disk::{Extent, NamelessFile};
-use bucketsync_row_index::Key;
+use bucketsync_disk::{Extent, NamelessFile, NamelessFiles};
+use bucketsync_row_index::{Key, RowIndex};
 use itertools::{Either, Itertools};
 
 /// 24 kB, which are read at once.
 const BLOCK_KEYS: usize = if cfg!(test) { 3 } else { 1024 };
+
+/// For a copy. An erasure waits for the copies that began before it, or restarts them, and must not fail a later one. So this is
+/// not among the index's own nameless files, which an erasure closes.
+pub fn scratch_file(index: &RowIndex) -> NamelessFile {
+    NamelessFiles::new(index.directory().into()).create()
+}
 
 pub struct Seen {
     file: Arc<NamelessFile>,
@@ -116,7 +122,6 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use bucketsync_disk::NamelessFiles;
     use bucketsync_row_index::TableId;
 
     #[cfg(target_os = "linux")]
@@ -127,6 +132,16 @@ mod tests {
         seen.extend((0..30).map(|id| Key::record(TableId(1), 0, &[Some(&id.to_string())]))).unwrap();
         bucketsync_testkit::damage_nameless_files(directory.path(), 100);
         assert!(seen.sort().keys(Key::ALL).any(|key| key.is_err()));
+    }
+
+    #[test]
+    fn a_copys_file_outlasts_an_erasures_rewrite_of_the_index() {
+        let directory = tempfile::tempdir().unwrap();
+        let index = RowIndex::open(directory.path()).unwrap();
+        let file = scratch_file(&index);
+        let extent = file.append(&[b"keys"]).unwrap();
+        index.rewrite().unwrap();
+        assert_eq!(file.read(extent).unwrap(), b"keys");
     }
 
     proptest! {
