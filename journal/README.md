@@ -106,6 +106,7 @@ The journal has one entry for each design decision, large measurement and bug. A
 | [Touched sets](decisions/several-sources/touched-sets.md) | Current |
 | [Tenants and their moves](decisions/several-sources/tenants-and-their-moves.md) | Current |
 | [One shard's trouble](decisions/several-sources/one-shards-trouble.md) | Current |
+| [Who waits for a source](decisions/several-sources/who-waits-for-a-source.md) | Current |
 
 ### Schema changes: decisions
 
@@ -123,6 +124,7 @@ The journal has one entry for each design decision, large measurement and bug. A
 | [Values that name objects](decisions/schema-changes/values-that-name-objects.md) | Current |
 | [Beside a mask, `*` is pinned](decisions/schema-changes/pinning-the-star.md) | Current |
 | [Follow renames by identity](decisions/schema-changes/following-renames.md) | Current |
+| [A deploy fixes how ids are made](decisions/schema-changes/a-deploy-fixes-how-ids-are-made.md) | Current |
 
 ### Queries: decisions
 
@@ -147,6 +149,7 @@ The journal has one entry for each design decision, large measurement and bug. A
 | [A JSON member meets a claim as text](decisions/queries/a-member-meets-a-claim-as-text.md) | Current |
 | [Claims as apps write them](decisions/queries/claims-as-apps-write-them.md) | Current |
 | [The listed differences from the source](decisions/queries/the-listed-differences.md) | Current |
+| [A user's id is text, and also its integer](decisions/queries/a-user-id-is-text-and-its-integer.md) | Current |
 
 ### Deploys: decisions
 
@@ -159,6 +162,8 @@ The journal has one entry for each design decision, large measurement and bug. A
 | [Who gains from a deploy](decisions/deploys/who-gains-from-a-deploy.md) | Current |
 | [Generating the client schema](decisions/deploys/generating-the-client-schema.md) | Current |
 | [Checking a config without a node](decisions/deploys/checking-a-config-without-a-node.md) | Current |
+| [A config has one stored meaning](decisions/deploys/one-stored-meaning.md) | Current |
+| [Buckets are kept only where the same sources feed them](decisions/deploys/same-sources-same-buckets.md) | Current |
 
 ### Holds and timed grants: decisions
 
@@ -227,6 +232,7 @@ The journal has one entry for each design decision, large measurement and bug. A
 | [The tablet says which history it is from](decisions/restores/the-tablet-says-which-history-it-is-from.md) | Current |
 | [A standby region without an archive](decisions/restores/a-standby-region-without-an-archive.md) | Current |
 | [Starting only on evidence](decisions/restores/starting-only-on-evidence.md) | Current |
+| [A source is read only on proof](decisions/restores/a-source-is-read-only-on-proof.md) | Current |
 
 ### The archive: decisions
 
@@ -436,6 +442,12 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [Wide joins stalled a cold start, misled `verify` and swelled `explain`](bugs/ingest/bug-three-more-limits-of-joins.md) | Fixed | 0.4.1 |
 | [Work that grew with a square, or never ended](bugs/ingest/bug-work-that-grew-with-a-square.md) | Fixed | 0.4.1 |
 | [A first copy outgrew a small budget](bugs/ingest/bug-a-first-copy-outgrew-a-small-budget.md) | Fixed | 0.5.0 |
+| [A job that went from partition to partition starved the table's readers](bugs/ingest/bug-a-job-over-partitions-starved-their-readers.md) | Fixed | 0.5.1 |
+| [A replaced config used up a row's 1,000 groups](bugs/ingest/bug-a-replaced-config-used-up-a-rows-groups.md) | Fixed | 0.5.1 |
+| [A row that was left out made totals and first rows wrong](bugs/ingest/bug-a-row-that-was-left-out-falsified-its-group.md) | Fixed | 0.5.1 |
+| [A subkey spelt a key that the query hid](bugs/ingest/bug-a-subkey-spelt-a-hidden-key.md) | Fixed | 0.5.1 |
+| [Groups whose id was NULL became one row](bugs/ingest/bug-groups-with-a-null-id-collapsed.md) | Fixed | 0.5.1 |
+| [Of two queries' totals with one id, the app showed either](bugs/ingest/bug-totals-ignored-the-order-of-queries.md) | Fixed | 0.5.1 |
 
 ### Postgres: bugs
 
@@ -516,6 +528,14 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [A MySQL rename that no node saw emptied tablets](bugs/mysql/bug-an-unseen-mysql-rename-emptied-tablets.md) | Fixed | 0.5.0 |
 | [Long MySQL decimals were rounded](bugs/mysql/bug-long-mysql-decimals-were-rounded.md) | Fixed | 0.5.0 |
 | [MySQL was read under settings that could leave wrong rows](bugs/mysql/bug-mysql-was-read-under-unsafe-settings.md) | Fixed | 0.5.0 |
+| [A cascade from a `CHAR` key to a `VARCHAR` column left deleted rows on tablets](bugs/mysql/bug-a-cascade-from-a-char-key-was-missed.md) | Fixed | 0.5.1 |
+| [A MySQL failover that lost no row waited for `adopt`](bugs/mysql/bug-a-harmless-failover-waited-for-adopt.md) | Fixed | 0.5.1 |
+| [A replicated transaction hid a restore of MySQL](bugs/mysql/bug-a-replicated-transaction-hid-a-restore.md) | Fixed | 0.5.1 |
+| [A MySQL restore just after a gap needed no `adopt`](bugs/mysql/bug-a-restore-after-a-gap-needed-no-adopt.md) | Fixed | 0.5.1 |
+| [With folded names, `TRUNCATE İşler` left the table's rows on tablets](bugs/mysql/bug-a-truncate-by-a-turkish-capital-was-missed.md) | Fixed | 0.5.1 |
+| [A wildcard for the schema reached MySQL's own tables](bugs/mysql/bug-a-wildcard-reached-the-password-hashes.md) | Fixed | 0.5.1 |
+| [Purged commits that had no GTID never arrived](bugs/mysql/bug-purged-commits-with-no-gtid-were-lost.md) | Fixed | 0.5.1 |
+| [A swap of columns under another table name lifted a mask](bugs/mysql/swap-under-another-name-lifted-a-mask.md) | Fixed | 0.5.1 |
 
 ### MongoDB: bugs
 
@@ -536,6 +556,9 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [MongoDB's binary ids and references became one](bugs/mongodb/bug-mongodb-binaries-became-one.md) | Fixed | 0.4.1 |
 | [One `uuid_blob` hid every binary's subtype](bugs/mongodb/bug-one-made-blob-hid-every-subtype.md) | Fixed | 0.4.1 |
 | [One MongoDB collection or connection stopped everyone](bugs/mongodb/bug-one-mongodb-collection-stopped-everyone.md) | Fixed | 0.4.1 |
+| [With post-images, an update by pipeline left a field's old value in force](bugs/mongodb/bug-a-pipeline-update-kept-the-old-value.md) | Fixed | 0.5.1 |
+| [No change to a collection such as `jobs{2024}` arrived](bugs/mongodb/bug-braces-in-a-name-lost-every-change.md) | Fixed | 0.5.1 |
+| [Half of a transaction that MongoDB had lost was published](bugs/mongodb/bug-half-a-lost-transaction-was-published.md) | Fixed | 0.5.1 |
 
 ### Several sources: bugs
 
@@ -549,6 +572,29 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [Tenants were served by homes that were in doubt](bugs/several-sources/bug-tenants-were-served-by-homes-that-were-in-doubt.md) | Fixed | 0.5.0 |
 | [With several sources, totals stayed with a parent's former readers](bugs/several-sources/bug-totals-stayed-with-a-parents-former-readers.md) | Fixed | 0.5.0 |
 | [Two shortcuts for shards went too far](bugs/several-sources/bug-two-shortcuts-for-shards-went-too-far.md) | Fixed | 0.5.0 |
+| [A source that crashed just after DDL stopped the other sources' tablets](bugs/several-sources/bug-a-crash-after-ddl-stopped-the-other-sources.md) | Fixed | 0.5.1 |
+| [A deploy during a directory's outage stopped all sync for good](bugs/several-sources/bug-a-deploy-during-an-absence-deadlocked.md) | Fixed | 0.5.1 |
+| [A new member got rows that a shard had made private before she joined](bugs/several-sources/bug-a-grant-overtook-a-shards-revocation.md) | Fixed | 0.5.1 |
+| [A move never ended while its new home kept fetching rows](bugs/several-sources/bug-a-move-never-ended-beside-fetches.md) | Fixed | 0.5.1 |
+| [After a rollback and a quick deploy, the next move took a tenant's rows off its tablets](bugs/several-sources/bug-a-quick-redeploy-broke-the-next-move.md) | Fixed | 0.5.1 |
+| [The removal of a shard overtook the moves that had drained it](bugs/several-sources/bug-a-removal-overtook-the-moves-that-drained-its-shard.md) | Fixed | 0.5.1 |
+| [With `tenants`, a partition that took a renamed one's name took rows off tablets](bugs/several-sources/bug-a-reused-partition-name-took-a-row-away.md) | Fixed | 0.5.1 |
+| [A second cold start forgot that the disks had lost commits](bugs/several-sources/bug-a-second-restart-forgot-a-loss.md) | Fixed | 0.5.1 |
+| [A tenant on a shard that awaited a deploy was served with no rows](bugs/several-sources/bug-a-shard-that-awaited-a-deploy-showed-its-tenant-empty.md) | Fixed | 0.5.1 |
+| [A start waits for a lost shard if the directory has restarted too](bugs/several-sources/bug-a-start-waits-if-the-directory-restarted-too.md) | Fixed | 0.5.1 |
+| [A write checkpoint passed a guest's write](bugs/several-sources/bug-a-write-checkpoint-passed-a-guests-write.md) | Fixed | 0.5.1 |
+| [Dropping a moved tenant's old partition made tablets download the tenant again](bugs/several-sources/bug-dropping-a-moved-partition-resent-the-tenant.md) | Fixed | 0.5.1 |
+| [Tens of thousands of new tenants stopped every tablet](bugs/several-sources/bug-many-new-tenants-stopped-every-tablet.md) | Fixed | 0.5.1 |
+| [One misspelt home stopped every upload](bugs/several-sources/bug-one-misspelt-home-stopped-every-upload.md) | Fixed | 0.5.1 |
+| [Two clusters dropped each other's slot on a shared source](bugs/several-sources/bug-two-clusters-dropped-each-others-slot.md) | Fixed | 0.5.1 |
+| [A new directory that was listed first was taken for the old database](bugs/several-sources/directory-listed-first-took-the-old-place.md) | Fixed | 0.5.1 |
+| [A deploy kept the rows of a database that it no longer read](bugs/several-sources/kept-buckets-ignored-a-change-of-source.md) | Fixed | 0.5.1 |
+| [The last shard filed its rows under no id](bugs/several-sources/last-shard-forgot-its-id.md) | Fixed | 0.5.1 |
+| [A shard that had waited for a deploy was left out of the unedited queries](bugs/several-sources/new-shard-missed-unedited-queries.md) | Fixed | 0.5.1 |
+| [A new shard sent a column that `*` left out on the others](bugs/several-sources/new-shard-sent-a-masked-value.md) | Fixed | 0.5.1 |
+| [One database could not become a directory with shards](bugs/several-sources/one-database-could-not-be-split.md) | Fixed | 0.5.1 |
+| [Restored disks undid the deploy that gave tags their meaning](bugs/several-sources/restore-read-grants-from-the-old-database.md) | Fixed | 0.5.1 |
+| [Undoing a refused deploy made the old config read a new directory](bugs/several-sources/undo-switched-to-the-new-directory.md) | Fixed | 0.5.1 |
 
 ### Schema changes: bugs
 
@@ -573,6 +619,10 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [A mask forgot a copy of its table](bugs/schema-changes/bug-a-mask-forgot-a-copy-of-its-table.md) | Fixed | 0.4.1, 0.5.0 |
 | [A successor left no sign but dead rows](bugs/schema-changes/bug-a-successor-left-only-dead-rows.md) | Fixed | 0.4.1, 0.5.0 |
 | [A successor that left no sign](bugs/schema-changes/bug-a-successor-that-left-no-sign.md) | Fixed | 0.5.0 |
+| [When `id` was dropped, `*` gave every row another id](bugs/schema-changes/bug-a-lost-column-id-renamed-every-row.md) | Fixed | 0.5.1 |
+| [Adding a nullable column `id` took all rows but one off every tablet](bugs/schema-changes/bug-a-new-column-id-emptied-tablets.md) | Fixed | 0.5.1 |
+| [An id that was made of the key sent a masked value](bugs/schema-changes/bug-an-id-of-a-key-sent-a-masked-value.md) | Fixed | 0.5.1 |
+| [Ids that `*` made of keys collided between partitions](bugs/schema-changes/bug-ids-of-keys-collided-between-partitions.md) | Fixed | 0.5.1 |
 
 ### Queries: bugs
 
@@ -617,6 +667,28 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [A tenant's name changed its case beyond ASCII](bugs/queries/bug-a-tenants-name-changed-case-beyond-ascii.md) | Fixed | 0.5.0 |
 | [One group's totals were written in two ways](bugs/queries/bug-one-group-was-written-in-two-ways.md) | Fixed | 0.5.0 |
 | [An ACL in JSON was refused](bugs/queries/bug-an-acl-in-json-was-refused.md) | Fixed | 0.5.0 |
+| [A cast of a JSON key opened a filter](bugs/queries/bug-a-cast-of-a-json-key-opened-a-filter.md) | Fixed | 0.5.1 |
+| [A cast of a member read its JSON type, and not its text](bugs/queries/bug-a-cast-of-a-member-read-its-json-type.md) | Fixed | 0.5.1 |
+| [`char(n)::text` kept its padding, so `NOT LIKE` gave the rows that it excludes](bugs/queries/bug-a-char-kept-its-padding-in-a-cast.md) | Fixed | 0.5.1 |
+| [`IS NOT NULL` of a composite passed rows whose fields are NULL](bugs/queries/bug-a-composite-with-null-fields-passed-is-not-null.md) | Fixed | 0.5.1 |
+| [A computed time was ranked by milliseconds](bugs/queries/bug-a-computed-time-was-ranked-by-milliseconds.md) | Fixed | 0.5.1 |
+| [A constant that was cast to `numeric` divided as an integer](bugs/queries/bug-a-constant-cast-to-numeric-divided-as-an-integer.md) | Fixed | 0.5.1 |
+| [A join in parentheses ended the node](bugs/queries/bug-a-join-in-parentheses-ended-the-node.md) | Fixed | 0.5.1 |
+| [On MongoDB, a nested double lost its last digits](bugs/queries/bug-a-nested-double-lost-its-last-digits.md) | Fixed | 0.5.1 |
+| [A sum of quotients had 101 digits](bugs/queries/bug-a-sum-of-quotients-had-101-digits.md) | Fixed | 0.5.1 |
+| [On MySQL, a zero date plus an interval passed a filter](bugs/queries/bug-a-zero-date-plus-an-interval-passed-a-filter.md) | Fixed | 0.5.1 |
+| [Advice dropped the quotes of a name](bugs/queries/bug-advice-dropped-the-quotes-of-a-name.md) | Fixed | 0.5.1 |
+| [An ACL in JSON was advised in a circle](bugs/queries/bug-an-acl-in-json-was-advised-in-a-circle.md) | Fixed | 0.5.1 |
+| [The id that `validate` advised dropped a time's digits](bugs/queries/bug-an-id-dropped-a-times-digits.md) | Fixed | 0.5.1 |
+| [Backslashes and substrings had SQLite's meaning](bugs/queries/bug-backslashes-and-substrings-had-sqlites-meaning.md) | Fixed | 0.5.1 |
+| [`homes` and `of_user` were not reviewed](bugs/queries/bug-homes-and-of-user-were-not-reviewed.md) | Fixed | 0.5.1 |
+| [MySQL groups comparisons from the left](bugs/queries/bug-mysql-groups-comparisons-from-the-left.md) | Fixed | 0.5.1 |
+| [On MySQL, `TRIM(LEADING 'word' FROM …)` stripped letters, and gave a user other users' rows](bugs/queries/bug-mysqls-trim-of-a-word-stripped-letters.md) | Fixed | 0.5.1 |
+| [`done / nullif(total, 0.0)` was divided as integers](bugs/queries/bug-nullif-with-a-decimal-divided-as-integers.md) | Fixed | 0.5.1 |
+| [Seven forms over rare types and values still give other rows than the source](bugs/queries/bug-seven-rare-forms-that-still-differ.md) | Open | |
+| [The advised cast emptied the tablets of users whose id is a number](bugs/queries/bug-the-advised-cast-emptied-tablets.md) | Fixed | 0.5.1 |
+| [The text of an `inet` lacked its mask](bugs/queries/bug-the-text-of-an-inet-lacked-its-mask.md) | Fixed | 0.5.1 |
+| [On MongoDB, ties between compound ids went by their text](bugs/queries/bug-ties-between-compound-ids-went-by-their-text.md) | Fixed | 0.5.1 |
 
 ### Deploys: bugs
 
@@ -641,6 +713,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [The dry run ignored the order of queries](bugs/deploys/bug-the-dry-run-ignored-the-order-of-queries.md) | Fixed | 0.4.1 |
 | [`bucketsync test` read `numeric` and `uuid` columns as text](bugs/deploys/bug-a-test-file-read-numeric-as-text.md) | Fixed | 0.5.0 |
 | [`validate` passed what a deploy refused](bugs/deploys/bug-validate-passed-what-a-deploy-refused.md) | Fixed | 0.5.0 |
+| [A mask that was deployed before its migration came too late](bugs/deploys/mask-came-too-late-for-its-migration.md) | Fixed | 0.5.1 |
 
 ### Holds and timed grants: bugs
 
@@ -681,6 +754,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [A damaged lock file was not named](bugs/store/bug-a-damaged-lock-file-was-not-named.md) | Fixed | 0.4.1 |
 | [A passing read error lost every disk](bugs/store/bug-a-passing-read-error-lost-every-disk.md) | Fixed | 0.4.1 |
 | [A returning read replica filled its own disk](bugs/store/bug-a-returning-replica-filled-its-disk.md) | Fixed | 0.4.1 |
+| [One damaged bit in a scratch file removed live rows, or put a wrong value in a snapshot](bugs/store/bug-damaged-scratch-files-went-unnoticed.md) | Fixed | 0.5.1 |
 
 ### The cluster: bugs
 
@@ -707,6 +781,8 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [Staging joined production on MySQL and MongoDB](bugs/cluster/bug-staging-joined-production-on-mysql-and-mongodb.md) | Fixed | 0.4.1 |
 | [A filling replica waited longer for each dead peer](bugs/cluster/bug-a-filling-replica-waited-longer-for-each-dead-peer.md) | Fixed | 0.5.0 |
 | [An ephemeral replica between feeders kept its disk](bugs/cluster/bug-an-ephemeral-replica-between-feeders-kept-its-disk.md) | Fixed | 0.5.0 |
+| [A known read replica with a new disk waited for the source](bugs/cluster/bug-a-replaced-replica-waited-for-the-source.md) | Fixed | 0.5.1 |
+| [Voters elected leaders for ever beside the record of another owner](bugs/cluster/bug-voters-elected-for-ever-beside-another-owner.md) | Fixed | 0.5.1 |
 
 ### Restores and cold starts: bugs
 
@@ -752,6 +828,11 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [A backup of a branch that was given up needed no `adopt`](bugs/restores/bug-a-backup-of-a-given-up-branch-needed-no-adopt.md) | Fixed | 0.5.0 |
 | [A cold start followed the old primary](bugs/restores/bug-a-cold-start-followed-the-old-primary.md) | Fixed | 0.5.0 |
 | [`voters recover` was accepted on an earlier cluster's disk](bugs/restores/bug-recover-was-accepted-on-an-earlier-cluster.md) | Fixed | 0.5.0 |
+| [A dump that was loaded in place took commits back with no `adopt`](bugs/restores/bug-a-dump-loaded-in-place-needed-no-adopt.md) | Fixed | 0.5.1 |
+| [A failover hid a restore](bugs/restores/bug-a-failover-hid-a-restore.md) | Fixed | 0.5.1 |
+| [A restore of Postgres in mid-transaction stopped sync until the app wrote](bugs/restores/bug-a-restore-in-mid-transaction-stopped-sync.md) | Fixed | 0.5.1 |
+| [Five seeds failed in disasters with several sources](bugs/restores/bug-five-seeds-of-several-sources.md) | Fixed | 0.5.1 |
+| [The record aborted the application's `pg_restore`](bugs/restores/bug-the-record-aborted-a-restore.md) | Fixed | 0.5.1 |
 
 ### The archive: bugs
 
@@ -806,6 +887,9 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [A leader that crashed in mid-upgrade could stop the whole cluster](bugs/upgrades/bug-an-upgrade-stopped-the-cluster.md) | Fixed | 0.5.0 |
 | [Commands misread an old node in mid-upgrade](bugs/upgrades/bug-commands-misread-an-old-leader.md) | Fixed | 0.5.0 |
 | [`status` overlooked an old replica with no name](bugs/upgrades/bug-status-overlooked-an-old-replica-with-no-name.md) | Fixed | 0.5.0 |
+| [The deploy that a restore asks for changed what NULL means](bugs/upgrades/deploy-after-a-restore-changed-null.md) | Fixed | 0.5.1 |
+| [Restored disks brought back PowerSync's meaning of NULL](bugs/upgrades/restore-brought-back-the-old-null.md) | Fixed | 0.5.1 |
+| [A rollback changed what NULL means](bugs/upgrades/rollback-changed-the-meaning-of-null.md) | Fixed | 0.5.1 |
 
 ### Load and memory: bugs
 
@@ -844,6 +928,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [Behind the shipped HAProxy config, a node kept the stream of a tablet that had left](bugs/serving/bug-haproxy-hid-a-hang-up.md) | Fixed | 0.5.1 |
 | [A node whose tablets' threads hung passed its probes](bugs/serving/bug-hung-threads-passed-the-probes.md) | Fixed | 0.5.1 |
 | [Behind the shipped HAProxy config, tablets that read steadily were dropped as stalled](bugs/serving/bug-slow-tablets-behind-haproxy-passed-for-stalled.md) | Fixed | 0.5.1 |
+| [An urgent bucket overwrote the last query's row in the stock SDK, for good](bugs/serving/bug-an-urgent-bucket-overwrote-the-last-querys-row.md) | Fixed | 0.5.1 |
 
 ### Write checkpoints: bugs
 
@@ -859,6 +944,8 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [A device's next user waited for ever, if he had once chosen his numbers](bugs/write-checkpoints/bug-the-next-user-awaited-anothers-number.md) | Fixed | 0.4.1 |
 | [A write checkpoint that was chosen above the clock went back](bugs/write-checkpoints/bug-a-high-write-checkpoint-went-back.md) | Fixed | 0.4.1, 0.5.0 |
 | [Lifted write checkpoints went back after a second loss](bugs/write-checkpoints/bug-lifted-write-checkpoints-went-back.md) | Fixed | 0.5.0 |
+| [A setting of our role hid that Postgres was read-only](bugs/write-checkpoints/bug-a-roles-setting-hid-a-fence.md) | Fixed | 0.5.1 |
+| [Beside two Postgres primaries, a write was confirmed and missing](bugs/write-checkpoints/bug-two-primaries-confirmed-unread-writes.md) | Fixed | 0.5.1 |
 
 ### Tokens and revocations: bugs
 

@@ -112,7 +112,7 @@ async fn no_old_voter_leads_after_a_new_one_though_others_are_rolled_back_or_emp
     }
     cluster.nodes().iter().try_for_each(Node::start).unwrap();
     let refuses =
-        async || cluster.nodes().iter().any(|it| it.log().contains("it has format 2")).then_some(());
+        async || cluster.nodes().iter().any(|it| it.log().contains("it has format 3")).then_some(());
     wait_for("the archive to be refused", refuses).await.unwrap();
 
     for node in cluster.nodes() {

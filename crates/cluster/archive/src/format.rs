@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Error, Result};
 
-/// Rises with each release, so that an older one restores nothing that a later leader wrote. Formats 1 and 2 have one layout.
-pub const FORMAT: u32 = 2;
+/// Rises with each release, so that an older one restores nothing that a later leader wrote. Formats 1 to 3 have one layout.
+pub const FORMAT: u32 = 3;
 pub(crate) const SEGMENTS: &str = "log";
 pub(crate) const CHUNKS: &str = "data";
 /// A terabyte is then 260,000 objects, and their list 20 MB.

@@ -18,8 +18,8 @@ use crate::leases::Leases;
 use crate::packed::Data;
 use crate::types::{LogEntry, Payload};
 
-/// Rises with each release. It is 0 up to release 0.3, 1 for 0.4.0, 2 for 0.4.1 and 3 for 0.5.0.
-pub const REVISION: u32 = 3;
+/// Rises with each release. It is 0 up to release 0.3, 1 for 0.4.0, 2 for 0.4.1, 3 for 0.5.0 and 4 for 0.5.1.
+pub const REVISION: u32 = 4;
 
 // A node with an empty disk could otherwise pass the gate by way of the archive.
 const _: () =
