@@ -144,7 +144,11 @@ fn judge(seed: u64, nulls: Option<&str>, oracle: &mut Oracle) -> Result<Verdict,
         let may_lack = errors
             .iter()
             .any(|it| ["is no number", "is no integer"].iter().any(|words| it.message.contains(words)));
-        let Some(odd) = here.symmetric_difference(&there).find(|it| !may_lack || here.contains(it)) else {
+        // PowerSync sends a NULL id as empty text. Here that row is left out, and `status` names it.
+        let has_null_id =
+            |it: &Synced| it.id.is_empty() && !it.data.contains_key("id") && config.contains("AS id");
+        let is_excused = |it: &Synced| !here.contains(it) && (may_lack || has_null_id(it));
+        let Some(odd) = here.symmetric_difference(&there).find(|it| !is_excused(it)) else {
             continue;
         };
         if is_named {
