@@ -183,6 +183,32 @@ async fn a_new_member_waits_for_a_revocation_that_a_shard_has_yet_to_send_under_
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue: the user waits")]
+async fn known_issue_a_user_waits_while_grants_overlap() {
+    let (directory, s1) = (directory(), shard(1));
+    let proxy = Proxy::start(s1.address()).await.unwrap();
+    let connections = vec![connection("directory", &directory, None), connection("s1", &s1, Some(&proxy))];
+    let cluster = start(1, RULES, &directory, connections).await;
+    let (node, mut ada) = (cluster.node(0), Watcher::new(&cluster, "ada"));
+    ada.reach(node, &ALL_OLD[..2]).await;
+
+    proxy.distance(std::time::Duration::from_secs(1));
+    directory.sql("INSERT INTO members VALUES ('ada', '0')").unwrap();
+    let grants = "DO $$ BEGIN FOR n IN 1..20000 LOOP
+        UPDATE members SET crew = n WHERE crew != 'north'; COMMIT; PERFORM pg_sleep(0.02); END LOOP; END $$";
+    let client = directory.client().await.unwrap();
+    let _grants = tokio::spawn(async move { _ = client.batch_execute(grants).await });
+    let has_begun = async || {
+        directory.sql("SELECT count(*) FROM members WHERE crew = '0'").ok().filter(|it| it.trim() == "0")
+    };
+    wait_for("the grants", has_begun).await.unwrap();
+    s1.sql("UPDATE jobs SET title = 'new'").unwrap();
+    let reached =
+        tokio::time::timeout(std::time::Duration::from_secs(12), ada.reach(node, &[(1, "new"), (2, "new")]));
+    reached.await.expect("known issue: the user waits");
+}
+
+#[tokio::test]
 async fn a_deploy_that_begins_to_read_a_directory_which_is_down_stops_nobody() {
     let (mut directory, s1) = (directory(), shard(1));
     let connections = vec![connection("s1", &s1, None), connection("directory", &directory, None)];

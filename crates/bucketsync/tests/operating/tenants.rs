@@ -89,6 +89,15 @@ impl Fleet {
         start(voters, rules, &self.directory, all.collect()).await
     }
 
+    /// The connections of two shards, and of a further source with the tag `files`. The proxy leads to the directory.
+    fn beside(&self, files: &Postgres, proxy: Option<&Proxy>) -> Vec<serde_json::Value> {
+        let mut all = vec![connection("directory", &self.directory, proxy)];
+        let others = [("s0", &self.shards[0]), ("s1", &self.shards[1]), ("files", files)];
+        all.extend(others.map(|(id, it)| connection(id, it, None)));
+        all[3]["tag"] = "files".into();
+        all
+    }
+
     /// Version `n` also replaces job `n + 1` by job `JOBS + n`.
     fn write(&mut self, org: usize) {
         self.versions[org] += 1;
@@ -138,6 +147,13 @@ impl Fleet {
         self.write(org);
         self.purge(org, from);
     }
+}
+
+fn files() -> Postgres {
+    let files = Postgres::start().unwrap();
+    let table = "CREATE TABLE files (id int PRIMARY KEY, title text); INSERT INTO files VALUES (1, 'old')";
+    files.sql(&format!("{table}; CREATE PUBLICATION powersync FOR ALL TABLES")).unwrap();
+    files
 }
 
 /// The tablet of one tenant's user.
@@ -455,20 +471,10 @@ async fn thousands_of_new_tenants_on_a_shard_that_is_down_delay_no_other_sign_up
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_tenant_that_cannot_move_stops_no_source_that_the_shards_grant() {
-    let (fleet, files) = (Fleet::new(2), Postgres::start().unwrap());
-    let table = "CREATE TABLE files (id int PRIMARY KEY, title text); INSERT INTO files VALUES (1, 'old')";
-    files.sql(&format!("{table}; CREATE PUBLICATION powersync FOR ALL TABLES")).unwrap();
+    let (fleet, files) = (Fleet::new(2), files());
     let query = r#"      - SELECT * FROM "files.public".files WHERE id IN (SELECT job FROM shares WHERE org IN mine)"#;
     let rules = [&STREAMS.replace("sources:", &format!("{query}\nsources:")), TENANTS].concat();
-    let all = [
-        ("directory", &fleet.directory),
-        ("s0", &fleet.shards[0]),
-        ("s1", &fleet.shards[1]),
-        ("files", &files),
-    ];
-    let mut all = all.map(|(id, it)| connection(id, it, None));
-    all[3]["tag"] = "files".into();
-    let cluster = start(1, &rules, &fleet.directory, all.into()).await;
+    let cluster = start(1, &rules, &fleet.directory, fleet.beside(&files, None)).await;
     let mut other = Judge::new(&cluster, 1);
     other.reach(&cluster, 0).await;
 
@@ -477,6 +483,41 @@ async fn a_tenant_that_cannot_move_stops_no_source_that_the_shards_grant() {
     let has_file = |judge: &Judge| judge.device.titles("files").get("1").is_some_and(|it| it == "new");
     tokio::time::timeout(Duration::from_secs(60), other.follow(&cluster, has_file)).await.unwrap();
     wait_for("a write checkpoint", async || try_choose(&cluster, "u1", 5).await).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_row_that_the_shards_grant_waits_for_the_deletion_of_its_tenants_home() {
+    let (fleet, files) = (Fleet::new(2), files());
+    fleet.shards[1].sql("ALTER TABLE shares ADD user_id text DEFAULT 'u1'").unwrap();
+    fleet.shards[0].sql("ALTER TABLE shares ADD user_id text DEFAULT 'u0'").unwrap();
+    let streams = r#"
+config: {edition: 3}
+streams:
+  files:
+    auto_subscribe: true
+    query: SELECT * FROM "files.public".files WHERE id IN (SELECT job FROM shares WHERE user_id = auth.user_id())
+sources:"#;
+    let proxy = Proxy::start(fleet.directory.address()).await.unwrap();
+    let cluster =
+        start(1, &[streams, TENANTS].concat(), &fleet.directory, fleet.beside(&files, Some(&proxy))).await;
+    let (node, mut device) = (cluster.node(0), Device::with_token(cluster.token("u1")));
+    let mut connection = device.connect(&node.url()).await.unwrap();
+    device.complete(&mut connection).await.unwrap();
+
+    proxy.stall(true);
+    fleet.directory.sql("DELETE FROM orgs WHERE id = 1").unwrap();
+    files.sql("UPDATE files SET title = 'too late'").unwrap();
+    let read = async {
+        while let Some(title) = device.titles("files").get("1") {
+            assert_eq!(title, "old");
+            device.complete(&mut connection).await.unwrap();
+        }
+    };
+    let catch_up = async {
+        await_report(node, "source `files` waits for `directory`").await;
+        proxy.stall(false);
+    };
+    tokio::join!(read, catch_up);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -595,9 +636,8 @@ async fn a_restored_node_serves_while_moves_overlap() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the deploy waits")]
-async fn known_issue_a_deploy_waits_while_moves_overlap() {
-    let fleet = Fleet::new(2);
+async fn a_deploy_ends_while_moves_overlap() {
+    let mut fleet = Fleet::new(2);
     let (proxy, rules) =
         (Proxy::start(fleet.shards[1].address()).await.unwrap(), [STREAMS, TENANTS].concat());
     let cluster = fleet.start(1, &rules, Some((1, &proxy))).await;
@@ -605,6 +645,32 @@ async fn known_issue_a_deploy_waits_while_moves_overlap() {
 
     let _signups = keep_signing_up(&fleet.directory, &proxy).await;
     let edited = rules.replace("jobs WHERE", "jobs WHERE id > 0 AND");
-    let deployed = tokio::time::timeout(Duration::from_secs(15), cluster.node(0).deploy(&edited)).await;
-    deployed.expect("known issue: the deploy waits").unwrap();
+    let deployed = tokio::time::timeout(Duration::from_secs(120), cluster.node(0).deploy(&edited)).await;
+    deployed.expect("the deploy waits").unwrap();
+    fleet.relocate(0, 1);
+    Judge::new(&cluster, 0).reach(&cluster, 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_starts_on_empty_disks_while_moves_overlap() {
+    let fleet = Fleet::new(2);
+    let proxy = Proxy::start(fleet.shards[1].address()).await.unwrap();
+    let _signups = keep_signing_up(&fleet.directory, &proxy).await;
+    let cluster = fleet.start(1, &[STREAMS, TENANTS].concat(), Some((1, &proxy))).await;
+    Judge::new(&cluster, 1).reach(&cluster, 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: `verify` waits")]
+async fn known_issue_verify_waits_while_moves_overlap() {
+    let fleet = Fleet::new(2);
+    let proxy = Proxy::start(fleet.shards[1].address()).await.unwrap();
+    let cluster = fleet.start(1, &[STREAMS, TENANTS].concat(), Some((1, &proxy))).await;
+    let _signups = keep_signing_up(&fleet.directory, &proxy).await;
+    let is_moving = async || {
+        cluster.node(0).status().await.ok().filter(|it| it["source"]["leftovers"] == "a tenant is moving")
+    };
+    wait_for("a move", is_moving).await.unwrap();
+    let verified = tokio::time::timeout(Duration::from_secs(15), assert_verifies(cluster.node(0))).await;
+    verified.expect("known issue: `verify` waits");
 }

@@ -34,7 +34,7 @@ const TROUBLE: u64 = 15_000;
 const STRETCH: u64 = 3000;
 
 /// Serving clusters with a directory that is no shard, and this many other sources.
-fn fleets(topology: Topology, others: usize, config: &'static str) -> impl Iterator<Item = World> {
+fn fleets(topology: Topology, others: usize, config: &str) -> impl Iterator<Item = World> {
     let fits = move |world: &World| {
         let sources = &world.around.sources;
         sources.len() == others + 1 && sources[FIRST].tags == [DIRECTORY]
@@ -42,7 +42,7 @@ fn fleets(topology: Topology, others: usize, config: &'static str) -> impl Itera
     (0..).map(move |seed| World::new(Mix::Ingest, topology, seed)).filter(fits).take(SEEDS).map(
         move |mut world| {
             (world.around.config_file, world.operator.deploys[0].config) = (config.into(), config.into());
-            world.apps[FIRST].moves = 0.0;
+            (world.apps[FIRST].moves, world.around.gathered_bytes) = (0.0, 0);
             time_until(&mut world, |world| world.now > 5000 && world.completed_by(0) > OpId::ZERO);
             world
         },
@@ -97,6 +97,27 @@ fn a_source_that_dies_in_a_migration_or_a_commit_stops_only_its_own_readers() {
         assert_recovers(world);
     }
     assert!(stalls > 0, "no source died with its tables in doubt");
+}
+
+/// A config that becomes active inside a commit leaves all of that source's buckets in doubt, as a table that is being checked does.
+#[test]
+fn a_source_that_hangs_inside_a_doubtful_commit_stops_only_its_own_readers_under_any_leader() {
+    let earlier = format!("{APART}  ids: {{data: [SELECT id FROM items]}}\n");
+    for mut world in fleets(Topology::SeveralSources, 1, &earlier).take(3) {
+        world.around.sources[1].lock().stalls_until = FOR_EVER;
+        time_until(&mut world, |world| world.around.sources[1].lock().stalled_at.is_some());
+        world.deploy(APART.into());
+        assert_goes_on(&mut world, |world| world.ingest_status().unwrap().checkpoint);
+        assert!(says(&world, "source `s1` has stopped"), "{:#?}", world.ingest_status());
+        if world.nodes.len() > 1 {
+            world.stop(world.leader().unwrap());
+            time_until(&mut world, |world| {
+                world.ingest_status().is_some_and(|it| it.counters.checkpoints > 0)
+            });
+            assert_goes_on(&mut world, |world| world.ingest_status().unwrap().checkpoint);
+        }
+        assert_recovers(world);
+    }
 }
 
 #[test]

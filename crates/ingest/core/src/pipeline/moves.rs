@@ -38,6 +38,8 @@ impl Pipeline {
             self.follow_homes(tenants.as_deref());
         }
         self.await_repaired_homes(tenants.as_deref());
+        let is_filled = self.writer.knows_homes() && self.are_tables_filled();
+        self.writer.moves.filled_since = self.writer.moves.filled_since.or(Some(now)).filter(|_| is_filled);
         let Some(tenants) = tenants.filter(|_| !self.writer.moves.all.is_empty()) else {
             (self.are_moves_busy, self.writer.moves.are_exposed) = (false, false);
             self.writer.report(ProblemKind::MovingTenant, None);
@@ -72,6 +74,12 @@ impl Pipeline {
         }
         self.writer.report(ProblemKind::MovingTenant, problems);
         Ok(true)
+    }
+
+    fn are_tables_filled(&self) -> bool {
+        let (mut needy, postponed) =
+            (self.writer.all_tables_in_need(), self.cluster.deploys.postponed_tables());
+        self.writer.are_all_reviewed() && needy.all(|(id, it)| it.need.is_none() || postponed.contains(&id))
     }
 
     /// Has each moving tenant's readers wait, so that neither a grant nor another source's commit has to.

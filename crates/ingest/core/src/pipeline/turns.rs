@@ -120,9 +120,11 @@ impl Pipeline {
     /// others may depend on its markers.
     fn may_begin_commit(&self, id: SourceId) -> bool {
         let is_moving = |other: SourceId| {
-            let session = self.sources[other].session.as_ref();
-            session
-                .is_some_and(|it| !it.stream.wants_changes() || self.writer.now.instant < it.heard_at + STALL)
+            self.sources[other].session.as_ref().is_some_and(|it| {
+                // One that waits for its clearance may be waiting for a marker behind this very commit.
+                it.stream.order.awaited.is_none()
+                    && (!it.stream.wants_changes() || self.writer.now.instant < it.heard_at + STALL)
+            })
         };
         let is_open = |other: SourceId| self.writer.intakes[other].progress.transaction.is_some();
         id == SourceId::FIRST

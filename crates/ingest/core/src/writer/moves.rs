@@ -92,6 +92,8 @@ pub struct Move {
     pub stage: Stage,
     /// When the home last changed, or else when the term began.
     pub since: Instant,
+    /// When it first began, or else when the term did.
+    opened_at: Instant,
     /// When its copy last ended, if one has.
     pub copied_at: Instant,
     /// Rises with each change of the home.
@@ -141,6 +143,8 @@ pub struct Moves {
     pub all: BTreeMap<TenantId, Move>,
     /// Whether some tablet could be served by a row that its tenant's new home has revoked.
     pub are_exposed: bool,
+    /// Since when no table has needed a copy under the present rules.
+    pub filled_since: Option<Instant>,
     pub(super) sets: BTreeMap<u32, MoveSet>,
     /// The sets that further moves may [join](super::pools).
     pub(super) pools: BTreeMap<Destination, u32>,
@@ -165,17 +169,23 @@ impl Moves {
                 moves.last_set = moves.last_set.max(set);
                 sets.push(set);
             }
-            moves.open(tenant, name, now, sets);
+            moves.open(tenant, name, (now, now), sets);
         }
         Ok(moves)
     }
 
-    fn open(&mut self, tenant: TenantId, name: String, since: Instant, sets: Vec<u32>) {
+    fn open(
+        &mut self,
+        tenant: TenantId,
+        name: String,
+        (opened_at, since): (Instant, Instant),
+        sets: Vec<u32>,
+    ) {
         (self.rounds, self.are_exposed) = (self.rounds + 1, true);
         let (round, unhidden) = (self.rounds, Some(tenant.members()));
         self.all.insert(
             tenant,
-            Move { name, stage: Stage::Opened, since, copied_at: since, round, unhidden, sets },
+            Move { name, stage: Stage::Opened, since, opened_at, copied_at: since, round, unhidden, sets },
         );
     }
 
@@ -209,9 +219,17 @@ impl Writer {
         self.tenants.as_ref().is_some_and(|it| self.state.homes == Some(it.homes))
     }
 
-    /// Whether each tenant's rows under the newest config are those of its home, once no table needs a copy.
+    /// Whether each tenant's rows under the newest config are those of a home, once no table needs a copy. A move that began after the
+    /// copies had ended has found the new buckets full, and hides them like any others. So moves that overlap starve no deploy.
     pub fn are_tenants_at_home(&self) -> bool {
-        self.knows_homes() && self.moves.all.values().all(|it| matches!(it.stage, Stage::AwaitingDeploy(_)))
+        // Nodes that were never told of a move have every tablet wait for it, which a cluster with no config can afford.
+        let is_hidden = self.tenants().is_some_and(|it| it.are_served) || self.state.configs.active.is_none();
+        let filled_since = self.moves.filled_since.filter(|_| is_hidden);
+        self.knows_homes()
+            && self.moves.all.values().all(|it| match it.stage {
+                Stage::AwaitingDeploy(_) => true,
+                ref stage => stage.is_under_way() && filled_since.is_some_and(|since| since < it.opened_at),
+            })
     }
 
     pub fn set_homes(&mut self, homes: Option<DefinitionId>) {
@@ -265,11 +283,12 @@ impl Writer {
     pub(super) fn use_tenants(&mut self, tenants: Option<Tenants>) {
         let shards = |it: &Tenants| (it.shards.clone(), it.unserved_shards.clone());
         let has_other_shards = self.tenants.as_deref().map(shards) != tenants.as_ref().map(shards);
-        self.tenants = tenants.map(Arc::new);
+        (self.tenants, self.moves.filled_since) = (tenants.map(Arc::new), None);
         let Moves { all, homes, rounds, are_exposed, .. } = &mut self.moves;
         homes.clear();
+        *are_exposed |= !all.is_empty();
         for moving in all.values_mut().filter(|it| has_other_shards || !it.stage.is_under_way()) {
-            (*rounds, *are_exposed) = (*rounds + 1, true);
+            *rounds += 1;
             (moving.stage, moving.round) = (Stage::Opened, *rounds);
         }
     }
@@ -334,14 +353,15 @@ impl SourceWriter<'_> {
         let is_repair = self.repairs(definition);
         let (set, tenant, since) = (self.set_for_move(is_repair), self.tenant_id(&name), self.now.instant);
         let moves = &mut self.moves;
-        let mut sets = moves.all.remove(&tenant).map(|it| it.sets).unwrap_or_default();
+        let (opened_at, mut sets) =
+            moves.all.remove(&tenant).map_or((since, Vec::new()), |it| (it.opened_at, it.sets));
         if !sets.contains(&set) {
             sets.push(set);
             let set = moves.sets.get_mut(&set).expect("it is open");
             set.tenants += 1;
             set.newcomers.push(tenant);
         }
-        moves.open(tenant, name, since, sets);
+        moves.open(tenant, name, (opened_at, since), sets);
         self.store_move(tenant);
         Ok(())
     }

@@ -171,6 +171,10 @@ impl Plan {
             for Decider { table, .. } in deciders {
                 if table.tag.name != row.tag.name && !self.source_options.is_unordered(&table.tag.name) {
                     by_tags.entry((&row.tag.name, &table.tag.name)).or_insert(*table);
+                    // A tenant that loses its home loses its grants.
+                    if let Some(homes) = self.homes().filter(|_| table.tag.tenant_column.is_some()) {
+                        by_tags.entry((&row.tag.name, &homes.tag.name)).or_insert(homes);
+                    }
                 }
             }
         }
