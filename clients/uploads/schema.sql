@@ -57,10 +57,15 @@ BEGIN
     AND NOT (TG_OP = 'INSERT' AND new_row ->> 'id' = write ->> 'id');
   NEW.stamps := coalesce(OLD.stamps, '{}') || (
     SELECT coalesce(jsonb_object_agg(key, concat(upload || CASE
+      WHEN is_effect AND value = 'null' THEN '.emptied'
       WHEN is_effect THEN '.effect'
       WHEN write -> 'corrected' ? key THEN '.office'
-      ELSE '' END, suffix)), '{}')
-    FROM jsonb_each(new_row - 'id' - 'stamps')
+      ELSE '' END, suffix,
+      -- No conflict is looked for before an effect, so its stamp names what the run's effects have replaced.
+      CASE WHEN is_effect THEN ' ' || split_part(replaced, ' ',
+        CASE WHEN starts_with(replaced, split_part(upload, '.', 1) || '.') AND replaced LIKE '% %' THEN 2 ELSE 1 END)
+      END)), '{}')
+    FROM jsonb_each(new_row - 'id' - 'stamps'), coalesce(OLD.stamps ->> key, '') AS replaced
     WHERE value IS DISTINCT FROM old_row -> key
   );
   RETURN NEW;

@@ -2,8 +2,8 @@
 //
 // A trigger stamps each column with the upload that last changed it, and each write carries the stamps that its device
 // had seen. A stamp is `run.place/transaction`, with the write's place in its device's queue. A change that came by no
-// upload has only the last part. After the place, `.office` marks a value that the office corrected, and `.effect` one
-// that a trigger wrote to a row.
+// upload has only the last part. After the place, `.office` marks a value that the office corrected, `.effect` one
+// that a trigger wrote to a row, and `.emptied` such a NULL. Those two end in a space and the stamp that they replaced.
 
 import { presentName } from './names.js';
 import { trial } from './postgres.js';
@@ -36,17 +36,24 @@ export class Author {
   }
 
   /**
-   * A device knows the values that it wrote. It does not know what they set off in other rows, but deleting such a row
-   * undoes nobody else's work.
-   * @param {unknown} stamp
+   * A device knows the values that it wrote. It does not know what they set off in other rows, but deleting such a row,
+   * or filling such a NULL, undoes nobody else's work if the device knew the value before.
+   * @param {string} stamp
+   * @param {string} seen The column's stamp when the device last synced.
    * @param {boolean} isDeletion
+   * @returns {boolean}
    */
-  knows(stamp, isDeletion) {
-    const [run, place, kind] = String(stamp).split('/')[0].split('.');
+  knows(stamp, seen, isDeletion) {
+    const [own, replaced] = stamp.split(' ');
+    const [run, place, kind] = own.split('/')[0].split('.');
     const isThis = run === this.run && Number(place) >= this.first && Number(place) <= this.last;
     if (kind === 'office') return isThis;
     if (kind === 'effect' && !isDeletion) return false;
-    return isThis || Number(place) <= (this.earlier.get(run) ?? -1);
+    if (!isThis && !(Number(place) <= (this.earlier.get(run) ?? -1))) return false;
+    if (kind === undefined) return true;
+    return (
+      replaced !== undefined && (seen.split(' ').includes(replaced) || this.knows(replaced, seen, isDeletion))
+    );
   }
 }
 
@@ -60,7 +67,10 @@ export class Author {
 export function unseenColumns({ table }, stamps, write, author) {
   const seen = new Map(Object.entries(write.seen ?? {}));
   const names = Object.entries(stamps)
-    .filter(([name, stamp]) => stamp !== seen.get(name) && !author.knows(stamp, write.op === 'DELETE'))
+    .filter(([name, stamp]) => stamp !== seen.get(name))
+    .filter(
+      ([name, stamp]) => !author.knows(String(stamp), String(seen.get(name) ?? ''), write.op === 'DELETE'),
+    )
     .map(([name]) => presentName(name, table.options))
     .filter((name) => name !== undefined)
     // A trigger sees no generated value, so each update stamps it. It changes only with the columns that it is made of.
@@ -86,7 +96,8 @@ export function doubtfulColumns({ table }, unseen, written) {
  * For example, `minutes` fills `seconds`.
  *
  * Each written column is set, set back, and set again. A filled column follows it to and fro, unlike a time of last
- * change or a counter. If the filled column also returns to its first value, it held nothing of its own.
+ * change or a counter. If the filled column also returns to its first value, it held nothing of its own. Nor did one
+ * that every update rewrites, whatever it was set to, such as a hash of the row and the time.
  * @param {Row} row
  * @param {Cells} cells
  * @param {string[]} unseen
@@ -101,8 +112,19 @@ export async function fillingColumns(row, cells, unseen) {
   };
   const found = await trial(row.postgres, async () => {
     const first = await row.read([...others, ...cells.keys()]);
+    /** @param {string} name */
+    const isRewritten = async (name) => {
+      const now = await trial(row.postgres, () => after(new Map([[name, first.get(name)]])));
+      return now !== undefined && now.get(name) !== first.get(name);
+    };
+    /** @type {Set<string>} */
+    const restless = new Set();
+    for (const name of others) if (await isRewritten(name)) restless.add(name);
     const set = await after(cells);
-    const changed = others.filter((name) => set.get(name) !== first.get(name));
+    /** @type {string[]} */
+    const changed = [];
+    for (const name of others.filter((it) => set.get(it) !== first.get(it)))
+      if (!(restless.has(name) && (await isRewritten(name)))) changed.push(name);
     const filling = [];
     for (const [column, value] of changed.length > 0 ? cells : []) {
       const fills = await trial(row.postgres, async () => {

@@ -19,6 +19,7 @@ With `minutes` at 1, the office's `seconds` at 5400, and the device's `minutes` 
 | A search column | a | b | a | b | It held nothing of its own |
 | `now()` | a | b | b | b | It does not follow |
 | A counter | 1 | 2 | 3 | 4 | It does not follow |
+| A hash of the row and `now()` | a | b | c | b | It follows, but [every update rewrites it](../../bugs/uploads/bug-a-row-hash-kept-edits-from-merging.md) |
 
 A trigger that works one way only, or that forbids the way back, is taken for a rule of the app's and makes no conflict.
 An AFTER trigger alone starts no trial.

@@ -283,3 +283,38 @@ test("a backup that has only an upload's first write repeats nothing, and has no
     ['original3', 'old1'],
   ]);
 });
+
+test.each([
+  ['a', null],
+  ['b', 'someone else has changed n since'],
+])("a device's own effects hide no earlier change from its deletion (%s)", async (id, refusal) => {
+  const { sql, write, patch, send } = await field(`${JOBS}; INSERT INTO jobs VALUES ('c');
+    ${trigger('tally', 'AFTER UPDATE OF note', 'UPDATE jobs SET n = n + 1 WHERE id = NEW.note; RETURN NULL')}`);
+  await sql("UPDATE jobs SET n = n + 1 WHERE id = 'b'");
+  expect(await send(patch({ note: id }, 'c'), patch({ note: id }, 'c'))).toBeNull();
+  expect(await send(write('DELETE', id))).toBe(refusal);
+});
+
+test("a column that the device's own deletion has emptied can be filled again", async () => {
+  const { sql, write, patch, send, column } = await field(`${JOBS}; INSERT INTO jobs VALUES ('c');
+    ALTER TABLE jobs ADD parent text REFERENCES jobs ON DELETE SET NULL; UPDATE jobs SET parent = 'c' WHERE id = 'a'`);
+  await sql("UPDATE jobs SET parent = 'c' WHERE id = 'b'");
+  expect(await send(write('DELETE', 'c'), patch({ parent: 'b' }))).toBeNull();
+  expect(await send(patch({ parent: 'a' }, 'b'))).toBe('someone else has changed parent since');
+  expect(await column('parent')).toEqual(['b', null]);
+});
+
+test('a column that only a trigger can set keeps no edits from merging', async () => {
+  const { sql, patch, send, column } = await field(`${JOBS}; ALTER TABLE jobs ADD etag text;
+    ${trigger('hash', 'BEFORE UPDATE', 'NEW.etag := md5(concat(NEW.note, NEW.n, now())); RETURN NEW')}`);
+  await sql('UPDATE jobs SET n = 2');
+  expect([await send(patch({ note: 'new' })), await column('note || n')]).toEqual([null, ['new2', 'old2']]);
+});
+
+test('a filled column that only the office can set directly still conflicts', async () => {
+  const { sql, patch, send } = await field(`${JOBS}; ALTER TABLE jobs ADD seconds int DEFAULT 60;
+    ${trigger('bar', 'BEFORE UPDATE', "IF current_user = 'app_user' THEN NEW.seconds := OLD.seconds; END IF; RETURN NEW")};
+    ${trigger('fill', 'BEFORE UPDATE OF n', 'NEW.seconds := NEW.n * 60; RETURN NEW')}`);
+  await sql('UPDATE jobs SET seconds = 5400');
+  expect(await send(patch({ n: 2 }))).toBe('someone else has changed n since');
+});
