@@ -143,9 +143,18 @@ impl Database {
                 | TypeModifier::Scale(_)
                 | TypeModifier::Single
                 | TypeModifier::AsciiCase
+                | TypeModifier::Composite
                 | TypeModifier::BinaryJson { .. },
             ) => Self::Postgres,
-            _ => Self::MySql,
+            (
+                _,
+                TypeModifier::DividesExactly
+                | TypeModifier::Bits
+                | TypeModifier::DigitDate { .. }
+                | TypeModifier::UnlikeItsText
+                | TypeModifier::Collated(_)
+                | TypeModifier::Set(_),
+            ) => Self::MySql,
         };
         columns.into_iter().map(of_column).max().unwrap_or_default()
     }
