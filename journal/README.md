@@ -26,6 +26,7 @@ The journal has one entry for each design decision, large measurement and bug. A
 | Load and memory | [decisions](#load-and-memory-decisions) | [bugs](#load-and-memory-bugs) |
 | The protocol and clients | [decisions](#the-protocol-and-clients-decisions) | [bugs](#the-protocol-and-clients-bugs) |
 | Write checkpoints | [decisions](#write-checkpoints-decisions) | [bugs](#write-checkpoints-bugs) |
+| Uploads | [decisions](#uploads-decisions) | [bugs](#uploads-bugs) |
 | Tokens and revocations | [decisions](#tokens-and-revocations-decisions) | [bugs](#tokens-and-revocations-bugs) |
 | Erasure | [decisions](#erasure-decisions) | [bugs](#erasure-bugs) |
 | Commands and operations | [decisions](#commands-and-operations-decisions) | [bugs](#commands-and-operations-bugs) |
@@ -66,6 +67,7 @@ The journal has one entry for each design decision, large measurement and bug. A
 | [The row index in key order](decisions/ingest/the-row-index-in-key-order.md) | Current |
 | [Verifying by sums](decisions/ingest/verifying-by-sums.md) | Current |
 | [Always caching busy records](decisions/ingest/always-caching-busy-records.md) | Current |
+| [A failure that recurs gets another remedy, and each fallback ends](decisions/ingest/a-failure-that-recurs.md) | Current |
 
 ### Postgres: decisions
 
@@ -150,6 +152,7 @@ The journal has one entry for each design decision, large measurement and bug. A
 | [Claims as apps write them](decisions/queries/claims-as-apps-write-them.md) | Current |
 | [The listed differences from the source](decisions/queries/the-listed-differences.md) | Current |
 | [A user's id is text, and also its integer](decisions/queries/a-user-id-is-text-and-its-integer.md) | Current |
+| [Strings that look like ids](decisions/queries/strings-that-look-like-ids.md) | Current |
 
 ### Deploys: decisions
 
@@ -310,6 +313,13 @@ The journal has one entry for each design decision, large measurement and bug. A
 | --- | --- |
 | [Write checkpoints that nobody recorded](decisions/write-checkpoints/write-checkpoints-that-nobody-recorded.md) | Current |
 
+### Uploads: decisions
+
+| Entry | Status |
+| --- | --- |
+| [Naming a write](decisions/uploads/naming-a-write.md) | Current |
+| [Columns that triggers fill](decisions/uploads/columns-that-triggers-fill.md) | Current |
+
 ### Tokens and revocations: decisions
 
 | Entry | Status |
@@ -448,6 +458,12 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [A subkey spelt a key that the query hid](bugs/ingest/bug-a-subkey-spelt-a-hidden-key.md) | Fixed | 0.5.1 |
 | [Groups whose id was NULL became one row](bugs/ingest/bug-groups-with-a-null-id-collapsed.md) | Fixed | 0.5.1 |
 | [Of two queries' totals with one id, the app showed either](bugs/ingest/bug-totals-ignored-the-order-of-queries.md) | Fixed | 0.5.1 |
+| [One DELETE of rows with many readers took each leader past twice its budget](bugs/ingest/bug-a-delete-of-widely-read-rows-outgrew-the-leader.md) | Fixed | 0.5.1 |
+| [A huge commit that also touched a few wide rows stopped all sync](bugs/ingest/bug-a-few-wide-rows-beside-a-huge-commit-stopped-all-sync.md) | Fixed | 0.5.1 |
+| [A leader that was short of disk kept the lead](bugs/ingest/bug-a-leader-short-of-disk-kept-the-lead.md) | Fixed | 0.5.1 |
+| [After a new enum label, a backfill delayed every tablet](bugs/ingest/bug-a-new-enum-label-kept-a-backfill-in-order.md) | Fixed | 0.5.1 |
+| [Batches that a cold start replayed turned deferring off](bugs/ingest/bug-batches-at-a-restart-turned-deferring-off.md) | Fixed | 0.5.1 |
+| [Rows in many ranked groups stalled every tablet](bugs/ingest/bug-rows-in-many-groups-stalled-everyone.md) | Fixed | 0.5.1 |
 
 ### Postgres: bugs
 
@@ -483,6 +499,8 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [A crash beside a healthy standby took commits back](bugs/postgres/bug-a-crash-beside-a-healthy-standby.md) | Fixed | 0.4.1, 0.5.0 |
 | [A promoted host that refused the login passed for one that is down](bugs/postgres/bug-a-host-that-refused-the-login-passed-for-down.md) | Fixed | 0.5.0 |
 | [A standby was offered for adoption before its promotion](bugs/postgres/bug-a-standby-was-offered-for-adoption.md) | Fixed | 0.5.0 |
+| [On Postgres 18, a failed import stopped a stream that had no spool](bugs/postgres/bug-a-failed-import-on-postgres-18-stopped-all-sync.md) | Fixed | 0.5.1 |
+| [One rollback to a savepoint turned the spool off until the next reconnect](bugs/postgres/bug-one-savepoint-turned-the-spool-off-for-good.md) | Fixed | 0.5.1 |
 
 ### MySQL: bugs
 
@@ -595,6 +613,14 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [One database could not become a directory with shards](bugs/several-sources/one-database-could-not-be-split.md) | Fixed | 0.5.1 |
 | [Restored disks undid the deploy that gave tags their meaning](bugs/several-sources/restore-read-grants-from-the-old-database.md) | Fixed | 0.5.1 |
 | [Undoing a refused deploy made the old config read a new directory](bugs/several-sources/undo-switched-to-the-new-directory.md) | Fixed | 0.5.1 |
+| [A row that the shards granted overtook the deletion of a tenant's home](bugs/several-sources/bug-a-row-overtook-the-deletion-of-a-home.md) | Fixed | 0.5.1 |
+| [A cold start waits only for the first source's hosts, so it follows a shard's old primary and takes published commits off tablets](bugs/several-sources/bug-cold-start-follows-a-shards-old-primary.md) | Open | |
+| [With several sources, a leader that alone cannot reach a source keeps the lead for good, and sync stops](bugs/several-sources/bug-leader-cut-off-from-a-source-keeps-the-lead.md) | Open | |
+| [Moves that overlapped starved a deploy](bugs/several-sources/bug-moves-that-overlapped-starved-a-deploy.md) | Fixed | 0.5.1 |
+| [Restored or empty disks forget that a shard was added or removed: tablets lose its rows, or get a removed source's back](bugs/several-sources/bug-restore-forgets-an-added-shard.md) | Open | |
+| [A restore of the disks silently undoes `sources remove`, and the removed shard's rows return to tablets](bugs/several-sources/bug-restore-undoes-sources-remove.md) | Open | |
+| [A new `publication` or `slot_name_prefix` for any source but the first is never taken up](bugs/several-sources/bug-shards-new-publication-is-never-taken-up.md) | Open | |
+| [A directory's standby that refuses the login, or a read-only directory, stops the rows of every shard](bugs/several-sources/bug-unconfirmed-directory-stops-every-shard.md) | Open | |
 
 ### Schema changes: bugs
 
@@ -689,6 +715,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [The advised cast emptied the tablets of users whose id is a number](bugs/queries/bug-the-advised-cast-emptied-tablets.md) | Fixed | 0.5.1 |
 | [The text of an `inet` lacked its mask](bugs/queries/bug-the-text-of-an-inet-lacked-its-mask.md) | Fixed | 0.5.1 |
 | [On MongoDB, ties between compound ids went by their text](bugs/queries/bug-ties-between-compound-ids-went-by-their-text.md) | Fixed | 0.5.1 |
+| [On MongoDB, a string joined the ObjectId that it spells](bugs/queries/bug-a-string-joined-the-objectid-that-it-spells.md) | Fixed | 0.5.1 |
 
 ### Deploys: bugs
 
@@ -714,6 +741,10 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [`bucketsync test` read `numeric` and `uuid` columns as text](bugs/deploys/bug-a-test-file-read-numeric-as-text.md) | Fixed | 0.5.0 |
 | [`validate` passed what a deploy refused](bugs/deploys/bug-validate-passed-what-a-deploy-refused.md) | Fixed | 0.5.0 |
 | [A mask that was deployed before its migration came too late](bugs/deploys/mask-came-too-late-for-its-migration.md) | Fixed | 0.5.1 |
+| [A migration does not refit the active config, so a grant gives other rows and a denial misses, until the leader restarts](bugs/deploys/bug-config-is-not-refitted-after-a-migration.md) | Open | |
+| [A deploy that changes `= 1` to `= true` never reaches the rows if it also edits another query of the stream](bugs/deploys/bug-deploy-misses-true-for-1-beside-another-edit.md) | Open | |
+| [A valid config with a time window or an array of readers is refitted for ever: the deploy never ends, and a first start never gets ready](bugs/deploys/bug-deploy-never-ends-in-a-refit-loop.md) | Open | |
+| [The dry run says that nobody gains or loses a row when `= 1` becomes `= true`, and the deploy then gives and takes rows](bugs/deploys/bug-dry-run-misses-true-for-1.md) | Open | |
 
 ### Holds and timed grants: bugs
 
@@ -946,6 +977,33 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [Lifted write checkpoints went back after a second loss](bugs/write-checkpoints/bug-lifted-write-checkpoints-went-back.md) | Fixed | 0.5.0 |
 | [A setting of our role hid that Postgres was read-only](bugs/write-checkpoints/bug-a-roles-setting-hid-a-fence.md) | Fixed | 0.5.1 |
 | [Beside two Postgres primaries, a write was confirmed and missing](bugs/write-checkpoints/bug-two-primaries-confirmed-unread-writes.md) | Fixed | 0.5.1 |
+| [With `tenants`, other users' write checkpoints pass the answer to a repeated request, so a write is confirmed before it arrives](bugs/write-checkpoints/bug-repeated-request-is-passed-by-other-users.md) | Open | |
+| [Following "Move to another server" confirmed writes that the nodes had not read](bugs/write-checkpoints/bug-the-move-runbook-confirmed-unread-writes.md) | Fixed | 0.5.1 |
+
+### Uploads: bugs
+
+| Entry | State | Release |
+| --- | --- | --- |
+| [A restored phone lost an edit](bugs/uploads/bug-a-restored-phone-lost-an-edit.md) | Fixed | 0.5.1 |
+| [A device overwrote the office's correction](bugs/uploads/bug-a-device-overwrote-the-offices-correction.md) | Fixed | 0.5.1 |
+| [A filled column hid a conflict](bugs/uploads/bug-a-filled-column-hid-a-conflict.md) | Fixed | 0.5.1 |
+| [A later trigger hid a conflict](bugs/uploads/bug-a-later-trigger-hid-a-conflict.md) | Fixed | 0.5.1 |
+| [A moved row lost its stamps](bugs/uploads/bug-a-moved-row-lost-its-stamps.md) | Fixed | 0.5.1 |
+| [A second try undid a later write](bugs/uploads/bug-a-second-try-undid-a-later-write.md) | Fixed | 0.5.1 |
+| [A soft delete refused every deletion](bugs/uploads/bug-a-soft-delete-refused-every-deletion.md) | Fixed | 0.5.1 |
+| [A write that could never pass blocked a device](bugs/uploads/bug-a-write-that-could-never-pass-blocked-a-device.md) | Fixed | 0.5.1 |
+| [An old shard confirmed a deletion](bugs/uploads/bug-an-old-shard-confirmed-a-deletion.md) | Fixed | 0.5.1 |
+| [An undone rename hid a conflict](bugs/uploads/bug-an-undone-rename-hid-a-conflict.md) | Fixed | 0.5.1 |
+| [An unparsed body was answered as kept](bugs/uploads/bug-an-unparsed-body-was-answered-as-kept.md) | Fixed | 0.5.1 |
+| [An upload changed every row with its id](bugs/uploads/bug-an-upload-changed-every-row-with-its-id.md) | Fixed | 0.5.1 |
+| [An upload was applied twice after a caught error](bugs/uploads/bug-an-upload-was-applied-twice-after-a-caught-error.md) | Fixed | 0.5.1 |
+| [Base64 was stored as letters](bugs/uploads/bug-base64-was-stored-as-letters.md) | Fixed | 0.5.1 |
+| [Nested values changed on their way up](bugs/uploads/bug-nested-values-changed-on-their-way-up.md) | Fixed | 0.5.1 |
+| [One locked row stopped every upload](bugs/uploads/bug-one-locked-row-stopped-every-upload.md) | Fixed | 0.5.1 |
+| [Server-wins refused the whole upload](bugs/uploads/bug-server-wins-refused-the-whole-upload.md) | Fixed | 0.5.1 |
+| [Stamps tripped on JSON and generated columns](bugs/uploads/bug-stamps-tripped-on-json-and-generated-columns.md) | Fixed | 0.5.1 |
+| [The example gave false reasons](bugs/uploads/bug-the-example-gave-false-reasons.md) | Fixed | 0.5.1 |
+| [The example lost a photo while it said "Up to date"](bugs/uploads/bug-the-example-lost-a-photo-while-up-to-date.md) | Fixed | 0.5.1 |
 
 ### Tokens and revocations: bugs
 
@@ -990,6 +1048,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [`erase` passed over parts of the archive](bugs/erasure/bug-erase-passed-over-parts-of-the-archive.md) | Fixed | 0.4.1 |
 | [`erase` missed some read replicas](bugs/erasure/bug-erase-missed-replicas.md) | Fixed | 0.4.1, 0.5.0 |
 | [Restored voters forgot a read replica](bugs/erasure/bug-restored-voters-forgot-a-replica.md) | Fixed | 0.5.0 |
+| [`erase` says Done beside a replica that holds the row, once the voters' disks were lost and the record is then replaced](bugs/erasure/bug-erase-forgets-a-replica-after-a-move.md) | Open | |
 
 ### Commands and operations: bugs
 
