@@ -47,6 +47,8 @@ pub struct Report<'a> {
     pub text: &'a str,
     /// Whether the config has been deployed already.
     pub is_stored: bool,
+    /// Whether PowerSync Service has nothing like the queries under review, and so cannot differ in them.
+    pub is_beyond_powersync: bool,
     pub reads_clock: bool,
     /// Whether NULL has the source's meaning only by default.
     pub warns_of_nulls: bool,
@@ -67,6 +69,7 @@ impl<'a> Report<'a> {
         Self {
             text,
             is_stored: false,
+            is_beyond_powersync: false,
             reads_clock: false,
             warns_of_nulls: false,
             optional_fields: Accepted::under("optional-fields:", text),
@@ -97,7 +100,9 @@ impl<'a> Report<'a> {
 
     /// Warns that PowerSync Service gives other rows or values. `there` says what it does.
     pub fn differs(&mut self, span: &Span, there: &str, fix: &str) {
-        self.warn(Problem::new(span.clone(), format!("PowerSync Service differs here: {there}"), fix));
+        if !self.is_beyond_powersync {
+            self.warn(Problem::new(span.clone(), format!("PowerSync Service differs here: {there}"), fix));
+        }
     }
 
     /// Records a failure as an error, so that compiling can go on and find more.

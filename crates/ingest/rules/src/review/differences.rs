@@ -120,6 +120,10 @@ impl Walk<'_, '_> {
                 "cast the claim, as in `CAST(auth.parameter('level') AS integer)`",
             );
         }
+        if equates_the_user_with_a_number(typed) {
+            let there = "a user's id of '7' differs from 7, and here it equals the integer that it spells";
+            self.report.differs(self.span, there, "check that these rows are meant to sync");
+        }
         if typed.is_read_otherwise_than_as_synced() {
             let there =
                 "it compares the two sides as it syncs them, and here they are compared as in the source";
@@ -454,6 +458,22 @@ fn may_order_a_claim_as_text(typed: &Typed) -> bool {
     };
     reads_the_request(typed)
         && (a.of.may_be(TEXT) && b.of.may_be(NUMBER) || a.of.may_be(NUMBER) && b.of.may_be(TEXT))
+}
+
+fn equates_the_user_with_a_number(typed: &Typed) -> bool {
+    let (Some(Function::Equal | Function::Is | Function::InList), [first, rest @ ..]) =
+        (typed.function(), &typed.arguments[..])
+    else {
+        return false;
+    };
+    let meets = |id: &Typed, other: &Typed| {
+        // A definition's queries share their buckets, so one of them can give the integer's bucket to all.
+        let is_shared = matches!(id.expr, Expr::Leaf(Term::Parameter(_))) && is_entry(other);
+        id.choices().iter().any(|it| it.of.may_be_subject)
+            && (other.of.sort() == Some(NUMBER)
+                || is_shared && other.of.is_known() && other.of.may_be(NUMBER))
+    };
+    rest.iter().any(|other| meets(first, other) || meets(other, first))
 }
 
 /// `polarity` is `None` unless `test` is a condition.

@@ -62,8 +62,10 @@ impl Queries {
         for entry in self.all() {
             // A config in the original dialect is already deployed, and must still compile.
             let queries = entry.iter().filter(|split| split.query.dialect != Dialect::Original);
+            report.is_beyond_powersync = std::ptr::eq(entry, &self.of_tenants);
             review_queries(queries, &tables, report);
         }
+        report.is_beyond_powersync = false;
         rivals::check(self, &tables, report);
         totals::check_rivals(self, report);
     }

@@ -121,6 +121,7 @@ fn of_call<'t>(function: F, operands: &[Operand<'_, 't>], gives: Type<'t>) -> Ty
             && function != F::JsonEntries
             && any(|it| it.is_binary_json),
         is_subject: false,
+        may_be_subject: false,
         is_zero_null: false,
         is_running: function == F::Now || gives.sql.is_time() && any(|it| it.is_running),
         subsecond_digits: match (function, gives.sql) {
@@ -151,7 +152,9 @@ fn of_call<'t>(function: F, operands: &[Operand<'_, 't>], gives: Type<'t>) -> Ty
         && (claims.of.sql, claims.function) == (Sql::Json(Origin::Claim), None)
     {
         match key.text().map(|it| it.strip_prefix("$.").unwrap_or(it)) {
-            Some("sub") => (of.is_subject, of.kinds, of.is_double) = (true, TEXT, false),
+            Some("sub") => {
+                (of.is_subject, of.may_be_subject, of.kinds, of.is_double) = (true, true, TEXT, false)
+            }
             Some("iat" | "exp" | "nbf") => (of.sql, of.kinds) = (Sql::Number, NUMBER | NULL),
             _ => {}
         }

@@ -241,6 +241,8 @@ pub struct Type<'t> {
     pub column: Option<&'t SourceColumn>,
     /// Whether it is the token's `sub`.
     pub is_subject: bool,
+    /// Whether it is that for some requests or buckets.
+    pub may_be_subject: bool,
     /// Whether it reads the token, or a client's parameter.
     pub is_requested: bool,
     /// Whether PowerSync holds it as a double even if it is whole, as it does a request's numbers.
@@ -444,6 +446,7 @@ impl<'t> Type<'t> {
         Self {
             kinds: self.kinds | other.kinds,
             is_subject: self.is_subject && other.is_subject,
+            may_be_subject: self.may_be_subject || other.may_be_subject,
             is_double: self.is_double || other.is_double,
             is_wide: self.is_wide || other.is_wide,
             has_many_digits: self.has_many_digits || other.has_many_digits,

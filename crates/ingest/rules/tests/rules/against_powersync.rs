@@ -103,6 +103,23 @@ enum Verdict {
     Equal,
 }
 
+/// Here the user "1" is in a token's or a client's array `[1]`, and so in `[true]`, as the integer is.
+/// That depends on the request alone, so no warning names it.
+fn with_user_id_beside_its_integer(request: &Json) -> Option<Json> {
+    fn add(json: &mut Json, id: &Json, integer: &Json) {
+        let is_it = |it: &Json| it == integer || it.as_bool().is_some_and(|it| *integer == i64::from(it));
+        match json {
+            Json::Array(all) if all.iter().any(is_it) => all.push(id.clone()),
+            Json::Array(all) => all.iter_mut().for_each(|it| add(it, id, integer)),
+            Json::Object(all) => all.values_mut().for_each(|it| add(it, id, integer)),
+            _ => {}
+        }
+    }
+    let (id, mut respelt) = (&request["claims"]["sub"], request.clone());
+    add(&mut respelt, id, &id.as_str()?.parse::<i64>().ok()?.into());
+    (respelt != *request).then_some(respelt)
+}
+
 /// PowerSync is given the config without `nulls`.
 fn judge(seed: u64, nulls: Option<&str>, oracle: &mut Oracle) -> Result<Verdict, String> {
     let case = Case::new(seed);
@@ -129,6 +146,7 @@ fn judge(seed: u64, nulls: Option<&str>, oracle: &mut Oracle) -> Result<Verdict,
     }
     let is_named = found.iter().any(|it| it.message.starts_with("PowerSync Service differs"));
     let world = case.world(plan);
+    let names_a_null_id = world.errors.iter().any(|it| it.to_string().contains("the id is NULL"));
     let mut has_rows = false;
     for (request, there) in requests.iter().zip(expected) {
         // Where PowerSync closes the connection, the client is told of the error here, and its other queries go on.
@@ -145,14 +163,24 @@ fn judge(seed: u64, nulls: Option<&str>, oracle: &mut Oracle) -> Result<Verdict,
             .iter()
             .any(|it| ["is no number", "is no integer"].iter().any(|words| it.message.contains(words)));
         // PowerSync sends a NULL id as empty text. Here that row is left out, and `status` names it.
-        let has_null_id =
-            |it: &Synced| it.id.is_empty() && !it.data.contains_key("id") && config.contains("AS id");
+        let has_null_id = |it: &Synced| names_a_null_id && it.id.is_empty() && !it.data.contains_key("id");
         let is_excused = |it: &Synced| !here.contains(it) && (may_lack || has_null_id(it));
         let Some(odd) = here.symmetric_difference(&there).find(|it| !is_excused(it)) else {
             continue;
         };
         if is_named {
             return Ok(Verdict::NamedAndDifferent);
+        }
+        // The rows must then be just those that PowerSync gives if the request's arrays have the id as text too.
+        if let Some(respelt) = with_user_id_beside_its_integer(request) {
+            let question =
+                json!({"config": case.config, "tables": question["tables"], "requests": [respelt]});
+            if let Answer::Synced(answers) = oracle.ask(&question)
+                && let [Some(there)] = &answers[..]
+                && here.symmetric_difference(there).all(is_excused)
+            {
+                continue;
+            }
         }
         let [here, there] = [&here, &there].map(|rows| rows.iter().find(|row| row.id == odd.id));
         let source = question["tables"][0]["rows"].get(odd.id.parse::<usize>().unwrap_or(0).wrapping_sub(1));

@@ -213,6 +213,30 @@ fn a_difference_from_powersync_is_named_at_its_line() {
 }
 
 #[test]
+fn a_user_id_that_meets_a_number_is_named_as_a_difference() {
+    let is_named = |config: &str| findings(config).iter().any(|it| it.message.contains("a user's id of '7'"));
+    for (filter, expected) in [
+        ("n = auth.user_id()", true),
+        ("n = coalesce(auth.parameter('as'), auth.user_id())", true),
+        ("id IN (SELECT id FROM u WHERE n = auth.user_id())", true),
+        ("owner = auth.user_id()", false),
+        ("CAST(n AS text) = auth.user_id()", false),
+        ("n = CAST(auth.user_id() AS integer)", false),
+    ] {
+        assert_eq!(is_named(&stream(&format!("SELECT * FROM t WHERE {filter}"))), expected, "{filter}");
+    }
+    for (filter, expected) in
+        [("n = bucket.p", true), ("bucket.p IN nums", true), ("bucket.p IN tags", false)]
+    {
+        let config = format!(
+            "bucket_definitions: {{b: {{data: [SELECT * FROM t WHERE {filter}], parameters:
+                [SELECT n AS p FROM u WHERE owner = request.user_id(), SELECT request.user_id() AS p]}}}}"
+        );
+        assert_eq!(is_named(&config), expected, "{filter}");
+    }
+}
+
+#[test]
 fn a_comparison_that_can_give_more_rows_than_in_postgres_is_refused() {
     for (filter, expected) in [
         ("mail != s", Some(Error)),
