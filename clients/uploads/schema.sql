@@ -36,12 +36,16 @@ DECLARE
   write jsonb := nullif(current_setting('app.write', true), '');
   -- The time tells apart the transactions of two servers that have the same number.
   suffix text := concat('/', pg_current_xact_id(), '-', to_hex(extract(epoch FROM now())::bigint));
+  -- The setting that holds this transaction's last updated row of a partitioned table. NULL for other tables.
+  last_update text := 'app.last_update_' || pg_partition_root(TG_RELID)::oid;
+  old_stamps jsonb := OLD.stamps;
   old_row jsonb;
   new_row jsonb;
   is_effect boolean;
 BEGIN
-  -- The row has moved here from another partition, or is being copied.
-  IF TG_OP = 'INSERT' AND NEW.stamps::text LIKE '{"%' THEN
+  -- Whoever copies the row vouches that its values are unchanged.
+  IF TG_OP = 'INSERT' AND NEW.stamps::text LIKE '{"%'
+    AND nullif(current_setting('app.keep_stamps', true), '')::boolean THEN
     RETURN NEW;
   END IF;
   BEGIN
@@ -52,10 +56,19 @@ BEGIN
     old_row := replace(to_json(OLD)::text, E'\\u', E'\\/u');
     new_row := replace(to_json(NEW)::text, E'\\u', E'\\/u');
   END;
+  -- A move between partitions is an update and then an insert, so the insert is compared with the updated row.
+  IF TG_OP = 'INSERT' AND last_update IS NOT NULL AND NEW.stamps IS NOT NULL THEN
+    old_row := nullif(current_setting(last_update, true), '');
+    IF old_row -> 'id' = new_row -> 'id' AND old_row -> 'stamps' = new_row -> 'stamps' THEN
+      old_stamps := NEW.stamps;
+    ELSE
+      old_row := NULL;
+    END IF;
+  END IF;
   -- Another trigger is writing, and is not just passing the device's write on to a view's table or to a child.
   is_effect := pg_trigger_depth() > 1 AND write -> 'isView' = 'false'
     AND NOT (TG_OP = 'INSERT' AND new_row ->> 'id' = write ->> 'id');
-  NEW.stamps := coalesce(OLD.stamps, '{}') || (
+  NEW.stamps := coalesce(old_stamps, '{}') || (
     SELECT coalesce(jsonb_object_agg(key, concat(upload || CASE
       WHEN is_effect AND value = 'null' THEN '.emptied'
       WHEN is_effect THEN '.effect'
@@ -65,8 +78,11 @@ BEGIN
       CASE WHEN is_effect THEN ' ' || split_part(replaced, ' ',
         CASE WHEN starts_with(replaced, split_part(upload, '.', 1) || '.') AND replaced LIKE '% %' THEN 2 ELSE 1 END)
       END)), '{}')
-    FROM jsonb_each(new_row - 'id' - 'stamps'), coalesce(OLD.stamps ->> key, '') AS replaced
+    FROM jsonb_each(new_row - 'id' - 'stamps'), coalesce(old_stamps ->> key, '') AS replaced
     WHERE value IS DISTINCT FROM old_row -> key
   );
+  IF TG_OP = 'UPDATE' AND last_update IS NOT NULL THEN
+    PERFORM set_config(last_update, (new_row || jsonb_build_object('stamps', NEW.stamps))::text, true);
+  END IF;
   RETURN NEW;
 END $$;

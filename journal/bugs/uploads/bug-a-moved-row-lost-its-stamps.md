@@ -10,7 +10,7 @@ office's. Copying a tenant made each queued edit a conflict.
 **Fix.** An insert keeps the stamps that it brings. The backend takes `stamps` out of a device's values. A stamp also
 has the time, since two shards use the same transaction numbers.
 
-**Cost.** Nine more characters in a stamp. Whoever deletes a row and inserts it with other values must leave `stamps`
-out.
+**Cost.** Nine more characters in a stamp. Keeping every insert's stamps
+[hid an edit](bug-a-reloaded-row-hid-the-offices-edit.md), so a copy now needs a setting.
 
 **Test.** `testing/sdk/uploads/seeded.test.ts`.

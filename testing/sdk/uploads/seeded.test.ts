@@ -290,12 +290,12 @@ test.concurrent.for(plans)('seed $seed', async ({ pick, shape, table, home }, { 
     expect(refusal === null, String(refusal)).toBe(model.applyAgain(at));
   }
 
-  /** To the uploads, a tenant's move is a copy of its rows by plain inserts. */
+  /** To the uploads, a tenant's move is a copy of its rows by inserts that keep their stamps. */
   const move = () =>
     testbed.sql(`
       CREATE TEMPORARY TABLE moving ON COMMIT DROP AS TABLE ${table};
       SET LOCAL session_replication_role = replica; DELETE FROM ${table}; SET LOCAL session_replication_role = origin;
-      INSERT INTO ${home} TABLE moving`);
+      SET LOCAL app.keep_stamps = on; INSERT INTO ${home} TABLE moving`);
 
   async function compare() {
     const sampleOf = (name: string) =>

@@ -318,3 +318,63 @@ test('a filled column that only the office can set directly still conflicts', as
   await sql('UPDATE jobs SET seconds = 5400');
   expect(await send(patch({ n: 2 }))).toBe('someone else has changed n since');
 });
+
+const PARTITIONED = `CREATE TABLE jobs (id text, note text, n int, PRIMARY KEY (id, n)) PARTITION BY LIST (n);
+  CREATE TABLE first PARTITION OF jobs FOR VALUES IN (1); CREATE TABLE rest PARTITION OF jobs DEFAULT;
+  ${stamped('jobs')}; INSERT INTO jobs VALUES ('a', 'old', 1), ('b', 'old', 1)`;
+const reload = (between: string) =>
+  `CREATE TEMPORARY TABLE staged ON COMMIT DROP AS TABLE jobs; ${between}; DELETE FROM jobs; INSERT INTO jobs TABLE staged`;
+
+test.each([
+  [JOBS, ''],
+  [PARTITIONED, ''],
+  [PARTITIONED, "UPDATE jobs SET n = 2 WHERE id = 'a';"],
+])('a row that is copied, edited and inserted again hides no conflict (%#)', async (schema, before) => {
+  const { sql, patch, send, column } = await field(schema);
+  await sql(before + reload("UPDATE staged SET note = 'office'"));
+  expect(await send(patch({ note: 'device' }))).toBe('someone else has changed note since');
+  expect(await column('note')).toEqual(['office', 'office']);
+});
+
+test('a copy keeps its stamps under app.keep_stamps', async () => {
+  const { sql, patch, send, column } = await field(JOBS);
+  await sql(reload('SET LOCAL app.keep_stamps = on'));
+  expect([await send(patch({ note: 'device' })), await column('note')]).toEqual([null, ['device', 'old']]);
+});
+
+test('a move between partitions stamps only what it changes, by an insert trigger too', async () => {
+  const { sql, patch, send, column } = await field(`${PARTITIONED};
+    ${trigger('greet', 'BEFORE INSERT', "IF NEW.id = 'b' THEN NEW.note := 'moved'; END IF; RETURN NEW")}`);
+  await sql('UPDATE jobs SET n = 2');
+  expect(await send(patch({ note: 'device' }))).toBeNull();
+  expect(await send(patch({ note: 'device' }, 'b'))).toBe('someone else has changed note since');
+  expect(await column('note')).toEqual(['device', 'moved']);
+});
+
+// journal/bugs/uploads/bug-three-tables-on-which-a-write-goes-astray.md describes these.
+test.fails('known_issue_a_view_lets_a_deletion_reach_another_crews_row', async () => {
+  const { write, send, column } = await field(
+    `CREATE TABLE jobs (crew text, id int, PRIMARY KEY (crew, id)); INSERT INTO jobs VALUES ('south', 1);
+     CREATE VIEW shown AS TABLE jobs`,
+    { conflicts: 'device-wins', table: 'shown' },
+  );
+  // The device deletes north's job 1, which has gone already.
+  await send(write('DELETE', '1'));
+  expect(await column('crew')).toEqual(['south']);
+});
+
+test.fails('known_issue_a_logged_insert_that_a_trigger_drops_is_confirmed', async () => {
+  const { write, send } = await field(`${JOBS}; CREATE TABLE audit (id text);
+    ${trigger('audit', 'BEFORE INSERT', 'INSERT INTO audit VALUES (NEW.id); RETURN NEW')};
+    ${trigger('deny', 'BEFORE INSERT', 'RETURN NULL')}`);
+  expect(await send(write('PUT', 'c', { note: 'new' }))).not.toBeNull();
+});
+
+test.fails('known_issue_an_insert_repeats_an_id_that_has_no_unique_index', async () => {
+  const { write, send, column } = await field(
+    "CREATE TABLE jobs (id text, note text); CREATE INDEX ON jobs (id); INSERT INTO jobs VALUES ('a', 'old')",
+    { conflicts: 'device-wins' },
+  );
+  await send(write('PUT', 'a', { note: 'new' }));
+  expect(await column('id')).toEqual(['a']);
+});
