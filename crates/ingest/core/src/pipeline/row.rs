@@ -130,7 +130,8 @@ impl RowWriter {
             }
             let earlier = change.removed.unwrap_or(key);
             // A row that enters the publication's row filter comes as an insert, and nothing of it was kept.
-            kept = if row.is_insert { Default::default() } else { writer.get(earlier.kept())? };
+            let skips_kept = row.is_insert || copies.must_fetch(writer, earlier);
+            kept = if skips_kept { Default::default() } else { writer.get(earlier.kept())? };
             if !copies.fill_holes(writer, layout, (earlier, key), &mut change.fields, &kept)? {
                 copies.touch(key, Write::Put);
                 change.written = None;

@@ -72,7 +72,11 @@ pub struct Incomplete(BTreeMap<TableId, BTreeMap<Key, IncompleteRow>>);
 
 impl Incomplete {
     pub fn contains(&self, key: Key) -> bool {
-        self.0.get(&key.table()).is_some_and(|rows| rows.contains_key(&key))
+        self.get(key).is_some()
+    }
+
+    pub fn get(&self, key: Key) -> Option<&IncompleteRow> {
+        self.0.get(&key.table())?.get(&key)
     }
 
     /// Returns how many its table now has.

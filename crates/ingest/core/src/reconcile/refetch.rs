@@ -35,6 +35,13 @@ const UNSTREAMED: &str = "some of its rows changed in a way that the source does
 const LEFT_OUT: &str = "Postgres left a large value out of an update, and it was not among those kept";
 
 impl Copies {
+    /// Whether [`Self::fill_holes`] will leave this row to its fetch, whatever was kept. Reading megabytes of kept values
+    /// at each of its updates would put the stream behind, and the fetch waits for the stream.
+    pub fn must_fetch(&self, writer: &SourceWriter, key: Key) -> bool {
+        self.incomplete.get(key).is_some_and(|row| row.urgency == CopyReason::Repair)
+            && writer.source().tables.get(&key.table()).is_some()
+    }
+
     /// Fills the holes of a row that goes from key `earlier` to `key`, from its `kept` values. Returns whether the row
     /// should be written now. If so, any value that is still unknown is one that only a pending config reads.
     pub fn fill_holes<'a>(
