@@ -16,7 +16,7 @@ That was 90% of the profile. The row's fetch waits for the stream to reach its s
 | The test, with the builds run alternately | Before | After |
 | --- | --- | --- |
 | On one core of a busy machine | 8.8, 10.1, 9.6 s | 5.3, 4.7, 4.4 s |
-| The same, beside two busy loops on that core | stopped at 100 s, twice | 6.2, 8.0, 8.4 s |
+| The same, beside two busy loops on that core | stopped at 100 s twice, then 63 s | 6.2, 8.0, 8.4 s |
 
 **Cost.** One more look-up in memory for an update that leaves a value out.
 
