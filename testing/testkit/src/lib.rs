@@ -25,8 +25,8 @@ pub use self::mongodb::{MongoDb, MongoDbBackup, MongoDbBuilder};
 pub use balancer::Balancer;
 pub use certificates::Certificates;
 pub use cluster::{Cluster, ClusterBuilder, Node, await_archive};
-#[cfg(target_os = "linux")]
 pub use damage::damage_nameless_files;
+#[cfg(target_os = "linux")]
 pub use mobile_link::{LinkQuality, MobileLink};
 pub use mysql::{MySql, MySqlBuilder};
 pub use port::Port;

@@ -1,6 +1,6 @@
 //! The one gate between releases. New code reads what older code stored and sent, and never writes for an older peer.
 //!
-//! Two neighbouring releases may run in one cluster, while it is upgraded node by node:
+//! A release may share a cluster with [an earlier one](oldest_peer), while the cluster is upgraded node by node:
 //!
 //! - A node gives no copy of its files to an older peer, and feeds none. Only Raft sends entries to one.
 //! - A leader writes for the machine only once most voters run its revision. Until then it hands over if it can.
@@ -33,6 +33,11 @@ pub const fn unnamed() -> u32 {
     2
 }
 
+/// The lowest revision that upgrades node by node to `own`: the one before it. Release 0.5.1 takes 0.4.1 too.
+const fn oldest_peer(own: u32) -> u32 {
+    if own == 4 { 2 } else { own.saturating_sub(1) }
+}
+
 /// The highest revision that a gate among these entries asks for.
 pub fn gate_in(entries: &[LogEntry]) -> Option<u32> {
     let gate = |entry: &LogEntry| match entry.payload {
@@ -54,12 +59,7 @@ pub struct Revisions {
 
 impl Revisions {
     pub fn new(own: u32) -> Self {
-        Self {
-            own,
-            least: own.saturating_sub(1).into(),
-            heard: Leases::default(),
-            nameless: Leases::default(),
-        }
+        Self { own, least: oldest_peer(own).into(), heard: Leases::default(), nameless: Leases::default() }
     }
 
     pub fn own(&self) -> u32 {
@@ -107,7 +107,7 @@ impl Revisions {
 
     /// Fails if the peer that has reported this revision can take no part in the cluster.
     pub fn check_peer(&self, name: &str, revision: u32) -> Result<(), String> {
-        if revision + 1 < self.own {
+        if revision < oldest_peer(self.own) {
             Err(format!(
                 "{name} runs a release that is too old to share a cluster with this one; stop every node, and then start \
                  each with the new program"
