@@ -27,7 +27,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketsync_model::{Catalog, Event};
+use bucketsync_model::{Catalog, Event, Fit};
 use bucketsync_row_index::TableId;
 use bucketsync_rules::Plan;
 use itertools::Itertools;
@@ -223,14 +223,14 @@ impl Deploys {
         if self.obstacle.is_some() && configs.active.is_some() && configs.is_from_file() {
             writer.state_mut().configs.files.forget_file_deploy();
         }
-        if std::mem::take(&mut self.is_sealing_put_off) {
-            self.checked_for_seals = None;
-        }
         self.takeovers.note_review(writer, &self.rules);
         self.standby_lost_a_name = schema.each.ids().any(|id| {
             standby::has_lost_a_name(&writer.state().sources[id], self.rules_of(id), &schema.each[id])
         });
         self.schema = Some(schema);
+        if std::mem::take(&mut self.is_sealing_put_off) || self.has_outgrown_fit(writer) {
+            self.checked_for_seals = None;
+        }
         self.better_plan = self.better_plan.take().or_else(|| self.plan_to_refit(writer));
         if !Arc::ptr_eq(&self.reviewed.0, &self.rules) {
             self.reviewed = (self.rules.clone(), writer.now.instant);
@@ -309,19 +309,31 @@ impl Deploys {
         let Configs { active, pending: Some(pending), .. } = &writer.state().configs else { return None };
         if active.as_ref().is_some_and(|it| {
             (&it.config, it.fit, &it.layout) == (&pending.config, pending.fit, &pending.layout)
-        }) || self.schema.as_ref()?.fit_among(&writer.state().configs, self.rules.pending_plan()?)
-            == pending.fit
-        {
+        }) {
             return None;
         }
-        Plan::compile_unsealed(&Catalog { fit: Default::default(), ..pending.clone() }).ok()
+        let (plan, fit) = self.unfitted(writer, pending)?;
+        (fit != pending.fit).then_some(plan)
+    }
+
+    /// A config's plan with no fit, and the fit that it needs now. A fitted plan cannot tell that, since a fit rewrites its queries.
+    fn unfitted(&self, writer: &Writer, catalog: &Catalog) -> Option<(Plan, Fit)> {
+        let plan = Plan::compile_unsealed(&Catalog { fit: Fit::default(), ..catalog.clone() }).ok()?;
+        let fit = self.schema.as_ref()?.fit_among(&writer.state().configs, &plan);
+        Some((plan, fit))
+    }
+
+    /// Whether a migration has given the active config's tables a need that its fit does not meet.
+    fn has_outgrown_fit(&self, writer: &Writer) -> bool {
+        let Some(active) = &writer.state().configs.active else { return false };
+        self.unfitted(writer, active).is_some_and(|(_, fit)| fit.with(active.fit) != active.fit)
     }
 
     fn seal(&mut self, writer: &Writer, plan: Plan) -> Plan {
         if self.seals_names { writer.state().configs.seal(plan, &mut self.rng) } else { plan }
     }
 
-    /// Deploys the active config again if an earlier release left hidden values in its names, or did not fit it to the source. Returns whether it did.
+    /// Deploys the active config again if an earlier release left hidden values in its names, or if it is not fitted to the tables as they are. Returns whether it did.
     fn seal_active_config(&mut self, writer: &mut Writer) -> bool {
         let Configs { active: Some(active), pending: None, .. } = &writer.state().configs else {
             return false;

@@ -12,6 +12,7 @@ mod deploys;
 mod empty_disks;
 mod fallbacks;
 mod faults;
+mod fits;
 mod gaps;
 mod groups;
 mod holds;

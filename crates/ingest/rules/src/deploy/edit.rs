@@ -49,13 +49,34 @@ impl Plan {
         let writes_alike = self.options == earlier.options
             && self.dialect == earlier.dialect
             && !self.changes_case_otherwise(definition, earlier, predecessor);
-        let shared =
-            if writes_alike { &definition.queries() & &predecessor.queries() } else { BTreeSet::new() };
-        let all = definition.selections.iter().chain(&predecessor.selections);
-        let is_unedited = |it: &Selection| {
-            shared.contains(&it.canonical())
+        let forms =
+            |plan: &Self, of: &Definition| Vec::from_iter(of.selections.iter().map(|it| plan.form_of(it)));
+        let (ours, theirs) = (forms(self, definition), forms(earlier, predecessor));
+        let shared = &BTreeSet::from_iter(&ours) & &BTreeSet::from_iter(&theirs);
+        let all = definition.selections.iter().zip(&ours).chain(predecessor.selections.iter().zip(&theirs));
+        let is_unedited = |(it, form): &(&Selection, &Form)| {
+            writes_alike
+                && shared.contains(form)
                 && self.layout.reads_alike(&earlier.layout, &it.table.tag.name, current)
         };
-        all.filter(|it| !is_unedited(it)).map(|it| it.table.clone()).collect()
+        all.filter(|it| !is_unedited(it)).map(|(it, _)| it.table.clone()).collect()
     }
+
+    fn form_of(&self, selection: &Selection) -> Form {
+        Form {
+            canonical: selection.canonical(),
+            marks: selection.values().map(|it| (it.to_string(), it.marks())).collect(),
+            reads_documents: self.reads_documents(selection),
+            has_text_members: selection.matches_a_member() && self.has_text_members(selection),
+        }
+    }
+}
+
+/// What decides the rows of one query. Its canonical text shows neither its constants' marks nor the plan's fit.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Form {
+    canonical: String,
+    marks: BTreeSet<(String, Vec<bool>)>,
+    reads_documents: bool,
+    has_text_members: bool,
 }
