@@ -117,7 +117,11 @@ impl SourceWriter<'_> {
     /// `None` if that is not known. A tenant that gets a home later gets it by a move, which waits for that shard.
     fn home_for_grant(&self, tenant: &str) -> Option<Option<SourceId>> {
         self.tenants().filter(|it| it.are_served && it.directory == self.id && self.knows_homes())?;
-        Some(if let Home::At(home) = self.find_home(tenant).ok()? { Some(home) } else { None })
+        if let Home::At(home) = self.find_home(tenant).ok()? {
+            return Some(Some(home));
+        }
+        // The rows of the home that it has lost are served until its move has hidden them.
+        self.moves.all.get(&self.tenant_id(tenant)).is_none_or(|it| it.unhidden.is_none()).then_some(None)
     }
 }
 

@@ -448,6 +448,18 @@ fn a_new_grant_waits_for_the_other_sources_that_have_a_say_in_its_rows() {
 }
 
 #[test]
+fn a_new_grant_waits_for_a_shard_that_can_deny_it_under_a_second_tag() {
+    let banned =
+        format!(r#"{MINE} AND a NOT IN (SELECT a FROM "main.public".bans WHERE who = auth.user_id())"#);
+    let keeps_to_the_home = |sources| {
+        let plan = compile(&[&banned], tenants(HOMES, OF_USER), &layout(sources)).unwrap();
+        plan.grant_orders(&layout(sources)).iter().any(|it| !it.is_denial && it.tenant.is_some())
+    };
+    assert!(keeps_to_the_home("directory:directory main:main s1 s2"));
+    assert!(!keeps_to_the_home("directory:directory s1:main+default s2"));
+}
+
+#[test]
 fn of_user_is_trusted_only_if_it_gives_every_tenant_that_a_query_does() {
     let guests = "SELECT a FROM @guests WHERE who = auth.user_id()";
     let teams = "SELECT a FROM @teams WHERE id IN (SELECT team FROM @members WHERE who = auth.user_id())";

@@ -36,12 +36,19 @@ impl Plan {
         for grant in self.streams.values().flat_map(|it| &it.grants) {
             let reads = reads(&grant.route, false);
             let all = reads.iter().map(|it| it.definition).chain([grant.definition]);
+            let tags = all.clone().flat_map(|nth| &self.definitions[nth].selections).map(|it| &it.table.tag);
+            let (sharded, whole): (Vec<_>, Vec<_>) = tags.partition(|it| it.tenant_column.is_some());
+            let shards = BTreeSet::from_iter(sharded.iter().flat_map(|it| layout.tagged(&it.name)));
             let (all, tenant) = (BTreeSet::from_iter(all.flat_map(tags_of)), self.only_tenant(grant));
             for &Read { definition, is_denial, step } in &reads {
                 for own in tags_of(definition).filter(|it| !self.source_options.is_unordered(it)) {
                     let others = all.iter().filter(|it| **it != own);
                     let sources = BTreeSet::from_iter(others.flat_map(|it| layout.tagged(it)));
-                    let tenant = tenant.filter(|it| Some(it.0) == step).map(|it| it.1);
+                    // Under another tag, a shard has a say in every tenant's rows.
+                    let mut by_other_tags =
+                        whole.iter().filter(|it| it.name != *own).flat_map(|it| layout.tagged(&it.name));
+                    let is_home_alone = !by_other_tags.any(|it| shards.contains(&it));
+                    let tenant = tenant.filter(|it| is_home_alone && Some(it.0) == step).map(|it| it.1);
                     if !sources.is_empty() {
                         orders.insert(GrantOrder { lookup: definition, is_denial, sources, tenant });
                     }
