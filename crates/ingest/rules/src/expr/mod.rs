@@ -127,12 +127,21 @@ impl<Leaf> Expr<Leaf> {
     /// Whether `test` holds for a value that it can give, through `CASE`, `coalesce` and `nullif`.
     pub fn any_choice(&self, test: &impl Fn(&Self) -> bool) -> bool {
         match self {
-            Self::Call(Function::Nullif, sides) => sides[0].any_choice(test),
+            _ if let Some(value) = self.first_of_nullif() => value.any_choice(test),
             Self::Call(function @ (Function::Case | Function::Coalesce), all) => {
                 let mut each = all.iter().enumerate();
                 each.any(|(nth, it)| !function.tests_argument(nth, all.len()) && it.any_choice(test))
             }
             _ => test(self),
+        }
+    }
+
+    /// What a `nullif` gives unless it gives NULL. It compares, so it may be wrapped as a comparison is.
+    pub fn first_of_nullif(&self) -> Option<&Self> {
+        match self {
+            Self::Call(Function::Nullif, sides) => sides.first(),
+            Self::Call(function, wrapped) if function.wraps_a_comparison() => wrapped[0].first_of_nullif(),
+            _ => None,
         }
     }
 

@@ -128,7 +128,8 @@ pub(crate) fn keep_booleans<Leaf>(value: &mut Expr<Leaf>) {
 /// The outcome of a test is a boolean too.
 fn as_key<Leaf: Clone>(value: &mut Expr<Leaf>) {
     keep_booleans(value);
-    if matches!(value, Expr::Call(it, _) if it.compares() && *it != F::Nullif || it.wraps_a_comparison() || *it == F::CastBoolean || *it != F::Case && it.tests_argument(0, 1))
+    if value.first_of_nullif().is_none()
+        && matches!(value, Expr::Call(it, _) if it.compares() || it.wraps_a_comparison() || *it == F::CastBoolean || *it != F::Case && it.tests_argument(0, 1))
     {
         *value = tagged(Tag::Boolean, value.clone());
     }

@@ -19,7 +19,7 @@ pub fn check(split: &Split, typing: &Typing, report: &mut Report) {
     let is_spelt = |value: &Scalar| {
         let is_a_digit = |part: &Scalar| {
             matches!(part, Expr::Call(Function::CastInteger, of) if of[0] == *value)
-                && typing.of(value).of.sql == Sql::Boolean
+                && matches!(typing.of(value).of.sql, Sql::Boolean | Sql::Unknown)
         };
         parts.iter().any(|it| it.grouped.map(without_hex) == Some(value) || is_a_digit(it.value))
     };

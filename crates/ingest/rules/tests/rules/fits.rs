@@ -37,6 +37,7 @@ fn each_source_is_asked_for_a_claim_in_the_form_that_its_keys_have() {
     for (condition, claim, wanted) in [
         ("a = auth.parameter('c')", json!(true), ["[1]", "[true]"]),
         ("a = auth.parameter('c')", json!(1), ["[1]", "[1]"]),
+        ("a = nullif(auth.parameter('c'), '')", json!("ann"), [r#"["ann"]"#; 2]),
         ("a ->> 'k' = auth.parameter('c')", json!(true), [r#"["true"]"#, "[true]"]),
         ("a ->> 'k' = auth.parameter('c')", json!(7), [r#"["7"]"#, "[7]"]),
         ("a ->> 'k' IN auth.parameter('c')", json!([true, 1]), [r#"["1"] ["true"]"#, "[1] [true]"]),
@@ -102,4 +103,24 @@ fn a_config_in_service_matches_documents_by_their_text_until_a_deploy_says_other
                 .all(|it| plan.may_write_otherwise(&earlier(joined), it, &tables) == is_refiled)
         );
     }
+}
+
+#[test]
+fn a_query_whose_1_became_true_counts_as_edited_beside_another_edit() {
+    let plan = |shared: &str, least: u32| {
+        let queries = [
+            format!("SELECT id FROM docs WHERE shared = {shared}"),
+            format!("SELECT id FROM notes WHERE n >= {least}"),
+        ];
+        let streams = json!({"all": {"auto_subscribe": true, "queries": queries}});
+        Plan::compile(&json!({"config": {"edition": 3}, "streams": streams}).to_string()).unwrap()
+    };
+    let before = plan("1", 0);
+    let edited = |after: Plan| {
+        let tables =
+            after.edited_tables(&after.definitions()[0], &before, &before.definitions()[0], before.layout());
+        tables.into_iter().map(|it| it.table).sorted().dedup().collect_vec()
+    };
+    assert_eq!(edited(plan("1", 1)), ["notes"]);
+    assert_eq!(edited(plan("true", 1)), ["docs", "notes"]);
 }

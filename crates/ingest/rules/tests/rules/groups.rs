@@ -5,6 +5,7 @@ use bucketsync_rules::{
     ClientType, Collation, ColumnType, Folding, Groups, Plan, Schema, Scratch, Severity, SourceColumn,
     SourceTable, Star, TypeModifier, View,
 };
+use serde_json::json;
 
 use crate::world::{compile, definition, stream};
 
@@ -260,4 +261,13 @@ fn a_grouped_query_leaves_the_buckets_of_the_others_alone() {
         Vec::from_iter(plan.definitions().iter().filter(|it| !it.is_grouped()).map(|it| it.fingerprint))
     };
     assert_eq!(fingerprints(&[&all, &totals("a AS id, count(*)", "a")]), fingerprints(&[&all]));
+}
+
+#[test]
+fn an_id_may_have_the_digit_of_a_boolean_before_the_columns_are_known() {
+    let query =
+        "SELECT crew || '.' || CAST(done AS integer) AS id, count(*) AS n FROM jobs GROUP BY crew, done";
+    let config =
+        json!({"config": {"edition": 3}, "streams": {"s": {"auto_subscribe": true, "query": query}}});
+    Plan::compile_joined(&config.to_string()).unwrap();
 }

@@ -33,6 +33,7 @@ fn either_spelling_of_an_id_gets_the_rows_of_both() {
         "number = auth.user_id() AND text = auth.user_id()",
         "number = auth.user_id() AND number = auth.parameter('self')",
         "number = coalesce(auth.parameter('none'), auth.user_id())",
+        "number = nullif(auth.user_id(), '0')",
         "crew IN (SELECT crew FROM members WHERE number = auth.user_id())",
         "crew IN (SELECT crew FROM members WHERE text = auth.user_id())",
         "crew IN (SELECT id FROM members WHERE number = auth.user_id())",
