@@ -577,6 +577,8 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [With post-images, an update by pipeline left a field's old value in force](bugs/mongodb/bug-a-pipeline-update-kept-the-old-value.md) | Fixed | 0.5.1 |
 | [No change to a collection such as `jobs{2024}` arrived](bugs/mongodb/bug-braces-in-a-name-lost-every-change.md) | Fixed | 0.5.1 |
 | [Half of a transaction that MongoDB had lost was published](bugs/mongodb/bug-half-a-lost-transaction-was-published.md) | Fixed | 0.5.1 |
+| [On MongoDB, narrowing a join by a parameter makes a string match an ObjectId again](bugs/mongodb/bug-mongodb-narrowed-join-matches-an-objectid-again.md) | Open | |
+| [On MongoDB, `nullif` of a claim matches nothing, so a denial by it withholds nothing](bugs/mongodb/bug-mongodb-nullif-of-a-claim-lifts-a-denial.md) | Fixed | 0.5.1 |
 
 ### Several sources: bugs
 
@@ -621,6 +623,11 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [A restore of the disks silently undoes `sources remove`, and the removed shard's rows return to tablets](bugs/several-sources/bug-restore-undoes-sources-remove.md) | Open | |
 | [A new `publication` or `slot_name_prefix` for any source but the first is never taken up](bugs/several-sources/bug-shards-new-publication-is-never-taken-up.md) | Open | |
 | [A directory's standby that refuses the login, or a read-only directory, stops the rows of every shard](bugs/several-sources/bug-unconfirmed-directory-stops-every-shard.md) | Open | |
+| [Changes that give nobody access count as new grants: `unordered` no longer keeps rows flowing, and a shortened grant does not end (regressions)](bugs/several-sources/bug-changes-that-grant-nothing-wait-for-a-source.md) | Open | |
+| [A new member gets a row that was never hers, if her tenant's home has just been misspelt or deleted](bugs/several-sources/bug-grant-beside-a-misspelt-home-leaks.md) | Fixed | 0.5.1 |
+| [With `tenants`, a new grant overtakes a ban in a shard that has a second tag](bugs/several-sources/bug-grant-skips-a-shard-that-has-a-second-tag.md) | Fixed | 0.5.1 |
+| [After a dead shard's tenant has moved, its new member still waits for the dead shard (regression)](bugs/several-sources/bug-grant-waits-for-a-shard-that-its-tenant-left.md) | Open | |
+| [Six new projects a second and a shard that is 0.5 s late starve a tablet, and `status` says Healthy (regression)](bugs/several-sources/bug-steady-grants-starve-a-reader-in-silence.md) | Open | |
 
 ### Schema changes: bugs
 
@@ -649,6 +656,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [Adding a nullable column `id` took all rows but one off every tablet](bugs/schema-changes/bug-a-new-column-id-emptied-tablets.md) | Fixed | 0.5.1 |
 | [An id that was made of the key sent a masked value](bugs/schema-changes/bug-an-id-of-a-key-sent-a-masked-value.md) | Fixed | 0.5.1 |
 | [Ids that `*` made of keys collided between partitions](bugs/schema-changes/bug-ids-of-keys-collided-between-partitions.md) | Fixed | 0.5.1 |
+| [On MySQL, one ALTER that renames a key's column and shifts it holds tablets, and the advised deploy renames every row](bugs/schema-changes/bug-mysql-rename-of-a-shifted-key-holds.md) | Open | |
 
 ### Queries: bugs
 
@@ -716,6 +724,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [The text of an `inet` lacked its mask](bugs/queries/bug-the-text-of-an-inet-lacked-its-mask.md) | Fixed | 0.5.1 |
 | [On MongoDB, ties between compound ids went by their text](bugs/queries/bug-ties-between-compound-ids-went-by-their-text.md) | Fixed | 0.5.1 |
 | [On MongoDB, a string joined the ObjectId that it spells](bugs/queries/bug-a-string-joined-the-objectid-that-it-spells.md) | Fixed | 0.5.1 |
+| [Totals grouped by a boolean, in the form that the product advises, are refused, and do not start on an empty disk](bugs/queries/bug-totals-by-a-boolean-are-refused.md) | Fixed | 0.5.1 |
 
 ### Deploys: bugs
 
@@ -741,10 +750,11 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [`bucketsync test` read `numeric` and `uuid` columns as text](bugs/deploys/bug-a-test-file-read-numeric-as-text.md) | Fixed | 0.5.0 |
 | [`validate` passed what a deploy refused](bugs/deploys/bug-validate-passed-what-a-deploy-refused.md) | Fixed | 0.5.0 |
 | [A mask that was deployed before its migration came too late](bugs/deploys/mask-came-too-late-for-its-migration.md) | Fixed | 0.5.1 |
-| [A migration does not refit the active config, so a grant gives other rows and a denial misses, until the leader restarts](bugs/deploys/bug-config-is-not-refitted-after-a-migration.md) | Open | |
-| [A deploy that changes `= 1` to `= true` never reaches the rows if it also edits another query of the stream](bugs/deploys/bug-deploy-misses-true-for-1-beside-another-edit.md) | Open | |
-| [A valid config with a time window or an array of readers is refitted for ever: the deploy never ends, and a first start never gets ready](bugs/deploys/bug-deploy-never-ends-in-a-refit-loop.md) | Open | |
+| [A migration does not refit the active config, so a grant gives other rows and a denial misses, until the leader restarts](bugs/deploys/bug-config-is-not-refitted-after-a-migration.md) | Fixed | 0.5.1 |
+| [A deploy that changes `= 1` to `= true` never reaches the rows if it also edits another query of the stream](bugs/deploys/bug-deploy-misses-true-for-1-beside-another-edit.md) | Fixed | 0.5.1 |
+| [A valid config with a time window or an array of readers is refitted for ever: the deploy never ends, and a first start never gets ready](bugs/deploys/bug-deploy-never-ends-in-a-refit-loop.md) | Fixed | 0.5.1 |
 | [The dry run says that nobody gains or loses a row when `= 1` becomes `= true`, and the deploy then gives and takes rows](bugs/deploys/bug-dry-run-misses-true-for-1.md) | Open | |
+| [A rollback, or the deploy of a table's new name, forgets how ids are made, and empties tablets](bugs/deploys/bug-rollback-and-rename-forget-how-ids-are-made.md) | Open | |
 
 ### Holds and timed grants: bugs
 
@@ -864,6 +874,8 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [A restore of Postgres in mid-transaction stopped sync until the app wrote](bugs/restores/bug-a-restore-in-mid-transaction-stopped-sync.md) | Fixed | 0.5.1 |
 | [Five seeds failed in disasters with several sources](bugs/restores/bug-five-seeds-of-several-sources.md) | Fixed | 0.5.1 |
 | [The record aborted the application's `pg_restore`](bugs/restores/bug-the-record-aborted-a-restore.md) | Fixed | 0.5.1 |
+| [On MySQL, a move to a clone hides a restore, even one for which `status` has already asked for `adopt`](bugs/restores/bug-mysql-failover-hides-a-restore.md) | Open | |
+| [`pg_restore --clean` of a whole dump still takes commits back with no `adopt`, in two ordinary setups](bugs/restores/bug-whole-dump-in-place-still-needs-no-adopt.md) | Open | |
 
 ### The archive: bugs
 
@@ -921,6 +933,11 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [The deploy that a restore asks for changed what NULL means](bugs/upgrades/deploy-after-a-restore-changed-null.md) | Fixed | 0.5.1 |
 | [Restored disks brought back PowerSync's meaning of NULL](bugs/upgrades/restore-brought-back-the-old-null.md) | Fixed | 0.5.1 |
 | [A rollback changed what NULL means](bugs/upgrades/rollback-changed-the-meaning-of-null.md) | Fixed | 0.5.1 |
+| [Regression: an upgrade from 0.5.0 that outlasts MongoDB's oplog stops sync until `adopt`](bugs/upgrades/bug-mongodb-upgrade-past-the-oplog-needs-adopt.md) | Open | |
+| [Raising the revision shut out a cluster of 0.4.1](bugs/upgrades/bug-raising-the-revision-shut-out-0-4-1.md) | Fixed | 0.5.1 |
+| [Regression: the upgrade empties `owner = nullif(auth.user_id(), '0')` for a numeric `sub`](bugs/upgrades/bug-upgrade-empties-nullif-of-a-numeric-sub.md) | Open | |
+| [The upgrade holds tablets on a partitioned table whose ids cannot clash](bugs/upgrades/bug-upgrade-holds-partitions-whose-ids-cannot-clash.md) | Open | |
+| [The upgrade silently renames the rows of a partition whose columns are in another order](bugs/upgrades/bug-upgrade-renames-a-partitions-rows.md) | Open | |
 
 ### Load and memory: bugs
 
@@ -1004,6 +1021,9 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [Stamps tripped on JSON and generated columns](bugs/uploads/bug-stamps-tripped-on-json-and-generated-columns.md) | Fixed | 0.5.1 |
 | [The example gave false reasons](bugs/uploads/bug-the-example-gave-false-reasons.md) | Fixed | 0.5.1 |
 | [The example lost a photo while it said "Up to date"](bugs/uploads/bug-the-example-lost-a-photo-while-up-to-date.md) | Fixed | 0.5.1 |
+| [A device conflicted with its own deletion](bugs/uploads/bug-a-device-conflicted-with-its-own-deletion.md) | Fixed | 0.5.1 |
+| [A device's own photo hid another's](bugs/uploads/bug-a-devices-own-photo-hid-anothers.md) | Fixed | 0.5.1 |
+| [A row's hash kept edits from merging](bugs/uploads/bug-a-row-hash-kept-edits-from-merging.md) | Fixed | 0.5.1 |
 
 ### Tokens and revocations: bugs
 

@@ -2,7 +2,9 @@
 
 **Found by** a tester of 0.5.0, whose report follows. The ids are those of [that release's promises](../reviews/promises-of-0-5-0.md).
 
-**Open.** No fix has been tried, and no test here shows it yet.
+**Fix.** Each review asks whether the active config has outgrown its fit, and then deploys it again. The test is in ingest's `tests/postgres/fits.rs`, and failed before.
+
+**What is left.** Until that deploy ends, the old fit still serves the new table. Holding the query meanwhile would close that, and has not been done.
 
 - **Promise:** S1, Q1, Q3, R10, and P10/P19: after every migration, "including one that creates a table which a query names", a query means what it means in the source, or is held.
 - **Steps, Postgres** (the node starts before the app's first migration, as under Compose):

@@ -2,7 +2,7 @@
 
 **Found by** a tester of 0.5.0, whose report follows. The ids are those of [that release's promises](../reviews/promises-of-0-5-0.md).
 
-**Open.** No fix has been tried, and no test here shows it yet.
+**Fix.** `edited_tables` compares each query's `Form`: its canonical text, its constants' marks and what the fit does to it. The test is in the rules' `fits.rs`, and failed before.
 
 - **Promise:** S1, S7, C1: after a deploy, a user gets a row exactly when the new query returns it. This is the very edit that `status` and the changelog ask for on MongoDB. Plain use, with no fault.
 - **Steps:** one node on MongoDB. `docs` has `{_id: 1, who: "u", shared: true}` and `{_id: 2, who: "u", shared: 1}`. `notes` has ten documents `{who: "u", n: 0..9}`.

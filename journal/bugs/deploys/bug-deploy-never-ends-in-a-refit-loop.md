@@ -2,7 +2,7 @@
 
 **Found by** a tester of 0.5.0, whose report follows. The ids are those of [that release's promises](../reviews/promises-of-0-5-0.md).
 
-**Open.** No fix has been tried, and no test here shows it yet.
+**Fix.** The fit that a config needs is always asked of its unfitted plan (`Deploys::unfitted`), so a refit reaches its end in one step. The test is in ingest's `tests/postgres/fits.rs`, and failed before.
 
 - **Promise:** O1 (if `validate` finds no error, a node can start and become ready), S7 and L4 (a deploy ends), O3 (`status` says what is wrong), H10. Plain use, with no fault. A deploy that narrows access never takes effect.
 - **Steps, one Postgres** (`one-postgres`, `one-postgres-first-start`): a database with the collation C. Deploy, or start with, `SELECT * FROM t WHERE v = lower(auth.user_id()) AND ends > now()`. `lower(auth.user_id()) IN tags` does it too, and so do `upper` of a claim and a time window in two different streams.
