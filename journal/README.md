@@ -464,6 +464,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [After a new enum label, a backfill delayed every tablet](bugs/ingest/bug-a-new-enum-label-kept-a-backfill-in-order.md) | Fixed | 0.5.1 |
 | [Batches that a cold start replayed turned deferring off](bugs/ingest/bug-batches-at-a-restart-turned-deferring-off.md) | Fixed | 0.5.1 |
 | [Rows in many ranked groups stalled every tablet](bugs/ingest/bug-rows-in-many-groups-stalled-everyone.md) | Fixed | 0.5.1 |
+| [Updates of a row that is too large to keep starved its readers](bugs/ingest/bug-updates-of-a-row-too-large-to-keep-starved-its-readers.md) | Fixed | 0.5.1 |
 
 ### Postgres: bugs
 
@@ -725,6 +726,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [On MongoDB, ties between compound ids went by their text](bugs/queries/bug-ties-between-compound-ids-went-by-their-text.md) | Fixed | 0.5.1 |
 | [On MongoDB, a string joined the ObjectId that it spells](bugs/queries/bug-a-string-joined-the-objectid-that-it-spells.md) | Fixed | 0.5.1 |
 | [Totals grouped by a boolean, in the form that the product advises, are refused, and do not start on an empty disk](bugs/queries/bug-totals-by-a-boolean-are-refused.md) | Fixed | 0.5.1 |
+| [A user's id gained rows with no warning](bugs/queries/bug-a-user-id-gained-rows-with-no-warning.md) | Fixed | 0.5.1 |
 
 ### Deploys: bugs
 
@@ -1024,6 +1026,8 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [A device conflicted with its own deletion](bugs/uploads/bug-a-device-conflicted-with-its-own-deletion.md) | Fixed | 0.5.1 |
 | [A device's own photo hid another's](bugs/uploads/bug-a-devices-own-photo-hid-anothers.md) | Fixed | 0.5.1 |
 | [A row's hash kept edits from merging](bugs/uploads/bug-a-row-hash-kept-edits-from-merging.md) | Fixed | 0.5.1 |
+| [A reloaded row hid the office's edit](bugs/uploads/bug-a-reloaded-row-hid-the-offices-edit.md) | Fixed | 0.5.1 |
+| [Three tables on which a write goes astray](bugs/uploads/bug-three-tables-on-which-a-write-goes-astray.md) | Open | |
 
 ### Tokens and revocations: bugs
 
@@ -1109,6 +1113,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [A test wrote faster than a busy machine could ingest](bugs/tests/bug-a-test-wrote-faster-than-it-could-verify.md) | Fixed | 0.5.0 |
 | [Stages of CI passed without running](bugs/tests/bug-stages-passed-without-running.md) | Fixed | 0.5.0 |
 | [A node that the harness had killed went on writing](bugs/tests/bug-a-killed-node-went-on-writing.md) | Fixed | 0.5.1 |
+| [Tests that changed with the fixes of 0.5.1](bugs/tests/bug-tests-that-changed-with-the-fixes-of-0-5-1.md) | Fixed | 0.5.1 |
 
 ### Reviews of a release: bugs
 
