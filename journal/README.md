@@ -1027,7 +1027,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [A device's own photo hid another's](bugs/uploads/bug-a-devices-own-photo-hid-anothers.md) | Fixed | 0.5.1 |
 | [A row's hash kept edits from merging](bugs/uploads/bug-a-row-hash-kept-edits-from-merging.md) | Fixed | 0.5.1 |
 | [A reloaded row hid the office's edit](bugs/uploads/bug-a-reloaded-row-hid-the-offices-edit.md) | Fixed | 0.5.1 |
-| [Three tables on which a write goes astray](bugs/uploads/bug-three-tables-on-which-a-write-goes-astray.md) | Open | |
+| [Three tables on which a write goes astray](bugs/uploads/bug-three-tables-on-which-a-write-goes-astray.md) | Fixed | 0.5.1 |
 
 ### Tokens and revocations: bugs
 

@@ -1,9 +1,9 @@
 // The backend's side. An upload's writes, or else the upload itself, are committed together with its receipt.
 
 import { corrections, keep, noteLaterWrites, reopen, settle, wordsOf } from './kept.js';
-import { transaction, trial, yieldingTransaction } from './postgres.js';
-import { claim } from './receipts.js';
-import { asRefusal } from './refusal.js';
+import { isTimeout, transaction, trial, yieldingTransaction } from './postgres.js';
+import { claim, keepsTimingOut } from './receipts.js';
+import { asRefusal, Refusal, TOO_SLOW } from './refusal.js';
 import { checkOptions, checkRule, checkWrites, parseUpload } from './shape.js';
 import { describe, faultsOf } from './table.js';
 import { Writer } from './writer.js';
@@ -72,9 +72,13 @@ export class Uploads {
   async store(user, body) {
     checkName(user, 'the user');
     const upload = parseUpload(body);
-    const { refusal, run, count } = await yieldingTransaction(this.#options.pool, (postgres) =>
-      this.#answer(postgres, user, upload),
-    );
+    const { pool } = this.#options;
+    const answer = (/** @type {Refusal | undefined} */ verdict) =>
+      yieldingTransaction(pool, (postgres) => this.#answer(postgres, user, upload, verdict));
+    const { refusal, run, count } = await answer(undefined).catch(async (/** @type {unknown} */ error) => {
+      if (!isTimeout(error) || !(await keepsTimingOut(pool, user, upload))) throw error;
+      return answer(new Refusal(TOO_SLOW, String(error)));
+    });
     if (upload.history) return { refusal, isKept: true, run, count };
     if (count === upload.writes.length) return { refusal, isKept: true };
     // A device of 0.5.0 takes any answer for that of all its writes, so the rest are stored now.
@@ -86,11 +90,12 @@ export class Uploads {
    * @param {PoolClient} postgres
    * @param {string} user
    * @param {api.Upload} upload
+   * @param {Refusal} [verdict] Refuses the upload with no further attempt.
    */
-  async #answer(postgres, user, upload) {
+  async #answer(postgres, user, upload, verdict) {
     const receipt = await claim(postgres, user, upload);
     if (!('keys' in receipt)) return receipt;
-    const refusal = await this.#attempt(postgres, user, upload);
+    const refusal = verdict ?? (await this.#attempt(postgres, user, upload));
     if (refusal) {
       const words = await wordsOf(postgres, refusal);
       await postgres.query('UPDATE uploads SET refusal = $2 WHERE key = ANY ($1)', [receipt.keys, words[0]]);

@@ -36,7 +36,13 @@ export async function transaction(pool, work) {
 }
 
 /** @param {unknown} error */
-const isLocked = (error) => error instanceof Error && 'code' in error && error.code === '55P03';
+const codeOf = (error) => error instanceof Error && 'code' in error && error.code;
+
+/** @param {unknown} error */
+const isLocked = (error) => codeOf(error) === '55P03';
+
+/** @param {unknown} error */
+export const isTimeout = (error) => codeOf(error) === '57014';
 
 /**
  * A transaction that gives its connection back while it waits for a lock, so that a locked row delays nobody else.

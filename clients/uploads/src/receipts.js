@@ -6,7 +6,7 @@
 
 import { createHash } from 'node:crypto';
 
-/** @import { PoolClient, QueryResult } from 'pg' */
+/** @import { Pool, PoolClient, QueryResult } from 'pg' */
 /** @import * as api from './backend-api.js' */
 
 /** @param {unknown} value */
@@ -71,4 +71,20 @@ export async function claim(postgres, user, upload) {
   const keys = history ? marked.slice(first) : unmarked.slice(-1);
   await postgres.query('INSERT INTO uploads (key, run) SELECT unnest($1::text[]), $2', [keys, history?.run]);
   return { keys };
+}
+
+/**
+ * Notes that the upload has timed out. Returns whether it did so ten minutes ago too, which a busy spell does not explain.
+ * @param {Pool} pool
+ * @param {string} user
+ * @param {api.Upload} upload
+ */
+export async function keepsTimingOut(pool, user, { device, sequence }) {
+  /** @type {QueryResult<{ lasts: boolean }>} */
+  const { rows } = await pool.query(
+    `INSERT INTO uploads (key) VALUES ($1) ON CONFLICT (key) DO UPDATE SET key = $1
+     RETURNING received_at < now() - interval '10 minutes' AS lasts`,
+    [digest(['timeout', user, device, sequence])],
+  );
+  return rows[0].lasts;
 }

@@ -15,6 +15,7 @@ export class Refusal extends Error {
 
 export const OUT_OF_DATE = 'this version of the app no longer fits the database';
 export const BAD_VALUE = 'one of its values is not allowed';
+export const TOO_SLOW = 'the database takes too long to store it';
 const NO_PARENT = 'what it belongs to does not exist';
 const STILL_USED = 'something else still belongs to it';
 

@@ -40,9 +40,9 @@ export class Row {
   /** @param {Cells} cells */
   async insert(cells) {
     const { table } = this;
-    // Without a key, the search would read all of the table.
-    const mayRepeat = table.keyWidth !== null && !enforcesIds(table);
-    if (mayRepeat && table.canReadIds && !this.#idFault() && (await this.#select('')).length > 0)
+    // Where a wider key says that ids may repeat, that key decides.
+    const mustLook = !enforcesIds(table) && !(table.keyWidth && this.#idFault());
+    if (mustLook && table.canReadIds && (await this.#select('')).length > 0)
       throw new Refusal(
         'another entry already has one of its values',
         `${table.name} has a row with this id`,
@@ -132,7 +132,7 @@ export class Row {
 
   /**
    * Returns whether the write took effect. A trigger can do the work itself and have Postgres count no row, as for a
-   * soft delete, or can drop the write in the same way. So such a write is made again, and watched.
+   * soft delete, or can drop the write in the same way. So such a write is made again, and its table is watched.
    * @param {string} sql
    * @param {unknown[]} values
    * @param {boolean} changesRow Whether the row must show that work.
@@ -153,7 +153,8 @@ export class Row {
     const watch = async () => {
       /** @type {QueryResult<{ sum: string }>} */
       const { rows } = await this.postgres.query(
-        'SELECT sum(n_tup_ins + n_tup_upd + n_tup_del)::text FROM pg_stat_xact_user_tables',
+        'SELECT sum(n_tup_ins + n_tup_upd + n_tup_del)::text FROM pg_stat_xact_user_tables WHERE relid = ANY ($1::oid[])',
+        [this.table.beneath],
       );
       const marks = [rows[0].sum];
       if (changesRow && this.table.kind !== 'v') marks.push(JSON.stringify(await this.#select('ctid::text')));

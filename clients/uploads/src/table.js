@@ -23,7 +23,8 @@
  * @property {boolean} hasChildren Whether tables inherit from it, which its indexes do not cover.
  * @property {boolean} canSkip Whether a trigger or a rule may put something else in the place of a write.
  * @property {boolean} canReadIds
- * @property {number | null} keyWidth The fewest columns of a unique index that has `id`.
+ * @property {number | null} keyWidth The fewest columns of a unique index that has `id`. A view of one table's `id` has that table's.
+ * @property {string[]} beneath The oids of this table, and of all whose rows it shows.
  * @property {Column[]} columnList
  * @property {Part[]} parts
  *
@@ -43,6 +44,21 @@ const DESCRIBE = `
       WHERE ev_class = family.oid AND ev_type = '1' AND refclassid = 'pg_class'::regclass
         AND (SELECT attname FROM pg_attribute WHERE attrelid = refobjid AND attnum = refobjsubid) = 'stamps'
     ) AS _ (below)
+  ), beneath (oid, is_child, shows_id) AS (
+    SELECT $1::regclass::oid, false, true
+    UNION
+    SELECT below, inherits, shows_id AND has_id FROM beneath, LATERAL (
+      SELECT inhrelid, true, true FROM pg_inherits WHERE inhparent = beneath.oid
+      UNION ALL
+      SELECT refobjid, false,
+        bool_or(EXISTS (SELECT FROM pg_attribute WHERE attrelid = refobjid AND attnum = refobjsubid AND attname = 'id'))
+      FROM pg_rewrite JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = pg_rewrite.oid
+      WHERE ev_class = beneath.oid AND ev_type = '1' AND refclassid = 'pg_class'::regclass AND refobjid <> ev_class
+      GROUP BY refobjid
+    ) AS _ (below, inherits, has_id)
+  ), keyed AS (
+    SELECT min(oid) AS oid FROM beneath JOIN pg_class USING (oid) WHERE relkind <> 'v' AND NOT is_child
+    HAVING count(*) = 1 AND bool_and(shows_id)
   ), triggers AS (
     SELECT tgrelid, tgname, tgtype, proname = 'stamp' AND tgattr = '' AND tgqual IS NULL AS stamps,
       proname IN ('stamp', 'suppress_redundant_updates_trigger') AS is_known
@@ -50,12 +66,13 @@ const DESCRIBE = `
     WHERE tgenabled IN ('O', 'A') AND tgtype & 1 = 1 AND tgtype & 66 <> 0
   )
   SELECT relkind AS kind,
-    relkind <> 'p' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = root.oid) AS "hasChildren",
+    ARRAY (SELECT oid::text FROM beneath) AS beneath,
+    EXISTS (SELECT FROM beneath JOIN pg_class USING (oid) WHERE is_child AND NOT relispartition) AS "hasChildren",
     relhasrules OR EXISTS (SELECT FROM triggers WHERE NOT is_known) AS "canSkip",
     (SELECT has_column_privilege(attrelid, attnum, 'SELECT') FROM pg_attribute
       WHERE attrelid = root.oid AND attname = 'id') AS "canReadIds",
     (SELECT min(indnkeyatts) FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attname = 'id'
-      WHERE indrelid = root.oid AND indisunique AND indisvalid AND indpred IS NULL
+      WHERE indrelid = (TABLE keyed) AND indisunique AND indisvalid AND indpred IS NULL
         AND attnum = ANY ((indkey::int2[])[0:indnkeyatts - 1])) AS "keyWidth",
     (SELECT coalesce(json_agg(json_build_object(
         'name', attname, 'type', format_type(atttypid, atttypmod), 'typeId', atttypid::bigint,
@@ -107,11 +124,11 @@ export const enforcesIds = ({ keyWidth, hasChildren }) => keyWidth === 1 && !has
 export function idFault({ name, kind, keyWidth, columns, options }) {
   const id = columns.get('id');
   if (!id) return `${name} has no column \`id\``;
-  if ((keyWidth ?? 1) === 1 || options.uniqueIds || id.baseType === 'uuid' || id.isCounted) return undefined;
+  if (keyWidth === 1 || options.uniqueIds || id.baseType === 'uuid' || id.isCounted) return undefined;
   // Postgres makes a partitioned table's key include the partition's columns, so that key says nothing of its ids.
   if (kind === 'p' && !['smallint', 'integer', 'bigint', 'numeric'].includes(id.baseType)) return undefined;
   return (
-    `${name} has a key of several columns, so two rows may have one id. If they never do, give it ` +
+    `${name} has ${keyWidth ? 'a key of several columns' : 'no key on `id`'}, so two rows may have one id. If they never do, give it ` +
     '`uniqueIds: true`. Otherwise give devices a column `id` that is unique in the table'
   );
 }

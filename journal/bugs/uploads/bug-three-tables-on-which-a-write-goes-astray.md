@@ -1,15 +1,23 @@
-# Three tables on which a write goes astray
+# Three tables on which a write went astray
 
 **Found by.** A tester of the fixes to 0.5.0, which has all three bugs too.
 
-**Open.** No fix has been tried. In each case the app is told nothing, and no upload is kept.
+In each case the app was told nothing, and no upload was kept.
 
-| Table | How it shows | Cause |
+| Table | How it showed | Cause |
 | --- | --- | --- |
-| A view over a table with the key `(crew, id)` | North's job 1 has gone, and a device's deletion of it deletes south's job 1 | A view's `keyWidth` is null, which `idFault` takes for 1 |
-| One `BEFORE INSERT` trigger logs the id, and another returns NULL | The insert is confirmed and stored nowhere | `Row.#write` takes a change to any table for the insert |
-| `id` has no unique index | An insert leaves two rows with one id | `Row.insert` looks for the id only if some unique index has `id` |
+| A view over a table with the key `(crew, id)` | North's job 1 had gone, and a device's deletion of it deleted south's job 1 | A view has no index, and no index passed for a key of one column |
+| `id` has no unique index | An insert left two rows with one id | `Row.insert` looked for the id only if some unique index had `id` |
+| One `BEFORE INSERT` trigger logs the id, and another returns NULL | The insert was confirmed and stored nowhere | `Row.#write` took a change to any table for the insert |
 
-For the first and the last, `check()` could ask for `uniqueIds`.
+**Cause.** Missing evidence passed for proof, twice. No key was read as a good key, and any write as this write.
 
-**Test.** The three `known_issue_…` tests in `testing/sdk/uploads/tables.test.ts` are expected to fail.
+**Fix.** Ids are trusted only on a key, a UUID, a sequence or `uniqueIds`. `describe` walks down from a view to the tables whose rows it shows. A view that shows the `id` of its only table has that
+table's key, and any other has none. An insert looks for its id wherever no index does. A write that Postgres did not count has taken effect only if one of those tables changed.
+
+We first meant to ask every view for `uniqueIds`. That would have stopped the edits of apps whose view only renames a column. The catalog says which columns a view reads, and not which it
+selects. So `SELECT n AS id, id AS other` still passes for a keyed view, although a write that finds two rows is refused there too.
+
+**Cost.** A table with no index on `id` is read whole for each insert, as it already was for each edit. A trigger that stores an insert in an unrelated table now has the upload kept for the office.
+
+**Test.** In `testing/sdk/uploads/tables.test.ts`: "a deletion through a view…", "an insert into … that is only logged is kept" and "an insert repeats no id…". All nine variants failed before the fix.

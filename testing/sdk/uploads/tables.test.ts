@@ -351,30 +351,54 @@ test('a move between partitions stamps only what it changes, by an insert trigge
   expect(await column('note')).toEqual(['device', 'moved']);
 });
 
-// journal/bugs/uploads/bug-three-tables-on-which-a-write-goes-astray.md describes these.
-test.fails('known_issue_a_view_lets_a_deletion_reach_another_crews_row', async () => {
-  const { write, send, column } = await field(
-    `CREATE TABLE jobs (crew text, id int, PRIMARY KEY (crew, id)); INSERT INTO jobs VALUES ('south', 1);
-     CREATE VIEW shown AS TABLE jobs`,
-    { conflicts: 'device-wins', table: 'shown' },
-  );
+const CREWS = `CREATE TABLE crews (id text PRIMARY KEY); INSERT INTO crews VALUES ('south');
+  CREATE TABLE jobs (crew text, id int, PRIMARY KEY (crew, id)); INSERT INTO jobs VALUES ('south', 1)`;
+
+test.each([
+  `${CREWS}; CREATE VIEW shown AS TABLE jobs`,
+  `${CREWS}; CREATE VIEW inner_view AS TABLE jobs; CREATE VIEW shown AS TABLE inner_view`,
+  `${CREWS}; CREATE VIEW shown AS SELECT * FROM jobs WHERE crew IN (SELECT id FROM crews)`,
+  `${CREWS}; ALTER TABLE jobs DROP CONSTRAINT jobs_pkey; CREATE VIEW shown AS TABLE jobs`,
+  `CREATE TABLE jobs (id serial PRIMARY KEY, crew text, n int); INSERT INTO jobs VALUES (7, 'south', 1);
+   CREATE VIEW shown AS SELECT n AS id, crew FROM jobs`,
+])("a deletion through a view does not reach another crew's row (%#)", async (schema) => {
+  const { backend, write, send, column } = await field(schema, { conflicts: 'device-wins', table: 'shown' });
   // The device deletes north's job 1, which has gone already.
   await send(write('DELETE', '1'));
   expect(await column('crew')).toEqual(['south']);
+  await expect(backend().check()).rejects.toThrow('uniqueIds');
 });
 
-test.fails('known_issue_a_logged_insert_that_a_trigger_drops_is_confirmed', async () => {
-  const { write, send } = await field(`${JOBS}; CREATE TABLE audit (id text);
+test.each(['jobs', 'shown'])('an insert into %s that is only logged is kept', async (table) => {
+  const { write, send } = await field(
+    `${JOBS}; CREATE TABLE audit (id text); CREATE VIEW shown AS TABLE jobs;
     ${trigger('audit', 'BEFORE INSERT', 'INSERT INTO audit VALUES (NEW.id); RETURN NEW')};
-    ${trigger('deny', 'BEFORE INSERT', 'RETURN NULL')}`);
-  expect(await send(write('PUT', 'c', { note: 'new' }))).not.toBeNull();
+    ${trigger('deny', 'BEFORE INSERT', 'RETURN NULL')}`,
+    { table },
+  );
+  expect(await send(write('PUT', 'c', { note: 'new' }))).toContain('you may not make this change');
 });
 
-test.fails('known_issue_an_insert_repeats_an_id_that_has_no_unique_index', async () => {
-  const { write, send, column } = await field(
-    "CREATE TABLE jobs (id text, note text); CREATE INDEX ON jobs (id); INSERT INTO jobs VALUES ('a', 'old')",
-    { conflicts: 'device-wins' },
-  );
-  await send(write('PUT', 'a', { note: 'new' }));
-  expect(await column('id')).toEqual(['a']);
+test.each([false, true])(
+  'an insert repeats no id that lacks a unique index (uniqueIds: %s)',
+  async (uniqueIds) => {
+    const { write, send, column } = await field(
+      "CREATE TABLE jobs (id text, note text); CREATE INDEX ON jobs (id); INSERT INTO jobs VALUES ('a', 'old')",
+      { conflicts: 'device-wins', uniqueIds },
+    );
+    expect(await send(write('PUT', 'a', { note: 'new' }))).toContain('another entry');
+    expect([await send(write('PUT', 'b', { note: 'new' })), await column('id')]).toEqual([null, ['a', 'b']]);
+  },
+);
+
+test('a write that has timed out for ten minutes is kept, and its queue goes on', async () => {
+  const timeout = "RAISE 'canceling statement due to statement timeout' USING ERRCODE = 'query_canceled'";
+  const { sql, backend, patch } = await field(`${JOBS}; ${trigger('slow', 'BEFORE UPDATE', timeout)}`);
+  const upload = { device: 'd', sequence: 1, writes: [patch({ note: 'new' })] };
+  for (let times = 0; times < 2; times++)
+    await expect(backend().store('ann', upload)).rejects.toThrow('timeout');
+  await sql("UPDATE uploads SET received_at = received_at - interval '11 minutes'");
+  const answer = { refusal: 'the database takes too long to store it', isKept: true };
+  for (let times = 0; times < 2; times++) expect(await backend().store('ann', upload)).toEqual(answer);
+  expect((await backend().refused()).map((it) => it.upload)).toEqual([upload]);
 });
