@@ -415,6 +415,7 @@ The journal has one entry for each design decision, large measurement and bug. A
 | [Figures of 0.4.0](measurements/figures-of-0-4-0.md) | Figures of 0.4.0 |
 | [What joins and midnights still cost](measurements/what-joins-still-cost.md) | Current |
 | [A lost zone and a capped disk in the benchmark](measurements/a-lost-zone-and-a-capped-disk-in-the-benchmark.md) | Current |
+| [At the limits of 0.5.1](measurements/at-the-limits-of-0-5-1.md) | Current |
 
 ## Bugs
 
@@ -1028,6 +1029,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [A row's hash kept edits from merging](bugs/uploads/bug-a-row-hash-kept-edits-from-merging.md) | Fixed | 0.5.1 |
 | [A reloaded row hid the office's edit](bugs/uploads/bug-a-reloaded-row-hid-the-offices-edit.md) | Fixed | 0.5.1 |
 | [Three tables on which a write goes astray](bugs/uploads/bug-three-tables-on-which-a-write-goes-astray.md) | Fixed | 0.5.1 |
+| [A write that always timed out blocked its queue](bugs/uploads/bug-a-write-that-always-times-out-blocked-its-queue.md) | Fixed | 0.5.1 |
 
 ### Tokens and revocations: bugs
 
