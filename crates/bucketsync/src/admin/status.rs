@@ -25,6 +25,8 @@ const PEER_LIMIT: Duration = Duration::from_secs(1);
 const STALE_SECONDS: f64 = 5.0;
 /// A smaller error decides no grant, even without a correction.
 const WRONG_CLOCK_SECONDS: i64 = 3;
+/// A little more than the leader allows a wait before it names the cause.
+const LONG_WAIT: Duration = Duration::from_secs(12);
 const OUTDATED: &str = "its release is too old for this cluster, so it gets no more of the log; upgrade it";
 
 /// One node, as it sees itself.
@@ -57,6 +59,9 @@ pub struct Report {
     /// The same, where a user or two have only asked for too much; and who is near a limit, or has a subscription past one.
     #[serde(default)]
     pub lockout_warnings: Vec<String>,
+    /// How many tablets have had no checkpoint for [`LONG_WAIT`], since something that they read is not whole.
+    #[serde(default)]
+    pub waiting_tablets: usize,
     /// Which streams would cost tablets much less if ingest joined them.
     #[serde(default)]
     pub joins_that_would_pay: Vec<String>,
@@ -104,6 +109,7 @@ impl Report {
             clock_problem: bucketsync_stream::clock_lead_seconds().and_then(clock_problem),
             lockouts,
             lockout_warnings,
+            waiting_tablets: node.hub.tablets_waiting_for(LONG_WAIT),
             outdated_callers: node.cluster.nameless_outdated_peers(),
             joins_that_would_pay: node.hub.joins_that_would_pay(),
         }
@@ -257,6 +263,15 @@ fn problems(own: &Report, source: Option<&ingest::Status>, nodes: &[Member]) -> 
         }
     }
     let others = nodes.iter().filter(|member| member.name != own.cluster.name);
+    let waiting: usize =
+        others.clone().flat_map(|it| &it.report).chain([own]).map(|it| it.waiting_tablets).sum();
+    if waiting > 0 && source.is_some_and(|it| it.count(ingest::ProblemKind::HeldDefinition) == 0) {
+        problems.push(format!(
+            "{waiting} tablet(s) have had no checkpoint for over {} s, because something that they read is unfinished at each one: a \
+             source's large commit, a tenant's move, or new access that a slower source has yet to be read up to",
+            LONG_WAIT.as_secs()
+        ));
+    }
     let others = others.map(|member| (&member.name, member.report.as_ref()));
     for (name, report) in others.chain([(&own.cluster.name, Some(own))]) {
         let mut problem = |text: &str| problems.push(format!("{name}: {text}"));

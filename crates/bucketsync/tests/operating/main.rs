@@ -24,6 +24,7 @@ mod limits;
 mod manual;
 mod mongodb;
 mod moves;
+mod new_grants;
 mod no_majority;
 mod nulls;
 mod old_disks;

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use crate::support::{BINARY, Device, Writer, assert_has, json, refused};
 use crate::write_checkpoints::try_choose;
 
-const RULES: &str = r#"
+pub const RULES: &str = r#"
 config: {edition: 3}
 streams:
   jobs:
@@ -19,7 +19,7 @@ streams:
 "#;
 const PUBLICATION: &str = "CREATE PUBLICATION powersync FOR ALL TABLES";
 
-fn directory() -> Postgres {
+pub fn directory() -> Postgres {
     let postgres = Postgres::start().unwrap();
     let members = "CREATE TABLE members (user_id text, crew text, PRIMARY KEY (user_id, crew));
         INSERT INTO members VALUES ('ada', 'north'), ('bo', 'north')";
@@ -28,7 +28,7 @@ fn directory() -> Postgres {
 }
 
 /// It has the two jobs from `first` on.
-fn shard(first: u32) -> Postgres {
+pub fn shard(first: u32) -> Postgres {
     let postgres = Postgres::start().unwrap();
     postgres.sql(&jobs_from(first)).unwrap();
     postgres
@@ -94,22 +94,22 @@ pub async fn replace_leader(cluster: &Cluster) -> &Node {
     successor
 }
 
-type Titles = BTreeMap<String, String>;
+pub type Titles = BTreeMap<String, String>;
 
 /// A tablet that keeps what it showed at each checkpoint.
-struct Watcher {
+pub struct Watcher {
     device: Device,
     connection: Option<Connection>,
-    shown: Vec<Titles>,
+    pub shown: Vec<Titles>,
 }
 
 impl Watcher {
-    fn new(cluster: &Cluster, user: &str) -> Self {
+    pub fn new(cluster: &Cluster, user: &str) -> Self {
         Self { device: Device::with_token(cluster.token(user)), connection: None, shown: Vec::new() }
     }
 
     /// Reads until it shows exactly these jobs.
-    async fn reach(&mut self, node: &Node, jobs: &[(u32, &str)]) {
+    pub async fn reach(&mut self, node: &Node, jobs: &[(u32, &str)]) {
         let expected: Titles = jobs.iter().map(|(id, title)| (id.to_string(), title.to_string())).collect();
         let read = async {
             while self.shown.last() != Some(&expected) {
@@ -129,7 +129,7 @@ impl Watcher {
     }
 }
 
-const ALL_OLD: &[(u32, &str)] = &[(1, "old"), (2, "old"), (3, "old"), (4, "old")];
+pub const ALL_OLD: &[(u32, &str)] = &[(1, "old"), (2, "old"), (3, "old"), (4, "old")];
 
 #[tokio::test]
 async fn a_row_waits_for_a_revocation_that_the_directory_has_yet_to_send() {
@@ -150,62 +150,6 @@ async fn a_row_waits_for_a_revocation_that_the_directory_has_yet_to_send() {
     bo.reach(node, &[(1, "too late"), (2, "too late")]).await;
     ada.reach(node, &[]).await;
     assert!(ada.shown.iter().flat_map(Titles::values).all(|title| title == "old"), "{:?}", ada.shown);
-}
-
-#[tokio::test]
-async fn a_new_member_waits_for_a_revocation_that_a_shard_has_yet_to_send_under_any_leader() {
-    let (directory, s1) = (directory(), shard(1));
-    directory.sql("CREATE TABLE bans (user_id text PRIMARY KEY); INSERT INTO bans VALUES ('bo')").unwrap();
-    let proxy = Proxy::start(s1.address()).await.unwrap();
-    let connections = vec![connection("directory", &directory, None), connection("s1", &s1, Some(&proxy))];
-    let unless_banned =
-        r#" AND NOT EXISTS (SELECT 1 FROM "directory.public".bans WHERE user_id = auth.user_id())"#;
-    let cluster = start(3, &format!("{}{unless_banned}", RULES.trim_end()), &directory, connections).await;
-    let [mut ada, mut bo, mut cy] = ["ada", "bo", "cy"].map(|user| Watcher::new(&cluster, user));
-    ada.reach(cluster.node(0), &ALL_OLD[..2]).await;
-
-    proxy.stall(true);
-    s1.sql("DELETE FROM jobs WHERE id = 2").unwrap();
-    directory.sql("INSERT INTO members VALUES ('cy', 'north'); DELETE FROM bans").unwrap();
-    directory.sql("DELETE FROM members WHERE user_id = 'ada'").unwrap();
-    ada.reach(cluster.node(0), &[]).await;
-    let leader = replace_leader(&cluster).await;
-    let catch_up = async {
-        await_report(leader, "given new access wait until source `s1`").await;
-        Watcher::new(&cluster, "ada").reach(leader, &[]).await;
-        proxy.stall(false);
-    };
-    let never_due = async |watcher: &mut Watcher| {
-        watcher.reach(leader, &ALL_OLD[..1]).await;
-        assert_eq!(watcher.shown.len(), 1, "{:?}", watcher.shown);
-    };
-    tokio::join!(catch_up, never_due(&mut bo), never_due(&mut cy));
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: the user waits")]
-async fn known_issue_a_user_waits_while_grants_overlap() {
-    let (directory, s1) = (directory(), shard(1));
-    let proxy = Proxy::start(s1.address()).await.unwrap();
-    let connections = vec![connection("directory", &directory, None), connection("s1", &s1, Some(&proxy))];
-    let cluster = start(1, RULES, &directory, connections).await;
-    let (node, mut ada) = (cluster.node(0), Watcher::new(&cluster, "ada"));
-    ada.reach(node, &ALL_OLD[..2]).await;
-
-    proxy.distance(std::time::Duration::from_secs(1));
-    directory.sql("INSERT INTO members VALUES ('ada', '0')").unwrap();
-    let grants = "DO $$ BEGIN FOR n IN 1..20000 LOOP
-        UPDATE members SET crew = n WHERE crew != 'north'; COMMIT; PERFORM pg_sleep(0.02); END LOOP; END $$";
-    let client = directory.client().await.unwrap();
-    let _grants = tokio::spawn(async move { _ = client.batch_execute(grants).await });
-    let has_begun = async || {
-        directory.sql("SELECT count(*) FROM members WHERE crew = '0'").ok().filter(|it| it.trim() == "0")
-    };
-    wait_for("the grants", has_begun).await.unwrap();
-    s1.sql("UPDATE jobs SET title = 'new'").unwrap();
-    let reached =
-        tokio::time::timeout(std::time::Duration::from_secs(12), ada.reach(node, &[(1, "new"), (2, "new")]));
-    reached.await.expect("known issue: the user waits");
 }
 
 #[tokio::test]

@@ -11,6 +11,7 @@ use std::ops::RangeInclusive;
 
 use base64::Engine as _;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use bucketsync_model::OpId;
 use bucketsync_model::codec::{Malformed, Reader, put_bytes, put_varint};
 use bucketsync_model::filter::Signature;
 use serde::{Deserialize, Serialize};
@@ -26,6 +27,8 @@ const HASHED: u128 = 1 << (ROW_BITS - 1);
 const SOURCE: u128 = 1 << 16;
 const TABLE: u128 = 1 << 32;
 const CONFIG: u128 = 1 << 64;
+const GRANT: u128 = 2 << 64;
+const TERMS: u128 = 3 << 64;
 const RECORD: u128 = 1 << 120;
 const KEPT: u128 = 2 << 120;
 const DRAFTS: u128 = 3 << 120;
@@ -103,8 +106,10 @@ impl Key {
     pub const CHANGED_LINKS: Self = Self::from_bits(16);
     /// The users and devices that are revoked.
     pub const REVOCATIONS: Self = Self::from_bits(17);
-    /// The new grants that wait for other sources.
-    pub const GRANTS: Self = Self::from_bits(24);
+    /// The sets of new grants that wait for other sources.
+    pub const GRANT_SETS: Self = Self::from_bits(24);
+    /// Each [`Key::grant`].
+    pub const GRANTS: RangeInclusive<Self> = Self::grant(OpId(0))..=Self::grant(OpId(u64::MAX));
     /// Where ingest describes each source table.
     pub const TABLES: RangeInclusive<Self> =
         Self::from_bits(TABLE)..=Self::from_bits(TABLE | u32::MAX as u128);
@@ -130,6 +135,16 @@ impl Key {
 
     pub const fn config(version: u64) -> Self {
         Self::from_bits(CONFIG | version as u128)
+    }
+
+    /// Where the grant that this op has made waits for other sources.
+    pub const fn grant(op: OpId) -> Self {
+        Self::from_bits(GRANT | op.0 as u128)
+    }
+
+    /// Where the timed grant that this op has made is described, but for its times.
+    pub fn terms(op: OpId) -> Self {
+        Self::from_bits(TERMS | u128::from(op.0))
     }
 
     /// The key of the record of the row with this identity, given as Postgres prints it. It has no sort key.

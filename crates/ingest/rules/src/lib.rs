@@ -89,6 +89,7 @@ pub use resolve::querier::{
 pub use resolve::spares::CommonBuckets;
 pub use resolve::{Bucket, Explanation, LimitError, Limits, LookupRow, NearLimit, REFERENCE_BYTES, Reached};
 pub use review::parameters::ParameterType;
+pub use review::sources::GrantOrder;
 pub use review::synced::ClientType;
 pub use rows::groups_in_memory::Groups;
 pub use rows::{

@@ -1,6 +1,7 @@
 //! What all of a node's sessions share.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bucketsync_rules::JsonObject;
 use bucketsync_store::Store;
@@ -13,6 +14,7 @@ use crate::lookup::SharedLookups;
 use crate::provenance::{History, HistoryCache};
 use crate::rules::RuleCache;
 use crate::stats::Counters;
+use crate::waiters::Waiters;
 use crate::{Contents, Error, Session, Stats, StreamTraffic};
 
 /// A position in a request, with its bucket's prefix and without its parameters.
@@ -58,6 +60,7 @@ pub struct Hub {
     pub(crate) rules: RuleCache,
     pub(crate) histories: HistoryCache,
     pub(crate) alarms: Alarms,
+    pub(crate) waiters: Arc<Waiters>,
     pub(crate) lookups: Arc<SharedLookups>,
 }
 
@@ -73,6 +76,7 @@ impl Hub {
             rules: RuleCache::new(counters.traffic.clone()),
             counters,
             alarms: Alarms::default(),
+            waiters: Arc::default(),
             histories: HistoryCache::default(),
         })
     }
@@ -113,6 +117,11 @@ impl Hub {
 
     pub fn stats(&self) -> Stats {
         self.counters.stats(self.cache.bytes() + self.line_batches.bytes())
+    }
+
+    /// How many tablets have found their buckets held or touched at every checkpoint for this long.
+    pub fn tablets_waiting_for(&self, patience: Duration) -> usize {
+        self.waiters.for_longer_than(patience)
     }
 
     pub fn traffic(&self) -> Vec<StreamTraffic> {

@@ -38,6 +38,7 @@ mod session;
 mod soft_clear;
 mod stats;
 mod traffic;
+mod waiters;
 mod write_checkpoint;
 
 pub use allowance::Allowance;

@@ -23,6 +23,7 @@ use crate::lines::Sender;
 use crate::round::{Round, Sent, describe_partials};
 use crate::rules::Rules;
 use crate::soft_clear::SoftClearGuard;
+use crate::waiters::Waiter;
 use crate::write_checkpoint::WriteRecord;
 use crate::{Allowance, Error, Footprint, Hub, alarms};
 
@@ -53,6 +54,7 @@ struct Hold {
     /// While the buckets' heads are those of the tablet's own checkpoint, the version of its config.
     served_config: Option<u64>,
     past: Past,
+    _counted: Waiter,
 }
 
 pub struct Session {
@@ -408,7 +410,12 @@ impl Session {
         if !is_served {
             let expires_at = self.grants.reads_clock().then_some(i64::MIN);
             self.hold.get_or_insert_with(|| {
-                Box::new(Hold { expires_at, served_config: None, past: Past::default() })
+                Box::new(Hold {
+                    expires_at,
+                    served_config: None,
+                    past: Past::default(),
+                    _counted: self.following.hub.waiters.add(),
+                })
             });
         } else {
             self.hold = None;

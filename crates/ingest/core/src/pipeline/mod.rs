@@ -372,6 +372,8 @@ impl Pipeline {
             }
         }
         let have_moves_changed = self.tend_moves().map_err(of_cluster)?;
+        // The next turn may open further moves.
+        self.tend_grants();
         if self.writer.are_all_reviewed() {
             self.tend_deploys().map_err(of_cluster)?;
             self.follow_rules();

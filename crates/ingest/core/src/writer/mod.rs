@@ -169,7 +169,7 @@ impl Writer {
             progress: Progress { rolling_sum, ..progress },
             intakes,
             moves,
-            grants: Grants::load(index, &state, now.instant)?,
+            grants: Grants::default(),
             tenants: None,
             counters: Counters::default(),
             takeover_watch: Watch::default(),
@@ -202,6 +202,7 @@ impl Writer {
             status,
             scratch: Default::default(),
         };
+        writer.load_grants(index)?;
         writer.inherit_open_shards();
         Ok(writer)
     }

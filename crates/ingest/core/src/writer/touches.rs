@@ -14,7 +14,6 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::grants::RowChange;
 use super::{Intake, SourceWriter, Writer};
 use crate::api::sources::SourceId;
-use crate::index::record::DefinitionId;
 use crate::index::tenancy::TenantId;
 use crate::state::PublishGate;
 use crate::table::CopyReason;
@@ -162,11 +161,11 @@ impl SourceWriter<'_> {
     }
 
     /// The op that was last pushed is this source's.
-    pub(super) fn note_op(&mut self, definition: DefinitionId, change: RowChange) {
+    pub(super) fn note_op(&mut self, change: RowChange) {
         if !self.intakes.are_several() {
             return;
         }
-        self.note_grant(definition, change);
+        self.note_grant(change);
         let (id, end) = (self.id, self.batch.op_count());
         self.attribute_strays(end - 1);
         let Writer { intakes, touches, moves, .. } = &mut **self;

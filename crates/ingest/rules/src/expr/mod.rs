@@ -17,7 +17,7 @@ mod geometry;
 mod interval;
 pub mod json;
 mod polarity;
-mod scalar;
+pub mod scalar;
 mod sent;
 mod text;
 mod time;

@@ -57,14 +57,6 @@ impl Definition {
 }
 
 impl Plan {
-    /// The tenant that this column of a lookup's row names, if it is plain which.
-    pub fn tenant_in_result(result: &str, column: usize) -> Option<String> {
-        match read_tuple(result).ok()?.into_iter().nth(column)? {
-            Value::Integer(tenant) => Some(tenant.to_string()),
-            other => text(other),
-        }
-    }
-
     /// `None` if the config has no `tenants`, reads no sharded table, or was compiled for one connection.
     pub fn tenants(&self) -> Option<&Tenants> {
         self.tenants.as_ref()

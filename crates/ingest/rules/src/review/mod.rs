@@ -16,7 +16,7 @@ mod missing_claims;
 pub mod nulls;
 pub mod parameters;
 mod rivals;
-mod sources;
+pub mod sources;
 mod spellings;
 pub mod synced;
 mod tenants;

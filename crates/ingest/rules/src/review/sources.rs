@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bucketsync_model::{DEFAULT_TAG, Layout};
 
+pub use self::grants::GrantOrder;
 use crate::diagnostic::Diagnostic;
 use crate::diagnostic::report::{Problem, Report, suggest};
 use crate::leaves::TablePattern;

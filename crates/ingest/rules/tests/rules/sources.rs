@@ -433,7 +433,7 @@ fn a_new_grant_waits_for_the_other_sources_that_have_a_say_in_its_rows() {
         let orders = compile(&[query], sources, &usual()).unwrap().grant_orders(&usual());
         orders
             .into_iter()
-            .map(|it| (it.is_denial, Vec::from_iter(it.sources), it.tenant))
+            .map(|it| (it.is_denial, Vec::from_iter(&(&it.sources | &it.shards) - &[0].into()), it.tenant))
             .sorted()
             .dedup()
             .collect_vec()
@@ -451,12 +451,36 @@ fn a_new_grant_waits_for_the_other_sources_that_have_a_say_in_its_rows() {
 fn a_new_grant_waits_for_a_shard_that_can_deny_it_under_a_second_tag() {
     let banned =
         format!(r#"{MINE} AND a NOT IN (SELECT a FROM "main.public".bans WHERE who = auth.user_id())"#);
-    let keeps_to_the_home = |sources| {
+    let awaited_beside_the_home = |sources| {
         let plan = compile(&[&banned], tenants(HOMES, OF_USER), &layout(sources)).unwrap();
-        plan.grant_orders(&layout(sources)).iter().any(|it| !it.is_denial && it.tenant.is_some())
+        let order =
+            plan.grant_orders(&layout(sources)).into_iter().find(|it| !it.is_denial && it.tenant.is_some());
+        Vec::from_iter(order.unwrap().sources)
     };
-    assert!(keeps_to_the_home("directory:directory main:main s1 s2"));
-    assert!(!keeps_to_the_home("directory:directory s1:main+default s2"));
+    assert_eq!(awaited_beside_the_home("directory:directory main:main s1 s2"), [0, 1]);
+    assert_eq!(awaited_beside_the_home("directory:directory s1 s2:main+default"), [0, 2]);
+}
+
+#[test]
+fn nobody_waits_for_the_revocations_of_a_tag_that_is_unordered() {
+    let blocked = format!("{MINE} AND b NOT IN (SELECT b FROM @blocks WHERE who = auth.user_id())");
+    let plan = compile(&[&blocked], json!({"unordered": ["directory"]}), &usual()).unwrap();
+    assert_eq!(plan.grant_orders(&usual()), [].into());
+}
+
+#[test]
+fn only_a_column_that_does_nothing_but_time_a_row_is_left_out_of_its_terms() {
+    let times = |query: &str| {
+        let orders = compile(&[query], json!({}), &usual()).unwrap().grant_orders(&usual());
+        orders.into_iter().map(|it| (it.is_denial, it.times.len())).sorted().dedup().collect_vec()
+    };
+    let of =
+        |members: &str| format!("SELECT * FROM t WHERE a IN (SELECT {members} AND who = auth.user_id())");
+    assert_eq!(times(&of("a FROM @members WHERE till > now()")), [(false, 1)]);
+    assert_eq!(times(&of("till FROM @members WHERE till > now()")), [(false, 0)]);
+    let banned =
+        format!("{MINE} AND NOT EXISTS (SELECT 1 FROM @bans WHERE who = auth.user_id() AND till > now())");
+    assert_eq!(times(&banned), [(false, 0), (true, 2)]);
 }
 
 #[test]
