@@ -1,32 +1,14 @@
-# Changes that give nobody access count as new grants: `unordered` no longer keeps rows flowing, and a shortened grant does not end (regressions)
+# Changes that gave nobody access waited as new grants do
 
-**Found by** a tester of the fixes that followed 0.5.0, whose report follows.
+**Found by** a tester of the fixes that followed 0.5.0.
 
-**Open.** No fix has been tried, and no test here shows it yet.
+**How it showed.** With `unordered: [directory]` and a denial, a shard's row with a new author stopped its readers while the directory was down. And while a shard was down, a grant that was shortened to two seconds did not end.
 
-**Steps.** Each failed 2 of 2 runs. **0.5.0 passes both.**
+**Cause.** `unordered` took away the wait of the directory's own grants, but other lookups still waited for the directory's revocations. And every PUT in a lookup counted as a grant, though a timed lookup's rows also carry their times.
 
-## `unordered`
+**Fix.** Nobody waits for an `unordered` tag's revocations. The compiler names the columns that only time a row. A PUT that replaces a live row, and changes only those, gives no access. A record does not have its row's data, so the row index keeps a
+hash of the other columns for each live op of a timed lookup. A denial is filed ahead of its time, so its new row must also be in force.
 
-**Promise.** docs/several-sources.md: "To have rows and grants flow while a source is down, give up both orders: `unordered: [directory]`".
+**Cost.** One more key in the row index for each timed grant, with several sources only. A row that 0.5.0 wrote has no hash, so its first change still waits.
 
-The query is `… org IN (my orgs) AND author NOT IN (SELECT author FROM "directory.public".blocks WHERE who = auth.user_id())`, with `unordered: [directory]`. The directory stops, and a shard inserts a row with a new author.
-
-**Seen.** Ann gets no checkpoint while the directory is down. `status` says that she has "been given new access", and waits for `directory`.
-
-**Cause (read).** The denial needs a lookup that lists the shard's authors. It has the tag `default`, so `grant_orders` (review/sources/grants.rs) takes it for a granting table. It awaits the directory, which `unordered` has
-removed from the `dependencies` that would have been subtracted. The user wrote no granting table with that tag.
-
-**Control.** Without the `NOT IN`, the row flows.
-
-## `shortened`
-
-**Promise.** The same page: only users who "gain access" wait for a shard that is down. The journal: "revocations, and new denials, need no wait". Timed grants end on time (R4).
-
-The grant has `till > now()`. `s2`, which has none of Ann's rows, is down. Her `till` goes from the year 2100 to `now() + 2 s`.
-
-**Seen.** She still has the row 14 s later, and is held as one with new access.
-
-**Cause (read).** `note_grant` counts any op with `change.new.is_some()`, without comparing it with the row that it replaces. An extended ban (`had_one`) should do the same, but was not run.
-
-**Control.** Deleting her grant takes the row off at once.
+**Tests.** `nobody_waits_for_the_revocations_of_a_tag_that_is_unordered`, `new_times_for_a_grant_or_a_ban_wait_for_no_shard_but_other_terms_do`.

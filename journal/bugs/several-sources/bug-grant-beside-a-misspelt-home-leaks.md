@@ -2,7 +2,7 @@
 
 **Found by** a tester of the fixes that followed 0.5.0, whose report follows.
 
-**Fix.** While a tenant's move has rows left to hide, a grant of a tenant with no home waits for every shard, and the shards' revocations count as unread until the hiding ends. No test here shows it: it takes a tenant of 200,000 rows.
+**Fix.** No grant is freed while a move has rows left to hide. Test: `a_new_member_gets_no_revoked_row_of_a_tenant_that_has_just_lost_its_home`.
 
 **Promise.** docs/guarantees.md > With several sources: "Neither a row nor a new grant overtakes an earlier revocation in another source" (K2). It is a gap in 8eedbe9d.
 

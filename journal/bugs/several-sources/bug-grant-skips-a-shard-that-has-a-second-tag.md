@@ -2,7 +2,7 @@
 
 **Found by** a tester of the fixes that followed 0.5.0, whose report follows.
 
-**Fix.** A grant keeps to its tenant's home only if no shard has a say under another tag. Otherwise it waits for every shard. Waiting for just the home and that shard would be narrower. Test: `a_new_grant_waits_for_a_shard_that_can_deny_it_under_a_second_tag`.
+**Fix.** The compiler keeps the sources of the tables that are by tenant apart from the others. A grant waits for all of the others, and for its tenant's home. Test: `a_new_grant_waits_for_a_shard_that_can_deny_it_under_a_second_tag`.
 
 **Promise.** docs/guarantees.md > With several sources: "Neither a row nor a new grant overtakes an earlier revocation in another source". It is a gap in 8eedbe9d.
 

@@ -1,18 +1,14 @@
-# After a dead shard's tenant has moved, its new member still waits for the dead shard (regression)
+# After a dead shard's tenant had moved, its new member still waited for the dead shard
 
-**Found by** a tester of the fixes that followed 0.5.0, whose report follows.
+**Found by** a tester of the fixes that followed 0.5.0.
 
-**Open.** No fix has been tried, and no test here shows it yet.
+**How it showed.** `s1` died, and Ann joined one of its tenants. The operator restored that tenant on `s2` and changed its home. The old members got the rows, but Ann got no checkpoint until `s1` was back or removed.
 
-**Promise.** docs/several-sources.md: "With `tenants`, they wait only for the tenant's home", and of a move, "The old shard may be down". B2.
+**Cause.** A waiting grant was only an op in a set, and the set was keyed by the sources that were awaited when the op was written. Nothing remembered why it waited.
 
-**Steps.** 1. `s1` dies. Ann, a member of tenant 2 on `s2`, is added to tenant 1 on `s1`.
-2. The operator restores tenant 1 on `s2`, and changes its home. The move ends, and Bob gets the rows.
-3. Ann is removed from tenant 2.
+**Fix.** The row index lists each waiting grant with its lookup and its tenants. A set that is still open after a second is sorted again by the present `homes`. A grant that has been revoked meanwhile leaves too, so removing Ann from the
+tenant also ends her wait. [Who waits for a source](../../decisions/several-sources/who-waits-for-a-source.md) has the design.
 
-**Seen** (2 of 2). Ann gets no checkpoint, although all her tenants are on the healthy shard. She keeps tenant 2's revoked row. `status` says that she waits for `s1`.
-Only `s1`'s return or `sources remove s1 --yes` ends it, and the second takes the rows of any tenant that is still there.
+**Cost.** Two small writes to the row index for each grant. Past 2 MB of waiting grants, about 15,000, further ones are not listed, and wait for the sources that they had at first.
 
-**Cause (read).** writer/grants.rs: a set is keyed by the sources that were awaited when the op was written. Nothing ties it to the tenant, so the end of the move does not free it.
-
-**Control.** If she joins after the move, she is served. **0.5.0** passes both.
+**Test.** `a_new_member_of_a_dead_shards_tenant_waits_only_until_it_moves_or_she_leaves_it`.

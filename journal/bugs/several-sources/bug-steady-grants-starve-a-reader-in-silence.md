@@ -1,16 +1,13 @@
-# Six new projects a second and a shard that is 0.5 s late starve a tablet, and `status` says Healthy (regression)
+# Six new projects a second and a shard that is 0.5 s late starved a tablet, and `status` said Healthy
 
-**Found by** a tester of the fixes that followed 0.5.0, whose report follows.
+**Found by** a tester of the fixes that followed 0.5.0.
 
-**Open.** No fix has been tried, and no test here shows it yet.
+**How it showed.** The directory inserted six projects a second into Bob's organisations, and a shard was 0.5 s late. Bob got no checkpoint while that lasted, and `status` had no problem. 0.5.0 served him, since it had no wait for grants, and leaked.
 
-**Promise.** B2; issue 79's rules 1 and 2 (every long wait is in `status`, and steady activity starves nothing). The manual admits a wait for *one key* that gains a row during every wait, and the journal puts that at tens of rows a second.
-In `spread` no key does so: each gains a row every 5 s.
+**Cause.** Each wait ended within a second, and the next had begun. The leader times each wait, and does not know which tablets read which lookups.
 
-**Steps.** The query is `tasks WHERE project IN (SELECT id FROM directory.projects WHERE org IN (my orgs))`. The directory inserts six projects a second, in Bob's one organisation or spread over his 30. `s2`, which has none of his rows, is 0.5 s late. `s1` updates his task.
+**Fix.** Each node counts the sessions that have been unable to take a checkpoint for 12 s, whatever they wait for. `status` shows that as a problem if the leader names no hold.
 
-**Seen.** Bob gets no checkpoint for as long as the inserts last (22 s in the test, 3 of 3 runs). `status` says Healthy, with no problem. The rate that it takes falls as any shard's lag grows.
+**Open.** The tablet still waits until its grants pause for a round trip through the slowest shard. [Who waits for a source](../../decisions/several-sources/who-waits-for-a-source.md) says why no checkpoint is right for it in general, and what was considered for the easier cases.
 
-**Cause (read).** When the sealed set is freed, the next already touches one of his lookups, so no checkpoint is free for him. The wait's age in `status` is that of the oldest set, which is never over a second.
-
-**Control.** With no lag it passes. **0.5.0** gave 126 checkpoints for 131 inserts under one key, where main gave 0.
+**Tests.** `status_counts_a_tablet_that_one_short_wait_after_another_starves`, `known_issue_a_user_waits_while_grants_overlap`.

@@ -16,13 +16,38 @@ stopped every tablet. Each wait below now covers the readers that could be serve
 
 A user whose lookups have gained nothing since a shard's place has only rows that were due at that place. So revocations, and new denials, need no wait.
 
-The sets are kept by the sources that they wait for, and there are two of each at most. The older has asked for markers, and takes no more ops. The row index has their numbers, so a new leader keeps them open.
-They do not shut the publish gate, or steady sign-ups would starve `verify`, which needs a whole checkpoint.
+The sets do not shut the publish gate, or steady sign-ups would starve `verify`, which needs a whole checkpoint.
 
 With `tenants`, waiting for every shard would let one shard's outage stop all sign-ups. The compiler finds the lookup's column that is compared with the tenant's column, and the grant then waits only for that
-tenant's home. A tenant with no home needs no wait, since the move that gives it one waits for that shard.
+tenant's home. A tenant with no home needs no wait once its move has hidden its rows, since the move that gives it a home waits for that shard.
 
-**Not solved.** A lookup that gains a row during every round trip through the shards is never free, and its readers wait until it has a pause. That takes some tens of new rows a second under one key, by estimate.
+### What is remembered
+
+**A wrong guess.** The first design remembered only sets of ops, by the sources that they awaited, and took every PUT for a grant. Testers found two leaks and three needless waits in it. Each came from a fact that changed after the op was written, or that the op alone did not show.
+
+| Option | Against |
+| --- | --- |
+| A set for each tenant | Each entry lists every set, and each stream tries them all. A dead shard may have 10,000 tenants. |
+| Free a set once all of its tenants have moved | One tenant that is left on a dead shard holds the new members of all the others |
+| **List each grant with its lookup and tenants, and share a set among those that await the same sources now** | A set that loses a grant must be closed, and announced again by name |
+
+Only a set that has lasted a second is sorted again, and less often the larger it is. Of the sets that await the same sources, the oldest has asked for markers, and takes no more ops.
+
+### Grants that overlap
+
+A tablet whose lookups gain a row during every round trip through the slowest shard is never free. That takes six a second if a shard is 0.5 s late.
+
+In general no checkpoint is right for it. The leader dates a commit only to within a round trip. If a grant and a shard's change to the granted rows are closer than that, either may have come first. The change cannot be shown first, since the directory's
+commit might hold a revocation. Nor can the grant, since the change might be one. Both together are right, but under steady writes on both sides each commit is tied to the next in this way.
+
+| For the easier cases | Against |
+| --- | --- |
+| Stop the directory's stream until the shards have passed its last grant | A shard's commits wait for the directory, so it works only if a gap in the grants happens to cover a round trip. It delays everyone's revocations, and the leader cannot tell whether anybody starves. |
+| Serve the tablet without its newest grants | It shows a part of the directory's commit whenever the granting table is synced too, or the commit also revokes |
+| Serve it if the newly granted buckets are empty | It fails as soon as each new project gets a task. Every session would resolve its lookups twice. |
+| Wait only for shards that have rows in the granted buckets | The row index would need a count for each source and bucket, on the hot path, and a shard's unread denial is in no bucket |
+
+None of these was built. The nodes count the tablets that have waited long, so `status` shows the case.
 
 ## A moving tenant
 
