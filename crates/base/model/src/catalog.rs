@@ -36,7 +36,7 @@ pub struct Catalog {
 }
 
 /// Where a config follows its source in a way that nodes must know of too, or that earlier releases did not. A deploy settles it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Fit {
     /// Nodes change the case of ASCII alone, as under Postgres's collation C.
@@ -52,29 +52,50 @@ pub struct Fit {
     /// Between two documents, a string does not match the ObjectId, UUID or date that it spells.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub matches_by_type: bool,
+    /// On MySQL, a grant or a join by text follows the collation.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub follows_collations: bool,
+    /// Those that it follows.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub collations: Collations,
 }
+
+/// By a table's name in the config, and then by a column's.
+pub type Collations = BTreeMap<String, BTreeMap<String, String>>;
 
 impl Fit {
     pub fn has_booleans(&self) -> bool {
         self.document_tags != 0
     }
 
-    /// What a config needs whose sources need these two.
+    /// What a config needs whose sources need these two. Where they differ on a column's collation, this one decides.
     #[must_use]
-    pub fn with(self, other: Self) -> Self {
+    pub fn with(self, other: &Self) -> Self {
+        let mut collations = other.collations.clone();
+        for (table, columns) in self.collations {
+            collations.entry(table).or_default().extend(columns);
+        }
         Self {
             has_ascii_case: self.has_ascii_case || other.has_ascii_case,
             document_tags: self.document_tags | other.document_tags,
             has_text_members: self.has_text_members || other.has_text_members,
             compares_as_mysql: self.compares_as_mysql || other.compares_as_mysql,
             matches_by_type: self.matches_by_type || other.matches_by_type,
+            follows_collations: self.follows_collations || other.follows_collations,
+            collations,
         }
     }
 
     /// This fit for a config that has been `stored` with another. Only a deploy of a new text changes which documents match.
     #[must_use]
-    pub fn keeping_matches_of(self, stored: Self) -> Self {
+    pub fn keeping_matches_of(self, stored: &Self) -> Self {
         if stored.has_booleans() { Self { matches_by_type: stored.matches_by_type, ..self } } else { self }
+    }
+
+    /// This fit for a config that matches MySQL's text by its bytes.
+    #[must_use]
+    pub fn by_bytes(self) -> Self {
+        Self { follows_collations: false, collations: Collations::new(), ..self }
     }
 
     pub fn is_none(&self) -> bool {

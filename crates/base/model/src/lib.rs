@@ -21,7 +21,7 @@ mod write_checkpoint;
 
 pub use ancestry::{ANCESTRY_BUCKET, Ancestry, AncestryEntry, Branch, Replay, fenced_incarnation};
 pub use batch::{Batch, BatchBuilder, Event, OpenSource};
-pub use catalog::{Catalog, Fingerprint, Fit, Joins, Seals, bucket_prefix, is_internal_bucket};
+pub use catalog::{Catalog, Collations, Fingerprint, Fit, Joins, Seals, bucket_prefix, is_internal_bucket};
 pub use document::Document;
 pub use holds::{BucketPattern, Holds};
 pub use id::{Era, OpId, WireId};

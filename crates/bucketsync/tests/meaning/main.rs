@@ -12,6 +12,7 @@ mod postgres;
 mod random;
 mod rare_types;
 mod service;
+mod spellings;
 
 /// The items of a list that is separated by `;`.
 fn items(list: &str) -> Vec<&str> {

@@ -12,12 +12,6 @@ use crate::copied::Copied;
 use crate::postgres::{TYPES, copy_table};
 use crate::service::{Edition, Request, Service};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Issue {
-    /// On MySQL, an equality of text that grants rows by a claim or another row compares bytes, whatever the collation.
-    GrantByBytes,
-}
-
 fn token() -> serde_json::Value {
     json!({
         "sub": "ann", "n": 7, "yes": true, "nan": "NaN", "word": "7up", "app": {"org": 7}, "half": 7.5, "zero": 0,
@@ -138,10 +132,26 @@ async fn a_grant_that_would_miss_another_spelling_is_refused() {
 
 #[tokio::test]
 #[ignore = "needs MySQL"]
-async fn known_issue_a_grant_ignores_the_collation_on_mysql() {
+async fn a_grant_follows_the_collation_on_mysql() {
     on_mysql(
-        "varchar(9) | 'Ann' | a = auth.user_id() | missing 1
-        varchar(9) | 'Ann' | a = 'ann' | none",
+        "varchar(9) | 'Ann' | a = auth.user_id() | none
+        varchar(9) | 'Ann' | a = 'ann' | none
+        varchar(9) COLLATE utf8mb4_bin | 'Ann' | a = auth.user_id() | none
+        varchar(9) COLLATE utf8mb4_bin | 'ann ' | a = auth.user_id() | none
+        varchar(9) COLLATE utf8mb4_unicode_ci | 'Ánn ' | a = auth.user_id() | none
+        varchar(9) CHARACTER SET latin1 | 'ÁNN' | a = auth.user_id() | none
+        varchar(9) CHARACTER SET latin1 | 'Änn' | a = auth.user_id() | none
+        varchar(9) COLLATE utf8mb4_da_0900_ai_ci | 'Ann' | a = auth.user_id() | refused
+        varchar(9) COLLATE utf8mb4_da_0900_ai_ci | 'Ann' | hex(a) = hex(auth.user_id()) | none
+        varchar(9) | 'Ann' | hex(a) = hex(auth.user_id()) | none
+        varchar(9), b varchar(9) COLLATE utf8mb4_bin | 'Ann', 'ann' | a IN (SELECT o.b FROM t AS o) | refused
+        varchar(9), b varchar(9) COLLATE utf8mb4_0900_bin | 'bob', 'ann' | a = upper(auth.user_id()) OR b = upper(auth.user_id()) | none
+        varchar(9), b varchar(9) COLLATE utf8mb4_0900_bin | 'ann', 'bob' | a = upper(auth.user_id()) OR b = upper(auth.user_id()) | none
+        varchar(9) | 'ánn' | a = auth.user_id() AND a = upper(auth.user_id()) | none
+        varchar(9) | 'Ann' | id IN (SELECT o.id FROM t AS o WHERE o.a LIKE auth.user_id()) | none
+        varchar(9), b varchar(9) | 'Ann', 'x' | a = auth.user_id() AND NOT EXISTS (SELECT 1 FROM t AS o WHERE o.id = t.id AND o.b = auth.user_id()) | none
+        varchar(9), b varchar(9) | 'Ann', 'ANN' | a = auth.user_id() AND NOT EXISTS (SELECT 1 FROM t AS o WHERE o.id = t.id AND o.b = auth.user_id()) | none
+        varchar(9), b varchar(9) | 'Ann', 'ANN' | a = auth.user_id() AND NOT EXISTS (SELECT 1 FROM t AS o WHERE o.b = t.a) | none",
     )
     .await;
 }

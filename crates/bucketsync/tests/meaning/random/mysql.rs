@@ -46,7 +46,8 @@ const FAMILIES: &[Family] = &[
     Family {
         columns: "plain varchar(9); owner varchar(9) NOT NULL; text_as varchar(9) COLLATE utf8mb4_0900_as_ci;
             text_cs varchar(9) COLLATE utf8mb4_0900_as_cs; text_bin varchar(9) COLLATE utf8mb4_bin; bytes varchar(9) COLLATE utf8mb4_0900_bin;
-            text_old text COLLATE utf8mb4_general_ci; text_char char(4); text_latin varchar(9) CHARACTER SET latin1",
+            text_old text COLLATE utf8mb4_general_ci; text_uni varchar(9) COLLATE utf8mb4_unicode_ci; text_char char(4);
+            text_latin varchar(9) CHARACTER SET latin1",
         values: "'a'; 'A'; 'ab'; 'AB'; 'ab '; 'b'; 'Bb'; ''; 'á'; 'Á'; 'abab'; '7'; '07'; '1'; 'true'",
         constants: r#"'a'; 'ab'; '7'; '1'; '1.0'; 'true'; 'null'; '"a"'; 'a%'; '_b'; 'low'; '{"k": 1}'; '2024-03-04'"#,
         forms: OF_TEXT,
@@ -114,7 +115,9 @@ const DIALECT: Dialect = Dialect {
         level = 'low'; level != 'low'; level IN ('low', 'high'); day >= '2024-03-04'; day < due; day = '2024-03-04';
         stamp >= '2024-03-04'; at < '2024-11-30'; stamp > seen; doc ->> '$.n' = 'a'; CASE WHEN done THEN n ELSE big END > 1",
     everyday_queries: "plain != 'ab'; text_old NOT IN ('a', 'ab'); plain NOT LIKE 'a%'; bytes = auth.user_id(); n = auth.parameter('org');
-        owner = auth.user_id() => owner = 'ab' COLLATE utf8mb4_0900_bin; lower(bytes) = lower(auth.user_id());
+        owner = auth.user_id(); text_old = auth.user_id(); text_uni = auth.user_id(); text_latin = auth.user_id();
+        plain IN (SELECT o.plain FROM t AS o WHERE o.owner = auth.user_id()); owner = auth.user_id() OR bytes = auth.user_id();
+        lower(bytes) = lower(auth.user_id());
         CAST(n AS text) = auth.user_id(); day = auth.parameter('day'); bytes = auth.user_id() OR done;
         doc ->> '$.n' = auth.parameter('role'); auth.parameter('role') IN ('a', 'b'); auth.parameter('admin') = true; auth.parameter('org') >= 2;
         n IN auth.parameter('orgs') => n IN (1, 2); 'b' IN names => 'b' MEMBER OF (names); 'a' IN tags => find_in_set('a', tags);

@@ -9,7 +9,6 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use serde_json::{Value as Json, json};
 
-use super::known_issues::Issue;
 use super::respelling::without_parentheses;
 use super::verdict::{Case, Excuse, Question, Verdict};
 use super::{ROWS, draws};
@@ -329,7 +328,7 @@ impl Draw {
     }
 
     fn join(&mut self) -> Sql {
-        let (tie, filter) = (self.tie(true), self.filter_of_others(true));
+        let (tie, filter) = (self.tie(), self.filter_of_others(true));
         form("SELECT t.id FROM t JOIN t AS o ON A WHERE B", &[&tie, &filter])
     }
 
@@ -360,7 +359,7 @@ impl Draw {
             r#"SELECT t.id FROM "tenant_%".jobs AS t WHERE EXISTS (SELECT 1 FROM "tenant_%".jobs AS o WHERE A AND B AND C)"#,
             "SELECT t.id FROM t WHERE EXISTS (SELECT 1 FROM t AS o WHERE A AND B AND C)",
         );
-        query.with(&[&tenants, &self.tie(true), &self.filter_of_others(true)])
+        query.with(&[&tenants, &self.tie(), &self.filter_of_others(true)])
     }
 
     /// Joins conditions by `NOT`, `AND`, `OR` and the tests of truth.
@@ -423,18 +422,6 @@ impl Draw {
         .with(&[element, &list])
     }
 
-    /// Applies a test that reads a claim or another row. Collated text must also pass it by its bytes before the tablet is sure of a row.
-    fn matched(&mut self, family: &Family, grants: bool, test: &Sql, operands: [&Sql; 3]) -> Sql {
-        let mut sql = test.with(&operands);
-        if let Some(as_bytes) = family.as_bytes {
-            let by_bytes = test.with(&[&form(as_bytes, &[operands[0]]), operands[1], operands[2]]);
-            sql.least =
-                format!("(({}) {} ({}))", sql.least, if grants { "AND" } else { "OR" }, by_bytes.least);
-            self.if_lacking.get_or_insert(Verdict::Known(Issue::GrantByBytes));
-        }
-        sql
-    }
-
     fn test_of_claim(&mut self, place: Place) -> Sql {
         let (family, odd_claims) = (self.family_of_claims(), self.odd_claims);
         let depth = u32::from(self.one_in(4));
@@ -455,14 +442,14 @@ impl Draw {
                     &format!("({})", elements.iter().map(|it| &it.1).join(", ")),
                 );
                 let test = Sql::same(self.pick("A IN B; A IN B; A NOT IN B"));
-                self.matched(family, place.grants, &test, [&value, &list, &list])
+                test.with(&[&value, &list])
             }
             _ => {
                 let text =
                     if place.table == "t." && self.one_in(2) { "A = B" } else { self.pick(TESTS_OF_CLAIMS) };
                 let claim = self.claim(family);
                 let third = if has_column { self.constant(family) } else { self.like_a_claim(family) };
-                self.matched(family, place.grants, &Sql::same(text), [&value, &claim, &third])
+                form(text, &[&value, &claim, &third])
             }
         };
         // A member meets a claim as text, so the claim 1 may miss the member 1.0. Only MySQL has such a member beside a number.
@@ -557,11 +544,11 @@ impl Draw {
         let grants = place.grants != is_negated;
         let filter = self.filter_of_others(grants);
         let sql = if self.one_in(2) {
-            form("EXISTS (SELECT 1 FROM t AS o WHERE A AND B)", &[&self.tie(grants), &filter])
+            form("EXISTS (SELECT 1 FROM t AS o WHERE A AND B)", &[&self.tie(), &filter])
         } else {
-            let (family, own, other) = self.tied();
+            let (own, other) = self.tied();
             let test = Sql::same("A IN (SELECT B FROM t AS o WHERE C)");
-            self.matched(family, grants, &test, [&own, &other, &filter])
+            test.with(&[&own, &other, &filter])
         };
         let mut sql = match is_negated {
             true if !sql.ours.starts_with("EXISTS") => Sql {
@@ -595,24 +582,24 @@ impl Draw {
         }
     }
 
-    fn tie(&mut self, grants: bool) -> Sql {
-        let (family, own, other) = self.tied();
+    fn tie(&mut self) -> Sql {
+        let (own, other) = self.tied();
         let test = Sql::same(self.pick("A = B; B = A; A = B; B = A; A = B; A IS NOT DISTINCT FROM B"));
-        self.matched(family, grants, &test, [&own, &other, &other])
+        test.with(&[&own, &other])
     }
 
     /// A value of the synced row, and one of the other row. A tie by `id` is joined at ingest.
-    fn tied(&mut self) -> (&'static Family, Sql, Sql) {
+    fn tied(&mut self) -> (Sql, Sql) {
         let numbers = &self.dialect.families[0];
         let (family, depth) = (self.family(), u32::from(self.one_in(2)));
         match self.random.random_range(0..12) {
-            0 => (numbers, self.value(numbers, "t.", 0), Sql::same("o.id")),
-            1 => (numbers, Sql::same("t.id"), self.value(numbers, "o.", 0)),
+            0 => (self.value(numbers, "t.", 0), Sql::same("o.id")),
+            1 => (Sql::same("t.id"), self.value(numbers, "o.", 0)),
             2 => {
                 let another = self.family();
-                (family, self.value(family, "t.", 0), self.value(another, "o.", 0))
+                (self.value(family, "t.", 0), self.value(another, "o.", 0))
             }
-            _ => (family, self.value(family, "t.", depth), self.value(family, "o.", depth)),
+            _ => (self.value(family, "t.", depth), self.value(family, "o.", depth)),
         }
     }
 

@@ -1,7 +1,6 @@
 //! Compares what a tablet gets with the source's answer, and counts the verdicts.
 //!
-//! A row may be missing only by an [`Excuse`], and no warning is one. Any other difference fails the test, unless it is a known
-//! [`Issue`], which is counted apart and has a test of its own.
+//! A row may be missing only by an [`Excuse`], and no warning is one. Any other difference fails the test.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
@@ -14,7 +13,6 @@ use itertools::Itertools;
 use serde_json::Value as Json;
 
 use super::WORKERS;
-use super::known_issues::Issue;
 use super::respelling::{as_advised, with_query};
 use crate::copied::Ids;
 use crate::service::{Request, Served, Service};
@@ -66,7 +64,6 @@ pub enum Verdict {
     Equal,
     EqualAndEmpty,
     Excused(Excuse),
-    Known(Issue),
     Differs,
 }
 

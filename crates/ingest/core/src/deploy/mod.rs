@@ -308,7 +308,7 @@ impl Deploys {
     fn plan_to_refit(&self, writer: &Writer) -> Option<Plan> {
         let Configs { active, pending: Some(pending), .. } = &writer.state().configs else { return None };
         if active.as_ref().is_some_and(|it| {
-            (&it.config, it.fit, &it.layout) == (&pending.config, pending.fit, &pending.layout)
+            (&it.config, &it.fit, &it.layout) == (&pending.config, &pending.fit, &pending.layout)
         }) {
             return None;
         }
@@ -326,7 +326,7 @@ impl Deploys {
     /// Whether a migration has given the active config's tables a need that its fit does not meet.
     fn has_outgrown_fit(&self, writer: &Writer) -> bool {
         let Some(active) = &writer.state().configs.active else { return false };
-        self.unfitted(writer, active).is_some_and(|(_, fit)| fit.with(active.fit) != active.fit)
+        self.unfitted(writer, active).is_some_and(|(_, fit)| fit.with(&active.fit) != active.fit)
     }
 
     fn seal(&mut self, writer: &Writer, plan: Plan) -> Plan {
@@ -350,9 +350,9 @@ impl Deploys {
         let fit = self
             .schema
             .as_ref()
-            .map_or(active.fit, |it| it.fit_among(&writer.state().configs, &plan).with(active.fit));
+            .map_or(active.fit.clone(), |it| it.fit_among(&writer.state().configs, &plan).with(&active.fit));
         let plan = self.seal(writer, plan.fitted(fit));
-        if (plan.seals(), plan.fit()) == (&active.seals, active.fit) {
+        if (plan.seals(), &plan.fit()) == (&active.seals, &active.fit) {
             return false;
         }
         if self.obstacle_to_sealing(writer.state(), &plan).is_some() {

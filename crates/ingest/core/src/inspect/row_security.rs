@@ -64,7 +64,7 @@ pub async fn compare_with_row_security(
     let scanned = Sources::from_list(scanned);
     let each_schema = scanned.map(|it| it.schema.clone());
     let fit = Schemas { each: each_schema, layout: layout.clone() }.best_fit(&by_line()?);
-    let again = || by_line().expect("it has compiled once").fitted(fit);
+    let again = || by_line().expect("it has compiled once").fitted(fit.clone());
     let plan = &again();
     let comparison =
         Comparison::new(vec![Compared::derived(Side::New, plan, layout, again)], scanned).await?;

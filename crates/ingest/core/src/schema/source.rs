@@ -78,14 +78,19 @@ impl Schemas {
     /// If the sources need different fits, the check of each refuses the queries that would be wrong on it.
     pub fn best_fit(&self, plan: &Plan) -> Fit {
         let fits = self.ask(plan, |_, schema, part| schema.best_fit(part));
-        fits.iter().copied().fold(Fit::default(), Fit::with)
+        fits.iter().fold(Fit::default(), Fit::with)
     }
 
     /// The best fit that leaves a text the meaning which it has among the stored `configs`.
     pub fn fit_among(&self, configs: &Configs, plan: &Plan) -> Fit {
-        let mut same = configs.catalogs().filter(|it| is_same_text(&it.config, plan.text()));
-        let stored = same.find(|it| it.fit.has_booleans()).map(|it| it.fit);
-        self.best_fit(plan).keeping_matches_of(stored.unwrap_or_default())
+        let same = || configs.catalogs().filter(|it| is_same_text(&it.config, plan.text()));
+        let stored = same().find(|it| it.fit.has_booleans());
+        let fit = stored.into_iter().fold(self.best_fit(plan), |fit, it| fit.keeping_matches_of(&it.fit));
+        // A pending config may have been stored before its tables were known.
+        let served =
+            same().find(|it| configs.pending.as_ref().is_none_or(|pending| pending.version != it.version));
+        let goes_by_bytes = served.is_some_and(|it| !it.fit.follows_collations) && !plan.names_matches();
+        if goes_by_bytes { fit.by_bytes() } else { fit }
     }
 
     pub fn fitted(&self, configs: &Configs, plan: Plan) -> Plan {

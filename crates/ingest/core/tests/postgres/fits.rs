@@ -24,7 +24,7 @@ async fn a_table_that_is_created_after_the_deploy_gets_the_fit_that_it_would_hav
         let buckets = published.rows.keys().filter(|[_, table, ..]| table == "docs");
         let parameters =
             buckets.map(|[bucket, ..]| bucket[bucketsync_model::bucket_prefix(bucket).len()..].to_owned());
-        (published.catalog.as_ref().map(|it| it.fit), Vec::from_iter(parameters))
+        (published.catalog.as_ref().map(|it| it.fit.clone()), Vec::from_iter(parameters))
     };
     let (early, late) = (Rig::start_unsealed(table, &config).await, Rig::start_unsealed("", &config).await);
     early.catch_up().await;

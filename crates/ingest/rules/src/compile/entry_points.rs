@@ -35,7 +35,7 @@ impl Plan {
         match Revision::numbered(catalog.language_revision) {
             Some(revision) => {
                 Self::compile_with(&catalog.config, Some(revision), &catalog.joins, &catalog.layout)
-                    .map(|it| it.fitted(catalog.fit))
+                    .map(|it| it.fitted(catalog.fit.clone()))
             }
             None => Err(Diagnostics(vec![Diagnostic {
                 severity: crate::Severity::Error,
@@ -171,7 +171,7 @@ impl Plan {
         (self.definitions.iter().any(Definition::is_joined) || !self.seals.is_empty())
             .then(|| self.compile_unjoined())
             .flatten()
-            .map(|it| it.fitted(self.fit))
+            .map(|it| it.fitted(self.fit()))
     }
 
     fn compile_unjoined(&self) -> Option<Self> {

@@ -1,45 +1,76 @@
-//! A config that an earlier release deployed matches documents by their synced text, until a deploy says what it wants.
+//! A config that an earlier release deployed matches values by their synced text, until a deploy says what it wants.
 
+use bucketsync_model::Collations;
 use itertools::Itertools;
 
 use crate::diagnostic::{Diagnostic, Place, Severity};
 use crate::plan::Plan;
+use crate::source_types::SourceTable;
 
-const FIX: &str = "under `config`, put `matches: source` for MongoDB's rows, or `matches: powersync` to keep the present ones. With \
-                   `source`, put a reference that is stored as a string in `CAST(… AS text)`";
+/// What holds under the earlier meaning, and how to choose one.
+type Wording = (&'static str, &'static str);
+
+const OF_DOCUMENTS: Wording = (
+    "a string matches another document's ObjectId, UUID or date that it spells",
+    "under `config`, put `matches: source` for MongoDB's rows, or `matches: powersync` to keep the present ones. With `source`, put a \
+     reference that is stored as a string in `CAST(… AS text)`",
+);
+const OF_COLLATIONS: Wording = (
+    "text is matched by its bytes and not by MySQL's collation, so `Ann` lacks the rows of `ann`",
+    "under `config`, put `matches: source` for MySQL's rows, or `matches: powersync` to keep the present ones. `deploy --dry-run` shows \
+     who would gain rows. With `source`, a match of bytes has both sides in `hex(…)`",
+);
 
 impl Plan {
-    /// The places that have an earlier release's meaning, although the config does not ask for it.
-    fn earlier_matches(&self) -> Vec<Place> {
-        let is_earlier = !self.fit.matches_by_type && self.queries.matches.is_none();
-        if is_earlier { self.places_that_match_documents() } else { Vec::new() }
+    pub fn names_matches(&self) -> bool {
+        self.queries.matches.is_some()
     }
 
-    pub(crate) fn warn_of_earlier_matches(&self) -> impl Iterator<Item = Diagnostic> {
-        self.earlier_matches().into_iter().map(|place| Diagnostic {
-            severity: Severity::Warning,
-            message: "here a string still matches another document's ObjectId, UUID or date that it spells"
-                .into(),
-            fix: format!("deploy the config again, and {FIX}"),
-            place,
-        })
+    /// The places that have an earlier release's meaning, where the source's tables have these collations.
+    fn earlier_matches(&self, collations: &Collations) -> [(Wording, Vec<Place>); 2] {
+        let Self { fit, .. } = self;
+        [
+            (OF_DOCUMENTS, if fit.matches_by_type { Vec::new() } else { self.places_that_match_documents() }),
+            (OF_COLLATIONS, if fit.follows_collations { Vec::new() } else { self.places_under(collations) }),
+        ]
     }
 
-    /// Refuses this plan if it would change which documents match, from what the plan `in_service` has, without saying so.
+    pub(crate) fn warn_of_earlier_matches(&self, tables: &[SourceTable]) -> Vec<Diagnostic> {
+        let unasked =
+            self.earlier_matches(&self.collations_in(tables)).into_iter().filter(|_| !self.names_matches());
+        let warnings = unasked.flat_map(|((meaning, fix), places)| {
+            places.into_iter().map(move |place| Diagnostic {
+                severity: Severity::Warning,
+                message: format!("here, as in earlier releases, {meaning}"),
+                fix: format!("deploy the config again, and {fix}"),
+                place,
+            })
+        });
+        warnings.collect()
+    }
+
+    /// Refuses this plan if it would change which values match, from what the plan `in_service` has, without saying so.
     pub fn unnamed_matches(&self, in_service: impl FnOnce() -> Option<Self>) -> Option<Diagnostic> {
-        let is_unnamed = self.fit.matches_by_type && self.queries.matches.is_none();
-        let places = if is_unnamed { self.places_that_match_documents() } else { Vec::new() };
-        let place = places.first()?.clone();
-        let in_service = in_service().filter(|it| !it.fit.matches_by_type)?;
-        (!in_service.places_that_match_documents().is_empty()).then(|| Diagnostic {
+        let of_documents =
+            if self.fit.matches_by_type { self.places_that_match_documents() } else { Vec::new() };
+        let own = [of_documents, self.places_under(&self.fit.collations)];
+        if self.names_matches() || own.iter().all(Vec::is_empty) {
+            return None;
+        }
+        let earlier = in_service()?.earlier_matches(&self.fit.collations);
+        let (places, ((meaning, fix), _)) = own
+            .into_iter()
+            .zip(earlier)
+            .find(|(own, (_, earlier))| !own.is_empty() && !earlier.is_empty())?;
+        Some(Diagnostic {
             severity: Severity::Error,
             message: format!(
-                "in the sync config in service, a string matches another document's ObjectId, UUID or date that it spells, and this \
-                 one does not say whether it should. That decides the rows of the queries on these lines: {}",
+                "in the sync config in service, {meaning}. This config does not say whether that should stay so, which decides the \
+                 rows of the queries on these lines: {}",
                 places.iter().map(|it| it.line).dedup().join(", ")
             ),
-            fix: FIX.into(),
-            place,
+            fix: fix.into(),
+            place: places[0].clone(),
         })
     }
 }

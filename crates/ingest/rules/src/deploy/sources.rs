@@ -13,7 +13,7 @@ impl Plan {
             language_revision: self.revision as u32,
             joins: self.joins(),
             seals: self.seals.clone(),
-            fit: self.fit,
+            fit: self.fit(),
             layout: self.layout.clone(),
             ..Catalog::default()
         };

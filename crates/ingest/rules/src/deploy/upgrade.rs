@@ -7,7 +7,7 @@ use bucketsync_model::Catalog;
 use crate::compile::{Reading, compile_in_part};
 use crate::diagnostic::Severity;
 use crate::dialect::{Dialect, Revision};
-use crate::expr::{Expr, Function};
+use crate::expr::{Expr, Function, Spelling};
 use crate::leaves::Field;
 use crate::parse::config::Joining;
 use crate::plan::selection::{Member, Selection, Shape};
@@ -173,6 +173,7 @@ impl Plan {
             || (definition.selections.iter())
                 .any(|it| it.matches_a_member() && self.has_text_members(it) != earlier.has_text_members(it))
             || self.lookalikes(definition) != earlier.lookalikes(definition)
+            || self.spellings(definition) != earlier.spellings(definition)
             || definition.denies() && self.requested_keys(definition) != earlier.requested_keys(definition)
             || self.changes_case_otherwise(definition, earlier, definition)
                 && read().flat_map(|it| &it.columns).any(|it| it.modifier.has_ascii_case())
@@ -185,6 +186,13 @@ impl Plan {
         let mut all = Vec::from_iter(all.map(|it| [&it.marked[..], &it.in_both_spellings[..]]));
         while all.pop_if(|it| it.iter().all(|it| it.is_empty())).is_some() {}
         all
+    }
+
+    /// Which of its values each query of this plan's definition with that fingerprint stores in the spelling of a collation.
+    fn spellings(&self, definition: &Definition) -> BTreeSet<(String, usize, Spelling)> {
+        let own = self.definitions.iter().filter(|it| it.fingerprint == definition.fingerprint);
+        let all = own.flat_map(|it| &it.selections);
+        all.flat_map(|of| of.spellings.stored().map(|(nth, it)| (of.canonical(), nth, it))).collect()
     }
 
     /// Only JSON is filed otherwise for these.

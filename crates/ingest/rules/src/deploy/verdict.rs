@@ -38,10 +38,12 @@ impl Plan {
         if tables.iter().any(SourceTable::has_documents) {
             found.extend(self.review_for_documents(tables));
         }
-        found.extend(self.queries.review(tables).into_iter().filter(|it| !self.warnings.contains(it)));
+        found.extend(
+            self.queries.review(tables, &self.fit).into_iter().filter(|it| !self.warnings.contains(it)),
+        );
         found.extend(self.queries.review_nulls(tables).into_iter().filter(|it| !self.warnings.contains(it)));
         found.extend(self.earlier_nulls());
-        found.extend(self.warn_of_earlier_matches());
+        found.extend(self.warn_of_earlier_matches(tables));
         found
     }
 

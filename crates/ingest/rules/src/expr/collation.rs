@@ -12,7 +12,7 @@ use icu_collator::{Collator, CollatorBorrowed, CollatorPreferences};
 use icu_normalizer::DecomposingNormalizerBorrowed;
 
 use super::encode::push_key;
-use super::{Failure, json, scalar};
+use super::{Expr, Failure, Function, Spelling, json, scalar};
 
 type SortKey = Box<dyn Fn(&str) -> Vec<u8> + Send + Sync>;
 
@@ -101,6 +101,31 @@ const SECONDARY: i64 = -2;
 /// It ignores width and the like too, as some languages do that heed case.
 const SECONDARY_AND_CASE: i64 = -3;
 const BYTES: i64 = -4;
+/// That of the first [`Spelling`]. The others count down from it.
+const SPELT: i64 = -5;
+
+impl Spelling {
+    /// As [`Collation::code`].
+    pub(crate) fn code(self) -> i64 {
+        (SPELT - self.0 as i64) << FLAGS
+    }
+
+    fn of_code(code: i64) -> Option<Self> {
+        usize::try_from(SPELT - (code >> FLAGS)).ok().map(Self)
+    }
+
+    pub(crate) fn applied_to<Leaf>(self, value: Expr<Leaf>) -> Expr<Leaf> {
+        Expr::Call(Function::Collated, vec![value, Expr::integer(self.code())])
+    }
+
+    /// Any value but text is its own.
+    pub(crate) fn of_value(self, value: Value<'_>) -> Value<'_> {
+        match &value {
+            Value::Text(text) if let Cow::Owned(spelt) = self.spell(text) => Value::Text(spelt.into()),
+            _ => value,
+        }
+    }
+}
 
 impl Collation {
     /// What stands for it in an expression.
@@ -147,6 +172,7 @@ fn key_of(text: &str, code: i64) -> Vec<u8> {
     let text = if code & IGNORES_PADDING == 0 { text } else { text.trim_end_matches(' ') };
     match code >> FLAGS {
         BYTES => text.into(),
+        _ if let Some(spelling) = Spelling::of_code(code) => spelling.spell(text).as_bytes().into(),
         index @ 0.. => TAILORED[index as usize].get().expect("it has been defined").1(text),
         folding if code & BY_LETTER == 0 || text.is_ascii() => sort_key(&DEFAULTS[!folding as usize], text),
         folding => sort_key(&DEFAULTS[!folding as usize], &letter_by_letter(text)),
@@ -164,6 +190,9 @@ fn primary_key(text: &str) -> Vec<u8> {
 
 /// Texts that the collation takes for equal have the same key. Any other value is its own. `code` is a [`Collation::code`].
 pub fn key(value: Value<'_>, code: i64) -> Value<'_> {
+    if let Some(spelling) = Spelling::of_code(code) {
+        return spelling.of_value(value);
+    }
     let Value::Text(text) = &value else { return value };
     Value::Blob(key_of(text, code).into())
 }
@@ -222,6 +251,10 @@ pub fn overlap(arrays: [&Value; 2], code: i64) -> Result<bool, Failure> {
 
 /// As `LIKE` compares, one character at a time.
 pub fn are_alike(a: char, b: char, code: i64) -> bool {
+    if let Some(spelling) = Spelling::of_code(code) {
+        return spelling.spell_letters(a.encode_utf8(&mut [0; 4]))
+            == spelling.spell_letters(b.encode_utf8(&mut [0; 4]));
+    }
     if a.is_ascii() && b.is_ascii() && code < 0 {
         return a.eq_ignore_ascii_case(&b);
     }

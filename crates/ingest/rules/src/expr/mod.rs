@@ -19,6 +19,7 @@ pub mod json;
 mod polarity;
 pub mod scalar;
 mod sent;
+mod spelling;
 mod text;
 mod time;
 mod untyped;
@@ -39,6 +40,7 @@ pub use interval::Interval;
 pub use polarity::Polarity;
 pub use scalar::{as_integer, as_real, as_text, compare, exact_integer, is_true, read};
 pub use sent::Sending;
+pub use spelling::Spelling;
 pub use untyped::{Looseness, as_boolean, leading_number, other_spellings, spelt_integer, spelt_number};
 
 /// Why an expression has no value. It never quotes the data.

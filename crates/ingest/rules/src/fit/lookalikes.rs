@@ -15,9 +15,9 @@ use crate::plan::selection::{Lookalikes, Selection};
 use crate::plan::{Plan, Route, Slot, Step};
 
 /// A value is spelt alike wherever its table has it, since ingest compares a share's key with its reverse's result.
-type Name = (String, Expr<Field>);
+pub(super) type Name = (String, Expr<Field>);
 
-fn name((selection, value): Computed) -> Name {
+pub(super) fn name((selection, value): Computed) -> Name {
     (format!("{:?}", selection.table.name()), value.clone())
 }
 
@@ -135,7 +135,7 @@ impl Plan {
     }
 
     /// The two sides of each equality that a hop to a parent or a share follows.
-    fn matched_at_ingest(&self) -> Vec<Vec<Computed<'_>>> {
+    pub(super) fn matched_at_ingest(&self) -> Vec<Vec<Computed<'_>>> {
         let of_query = |query| {
             let query: &Selection = query;
             query.hops.iter().enumerate().filter(|(_, hop)| !hop.is_anti_join()).flat_map(

@@ -1,9 +1,10 @@
 //! Has a plan follow its source where the types of one table are not enough.
 //!
-//! A plan is compiled with no source, and then [fitted](Plan::fitted) as its catalog says. That changes no fingerprint, so a deploy with
+//! A plan is compiled with no source, and then [fitted](Plan::fitted) as its catalog says. That changes no query's fingerprint, so a deploy with
 //! another fit [repairs](Plan::may_write_otherwise) the buckets that it keeps.
 
 pub mod booleans;
+mod collations;
 pub mod letter_case;
 mod lookalikes;
 mod loose_tests;
@@ -19,11 +20,12 @@ use crate::parse::config::Matches;
 use crate::plan::selection::Selection;
 use crate::plan::{Plan, Route, routed_mut};
 use crate::source_types::SourceTable;
+use crate::typing::Database;
 
 impl Plan {
     /// What to store with the config.
     pub fn fit(&self) -> Fit {
-        self.fit
+        self.fit.clone()
     }
 
     /// The fit for a deploy now, whichever it has. `has_ascii_case` is true if the database's default collation is C.
@@ -33,14 +35,19 @@ impl Plan {
         let has_keys = self.selections().any(|it| !it.keys.is_empty() || !it.results().is_empty());
         let of_documents = own().filter(|_| has_documents && has_keys).unique_by(|it| &it.table.tag.name);
         let document_tags = of_documents.fold(0, |bits, it| bits | self.bit_of_tag(it));
+        let has_source_matches =
+            self.revision > Revision::Spares && self.queries.matches != Some(Matches::AsSynced);
+        let follows_collations =
+            has_source_matches && tables.iter().any(|it| Database::of_table(it) == Database::MySql);
         Fit {
+            follows_collations,
+            collations: if follows_collations { self.collations_in(tables) } else { Default::default() },
             has_ascii_case: has_ascii_case && self.nodes_should_keep_to_ascii(tables),
             document_tags,
             has_text_members: !has_documents && own().any(|it| self.needs_text_members(it)),
             compares_as_mysql: own().any(|it| self.should_compare_as_mysql(it, tables)),
             matches_by_type: document_tags != 0
-                && self.revision > Revision::Spares
-                && self.queries.matches != Some(Matches::AsSynced)
+                && has_source_matches
                 && self.tied_to_others().next().is_some(),
         }
     }
@@ -48,7 +55,10 @@ impl Plan {
     #[must_use]
     pub fn fitted(mut self, fit: Fit) -> Self {
         assert!(self.fit.is_none(), "a plan is fitted once");
-        self.fit = fit;
+        self.fit = fit.clone();
+        if !fit.collations.is_empty() {
+            self.spell_keys();
+        }
         if fit.matches_by_type {
             self.mark_lookalikes();
         }
@@ -64,6 +74,9 @@ impl Plan {
             self.keep_booleans_on_nodes();
         } else {
             self.change_routes(keep_booleans_of_elements);
+        }
+        if !fit.collations.is_empty() {
+            self.spell_tests();
         }
         self
     }

@@ -88,6 +88,24 @@ impl Plan {
         timed.map(|grant| &self.definitions[grant.definition])
     }
 
+    /// Puts the first part in a definition's place, and the others at the end. Whoever got its buckets gets those of each.
+    pub(crate) fn split(&mut self, index: usize, parts: Vec<Definition>) {
+        let (mut parts, start) = (parts.into_iter(), self.definitions.len());
+        let Some(first) = parts.next() else { return };
+        self.definitions[index] = first;
+        self.definitions.extend(parts);
+        for stream in self.streams.values_mut() {
+            let own = Vec::from_iter(stream.grants.iter().filter(|it| it.definition == index).cloned());
+            for definition in start..self.definitions.len() {
+                stream.grants.extend(own.iter().map(|it| Grant {
+                    definition,
+                    is_split_off: true,
+                    ..it.clone()
+                }));
+            }
+        }
+    }
+
     /// The definitions whose keys are matched with another's.
     pub fn tied_to_others(&self) -> impl Iterator<Item = usize> {
         let grants = self.streams.values().flat_map(|stream| &stream.grants);
@@ -183,6 +201,13 @@ pub struct Definition {
 }
 
 impl Definition {
+    /// A part of it, with some of its queries.
+    pub(crate) fn with_only(&self, selections: Vec<Selection>, fingerprint: Fingerprint) -> Self {
+        let mut tables = self.tables.clone();
+        tables.retain(|table| selections.iter().any(|it| it.table.name() == table.name()));
+        Self { name: self.name.clone(), kind: self.kind, fingerprint, tables, selections }
+    }
+
     /// Whether its buckets can change with no write.
     pub fn reads_clock(&self) -> bool {
         self.selections.iter().any(Selection::reads_clock)

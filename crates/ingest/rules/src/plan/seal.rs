@@ -13,7 +13,6 @@ use bucketsync_model::{Fingerprint, Seals};
 use super::joins::{array, parts};
 use super::{Definition, Plan};
 use crate::expr::{COMMON_SLOT, LASTING_SLOT};
-use crate::plan::Grant;
 
 /// Two keys with one name would share their rows. Among 2^32 buckets, the odds of that are 2^-65.
 const HASH_BYTES: usize = 16;
@@ -66,21 +65,8 @@ impl Plan {
             for (query, parts) in (0..plain.selections.len()).zip(hidden) {
                 groups.entry(parts).or_default().push(query);
             }
-            let mut split =
-                groups.iter().map(|(parts, queries)| plain.part(queries, &seals.key, parts, &slots));
-            let (Some(first), start) = (split.next(), self.definitions.len()) else { continue };
-            self.definitions[index] = first;
-            self.definitions.extend(split);
-            for stream in self.streams.values_mut() {
-                let own = Vec::from_iter(stream.grants.iter().filter(|it| it.definition == index).cloned());
-                for definition in start..self.definitions.len() {
-                    stream.grants.extend(own.iter().map(|it| Grant {
-                        definition,
-                        is_split_off: true,
-                        ..it.clone()
-                    }));
-                }
-            }
+            let split = groups.iter().map(|(parts, queries)| plain.part(queries, &seals.key, parts, &slots));
+            self.split(index, split.collect());
         }
         Self { seals, ..self }
     }
@@ -123,10 +109,7 @@ impl Definition {
                 last.seal = Some(seal.clone());
             }
         }
-        let mut tables = self.tables.clone();
-        tables.retain(|table| selections.iter().any(|it| it.table.name() == table.name()));
-        let fingerprint = Fingerprint(xxhash_rust::xxh3::xxh3_64(fingerprint.as_bytes()));
-        Self { name: self.name.clone(), kind: self.kind, fingerprint, tables, selections }
+        self.with_only(selections, Fingerprint(xxhash_rust::xxh3::xxh3_64(fingerprint.as_bytes())))
     }
 
     pub(crate) fn seal(&self) -> Option<&Seal> {

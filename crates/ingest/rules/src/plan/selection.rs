@@ -7,8 +7,8 @@ use bucketsync_model::Fingerprint;
 use super::joins::{Hop, Role};
 use super::seal::Seal;
 use crate::diagnostic::Place;
-use crate::expr::Expr;
 use crate::expr::encode::push_string;
+use crate::expr::{Expr, Spelling};
 use crate::groups::{GroupPlan, Grouping, Keeps, Total, TotalsRow};
 use crate::leaves::{Field, Quoted, TablePattern};
 use crate::source_types::ValueOptions;
@@ -45,6 +45,27 @@ pub struct Selection {
     pub grouping: Option<Grouping<Field>>,
     /// Its plan's fit sets this, so it is in no fingerprint.
     pub lookalikes: Lookalikes,
+    /// The same holds for this.
+    pub spellings: Spellings,
+}
+
+/// The [collations that a query follows](crate::fit), with `None` for a value that is matched as it is. A list may end early.
+#[derive(Clone, Debug, Default)]
+pub struct Spellings {
+    pub keys: Vec<Option<Spelling>>,
+    pub results: Vec<Option<Spelling>>,
+    /// Those of its definition's buckets.
+    pub parameters: Vec<Option<Spelling>>,
+    /// Whether its results are stored in their spellings, since ingest makes keys of them.
+    pub has_spelt_results: bool,
+}
+
+impl Spellings {
+    /// For each value that is stored in another spelling, its number from the keys on to the results.
+    pub fn stored(&self) -> impl Iterator<Item = (usize, Spelling)> {
+        let results = self.results.iter().filter(|_| self.has_spelt_results);
+        self.keys.iter().chain(results).enumerate().filter_map(|(nth, it)| Some((nth, (*it)?)))
+    }
 }
 
 /// How a query spells the strings that [must not be taken for another type](crate::fit::lookalikes). Its values are numbered from its

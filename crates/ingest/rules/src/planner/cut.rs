@@ -121,6 +121,7 @@ impl Part {
             seal: None,
             grouping: None,
             lookalikes: Default::default(),
+            spellings: Default::default(),
         }
     }
 }

@@ -149,7 +149,7 @@ impl Search<'_> {
                 && (walk.reads_request(&denial.probe[nth])
                     || inner.reads_request(&denial.route.parameters[nth]))
         };
-        let respelt = respellings(&probe, walk.plan.fit, is_requested);
+        let respelt = respellings(&probe, &walk.plan.fit, is_requested);
         let Some(respelt) = self.certain(respelt) else { return Ok(Verdict::InDoubt) };
         let found = respelt
             .iter()

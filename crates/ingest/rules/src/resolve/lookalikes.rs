@@ -56,8 +56,11 @@ impl Walk<'_> {
         expr: &'a Expr<Slot>,
         frame: Option<&'a Frame<'a>>,
     ) -> Outcome<'a> {
-        let marks = || &self.plan.definitions[definition].selections[0].lookalikes.are_parameters_marked;
-        match self.matches_by_type && marks().get(nth) == Some(&true) {
+        let query = &self.plan.definitions[definition].selections[0];
+        if let Some(Some(spelling)) = query.spellings.parameters.get(nth) {
+            return self.eval(expr, frame).map(|it| spelling.of_value(it));
+        }
+        match self.matches_by_type && query.lookalikes.are_parameters_marked.get(nth) == Some(&true) {
             true => self.eval_marked(expr, frame),
             false => self.eval(expr, frame),
         }

@@ -325,7 +325,8 @@ impl<'a> Search<'a> {
         outer: Option<&Frame>,
     ) -> Result<(), LimitError> {
         self.results.is_in_doubt |= bucket.1.len() > MAX_PARAMETER_BYTES;
-        self.second_looks += usize::from(!self.looked_up.contains_key(bucket));
+        let is_new = !self.looked_up.contains_key(bucket) && self.only_through != Some(bucket.0);
+        self.second_looks += usize::from(is_new);
         self.follow_rows_with_key(walk, step, (bucket, key), outer)?;
         self.count_path(bucket, outer);
         Ok(())

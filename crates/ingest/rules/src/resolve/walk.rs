@@ -18,7 +18,7 @@ const MAX_RESPELLINGS: usize = 729;
 /// The lists that differ from `values` only in how the request's values are spelt. With too many, it fails, and the denial holds.
 pub(super) fn respellings<'v>(
     values: &[Value<'v>],
-    fit: Fit,
+    fit: &Fit,
     is_requested: impl Fn(usize) -> bool,
 ) -> Result<Vec<Vec<Value<'v>>>, Failure> {
     variants(values, |nth| if is_requested(nth) { spellings(&values[nth], fit) } else { Vec::new() })
@@ -55,7 +55,7 @@ fn as_keys(lists: Vec<Vec<Value>>) -> Vec<String> {
     keys.collect()
 }
 
-fn spellings(value: &Value, fit: Fit) -> Vec<Value<'static>> {
+fn spellings(value: &Value, fit: &Fit) -> Vec<Value<'static>> {
     let plain = Tagged::remove(value.borrowed());
     let mut all = other_spellings(&plain);
     all.extend(fit.compares_as_mysql.then(|| leading_number(&plain)).flatten());
@@ -262,7 +262,7 @@ impl Walk<'_> {
             return Ok(Vec::new());
         }
         let own = Vec::from_iter(values.iter().map(|it| self.eval(it, frame).unwrap_or_default()));
-        Ok(as_keys(respellings(&own, self.plan.fit, |nth| self.reads_request(&values[nth]))?))
+        Ok(as_keys(respellings(&own, &self.plan.fit, |nth| self.reads_request(&values[nth]))?))
     }
 
     pub(super) fn reads_request(&self, value: &Expr<Slot>) -> bool {

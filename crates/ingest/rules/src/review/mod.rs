@@ -28,6 +28,8 @@ mod written;
 
 use std::collections::{BTreeMap, HashSet};
 
+use bucketsync_model::Fit;
+
 use self::flaws::Judge;
 use self::types::{SourceTable, Type, Typed, Typing};
 use super::dialect::Dialect;
@@ -51,8 +53,9 @@ impl Queries {
         }
     }
 
-    pub fn review(&self, tables: &[SourceTable]) -> Vec<Diagnostic> {
+    pub fn review(&self, tables: &[SourceTable], fit: &Fit) -> Vec<Diagnostic> {
         let mut report = Report::new(&self.config);
+        report.follows_collations = fit.follows_collations;
         self.review_into(tables, &mut report);
         report.finish()
     }

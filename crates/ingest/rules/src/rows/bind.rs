@@ -271,6 +271,9 @@ impl<'a> Binder<'a> {
             seal: self.selection.seal.clone().filter(|_| self.selection.hops.is_empty()),
             shared: Vec::new(),
         };
+        for (nth, spelling) in self.selection.spellings.stored() {
+            bound.matched_values().skip(nth).take(1).for_each(|it| *it = spelling.applied_to(it.clone()));
+        }
         other_spellings.extend(bound.mark_lookalikes(&self.selection.lookalikes));
         let mut all = self.tester.in_ascii_case(bound, other_spellings, partners);
         all.iter_mut().for_each(BoundSelection::hoist);

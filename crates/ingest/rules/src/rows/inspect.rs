@@ -138,13 +138,17 @@ impl BoundTable {
         let values = read_tuple(key).unwrap_or_default();
         let selections = self.selections.iter().flatten();
         let columns = selections.map(|selection| {
-            let parts =
-                selection.keys.iter().zip(&values).filter_map(|(part, value)| match (&part.expr, value) {
-                    (Expr::Leaf(Cell::Tested(column)), Value::Text(_) | Value::Integer(_)) => {
-                        Some((*column, as_text(value.borrowed())?.into_owned()))
-                    }
-                    _ => None,
-                });
+            // The source matches such a key by the same collation.
+            let unspelt = selection.keys.iter().map(|part| match &part.expr {
+                Expr::Call(F::Collated, spelt) => &spelt[0],
+                other => other,
+            });
+            let parts = unspelt.zip(&values).filter_map(|(part, value)| match (part, value) {
+                (Expr::Leaf(Cell::Tested(column)), Value::Text(_) | Value::Integer(_)) => {
+                    Some((*column, as_text(value.borrowed())?.into_owned()))
+                }
+                _ => None,
+            });
             parts.collect()
         });
         columns.collect()

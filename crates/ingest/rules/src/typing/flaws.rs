@@ -19,8 +19,10 @@ pub enum Purpose {
 
 impl Flaw {
     /// Whether a query may not have it, where this outcome of its call gives out a row or a value.
-    pub fn is_refused(&self, polarity: Polarity) -> bool {
-        (self.harm, polarity) != (Harm::IsStricter, Polarity::True)
+    pub fn is_refused(&self, polarity: Polarity, follows_collations: bool) -> bool {
+        let may_grant =
+            self.harm == Harm::IsStricter || self.harm == Harm::GoesByBytes && !follows_collations;
+        !(may_grant && polarity == Polarity::True)
     }
 }
 

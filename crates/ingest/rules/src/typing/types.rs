@@ -3,7 +3,7 @@
 use bucketsync_model::{FarTime, Value};
 
 use crate::expr::{Collation, Folding};
-use crate::source_types::{ColumnType, SourceColumn, TypeModifier, ValueOptions};
+use crate::source_types::{ColumnType, SourceColumn, SourceTable, TypeModifier, ValueOptions};
 
 /// A set of SQLite's storage classes.
 pub type Kinds = u8;
@@ -131,6 +131,10 @@ pub enum Database {
 }
 
 impl Database {
+    pub fn of_table(table: &SourceTable) -> Self {
+        Self::of(table.columns.iter().map(|it| (&it.class, it.modifier)))
+    }
+
     /// That of a table with these columns.
     pub fn of<'t>(columns: impl IntoIterator<Item = (&'t ColumnType, TypeModifier)>) -> Self {
         let of_column = |column| match column {

@@ -1,7 +1,9 @@
 //! Which buckets a request gets once the plan is fitted to its sources.
 
 use bucketsync_model::{Fit, Layout};
-use bucketsync_rules::{ColumnType, Limits, Plan, SourceColumn, SourceTable};
+use bucketsync_rules::{
+    Collation, ColumnType, Folding, Limits, Plan, SourceColumn, SourceTable, TypeModifier,
+};
 use itertools::Itertools;
 use serde_json::{Value as Json, json};
 
@@ -21,8 +23,9 @@ fn buckets(condition: &str, claim: Json) -> [String; 2] {
     let layout = Layout::new([("sql", ["default"]), ("mongo", ["mongo"])]);
     let plan = Plan::compile_for(&config, &layout).unwrap();
     let parts = plan.of_each_source(&layout).into_iter().zip([ColumnType::Json, ColumnType::Document]);
-    let fit =
-        parts.map(|(part, class)| part.best_fit(&[table(class)], false)).fold(Fit::default(), Fit::with);
+    let fit = parts
+        .map(|(part, class)| part.best_fit(&[table(class)], false))
+        .fold(Fit::default(), |all, it| all.with(&it));
     let plan = plan.fitted(fit);
     let querier = plan.querier(json!({"c": claim}).as_object().unwrap(), None, true, &[]);
     let granted = querier.resolve(&plan, Limits::default(), |_, _, _| {}).unwrap();
@@ -84,7 +87,7 @@ fn a_config_in_service_matches_documents_by_their_text_until_a_deploy_says_other
     };
     let earlier = |condition| {
         let (plan, fit) = deployed(condition, None);
-        plan.fitted(fit.keeping_matches_of(Fit { matches_by_type: false, ..fit }))
+        plan.fitted(fit.clone().keeping_matches_of(&Fit { matches_by_type: false, ..fit }))
     };
     let warns = |plan: &Plan| plan.review(&tables).iter().any(|it| it.fix.contains("matches: source"));
     let (joined, cast) = ("a IN (SELECT o.a FROM t AS o)", "a IN (SELECT CAST(o.a AS text) FROM t AS o)");
@@ -123,4 +126,47 @@ fn a_query_whose_1_became_true_counts_as_edited_beside_another_edit() {
     };
     assert_eq!(edited(plan("1", 1)), ["notes"]);
     assert_eq!(edited(plan("true", 1)), ["docs", "notes"]);
+}
+
+#[test]
+fn a_config_in_service_matches_by_bytes_until_a_deploy_says_otherwise() {
+    let mut tables = [table(ColumnType::FoldedText)];
+    let collation =
+        Collation { folding: Folding::CaseAndAccents, ignores_padding: false, is_by_letter: true };
+    tables[0].columns.iter_mut().for_each(|it| it.modifier = TypeModifier::Collated(collation));
+    let deployed = |condition: &str, matches: Option<&str>, is_earlier: bool| {
+        let query = format!("SELECT * FROM t WHERE {condition}");
+        let mut config =
+            json!({"config": {"edition": 3}, "streams": {"s": {"auto_subscribe": true, "query": query}}});
+        matches.into_iter().for_each(|it| config["config"]["matches"] = it.into());
+        let plan = Plan::compile(&config.to_string()).unwrap();
+        let fit = plan.best_fit(&tables, false);
+        plan.fitted(if is_earlier { fit.by_bytes() } else { fit })
+    };
+    let bucket = |plan: &Plan| {
+        let querier = plan.querier(json!({"sub": "Ánn"}).as_object().unwrap(), None, true, &[]);
+        querier.resolve(plan, Default::default(), |_, _, _| {}).unwrap().remove(0).parameters
+    };
+    let warns = |plan: &Plan| plan.review(&tables).iter().any(|it| it.fix.contains("matches: source"));
+    let (owned, by_bytes) = ("a = auth.user_id()", "hex(a) = hex(auth.user_id())");
+    let earlier = || Some(deployed(owned, None, true));
+
+    assert_eq!(bucket(&earlier().unwrap()), r#"["Ánn"]"#);
+    assert!(
+        warns(&earlier().unwrap())
+            && !warns(&deployed(by_bytes, None, true))
+            && !warns(&deployed(owned, None, false))
+    );
+    assert!(deployed(owned, None, false).unnamed_matches(earlier).is_some());
+    assert!(deployed(owned, None, false).unnamed_matches(|| Some(deployed(owned, None, false))).is_none());
+    assert!(deployed(by_bytes, None, false).unnamed_matches(earlier).is_none());
+    for (matches, name, is_refiled) in [("source", r#"["ann"]"#, true), ("powersync", r#"["Ánn"]"#, false)] {
+        let plan = deployed(owned, Some(matches), false);
+        assert!(plan.unnamed_matches(earlier).is_none() && !warns(&plan));
+        assert_eq!(bucket(&plan), name);
+        assert_eq!(
+            plan.may_write_otherwise(&earlier().unwrap(), &plan.definitions()[0], &tables),
+            is_refiled
+        );
+    }
 }

@@ -90,3 +90,29 @@ fn the_second_spelling_counts_towards_no_limit_and_a_key_of_text_has_none() {
         assert_eq!(world.resolve_within(&request, limits).unwrap().len(), buckets, "{condition}");
     }
 }
+
+#[test]
+fn a_lookups_new_rows_are_followed_for_a_user_with_two_spellings() {
+    let query =
+        "SELECT * FROM t WHERE a IN (SELECT p.id FROM p, m WHERE p.crew = m.crew AND m.who = auth.user_id()
+        AND m.kind = subscription.parameter('kind'))";
+    let plan = bucketsync_rules::Plan::compile(
+        &json!({"config": {"edition": 3}, "streams": {"s": {"query": query}}}).to_string(),
+    )
+    .unwrap();
+    let kinds = ["a", "b", "c", "d", "e"].map(|it| json!({"kind": it}));
+    let subscriptions = kinds.each_ref().map(|it| bucketsync_rules::Subscription {
+        stream: "s",
+        parameters: it.as_object(),
+        override_priority: None,
+    });
+    let querier = plan.querier(json!({"sub": "7"}).as_object().unwrap(), None, false, &subscriptions);
+    let lookups = querier.reach(&plan, Default::default(), |_, _, _| {}).unwrap().lookups;
+    let ((members, key), paths) = lookups.last().unwrap();
+    let rows = ["[1]".to_owned()].into();
+    let reached =
+        querier.reach_through(&plan, Default::default(), (*members, key, *paths), rows, |_, _, visit| {
+            visit("[2]")
+        });
+    assert_eq!(reached.unwrap().unwrap().buckets[0].parameters, "[2]");
+}

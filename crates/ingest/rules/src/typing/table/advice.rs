@@ -35,7 +35,7 @@ pub const COLLATED: Advice = (
 );
 pub const TAILORED: Advice = (
     COLLATED.0,
-    "give the column one of utf8mb4's `0900`, `unicode` or `general` collations, or a `_bin` one; \
+    "give the column a collation such as `utf8mb4_0900_ai_ci`, `utf8mb4_unicode_ci` or `utf8mb4_bin`; \
      to compare bytes, put both sides in `hex(…)`",
 );
 pub const KEEPS_ITS_TYPE: Advice = (

@@ -8,7 +8,7 @@ use super::entry::{Comparison, Entry, Flaw, Harm, Method, Operand, Pair, Read, T
 use super::numbers::{AS_REAL, WIDENED, has_lost_digits};
 use super::text::as_text;
 use super::{refusals, spelling, times};
-use crate::expr::{Collation, Function as F, as_real, is_true, spelt_number};
+use crate::expr::{Collation, Function as F, Spelling, as_real, is_true, spelt_number};
 use crate::source_types::{ColumnType, SourceColumn, TypeModifier, ValueOptions};
 
 const UNPADDED: Read = Read::Through(&[F::Rtrim]);
@@ -380,6 +380,7 @@ impl Sides<'_, '_, '_> {
             return self.order_of_texts(rules, constant);
         }
         let is_letter = |it: char| !it.is_ascii() || it.is_ascii_alphabetic();
+        let unfollowed = if blamed.a.of.is_of_mysql() { Harm::GoesByBytes } else { Harm::IsStricter };
         match (rules.case, rules.inexact_collation()) {
             (Case::Loose, _) if self.is_on_a_node => blamed.misses(advice::LOOSE),
             (Case::Loose, _) => None,
@@ -395,19 +396,22 @@ impl Sides<'_, '_, '_> {
                     .filter(|_| [self.a, self.b].into_iter().all(|it| is_caseless(it) && is_bare(it)))
             }
             _ if rules.has_two_collations && !self.is_on_a_node => blamed.misses(advice::TWO_COLLATIONS),
-            _ if rules.has_two_collations => {
-                blamed.is_stricter(Harm::IsStricter, advice::TWO_COLLATIONS, None)
-            }
+            _ if rules.has_two_collations => blamed.is_stricter(unfollowed, advice::TWO_COLLATIONS, None),
             // What MySQL casts to text has the collation of the session.
             (_, None) if self.a.of.is_cast_in_mysql() || self.b.of.is_cast_in_mysql() => {
                 EXACT.filter(|_| constant.is_none_or(|it| !it.chars().any(is_letter)))
             }
             (_, None) => EXACT,
             (_, Some(collation)) if !self.is_on_a_node => by(Method::Collated(collation)),
-            (_, Some(collation)) if collation.folding.can_be_looked_up() => {
-                blamed.is_stricter(Harm::IsStricter, advice::COLLATED, Some(Tie::Collation))
+            (_, Some(collation)) => {
+                let tie = collation.folding.can_be_looked_up().then_some(Tie::Collation);
+                let advice = if tie.is_some() { advice::COLLATED } else { advice::TAILORED };
+                match Spelling::of(collation).is_some() || unfollowed == Harm::IsStricter {
+                    // The plan's fit has a grant follow it.
+                    true => blamed.is_stricter(Harm::IsStricter, advice, tie),
+                    false => blamed.is_stricter(Harm::GoesByBytes, advice::TAILORED, tie),
+                }
             }
-            (_, Some(_)) => blamed.is_stricter(Harm::IsStricter, advice::TAILORED, None),
         }
     }
 

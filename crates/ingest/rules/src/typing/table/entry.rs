@@ -90,6 +90,8 @@ pub enum Harm {
     Misses,
     /// The same, for an equality that is meant to be exact where it grants rows. So there it is allowed.
     IsStricter,
+    /// The same, where the source follows a collation and no node can. Only a config that matches by bytes may have it.
+    GoesByBytes,
     /// A test may also be true where it is false in the source.
     Strays,
     /// A function may give another value.
