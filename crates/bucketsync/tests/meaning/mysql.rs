@@ -139,7 +139,8 @@ async fn codes_that_are_one_character_in_unicode_stay_apart_on_mysql() {
     assert!(ids.len() == 2 && ids.contains("a髙"), "{ids:?}");
     for n in [1, 2] {
         let query = format!("SELECT n AS id FROM t WHERE t.id IN (SELECT o.id FROM t AS o WHERE o.n = {n})");
-        assert_eq!(Some(copied.serve(&query).unwrap().ids), ask(&mysql, &query));
+        // No node can follow this collation, so only a config that matches by bytes may join by it.
+        assert_eq!(Some(copied.serve_as(&query, false).unwrap().ids), ask(&mysql, &query));
     }
 }
 

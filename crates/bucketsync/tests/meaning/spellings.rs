@@ -119,7 +119,7 @@ fn table(weights: &BTreeMap<char, Weight>) -> String {
 fn the_tables_of_spellings_have_the_weights_of_mysql() {
     let mysql = MySql::start().unwrap();
     for collation in items(COLLATIONS) {
-        let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../ingest/rules/src/expr/spellings");
+        let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../ingest/rules/spellings");
         let (path, table) =
             (format!("{folder}/{}.txt", table_name(collation)), table(&weights(&mysql, collation)));
         if env::var_os("WRITE_SPELLINGS").is_some() {

@@ -1,6 +1,6 @@
 //! The one spelling that all texts share which a collation of MySQL's takes for equal. A node needs no source to work it out.
 //!
-//! Each table in `spellings/` has the characters that are spelt with others. A line is a code or a range of codes, and then the codes
+//! Each table in the crate's `spellings/` has the characters that are spelt with others. A line is a code or a range of codes, and then the codes
 //! that stand for each. After `+`, those rise along with the range. The line `jamo` has Hangul's syllables taken apart first.
 //! `crates/bucketsync/tests/meaning/spellings.rs` makes the tables from a server's weights, and holds them to those.
 
@@ -16,7 +16,7 @@ const SYLLABLES: RangeInclusive<char> = '\u{ac00}'..='\u{d7a3}';
 
 macro_rules! tables {
     ($($name:literal $ignores_padding:literal),*) => {
-        [("bin", true, ""), $(($name, $ignores_padding, include_str!(concat!("spellings/", $name, ".txt")))),*]
+        [("bin", true, ""), $(($name, $ignores_padding, include_str!(concat!("../../spellings/", $name, ".txt")))),*]
     };
 }
 
