@@ -27,6 +27,7 @@ const REMOVE: u8 = 2;
 
 /// A change to something other than a bucket's ops. It takes effect with the next checkpoint.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "few batches have an event")]
 pub enum Event {
     /// Makes this the config that nodes serve by. Nothing is served before the first one.
     Activate(Catalog),

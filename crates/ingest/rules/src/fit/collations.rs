@@ -111,7 +111,7 @@ impl Plan {
         let loose = keys.filter(|it| stored_for(collations, *it).any(|it| it != BYTES));
         let mut places = Vec::from_iter(loose.map(|it| it.0.place_of(columns_in(it)[0])));
         places.sort_by_key(|it| it.bytes.start);
-        places.dedup();
+        places.dedup_by_key(|it| it.line);
         places
     }
 
