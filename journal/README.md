@@ -153,6 +153,7 @@ The journal has one entry for each design decision, large measurement and bug. A
 | [The listed differences from the source](decisions/queries/the-listed-differences.md) | Current |
 | [A user's id is text, and also its integer](decisions/queries/a-user-id-is-text-and-its-integer.md) | Current |
 | [Strings that look like ids](decisions/queries/strings-that-look-like-ids.md) | Current |
+| [How a node follows MySQL's collation in a grant](decisions/queries/grants-by-collation.md) | Current |
 
 ### Deploys: decisions
 
@@ -728,6 +729,8 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [On MongoDB, a string joined the ObjectId that it spells](bugs/queries/bug-a-string-joined-the-objectid-that-it-spells.md) | Fixed | 0.5.1 |
 | [Totals grouped by a boolean, in the form that the product advises, are refused, and do not start on an empty disk](bugs/queries/bug-totals-by-a-boolean-are-refused.md) | Fixed | 0.5.1 |
 | [A user's id gained rows with no warning](bugs/queries/bug-a-user-id-gained-rows-with-no-warning.md) | Fixed | 0.5.1 |
+| [On MySQL, a grant or a join left out the rows that the collation matches](bugs/queries/bug-mysql-grant-misses-another-case.md) | Fixed | 0.5.1 |
+| [A second look at a lookup was counted although it was not made](bugs/queries/bug-second-looks-were-counted-twice.md) | Fixed | 0.5.1 |
 
 ### Deploys: bugs
 
