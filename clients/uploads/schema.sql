@@ -1,5 +1,17 @@
--- What bucketsync-uploads keeps in Postgres. Give the role that devices write as no right on these tables.
--- Run this file again after each upgrade of the package.
+-- What bucketsync-uploads keeps in Postgres. Run this file again after each upgrade of the package.
+-- It is one statement, so that an error changes nothing.
+DO $schema$
+DECLARE
+  receipts regclass := to_regclass(format('%I.uploads', current_schema));
+  holder text;
+BEGIN
+
+IF receipts IS NOT NULL AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = receipts AND attname = 'refusal')
+  OR EXISTS (SELECT FROM pg_proc
+    WHERE oid = to_regprocedure(format('%I.stamp()', current_schema)) AND prosrc NOT LIKE '%app.device%') THEN
+  RAISE 'the schema % has a table uploads or a function stamp() of its own', current_schema
+    USING HINT = 'Run this file with a new schema first in search_path, and put that schema first for the backend too.';
+END IF;
 
 -- Each write that has been answered, so that a repeat gets the same answer.
 CREATE TABLE IF NOT EXISTS uploads (
@@ -28,6 +40,16 @@ CREATE INDEX IF NOT EXISTS refused_uploads_open ON refused_uploads (id) WHERE ou
 CREATE INDEX IF NOT EXISTS refused_uploads_open_by_user ON refused_uploads (user_id) WHERE outcome IS NULL;
 -- Digests of the rows that the upload writes, and what its device has had stored in those rows since.
 ALTER TABLE refused_uploads ADD IF NOT EXISTS row_keys text[], ADD IF NOT EXISTS later_writes json;
+
+-- The tables hold every user's writes. New ones lose what default privileges gave them, and old ones lose the rights of
+-- everybody, and of Supabase's roles for clients.
+FOR holder IN
+  SELECT DISTINCT CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END FROM pg_class, aclexplode(relacl)
+  WHERE oid IN ('uploads'::regclass, 'refused_uploads'::regclass) AND grantee <> relowner
+    AND (receipts IS NULL OR grantee = 0 OR grantee::regrole::text IN ('anon', 'authenticated'))
+LOOP
+  EXECUTE format('REVOKE ALL ON uploads, refused_uploads FROM %s', holder);
+END LOOP;
 
 -- Notes which upload and transaction last changed each column, whoever writes. src/stamps.js reads the stamps.
 CREATE OR REPLACE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS $$
@@ -86,3 +108,5 @@ BEGIN
   END IF;
   RETURN NEW;
 END $$;
+
+END $schema$;

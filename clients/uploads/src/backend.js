@@ -43,7 +43,7 @@ export class Uploads {
   async check() {
     const faults = await transaction(this.#options.pool, async (postgres) => {
       const found = [];
-      const own = 'SELECT run, row_keys, later_writes FROM uploads, refused_uploads LIMIT 0';
+      const own = 'SELECT key, refusal, run, row_keys, later_writes FROM uploads, refused_uploads LIMIT 0';
       if (!(await trial(postgres, () => postgres.query(own))))
         found.push(
           "Run this version's schema.sql, and grant the backend's role `uploads` and `refused_uploads`",

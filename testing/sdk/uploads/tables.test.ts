@@ -402,3 +402,35 @@ test('a write that has timed out for ten minutes is kept, and its queue goes on'
   for (let times = 0; times < 2; times++) expect(await backend().store('ann', upload)).toEqual(answer);
   expect((await backend().refused()).map((it) => it.upload)).toEqual([upload]);
 });
+
+test("default privileges open no user's kept uploads to others", async () => {
+  const { sql } = await field(`${JOBS}; CREATE ROLE anon; GRANT ALL ON refused_uploads TO anon, app_user`);
+  const readers = async () =>
+    (
+      await sql(`SELECT name FROM unnest('{anon,app_user}'::text[]) AS name
+        WHERE has_table_privilege(name, 'refused_uploads', 'SELECT, DELETE')`)
+    ).map(({ name }) => name);
+  await sql(await uploadsSchema());
+  expect(await readers(), "an upgrade keeps the grants that may be the backend's").toEqual(['app_user']);
+  await sql(`DROP TABLE uploads, refused_uploads; ${await uploadsSchema()}`);
+  expect(await readers()).toEqual([]);
+});
+
+test.each([
+  'DROP TABLE uploads; CREATE TABLE uploads (id int, run text)',
+  'CREATE OR REPLACE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RETURN NEW; END $$',
+])("schema.sql leaves the app's own names alone, and its advice works (%#)", async (own) => {
+  const { url, sql, backend, patch } = await field(`${JOBS}; ${own}`, { conflicts: 'device-wins' });
+  await expect(sql(await uploadsSchema())).rejects.toThrow('of its own');
+  if (own.includes('TABLE')) await expect(backend().check()).rejects.toThrow('schema.sql');
+  const pool = new pg.Pool({ connectionString: url.href, options: '-c search_path=kept,public' });
+  onTestFinished(() => pool.end());
+  await pool.query(`CREATE SCHEMA kept; ${await uploadsSchema()}`);
+  await backend({ pool }).check();
+  const answer = await backend({ pool }).store('ann', {
+    device: 'd',
+    sequence: 1,
+    writes: [patch({ n: 2 })],
+  });
+  expect([answer.refusal, await sql("SELECT n FROM jobs WHERE id = 'a'")]).toEqual([null, [{ n: 2 }]]);
+});
