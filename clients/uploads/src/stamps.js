@@ -40,19 +40,20 @@ export class Author {
    * or filling such a NULL, undoes nobody else's work if the device knew the value before.
    * @param {string} stamp
    * @param {string} seen The column's stamp when the device last synced.
-   * @param {boolean} isDeletion
+   * @param {boolean} withEffects Whether such a value counts as unknown.
    * @returns {boolean}
    */
-  knows(stamp, seen, isDeletion) {
+  knows(stamp, seen, withEffects) {
     const [own, replaced] = stamp.split(' ');
     const [run, place, kind] = own.split('/')[0].split('.');
     const isThis = run === this.run && Number(place) >= this.first && Number(place) <= this.last;
     if (kind === 'office') return isThis;
-    if (kind === 'effect' && !isDeletion) return false;
+    if (kind === 'effect' && withEffects) return false;
     if (!isThis && !(Number(place) <= (this.earlier.get(run) ?? -1))) return false;
     if (kind === undefined) return true;
     return (
-      replaced !== undefined && (seen.split(' ').includes(replaced) || this.knows(replaced, seen, isDeletion))
+      replaced !== undefined &&
+      (seen.split(' ').includes(replaced) || this.knows(replaced, seen, withEffects))
     );
   }
 }
@@ -63,14 +64,13 @@ export class Author {
  * @param {api.Stamps} stamps
  * @param {api.Write} write
  * @param {Author} author
+ * @param {boolean} withEffects Whether that includes what the device's own writes have set off.
  */
-export function unseenColumns({ table }, stamps, write, author) {
+export function unseenColumns({ table }, stamps, write, author, withEffects) {
   const seen = new Map(Object.entries(write.seen ?? {}));
   const names = Object.entries(stamps)
     .filter(([name, stamp]) => stamp !== seen.get(name))
-    .filter(
-      ([name, stamp]) => !author.knows(String(stamp), String(seen.get(name) ?? ''), write.op === 'DELETE'),
-    )
+    .filter(([name, stamp]) => !author.knows(String(stamp), String(seen.get(name) ?? ''), withEffects))
     .map(([name]) => presentName(name, table.options))
     .filter((name) => name !== undefined)
     // A trigger sees no generated value, so each update stamps it. It changes only with the columns that it is made of.

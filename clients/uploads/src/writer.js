@@ -28,6 +28,8 @@ const REASONS = {
   unseen: (/** @type {string} */ columns) => `someone else has changed ${columns} since`,
   doubtful: (/** @type {string} */ columns) =>
     `someone else may have changed ${columns} since, under another name`,
+  effect: (/** @type {string} */ columns) =>
+    `an earlier change on this device has made the server set ${columns} since`,
   later: (/** @type {string} */ columns) => `the same device has changed ${columns} since`,
   deleted: () => 'the same device has deleted it since',
 };
@@ -132,7 +134,8 @@ export class Writer {
   async #update(row, write, cells) {
     const isStamped = hasStamps(row.table);
     const stamps = isStamped || !enforcesIds(row.table) ? await row.find({ lock: isStamped }) : {};
-    const unseen = unseenColumns(row, stamps, write, this.author);
+    const unseen = unseenColumns(row, stamps, write, this.author, true);
+    const ofOthers = unseenColumns(row, stamps, write, this.author, false);
     /** @type {Set<string>} */
     const judged = new Set();
     /** @type {(kind: keyof REASONS, columns: string[]) => Promise<void>} */
@@ -147,7 +150,8 @@ export class Writer {
       row.differing(new Map([...cells].filter(([name]) => columns.includes(name))));
 
     await judge('later', await changing(this.#laterColumns(row)));
-    await judge('unseen', await changing(unseen));
+    await judge('unseen', await changing(ofOthers));
+    await judge('effect', await changing(unseen.filter((name) => !ofOthers.includes(name))));
     await judge('unseen', await fillingColumns(row, cells, unseen));
     await judge('doubtful', await changing(doubtfulColumns(row, unseen, [...cells.keys()])));
     await row.update(cells);
@@ -161,7 +165,9 @@ export class Writer {
     const later = this.#laterColumns(row).filter((name) => name !== null);
     for (let isDone = false; !isDone;) {
       const stamps = await row.find();
-      const unseen = unseenColumns(row, stamps, write, this.author).filter((name) => !later.includes(name));
+      const unseen = unseenColumns(row, stamps, write, this.author, false).filter(
+        (name) => !later.includes(name),
+      );
       const lost = [
         ...(await this.#settle(row, write, 'later', later)),
         ...(await this.#settle(row, write, 'unseen', unseen)),
@@ -202,9 +208,9 @@ export class Writer {
       const verdict = typeof rule === 'function' ? await rule({ user: this.user, write, column }) : rule;
       if (!VERDICTS.includes(verdict))
         throw new TypeError(`a rule for conflicts returned ${String(verdict)}`);
-      // No edit is dropped on a doubt.
-      if (verdict !== 'device-wins')
-        (verdict === 'refuse' || kind === 'doubtful' ? refused : lost).push(column);
+      // An edit is dropped only for what somebody else is known to have written.
+      const mayDrop = verdict === 'server-wins' && kind !== 'doubtful' && kind !== 'effect';
+      if (verdict !== 'device-wins') (mayDrop ? lost : refused).push(column);
     }
     if (refused.length > 0) throw new Refusal(REASONS[kind](refused.join(' and ')));
     return lost;

@@ -188,14 +188,20 @@ test('a column that a trigger fills conflicts only if somebody has set it direct
   ]);
 });
 
-test("what an upload's trigger writes to another row is not taken as seen", async () => {
-  const { write, patch, send } = await field(
-    `${JOBS}; ${trigger('hold', 'AFTER UPDATE OF n', "UPDATE jobs SET note = 'on hold' WHERE id = 'b'; RETURN NULL")}`,
-  );
-  expect(await send(patch({ n: 2 }))).toBeNull();
-  expect(await send(patch({ note: 'done' }, 'b'))).toContain('changed note since');
-  expect(await send(write('DELETE', 'b'))).toBeNull();
-});
+test.each(['refuse', 'server-wins'] as const)(
+  "what an upload's trigger writes to another row is not taken as seen (%s)",
+  async (conflicts) => {
+    const { write, patch, send } = await field(
+      `${JOBS}; ${trigger('hold', 'AFTER UPDATE OF n', "UPDATE jobs SET note = 'on hold' WHERE id = 'b'; RETURN NULL")}`,
+      { conflicts },
+    );
+    expect(await send(patch({ n: 2 }))).toBeNull();
+    expect(await send(patch({ note: 'done' }, 'b'))).toBe(
+      'an earlier change on this device has made the server set note since',
+    );
+    expect(await send(write('DELETE', 'b'))).toBeNull();
+  },
+);
 
 test('under server-wins, a value that is dropped breaks no constraint', async () => {
   const { sql, patch, send, column } = await field(JOBS, { conflicts: 'server-wins' });
