@@ -1034,6 +1034,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [Three tables on which a write goes astray](bugs/uploads/bug-three-tables-on-which-a-write-goes-astray.md) | Fixed | 0.5.1 |
 | [A write that always timed out blocked its queue](bugs/uploads/bug-a-write-that-always-times-out-blocked-its-queue.md) | Fixed | 0.5.1 |
 | [The uploads' schema took a database's default rights, and its names](bugs/uploads/bug-the-schema-took-a-databases-defaults-and-names.md) | Fixed | 0.5.1 |
+| [A device's own trigger dropped its edit](bugs/uploads/bug-a-devices-own-trigger-dropped-its-edit.md) | Fixed | 0.5.1 |
 
 ### Tokens and revocations: bugs
 
