@@ -48,12 +48,12 @@ pub fn open_one(settings: &Settings, scratch: Option<&NamelessFiles>) -> Arc<dyn
     }
 }
 
-/// The settings that every voter must agree on, by name.
-pub fn shared_settings(config: &Config) -> Vec<(&'static str, String)> {
-    let of_postgres = config.first_source().postgres().into_iter().flat_map(|it| {
+/// A source's settings that every voter must agree on, by name.
+pub fn shared_settings(settings: &Settings) -> Vec<(&'static str, String)> {
+    let of_postgres = settings.postgres().into_iter().flat_map(|it| {
         [("the publication", it.publication.clone()), ("slot_name_prefix", it.slot_name_prefix.clone())]
     });
-    of_postgres.chain([("the source", open(config, None).address())]).collect()
+    of_postgres.chain([("the source", open_one(settings, None).address())]).collect()
 }
 
 /// What an archive calls the source.
@@ -71,10 +71,10 @@ pub fn deployment(config: &Config) -> &str {
 }
 
 /// Whether this node can open every kind of connection that a leader needs.
-pub async fn is_reachable(config: &Config) -> bool {
-    let source = open(config, None);
+pub async fn is_reachable(settings: &Settings) -> bool {
+    let source = open_one(settings, None);
     let sql = async { source.connect(0).await?.control().clock().await };
-    matches!(tokio::join!(sql, stream_fault(config.first_source())), (Ok(_), None))
+    matches!(tokio::join!(sql, stream_fault(settings)), (Ok(_), None))
 }
 
 /// Why no stream can be opened, and the fix. `pg_hba.conf` and poolers treat a replication connection apart, so only opening

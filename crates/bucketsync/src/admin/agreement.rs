@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketsync_ingest::{Phase, Request};
+use bucketsync_config::Connection;
+use bucketsync_ingest::{Phase, Request, Status};
 use serde::{Deserialize, Serialize};
 
 use super::Report;
 use crate::node::{Node, Question, nobody_reaches_source};
+use crate::sources::shared_settings;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -19,8 +21,10 @@ type Values = BTreeMap<String, String>;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct SharedSettings {
-    /// The settings for the source. Only voters read it, so they may differ on a read replica.
+    /// The settings for the first source. Only voters read it, so they may differ on a read replica.
     source: Values,
+    /// Those for the others, by id. Release 0.5 reports none.
+    other_sources: Option<BTreeMap<String, Values>>,
     serving: Values,
     /// The same goes for the archive. Its URL is empty if there is none.
     archive: Values,
@@ -29,6 +33,12 @@ pub struct SharedSettings {
 impl SharedSettings {
     pub fn archive_url(&self) -> Option<String> {
         self.archive.values().find(|url| !url.is_empty()).cloned()
+    }
+
+    /// For the source with this id, or else the first. They are empty if the node lacks it, and `None` if that is not known.
+    fn of_source(&self, id: Option<&str>) -> Option<Values> {
+        let Some(id) = id else { return Some(self.source.clone()) };
+        Some(self.other_sources.as_ref()?.get(id).cloned().unwrap_or_default())
     }
 
     pub fn of(node: &Node) -> Self {
@@ -42,11 +52,14 @@ impl SharedSettings {
             let address = uri.split(['?', '#']).next().unwrap_or_default();
             address.rsplit('@').next().unwrap_or_default().to_owned()
         });
+        let of_other = |it: &Connection| {
+            let name = |(name, value)| (format!("{name} of connection `{}`", it.id), value);
+            (it.id.clone(), shared_settings(&it.source).into_iter().map(name).collect())
+        };
+        let of_first = shared_settings(node.config.first_source());
         Self {
-            source: crate::sources::shared_settings(&node.config)
-                .into_iter()
-                .map(|(name, value)| (name.into(), value))
-                .collect(),
+            source: of_first.into_iter().map(|(name, value)| (name.into(), value)).collect(),
+            other_sources: Some(node.config.connections.iter().skip(1).map(of_other).collect()),
             archive: values([("archive.url", node.config.archive.iter().map(|it| &*it.url).collect())]),
             serving: values([
                 ("client_auth.audience", sorted(auth.audience.iter().cloned())),
@@ -75,9 +88,8 @@ fn sorted(items: impl Iterator<Item = String>) -> String {
 pub fn disagreements<'a>(nodes: impl Iterator<Item = (&'a str, bool, &'a SharedSettings)>) -> Vec<String> {
     let mut holders = BTreeMap::<&str, BTreeMap<&str, Vec<&str>>>::new();
     for (node, is_voter, settings) in nodes {
-        for (name, value) in
-            settings.source.iter().chain(&settings.archive).filter(|_| is_voter).chain(&settings.serving)
-        {
+        let sources = settings.other_sources.iter().flat_map(BTreeMap::values).chain([&settings.source]).flatten();
+        for (name, value) in sources.chain(&settings.archive).filter(|_| is_voter).chain(&settings.serving) {
             holders.entry(name).or_default().entry(value).or_default().push(node);
         }
     }
@@ -89,33 +101,44 @@ pub fn disagreements<'a>(nodes: impl Iterator<Item = (&'a str, bool, &'a SharedS
     holders.into_iter().filter(|(_, values)| values.len() > 1).map(describe).collect()
 }
 
-/// Passes the lead on while this node cannot read the source and is the only voter with its settings for it. So one
+/// Passes the lead on while this node cannot read a source and is the only voter with its settings for it. So one
 /// wrong file does not stop every tablet's updates. Settings that most voters have are confirmed instead. Never returns.
 pub async fn hand_over_if_misconfigured(node: &Arc<Node>) {
     loop {
         tokio::time::sleep(CHECK_INTERVAL).await;
-        if node.ingest.local().is_none_or(|ingest| ingest.status().phase != Phase::Stopped) {
+        let Some(ingest) = node.ingest.local() else { continue };
+        let stopped = stopped_sources(&ingest.status());
+        if stopped.is_empty() {
             continue;
         }
-        let (cluster, own) = (node.cluster.status(), SharedSettings::of(node).source);
+        let (cluster, settings) = (node.cluster.status(), SharedSettings::of(node));
         let others: Vec<_> = cluster.voters.into_iter().filter(|voter| *voter != cluster.name).collect();
         let reports = node.ask_each::<Report>(&others, Question::Report, CHECK_INTERVAL).await;
-        let theirs: Vec<_> = reports.into_iter().flatten().map(|report| report.settings.source).collect();
-        let agreeing = 1 + theirs.iter().filter(|it| **it == own).count();
-        if 2 * agreeing > others.len() + 1
-            && let Some(ingest) = node.ingest.local()
-        {
-            _ = tokio::time::timeout(CHECK_INTERVAL, ingest.request(Request::ConfirmSettings)).await;
-        } else if !theirs.is_empty() && !theirs.contains(&own) && !nobody_reaches_source(node, &others).await
-        {
-            tracing::warn!(
-                "no other voter has this node's source settings, and they fail, so it hands over the lead"
-            );
-            if let Err(error) = node.cluster.hand_over().await {
-                tracing::warn!(%error, "the lead could not be handed over");
+        for source in stopped {
+            let (id, own) = (source.as_deref(), settings.of_source(source.as_deref()).unwrap_or_default());
+            let theirs = Vec::from_iter(reports.iter().flatten().filter_map(|it| it.settings.of_source(id)));
+            let agreeing = 1 + theirs.iter().filter(|it| **it == own).count();
+            if 2 * agreeing > others.len() + 1 {
+                _ = tokio::time::timeout(CHECK_INTERVAL, ingest.request(Request::ConfirmSettings { source })).await;
+            } else if !theirs.is_empty() && !theirs.contains(&own) && !nobody_reaches_source(node, &others, id).await {
+                tracing::warn!(
+                    source,
+                    "no other voter has this node's source settings, and they fail, so it hands over the lead"
+                );
+                if let Err(error) = node.cluster.hand_over().await {
+                    tracing::warn!(%error, "the lead could not be handed over");
+                }
+                break;
             }
         }
     }
+}
+
+/// The id of each, or `None` for the first.
+fn stopped_sources(status: &Status) -> Vec<Option<String>> {
+    let is_first_stopped = status.phase == Phase::Stopped || status.sources.first().is_some_and(|it| it.phase == Phase::Stopped);
+    let others = status.sources.iter().skip(1).filter(|it| it.phase == Phase::Stopped);
+    is_first_stopped.then_some(None).into_iter().chain(others.map(|it| Some(it.id.clone()))).collect()
 }
 
 #[cfg(test)]

@@ -8,6 +8,7 @@ use bucketsync_testkit::{Cluster, Node, Proxy, wait_for};
 
 use crate::both_restored::await_refusal;
 use crate::mongodb::offline;
+use crate::sharding::{self, ALL_OLD, Watcher, connection, directory, shard};
 use crate::support::*;
 use crate::upgrade::copy;
 
@@ -173,4 +174,65 @@ async fn a_leader_that_is_starved_of_processor_time_hands_over() {
     });
     replaced.unwrap();
     Device::new(&cluster).sync(other, &postgres).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_lead_goes_to_a_voter_that_reaches_a_shard_or_a_directory_which_the_leader_cannot() {
+    for lost in 0..2 {
+        let all = [directory(), shard(1)];
+        all[lost].sql("CREATE ROLE revoked LOGIN SUPERUSER").unwrap();
+        let connections = vec![connection("directory", &all[0], None), connection("s1", &all[1], None)];
+        let cluster = sharding::start(3, sharding::RULES, &all[0], connections).await;
+        let odd = cluster.node(0);
+        restart_with(&cluster, odd, |config| {
+            config.replace(&all[lost].url(), &all[lost].url().replace("://postgres", "://revoked"))
+        })
+        .await;
+        while !odd.is_leader().await {
+            let leader = sharding::replace_leader(&cluster).await;
+            cluster.wait_ready().await.unwrap();
+            Watcher::new(&cluster, "ada").reach(leader, &ALL_OLD[..2]).await;
+        }
+        let cut = "ALTER ROLE revoked NOLOGIN; SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'revoked'";
+        all[lost].sql(cut).unwrap();
+        wait_for("a handover", async || (!odd.is_leader().await).then_some(())).await.unwrap();
+        all[1].sql("UPDATE jobs SET title = 'new'").unwrap();
+        Watcher::new(&cluster, "ada").reach(odd, &[(1, "new"), (2, "new")]).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_publication_that_every_voter_is_given_for_a_shard_is_taken_up_unasked() {
+    let (directory, s1) = (directory(), shard(1));
+    let connections = vec![connection("directory", &directory, None), connection("s1", &s1, None)];
+    let cluster = sharding::start(3, sharding::RULES, &directory, connections).await;
+    s1.sql("CREATE PUBLICATION other FOR ALL TABLES").unwrap();
+    let mut config: serde_json::Value = serde_json::from_slice(&std::fs::read(cluster.config_path()).unwrap()).unwrap();
+    config["replication"]["connections"][1]["publication"] = "other".into();
+    std::fs::write(cluster.config_path(), config.to_string()).unwrap();
+    for (nth, node) in cluster.nodes().iter().enumerate() {
+        node.stop().await.unwrap();
+        node.start().unwrap();
+        node.wait_ready().await.unwrap();
+        if nth == 0 {
+            sharding::await_report(node, "nodes disagree on the publication of connection `s1`").await;
+        }
+    }
+    s1.sql("UPDATE jobs SET title = 'new'").unwrap();
+    Watcher::new(&cluster, "ada").reach(cluster.node(0), &[(1, "new"), (2, "new")]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn status_says_why_the_shards_wait_for_a_directory_that_may_have_a_successor() {
+    let (directory, s1) = (directory(), shard(1));
+    let connections = vec![connection("directory", &directory, None), connection("s1", &s1, None)];
+    let cluster = sharding::start(1, sharding::RULES, &directory, connections).await;
+    let (node, fence) = (cluster.node(0), |it| format!("ALTER SYSTEM SET default_transaction_read_only = {it}"));
+    let set_fence = |it| _ = [&*fence(it), "SELECT pg_reload_conf()"].map(|sql| directory.sql(sql).unwrap());
+    set_fence("on");
+    sharding::await_report(node, "write checkpoints are refused").await;
+    s1.sql("UPDATE jobs SET title = 'new'").unwrap();
+    sharding::await_report(node, "may not be its primary: Postgres has `default_transaction_read_only` on").await;
+    set_fence("off");
+    Watcher::new(&cluster, "ada").reach(node, &[(1, "new"), (2, "new")]).await;
 }

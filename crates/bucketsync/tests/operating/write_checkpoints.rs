@@ -53,6 +53,21 @@ async fn a_number_that_was_refused_while_the_source_is_away_is_answered_at_a_lat
     wait_for("the number", async || carried().await.filter(|&number| number == 6)).await.unwrap();
 }
 
+/// Any rise of the floor would pass the answer, with or without this client's write.
+#[tokio::test]
+async fn a_refused_number_is_not_answered_while_its_client_carries_the_floor() {
+    let (cluster, mut postgres) = start(1).await;
+    assert_eq!(choose(&cluster, 5).await, 5);
+    let url = format!("{}/write-checkpoint2.json?client_id=tablet-1", cluster.node(0).url());
+    let assigned = reqwest::Client::new().get(url).bearer_auth(cluster.token("bo")).send().await.unwrap();
+    assert!(assigned.status().is_success());
+    postgres.stop().unwrap();
+    assert_eq!(try_choose(&cluster, "bo", 6).await, None);
+    assert_eq!(try_choose(&cluster, "ada", 6).await, None);
+    wait_for("an answer to the other user", async || try_choose(&cluster, "ada", 6).await).await.unwrap();
+    assert_eq!(try_choose(&cluster, "bo", 6).await, None);
+}
+
 #[tokio::test]
 async fn a_user_who_once_chose_numbers_reaches_the_one_that_the_devices_last_user_awaited() {
     let (cluster, _postgres) = start(1).await;

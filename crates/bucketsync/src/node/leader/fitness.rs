@@ -3,12 +3,14 @@
 //! The leader and its followers take the same trial. So a fault that they share, such as an outage of the source, moves
 //! nothing.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bucketsync_cluster::{Role, Zone};
 use bucketsync_ingest::{Inspector, Phase, Status, is_torn_down};
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
@@ -32,6 +34,8 @@ const NEAR: Duration = Duration::from_millis(5);
 const PINGS: u32 = 5;
 /// A leader that has voters in other regions looks this often whether it is near the source.
 const DISTANCE_INTERVAL: Duration = Duration::from_secs(30);
+/// While others are read, a source that no voter reaches is tried this often. Each trial connects to every source.
+const OUTAGE_INTERVAL: Duration = Duration::from_secs(5);
 /// A leader that is in trouble looks this often whether its login lacks a grant.
 const GRANTS_INTERVAL: Duration = Duration::from_secs(10);
 /// A node waits this long before it hands over again for the same fault, and twice as long each time. Voters with equal
@@ -51,11 +55,21 @@ pub struct Outcome {
     /// The bytes that are free for scratch files, if one can be written.
     #[serde(default)]
     room: Option<u64>,
+    /// The ids of the other sources that it reaches. For that trial, `passed` is of the first source. Release 0.5 tries only that one.
+    #[serde(default)]
+    also_reached: BTreeSet<String>,
 }
 
 impl Outcome {
-    fn is_better(&self, own: &Self, trial: Trial) -> bool {
+    /// Whether it reaches the first source, which the others need, and how many of these `others`.
+    fn reach(&self, others: &BTreeSet<String>) -> (bool, usize) {
+        (self.passed, self.also_reached.intersection(others).count())
+    }
+
+    /// `others` are the cluster's sources after the first.
+    fn is_better(&self, own: &Self, trial: Trial, others: &BTreeSet<String>) -> bool {
         let does_better = match trial {
+            Trial::ReachSource => self.reach(others) > own.reach(others),
             Trial::HaveGrants => self.errors.is_some() && self.errors < own.errors,
             // How much a copy needs is not known. The margin keeps the lead from going round among disks that are alike.
             Trial::HaveRoom => self.room > own.room.map(|bytes| bytes.saturating_mul(2)),
@@ -68,7 +82,7 @@ impl Outcome {
 impl Trial {
     pub async fn take(self, node: &Node) -> Outcome {
         let source = sources::open(&node.config, None);
-        let (mut errors, mut room) = (None, None);
+        let (mut errors, mut room, mut also_reached) = (None, None, BTreeSet::new());
         let passed = match self {
             Self::HaveGrants => {
                 let clients = sources::open_all(&node.config, None).iter().map(|it| it.client()).collect();
@@ -77,7 +91,11 @@ impl Trial {
                 errors.is_none_or(|count| count == 0)
             }
             Self::ReachSource => {
-                timeout(CONNECT_LIMIT, sources::is_reachable(&node.config)).await == Ok(true)
+                let all = &node.config.connections;
+                let reached = join_all(all.iter().map(|it| timeout(CONNECT_LIMIT, sources::is_reachable(&it.source)))).await;
+                let others = all.iter().zip(&reached).skip(1).filter(|(_, it)| **it == Ok(true));
+                also_reached.extend(others.map(|(it, _)| it.id.clone()));
+                reached[0] == Ok(true)
             }
             Self::HaveRoom => {
                 let index = node.machine.index.clone();
@@ -103,7 +121,7 @@ impl Trial {
         let status = node.cluster.status();
         let is_ready_to_lead =
             status.role == Role::Follower && status.in_sync && !node.draining.is_cancelled();
-        Outcome { passed, source: source.address(), is_ready_to_lead, errors, room }
+        Outcome { passed, source: source.address(), is_ready_to_lead, errors, room, also_reached }
     }
 
     /// The trial that could explain what is wrong with ingest, given its status at the last check.
@@ -113,7 +131,7 @@ impl Trial {
         let known_failures = if status.term == earlier.term { earlier.scratch_failures } else { 0 };
         match status.phase {
             _ if status.scratch_failures > known_failures => Some(Self::HaveRoom),
-            Phase::Connecting | Phase::Stopped => Some(Self::ReachSource),
+            phase if is_unread(phase) || status.sources.iter().any(|it| is_unread(it.phase)) => Some(Self::ReachSource),
             Phase::Streaming if is_moving && status.staleness_ms > Some(LATE_MS) => Some(Self::KeepTime),
             Phase::Streaming
                 if status.copy.is_none() && status.staleness_ms.is_some_and(|ms| ms <= LATE_MS) =>
@@ -126,7 +144,7 @@ impl Trial {
 
     fn failure(self) -> &'static str {
         match self {
-            Self::ReachSource => "this node cannot connect to the source and another voter can",
+            Self::ReachSource => "this node cannot connect to a source and another voter can",
             Self::HaveGrants => "this node's login lacks a grant that another voter's has",
             Self::HaveRoom => "a scratch file has failed on this node, and another voter has far more room",
             Self::BeNearSource => "this node is far from the source and another voter is near it",
@@ -137,8 +155,13 @@ impl Trial {
     }
 }
 
+fn is_unread(phase: Phase) -> bool {
+    matches!(phase, Phase::Connecting | Phase::Stopped)
+}
+
 fn may_lack_a_grant(status: &Status) -> bool {
     status.phase == Phase::Connecting
+        || status.sources.iter().any(|it| is_unread(it.phase))
         || status.stopped_because.is_some()
         || status.held_because.is_some()
         || status.deploy.as_ref().is_some_and(|it| it.error.is_some())
@@ -152,8 +175,8 @@ fn keeps_time() -> bool {
     })
 }
 
-/// The other voters that pass a trial which this node fails.
-async fn better_voters(node: &Arc<Node>, trial: Trial) -> Vec<String> {
+/// The other voters that do better in a trial which this node fails. `sources` are the cluster's after the first.
+async fn better_voters(node: &Arc<Node>, trial: Trial, sources: &BTreeSet<String>) -> Vec<String> {
     let cluster = node.cluster.status();
     let mut others: Vec<_> = cluster.voters.into_iter().filter(|voter| *voter != cluster.name).collect();
     if trial == Trial::BeNearSource {
@@ -166,24 +189,24 @@ async fn better_voters(node: &Arc<Node>, trial: Trial) -> Vec<String> {
         return others;
     }
     let own = trial.take(node).await;
-    if own.passed {
+    if own.passed && (trial != Trial::ReachSource || own.also_reached.is_superset(sources)) {
         return Vec::new();
     }
     let outcomes = node.ask_each::<Outcome>(&others, Question::Trial(trial), TRIAL_LIMIT).await;
     others
         .into_iter()
         .zip(outcomes)
-        .filter(|(_, it)| it.as_ref().is_ok_and(|it| it.is_better(&own, trial)))
+        .filter(|(_, it)| it.as_ref().is_ok_and(|it| it.is_better(&own, trial, sources)))
         .map(|(name, _)| name)
         .collect()
 }
 
-/// Whether this node and those of the `others` that answer all fail to connect to their source.
-pub async fn nobody_reaches_source(node: &Arc<Node>, others: &[String]) -> bool {
+/// Whether this node and those of the `others` that answer all fail to connect to the source with this id, or else the first.
+pub async fn nobody_reaches_source(node: &Arc<Node>, others: &[String], id: Option<&str>) -> bool {
     let trial = Trial::ReachSource;
     let (own, theirs) =
         tokio::join!(trial.take(node), node.ask_each::<Outcome>(others, Question::Trial(trial), TRIAL_LIMIT));
-    !own.passed && theirs.iter().flatten().all(|it| !it.passed)
+    !theirs.iter().flatten().chain([&own]).any(|it| id.map_or(it.passed, |id| it.also_reached.contains(id)))
 }
 
 /// Keeps handovers apart.
@@ -203,8 +226,8 @@ impl Rest {
 
 pub async fn hand_over_while_unfit(node: &Arc<Node>) -> Infallible {
     let (mut earlier, mut failures, mut rests) = (Status::default(), (None, 0), <[Rest; 5]>::default());
-    // The term in which no voter was last found to be nearer the source, and when.
-    let mut settled = None::<(u64, Instant)>;
+    // For each trial, the term in which no voter was last found to do better, and when.
+    let mut settled = <[Option<(u64, Instant)>; 5]>::default();
     let mut grants_checked = Instant::now();
     loop {
         sleep(CHECK_INTERVAL).await;
@@ -229,18 +252,24 @@ pub async fn hand_over_while_unfit(node: &Arc<Node>) -> Infallible {
         let trial = trial.filter(|&trial| rests[trial as usize].is_over());
         earlier = status;
         let Some(trial) = trial.filter(|_| node.cluster.status().voters.len() > 1) else { continue };
-        let is_settled =
-            settled.is_some_and(|(term, at)| term == leader.term() && at.elapsed() < DISTANCE_INTERVAL);
-        if trial == Trial::BeNearSource && (is_settled || node.cluster.status().zone.is_none()) {
+        let interval = match trial {
+            Trial::BeNearSource => DISTANCE_INTERVAL,
+            Trial::ReachSource if !is_unread(earlier.phase) => OUTAGE_INTERVAL,
+            _ => Duration::ZERO,
+        };
+        if settled[trial as usize].is_some_and(|(term, at)| term == leader.term() && at.elapsed() < interval)
+            || trial == Trial::BeNearSource && node.cluster.status().zone.is_none()
+        {
             continue;
         }
         let (index, incarnation) = (node.machine.index.clone(), leader.incarnation());
         if blocking(move || is_torn_down(&index, incarnation)).await.unwrap_or(true) {
             continue;
         }
-        let successors = better_voters(node, trial).await;
+        let sources = earlier.sources.iter().skip(1).map(|it| it.id.clone()).collect();
+        let successors = better_voters(node, trial, &sources).await;
         if successors.is_empty() {
-            settled = (trial == Trial::BeNearSource).then(|| (leader.term(), Instant::now()));
+            settled[trial as usize] = Some((leader.term(), Instant::now()));
             continue;
         }
         let rounds = if failed == Some(trial) { rounds + 1 } else { 1 };
@@ -271,10 +300,11 @@ mod tests {
             is_ready_to_lead: true,
             errors: None,
             room,
+            also_reached: BTreeSet::new(),
         };
         let pairs =
             [(Some(25), Some(860)), (None, Some(1)), (Some(25), Some(40)), (Some(25), None), (None, None)];
-        let hands_over = pairs.map(|(own, other)| outcome(other).is_better(&outcome(own), Trial::HaveRoom));
+        let hands_over = pairs.map(|(own, other)| outcome(other).is_better(&outcome(own), Trial::HaveRoom, &[].into()));
         assert_eq!(hands_over, [true, true, false, false, false]);
     }
 }

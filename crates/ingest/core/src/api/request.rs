@@ -63,9 +63,9 @@ pub enum Request {
     ExplainDenial(Box<DenialRequest>),
     /// Answered with [`Reply::ClientSchema`].
     ClientSchema,
-    /// Most voters have this leader's settings for the source, so a slot prefix or a publication that is new is meant.
-    /// Answered with [`Reply::Noted`].
-    ConfirmSettings,
+    /// Most voters have this leader's settings for the source with this id, or else the first. So a slot prefix or a publication that
+    /// is new is meant. Answered with [`Reply::Noted`].
+    ConfirmSettings { source: Option<String> },
     /// Builds the definitions with these prefixes again under new names, because their buckets do not hold what the row
     /// index says. Answered with [`Reply::Noted`] once that is recorded.
     Rebuild { prefixes: BTreeSet<String> },

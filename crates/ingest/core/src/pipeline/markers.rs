@@ -109,8 +109,8 @@ pub struct Markers {
     complete_as_of: Option<Instant>,
     /// Others wait for a marker that is sent after this moment.
     awaited: Option<Instant>,
-    /// Why the last check of the primary confirmed nothing, until that has been passed on.
-    doubt: Option<String>,
+    /// Why the last check of the primary confirmed nothing, and whether that has yet to be passed on.
+    doubt: Option<(String, bool)>,
     returning: Vec<u32>,
 }
 
@@ -182,7 +182,14 @@ impl Markers {
     }
 
     pub fn take_doubt(&mut self) -> Option<String> {
-        self.doubt.take()
+        let (why, is_news) = self.doubt.as_mut()?;
+        std::mem::take(is_news).then(|| why.clone())
+    }
+
+    /// Why [`Self::complete_as_of`] has stood still since `before`, if others wait for it and the server may not be the primary.
+    pub fn why_unconfirmed(&self, before: Instant) -> Option<&str> {
+        let is_overdue = self.awaited.is_some() && self.complete_as_of <= self.awaited && self.complete_as_of < Some(before);
+        self.doubt.as_ref().filter(|_| is_overdue).map(|(why, _)| &**why)
     }
 
     /// Has the log name this incarnation as current, once it holds all that the source has committed so far.
@@ -219,7 +226,7 @@ impl Markers {
             Confirmation::Withheld(why) | Confirmation::Contested(why) => {
                 self.status.unconfirmed(Some(&why));
                 answered.for_each(|pending| pending.refuse(&why));
-                self.doubt = Some(why);
+                self.doubt = Some((why, true));
             }
         }
     }

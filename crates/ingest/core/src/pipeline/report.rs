@@ -17,13 +17,14 @@ const LONG_WAIT: Duration = Duration::from_secs(2);
 
 impl Pipeline {
     pub(super) fn show_status(&mut self) {
-        let grants = self.describe_waiting_grants();
+        let unconfirmed = self.sources.ids().filter_map(|id| self.describe_unconfirmed(id));
+        let for_sources = unconfirmed.chain(self.describe_waiting_grants()).collect_vec();
         let Self { writer, cluster, sources, waits, status, .. } = self;
         let (deploys, now) = (&cluster.deploys, writer.now.instant);
         let failures = sources.iter().flat_map(|it| it.copies.failures()).collect_vec();
         let stalled_rebuild = deploys.stalled_rebuild(writer.state(), &failures);
         let others =
-            stalled_rebuild.map(|(why, failure)| with_failure(&why, Some(failure))).into_iter().chain(grants);
+            stalled_rebuild.map(|(why, failure)| with_failure(&why, Some(failure))).into_iter().chain(for_sources);
         let invisible = sources.iter().find_map(|it| it.session.as_ref()?.stream.tracker.stalled_at());
         let progress =
             |table| sources.iter().find_map(|it| it.session.as_ref()?.stream.deferrals.progress(table));
@@ -56,6 +57,15 @@ impl Pipeline {
 
     fn name(&self, id: SourceId) -> &str {
         &self.writer.state().sources[id].name
+    }
+
+    /// Its successor could have revocations that no marker here would show, so nothing may go on as if this source had been read.
+    fn describe_unconfirmed(&self, id: SourceId) -> Option<String> {
+        let why = self.sources[id].markers.why_unconfirmed(self.writer.now.instant.checked_sub(LONG_WAIT)?)?;
+        Some(format!(
+            "rows and new grants that source `{}` could have revoked wait, since the server that is read may not be its primary: {why}",
+            self.name(id)
+        ))
     }
 
     fn describe_waiting_grants(&self) -> Option<String> {

@@ -46,9 +46,9 @@ impl Pipeline {
                 Ok(id) => self.sources[id].vetting.adopt_source(responder),
                 Err(refusal) => _ = responder.send(Err(refusal)),
             },
-            (Request::ConfirmSettings, _) => {
-                self.sources.iter_mut().for_each(|it| it.vetting.confirm_settings());
-                _ = responder.send(Ok(Reply::Noted));
+            (Request::ConfirmSettings { source }, _) => {
+                let found = source.map_or(Ok(id), |name| self.find_source(&name));
+                _ = responder.send(found.map(|id| self.sources[id].vetting.confirm_settings()).map(|()| Reply::Noted));
             }
             (Request::Revoke(request), _) => cluster.revoker.order(writer, request, responder)?,
             (Request::Teardown, _) => {

@@ -174,7 +174,7 @@ async fn another_slot_prefix_or_publication_is_used_only_once_most_voters_have_i
     for prefix in ["typo_", ""] {
         rig.source.slot_prefix = prefix.into();
         rig.change_leader().await;
-        rig.insist(Request::ConfirmSettings).await;
+        rig.insist(Request::ConfirmSettings { source: None }).await;
         rig.sql(&format!("UPDATE items SET body = '{prefix}'"));
         rig.assert_serves("by_list", ITEMS_BY_LIST).await;
     }

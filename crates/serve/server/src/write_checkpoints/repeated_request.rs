@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bucketsync_model::{FIRST_CHOSEN, WriteCheckpoint, WriteRequest};
+use bucketsync_store::TabletPosition;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -131,7 +132,7 @@ enum RequestKind {
     Repeated(u64),
     /// It awaits nothing. If it is assigned a number meanwhile, the answer to its next request is above that.
     First,
-    /// The leader would record this, which no checkpoint has carried.
+    /// The leader would record this, which no checkpoint can carry until it has.
     New(u64),
 }
 
@@ -140,8 +141,15 @@ async fn classify(shared: &Shared, (user_id, client_id): (&str, &str), number: u
         shared.availability.ask(shared.backend.read_barrier()).await.ok()?;
     }
     let store = shared.hub.store();
-    let record = enrollment::record(store, user_id, client_id).await.map(|(_, record)| record);
+    let found = enrollment::record(store, user_id, client_id).await;
+    let record = found.map(|(_, record)| record);
     let floor = store.snapshot().write_floor();
+    // Other clients' requests, a renewal and a cold start all raise the floor, and none of them waits for this client's write.
+    let may_carry_floor = match found {
+        Some((op, WriteCheckpoint::Chosen(_))) => TabletPosition::predates_records(op.wire(), &store.snapshot()),
+        Some((_, WriteCheckpoint::Assigned(_))) => true,
+        None => store.lost_before().is_some(),
+    };
     if !WriteCheckpoint::may_choose(record, number, floor, unix_now().as_micros() as u64) {
         return None;
     }
@@ -150,6 +158,8 @@ async fn classify(shared: &Shared, (user_id, client_id): (&str, &str), number: u
         RequestKind::Repeated(after.carried(floor))
     } else if number == FIRST_CHOSEN {
         RequestKind::First
+    } else if may_carry_floor {
+        return None;
     } else {
         RequestKind::New(after.carried(floor))
     })
