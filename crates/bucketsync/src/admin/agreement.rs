@@ -88,7 +88,8 @@ fn sorted(items: impl Iterator<Item = String>) -> String {
 pub fn disagreements<'a>(nodes: impl Iterator<Item = (&'a str, bool, &'a SharedSettings)>) -> Vec<String> {
     let mut holders = BTreeMap::<&str, BTreeMap<&str, Vec<&str>>>::new();
     for (node, is_voter, settings) in nodes {
-        let sources = settings.other_sources.iter().flat_map(BTreeMap::values).chain([&settings.source]).flatten();
+        let sources =
+            settings.other_sources.iter().flat_map(BTreeMap::values).chain([&settings.source]).flatten();
         for (name, value) in sources.chain(&settings.archive).filter(|_| is_voter).chain(&settings.serving) {
             holders.entry(name).or_default().entry(value).or_default().push(node);
         }
@@ -119,8 +120,12 @@ pub async fn hand_over_if_misconfigured(node: &Arc<Node>) {
             let theirs = Vec::from_iter(reports.iter().flatten().filter_map(|it| it.settings.of_source(id)));
             let agreeing = 1 + theirs.iter().filter(|it| **it == own).count();
             if 2 * agreeing > others.len() + 1 {
-                _ = tokio::time::timeout(CHECK_INTERVAL, ingest.request(Request::ConfirmSettings { source })).await;
-            } else if !theirs.is_empty() && !theirs.contains(&own) && !nobody_reaches_source(node, &others, id).await {
+                _ = tokio::time::timeout(CHECK_INTERVAL, ingest.request(Request::ConfirmSettings { source }))
+                    .await;
+            } else if !theirs.is_empty()
+                && !theirs.contains(&own)
+                && !nobody_reaches_source(node, &others, id).await
+            {
                 tracing::warn!(
                     source,
                     "no other voter has this node's source settings, and they fail, so it hands over the lead"
@@ -136,7 +141,8 @@ pub async fn hand_over_if_misconfigured(node: &Arc<Node>) {
 
 /// The id of each, or `None` for the first.
 fn stopped_sources(status: &Status) -> Vec<Option<String>> {
-    let is_first_stopped = status.phase == Phase::Stopped || status.sources.first().is_some_and(|it| it.phase == Phase::Stopped);
+    let is_first_stopped =
+        status.phase == Phase::Stopped || status.sources.first().is_some_and(|it| it.phase == Phase::Stopped);
     let others = status.sources.iter().skip(1).filter(|it| it.phase == Phase::Stopped);
     is_first_stopped.then_some(None).into_iter().chain(others.map(|it| Some(it.id.clone()))).collect()
 }

@@ -207,7 +207,8 @@ async fn a_publication_that_every_voter_is_given_for_a_shard_is_taken_up_unasked
     let connections = vec![connection("directory", &directory, None), connection("s1", &s1, None)];
     let cluster = sharding::start(3, sharding::RULES, &directory, connections).await;
     s1.sql("CREATE PUBLICATION other FOR ALL TABLES").unwrap();
-    let mut config: serde_json::Value = serde_json::from_slice(&std::fs::read(cluster.config_path()).unwrap()).unwrap();
+    let mut config: serde_json::Value =
+        serde_json::from_slice(&std::fs::read(cluster.config_path()).unwrap()).unwrap();
     config["replication"]["connections"][1]["publication"] = "other".into();
     std::fs::write(cluster.config_path(), config.to_string()).unwrap();
     for (nth, node) in cluster.nodes().iter().enumerate() {
@@ -227,12 +228,14 @@ async fn status_says_why_the_shards_wait_for_a_directory_that_may_have_a_success
     let (directory, s1) = (directory(), shard(1));
     let connections = vec![connection("directory", &directory, None), connection("s1", &s1, None)];
     let cluster = sharding::start(1, sharding::RULES, &directory, connections).await;
-    let (node, fence) = (cluster.node(0), |it| format!("ALTER SYSTEM SET default_transaction_read_only = {it}"));
+    let (node, fence) =
+        (cluster.node(0), |it| format!("ALTER SYSTEM SET default_transaction_read_only = {it}"));
     let set_fence = |it| _ = [&*fence(it), "SELECT pg_reload_conf()"].map(|sql| directory.sql(sql).unwrap());
     set_fence("on");
     sharding::await_report(node, "write checkpoints are refused").await;
     s1.sql("UPDATE jobs SET title = 'new'").unwrap();
-    sharding::await_report(node, "may not be its primary: Postgres has `default_transaction_read_only` on").await;
+    sharding::await_report(node, "may not be its primary: Postgres has `default_transaction_read_only` on")
+        .await;
     set_fence("off");
     Watcher::new(&cluster, "ada").reach(node, &[(1, "new"), (2, "new")]).await;
 }

@@ -661,16 +661,60 @@ async fn a_cluster_starts_on_empty_disks_while_moves_overlap() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: `verify` waits")]
-async fn known_issue_verify_waits_while_moves_overlap() {
-    let fleet = Fleet::new(2);
+async fn verify_and_erase_end_while_moves_overlap() {
+    let mut fleet = Fleet::new(2);
     let proxy = Proxy::start(fleet.shards[1].address()).await.unwrap();
     let cluster = fleet.start(1, &[STREAMS, TENANTS].concat(), Some((1, &proxy))).await;
+    let node = cluster.node(0);
     let _signups = keep_signing_up(&fleet.directory, &proxy).await;
-    let is_moving = async || {
-        cluster.node(0).status().await.ok().filter(|it| it["source"]["leftovers"] == "a tenant is moving")
-    };
+    let is_moving =
+        async || node.status().await.ok().filter(|it| it["source"]["leftovers"] == "a tenant is moving");
     wait_for("a move", is_moving).await.unwrap();
-    let verified = tokio::time::timeout(Duration::from_secs(15), assert_verifies(cluster.node(0))).await;
-    verified.expect("known issue: `verify` waits");
+    // A tenant with rows on both shards is on its way at every moment.
+    fleet.copy(0, 1);
+    let (client, limit) = (fleet.directory.client().await.unwrap(), Duration::from_secs(120));
+    let wander = "DO $$ BEGIN WHILE EXISTS (SELECT FROM orgs WHERE id = 1 AND title = '0') LOOP
+        UPDATE orgs SET shard = translate(shard, '01', '10') WHERE id = 0; COMMIT; PERFORM pg_sleep(1.5); END LOOP; END $$";
+    let verify = async {
+        for _ in 0..2 {
+            tokio::time::timeout(limit, assert_verifies(node)).await.expect("`verify` waits");
+        }
+        fleet.write(1);
+        fleet.point(1, "s1");
+    };
+    tokio::join!(client.batch_execute(wander), verify).0.unwrap();
+    tokio::time::timeout(limit, node.admin(&["erase"])).await.expect("`erase` waits").unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_write_checkpoint_beyond_of_user_comes_with_the_rows_of_a_tenant_that_has_just_got_a_home() {
+    let fleet = Fleet::new(1);
+    let proxy = Proxy::start(fleet.shards[0].address()).await.unwrap();
+    let streams = r#"
+config: {edition: 3}
+streams:
+  own: {auto_subscribe: true, query: SELECT * FROM jobs WHERE title = auth.user_id()}
+  theirs: {auto_subscribe: true, query: SELECT * FROM notes WHERE org = CAST(auth.user_id() AS integer)}
+sources:"#;
+    let cluster = fleet.start(1, &[streams, TENANTS].concat(), Some((0, &proxy))).await;
+    let (node, mut device) = (cluster.node(0), Device::with_token(cluster.token("1")));
+    fleet.shards[0].sql("INSERT INTO jobs VALUES (70001, 7, '1'); INSERT INTO notes VALUES (8, 1)").unwrap();
+    wait_for("the rows to be passed over", async || try_choose(&cluster, "1", 5).await).await.unwrap();
+
+    proxy.distance(Duration::from_millis(300));
+    fleet.directory.sql("INSERT INTO orgs VALUES (7, 's0', '0'), (8, 'S0', '0')").unwrap();
+    wait_for("a write checkpoint", async || try_choose(&cluster, "1", 6).await).await.unwrap();
+    let mut connection = device.connect(&node.url()).await.unwrap();
+    device.complete(&mut connection).await.unwrap();
+    assert!(device.titles("jobs").contains_key("70001"));
+
+    let mut homeless = Device::with_token(cluster.token("8"));
+    let served = async {
+        let mut connection = homeless.connect(&node.url()).await?;
+        homeless.complete(&mut connection).await
+    };
+    assert!(
+        tokio::time::timeout(Duration::from_secs(1), served).await.is_err(),
+        "tenant 8 is shown as empty"
+    );
 }

@@ -92,7 +92,9 @@ impl Trial {
             }
             Self::ReachSource => {
                 let all = &node.config.connections;
-                let reached = join_all(all.iter().map(|it| timeout(CONNECT_LIMIT, sources::is_reachable(&it.source)))).await;
+                let reached =
+                    join_all(all.iter().map(|it| timeout(CONNECT_LIMIT, sources::is_reachable(&it.source))))
+                        .await;
                 let others = all.iter().zip(&reached).skip(1).filter(|(_, it)| **it == Ok(true));
                 also_reached.extend(others.map(|(it, _)| it.id.clone()));
                 reached[0] == Ok(true)
@@ -131,7 +133,9 @@ impl Trial {
         let known_failures = if status.term == earlier.term { earlier.scratch_failures } else { 0 };
         match status.phase {
             _ if status.scratch_failures > known_failures => Some(Self::HaveRoom),
-            phase if is_unread(phase) || status.sources.iter().any(|it| is_unread(it.phase)) => Some(Self::ReachSource),
+            phase if is_unread(phase) || status.sources.iter().any(|it| is_unread(it.phase)) => {
+                Some(Self::ReachSource)
+            }
             Phase::Streaming if is_moving && status.staleness_ms > Some(LATE_MS) => Some(Self::KeepTime),
             Phase::Streaming
                 if status.copy.is_none() && status.staleness_ms.is_some_and(|ms| ms <= LATE_MS) =>
@@ -304,7 +308,8 @@ mod tests {
         };
         let pairs =
             [(Some(25), Some(860)), (None, Some(1)), (Some(25), Some(40)), (Some(25), None), (None, None)];
-        let hands_over = pairs.map(|(own, other)| outcome(other).is_better(&outcome(own), Trial::HaveRoom, &[].into()));
+        let hands_over =
+            pairs.map(|(own, other)| outcome(other).is_better(&outcome(own), Trial::HaveRoom, &[].into()));
         assert_eq!(hands_over, [true, true, false, false, false]);
     }
 }

@@ -188,7 +188,9 @@ impl Markers {
 
     /// Why [`Self::complete_as_of`] has stood still since `before`, if others wait for it and the server may not be the primary.
     pub fn why_unconfirmed(&self, before: Instant) -> Option<&str> {
-        let is_overdue = self.awaited.is_some() && self.complete_as_of <= self.awaited && self.complete_as_of < Some(before);
+        let is_overdue = self.awaited.is_some()
+            && self.complete_as_of <= self.awaited
+            && self.complete_as_of < Some(before);
         self.doubt.as_ref().filter(|_| is_overdue).map(|(why, _)| &**why)
     }
 

@@ -18,8 +18,19 @@ use crate::stop::Result;
 use crate::write_checkpoints::Pending;
 use crate::writer::Stage;
 
-/// A write checkpoint, after the time of its request.
-type Write = (Instant, Pending);
+/// A write checkpoint.
+pub struct Write {
+    asked: Instant,
+    /// When every source had been read up to the request. No move that was opened later can have its write.
+    read_at: Option<Instant>,
+    pending: Pending,
+}
+
+impl Write {
+    pub fn new(asked: Instant, pending: Pending) -> Self {
+        Self { asked, read_at: None, pending }
+    }
+}
 
 #[derive(Default)]
 pub struct Meeting {
@@ -60,24 +71,24 @@ impl Pipeline {
             let source = &mut self.sources[id];
             let complete = source.complete_as_of;
             if std::mem::replace(seen, complete) != complete {
-                due.extend(writes.extract_if(.., |(asked, _)| complete > Some(*asked)));
+                due.extend(writes.extract_if(.., |it| complete > Some(it.asked)));
             }
             // An earlier answer would undo the write on the tablet.
             if let Some(why) = source.markers.take_doubt().or_else(|| source.outage.clone()) {
                 let why = format!("source `{}`: {why}", self.writer.state().sources[id].name);
-                writes.drain(..).for_each(|(_, pending)| pending.refuse(&why));
+                writes.drain(..).for_each(|it| it.pending.refuse(&why));
             } else if self.writer.is_kept_open(id)
-                && writes.first().is_some_and(|it| it.0 + PATIENCE <= self.writer.now.instant)
+                && writes.first().is_some_and(|it| it.asked + PATIENCE <= self.writer.now.instant)
             {
                 let why = format!(
                     "source `{}` is held; see `bucketsync status`",
                     self.writer.state().sources[id].name
                 );
-                writes.drain(..).for_each(|(_, pending)| pending.refuse(&why));
+                writes.drain(..).for_each(|it| it.pending.refuse(&why));
             }
         }
         self.meeting.for_sources.retain(|_, (_, writes)| !writes.is_empty());
-        due.into_iter().try_for_each(|(asked, pending)| self.await_sources(asked, pending))
+        due.into_iter().try_for_each(|write| self.await_sources(write))
     }
 
     /// Whether a cold start lacks only the first source's last marker.
@@ -105,7 +116,7 @@ impl Pipeline {
 
     /// Sends a write checkpoint to wait for the next thing that it needs. That is worked out afresh each time, since the write may have
     /// given its user a tenant.
-    pub(super) fn await_sources(&mut self, asked: Instant, pending: Pending) -> Result {
+    pub(super) fn await_sources(&mut self, Write { asked, read_at, pending }: Write) -> Result {
         let (mut needed, mut is_moving) = (BTreeSet::from_iter(self.sources.other_ids()), false);
         // Its last marker passes even while it is kept open.
         needed.extend(Some(SourceId::FIRST).filter(|&it| self.writer.state().is_shard(it)));
@@ -117,8 +128,16 @@ impl Pipeline {
             // A user may write to any row that the tablet has.
             let knows_all = own.is_some() && tenants.line_beyond_of_user.is_none();
             needed = self.sources.ids().filter(|it| !knows_all || !is_only_a_shard(it)).collect();
-            // Any other tenant that is moving has its readers wait, once it has been hidden.
-            is_moving = !knows_all && self.writer.moves.are_exposed;
+            // Any other tenant that is moving has its readers wait, once it has been hidden and its new home's rows have been read.
+            let moves = &self.writer.moves;
+            let unread = moves.oldest_unread.and_then(|it| moves.all.get(&it));
+            let unread =
+                unread.filter(|it| !knows_all && read_at.is_none_or(|read_at| it.opened_at <= read_at));
+            if let Some(why) = unread.and_then(|it| self.describe_wait(it)) {
+                pending.refuse(&why);
+                return Ok(());
+            }
+            is_moving = !knows_all && moves.are_exposed || unread.is_some();
             for name in own.into_iter().flatten() {
                 let tenant = self.writer.tenant_id(&name);
                 let Some(moving) = self.writer.moves.all.get(&tenant) else {
@@ -140,10 +159,12 @@ impl Pipeline {
         needed.retain(|&id| self.sources[id].complete_as_of <= Some(asked));
         needed.iter().for_each(|&id| self.sources[id].markers.complete_after(asked));
         let down = needed.iter().find(|&&id| self.sources[id].outage.is_some());
+        let read_at = read_at.or(needed.is_empty().then_some(self.writer.now.instant));
+        let write = Write { asked, read_at, pending };
         match down.or(needed.first()) {
-            Some(&id) => self.meeting.for_sources.entry(id).or_default().1.push((asked, pending)),
-            None if is_moving => self.meeting.for_moves.push((asked, pending)),
-            None => self.sources.first_mut().markers.await_write(pending),
+            Some(&id) => self.meeting.for_sources.entry(id).or_default().1.push(write),
+            None if is_moving => self.meeting.for_moves.push(write),
+            None => self.sources.first_mut().markers.await_write(write.pending),
         }
         Ok(())
     }

@@ -116,6 +116,8 @@ pub struct Pipeline {
     removals: Removals,
     waits: Waits,
     teardown: Option<Responder>,
+    /// When the last erasure began, and when every source had been read up to that.
+    erasure: Option<(Instant, Option<Instant>)>,
     /// Whoever waits for a moment at which no table is deferred.
     awaiting_deferrals: Vec<Responder>,
 }
@@ -173,6 +175,7 @@ impl Pipeline {
             removals: Removals::default(),
             waits,
             teardown: None,
+            erasure: None,
             awaiting_deferrals: Vec::new(),
         })
     }

@@ -65,6 +65,11 @@ impl Pipeline {
             while self.advance_move(&tenants, tenant, &mut chunks)? {}
         }
         tenants.shards.iter().for_each(|&id| self.copy_tenants(id));
+        let is_unread =
+            |it: &Move| matches!(it.stage, Stage::Opened | Stage::Approaching(_) | Stage::Copying(_));
+        let unread = self.writer.moves.all.iter().filter(|(_, it)| is_unread(it));
+        self.writer.moves.oldest_unread =
+            unread.min_by_key(|(_, it)| it.opened_at).map(|(tenant, _)| *tenant);
         self.are_moves_busy = self.writer.moves.are_under_way() || self.writer.moves.are_exposed;
         let moves = self.writer.moves.all.values();
         let mut problems =
@@ -234,6 +239,18 @@ impl Pipeline {
         }
     }
 
+    /// Whether a move may keep rows that the source has deleted. An erasure needs only those that were open when every source had been read
+    /// up to its start, so moves that overlap do not starve it.
+    pub(super) fn may_moves_keep_rows(&mut self) -> bool {
+        let Self { writer, sources, erasure, .. } = self;
+        let cutoff = erasure.as_mut().and_then(|(asked, read_at)| {
+            let is_read = sources.iter().all(|it| it.complete_as_of > Some(*asked));
+            *read_at = read_at.or(is_read.then_some(writer.now.instant));
+            *read_at
+        });
+        writer.moves.all.values().any(|it| cutoff.is_none_or(|cutoff| it.opened_at <= cutoff))
+    }
+
     fn describe_slow_move(&self, Move { name, stage, since, .. }: &Move) -> Option<String> {
         let home = |id: SourceId| &self.writer.state().sources[id].name;
         let why = match *stage {
@@ -259,10 +276,10 @@ impl Pipeline {
             }
             Stage::Approaching(id) | Stage::Copying(id) if *since + PATIENCE <= self.writer.now.instant => {
                 let (source, home) = (&self.sources[id], &self.writer.state().sources[id].name);
-                let failure = source.copies.tenants.failure.as_ref().map(|(_, why)| why);
+                let failure = source.copies.tenants.failure(self.writer.tenant_id(name));
                 format!(
                     "it cannot be read from its new home `{home}`: {}",
-                    source.outage.as_ref().or(failure)?
+                    source.outage.as_deref().or(failure)?
                 )
             }
             _ => return None,

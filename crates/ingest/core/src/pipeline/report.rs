@@ -19,12 +19,15 @@ impl Pipeline {
     pub(super) fn show_status(&mut self) {
         let unconfirmed = self.sources.ids().filter_map(|id| self.describe_unconfirmed(id));
         let for_sources = unconfirmed.chain(self.describe_waiting_grants()).collect_vec();
+        let may_moves_keep_rows = self.may_moves_keep_rows();
         let Self { writer, cluster, sources, waits, status, .. } = self;
         let (deploys, now) = (&cluster.deploys, writer.now.instant);
         let failures = sources.iter().flat_map(|it| it.copies.failures()).collect_vec();
         let stalled_rebuild = deploys.stalled_rebuild(writer.state(), &failures);
-        let others =
-            stalled_rebuild.map(|(why, failure)| with_failure(&why, Some(failure))).into_iter().chain(for_sources);
+        let others = stalled_rebuild
+            .map(|(why, failure)| with_failure(&why, Some(failure)))
+            .into_iter()
+            .chain(for_sources);
         let invisible = sources.iter().find_map(|it| it.session.as_ref()?.stream.tracker.stalled_at());
         let progress =
             |table| sources.iter().find_map(|it| it.session.as_ref()?.stream.deferrals.progress(table));
@@ -44,7 +47,7 @@ impl Pipeline {
         }
         let leftovers = writer.state().leftovers(writer.all_tables_in_need().next().is_some());
         let leftovers = leftovers.or_else(|| sources.iter().find_map(|it| it.copies.leftovers()));
-        let leftovers = leftovers.or((!writer.moves.all.is_empty()).then_some("a tenant is moving"));
+        let leftovers = leftovers.or(may_moves_keep_rows.then_some("a tenant is moving"));
         status.update(|status| status.leftovers = leftovers.map(String::from));
         deploys.show_progress(writer.state(), failures.first().map(|&(_, failure)| failure));
         if sources.are_several() {
@@ -61,7 +64,8 @@ impl Pipeline {
 
     /// Its successor could have revocations that no marker here would show, so nothing may go on as if this source had been read.
     fn describe_unconfirmed(&self, id: SourceId) -> Option<String> {
-        let why = self.sources[id].markers.why_unconfirmed(self.writer.now.instant.checked_sub(LONG_WAIT)?)?;
+        let why =
+            self.sources[id].markers.why_unconfirmed(self.writer.now.instant.checked_sub(LONG_WAIT)?)?;
         Some(format!(
             "rows and new grants that source `{}` could have revoked wait, since the server that is read may not be its primary: {why}",
             self.name(id)

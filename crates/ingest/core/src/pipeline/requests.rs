@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::Pipeline;
+use super::meeting::Write;
 use crate::api::request::Responder;
 use crate::api::sources::SourceId;
 use crate::deploy::Proposal;
@@ -48,7 +49,8 @@ impl Pipeline {
             },
             (Request::ConfirmSettings { source }, _) => {
                 let found = source.map_or(Ok(id), |name| self.find_source(&name));
-                _ = responder.send(found.map(|id| self.sources[id].vetting.confirm_settings()).map(|()| Reply::Noted));
+                _ = responder
+                    .send(found.map(|id| self.sources[id].vetting.confirm_settings()).map(|()| Reply::Noted));
             }
             (Request::Revoke(request), _) => cluster.revoker.order(writer, request, responder)?,
             (Request::Teardown, _) => {
@@ -71,7 +73,7 @@ impl Pipeline {
                     cluster.write_checkpoints.admit(writer, user_id, &client_id, request, responder)?;
                 match admitted {
                     Some(pending) if are_several && pending.confirms_write() => {
-                        self.await_sources(self.writer.now.instant, pending)?
+                        self.await_sources(Write::new(self.writer.now.instant, pending))?
                     }
                     Some(pending) => source.markers.await_write(pending),
                     None => {}
@@ -82,11 +84,12 @@ impl Pipeline {
             (Request::RecordRevocations, _) => cluster.revoker.await_record(responder),
             (Request::FinishBulkChanges, _) => {
                 writer.no_deferrals_until = Some(writer.now.instant + NO_DEFERRALS);
+                self.erasure = Some((writer.now.instant, None));
                 self.awaiting_deferrals.retain(|it| !it.is_closed());
                 self.awaiting_deferrals.push(responder)
             }
             (Request::OpenEra, _) => {
-                writer.no_deferrals_until = None;
+                (writer.no_deferrals_until, self.erasure) = (None, None);
                 self.sources.iter_mut().for_each(|it| it.copies.note_era_requested());
                 cluster.recorder.request_era(responder)
             }

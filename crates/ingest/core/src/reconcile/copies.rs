@@ -11,6 +11,7 @@ use bucketsync_source_api::{CommitId, Position};
 use tokio::time::Instant;
 
 use super::incomplete::Incomplete;
+use super::precedence::{Precedence, PutOff};
 use super::reconciliation::{End, Purpose, Reconciliation, ReconciliationTable, Stage};
 use super::step::{ReconciliationId, Start, TableStep};
 use super::touched::Write;
@@ -43,7 +44,7 @@ pub struct Copies {
     pub(super) trace: Trace,
     /// The reconciliations whose readers the driver has yet to start.
     pub(super) unstarted: Vec<Start>,
-    /// A table is in at most one reconciliation that fetches incomplete rows, one that reads tenants, and one other.
+    /// A table is in at most one reconciliation that fetches incomplete rows, a few that read tenants, and one other.
     pub(super) reconciliations: BTreeMap<ReconciliationId, Reconciliation>,
     pub(super) last_reconciliation: ReconciliationId,
     pub(super) incomplete: Incomplete,
@@ -61,6 +62,7 @@ pub struct Copies {
     pub(super) is_newly_outrun: bool,
     /// Until when the stream waits for such a fetch.
     pub(super) paused_until: Option<Instant>,
+    pub(super) precedence: Option<Precedence>,
     /// How many reads of the catalog have begun in this session.
     pub(super) catalog_reads: u64,
     /// The last read of the catalog that has been acted on.
@@ -85,6 +87,7 @@ pub(super) struct Backoff {
     pub not_before: Instant,
     /// Whether one of them lost its snapshot to a session that waited for it.
     pub was_outlived: bool,
+    pub put_off: PutOff,
     /// A need that is more urgent than this does not wait.
     pub urgency: Option<CopyReason>,
 }
@@ -181,11 +184,16 @@ impl Copies {
         });
         let slow = reconciliations.map(|reconciliation| reconciliation.advanced_at + SLOW_TABLE);
         let chances = self.backoffs.values().map(|backoff| backoff.not_before).chain(slow);
-        deadlines.chain(self.paused_until).chain(chances.filter(|&time| time > now)).min()
+        deadlines
+            .chain(self.paused_until)
+            .chain(self.precedence.as_ref().map(|it| it.until))
+            .chain(chances.filter(|&time| time > now))
+            .min()
     }
 
     pub fn holds_stream(&self) -> bool {
         self.paused_until.is_some()
+            || self.precedence.is_some()
             || self.reconciliations.values().any(|it| matches!(it.stage, Stage::Snapshotting { .. }))
     }
 
@@ -331,8 +339,8 @@ impl Copies {
         urgency: Option<CopyReason>,
         stop: &Stop,
     ) -> bool {
-        let (failures, was_outlived) =
-            self.backoffs.get(&id).map_or((0, false), |it| (it.failures, it.was_outlived));
+        let (failures, was_outlived, put_off) =
+            self.backoffs.get(&id).map(|it| (it.failures, it.was_outlived, it.put_off)).unwrap_or_default();
         let is_shown =
             failures >= FAILURES_IGNORED || !matches!(stop, Stop::Source(error) if error.is_transient());
         let failure = is_shown.then(|| stop.to_string());
@@ -344,7 +352,14 @@ impl Copies {
         let pause = LAST_PAUSE.min(FIRST_PAUSE * 2u32.pow(failures.min(if is_locked { 3 } else { 16 })));
         self.backoffs.insert(
             id,
-            Backoff { failures: failures + 1, failure, not_before: now + pause, was_outlived, urgency },
+            Backoff {
+                failures: failures + 1,
+                failure,
+                not_before: now + pause,
+                was_outlived,
+                put_off,
+                urgency,
+            },
         );
         is_shown
     }

@@ -22,6 +22,7 @@
 //! | `incomplete`, `refetch` | Rows that lack a value, and how they get it |
 //! | `migration` | When a table of release 0.4.1 is put in key order |
 //! | `renewal` | How a copy goes on under a later snapshot |
+//! | `precedence` | When the stream waits for a copy that it keeps starting again |
 //! | `tenants` | A reconciliation of the tenants that move to this source |
 //! | `trace` | When a repair may be shown |
 //! | `verify`, `sums` | A reconciliation that only reports, and how it spares a large table the lookups |
@@ -29,6 +30,7 @@
 mod copies;
 mod incomplete;
 mod migration;
+mod precedence;
 mod presumed_key;
 mod reconciliation;
 mod refetch;

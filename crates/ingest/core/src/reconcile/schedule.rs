@@ -65,6 +65,7 @@ impl Copies {
             self.restart_if_erased(reconciliation);
             self.review_reconciliation(writer, reconciliation);
         }
+        self.tend_precedence(now);
         Ok(())
     }
 
@@ -165,7 +166,8 @@ impl Copies {
             && self.copy_reconciliations() == 0
             && self.verifications[0].is_due(writer.now.instant)
             && writer.tables_in_need().next().is_none()
-            && !writer.moves.are_under_way()
+            && (!writer.moves.are_under_way()
+                || self.verifications[0].may_begin_beside_moves(writer.now.instant))
             && writer.source().tables.values().all(|it| it.deferral.is_none())
     }
 
@@ -312,8 +314,8 @@ impl Copies {
         if let Some(verification) = reconciliation.verification() {
             is_lasting = !verification.postpone(stop, writer.now.instant);
             self.end_reconciliation(id);
-        } else if reconciliation.is_move() {
-            self.fail_tenants(writer.now.instant, stop);
+        } else if let Purpose::Move(tenants) = &reconciliation.purpose {
+            self.tenants.note_failure(tenants, writer.now.instant, stop);
             self.end_reconciliation(id);
         } else {
             for &table in tables {
@@ -361,9 +363,11 @@ impl Copies {
             require(writer, id, self.rules.urgency_of_fault(table), reason);
         }
         // If every write does this, copies that follow each other would only load the source.
-        if self.copy_of(id).is_some_and(|(reconciliation, _)| !reconciliation.holds(self.transaction)) {
+        let outdated = self.copy_of(id).filter(|(reconciliation, _)| !reconciliation.holds(self.transaction));
+        if let Some(began) = outdated.map(|(reconciliation, _)| reconciliation.began_at) {
             let urgency = writer.source().tables.get(&id).and_then(SyncedTable::urgency);
             self.back_off(writer.now.instant, id, urgency, &Error::Transient(reason.into()).into());
+            self.backoffs.entry(id).and_modify(|it| it.put_off.note(began));
         }
         self.outdate_snapshot_of(writer, id);
     }

@@ -18,7 +18,6 @@ use crate::index::record::RowRecord;
 use crate::rows::layout::Layout;
 use crate::rows::outputs::{Output, Outputs};
 use crate::rows::prepare::{PreparedRow, Rows};
-use crate::state::PublishGate;
 use crate::stop::{Result, Stop};
 use crate::table::{CopyReason, RecordOrder, SyncedTable};
 use crate::writer::{Drift, SourceWriter};
@@ -170,6 +169,10 @@ impl Copies {
     }
 
     fn begin_reading(&mut self, writer: &mut SourceWriter, id: ReconciliationId) -> Result {
+        if !self.set_moves_aside(writer, id)? {
+            self.end_reconciliation(id);
+            return Ok(());
+        }
         let reconciliation = self.reconciliation(id);
         (reconciliation.began_at, reconciliation.advanced_at) = (writer.now.instant, writer.now.instant);
         let Stage::Approaching { arrival, end, .. } =
@@ -181,7 +184,8 @@ impl Copies {
         if !is_verification && !reconciliation.tables.keys().all(|id| is_only_filed_again(writer, *id)) {
             writer.note_change(if let End::At(end) = end { end } else { writer.progress().position });
         }
-        let is_refetch = reconciliation.is_refetch();
+        let (is_refetch, is_copy) =
+            (reconciliation.is_refetch(), matches!(reconciliation.purpose, Purpose::Copy));
         let is_awaited = !reconciliation.is_of_tables() || writer.state().configs.active.is_none();
         let jobs = reconciliation.tables.iter().map(|(&table, it)| Job {
             table,
@@ -195,6 +199,8 @@ impl Copies {
         let mut jobs = jobs.collect_vec();
         if is_refetch {
             self.begin_refetch(writer, &mut jobs);
+        } else if is_copy {
+            self.consider_precedence(writer, id);
         }
         let scans = if is_verification { self.begin_sums(writer, id, &mut jobs)? } else { Vec::new() };
         _ = arrival.send((jobs, scans));
@@ -231,9 +237,11 @@ impl Copies {
         else {
             return Ok(());
         };
-        if writer.tables_in_need().next().is_some() || writer.moves.are_under_way() {
+        if writer.tables_in_need().next().is_some() {
             self.end_reconciliation(id);
-        } else if writer.publish_gate() != PublishGate::Publish || !writer.moves.all.is_empty() {
+        } else if !writer.is_whole_but_for_moves()
+            || writer.moves.all.values().any(|it| !it.stage.is_under_way())
+        {
             self.fail_reconciliation(
                 writer,
                 id,
@@ -247,7 +255,10 @@ impl Copies {
                 writer.scratch_space(),
             );
             verification.keep_earlier_records(writer);
-            let drift = writer.intakes.are_several().then(|| Drift::new(!writer.progress.unpublished));
+            let drift = writer
+                .intakes
+                .are_several()
+                .then(|| Drift::new(!writer.progress.unpublished, writer.moves.all.keys()));
             writer.intake_mut().since_verified = drift;
             verification.count_rows_of_totals(writer, rules)?;
             for &table in tables.keys() {

@@ -30,6 +30,8 @@ const DIFFERENCES_NAMED: usize = 100;
 /// A migration may lock or rewrite a table while it is being verified.
 const ATTEMPTS: u32 = 20;
 const PAUSE: Duration = Duration::from_millis(100);
+/// It waits this long for a moment with no move, since the rows of a moving tenant are only counted.
+const PATIENCE_FOR_MOVES: Duration = Duration::from_secs(3);
 
 pub struct Verification {
     repair: bool,
@@ -43,6 +45,8 @@ pub struct Verification {
     /// Whether a pass has been ended because it needed scratch files after an erasure.
     pub(super) has_needed_files: bool,
     not_before: Instant,
+    /// When it last found that it had to wait for moves, or else was asked for.
+    pub(super) met_moves_at: Instant,
 }
 
 #[derive(Default)]
@@ -78,11 +82,16 @@ impl Verification {
             was_outlived: false,
             has_needed_files: false,
             not_before: now,
+            met_moves_at: now,
         }
     }
 
     pub(super) fn is_due(&self, now: Instant) -> bool {
         self.not_before <= now
+    }
+
+    pub(super) fn may_begin_beside_moves(&self, now: Instant) -> bool {
+        self.met_moves_at + PATIENCE_FOR_MOVES <= now
     }
 
     /// Returns whether it is worth trying again after this failure.

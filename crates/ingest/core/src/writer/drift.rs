@@ -22,8 +22,10 @@ pub struct Drift {
 }
 
 impl Drift {
-    pub fn new(is_published: bool) -> Self {
-        Self { written: Totals::new(), published: is_published.then(Totals::new), moved: HashMap::default() }
+    /// The rows of the `moving` tenants have been counted from their records.
+    pub fn new<'a>(is_published: bool, moving: impl Iterator<Item = &'a TenantId>) -> Self {
+        let moved = moving.map(|&tenant| (tenant, false)).collect();
+        Self { written: Totals::new(), published: is_published.then(Totals::new), moved }
     }
 
     /// A row of this bucket has gone from one digest to another. `None` stands for no row.

@@ -21,7 +21,7 @@ use super::backlog::ROWS_AT_ONCE;
 use super::grants::FIRST_GRANT_SET;
 use super::pools::Destination;
 use super::touches::MoveSet;
-use super::{SourceWriter, Writer};
+use super::{Intake, SourceWriter, Writer};
 use crate::RowIndex;
 use crate::api::sources::{SourceId, Sources};
 use crate::index::record::{DefinitionId, RowRecord};
@@ -29,6 +29,7 @@ use crate::index::tenancy::TenantId;
 use crate::placement::Link;
 use crate::rows::rules::Rules;
 use crate::schema::tables::MAX_SOURCES;
+use crate::state::PublishGate;
 use crate::stop::Result;
 use crate::table::CopyReason;
 
@@ -93,7 +94,7 @@ pub struct Move {
     /// When the home last changed, or else when the term began.
     pub since: Instant,
     /// When it first began, or else when the term did.
-    opened_at: Instant,
+    pub opened_at: Instant,
     /// When its copy last ended, if one has.
     pub copied_at: Instant,
     /// Rises with each change of the home.
@@ -143,6 +144,8 @@ pub struct Moves {
     pub all: BTreeMap<TenantId, Move>,
     /// Whether some tablet could be served by a row that its tenant's new home has revoked.
     pub are_exposed: bool,
+    /// The oldest of those that are under way, and whose new home has rows that have yet to be read.
+    pub oldest_unread: Option<TenantId>,
     /// Since when no table has needed a copy under the present rules.
     pub filled_since: Option<Instant>,
     pub(super) sets: BTreeMap<u32, MoveSet>,
@@ -232,6 +235,16 @@ impl Writer {
             })
     }
 
+    /// Whether a checkpoint would have every source's commits whole, though perhaps a part of a move.
+    pub fn is_whole_but_for_moves(&self) -> bool {
+        match self.publish_gate() {
+            PublishGate::AwaitCommit => {
+                !self.intakes.iter().any(Intake::is_within_commit) && !self.keeps_any_open()
+            }
+            gate => gate == PublishGate::Publish,
+        }
+    }
+
     pub fn set_homes(&mut self, homes: Option<DefinitionId>) {
         self.state_mut().homes = homes;
         self.moves.homes.clear();
@@ -298,6 +311,9 @@ impl Writer {
         let Some(members) = self.moves.all[&tenant].unhidden.clone() else { return Ok(0) };
         let ((found, mut rest), mut seen) = (self.overlay.scan(members.clone(), ROWS_AT_ONCE)?, 0);
         let rules = self.intakes.first().rules.clone();
+        if members == tenant.members() {
+            self.hide_own_buckets(&rules, tenant);
+        }
         for (member, value) in found {
             if !self.pace() {
                 rest = Some(member..=*members.end());
@@ -315,6 +331,36 @@ impl Writer {
         }
         self.moves.all.entry(tenant).and_modify(|it| it.unhidden = rest);
         Ok(seen)
+    }
+
+    /// Touches the buckets that are named by the tenant alone. It may have rows for them that no shard has been heard for.
+    fn hide_own_buckets(&mut self, rules: &Rules, tenant: TenantId) {
+        let name = &self.moves.all[&tenant].name;
+        let keys = [Some(home_key(name)), name.parse::<i64>().ok().map(|it| format!("[{it}]"))];
+        for (_, target) in rules.definitions().filter(|(it, _)| it.is_keyed_by_tenant()) {
+            keys.iter()
+                .flatten()
+                .for_each(|key| self.touch_for_move(tenant, [&target.prefix, &**key].concat()));
+        }
+    }
+
+    /// The records that have the ops of the moving tenants' rows. `None` if there are more than `most`.
+    pub fn records_of_moving_tenants(&self, most: usize) -> Result<Option<Vec<Key>>> {
+        let mut records = Vec::new();
+        for tenant in self.moves.all.keys() {
+            let mut members = Some(tenant.members());
+            while let Some(keys) = members {
+                let (found, rest) = self.overlay.scan(keys, ROWS_AT_ONCE)?;
+                for (_, value) in found {
+                    records.push(Key::read(&mut Reader(&value))?);
+                }
+                if records.len() + self.moves.all.len() > most {
+                    return Ok(None);
+                }
+                members = rest;
+            }
+        }
+        Ok(Some(records))
     }
 
     pub(super) fn store_move(&mut self, tenant: TenantId) {

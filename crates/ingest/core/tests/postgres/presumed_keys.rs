@@ -86,6 +86,30 @@ async fn known_issue_partitions_repeat_a_key_of_their_own() {
     assert_eq!(after, before, "known issue: an update copies a table whose partitions repeat a key");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_that_the_stream_keeps_starting_again_comes_to_go_first() {
+    let rig = start("SELECT n / 2, 1 + n % 2, 'a' FROM generate_series(0, 9999) n").await;
+    let writer = rig.postgres.client().await.unwrap();
+    let updates = "DO $$ BEGIN WHILE EXISTS (SELECT FROM day1 WHERE id = 2) LOOP
+        UPDATE day1 SET body = random() WHERE id = 1; COMMIT; PERFORM pg_sleep(0.02); END LOOP; END $$";
+    let readers = async {
+        let is_copying = async || rig.handle().status().copy.as_ref().map(drop);
+        rig.until("a copy", is_copying).await;
+        let seen = std::sync::Arc::new(tokio::sync::Notify::new());
+        let notify = seen.clone();
+        rig.at_every_checkpoint(move |it| {
+            if it.served("by_list").any(|(_, row)| row["list"] == "new") {
+                notify.notify_one();
+            }
+        });
+        rig.sql("UPDATE day1 SET list = 'new' WHERE id = 3");
+        tokio::time::timeout(crate::support::PATIENCE, seen.notified()).await.expect("the readers starve");
+        rig.sql("DELETE FROM day1 WHERE id = 2");
+    };
+    tokio::join!(writer.batch_execute(updates), readers).0.unwrap();
+    follow(&rig, "DELETE FROM day2").await;
+}
+
 /// The new row has the key of one that the first copy has yet to reach.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_key_that_is_repeated_during_a_copy_is_noticed() {

@@ -462,6 +462,22 @@ fn a_new_grant_waits_for_a_shard_that_can_deny_it_under_a_second_tag() {
 }
 
 #[test]
+fn a_lifted_ban_waits_for_the_other_shards_unless_only_its_own_could_ban_the_row() {
+    let awaited = |rows: &str, sources| {
+        let query =
+            format!("SELECT * FROM {rows} WHERE b NOT IN (SELECT b FROM bans WHERE who = auth.user_id())");
+        let orders = compile(&[&query], sources, &usual()).unwrap().grant_orders(&usual());
+        Vec::from_iter(
+            orders.iter().filter(|it| it.is_denial).flat_map(|it| &it.sources | &it.shards).sorted().dedup(),
+        )
+    };
+    assert_eq!(awaited("@docs", json!({})), [0, 1, 2]);
+    assert_eq!(awaited("@docs", json!({"same_shard": true})), [0, 1, 2]);
+    assert_eq!(awaited("@docs", tenants(HOMES, OF_USER)), [0, 1, 2]);
+    assert_eq!(awaited("t", json!({"same_shard": true})), [0; 0]);
+}
+
+#[test]
 fn nobody_waits_for_the_revocations_of_a_tag_that_is_unordered() {
     let blocked = format!("{MINE} AND b NOT IN (SELECT b FROM @blocks WHERE who = auth.user_id())");
     let plan = compile(&[&blocked], json!({"unordered": ["directory"]}), &usual()).unwrap();

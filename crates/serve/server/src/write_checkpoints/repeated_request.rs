@@ -146,7 +146,9 @@ async fn classify(shared: &Shared, (user_id, client_id): (&str, &str), number: u
     let floor = store.snapshot().write_floor();
     // Other clients' requests, a renewal and a cold start all raise the floor, and none of them waits for this client's write.
     let may_carry_floor = match found {
-        Some((op, WriteCheckpoint::Chosen(_))) => TabletPosition::predates_records(op.wire(), &store.snapshot()),
+        Some((op, WriteCheckpoint::Chosen(_))) => {
+            TabletPosition::predates_records(op.wire(), &store.snapshot())
+        }
         Some((_, WriteCheckpoint::Assigned(_))) => true,
         None => store.lost_before().is_some(),
     };

@@ -7,6 +7,7 @@
 use bucketsync_source_api::{Event, ObjectId, Spooled};
 
 use super::{Outcome, StreamReader, outside_transaction};
+use crate::index::progress::Transaction;
 use crate::pipeline::deferral::{Readers, Turn};
 use crate::pipeline::tracker::Reading;
 use crate::reconcile::Copies;
@@ -16,11 +17,11 @@ use crate::stop::Result;
 use crate::writer::SourceWriter;
 
 /// Stands for the hash of the tables of a transaction that has been set aside. An earlier release takes it for a gap.
-pub const SET_ASIDE: u64 = u64::MAX;
+const SET_ASIDE: u64 = u64::MAX;
 const CUT_SHORT: &str = "the connection to the source ended within a huge commit that changed it";
 
 #[derive(Default)]
-pub enum Aside {
+enum Aside {
     /// The open transaction is applied in order.
     #[default]
     No,
@@ -34,7 +35,7 @@ pub enum Aside {
 pub struct SpooledCommit {
     /// While it is applied in its turn: the chunk of the stream that goes on after it, and where.
     interrupted: Option<(Changes, usize)>,
-    pub aside: Aside,
+    aside: Aside,
 }
 
 impl SpooledCommit {
@@ -45,9 +46,37 @@ impl SpooledCommit {
     pub fn is_in_turn(&self) -> bool {
         self.interrupted.is_some()
     }
+
+    /// What the log has in place of the hash of the open transaction's tables, if that is set aside.
+    pub fn mark(&self) -> Option<u64> {
+        (!matches!(self.aside, Aside::No)).then_some(SET_ASIDE)
+    }
+
+    /// The open transaction has ended. Returns whether it was set aside.
+    pub fn end(&mut self) -> bool {
+        !matches!(std::mem::take(&mut self.aside), Aside::No)
+    }
+
+    /// Whether it is for [`StreamReader::pass_over`].
+    pub fn is_passed_over(&self, event: &Event) -> bool {
+        use Event::{Delete, Insert, Truncate, Update};
+        matches!(self.aside, Aside::CutShort)
+            && matches!(
+                event,
+                Insert { .. } | Update { .. } | Delete { .. } | Truncate { .. } | Event::Spooled(_)
+            )
+    }
 }
 
 impl StreamReader {
+    /// Call it as a transaction begins, with what the log has of it.
+    pub(super) fn resume_if_set_aside(&mut self, logged: Transaction) {
+        if logged.tables_done == Some(SET_ASIDE) {
+            (self.changes_seen, self.tables_seen) = (Some(logged.changes_done), SET_ASIDE);
+            self.spooled.aside = Aside::CutShort;
+        }
+    }
+
     pub fn wants_spooled(&self) -> bool {
         self.spooled.is_in_turn() && self.unread.is_none() || self.deferrals.wants_spooled()
     }

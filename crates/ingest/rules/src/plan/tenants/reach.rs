@@ -16,6 +16,11 @@ impl Definition {
         })
     }
 
+    /// Whether each bucket is named by the tenant of its rows, and nothing else.
+    pub fn is_keyed_by_tenant(&self) -> bool {
+        self.has_tenant_at(|it| it.keys.first().filter(|_| it.keys.len() == 1))
+    }
+
     /// The part of a bucket's key that is the tenant of all its rows.
     fn tenant_in<'k>(&self, key: &'k [Expr<Slot>]) -> Option<&'k Expr<Slot>> {
         (0..key.len()).find(|&nth| self.has_tenant_at(|it| it.keys.get(nth))).map(|nth| &key[nth])

@@ -105,10 +105,15 @@ impl Plan {
             let says = Vec::from_iter(
                 reads.iter().flat_map(|it| ordered(it.definition)).chain(tags_of(grant.definition)),
             );
+            // A table outside every denial keeps the others of its tag to its own shard, or is the only one.
+            let outer =
+                reads.iter().filter(|it| std::ptr::eq(it.route, &grant.route)).map(|it| it.definition);
+            let outer =
+                BTreeSet::from_iter(outer.chain([grant.definition]).flat_map(tags_of).map(|it| &it.name));
             for read in &reads {
                 for own in ordered(read.definition) {
                     let (mut sources, mut shards) = (BTreeSet::new(), BTreeSet::new());
-                    for tag in says.iter().filter(|it| it.name != own.name) {
+                    for tag in says.iter().filter(|it| it.name != own.name || !outer.contains(&own.name)) {
                         // It is `homes` that says which shard has a say.
                         let homes = self.homes().filter(|_| tag.tenant_column.is_some());
                         sources.extend(homes.iter().flat_map(|it| layout.tagged(&it.tag.name)));
