@@ -1,13 +1,14 @@
-# With several sources, a leader that alone cannot reach a source keeps the lead for good, and sync stops
+# A leader that alone could not reach one of several sources kept the lead for good
 
-**Found by** a tester of 0.5.0, whose report follows. The ids are those of [that release's promises](../reviews/promises-of-0-5-0.md).
+**Found by** a tester of 0.5.0.
 
-**Open.** No fix has been tried, and no test here shows it yet.
+**How it showed.** A firewall rule cut only the leader off from a shard, or from the directory. Both followers could reach every source, and after 45 s the same node led. With one database the lead moved in 2 s.
 
-- **Promise:** N4 (docs/replication.md, "What happens when": "The leader cannot reach the source … The leader hands over to a voter that does not have the problem"), O14 (docs/monitoring.md: "One mistyped source does not stop the cluster"), N1. No limit for several sources is listed. It is lost availability with no end; no wrong row.
-- **Steps:** three voters, a Postgres directory and two Postgres shards with the manual's `tenants`. Ann's tenant is on `s1`. Cut only the leader's connections to one source, and leave its peers' links alone (the script runs each node under its own group id in a private network, and adds `nft … meta skgid G tcp dport PORT reject with tcp reset`). Commit on `s1`.
-- **Seen:** after 45 s the same node leads, and Ann lacks the commit, although both followers can reach every source. That is so if the lost source is her shard (`shard`), and also if it is the directory, the first source (`directory`); then no shard's rows flow at all. 2 of 2 runs each, and 2 more with another shard down.
-- **Control:** one database and the same cut. The lead moves in about 2 s and the commit arrives.
-- **Takes:** an ordinary one-sided network fault, such as a firewall rule, a zone's route or a stale DNS entry on one node.
-- **Cause (read):** `Trial::suggested_by` (crates/bucketsync/src/node/leader/fitness.rs) tries `ReachSource` only when the cluster's `phase` is `Connecting` or `Stopped`. `Waits::show` (ingest/core/src/pipeline/waits.rs) sets it to `Streaming` for as long as any source has a session. And `sources::is_reachable` tries only the first source. The handover for odd settings (admin/agreement.rs) has the same gate on `Phase::Stopped`.
-- **Passes if:** the trial goes by each source's own phase, and the leader hands over to a voter that reaches more sources.
+**Cause.** The trial of connections began only if the cluster's phase was *stopped*, and that is *streaming* while any source has a session. The trial also tried only the first source.
+
+**Fix.** Any source that is not being read begins the trial, which tries them all. A voter does better if it reaches the first source and the leader does not, or else if it reaches more of the cluster's other sources. That order has no circle, so the lead
+cannot go round. A leader whose `service.yaml` lacks a source does not reach it, and so hands over too.
+
+**Cost.** While a source is down for everyone, each voter connects to every source every 5 s.
+
+**Test.** `the_lead_goes_to_a_voter_that_reaches_a_shard_or_a_directory_which_the_leader_cannot`.

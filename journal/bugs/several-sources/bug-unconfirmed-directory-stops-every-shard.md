@@ -1,12 +1,19 @@
-# A directory's standby that refuses the login, or a read-only directory, stops the rows of every shard
+# A directory that might have a successor stopped the rows of every shard, and nothing said why
 
-**Found by** a tester of 0.5.0, whose report follows. The ids are those of [that release's promises](../reviews/promises-of-0-5-0.md).
+**Found by** a tester of 0.5.0.
 
-**Open.** No fix has been tried, and no test here shows it yet.
+**How it showed.** The directory was read-only, or a standby in its `uri` refused the login. No shard's commit arrived, though the manual said that rows still flow. `status` said only that the shards waited for the directory, which it showed as streaming.
 
-- **Promise:** docs/failover.md, "While the old primary runs on": if "`default_transaction_read_only` is on, or any listed host refuses the login", then "Rows still flow, but write checkpoints are refused". H9: each source fails over as a single one does. docs/several-sources.md says that shards wait only "while the directory is down". Delay only; no wrong row.
-- **Steps:** a Postgres directory with a streaming standby, both in its `uri`; two shards; the manual's first query; one node. Then either (`refusal`) put `host all all 0.0.0.0/0 reject` in the standby's pg_hba.conf and reload, or (`read-only`) `ALTER SYSTEM SET default_transaction_read_only = on` on the directory and reload. Commit on `s1`.
-- **Seen:** the commit does not arrive (20 s; it lasts as long as the condition). The directory is shown as `streaming`. The only problem in `status` is "source `s1` waits for `directory`"; the cause is only in a warning that speaks of write checkpoints. Every run.
-- **Control:** one database, with the same two conditions: rows flow.
-- **Cause (read):** `Markers::note_completeness` takes the least of the last marker and `PrimaryCheck::confirmed`, which a `Confirmation::Withheld` never moves, so the shards' clearance (pipeline/order.rs) stands still. By reading, any failure of new logins (a rotated password) does the same, and a MySQL directory that is a replica (M13: "rows go on") would never let a shard's commit through.
-- **Passes if:** rows flow; or, since the wait protects H3, the manual says so and `status` names the cause as a problem. Note that a fix for K5 that withholds more would widen this.
+**Cause.** A shard's commit waits for a marker through the directory, and a marker counts only on a server that is confirmed as the primary.
+
+| Option | Against |
+| --- | --- |
+| Count the marker anyway | Read-only is how the manual says to fence an old primary. A user who is removed on its successor would go on getting the shards' new rows. With one database the rows stop with the revocations, so that case has no such leak. |
+| Trust a host that refuses the login if the primary lists a standby | `pg_stat_replication` gives at most an address, and only to a privileged role, so an unlisted standby could stand in for it |
+| **Wait, and name the cause** | The shards' rows stop until an operator acts |
+
+**Fix.** `status` has a problem that names the source, the doubt and its remedy, for any source that others wait for. The manual says so.
+
+**Open.** The wait itself stays, since it is what keeps a row from overtaking a revocation. `unordered` gives it up.
+
+**Test.** `status_says_why_the_shards_wait_for_a_directory_that_may_have_a_successor`.

@@ -1,13 +1,21 @@
-# With `tenants`, other users' write checkpoints pass the answer to a repeated request, so a write is confirmed before it arrives
+# Other users' write checkpoints passed the answer to a repeated request
 
-**Found by** a tester of 0.5.0, whose report follows. The ids are those of [that release's promises](../reviews/promises-of-0-5-0.md).
+**Found by** a tester of 0.5.0. Another had read that a renewal and a cold start do the same beside an old primary.
 
-**Open.** No fix has been tried, and no test here shows it yet.
+**How it showed.** With `tenants`, the leader could not read Ann's shard. Her client's record was an assigned one. It repeated a refused number, and the node answered. Bob, on another shard, then got a write checkpoint, and Ann's next checkpoint carried a
+number above her answer, without her write.
 
-- **Promise:** W5 / H6, `write_checkpoints`: "A write checkpoint arrives no sooner than the write that it confirms." docs/protocol.md allows the sequence: "A new number then gets 503, but is answered if it comes to the same node again 2 s or more later. A client must repeat its number until a checkpoint carries it."
-- **Steps:** a directory and shards `s1`, `s2` (Postgres) with the manual's `tenants`; Ann's tenant is on `s1`, Bob's on `s2`; one node, which reaches `s1` through a TCP proxy. Give Ann's client an *assigned* record: either call `write-checkpoint2.json` once (`assigned`), or just keep a stream open until the cluster gives it a number unasked (`unasked`). Close the proxy, so that the app can write to `s1` and the leader cannot read it. Ann's write: `UPDATE t SET n = 1` on `s1`. POST `/sync/checkpoint-request` with number 2: 503. Repeat the same number until it gets 200 (after 2 s), with answer A. Bob calls `write-checkpoint2.json`, which succeeds. Ann connects.
-- **Seen:** Ann completes a checkpoint whose `write_checkpoint` is above A, with `n = 0`. Her edit is taken back on the device until the shard is read again. Both variants, every run.
-- **Control:** if Bob does not ask, her checkpoint stays below A.
-- **Takes:** a shard that the leader cannot read but the app can write (a cut link; by reading, also a shard that awaits `adopt`), a client that repeats a refused number and awaits the answer (or a proxy that retries after 2 s), and any other user's upload. By reading, the stock JS SDK counts up at each retry and so does not await such an answer.
-- **Cause (read):** `repeated_request::answer` (crates/serve/server/src/write_checkpoints/repeated_request.rs, `RequestKind::New`) answers just above the present floor without the leader, and leaves the record `Assigned`, which carries the floor. That is safe only if a prompt refusal means that the floor cannot rise. With several sources it can: the first source is up, and `Meeting` lets through everybody who does not need the lost shard. Without `tenants`, a `Renew` or a cold start that spares an away source also raises it.
-- **Passes if:** a new number of a client whose record is `Assigned` is not answered while the floor can still move, or the leader first freezes that record.
+**Cause.** A node answers a number that comes back, so that an SDK can connect during an outage. It put the answer just above the floor, and took the refusal to mean that the floor could not rise. An assigned record carries the floor, and three things raise that
+without this client's write: another user's request, a renewal and a cold start.
+
+| Option | Against |
+| --- | --- |
+| Have the leader freeze the record first | The leader may be what is away |
+| Confirm the primary, and wait for every source, before any rise | One shard would stop all uploads, and [returning tablets would wait](../mysql/bug-returning-tablets-waited-for-a-read-only-mysql.md) for a read-only source |
+| **Answer alone only for a record that cannot come to carry the floor** | Such a client cannot connect until its source is back |
+
+**Fix.** The node answers only if the record is a chosen one that needs no renewal, or if there is none and the cluster has lost nothing.
+
+**What is left.** If disks are lost after such an answer, and the nodes then follow an old primary, the renewal can still pass it.
+
+**Test.** `a_refused_number_is_not_answered_while_its_client_carries_the_floor`.
