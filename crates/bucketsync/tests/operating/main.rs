@@ -30,6 +30,7 @@ mod nulls;
 mod old_disks;
 mod open_files;
 mod open_sources;
+mod outages;
 mod released_data;
 mod reports;
 mod restricted;

@@ -153,6 +153,23 @@ async fn a_row_waits_for_a_revocation_that_the_directory_has_yet_to_send() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue: the row is missing")]
+async fn known_issue_a_row_that_moves_without_tenants_goes_missing() {
+    let (directory, s1, s2) = (directory(), shard(1), shard(3));
+    let proxy = Proxy::start(s2.address()).await.unwrap();
+    let entries = [("directory", &directory, None), ("s1", &s1, None), ("s2", &s2, Some(&proxy))];
+    let cluster = start(1, RULES, &directory, entries.map(|it| connection(it.0, it.1, it.2)).into()).await;
+    let (node, mut ada) = (cluster.node(0), Watcher::new(&cluster, "ada"));
+    ada.reach(node, ALL_OLD).await;
+
+    proxy.stall(true);
+    s2.sql("INSERT INTO jobs VALUES (1, 'north', 'old')").unwrap();
+    s1.sql("DELETE FROM jobs WHERE id = 1").unwrap();
+    let without_it = tokio::time::timeout(std::time::Duration::from_secs(60), ada.reach(node, &ALL_OLD[1..]));
+    assert!(without_it.await.is_err(), "known issue: the row is missing");
+}
+
+#[tokio::test]
 async fn a_deploy_that_begins_to_read_a_directory_which_is_down_stops_nobody() {
     let (mut directory, s1) = (directory(), shard(1));
     let connections = vec![connection("s1", &s1, None), connection("directory", &directory, None)];

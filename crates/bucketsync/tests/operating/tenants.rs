@@ -702,7 +702,8 @@ sources:"#;
     wait_for("the rows to be passed over", async || try_choose(&cluster, "1", 5).await).await.unwrap();
 
     proxy.distance(Duration::from_millis(300));
-    fleet.directory.sql("INSERT INTO orgs VALUES (7, 's0', '0'), (8, 'S0', '0')").unwrap();
+    fleet.directory.sql("INSERT INTO orgs VALUES (8, 'S0', '0')").unwrap();
+    fleet.directory.sql("INSERT INTO orgs VALUES (7, 's0', '0')").unwrap();
     wait_for("a write checkpoint", async || try_choose(&cluster, "1", 6).await).await.unwrap();
     let mut connection = device.connect(&node.url()).await.unwrap();
     device.complete(&mut connection).await.unwrap();

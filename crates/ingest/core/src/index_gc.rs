@@ -15,6 +15,7 @@ use crate::index::record::{Kept, RowRecord};
 use crate::rows::layout::Layout;
 use crate::rows::rules::Rules;
 use crate::stop::Result;
+use crate::table::RecordOrder;
 use crate::writer::SourceWriter;
 
 /// A search of one table for the records that need tidying.
@@ -61,7 +62,8 @@ impl Scan {
 
 #[derive(Default)]
 pub struct IndexGc {
-    scanning: Option<TableId>,
+    /// With the order that its records had at the start.
+    scanning: Option<(TableId, Option<RecordOrder>)>,
     /// What the scan has found, and the log has had no room for yet.
     found: std::vec::IntoIter<Key>,
 }
@@ -71,8 +73,10 @@ impl IndexGc {
     pub fn tend(&mut self, writer: &mut SourceWriter, rules: &Arc<Rules>) -> Option<Scan> {
         let next =
             writer.source().tables.first_untidy().filter(|_| self.scanning.is_none() && writer.is_reviewed());
-        let table = next.filter(|_| writer.drain())?;
-        self.scanning = Some(table);
+        // A record that moves to key order meanwhile would be looked for where it no longer is.
+        let table =
+            next.filter(|&id| order_of(writer, id) != Some(RecordOrder::Migrating) && writer.drain())?;
+        self.scanning = Some((table, order_of(writer, table)));
         Some(Scan::of(table, writer, rules))
     }
 
@@ -90,7 +94,12 @@ impl IndexGc {
         assert!(self.wants_keys(), "keys came before they were wanted");
         match keys {
             Some(keys) => self.found = keys.into_iter(),
-            None => writer.source_mut().tables.note_tidied(self.scanning.take().expect("only a scan ends")),
+            None => {
+                let (table, order) = self.scanning.take().expect("only a scan ends");
+                if order == order_of(writer, table) {
+                    writer.source_mut().tables.note_tidied(table);
+                }
+            }
         }
     }
 
@@ -100,7 +109,7 @@ impl IndexGc {
             return Ok(());
         }
         // The table may have been described again since the scan began.
-        let now = Scan::of(self.scanning.expect("only a scan finds keys"), writer, rules);
+        let now = Scan::of(self.scanning.expect("only a scan finds keys").0, writer, rules);
         while writer.make_room()?
             && let Some(key) = self.found.next()
         {
@@ -116,6 +125,10 @@ impl IndexGc {
         }
         Ok(())
     }
+}
+
+fn order_of(writer: &SourceWriter, table: TableId) -> Option<RecordOrder> {
+    writer.source().tables.get(&table).map(|it| it.record_order)
 }
 
 fn tidied<'a>(record: &RowRecord<'a>, rules: &Rules, is_tracked: bool) -> RowRecord<'a> {

@@ -74,7 +74,9 @@ impl Pipeline {
 
     fn describe_waiting_grants(&self) -> Option<String> {
         let (id, _) = self.writer.awaited_by_grants().find(|&(id, moment)| {
-            moment + PATIENCE <= self.writer.now.instant && self.sources[id].revoked_as_of <= Some(moment)
+            // Grants come and go, so it is the source's standstill that counts.
+            let passed = self.sources[id].revoked_as_of;
+            passed <= Some(moment) && passed.unwrap_or(moment) + PATIENCE <= self.writer.now.instant
         })?;
         Some(format!(
             "tablets that have been given new access wait until source `{}` has been read up to that moment, since it may \

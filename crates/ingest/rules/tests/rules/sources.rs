@@ -464,8 +464,9 @@ fn a_new_grant_waits_for_a_shard_that_can_deny_it_under_a_second_tag() {
 #[test]
 fn a_lifted_ban_waits_for_the_other_shards_unless_only_its_own_could_ban_the_row() {
     let awaited = |rows: &str, sources| {
-        let query =
-            format!("SELECT * FROM {rows} WHERE b NOT IN (SELECT b FROM bans WHERE who = auth.user_id())");
+        let query = format!(
+            "SELECT * FROM {rows} r WHERE NOT EXISTS (SELECT 1 FROM bans WHERE who = auth.user_id() AND bans.b = r.b)"
+        );
         let orders = compile(&[&query], sources, &usual()).unwrap().grant_orders(&usual());
         Vec::from_iter(
             orders.iter().filter(|it| it.is_denial).flat_map(|it| &it.sources | &it.shards).sorted().dedup(),
