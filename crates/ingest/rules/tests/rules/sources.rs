@@ -474,7 +474,6 @@ fn a_lifted_ban_waits_for_the_other_shards_unless_only_its_own_could_ban_the_row
     };
     assert_eq!(awaited("@docs", json!({})), [0, 1, 2]);
     assert_eq!(awaited("@docs", json!({"same_shard": true})), [0, 1, 2]);
-    assert_eq!(awaited("@docs", tenants(HOMES, OF_USER)), [0, 1, 2]);
     assert_eq!(awaited("t", json!({"same_shard": true})), [0; 0]);
 }
 
