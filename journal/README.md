@@ -631,6 +631,11 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [With `tenants`, a new grant overtakes a ban in a shard that has a second tag](bugs/several-sources/bug-grant-skips-a-shard-that-has-a-second-tag.md) | Fixed | 0.5.1 |
 | [After a dead shard's tenant has moved, its new member still waits for the dead shard (regression)](bugs/several-sources/bug-grant-waits-for-a-shard-that-its-tenant-left.md) | Open | |
 | [Six new projects a second and a shard that is 0.5 s late starve a tablet, and `status` says Healthy (regression)](bugs/several-sources/bug-steady-grants-starve-a-reader-in-silence.md) | Open | |
+| [A lifted ban overtook another shard's earlier ban](bugs/several-sources/bug-a-lifted-ban-overtook-another-shards-ban.md) | Fixed | 0.5.1 |
+| [Without `tenants`, a row that moves between shards can be missing or stale for a moment](bugs/several-sources/bug-a-row-that-moves-without-tenants-goes-missing.md) | Open | |
+| [A write checkpoint came before the rows of a tenant that had just got its home](bugs/several-sources/bug-a-write-checkpoint-passed-a-new-tenants-rows.md) | Fixed | 0.5.1 |
+| [One tenant's copy held every other tenant that was on its way to that shard](bugs/several-sources/bug-one-tenants-copy-held-a-shards-new-tenants.md) | Fixed | 0.5.1 |
+| [`verify` and `erase` never began while moves overlapped](bugs/several-sources/bug-verify-and-erase-waited-while-moves-overlapped.md) | Open | |
 
 ### Schema changes: bugs
 
@@ -785,6 +790,8 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [Held tablets were served states that no commit had](bugs/holds/bug-holds-served-states-that-no-commit-had.md) | Fixed | 0.4.1 |
 | [One clock judged what was not a filter](bugs/holds/bug-one-clock-judged-what-was-not-a-filter.md) | Fixed | 0.4.1 |
 | [Wrong clocks gave rows out, and took them away](bugs/holds/bug-three-clocks-decided-grants.md) | Fixed | 0.4.1 |
+| [An outage during a hold leaves the table's new readers with no checkpoint](bugs/holds/bug-an-outage-in-a-hold-leaves-no-checkpoint.md) | Open | |
+| [Changes that only a copy can follow kept that copy from ever ending](bugs/holds/bug-steady-changes-kept-a-copy-from-ending.md) | Open | |
 
 ### The store and disks: bugs
 
@@ -1129,3 +1136,4 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [What became of the known bugs of 0.4.0](bugs/reviews/known-bugs-of-0-4-0.md) | See the entry | |
 | [Known bugs of 0.5.0](bugs/reviews/known-bugs-of-0-5-0.md) | See the entry | |
 | [Promises of bucketsync 0.5.0](bugs/reviews/promises-of-0-5-0.md) | See the entry | |
+| [What came of the testers' leads on several sources and bulk jobs](bugs/reviews/leads-on-sources-and-bulk-jobs.md) | See the entry | |
