@@ -2,7 +2,9 @@
 
 **Found by** a tester of the fixes that followed 0.5.0, whose report follows.
 
-**Open.** No fix has been tried, and no test here shows it yet.
+**Fix.** Each config's id rules are stored under its text, and a name that is new takes the rule of the rows that it replaces. [The decision](../../decisions/schema-changes/a-deploy-fixes-how-ids-are-made.md) has the options.
+
+**Tests.** In ingest's `row_ids`: `a_rollback_brings_back…`, `a_table_keeps_its_ids_under_any_name…` and `a_table_that_is_dropped_and_made_again…`. All three failed before. The last shows a sibling that nobody had reported.
 
 **Promise.** Issue 75, invariants 1 and 3 (a deployed config has one stored meaning, which a rollback uses; a deploy fixes how an id is made). docs/schema-changes.md > Ids: "If a table had no column `id` when `SELECT *` was first deployed, its ids stay those of its key". A hole in 20a6f1a4: new-id-column-empties-tablets comes back. No fault needed.
 

@@ -2,7 +2,11 @@
 
 **Found by** a tester of the fixes that followed 0.5.0, whose report follows.
 
-**Open.** No fix has been tried, and no test here shows it yet.
+**Fix.** On MySQL a key's columns are followed by their order in the index, which no move of a column changes. A description now lists every unique index, and a rule fits while its columns are any of them. That also ends a sibling: on a table with no primary key, `ADD UNIQUE` could make another index the key, and so hold the query.
+
+**Cost.** One statement that drops a column of the key and adds a new column in its place passes for a rename.
+
+**Tests.** MySQL's `keys::`.
 
 **Promise.** docs/schema-changes.md > Ids: ids stay "even if you rename or reorder the key's columns". Regression of 20a6f1a4; minor, since it holds and serves nothing wrong.
 

@@ -2,7 +2,9 @@
 
 **Found by** a tester of the fixes that followed 0.5.0, whose report follows.
 
-**Open.** No fix has been tried, and no test here shows it yet.
+**Fix.** A partition's key counts as unique in each ancestor whose partition columns it contains, at every level between them. Postgres demands that of any unique index on a parent, so one test covers both schemas. The columns come from `pg_depend`, which also lists those within an expression.
+
+**Tests.** `row_ids::partitions_whose_keys_have_every_column_that_divides_them_make_ids`, which failed before, and `upgraded_rows::partitions_keep_the_ids…`.
 
 **Promise.** Issue 75: tablets of 0.5.0 keep their ids and buckets where those are right; no needless hold. Regression of 20a6f1a4. No wrong rows.
 

@@ -2,7 +2,9 @@
 
 **Found by** a tester of the fixes that followed 0.5.0, whose report follows.
 
-**Open.** No fix has been tried, and no test here shows it yet.
+**Fix.** A partition or a shard keeps its own order of columns unless another order could spell the same id (`IdRule::may_clash`). The source's record lists such partitions, so empty disks keep their ids too. Where the orders can clash, as with two integers, the rows still get new ids, and the leader logs a warning.
+
+**Tests.** `upgraded_rows::partitions_keep_the_ids_of_release_0_5_0…` and `rows_that_shared_an_id…`, on the real program of 0.5.0.
 
 **Promise.** Issue 75: "Tablets of 0.5.0 keep their ids … where those are right, since queued uploads name them." The decision a-deploy-fixes-how-ids-are-made says of a table of 0.5.0 "So its ids stay". Regression of 20a6f1a4.
 

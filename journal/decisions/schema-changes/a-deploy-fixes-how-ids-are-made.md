@@ -27,3 +27,18 @@ For tables that each have a key of their own, the table's name could go into the
 - A key that is moved to other columns now holds the query until a deploy. It used to rename every row in silence.
 - Beside a mask, `*` gives no renamed column. So renaming a column of the key holds such a query too.
 - After the upgrade, a table is compared with the source once if its id can be NULL, its query hides its key, or its rows are grouped.
+
+## The rule belongs to the config
+
+The design above kept a rule only while an active query read that very name. A tester lost it by a rollback and by a rename, and the tablet had 0 of 100 rows. `schema/ids/choice.rs` now lists the five places that a rule can come from, in order.
+
+| Where to keep a rule that no query uses | Outcome |
+| --- | --- |
+| On the table, for ever | A table that no config reads is forgotten. And after the manual's migration to `id`, any later `SELECT *` would go back to the key. |
+| In the catalog that nodes are sent | A rule follows renames and new tables, and a catalog never changes. Nodes have no use for it. |
+| In the history's entry, for `rollback` alone | A team that deploys from a file rolls back by restoring the text, and would get other ids. |
+| **In each source's state, by the config's text** | One lookup serves `rollback`, a restored text, a standby, and a table that is dropped and created again. |
+
+The state is written often, so a wildcard is stored as one rule and its exceptions, with names hashed.
+
+A config that returns may meet a `*` in service that goes by `id`. One table cannot have two rules, so the stored rule takes over at the switch, under a repair. That is the only case in which a served rule changes.

@@ -114,6 +114,7 @@ impl World {
             chunk_bytes: 32,
             name_wait: Duration::from_secs(2),
             revision: Tuning::default().revision,
+            oldest_peer: Tuning::default().revision,
         };
         if mix == Mix::Ingest {
             // Its rows are large.

@@ -86,18 +86,6 @@ impl Fit {
         }
     }
 
-    /// This fit for a config that has been `stored` with another. Only a deploy of a new text changes which documents match.
-    #[must_use]
-    pub fn keeping_matches_of(self, stored: &Self) -> Self {
-        if stored.has_booleans() { Self { matches_by_type: stored.matches_by_type, ..self } } else { self }
-    }
-
-    /// This fit for a config that matches MySQL's text by its bytes.
-    #[must_use]
-    pub fn by_bytes(self) -> Self {
-        Self { follows_collations: false, collations: Collations::new(), ..self }
-    }
-
     pub fn is_none(&self) -> bool {
         *self == Self::default()
     }

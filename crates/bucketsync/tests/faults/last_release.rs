@@ -2,6 +2,7 @@
 
 use bucketsync_checker::Fault::{Drain, EmptyDisk, Kill};
 use bucketsync_checker::Victims;
+use bucketsync_testkit::{MongoDb, MySql};
 
 use super::*;
 
@@ -10,9 +11,22 @@ const REPLICAS: [usize; 2] = [VOTERS, VOTERS + 1];
 
 /// With every read replica upgraded already.
 async fn start() -> Rig {
-    let setup = Setup::new(std::env::var("RELEASE").unwrap());
+    start_with(last_release()).await
+}
+
+fn last_release<S: Server>() -> Setup<S> {
+    Setup::new(std::env::var("RELEASE").unwrap())
+}
+
+pub async fn start_with<S: Server>(setup: Setup<S>) -> Rig<S> {
     let setup = Setup { replicas: REPLICAS.len(), items: MANY_ITEMS / 3, has_archive: true, ..setup };
-    let mut rig = setup.start().await.unwrap();
+    let mut rig = setup.launch().await.unwrap();
+    // Under release 0.5.0 a first deploy waits for as long as moves overlap.
+    let pause = rig.recorder.pause_moves().await;
+    rig.cluster.wait_ready().await.unwrap();
+    drop(pause);
+    rig.heal().await.unwrap();
+    rig.recorder.note(Rig::RUNNING);
     rig.server = env!("CARGO_BIN_EXE_bucketsync").into();
     sweep(&rig).await;
     for replica in REPLICAS {
@@ -22,13 +36,13 @@ async fn start() -> Rig {
 }
 
 /// A commit that is large enough for the leader to pack its rows reaches every node.
-async fn sweep(rig: &Rig) {
+async fn sweep(rig: &Rig<impl Server>) {
     rig.recorder.wait_until_residents_have(rig.recorder.sweep(usize::MAX).await).await.unwrap();
     rig.heal().await.unwrap();
 }
 
 /// Tablets get new commits while the node is down, and every node is ready afterwards.
-async fn upgrade(rig: &mut Rig, index: usize) {
+async fn upgrade(rig: &mut Rig<impl Server>, index: usize) {
     rig.cluster.node(index).set_binary(env!("CARGO_BIN_EXE_bucketsync").into());
     rig.inflict(Drain(Victims::Node(index))).await.unwrap();
     sweep(rig).await;
@@ -42,13 +56,13 @@ async fn restart_upgraded(node: &Node) {
 }
 
 /// The leader, and then the other two voters.
-async fn by_role(rig: &Rig) -> [usize; VOTERS] {
+async fn by_role(rig: &Rig<impl Server>) -> [usize; VOTERS] {
     let leader = rig.cluster.leader().await.unwrap().index();
     [0, 1, 2].map(|step| (leader + step) % VOTERS)
 }
 
 /// The rig also restores the archive, which one release began and the other continued.
-async fn assert_nothing_was_downloaded_again(rig: Rig) {
+async fn assert_nothing_was_downloaded_again(rig: Rig<impl Server>) {
     for node in rig.cluster.nodes() {
         node.admin(&["verify"]).await.unwrap();
     }
@@ -59,7 +73,24 @@ async fn assert_nothing_was_downloaded_again(rig: Rig) {
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs the program of the last release, which RELEASE names"]
 async fn commits_reach_tablets_at_every_step_of_an_upgrade_in_the_order_of_the_manual() {
-    let mut rig = start().await;
+    upgrade_in_order(start().await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs MySQL, and the program of the last release, which RELEASE names"]
+async fn mysqls_commits_reach_tablets_at_every_step_of_an_upgrade() {
+    upgrade_in_order(start_with(last_release::<MySql>()).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs MongoDB, and the program of the last release, which RELEASE names"]
+async fn mongodbs_commits_reach_tablets_at_every_step_of_an_upgrade() {
+    upgrade_in_order(start_with(last_release::<MongoDb>()).await).await;
+}
+
+pub async fn upgrade_in_order(mut rig: Rig<impl Server>) {
+    let prefixes = rig.recorder.prefixes();
+    assert!(prefixes.len() > 1, "{prefixes:?}");
     let [leader, first, second] = by_role(&rig).await;
     upgrade(&mut rig, first).await;
     // Nodes of either release are filled by the voters that have not been upgraded.
@@ -71,6 +102,10 @@ async fn commits_reach_tablets_at_every_step_of_an_upgrade_in_the_order_of_the_m
     for index in if leads == second { [leader, second] } else { [second, leader] } {
         upgrade(&mut rig, index).await;
     }
+    // It waits for the copies and the deploys that the upgrade brings.
+    rig.cluster.node(leader).admin(&["verify"]).await.unwrap();
+    sweep(&rig).await;
+    assert_eq!(rig.recorder.prefixes(), prefixes, "buckets were renamed");
     assert_nothing_was_downloaded_again(rig).await;
 }
 

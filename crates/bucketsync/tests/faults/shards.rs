@@ -3,6 +3,7 @@
 use bucketsync_checker::Fault::*;
 use bucketsync_checker::Victims::{All, Leader};
 
+use super::last_release::{start_with, upgrade_in_order};
 use super::*;
 
 const OF_A_SOURCE: [Fault; 6] =
@@ -55,4 +56,11 @@ async fn a_shards_large_commit_stays_whole_if_the_leader_or_the_shard_dies_insid
         rig.heal().await.unwrap();
     }
     assert_eq!(finish(rig).await.resets(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs the program of release 0.5.0, which RELEASE_0_5_0 names"]
+async fn release_0_5_0_is_upgraded_node_by_node_while_tenants_move_between_shards() {
+    let server = std::env::var("RELEASE_0_5_0").unwrap().into();
+    upgrade_in_order(start_with(Setup { server, moves_tenants: true, ..sharded() }).await).await;
 }

@@ -5,6 +5,7 @@ mod commands;
 mod decimals;
 mod generated;
 mod hidden;
+mod keys;
 mod loaded_record;
 mod long_rows;
 mod moves;

@@ -49,4 +49,5 @@ mod tenants;
 mod time;
 mod trees_and_denials;
 mod upgrade;
+mod upgraded_rows;
 mod write_checkpoints;

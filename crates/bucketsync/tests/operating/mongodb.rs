@@ -130,6 +130,20 @@ async fn strings_join_ids_after_an_upgrade_from_release_0_5_0_until_a_deploy_say
         let wanted = if has_both { titles(&app, doc! {}).await } else { adas_titles(&app).await };
         sync(&mut device, &cluster, &wanted).await;
     }
+
+    // The first config's meaning outlasts both its buckets and the disk.
+    node.deploy(&named("source")).await.unwrap();
+    node.admin(&["rollback", "1"]).await.unwrap();
+    for step in ["the rollback", "the empty disk"] {
+        app.collection::<Document>("jobs")
+            .update_many(doc! {}, doc! {"$set": {"title": step}})
+            .await
+            .unwrap();
+        sync(&mut device, &cluster, &titles(&app, doc! {}).await).await;
+        node.wipe().unwrap();
+        node.start().unwrap();
+        node.wait_ready().await.unwrap();
+    }
 }
 
 #[tokio::test]

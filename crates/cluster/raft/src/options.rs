@@ -95,6 +95,8 @@ pub struct Tuning {
     pub name_wait: Duration,
     /// The [`REVISION`] that the node says that it runs. Tests mix two, as an upgrade does.
     pub revision: u32,
+    /// The lowest revision that it shares a cluster with.
+    pub oldest_peer: u32,
 }
 
 impl Tuning {
@@ -119,6 +121,7 @@ impl Default for Tuning {
             // Kubernetes caches DNS records for 30 s.
             name_wait: Duration::from_secs(40),
             revision: REVISION,
+            oldest_peer: crate::peer::revision::OLDEST_PEER,
         }
     }
 }

@@ -142,7 +142,7 @@ pub fn start(
         Arc::new(NodeIdentity::open(tasks.random(), given, dir, workers.clone()).map_err(Error::refused)?);
     let direct_archive = direct_reads.as_ref().map(|reads| reads.archive());
     let (sync_state, lifecycle, pins): (Arc<SyncState>, Arc<Lifecycle>, Arc<Pins>) = Default::default();
-    let revisions = Arc::new(Revisions::new(tuning.revision));
+    let revisions = Arc::new(Revisions::new(tuning.revision, tuning.oldest_peer));
     let peers = Arc::new(Peers::new(endpoint.clone(), detector.clone(), log.clone(), revisions.clone()));
     let sign_off = SignOff::new(endpoint.clone(), log.clone(), revisions.clone());
     let witness = Arc::new(WitnessClient::new(options.witness.clone()));

@@ -47,19 +47,34 @@ pub enum Revision {
     /// Keeps a spare copy of each row that is granted for a time.
     Spares = 4,
     /// Gives NULL the source's meaning, unless the config says `nulls: powersync`. Keeps denials at ingest.
+    Nulls = 5,
+    /// Matches values as the source does, unless the config says `matches: powersync`.
     #[default]
-    Current = 5,
+    Current = 6,
 }
 
 impl Revision {
     /// The revision that a catalog's `language_revision` stands for. `None` if it is a later release's.
     pub fn numbered(number: u32) -> Option<Self> {
-        let all = [Self::Original, Self::Editions, Self::Joins, Self::Deadlines, Self::Spares, Self::Current];
+        let all = [
+            Self::Original,
+            Self::Editions,
+            Self::Joins,
+            Self::Deadlines,
+            Self::Spares,
+            Self::Nulls,
+            Self::Current,
+        ];
         all.into_iter().find(|it| *it as u32 == number)
     }
 
     /// Whether NULL has the source's meaning in a config that does not set `nulls`.
     pub fn has_source_nulls(self) -> bool {
         self > Self::Spares
+    }
+
+    /// The same for `matches`.
+    pub fn has_source_matches(self) -> bool {
+        self > Self::Nulls
     }
 }

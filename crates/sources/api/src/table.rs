@@ -69,10 +69,14 @@ pub struct Table {
     pub name: TableName,
     /// Opaque. It must change whenever a tuple's fields, or what they decode to, do. The table is then copied again.
     /// Until then ingest may keep its first `decoder`, so it must also cover whatever a snapshot takes from that.
+    /// A release that only decodes decimals better adds a word after a space. Readers then wait only if a row differs.
     pub revision: String,
     /// In the order of a tuple's fields, by copy and by stream.
     pub columns: Vec<Column>,
     pub identity: RowIdentity,
+    /// If the source tells them, the columns of each unique index that could be its key, in the order of that index.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unique_keys: Vec<Vec<usize>>,
     /// Whether the last column is a whole [document](crate::Tuple::with_document), whose fields queries read as columns.
     pub has_documents: bool,
     /// Whether its columns' [numbers](Column::number) are only their places, which shift when one is added or dropped.

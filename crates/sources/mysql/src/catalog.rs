@@ -30,6 +30,8 @@ pub struct Definition {
     /// The primary key, or else a unique index of columns that are never NULL. In the index's order.
     pub key: Vec<usize>,
     pub key_index: String,
+    /// The key, and then each other index that could be the key.
+    pub unique_keys: Vec<Vec<usize>>,
     /// Whether that index has whole values, in ascending order.
     pub is_key_sorted: bool,
     /// Whether it has generated columns that are `STORED`.
@@ -101,6 +103,7 @@ impl Definition {
             columns,
             key,
             key_index,
+            unique_keys: Vec::new(),
             is_key_sorted: true,
             has_stored_columns: false,
             foreign_keys,
@@ -153,7 +156,7 @@ impl Definition {
             self.key.clone(),
             self.clone(),
         );
-        Table { has_shifting_numbers: true, ..table }
+        Table { has_shifting_numbers: true, unique_keys: self.unique_keys.clone(), ..table }
     }
 }
 
@@ -377,10 +380,15 @@ fn choose_key(table: &mut Definition, rows: &[Row]) {
         let key = table.positions(&parts.iter().map(|row| row.text(3).to_owned()).collect_vec());
         let identifies = |column: &Column| column.not_null && !column.depends_on_session;
         if let Some(key) = key.filter(|key| key.iter().all(|&it| identifies(&table.columns[it]))) {
-            table.is_key_sorted = parts.iter().all(|row| row.text(4).is_empty() && row.text(5) == "A");
-            (table.key, table.key_index) = (key, parts[0].text(2).into());
-            return;
+            if table.unique_keys.is_empty() {
+                table.is_key_sorted = parts.iter().all(|row| row.text(4).is_empty() && row.text(5) == "A");
+                (table.key, table.key_index) = (key.clone(), parts[0].text(2).into());
+            }
+            table.unique_keys.push(key);
         }
+    }
+    if !table.key.is_empty() {
+        return;
     }
     let fix =
         format!("ALTER TABLE {} ADD row_id BIGINT UNSIGNED AUTO_INCREMENT PRIMARY KEY", quoted(&table.name));

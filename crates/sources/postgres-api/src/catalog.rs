@@ -223,7 +223,8 @@ pub struct Table {
     /// If it inherits, the columns of each of those tables. A query on one of them sees no others.
     #[serde(default)]
     pub inherited_columns: Vec<Vec<String>>,
-    /// If it is a partition, the key of each of those tables, in that one's order of columns. It is left out if none has a key.
+    /// If it is a partition, a key of each of those tables, in that one's order of columns: the partition's own, if that is
+    /// unique there too. It is left out if none has a key.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub ancestor_keys: Vec<Vec<String>>,
     /// Exactly the columns that are streamed, in the order of a tuple's fields by copy and by stream.

@@ -115,6 +115,7 @@ struct Run {
     ticks: parking_lot::Mutex<HashMap<TabletId, Tick>>,
     /// The sync configs that tablets have completed a checkpoint of.
     configs: parking_lot::Mutex<HashSet<String>>,
+    prefixes: parking_lot::Mutex<std::collections::BTreeSet<String>>,
     /// The clock's bucket, and the last checkpoint, of the tablet that is away.
     away: parking_lot::Mutex<Option<(Arc<str>, Id)>>,
 }
@@ -199,6 +200,7 @@ impl Recorder {
             allowances: Default::default(),
             ticks: Default::default(),
             configs: Default::default(),
+            prefixes: Default::default(),
             away: Default::default(),
             target,
         });
@@ -310,6 +312,11 @@ impl Recorder {
 
     pub fn migrations(&self) -> u64 {
         self.run.progress().migrations
+    }
+
+    /// What the names of the buckets have begun with, in every checkpoint that a tablet has completed.
+    pub fn prefixes(&self) -> Vec<String> {
+        self.run.prefixes.lock().iter().cloned().collect()
     }
 
     /// How many sync configs tablets have completed a checkpoint of.

@@ -192,6 +192,8 @@ impl Tablet {
                 .configs
                 .lock()
                 .extend(self.device.target().and_then(migration::config_of).map(str::to_owned));
+            let buckets = self.device.target().into_iter().flat_map(|it| it.listings.keys());
+            self.run.prefixes.lock().extend(buckets.filter_map(|it| Some(it.split_once('[')?.0.to_owned())));
             self.run.progress.send_if_modified(|progress| {
                 let before = (progress.seen, progress.tenants_seen);
                 progress.seen = progress.seen.max(tick);

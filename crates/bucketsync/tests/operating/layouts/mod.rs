@@ -259,3 +259,33 @@ async fn the_upgrade_repairs_what_release_0_5_0_left_wrong_after_a_change_of_sou
     // The first database's notes stayed, though the shard's had replaced them.
     upgrade(with_notes_moved(&old).await).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_shard_that_once_awaited_a_deploy_is_read_by_a_rollback_or_has_it_refused() {
+    let mut site = Site::start(DEFAULT, Config::default()).await;
+    site.deploy(&Config { is_edited: true, ..Config::default() }).await;
+    site.deploy(&joined()).await;
+    let [plain, unfit] = [2, 1].map(|back| site.history.len() - back);
+    site.add(DEFAULT).await;
+    site.deploy(&joined()).await;
+    for nth in [unfit, plain] {
+        site.roll_back(nth).await;
+        site.check().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_empty_disk_starts_while_a_second_shard_awaits_a_deploy() {
+    let mut site = Site::start(DIRECTORY, Config::default()).await;
+    site.add(DEFAULT).await;
+    let text = joined().text().replace("sources: {same_shard: true}\n", "");
+    site.node().deploy(&text).await.unwrap();
+    site.add(DEFAULT).await;
+    site.node().wipe().unwrap();
+    std::fs::write(site.cluster.sync_config_path(), text).unwrap();
+    site.node().start().unwrap();
+    site.await_sources().await;
+    await_report(site.node(), "source `d3`: its rows are not synced").await;
+    site.active = joined().deployed_for(&site.databases[..2]);
+    site.check().await;
+}

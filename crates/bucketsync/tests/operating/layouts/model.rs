@@ -90,6 +90,10 @@ streams:
         Self { layout: all.iter().map(|it| (it.id.clone(), it.tag)).collect(), ..self.clone() }
     }
 
+    pub fn was_deployed_for(&self, database: &Database) -> bool {
+        self.layout.iter().any(|(id, _)| *id == database.id)
+    }
+
     pub fn is_for_one(&self) -> bool {
         self.layout.len() <= 1
     }
@@ -98,7 +102,7 @@ streams:
     fn reads<'a>(&self, tag: &str, all: &'a [Database]) -> Vec<&'a Database> {
         let is_read = |(nth, it): &(usize, &Database)| match self.is_for_one() {
             true => *nth == 0 || [all[0].tag, it.tag] == [DEFAULT; 2] && !it.awaits_deploy,
-            false => it.tag == tag && (!it.awaits_deploy || self.layout.iter().any(|(id, _)| *id == it.id)),
+            false => it.tag == tag && (!it.awaits_deploy || self.was_deployed_for(it)),
         };
         all.iter().enumerate().filter(is_read).map(|(_, it)| it).collect()
     }

@@ -130,6 +130,7 @@ impl Site {
 
     async fn note_active(&mut self, config: Config) {
         let version = crate::support::json(self.node(), &["config"]).await["version"].as_u64().unwrap();
+        self.databases.iter_mut().for_each(|it| it.awaits_deploy &= !config.was_deployed_for(it));
         self.history.push((version, config.clone()));
         self.active = config;
     }
@@ -158,7 +159,8 @@ impl Site {
             None => {
                 self.databases.iter_mut().for_each(|it| it.awaits_deploy = false);
                 for nth in 1..self.databases.len() {
-                    let is_unfit = self.active.is_for_one() && !self.active.fits(&self.databases[..=nth]);
+                    let is_unfit = !self.active.was_deployed_for(&self.databases[nth])
+                        && !self.active.fits(&self.databases[..=nth]);
                     self.databases[nth].awaits_deploy = is_unfit;
                 }
             }

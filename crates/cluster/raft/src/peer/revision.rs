@@ -1,6 +1,6 @@
 //! The one gate between releases. New code reads what older code stored and sent, and never writes for an older peer.
 //!
-//! A release may share a cluster with [an earlier one](oldest_peer), while the cluster is upgraded node by node:
+//! A release may share a cluster with [an earlier one](OLDEST_PEER), while the cluster is upgraded node by node:
 //!
 //! - A node gives no copy of its files to an older peer, and feeds none. Only Raft sends entries to one.
 //! - A leader writes for the machine only once most voters run its revision. Until then it hands over if it can.
@@ -21,6 +21,9 @@ use crate::types::{LogEntry, Payload};
 /// Rises with each release. It is 0 up to release 0.3, 1 for 0.4.0, 2 for 0.4.1, 3 for 0.5.0 and 4 for 0.5.1.
 pub const REVISION: u32 = 4;
 
+/// Releases 0.4.1 and 0.5.0 may share a cluster with this one. Raise it when the upgrade from one of them is no longer tested.
+pub const OLDEST_PEER: u32 = 2;
+
 // A node with an empty disk could otherwise pass the gate by way of the archive.
 const _: () =
     assert!(bucketsync_archive::FORMAT == REVISION - 1, "raise the archive's format with the revision");
@@ -31,11 +34,6 @@ const MEMORY: Duration = Duration::from_secs(15);
 /// The revision of a caller that names none. Calls have named theirs since revision 3.
 pub const fn unnamed() -> u32 {
     2
-}
-
-/// The lowest revision that upgrades node by node to `own`: the one before it. Release 0.5.1 takes 0.4.1 too.
-const fn oldest_peer(own: u32) -> u32 {
-    if own == 4 { 2 } else { own.saturating_sub(1) }
 }
 
 /// The highest revision that a gate among these entries asks for.
@@ -50,6 +48,7 @@ pub fn gate_in(entries: &[LogEntry]) -> Option<u32> {
 /// This node's revision, and those of its peers.
 pub struct Revisions {
     own: u32,
+    oldest_peer: u32,
     /// The lowest that may take part in the cluster. Each gate raises it.
     least: AtomicU32,
     heard: Leases<u32>,
@@ -58,8 +57,14 @@ pub struct Revisions {
 }
 
 impl Revisions {
-    pub fn new(own: u32) -> Self {
-        Self { own, least: oldest_peer(own).into(), heard: Leases::default(), nameless: Leases::default() }
+    pub fn new(own: u32, oldest_peer: u32) -> Self {
+        Self {
+            own,
+            oldest_peer,
+            least: oldest_peer.into(),
+            heard: Leases::default(),
+            nameless: Leases::default(),
+        }
     }
 
     pub fn own(&self) -> u32 {
@@ -107,7 +112,7 @@ impl Revisions {
 
     /// Fails if the peer that has reported this revision can take no part in the cluster.
     pub fn check_peer(&self, name: &str, revision: u32) -> Result<(), String> {
-        if revision < oldest_peer(self.own) {
+        if revision < self.oldest_peer {
             Err(format!(
                 "{name} runs a release that is too old to share a cluster with this one; stop every node, and then start \
                  each with the new program"
@@ -134,7 +139,7 @@ mod tests {
 
     #[test]
     fn the_previous_release_gets_no_data_and_after_a_gate_no_answer() {
-        let revisions = Revisions::new(5);
+        let revisions = Revisions::new(5, 4);
         let report = Request::Report { caller: None };
         let copy = Request::StartCopy { caller: "peer".into(), with_voter_part: false };
         let answered = |request| [3, 4, 5, 6].map(|it| revisions.check_call(it, request).is_ok());

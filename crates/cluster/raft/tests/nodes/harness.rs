@@ -163,6 +163,7 @@ pub const SMALL: Tuning = Tuning {
     chunk_bytes: 1 << 10,
     name_wait: Duration::from_secs(1),
     revision: bucketsync_cluster::REVISION,
+    oldest_peer: bucketsync_cluster::REVISION - 1,
 };
 
 pub fn entry(number: usize) -> Entry {

@@ -11,7 +11,7 @@ const OLD: u32 = REVISION;
 const NEW: u32 = REVISION + 1;
 
 fn start_as(nodes: &mut Nodes, at: usize, revision: u32) {
-    nodes.tuning.revision = revision;
+    (nodes.tuning.revision, nodes.tuning.oldest_peer) = (revision, revision - 1);
     nodes.start(at);
 }
 

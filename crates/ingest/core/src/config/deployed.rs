@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::config::files::{ConfigFiles, is_same_text, remember, spellings};
-use crate::config::meaning::{ConfigId, Meaning, has_source_nulls};
+use crate::config::meaning::{ConfigId, Defaults, Meaning, has_source_nulls};
 use crate::index::record::DefinitionId;
 
 /// Identifies a config file's text, for [`Request::OfferConfig`](crate::Request).
@@ -64,6 +64,9 @@ pub struct Configs {
     /// The hashes of the texts that have had PowerSync's meaning of NULL without saying so.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     texts_with_earlier_nulls: Vec<u64>,
+    /// The same for `matches`. These keep that meaning whenever they are deployed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    texts_with_earlier_matches: Vec<u64>,
     last_definition: DefinitionId,
     last_version: u64,
     #[serde(flatten)]
@@ -91,10 +94,10 @@ struct Predecessor {
     /// Of its text, if that is known.
     hash: Option<u64>,
     /// As in its [`ConfigId`].
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    has_source_nulls: bool,
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    is_for_one_source: bool,
+    #[serde(flatten)]
+    defaults: Defaults,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    layout: Option<u64>,
 }
 
 /// A config that was replaced. Its buckets are served to nobody but kept up, so that going back to it needs no copy, and
@@ -307,8 +310,8 @@ impl Configs {
     pub fn note_predecessor(&mut self, id: ConfigId, is_its_text: bool) {
         self.predecessor = Some(Predecessor {
             hash: is_its_text.then_some(id.hash),
-            has_source_nulls: id.has_source_nulls,
-            is_for_one_source: id.is_for_one_source(),
+            defaults: id.defaults,
+            layout: id.layout,
         });
     }
 
@@ -320,12 +323,12 @@ impl Configs {
     /// The meaning among the `current` sources of the lost config by which tablets have rows, if that had this text.
     pub fn lost_meaning(&self, config: &str, current: &Layout) -> Option<Meaning> {
         let lost = self.predecessor.filter(|it| it.hash.is_some_and(|it| spellings(config).contains(&it)))?;
-        Some(Meaning::recalled(lost.has_source_nulls, lost.is_for_one_source, current))
+        Some(Meaning::recalled(lost.defaults, lost.layout, current))
     }
 
-    /// Whether tablets have rows by a lost config that had PowerSync's meaning of NULL without saying so.
-    pub fn has_lost_earlier_nulls(&self) -> bool {
-        self.predecessor.is_some_and(|it| !it.has_source_nulls)
+    /// Those of the lost config by which tablets have rows.
+    pub fn lost_defaults(&self) -> Option<Defaults> {
+        self.predecessor.map(|it| it.defaults)
     }
 
     /// The active config, unless another is known to have replaced it.
@@ -335,10 +338,26 @@ impl Configs {
 
     /// This text has been deployed under this revision of the language.
     pub fn note_text(&mut self, config: &str, language_revision: u32) {
-        let hash = config_hash(config);
-        if !has_source_nulls(language_revision) && !self.texts_with_earlier_nulls.contains(&hash) {
-            remember(&mut self.texts_with_earlier_nulls, hash);
+        let (hash, defaults) = (config_hash(config), Defaults::of(language_revision));
+        for (is_current, texts) in [
+            (defaults.has_source_nulls, &mut self.texts_with_earlier_nulls),
+            (defaults.has_source_matches, &mut self.texts_with_earlier_matches),
+        ] {
+            if !is_current && !texts.contains(&hash) {
+                remember(texts, hash);
+            }
         }
+    }
+
+    /// What a deploy gives a text. One that an earlier release deployed goes on matching as it did.
+    pub fn defaults_for(&self, config: &str) -> Defaults {
+        let earlier = &self.texts_with_earlier_matches;
+        let is_stored = |it: &Catalog| {
+            !Defaults::of(it.language_revision).has_source_matches && is_same_text(&it.config, config)
+        };
+        let is_earlier = self.catalogs().any(is_stored)
+            || !earlier.is_empty() && spellings(config).iter().any(|it| earlier.contains(it));
+        Defaults { has_source_matches: !is_earlier, ..Defaults::CURRENT }
     }
 
     /// Whether this text has had PowerSync's meaning of NULL without saying so, and is not in service with the source's.

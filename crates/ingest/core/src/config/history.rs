@@ -10,12 +10,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::config::deployed::Configs;
 use crate::config::files::is_same_text;
-use crate::config::meaning::{Meaning, has_source_nulls};
+use crate::config::meaning::{Defaults, Meaning, has_source_nulls};
 use crate::index::json::{decode, encode};
 use crate::state::State;
 use crate::{IndexError, Refusal, RowIndex};
 
-const VERSIONS_KEPT: usize = 20;
+pub const VERSIONS_KEPT: usize = 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ConfigVersion {
@@ -99,10 +99,7 @@ impl ConfigHistory {
                  `bucketsync config {version}` prints, check it with `deploy --dry-run`, and deploy it"
             ))
         })?;
-        Ok((
-            found,
-            Meaning { has_source_nulls: found.language_revision.is_some_and(has_source_nulls), layout },
-        ))
+        Ok((found, Meaning { defaults: Defaults::of(found.language_revision.unwrap_or_default()), layout }))
     }
 
     /// What undoes the last deploy, finished or not. That is the config that served before it, unless all that it did was to

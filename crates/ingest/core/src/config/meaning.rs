@@ -14,24 +14,55 @@ use super::files::spellings;
 /// All that decides a config's rows, besides its text and the sources' tables.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Meaning {
-    /// Whether NULL has the source's meaning, unless the text names another. Up to release 0.4, it had PowerSync's.
-    pub has_source_nulls: bool,
+    #[serde(flatten)]
+    pub defaults: Defaults,
     pub layout: Layout,
+}
+
+/// What a text means where it sets no `nulls` or `matches`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Defaults {
+    /// Up to release 0.4, NULL had PowerSync's meaning.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_source_nulls: bool,
+    /// Up to release 0.5.0, values matched by their synced text.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_source_matches: bool,
+}
+
+impl Defaults {
+    pub const CURRENT: Self = Self { has_source_nulls: true, has_source_matches: true };
+
+    pub fn of(language_revision: u32) -> Self {
+        let revision = Revision::numbered(language_revision).unwrap_or_default();
+        Self {
+            has_source_nulls: revision.has_source_nulls(),
+            has_source_matches: revision.has_source_matches(),
+        }
+    }
 }
 
 impl Meaning {
     pub fn of(catalog: &Catalog) -> Self {
-        Self { has_source_nulls: has_source_nulls(catalog.language_revision), layout: catalog.layout.clone() }
+        Self { defaults: Defaults::of(catalog.language_revision), layout: catalog.layout.clone() }
     }
 
-    /// Of a config whose catalog is lost. Tags that had a meaning keep it, whichever shards have come or gone.
-    pub(super) fn recalled(has_source_nulls: bool, is_for_one_source: bool, current: &Layout) -> Self {
-        Self { has_source_nulls, layout: if is_for_one_source { Layout::default() } else { current.clone() } }
+    /// Of a config whose catalog is lost, from the hash of its layout. Sources are added at the end, so it was for the first few of
+    /// the `current` ones. If one has gone since, tags that had a meaning keep it.
+    pub(super) fn recalled(defaults: Defaults, layout: Option<u64>, current: &Layout) -> Self {
+        let starts =
+            (0..current.sources.len()).map(|count| Layout { sources: current.sources[..count].into() });
+        let found = starts.into_iter().find(|it| Some(hash_of(it)) == layout);
+        Self { defaults, layout: found.unwrap_or_else(|| current.clone()) }
     }
 }
 
+fn hash_of(layout: &Layout) -> u64 {
+    if layout.is_single() { 0 } else { xxh3_64(&crate::index::json::encode(layout)) }
+}
+
 pub fn has_source_nulls(language_revision: u32) -> bool {
-    Revision::numbered(language_revision).is_none_or(Revision::has_source_nulls)
+    Defaults::of(language_revision).has_source_nulls
 }
 
 /// A text and its meaning, in the few bytes that the source's record has for them.
@@ -39,25 +70,19 @@ pub fn has_source_nulls(language_revision: u32) -> bool {
 pub struct ConfigId {
     /// Of the text.
     pub hash: u64,
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub has_source_nulls: bool,
-    /// A hash of the layout. Without one, as up to release 0.5.0, a false `has_source_nulls` may also be out of date.
+    #[serde(flatten)]
+    pub defaults: Defaults,
+    /// A hash of the layout. Without one, as up to release 0.5.0, the `defaults` may also be out of date.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    layout: Option<u64>,
+    pub(super) layout: Option<u64>,
 }
-
-const ONE_SOURCE: u64 = 0;
 
 impl ConfigId {
     pub fn of(catalog: &Catalog) -> Self {
-        let layout = match catalog.layout.is_single() {
-            true => ONE_SOURCE,
-            false => xxh3_64(&crate::index::json::encode(&catalog.layout)),
-        };
         Self {
             hash: config_hash(&catalog.config),
-            has_source_nulls: has_source_nulls(catalog.language_revision),
-            layout: Some(layout),
+            defaults: Defaults::of(catalog.language_revision),
+            layout: Some(hash_of(&catalog.layout)),
         }
     }
 
@@ -66,7 +91,7 @@ impl ConfigId {
         Self { hash, ..Self::default() }
     }
 
-    /// Stands for a later deploy, of which only the text may be known. The default for NULL changes only where a deploy has said so.
+    /// Stands for a later deploy, of which only the text may be known. The defaults change only where a deploy has said so.
     pub fn succeeded_by(self, hash: u64) -> Self {
         Self { hash, layout: None, ..self }
     }
@@ -82,18 +107,14 @@ impl ConfigId {
     /// Whether a `later` id, which may be more complete, has this one's meaning.
     pub fn admits(&self, later: Self) -> bool {
         match self.layout.zip(later.layout) {
-            Some((ours, theirs)) => (ours, self.has_source_nulls) == (theirs, later.has_source_nulls),
-            None => later.has_source_nulls || !self.has_source_nulls,
+            Some((ours, theirs)) => (ours, self.defaults) == (theirs, later.defaults),
+            None => later.defaults >= self.defaults,
         }
-    }
-
-    pub fn is_for_one_source(&self) -> bool {
-        self.layout == Some(ONE_SOURCE)
     }
 
     /// Its meaning among the `current` sources.
     pub fn meaning(&self, current: &Layout) -> Meaning {
-        Meaning::recalled(self.has_source_nulls, self.is_for_one_source(), current)
+        Meaning::recalled(self.defaults, self.layout, current)
     }
 }
 
@@ -108,12 +129,13 @@ mod tests {
         let earlier = Catalog { language_revision: Revision::Spares as u32, ..single.clone() };
         let tagged =
             Catalog { layout: Layout::new([("a", ["default"]), ("b", ["directory"])]), ..single.clone() };
-        let all = [single, earlier, tagged];
+        let unmatched = Catalog { language_revision: Revision::Nulls as u32, ..single.clone() };
+        let all = [single, earlier, tagged, unmatched];
         for own in &all {
             assert!(all.iter().all(|it| ConfigId::of(own).is_of(it) == (it == own)));
         }
         let stored = format!(r#"{{"hash":{},"has_source_nulls":true}}"#, config_hash("a"));
         let stored: ConfigId = serde_json::from_str(&stored).unwrap();
-        assert_eq!(all.map(|it| stored.is_of(&it)), [true, false, true]);
+        assert_eq!(all.map(|it| stored.is_of(&it)), [true, false, true, true]);
     }
 }

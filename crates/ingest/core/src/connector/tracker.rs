@@ -20,7 +20,7 @@ use crate::rows::prepare::RowMessage;
 use crate::rows::rules::Rules;
 use crate::schema::{Judge, SchemaState, SourceSchema};
 use crate::stop::Result;
-use crate::table::{Description, SyncedTable};
+use crate::table::{CopyReason, Description, Evolution, SyncedTable};
 use crate::writer::SourceWriter;
 
 pub struct StreamTracker {
@@ -154,6 +154,14 @@ impl SchemaTracker for StreamTracker {
 /// Takes any other id or revision to have changed the rows.
 struct ByRevision<'a>(&'a Rules);
 
+impl ByRevision<'_> {
+    /// A row that is filed now could then miss the grants and the denials that still have their old keys.
+    fn files_by_decimals(&self, table: &Description, evolution: &Evolution) -> bool {
+        let is_decimal = |nth: usize| table.columns[nth].type_name.starts_with("decimal");
+        self.0.bind_each(table, evolution).any(|(_, bound)| bound.matches_by(is_decimal))
+    }
+}
+
 impl Judge for ByRevision<'_> {
     fn redescribe(&self, _: &mut SchemaState, table: &mut SyncedTable, now: Option<&Description>) -> bool {
         let urgency = self.0.urgency_of_fault(table);
@@ -166,6 +174,12 @@ impl Judge for ByRevision<'_> {
                 "it was created again"
             }
             (Some(then), Some(now)) if now.has_rows_of(&then) => return false,
+            (Some(then), Some(now))
+                if now.refines(&then) && !self.files_by_decimals(now, &table.evolution) =>
+            {
+                table.require(CopyReason::Check, "an earlier release may have rounded its decimals");
+                return true;
+            }
             (Some(then), Some(now)) if now.id == then.id => "its columns or its key changed",
             (_, Some(_)) => "it was created again",
             (_, None) => "it was dropped or renamed, or can no longer be synced",

@@ -135,6 +135,7 @@ impl Deploys {
             deploys.show(writer.state(), None);
             deploys.hold_changed_definitions(writer);
             if misfed::repair(writer, index, &deploys.rules, &mut deploys.rng)? {
+                source_rules::take_in_awaited_sources(writer.state_mut());
                 deploys.recompile(writer);
             }
         }
@@ -252,7 +253,7 @@ impl Deploys {
             return Ok(());
         }
         if let Some(plan) = self.better_plan.take() {
-            let plan = self.seal(writer, self.fit(writer, plan));
+            let plan = self.seal(writer, self.fit(plan));
             self.replace_plan(writer, &plan);
             return Ok(());
         }
@@ -297,9 +298,9 @@ impl Deploys {
         Ok(())
     }
 
-    fn fit(&self, writer: &Writer, plan: Plan) -> Plan {
+    fn fit(&self, plan: Plan) -> Plan {
         match &self.schema {
-            Some(schema) => schema.fitted(&writer.state().configs, plan),
+            Some(schema) => schema.fitted(plan),
             None => plan,
         }
     }
@@ -312,21 +313,18 @@ impl Deploys {
         }) {
             return None;
         }
-        let (plan, fit) = self.unfitted(writer, pending)?;
-        (fit != pending.fit).then_some(plan)
+        let fit = self.schema.as_ref()?.best_fit(self.rules.unfitted_pending_plan()?);
+        (fit != pending.fit).then(|| unfitted(pending))
     }
 
-    /// A config's plan with no fit, and the fit that it needs now. A fitted plan cannot tell that, since a fit rewrites its queries.
-    fn unfitted(&self, writer: &Writer, catalog: &Catalog) -> Option<(Plan, Fit)> {
-        let plan = Plan::compile_unsealed(&Catalog { fit: Fit::default(), ..catalog.clone() }).ok()?;
-        let fit = self.schema.as_ref()?.fit_among(&writer.state().configs, &plan);
-        Some((plan, fit))
+    /// The active config's fit, and whatever more its tables have come to need. An earlier release may have known one kind of fit and not another.
+    fn fit_for_active(&self, active: &Catalog) -> Fit {
+        let described = self.schema.as_ref().zip(self.rules.unfitted_active_plan());
+        described.map_or_else(|| active.fit.clone(), |(schema, plan)| schema.best_fit(plan).with(&active.fit))
     }
 
-    /// Whether a migration has given the active config's tables a need that its fit does not meet.
     fn has_outgrown_fit(&self, writer: &Writer) -> bool {
-        let Some(active) = &writer.state().configs.active else { return false };
-        self.unfitted(writer, active).is_some_and(|(_, fit)| fit.with(&active.fit) != active.fit)
+        writer.state().configs.active.as_ref().is_some_and(|it| self.fit_for_active(it) != it.fit)
     }
 
     fn seal(&mut self, writer: &Writer, plan: Plan) -> Plan {
@@ -343,15 +341,7 @@ impl Deploys {
         {
             return false;
         }
-        let Ok(plan) = Plan::compile_unsealed(&Catalog { fit: Default::default(), ..active.clone() }) else {
-            return false;
-        };
-        // An earlier release may have known one kind of fit and not another.
-        let fit = self
-            .schema
-            .as_ref()
-            .map_or(active.fit.clone(), |it| it.fit_among(&writer.state().configs, &plan).with(&active.fit));
-        let plan = self.seal(writer, plan.fitted(fit));
+        let plan = self.seal(writer, unfitted(active).fitted(self.fit_for_active(active)));
         if (plan.seals(), &plan.fit()) == (&active.seals, &active.fit) {
             return false;
         }
@@ -360,7 +350,8 @@ impl Deploys {
             return false;
         }
         let config = active.config.clone();
-        let renamed = Vec::from_iter(standby::make_way_for(writer, &self.rules, &plan));
+        let mut renamed = standby::make_way_for(writer, &self.rules, &plan);
+        renamed.extend(upgrade::definitions_to_try(writer, &self.rules, &plan));
         let current = writer.state().layout_in_use();
         let (version, new) =
             writer.state_mut().configs.propose(&config, (&plan, &current), &renamed, &mut self.rng);
@@ -390,6 +381,7 @@ impl Deploys {
         repaired.extend(writer.state_mut().sources.iter_mut().flat_map(repair_crowded_tables));
         let catalog = writer.state_mut().configs.activate(&takeovers, now_ms, deadline);
         let catalog = catalog.expect("a config is pending");
+        source_rules::take_in_awaited_sources(writer.state_mut());
         self.switch = Some((catalog.version, repaired));
         writer.activate(catalog);
         self.finish_switch(writer);
@@ -475,6 +467,11 @@ impl Deploys {
             );
         }
         let outcome = self.start_deploy(writer, config, meaning, IfMissing::Wait);
+        let State { identity, sources, .. } = writer.state();
+        if outcome.is_err() && sources.are_several() && identity.recorded.reservations.is_none() {
+            let why = "the source's record may yet show that this config was deployed for fewer sources";
+            return answer(writer, Err(Refusal::Unavailable(why.into())), responder);
+        }
         if let (Ok(_), Some(required)) = (&outcome, &mut writer.state_mut().identity.recorded.required_config)
         {
             // Shards may have come or gone since it was deployed.
@@ -501,7 +498,7 @@ impl Deploys {
     ) -> Result<DeployReply, Refusal> {
         let plan = admission::compile(&writer.state().configs, config, meaning)?;
         leave_out_unfit_sources(writer, &plan);
-        let plan = self.seal(writer, self.fit(writer, plan));
+        let plan = self.seal(writer, self.fit(plan));
         SourceRules::admit(writer.state(), &self.rules, &plan)?;
         let mut warnings =
             admit((writer.state(), &self.of_sources.rules), self.schema.as_ref(), &plan, if_missing)?;
@@ -631,6 +628,11 @@ impl Deploys {
         }
         writer.use_rules(&self.of_sources.rules);
     }
+}
+
+fn unfitted(catalog: &Catalog) -> Plan {
+    let plan = Plan::compile_unsealed(&Catalog { fit: Fit::default(), ..catalog.clone() });
+    plan.expect("the configs have compiled in this process")
 }
 
 /// Empty disks have lost which sources were waiting for a deploy, along with the config that they did not fit.

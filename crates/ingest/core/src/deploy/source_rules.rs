@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use bucketsync_model::Layout;
+use bucketsync_model::{Catalog, Layout};
 use bucketsync_rules::Plan;
 
 use crate::Refusal;
@@ -57,6 +57,19 @@ impl SourceRules {
             ));
         }
         Ok(())
+    }
+}
+
+/// A source that has awaited a deploy is like any other once the active config was made for it. So a rollback reads it too, or is refused.
+pub(super) fn take_in_awaited_sources(state: &mut State) {
+    let State { sources, configs, .. } = state;
+    for source in sources.iter_mut().filter(|it| it.awaits_deploy) {
+        let has_it = |catalog: &Catalog| catalog.layout.position(&source.name).is_some();
+        if configs.active.is_some() && configs.active.iter().chain(&configs.pending).all(has_it) {
+            // The buckets of the others lack its rows.
+            configs.keep_standbys(configs.standbys().take_while(|it| has_it(&it.catalog)).count());
+            source.awaits_deploy = false;
+        }
     }
 }
 

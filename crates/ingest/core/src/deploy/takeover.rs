@@ -7,7 +7,8 @@
 //! 3. Otherwise the switch gives it the predecessor's name and, in the same entry, has the tables repaired in which the
 //!    two differ. Their readers are held meanwhile, so they go from the old config to the new at one checkpoint.
 //!
-//! A query that other sources are to feed, such as a new shard, counts as edited.
+//! A query that other sources are to feed, such as a new shard, counts as edited. So does one that is only fitted anew, and that always
+//! keeps its buckets.
 //!
 //! Nothing is stored before the switch, so any leader can start again. The switch leaves an ordinary repair.
 
@@ -53,6 +54,7 @@ struct Candidate {
     differing: BTreeSet<TableId>,
     /// Whether the predecessor's buckets once had just the heir's rows, as tablets that were offline since still do.
     is_rollback: bool,
+    is_refit: bool,
 }
 
 impl Candidate {
@@ -62,7 +64,7 @@ impl Candidate {
 
     /// Tables that have grown a little since a deploy must not spoil its rollback.
     fn max_edited_rows(&self) -> u64 {
-        MAX_EDITED_ROWS << u32::from(self.is_rollback)
+        if self.is_refit { u64::MAX } else { MAX_EDITED_ROWS << u32::from(self.is_rollback) }
     }
 
     fn is_possible(&self, state: &State, schema: &Schemas) -> bool {
@@ -88,7 +90,7 @@ impl Candidate {
             edited: ids(edited),
             unedited: ids(unedited),
             max_edited_rows: self.max_edited_rows(),
-            is_rollback: self.is_rollback,
+            needs_no_gain: self.is_rollback || self.is_refit,
         }
     }
 }
@@ -207,6 +209,18 @@ fn find_candidates(state: &State, rules: &Rules) -> Vec<Candidate> {
         let free = replaced
             .iter()
             .filter(|(_, it)| candidates.iter().all(|taken| taken.takeover.predecessor != it.id));
+        let unfitted =
+            free.clone().find(|(own, it)| it.is_active && own.fingerprint == definition.fingerprint);
+        if let Some((_, served)) = unfitted.filter(|_| configs.is_sealing()) {
+            candidates.push(Candidate {
+                takeover: Takeover { heir: heir.id, predecessor: served.id },
+                edited: definition.tables.clone(),
+                differing: BTreeSet::new(),
+                is_rollback: false,
+                is_refit: true,
+            });
+            continue;
+        }
         let home =
             configs.former_home(definition.fingerprint).filter(|&id| free.clone().any(|(_, it)| it.id == id));
         // Where the same sources feed both, an equal definition has been given new buckets on purpose.
@@ -222,6 +236,7 @@ fn find_candidates(state: &State, rules: &Rules) -> Vec<Candidate> {
             edited: plan.edited_tables(definition, earlier, original, &current),
             differing: BTreeSet::new(),
             is_rollback: home.is_some(),
+            is_refit: false,
         });
     }
     candidates

@@ -4,7 +4,8 @@
 //! concerned are held until it is deployed again, since the earlier reading may be handing out too much.
 
 use bucketsync_row_index::TableId;
-use bucketsync_rules::{Plan, Revision, SourceTable, Upgrade};
+use bucketsync_rules::{Definition, Plan, Revision, SourceTable, Upgrade};
+use itertools::Itertools;
 
 use crate::rows::rules::{Rules, reads};
 use crate::schema::source_tables::source_tables;
@@ -76,6 +77,21 @@ pub fn definitions_begun_otherwise(writer: &Writer, rules: &Rules, plan: &Plan) 
     unlike
         .filter_map(|begun| plan.definitions().iter().position(|it| it.fingerprint == begun.fingerprint))
         .collect()
+}
+
+/// The definitions that the active config's `refitted` plan may write otherwise, and that are first filled beside those in service.
+/// Their [takeover](super::takeover) then holds readers only for the tables in which a row does differ.
+pub fn definitions_to_try(writer: &Writer, rules: &Rules, refitted: &Plan) -> Vec<usize> {
+    // Its readers are held already, so nothing is gained.
+    let is_urgent = writer.state().tables().any(|(_, it)| it.evolution.awaits_fit);
+    let Some(active) = rules.active_plan().filter(|_| !is_urgent) else { return Vec::new() };
+    let tables = tracked_tables(writer.state());
+    let may_try = |it: &Definition| {
+        !(it.is_joined() || it.role().is_some() || it.is_grouped() || it.is_by_tenant())
+            && active.definitions().iter().any(|served| served.fingerprint == it.fingerprint)
+            && refitted.may_write_otherwise(active, it, &tables)
+    };
+    refitted.definitions().iter().positions(may_try).collect()
 }
 
 /// Marks for repair the tables of each kept definition whose rows the pending config may write otherwise, and returns them.

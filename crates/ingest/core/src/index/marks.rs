@@ -71,6 +71,11 @@ impl Marks {
         self.marks.binary_search(&mark).is_ok()
     }
 
+    /// Whether the row is in a join, or is still being moved out of one.
+    pub fn is_linked(&self) -> bool {
+        self.marks.iter().any(|it| !matches!(it, Mark::Due(_) | Mark::Ends(..)))
+    }
+
     pub fn membership(&self, group: Key) -> Option<&Membership> {
         self.memberships.binary_search_by_key(&group, |it| it.group).ok().map(|nth| &self.memberships[nth])
     }

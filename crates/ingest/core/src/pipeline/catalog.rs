@@ -14,7 +14,7 @@ use crate::deploy::Proposal;
 use crate::reconcile::Copies;
 use crate::rows::rules::Rules;
 use crate::schema::source_tables::source_tables;
-use crate::schema::{Judge, Review, SourceSchema};
+use crate::schema::{Judge, Review, SourceSchema, fits};
 use crate::state::State;
 use crate::stop::Result;
 use crate::writer::{Intake, SourceWriter};
@@ -122,8 +122,19 @@ pub fn review(
     inherit_pins(writer, rules);
     let (others, before) = (tables_of_others(writer), described_for_others(writer.state(), writer.id));
     let ids_of_shards = &crate::schema::ids::rules_of_shards(writer.state(), writer.id);
+    let is_config_lost = writer.state().identity.recorded.awaits_config();
+    let has_outgrown_fit = fits::is_outgrown(rules, schema);
     let source = writer.source_mut();
-    let review = Review { rules, schema, others: &others, ids_of_shards, database, judge };
+    let review = Review {
+        rules,
+        schema,
+        others: &others,
+        ids_of_shards,
+        is_config_lost,
+        has_outgrown_fit,
+        database,
+        judge,
+    };
     let outcome = review.apply(&mut source.schema, &mut source.tables)?;
     // A new type here can raise or end a fault in a query that ties these tables to another source's.
     if !before.is_empty() && before != described_for_others(writer.state(), writer.id) {

@@ -38,7 +38,8 @@ pub struct Question {
     pub edited: Vec<TableId>,
     pub unedited: Vec<TableId>,
     pub max_edited_rows: u64,
-    pub is_rollback: bool,
+    /// Whether it is to happen however few rows stay.
+    pub needs_no_gain: bool,
 }
 
 pub struct Count {
@@ -108,7 +109,7 @@ impl Question {
             }
         }
         let mut others = self.unedited.iter().flat_map(|&table| index.records(table));
-        while !self.is_rollback && !keeps_enough(kept, lost) {
+        while !self.needs_no_gain && !keeps_enough(kept, lost) {
             let Some((_, bytes)) = others.next().transpose()? else { return Ok(None) };
             kept += outputs(&RowRecord::decode(&bytes)?, self.takeover.predecessor).count() as u64;
         }

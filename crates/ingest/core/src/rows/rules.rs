@@ -1,9 +1,9 @@
 //! The active, pending, rebuilt and standby configs, compiled, as one set of definitions to evaluate.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
-use bucketsync_model::{BucketPattern, Catalog, Layout, WRITE_CHECKPOINT_PREFIX};
+use bucketsync_model::{BucketPattern, Catalog, Fit, Layout, WRITE_CHECKPOINT_PREFIX};
 use bucketsync_rules::{
     BoundTable, Definition, Fault, NamedBy, Plan, Remedy, SourceTable, Star, TablePattern, View,
 };
@@ -25,6 +25,8 @@ pub const WRITE_CHECKPOINTS: DefinitionId = 0;
 /// One config. A definition that several have belongs to the first of their layers.
 struct Layer {
     plan: Plan,
+    /// A fit rewrites a plan's queries, so only one without any can tell which it needs.
+    unfitted: LazyLock<Plan, Box<dyn FnOnce() -> Plan + Send>>,
     readers: ReaderIndex,
     /// By definition index.
     targets: Arc<[Option<Target>]>,
@@ -194,6 +196,14 @@ impl Rules {
         Some(&self.pending.as_ref()?.plan)
     }
 
+    pub fn unfitted_active_plan(&self) -> Option<&Plan> {
+        Some(&self.active.as_ref()?.unfitted)
+    }
+
+    pub fn unfitted_pending_plan(&self) -> Option<&Plan> {
+        Some(&self.pending.as_ref()?.unfitted)
+    }
+
     /// The active config's and then the pending one's, as far as there are any.
     pub fn plans(&self) -> impl Iterator<Item = &Plan> {
         self.active.iter().chain(&self.pending).map(|layer| &layer.plan)
@@ -217,8 +227,14 @@ impl Rules {
 
     /// Those of every config, each once.
     pub fn definitions(&self) -> impl Iterator<Item = (&Definition, &Target)> {
-        let all = self.layers().flat_map(|(layer, _)| layer.plan.definitions().iter().zip(&*layer.targets));
-        all.filter_map(|(definition, target)| Some((definition, target.as_ref()?)))
+        self.definitions_with_plans().map(|(_, definition, target)| (definition, target))
+    }
+
+    pub fn definitions_with_plans(&self) -> impl Iterator<Item = (&Plan, &Definition, &Target)> {
+        self.layers().flat_map(|(layer, _)| {
+            let all = layer.plan.definitions().iter().zip(&*layer.targets);
+            all.filter_map(|(definition, target)| Some((&layer.plan, definition, target.as_ref()?)))
+        })
     }
 
     /// With the plan that its rows are written by.
@@ -435,7 +451,11 @@ impl Layer {
             Ok(own.map(|it| Target { is_by_tenant: definition.is_by_tenant(), ..it.clone() }))
         });
         let targets = targets.collect::<Result<_, String>>()?;
-        Ok(Self { targets, ids, readers: ReaderIndex::new(&plan), plan })
+        let (catalog, layout) = (Catalog { fit: Fit::default(), ..catalog.clone() }, layout.clone());
+        let unfitted = LazyLock::new(Box::new(move || {
+            Plan::compile_unsealed(&catalog).expect("it has compiled with its fit").of_source(&layout, nth)
+        }) as _);
+        Ok(Self { targets, ids, readers: ReaderIndex::new(&plan), plan, unfitted })
     }
 }
 

@@ -5,6 +5,7 @@
 //! changed description changes rows is for the source's own [`Judge`] to say.
 
 mod faults;
+pub mod fits;
 mod identities;
 pub mod ids;
 pub mod masks;

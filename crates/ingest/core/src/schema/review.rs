@@ -11,7 +11,8 @@ use bucketsync_row_index::TableId;
 use bucketsync_source_api::{Absence, ObjectId, TableName};
 use itertools::Itertools;
 
-use super::ids::{IdReview, Misfit, ShardsRules};
+use super::fits::Shapes;
+use super::ids::{IdReview, Known, Misfit, ShardsRules};
 use super::names::{Subject, Unresolved, unresolved};
 use super::served::followed_names;
 use super::state::{SchemaState, UnresolvedDefinition};
@@ -31,6 +32,9 @@ pub struct Review<'a> {
     /// The other sources' tables, with their tags.
     pub others: &'a [bucketsync_rules::SourceTable],
     pub ids_of_shards: &'a ShardsRules,
+    /// Whether tablets have their rows by a later config than the active one.
+    pub is_config_lost: bool,
+    pub has_outgrown_fit: bool,
     pub database: Database,
     pub judge: &'a dyn Judge,
 }
@@ -95,6 +99,7 @@ impl Review<'_> {
         let known = masks::described_names(tables);
         let rules = self.rules;
         let ids = IdReview::begin(tables, rules);
+        let shapes = Shapes::of(tables);
         let given = masks::outgoing::Given::by(tables, rules);
         self.judge.begin(state, tables);
         let names = rules.active_plan().map(|plan| unresolved(plan, self.schema)).unwrap_or_default();
@@ -153,11 +158,14 @@ impl Review<'_> {
         outcome.outdated.extend(limited);
         self.limit_stars(state, tables, &known, &mut outcome);
         self.follow_columns(state, tables, &names, &were_held, &mut outcome);
-        let ids = ids.finish(tables, &state.served_before, self.ids_of_shards);
+        let (recorded, is_config_lost) = (&state.served_before.id_rules, self.is_config_lost);
+        let known = Known { recorded, is_config_lost, shards: self.ids_of_shards };
+        let ids = ids.finish(tables, &mut state.ids_of_configs, &known);
         outcome.changed.extend(&ids.affected);
         outcome.outdated.extend(ids.affected);
         outcome.missing_tables.extend(ids.problems);
         self.hold_faulty_definitions(state, tables, ids.misfits, &mut outcome);
+        shapes.hold_unfitted(state, tables, rules, self.has_outgrown_fit);
         self.judge.finish(state, tables);
         self.check_earlier_meanings(tables, &mut outcome);
         drop_former_readers(state, tables, fed);

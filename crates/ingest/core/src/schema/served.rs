@@ -10,11 +10,11 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::identities::Identities;
+use super::ids::IdRules;
 use super::{SchemaState, SeenRenames, ids};
 use crate::identity::Database;
 use crate::rows::rules::Rules;
 use crate::schema::tables::Tables;
-use crate::table::IdRule;
 
 /// Names are hashed, since there may be thousands and the record is written whole. A collision can at worst hold a
 /// definition whose table is missing.
@@ -27,9 +27,8 @@ pub struct ServedTables {
     pub seen_renames: Option<SeenRenames>,
     #[serde(default, skip_serializing_if = "Identities::is_empty")]
     pub identities: Identities,
-    /// Each way in which `*` makes ids, with the names that have it.
-    #[serde(default, skip_serializing_if = "<[_]>::is_empty")]
-    id_rules: Box<[(IdRule, BTreeSet<u32>)]>,
+    #[serde(default, skip_serializing_if = "IdRules::is_empty")]
+    pub(super) id_rules: IdRules,
 }
 
 impl ServedTables {
@@ -39,12 +38,8 @@ impl ServedTables {
         let lost = schema.unresolved.values().flat_map(|it| &it.tables).map(hash).collect();
         let is_same = (&followed, &lost) == (&self.followed, &self.lost);
         let seen_renames = if is_same { &self.seen_renames } else { &schema.seen_renames };
-        let mut id_rules = BTreeMap::<_, BTreeSet<_>>::new();
-        for (name, rule) in ids::served_rules(tables, rules) {
-            id_rules.entry(rule.clone()).or_default().insert(hash(name));
-        }
         Self {
-            id_rules: id_rules.into_iter().collect(),
+            id_rules: ids::served_rules(tables, rules),
             followed,
             lost,
             seen_renames: seen_renames.clone(),
@@ -62,10 +57,6 @@ impl ServedTables {
         self.followed.is_subset(&hashed(schema, tables))
     }
 
-    pub(super) fn id_rule(&self, name: &TableName) -> Option<&IdRule> {
-        self.id_rules.iter().find(|(_, names)| names.contains(&hash(name))).map(|(rule, _)| rule)
-    }
-
     pub(super) fn was_lost(&self, name: &TableName) -> bool {
         self.lost.contains(&hash(name))
     }
@@ -76,7 +67,11 @@ fn hashed(schema: &SchemaState, tables: &Tables) -> BTreeSet<(u32, ObjectId)> {
 }
 
 fn hash(name: &TableName) -> u32 {
-    xxh3_64(format!("{}\0{}", name.schema, name.name).as_bytes()) as u32
+    hash_of(&[&name.schema, &name.name])
+}
+
+pub(super) fn hash_of(parts: &[&str]) -> u32 {
+    xxh3_64(parts.join("\0").as_bytes()) as u32
 }
 
 /// Each name under which rows have been followed, with a relation that held them or would have.

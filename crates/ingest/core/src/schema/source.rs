@@ -9,8 +9,6 @@ use bucketsync_source_api::{Absence, ObjectId, Table, TableName};
 
 use super::source_tables::source_tables;
 use crate::api::sources::{SourceId, Sources};
-use crate::config::deployed::Configs;
-use crate::config::files::is_same_text;
 use crate::table::Description;
 
 /// What the rules make the schema of a table that a query names without one.
@@ -81,20 +79,8 @@ impl Schemas {
         fits.iter().fold(Fit::default(), Fit::with)
     }
 
-    /// The best fit that leaves a text the meaning which it has among the stored `configs`.
-    pub fn fit_among(&self, configs: &Configs, plan: &Plan) -> Fit {
-        let same = || configs.catalogs().filter(|it| is_same_text(&it.config, plan.text()));
-        let stored = same().find(|it| it.fit.has_booleans());
-        let fit = stored.into_iter().fold(self.best_fit(plan), |fit, it| fit.keeping_matches_of(&it.fit));
-        // A pending config may have been stored before its tables were known.
-        let served =
-            same().find(|it| configs.pending.as_ref().is_none_or(|pending| pending.version != it.version));
-        let goes_by_bytes = served.is_some_and(|it| !it.fit.follows_collations) && !plan.names_matches();
-        if goes_by_bytes { fit.by_bytes() } else { fit }
-    }
-
-    pub fn fitted(&self, configs: &Configs, plan: Plan) -> Plan {
-        let fit = self.fit_among(configs, &plan);
+    pub fn fitted(&self, plan: Plan) -> Plan {
+        let fit = self.best_fit(&plan);
         plan.fitted(fit)
     }
 }

@@ -6,6 +6,7 @@ use bucketsync_model::BucketPattern;
 use bucketsync_source_api::{ObjectId, Position, TableName};
 use serde::{Deserialize, Serialize};
 
+use super::ids::IdMemory;
 use super::masks::Masks;
 use super::renames;
 use super::served::ServedTables;
@@ -22,6 +23,8 @@ pub struct SchemaState {
     pub(super) abandoned_renames: Vec<(TableName, Vec<Rename>)>,
     #[serde(flatten)]
     pub masks: Masks,
+    #[serde(default, skip_serializing_if = "IdMemory::is_empty")]
+    pub(super) ids_of_configs: IdMemory,
     /// The definitions with a mask whose pin is not in the source's record yet.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub unrecorded_masks: BTreeSet<DefinitionId>,

@@ -89,6 +89,13 @@ impl Description {
             == (other.id, &other.revision, &other.columns, &other.identity)
             && self.names().eq(other.names())
     }
+
+    /// Whether it differs from an `earlier` one only in the last word of its [revision](Table::revision).
+    pub fn refines(&self, earlier: &Self) -> bool {
+        self.revision.rsplit_once(' ').is_some_and(|(revision, _)| {
+            Self::plain(Table { revision: revision.into(), ..self.0.clone() }).has_rows_of(earlier)
+        })
+    }
 }
 
 impl Deref for Description {
@@ -104,7 +111,7 @@ impl PartialEq for Description {
         match (&self.1, &other.1) {
             (Form::Plain, Form::Plain) => {
                 self.has_rows_of(other)
-                    && self.is_absent == other.is_absent
+                    && (self.is_absent, &self.unique_keys) == (other.is_absent, &other.unique_keys)
                     && self.decoder.is_some() == other.decoder.is_some()
             }
             (Form::Own(form), Form::Own(_)) => form.is_same(self, other),

@@ -35,6 +35,9 @@ pub struct Evolution {
     /// How `*` makes its rows' ids, for each name under which a query leaves that to `*`.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub id_rules: Vec<(TableName, IdRule)>,
+    /// Whether it has come, or got other types, and the active config is not fitted to that yet.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub awaits_fit: bool,
     /// Partitions of which we hold no row.
     pub empty_partitions: BTreeSet<ObjectId>,
     /// New partitions, which may have lost rows unseen before the catalog showed them.

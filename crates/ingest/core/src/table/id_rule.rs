@@ -1,11 +1,11 @@
 //! How `*` makes the ids of a table's rows.
 
-use bucketsync_source_api::{Table, TableName};
+use bucketsync_source_api::{ColumnType, Table, TableName};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 /// The columns that an id is made of, in order: `id` alone, or those of the table's key.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct IdRule(pub Vec<String>);
 
 impl IdRule {
@@ -16,6 +16,12 @@ impl IdRule {
     /// `None` for a table with no key.
     pub fn key_of(table: &Table) -> Option<Self> {
         Some(Self(table.identity.key()?.iter().map(|&it| table.columns[it].name.clone()).collect()))
+    }
+
+    /// Each set of columns that is known to be unique, in the order of its index if that is known.
+    pub fn keys_of(table: &Table) -> impl Iterator<Item = Self> {
+        let named = |key: &Vec<usize>| Self(key.iter().map(|&it| table.columns[it].name.clone()).collect());
+        table.unique_keys.iter().map(named).chain(Self::key_of(table))
     }
 
     /// What a first deploy makes of a table that queries read under this name.
@@ -34,14 +40,49 @@ impl IdRule {
     /// Whether it gives each of the table's rows an id of its own.
     pub fn fits(&self, table: &Table, name: &TableName) -> bool {
         self.0.iter().all(|it| has_column(table, name, it))
-            && (self.is_column() || Self::key_of(table).is_some_and(|key| self.has_columns_of(&key)))
+            && (self.is_column() || Self::keys_of(table).any(|key| self.has_columns_of(&key)))
     }
 
-    /// As [`View::id_columns`](bucketsync_rules::View::id_columns). The table's key stands in while the rule does not fit, and its readers are held.
+    /// This rule under the names that its columns have now, if one of the `keys` differs from its `former` key only in names that have gone
+    /// and names that are new. Those are paired in order.
+    pub fn renamed_in(
+        &self,
+        table: &Table,
+        former: &[String],
+        keys: impl IntoIterator<Item = Self>,
+        is_new: impl Fn(&str) -> bool,
+    ) -> Self {
+        let gone = Vec::from_iter(former.iter().filter(|it| table.number_of(it).is_none()));
+        let renamed = keys.into_iter().find_map(|key| {
+            let new = Vec::from_iter(key.0.iter().filter(|it| !former.contains(it)));
+            let present = |name| gone.iter().position(|it| *it == name).map_or(name, |nth| new[nth]).clone();
+            (key.0.len() == former.len() && new.len() == gone.len() && new.iter().all(|it| is_new(it)))
+                .then(|| Self(self.0.iter().map(present).collect()))
+        });
+        renamed.unwrap_or_else(|| self.clone())
+    }
+
+    /// Whether two rows could get one id from two orders of the same columns. A number is never spelt as text is, nor other text as a UUID.
+    pub fn may_clash(&self, other: &Self, table: &Table) -> bool {
+        use ColumnType::*;
+        let kind = |name: &String| match table.columns.iter().find(|it| it.name == *name)?.class {
+            Integer | BigInteger => Some(Integer),
+            Uuid => Some(Uuid),
+            Text | CollatedText | CaselessText | LooseText | FoldedText | PaddedText(_) | Enum(_) | Date
+            | Timestamp | LocalTimestamp | IsoTimestamp => Some(Text),
+            _ => None,
+        };
+        self.0.iter().zip(&other.0).all(|(a, b)| kind(a).zip(kind(b)).is_none_or(|(a, b)| a == b))
+    }
+
+    /// As [`View::id_columns`](bucketsync_rules::View::id_columns). The table's key stands in while it lacks a column of the rule, and its
+    /// readers are held.
     pub fn indexes_in(&self, table: &Table) -> Vec<usize> {
-        let key = table.identity.key().filter(|_| !self.is_column() && !table.columns.is_empty());
-        let place = |&&index: &&usize| self.0.iter().position(|it| *it == table.columns[index].name);
-        key.into_iter().flatten().sorted_by_key(place).copied().collect()
+        if self.is_column() || table.columns.is_empty() {
+            return Vec::new();
+        }
+        let found = self.0.iter().map(|name| table.columns.iter().position(|it| it.name == *name));
+        found.collect::<Option<_>>().unwrap_or_else(|| table.identity.key().unwrap_or_default().to_vec())
     }
 }
 

@@ -40,11 +40,11 @@ struct Assessment {
     warnings: Vec<Finding>,
 }
 
-/// The meaning that an operator's deploy gives a text. The config in service keeps its meaning of NULL if its catalog is lost.
+/// The meaning that an operator's deploy gives a text. The config in service keeps its defaults if its catalog is lost.
 pub fn new_meaning(state: &State, config: &str) -> Meaning {
     let layout = state.layout();
     let lost = state.configs.lost_meaning(config, &layout);
-    Meaning { has_source_nulls: lost.is_none_or(|it| it.has_source_nulls), layout }
+    Meaning { defaults: lost.map_or_else(|| state.configs.defaults_for(config), |it| it.defaults), layout }
 }
 
 /// The meaning of a node's file. One that has the text of the config in service, or of the pending one, is that config.
@@ -55,7 +55,7 @@ pub fn meaning_of_file(state: &State, config: &str) -> Meaning {
     (required.filter(|it| !it.is_of(configs.newest())).map(|it| it.id.meaning(&layout)))
         .or_else(|| known.map(Meaning::of))
         .or_else(|| configs.lost_meaning(config, &layout))
-        .unwrap_or(Meaning { has_source_nulls: true, layout })
+        .unwrap_or_else(|| Meaning { defaults: configs.defaults_for(config), layout })
 }
 
 /// Streams that are new get joins at ingest. A config that is active or on standby gets those that it had.
@@ -64,7 +64,7 @@ pub fn compile(configs: &Configs, config: &str, meaning: &Meaning) -> Result<Pla
         return Err(Refusal::Invalid("the sync config is over 1 MiB".into()));
     }
     let layout = &meaning.layout;
-    let plan = if meaning.has_source_nulls {
+    let plan = if meaning.defaults.has_source_nulls {
         let mut known = configs.active.iter().chain(configs.standbys().map(|it| &it.catalog));
         match (known.find(|it| it.config == config), &configs.active) {
             (Some(same), _) => Plan::compile_again(same, layout),
@@ -81,7 +81,8 @@ pub fn compile(configs: &Configs, config: &str, meaning: &Meaning) -> Result<Pla
             None => Plan::compile_resumed(config, layout),
         }
     };
-    plan.map_err(|errors| Refusal::Invalid(errors.to_string()))
+    let plan = plan.map_err(|errors| Refusal::Invalid(errors.to_string()))?;
+    Ok(if meaning.defaults.has_source_matches { plan } else { plan.with_earlier_matches() })
 }
 
 /// The plan to deploy instead of a pending config that turns out to be the one by which tablets have their rows. An operator's deploy
@@ -89,7 +90,7 @@ pub fn compile(configs: &Configs, config: &str, meaning: &Meaning) -> Result<Pla
 pub fn resume(configs: &Configs) -> Option<Plan> {
     let pending = configs.pending.as_ref()?;
     let (own, mut lost) = (Meaning::of(pending), configs.lost_meaning(&pending.config, &pending.layout)?);
-    lost.has_source_nulls &= own.has_source_nulls;
+    lost.defaults = lost.defaults.min(own.defaults);
     if !configs.is_from_file() || configs.active.is_some() {
         lost.layout = own.layout.clone();
     }
@@ -104,7 +105,9 @@ fn unnamed_nulls(configs: &Configs, plan: &Plan) -> Option<Finding> {
     };
     let earlier = if !plan.revision().has_source_nulls() {
         return None;
-    } else if configs.has_lost_earlier_nulls() || configs.in_service().is_some_and(is_affected) {
+    } else if configs.lost_defaults().is_some_and(|it| !it.has_source_nulls)
+        || configs.in_service().is_some_and(is_affected)
+    {
         "the sync config in service takes NULL for false, as PowerSync does, and this one"
     } else if configs.had_earlier_nulls(plan.text()) {
         "this sync config took NULL for false when it was in service, as PowerSync does, and it"
@@ -193,7 +196,10 @@ fn assess(state: &State, schemas: Option<&Schemas>, plan: &Plan) -> Assessment {
     let (configs, in_use) = (&state.configs, &state.layout_in_use());
     let mut assessment = Assessment::default();
     assessment.errors.extend(unnamed_nulls(configs, plan));
-    let in_service = || Plan::compile_stored(configs.in_service()?).ok();
+    let in_service = || match configs.lost_defaults().filter(|it| !it.has_source_matches) {
+        Some(_) => plan.as_matched_earlier(),
+        None => Plan::compile_stored(configs.in_service()?).ok(),
+    };
     assessment.errors.extend(plan.unnamed_matches(in_service).map(Finding::from));
     let Some(schemas @ Schemas { each, layout }) = schemas else { return assessment };
     let mut kept = BTreeSet::new();

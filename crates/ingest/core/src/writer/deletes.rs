@@ -13,6 +13,7 @@ use bucketsync_row_index::{Key, TableId, Value};
 
 use super::backlog::ROWS_AT_ONCE;
 use super::{Intake, SourceWriter, Writer};
+use crate::index::marks::Marks;
 use crate::index::overlay::{Overlay, RecordRead};
 use crate::index::record::RowRecord;
 use crate::rows::rules::Rules;
@@ -51,7 +52,8 @@ impl SourceWriter<'_> {
     pub fn delete(&mut self, rules: &Rules, table: &str, key: Key, stored: &[u8]) -> Result {
         let record = RowRecord::decode(stored)?;
         // A share must stop granting before the transaction's next row is placed, and a presumed key must be free again.
-        let is_plain = record.marks.is_empty() && !record.marks_key && !record.is_left_out;
+        let is_linked = !record.marks.is_empty() && Marks::decode(record.marks)?.is_linked();
+        let is_plain = !is_linked && !record.marks_key && !record.is_left_out;
         // A replay has to supersede all that a lost log may have, unless it is compared with that log.
         let is_eager = self.may_be_replay() && self.recorded().lost_stretches.is_empty();
         if stored.is_empty() || !is_plain || is_eager {
@@ -146,8 +148,8 @@ impl SourceWriter<'_> {
             // A table that is forgotten is read by no definition.
             let table = table_name(self.source(), key).unwrap_or_default().to_owned();
             let (record, now) = (RowRecord::decode(record)?, || self.get(key));
-            // A move may have changed the record of a tenant's row since.
-            let now = record.tenancy.map(|_| now()).transpose()?;
+            // A move, the clock or its group may have changed the record since.
+            let now = (record.tenancy.is_some() || !record.marks.is_empty()).then(now).transpose()?;
             let record = now.as_deref().map_or(Ok(record.shortened()), RowRecord::decode)?;
             self.remove(&self.intake().rules.clone(), &table, key, &record)?;
         }

@@ -519,12 +519,23 @@ async fn clusters_with_different_slot_prefixes_share_a_source() {
     }
 }
 
-#[tokio::test]
-async fn a_masked_column_that_was_renamed_stays_hidden_after_a_restore_beside_a_failover() {
-    let mut rig = start().await;
+async fn with_a_renamed_mask() -> Rig {
+    let rig = start().await;
     rig.deploy("bucket_definitions:\n  by_list:\n    data: [\"SELECT *, '***' AS body FROM items\"]").await;
     rig.sql("ALTER TABLE items RENAME body TO secret");
     rig.catch_up().await;
+    rig
+}
+
+async fn assert_is_masked(rig: &Rig) {
+    let masked = "SELECT '[]'::jsonb, jsonb_build_object('id', id, 'list', list, 'body', '***') FROM items";
+    rig.assert_serves("by_list", masked).await;
+    assert!(needs_bookmarks(rig));
+}
+
+#[tokio::test]
+async fn a_masked_column_that_was_renamed_stays_hidden_after_a_restore_beside_a_failover() {
+    let mut rig = with_a_renamed_mask().await;
     let standby = promoted_copy(&rig);
     // The backup shows that the standby was running beside the old primary.
     rig.catch_up().await;
@@ -534,7 +545,18 @@ async fn a_masked_column_that_was_renamed_stays_hidden_after_a_restore_beside_a_
     rig.source.connection.port = standby.port();
     *rig.postgres_mut() = standby;
     start_on(&mut rig, &backup);
-    let masked = "SELECT '[]'::jsonb, jsonb_build_object('id', id, 'list', list, 'body', '***') FROM items";
-    rig.assert_serves("by_list", masked).await;
-    assert!(needs_bookmarks(&rig));
+    assert_is_masked(&rig).await;
+}
+
+/// This standby is made after the backup and is then restarted, so nothing tells it from a restored copy.
+#[tokio::test]
+async fn a_masked_column_that_was_renamed_stays_hidden_after_a_restore_beside_a_failover_that_is_adopted() {
+    let mut rig = with_a_renamed_mask().await;
+    let (backup, standby) = (back_up(&rig), promoted_copy(&rig));
+    rig.insist(Request::OpenEra).await;
+    rig.stop().await;
+    replace_source(&mut rig, standby);
+    start_on(&mut rig, &backup);
+    adopt_lost_commits(&rig).await;
+    assert_is_masked(&rig).await;
 }

@@ -513,3 +513,39 @@ async fn the_record_of_an_earlier_release_keeps_its_masks() {
     rig.deploy(&config(MASKED, "people")).await;
     assert_serves(&rig, "id, name, '***' AS ssn", "people").await;
 }
+
+#[tokio::test]
+async fn a_pending_mask_covers_a_table_that_is_created_in_its_migrated_shape() {
+    let table = |name: &str, id: u32| {
+        format!("CREATE TABLE {name} (id int PRIMARY KEY, name text); INSERT INTO {name} VALUES ({id}, 'a');")
+    };
+    let migration = |name: &str| format!("ALTER TABLE {name} ADD ssn text DEFAULT 'SECRET';");
+    let cases = [
+        (r#""t_%" AS people"#, r#""t_%" AS people"#, vec![table("t_2", 2) + &migration("t_2")]),
+        (
+            "t_1 AS people",
+            "t_1 AS people",
+            vec!["DROP TABLE t_1".into(), table("t_1", 1) + &migration("t_1")],
+        ),
+        ("t_1 AS people", "renamed AS people", vec![migration("t_1")]),
+    ];
+    for (from, next, steps) in cases {
+        let streams = crate::support::tablet::streams;
+        let rig = Rig::start(&table("t_1", 1), &streams(&[&format!("SELECT *, id FROM {from}")])).await;
+        // The second query keeps it pending.
+        let config = streams(&[
+            &format!("SELECT *, id, substring(ssn, 1, 1) AS ssn FROM {next}"),
+            "SELECT id FROM later",
+        ]);
+        rig.insist(Request::DeployBeforeMigration { config }).await;
+        for step in steps {
+            rig.sql(&step);
+            rig.catch_up().await;
+        }
+        let rows = rig.shown("people").await;
+        assert!(
+            !rows.is_empty() && rows.values().all(|it| it["name"] == "a" && it.get("ssn").is_none()),
+            "{next}: {rows:?}"
+        );
+    }
+}

@@ -1,4 +1,4 @@
-//! Random migrations of a key, under a query that leaves its ids to `*`.
+//! Random migrations of a key, deploys and rollbacks, under a query that leaves its ids to `*`.
 //!
 //! At every checkpoint that a tablet would complete, each row has the id that it first had, and no two share one. No part of any row has a
 //! masked number. After each step the tablet has the source's rows, or else is held because the key is another.
@@ -12,6 +12,7 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
+use crate::row_ids::roll_back;
 use crate::subkeys::spells;
 use crate::support::tablet::{shown, streams};
 use crate::support::{Disks, Rig, setting};
@@ -131,6 +132,9 @@ fn watch(rig: &Rig, ids: &Arc<Mutex<BTreeMap<String, String>>>, is_masked: bool)
     let ids = ids.clone();
     rig.at_every_checkpoint(move |published| {
         let rows = shown(published, "stock");
+        if published.prefix("s1").is_none() {
+            return;
+        }
         assert_eq!(rows.len(), published.served("s0").count(), "two rows share an id");
         for (id, row) in rows {
             let label = row["label"].as_str().unwrap();
@@ -156,11 +160,11 @@ async fn run(is_partitioned: bool, is_masked: bool) {
         streams(&[&format!("{query} WHERE label != '{edit}'"), "SELECT label AS id FROM stock AS labels"])
     };
     let (mut deployed, ids) = (config(0), Arc::default());
-    let mut rig = Rig::new(&stock.create());
+    let mut rig = Rig::new(&format!("CREATE TABLE spare (n int PRIMARY KEY); {}", stock.create()));
     watch(&rig, &ids, is_masked);
     rig.deploy(&deployed).await;
     for step in 1..=setting("KEY_STEPS").unwrap_or(25) {
-        let (migration, upheaval) = (stock.migrate(), *[0, 0, 0, 1, 2].choose(&mut rng).unwrap());
+        let (migration, upheaval) = (stock.migrate(), *[0, 0, 0, 1, 2, 3].choose(&mut rng).unwrap());
         println!("{migration}, and upheaval {upheaval}");
         if upheaval == 1 {
             rig.stop().await;
@@ -179,6 +183,16 @@ async fn run(is_partitioned: bool, is_masked: bool) {
         if upheaval == 2 {
             deployed = config(step);
             rig.deploy(&deployed).await;
+        } else if upheaval == 3 {
+            // Tablets have the rows under other ids, or not at all, until the rollback.
+            let version = rig.disks.model.lock().published.catalog.as_ref().unwrap().version;
+            let other =
+                ["SELECT label AS id FROM stock AS other", "SELECT * FROM spare"].choose(&mut rng).unwrap();
+            rig.deploy(&streams(&[other])).await;
+            if rng.random() {
+                rig.change_leader().await;
+            }
+            roll_back(&rig, version).await;
         }
         let wanted = rig.sql(r#"SELECT label FROM stock ORDER BY label COLLATE "C""#);
         let rows = rig.shown("stock").await;

@@ -2,6 +2,7 @@
 
 use bucketsync_row_index::Key;
 
+use crate::support::tablet::streams;
 use crate::support::{BY_LIST, ITEMS, ITEMS_BY_LIST, Rig, insert_items};
 
 /// Of every 100 rows, it changes one and drops one. It adds one in all.
@@ -106,4 +107,46 @@ async fn an_insert_finds_the_record_of_a_row_that_its_transaction_deleted_long_b
     rig.sql(&format!("BEGIN; DELETE FROM items WHERE id <= 100; {} COMMIT", insert_items(1, 100)));
     rig.assert_serves("by_list", ITEMS_BY_LIST).await;
     assert_eq!(put_since(&rig, before), 60_000);
+}
+
+#[tokio::test]
+async fn a_reload_of_timed_ranked_or_counted_rows_puts_only_those_that_differ() {
+    // Each query as it is deployed, and as Postgres runs it.
+    let queries = [
+        ("SELECT id, body FROM items WHERE at > now() - interval '30 days'", "items", 1),
+        (
+            "SELECT id, body FROM items WHERE list = auth.user_id() ORDER BY id LIMIT 50",
+            "(TABLE items ORDER BY id LIMIT 50) it",
+            2,
+        ),
+        ("SELECT id, max(body) AS body FROM items GROUP BY id", "items", 1),
+    ];
+    for ((query, truth, puts), rows) in itertools::iproduct!(queries, [100, 20_000]) {
+        let rig = Rig::start(
+            &format!(
+                r#"CREATE TABLE items (id int PRIMARY KEY, list text, body text COLLATE "C", at timestamptz);
+                   INSERT INTO items SELECT n, 'a', 'old', now() - n * interval '1 minute' FROM generate_series(1, {rows}) n"#
+            ),
+            &streams(&[query]),
+        )
+        .await;
+        rig.catch_up().await;
+        let before = rig.disks.model.lock().published.checkpoint;
+        rig.sql(
+            "BEGIN; CREATE TEMP TABLE next AS TABLE items; UPDATE next SET body = 'new' WHERE id = 1; DELETE FROM items;
+             INSERT INTO items SELECT * FROM next WHERE id <> 2; COMMIT",
+        );
+        let shown = rig.shown_column("items", "body").await;
+        let shown = shown.iter().map(|(id, body)| format!("{id} {}", body.as_str().unwrap()));
+        let wanted =
+            rig.sql(&format!(r#"SELECT id || ' ' || body FROM {truth} ORDER BY id::text COLLATE "C""#));
+        assert!(shown.eq(wanted.lines()), "{query}");
+        let put_by = rig.disks.model.lock().published.put_by.clone();
+        assert_eq!(
+            put_by.iter().filter(|(row, id)| row[1] == "items" && **id > before).count(),
+            puts,
+            "{query}"
+        );
+        assert_eq!(rig.verify(false).await.differences, []);
+    }
 }

@@ -1,6 +1,6 @@
 //! A deploy fixes how a row's id is made, and no two rows get one id.
 
-use bucketsync_ingest::NamedSource;
+use bucketsync_ingest::{NamedSource, Reply, Request};
 use itertools::Itertools;
 
 use crate::support::Rig;
@@ -11,6 +11,19 @@ const STOCK: &str = "CREATE TABLE stock (depot int, part int, label text, PRIMAR
 
 async fn ids(rig: &Rig, table: &str) -> String {
     rig.shown(table).await.into_keys().join(" ")
+}
+
+pub async fn roll_back(rig: &Rig, version: u64) {
+    let Reply::Deploy(reply) = rig.insist(Request::Rollback { version }).await else { unreachable!() };
+    rig.active(reply.version).await;
+}
+
+/// Its column `id` came after the deploy, and only one row has a value there.
+async fn with_a_late_id() -> Rig {
+    let rig = Rig::start(STOCK, &streams(&["SELECT * FROM stock"])).await;
+    rig.sql("ALTER TABLE stock ADD id text; UPDATE stock SET id = label WHERE depot = 1");
+    rig.has_problem("has gained a column id").await;
+    rig
 }
 
 /// A rig for each schema. The first leads them all, as the shards `s0`, `s1` and so on.
@@ -107,4 +120,90 @@ async fn a_time_that_loses_digits_is_refused_in_any_id() {
         assert!(refusal.contains("set `timestamp_max_precision: microseconds`"), "{refusal}");
         rig.deploy(&config).await;
     }
+}
+
+#[tokio::test]
+async fn a_rollback_brings_back_the_ids_that_its_config_had() {
+    let mut rig = with_a_late_id().await;
+    let later: [&[&str]; 4] = [
+        &["SELECT *, id FROM stock"],
+        &["SELECT *, id FROM stock", "SELECT * FROM stock WHERE part > 0"],
+        &["SELECT id FROM stock AS other"],
+        &["SELECT label AS id FROM stock"],
+    ];
+    for (nth, queries) in later.into_iter().enumerate() {
+        for query in queries {
+            rig.deploy(&streams(&[query])).await;
+        }
+        assert!(!ids(&rig, "stock").await.contains('['));
+        if nth == 3 {
+            rig.sql("ALTER TABLE stock RENAME depot TO store");
+        }
+        rig.change_leader().await;
+        roll_back(&rig, 1).await;
+        assert_eq!(ids(&rig, "stock").await, "[1,2] [2,1]", "after {queries:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_table_keeps_its_ids_under_any_name_that_a_deploy_gives_it() {
+    let rig = with_a_late_id().await;
+    rig.sql("ALTER TABLE stock RENAME TO parts");
+    rig.catch_up().await;
+    rig.deploy(&streams(&["SELECT * FROM parts"])).await;
+    assert_eq!(ids(&rig, "parts").await, "[1,2] [2,1]");
+
+    rig.sql("CREATE TABLE copied (id text, part int, depot int, PRIMARY KEY (depot, part)); INSERT INTO copied VALUES (NULL, 4, 3)");
+    rig.deploy(&streams(&["SELECT * FROM copied AS parts"])).await;
+    assert_eq!(ids(&rig, "parts").await, "[3,4]");
+}
+
+#[tokio::test]
+async fn a_table_that_is_dropped_and_made_again_has_its_former_ids() {
+    let rig = with_a_late_id().await;
+    rig.sql("DROP TABLE stock");
+    assert_eq!(ids(&rig, "stock").await, "");
+    rig.sql("CREATE TABLE stock (id text, part int, depot int, PRIMARY KEY (depot, part)); INSERT INTO stock VALUES (NULL, 2, 1)");
+    assert_eq!(ids(&rig, "stock").await, "[1,2]");
+}
+
+#[tokio::test]
+async fn partitions_whose_keys_have_every_column_that_divides_them_make_ids() {
+    let schema = "CREATE TABLE stock (depot int, part int, year int) PARTITION BY LIST ((depot % 10));
+        CREATE TABLE w_1 PARTITION OF stock (PRIMARY KEY (depot, part)) FOR VALUES IN (1);
+        CREATE TABLE w_2 PARTITION OF stock (PRIMARY KEY (part, depot)) FOR VALUES IN (2);
+        INSERT INTO stock VALUES (1, 2), (2, 1)";
+    let rig = Rig::start(schema, &streams(&["SELECT * FROM stock", r#"SELECT * FROM "w_%" AS w"#])).await;
+    assert_eq!([ids(&rig, "stock").await, ids(&rig, "w").await], ["[1,2] [2,1]"; 2]);
+    rig.sql(
+        "CREATE TABLE by_year PARTITION OF stock FOR VALUES IN (3) PARTITION BY LIST (year);
+         CREATE TABLE y_1 PARTITION OF by_year (PRIMARY KEY (depot, part)) FOR VALUES IN (1)",
+    );
+    rig.has_problem("can have the same (depot, part)").await;
+}
+
+#[tokio::test]
+async fn two_queries_make_no_ids_of_two_tables_keys_for_one_table_of_the_client() {
+    let rig = Rig::new(&format!(
+        "{STOCK}; CREATE TABLE sold (LIKE stock INCLUDING ALL); INSERT INTO sold TABLE stock"
+    ));
+    rig.deploy(&streams(&["SELECT * FROM stock", "SELECT * FROM stock WHERE part > 1"])).await;
+    let refusal = rig.refusal_of(&streams(&["SELECT * FROM stock", "SELECT * FROM sold AS stock"])).await;
+    assert!(refusal.contains("can have the same (depot, part)"), "{refusal}");
+    let later = "SELECT * FROM returned AS stock";
+    rig.sql("CREATE TABLE returned (n int PRIMARY KEY); INSERT INTO returned VALUES (1)");
+    rig.deploy(&streams(&["SELECT * FROM stock", later])).await;
+    assert_eq!(ids(&rig, "stock").await, "1 [1,2] [2,1]");
+    rig.sql("DROP TABLE returned; CREATE TABLE returned (n int, m int, PRIMARY KEY (n, m))");
+    rig.has_problem("tablets that read `s1` wait").await;
+}
+
+/// Each table's rows are in records of their own, so nothing puts the later query's row again.
+#[tokio::test]
+#[should_panic = "the earlier query's row is shown"]
+async fn known_issue_rows_of_two_tables_with_one_id_are_shown_in_the_order_of_their_writes() {
+    let schema = "CREATE TABLE a (id int PRIMARY KEY, label text); CREATE TABLE b (LIKE a INCLUDING ALL); INSERT INTO b VALUES (1, 'b')";
+    let rig = Rig::start(schema, &streams(&["SELECT * FROM a AS t", "SELECT * FROM b AS t"])).await;
+    rig.sql("INSERT INTO a VALUES (1, 'a')");
+    assert_eq!(rig.shown("t").await["1"]["label"], "b", "the earlier query's row is shown");
 }

@@ -1,9 +1,10 @@
 //! A config that an earlier release deployed matches values by their synced text, until a deploy says what it wants.
 
-use bucketsync_model::Collations;
+use bucketsync_model::{Collations, Fit};
 use itertools::Itertools;
 
 use crate::diagnostic::{Diagnostic, Place, Severity};
+use crate::dialect::Revision;
 use crate::plan::Plan;
 use crate::source_types::SourceTable;
 
@@ -22,7 +23,20 @@ const OF_COLLATIONS: Wording = (
 );
 
 impl Plan {
-    pub fn names_matches(&self) -> bool {
+    /// A plan that has no fit yet, as release 0.5.0 would have deployed it. Nothing else differs between the two revisions.
+    #[must_use]
+    pub fn with_earlier_matches(self) -> Self {
+        Self { revision: self.revision.min(Revision::Nulls), ..self }
+    }
+
+    /// The same queries under the earlier meaning, which stand in for those of a lost config.
+    pub fn as_matched_earlier(&self) -> Option<Self> {
+        let plan =
+            Self::compile_with(self.text(), Some(Revision::Nulls), &self.joins(), &self.layout).ok()?;
+        Some(plan.fitted(Fit { document_tags: self.fit.document_tags, ..Fit::default() }))
+    }
+
+    fn names_matches(&self) -> bool {
         self.queries.matches.is_some()
     }
 

@@ -15,7 +15,6 @@ use bucketsync_model::Fit;
 use itertools::Itertools;
 
 use self::members::keep_booleans_of_elements;
-use crate::dialect::Revision;
 use crate::parse::config::Matches;
 use crate::plan::selection::Selection;
 use crate::plan::{Plan, Route, routed_mut};
@@ -36,7 +35,7 @@ impl Plan {
         let of_documents = own().filter(|_| has_documents && has_keys).unique_by(|it| &it.table.tag.name);
         let document_tags = of_documents.fold(0, |bits, it| bits | self.bit_of_tag(it));
         let has_source_matches =
-            self.revision > Revision::Spares && self.queries.matches != Some(Matches::AsSynced);
+            self.revision.has_source_matches() && self.queries.matches != Some(Matches::AsSynced);
         let follows_collations =
             has_source_matches && tables.iter().any(|it| Database::of_table(it) == Database::MySql);
         Fit {

@@ -219,7 +219,7 @@ impl Tie {
 
     /// A whole table's rows are worth a bucket, whatever leads to them. A join would also make one tenant's hold everyone's.
     fn may_be_joined(&self, policy: Policy) -> bool {
-        !self.is_tenant || policy.revision < Revision::Current || policy.joining == Joining::All
+        !self.is_tenant || policy.revision < Revision::Nulls || policy.joining == Joining::All
     }
 }
 

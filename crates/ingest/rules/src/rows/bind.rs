@@ -397,7 +397,8 @@ impl<'a> Binder<'a> {
         let id = values.get("id").map(|id| self.tester.id(id));
         let made_id = made_id.flatten();
         let sends = |column: &usize| values.values().any(|it| spells(&it.expr, *column));
-        let hides_key = self.key.len() <= 1 && made_id.is_none() && !self.key.iter().any(sends);
+        let is_in_id = |it| made_id.is_some() && (self.id_columns.is_empty() || self.id_columns.contains(it));
+        let hides_key = self.key.len() <= 1 && !self.key.iter().any(|it| is_in_id(it) || sends(it));
         let id = id.or(made_id);
         let mut sparse = self.starred(|star| star == Star::UnlessNull);
         sparse

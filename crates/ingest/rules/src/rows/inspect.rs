@@ -56,6 +56,12 @@ impl BoundTable {
         self.matched().any(|it| is_typed(&it.expr) || it.expr.any_leaf(is_misread))
     }
 
+    /// Whether one of its keys or its lookups' results reads a column that `is_wanted`.
+    pub fn matches_by(&self, is_wanted: impl Fn(usize) -> bool) -> bool {
+        let reads = |cell: &Cell| matches!(cell, Cell::Column(it) | Cell::Tested(it) if is_wanted(*it));
+        self.matched().any(|it| it.expr.any_leaf(reads))
+    }
+
     /// Whether its outputs may differ from those of release 0.4.1, which had no table of types. With `only_keys`, whether its keys
     /// or its lookups' results may.
     pub fn depends_on_the_table_of_types(&self, only_keys: bool) -> bool {
@@ -80,18 +86,11 @@ impl BoundTable {
                 .any(|it| it.hides_key && has_numbers_as_key || !it.id.iter().all(has_sure_id))
     }
 
-    /// Whether its values may differ from those of release 0.5.0, which had other casts of members, substrings and sums of times.
-    pub fn may_compute_otherwise(&self) -> bool {
-        let is_new = |expr: &Expr<Cell>| match expr {
-            Expr::Call(F::CastInteger | F::CastReal, cast) => cast[0]
-                .any_part(&|it| matches!(it, Expr::Call(function, _) if function.extraction().is_some())),
-            Expr::Call(F::ExactOfMember | F::UpTo9999, _) => true,
-            _ => matches!(
-                expr,
-                Expr::Call(F::SubstringOfPostgres | F::SubstringOfMySql | F::SubstringWithin, _)
-            ),
-        };
-        self.expressions().any(|it| it.any_part(&is_new))
+    /// Whether it does more than pass columns through. Many functions and casts had other meanings in release 0.5.0, and no list of those
+    /// has stayed complete.
+    pub fn computes(&self) -> bool {
+        self.expressions()
+            .any(|it| it.any_part(&|it| matches!(it, Expr::Call(function, _) if *function != F::IdOfKey)))
     }
 
     /// For the same queries and columns under other types.

@@ -87,7 +87,7 @@ fn a_config_in_service_matches_documents_by_their_text_until_a_deploy_says_other
     };
     let earlier = |condition| {
         let (plan, fit) = deployed(condition, None);
-        plan.fitted(fit.clone().keeping_matches_of(&Fit { matches_by_type: false, ..fit }))
+        plan.fitted(Fit { matches_by_type: false, ..fit })
     };
     let warns = |plan: &Plan| plan.review(&tables).iter().any(|it| it.fix.contains("matches: source"));
     let (joined, cast) = ("a IN (SELECT o.a FROM t AS o)", "a IN (SELECT CAST(o.a AS text) FROM t AS o)");
@@ -141,7 +141,11 @@ fn a_config_in_service_matches_by_bytes_until_a_deploy_says_otherwise() {
         matches.into_iter().for_each(|it| config["config"]["matches"] = it.into());
         let plan = Plan::compile(&config.to_string()).unwrap();
         let fit = plan.best_fit(&tables, false);
-        plan.fitted(if is_earlier { fit.by_bytes() } else { fit })
+        plan.fitted(if is_earlier {
+            Fit { follows_collations: false, collations: Default::default(), ..fit }
+        } else {
+            fit
+        })
     };
     let bucket = |plan: &Plan| {
         let querier = plan.querier(json!({"sub": "Ánn"}).as_object().unwrap(), None, true, &[]);

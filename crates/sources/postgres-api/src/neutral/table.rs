@@ -45,6 +45,7 @@ impl Table {
             revision: String::new(),
             columns: self.columns.iter().map(column).collect(),
             identity: self.identity.clone(),
+            unique_keys: Vec::new(),
             has_documents: false,
             has_shifting_numbers: false,
             is_absent: false,

@@ -38,6 +38,10 @@ SELECT p.oid::int8, p.puballtables AS has_all_tables, p.pubviaroot AS via_partit
                    greatest(c.reltuples::int8, pg_stat_get_live_tuples(c.oid)) AS estimated_rows,
                    c.xmin::text::int8 AS writer, c.relhassubclass AS has_had_children,
                    c.relrowsecurity AS has_row_security,
+                   -- Each column of a partition key, even within an expression, depends on its own table.
+                   CASE c.relkind WHEN 'p' THEN ARRAY(
+                       SELECT objsubid FROM pg_depend WHERE classid = c.tableoid AND objid = c.oid AND objsubid > 0
+                          AND refclassid = classid AND refobjid = objid AND deptype = 'i') END AS partitioned_by,
                    -- The row of a system column is written only at its birth, that of its row type at each new
                    -- name, and those of its own columns at each ATTACH and DETACH.
                    ARRAY[(SELECT xmin::text::int8 FROM pg_attribute WHERE attrelid = c.oid AND attnum = -1),

@@ -54,6 +54,8 @@ struct RelationRow {
     writer: u32,
     has_had_children: bool,
     has_row_security: bool,
+    /// The columns that decide which of its partitions has a row.
+    partitioned_by: Option<Vec<i16>>,
     /// The transactions that created it, that last named it, and that last wrote its first column.
     marks: [Option<u32>; 3],
     /// Its row in `pg_publication_rel`, which is replaced when its column list or row filter changes.
@@ -496,6 +498,23 @@ impl<'c> PgCatalog<'c> {
         Some(columns.map(|column| column.name.as_str()).collect())
     }
 
+    /// As [`Table::ancestor_keys`]. Two rows that agree in every column which chooses their partition are in the same one.
+    fn ancestor_keys(&self, table: &RelationRow, ancestors: &[&RelationRow]) -> Vec<Vec<String>> {
+        let mut own = self.key(table.oid);
+        let keys = ancestors.iter().filter(|_| table.is_partition).map(|ancestor| {
+            let (columns, by) =
+                (self.columns(ancestor.oid), ancestor.partitioned_by.as_deref().unwrap_or_default());
+            let mut choosing = columns.clone().filter(|it| by.contains(&it.number));
+            own.take_if(|own| by.is_empty() || choosing.any(|it| !own.contains(&&*it.name)));
+            let key = match &own {
+                Some(own) => columns.map(|it| &*it.name).filter(|it| own.contains(it)).collect(),
+                None => self.key(ancestor.oid).unwrap_or_default(),
+            };
+            Vec::from_iter(key.into_iter().map(String::from))
+        });
+        Some(keys.collect_vec()).filter(|all| all.iter().any(|it| !it.is_empty())).unwrap_or_default()
+    }
+
     /// The transaction that created the relation, if no later one has given it its parent. The row of a system column
     /// is never written again, and `ATTACH` and `DETACH` write the rows of all other columns. Command ids would tell
     /// more, but crash recovery resets them.
@@ -538,12 +557,6 @@ impl<'c> PgCatalog<'c> {
             .iter()
             .filter(|_| !table.is_partition)
             .map(|ancestor| self.columns(ancestor.oid).map(|column| column.name.clone()).collect());
-        let has_keyed_ancestor =
-            table.is_partition && ancestors.iter().any(|it| self.keys.contains_key(&it.oid));
-        let ancestor_keys = ancestors
-            .iter()
-            .filter(|_| has_keyed_ancestor)
-            .map(|ancestor| self.key(ancestor.oid).into_iter().flatten().map(String::from).collect());
         let membership = self.ancestry(table).map(|(relation, link)| {
             let entries =
                 relation.entry.map(|oid| oid.to_string()).into_iter().chain(relation.schema_entry.clone());
@@ -565,7 +578,7 @@ impl<'c> PgCatalog<'c> {
             renamed: Vec::new(),
             partition_of: ancestors.iter().map(|ancestor| ancestor.name.clone()).collect(),
             inherited_columns: inherited_columns.collect(),
-            ancestor_keys: ancestor_keys.collect(),
+            ancestor_keys: self.ancestor_keys(table, &ancestors),
             is_key_presumed: presumed_key.is_some(),
             identity: presumed_key.map_or(identity, ReplicaIdentity::Key),
             logs_whole_rows: table.replica_identity == IdentitySetting::Full,

@@ -1,4 +1,4 @@
-//! Release 0.5.0 sent a NULL id as empty text, spelt hidden keys in subkeys, and left rows out of their groups. It also gave a few
+//! Release 0.5.0 sent a NULL id as empty text, spelt hidden keys in subkeys, and left rows out of their groups. It also gave some
 //! operators another meaning than their source's.
 
 use bucketsync_row_index::TableId;
@@ -24,7 +24,7 @@ pub(super) fn check(tables: &mut Tables, rules: &Rules) -> Vec<TableId> {
         // A partition that was renamed has two kinds of tenancy among its rows.
         let is_partition = !table.aliases.is_empty() && !table.relations().is_empty();
         if rules.bind_each(table, &tracked.evolution).any(|(target, bound)| {
-            bound.may_compute_otherwise()
+            bound.computes()
                 || bound.may_name_rows_otherwise(is_sure, has_numbers_as_key)
                 || target.is_by_tenant && is_partition
         }) {

@@ -1,35 +1,50 @@
 //! A deploy fixes how `*` makes the ids of a table's rows.
 //!
-//! Apps keep ids in other rows and in queued uploads, so no migration may change one. While a served query leaves its ids to `*`, its
-//! table keeps its [`IdRule`], and all the tables that are read under one name have the same. The readers of one that stops fitting its
+//! Apps keep ids in other rows and in queued uploads, so no migration may change one. A config has an [`IdRule`] for each name under
+//! which it leaves ids to `*`, and keeps that through renames, rollbacks and upgrades. The readers of a table that stops fitting its
 //! rule are held, until it fits again or a deploy names an id.
 //!
 //! | File | Says |
 //! | --- | --- |
+//! | `choice` | Which rule a table has |
+//! | `memory` | How rules are stored with their configs |
 //! | `clashes` | Where ids that are made of keys would not tell several tables' rows apart |
 //! | `earlier` | Which tables release 0.5.0 may have left with other ids or subkeys |
 
+mod choice;
 mod clashes;
 mod earlier;
+mod memory;
 
 use std::collections::BTreeMap;
 
 use bucketsync_row_index::TableId;
-use bucketsync_rules::SyncedQuery;
-use bucketsync_source_api::{ObjectId, Table, TableName};
+use bucketsync_rules::{Plan, SyncedQuery};
+use bucketsync_source_api::{Table, TableName};
 use itertools::Itertools;
 
+use self::choice::Chooser;
 pub use self::clashes::findings;
-use super::ServedTables;
+pub use self::memory::{IdMemory, IdRules};
+use super::served::hash_of;
 use crate::api::sources::SourceId;
 use crate::rows::outputs::Target;
 use crate::rows::rules::Rules;
 use crate::schema::tables::Tables;
 use crate::state::State;
-use crate::table::{CopyReason, Description, Evolution, IdRule, SyncedTable, has_column};
+use crate::table::{CopyReason, Evolution, IdRule, SyncedTable, has_column};
 
 /// The rules of the other shards' tables. Each says whether its source is listed before this one, and so prevails.
 pub type ShardsRules = BTreeMap<TableName, (IdRule, bool)>;
+
+/// What is known of the rules outside of one source's state.
+pub struct Known<'a> {
+    /// From the source's record, until the active config has been reviewed.
+    pub recorded: &'a IdRules,
+    /// Whether tablets have their rows by a later config than the active one.
+    pub is_config_lost: bool,
+    pub shards: &'a ShardsRules,
+}
 
 /// A definition that cannot give a table's rows their ids.
 pub struct Misfit<'r> {
@@ -48,23 +63,31 @@ pub struct Verdict<'r> {
     pub problems: Vec<String>,
 }
 
+/// A query that leaves its ids to `*`.
+struct Reader<'r> {
+    plan: &'r Plan,
+    target: &'r Target,
+    query: SyncedQuery<'r>,
+}
+
 /// One review of the tables, which begins before they are described again.
 pub struct IdReview<'r> {
     rules: &'r Rules,
-    /// Those that leave their ids to `*`.
-    queries: Vec<(&'r Target, SyncedQuery<'r>)>,
-    /// For each table with ids of its key: what it was in the source, and the number that each column of those ids had.
-    numbers: BTreeMap<TableId, (ObjectId, BTreeMap<String, i16>)>,
+    /// The active config's come first, and then the pending one's.
+    queries: Vec<Reader<'r>>,
+    /// The last description of each table that has ids of its key.
+    before: BTreeMap<TableId, Table>,
 }
 
 impl<'r> IdReview<'r> {
     fn of(rules: &'r Rules) -> Self {
-        let queries =
-            rules.definitions().flat_map(|(it, target)| it.synced_queries().map(move |it| (target, it)));
+        let queries = rules.definitions_with_plans().flat_map(|(plan, definition, target)| {
+            definition.synced_queries().map(move |query| Reader { plan, target, query })
+        });
         Self {
             rules,
-            queries: queries.filter(|(_, it)| it.leaves_id_to_star).collect(),
-            numbers: BTreeMap::new(),
+            queries: queries.filter(|it| it.query.leaves_id_to_star).collect(),
+            before: BTreeMap::new(),
         }
     }
 
@@ -74,33 +97,31 @@ impl<'r> IdReview<'r> {
         for (id, SyncedTable { description, evolution, has_checked_ids, .. }) in tables.with_parked_mut() {
             let Some(table) = description else { continue };
             if !*has_checked_ids && evolution.id_rules.is_empty() {
-                let names = review.readers(table).map(|(name, ..)| name).unique();
+                let names = review.readers(table).map(|(name, _)| name).unique();
                 evolution.id_rules =
                     names.filter_map(|it| Some((it.clone(), unpinned(table, it, evolution)?))).collect();
             }
-            let columns = evolution.id_rules.iter().filter(|it| !it.1.is_column()).flat_map(|it| &it.1.0);
-            let numbers =
-                BTreeMap::from_iter(columns.filter_map(|it| Some((it.clone(), table.number_of(it)?))));
-            if !numbers.is_empty() && evolution.lineage.is_none() {
-                review.numbers.insert(id, (table.id, numbers));
+            if evolution.id_rules.iter().any(|it| !it.1.is_column()) && evolution.lineage.is_none() {
+                review.before.insert(id, table.0.clone());
             }
         }
         review
     }
 
     /// Call it once the tables have their new descriptions, their columns' former names and the limits of their masks.
-    pub fn finish(self, tables: &mut Tables, recorded: &ServedTables, shards: &ShardsRules) -> Verdict<'r> {
+    pub fn finish(self, tables: &mut Tables, memory: &mut IdMemory, known: &Known) -> Verdict<'r> {
         let mut verdict = Verdict::default();
         for (id, tracked) in tables.iter_mut() {
-            if self.follow_renames(id, tracked) {
+            if self.before.get(&id).is_some_and(|before| follow_renames(before, tracked)) {
                 verdict.affected.push(id);
             }
         }
-        let agreed = self.agree(tables, recorded, shards);
+        let choice = Chooser::new(&self, known, memory).choose(tables);
         for (id, tracked) in tables.iter_mut() {
             let Some(table) = &tracked.description else { continue };
-            let names = self.readers(table).map(|(name, ..)| name).unique();
-            let wanted = Vec::from_iter(names.filter_map(|it| Some((it.clone(), agreed.get(it)?.clone()))));
+            let names = self.readers(table).map(|(name, _)| name).unique();
+            let wanted =
+                Vec::from_iter(names.filter_map(|it| Some((it.clone(), choice.of(table, it)?.clone()))));
             let ids_under = |evolution: &Evolution, name| {
                 evolution.id_rule(name).cloned().or_else(|| unpinned(table, name, evolution))
             };
@@ -108,6 +129,9 @@ impl<'r> IdReview<'r> {
                 .iter()
                 .filter(|(name, rule)| ids_under(&tracked.evolution, name).as_ref() != Some(rule));
             if let Some(is_served) = renamed.map(|(name, _)| self.is_served(name)).max() {
+                if is_served && !tracked.has_checked_ids {
+                    tracing::warn!(table = %tracked.name, "its rows get new ids, since another table could give the same ones");
+                }
                 let urgency = if is_served { CopyReason::Repair } else { CopyReason::Extend };
                 tracked.require(urgency, "`*` makes its ids of other columns");
                 verdict.affected.push(id);
@@ -117,11 +141,24 @@ impl<'r> IdReview<'r> {
         }
         let described =
             Vec::from_iter(tables.iter().filter_map(|(&id, it)| Some((id, it.description.as_ref()?))));
-        for (reader, query) in &self.queries {
-            let rule = |_: &Table, name: &TableName| agreed.get(name).cloned();
-            for (table, finding) in clashes::of_query(query, described.iter().copied(), rule) {
+        for readers in self.queries.chunk_by(|a, b| std::ptr::eq(a.plan, b.plan)) {
+            let read = readers.iter().cartesian_product(&described);
+            let read = read.map(|(reader, &(id, table))| ((id, reader.target), &reader.query, table));
+            for ((table, reader), finding) in
+                clashes::among(read, |_, name| choice.by_name.get(name).cloned())
+            {
                 verdict.misfits.push(Misfit { table, reader, why: finding.to_string() });
             }
+        }
+        if let Some(active) = self.rules.active_plan().filter(|_| !known.is_config_lost) {
+            let read =
+                starred(active).map(|it| it.table).unique_by(|it| (&it.schema, &it.table)).map(|read| {
+                    (
+                        read,
+                        choice.by_name.iter().filter(|(it, _)| read.matches(&it.schema, &it.name)).collect(),
+                    )
+                });
+            memory.note(active.text(), &read.collect_vec());
         }
         verdict.affected.extend(earlier::check(tables, self.rules));
         verdict.problems = verdict.problems.into_iter().unique().collect();
@@ -129,82 +166,21 @@ impl<'r> IdReview<'r> {
     }
 
     /// Each query that leaves the ids of this table to `*`, after the name that it reads the table under.
-    fn readers<'t>(
-        &self,
-        table: &'t Table,
-    ) -> impl Iterator<Item = (&'t TableName, &'r Target, &SyncedQuery<'r>)> {
-        self.queries.iter().filter_map(|(target, query)| Some((name_in(query, table)?, *target, query)))
+    fn readers<'t>(&self, table: &'t Table) -> impl Iterator<Item = (&'t TableName, &Reader<'r>)> {
+        self.queries.iter().filter_map(|it| Some((name_in(&it.query, table)?, it)))
+    }
+
+    fn reader_of(&self, name: &TableName) -> Option<&Reader<'r>> {
+        self.queries.iter().find(|it| it.query.table.matches(&name.schema, &name.name))
     }
 
     fn is_served(&self, name: &TableName) -> bool {
-        self.queries.iter().any(|(target, it)| target.is_active && it.table.matches(&name.schema, &name.name))
-    }
-
-    /// A column of the key keeps its place in the ids under a new name. Returns whether one has got a new name.
-    fn follow_renames(&self, id: TableId, tracked: &mut SyncedTable) -> bool {
-        let Some(((was, numbers), table)) = self.numbers.get(&id).zip(tracked.description.as_ref()) else {
-            return false;
-        };
-        let present = |name: &String| {
-            // Where a number is only a place, a column that still has its name has merely moved.
-            let is_known = table.has_shifting_numbers && table.number_of(name).is_some() || table.id != *was;
-            let now = table.columns.iter().find(|it| !is_known && numbers.get(name) == Some(&it.number));
-            now.map_or(name, |it| &it.name).clone()
-        };
-        let mut has_changed = false;
-        for (name, rule) in tracked.evolution.id_rules.iter_mut().filter(|it| !it.1.is_column()) {
-            let followed = IdRule(rule.0.iter().map(present).collect());
-            let is_replaced = table.has_shifting_numbers || rule.fits(table, name);
-            if followed != *rule && (followed.fits(table, name) || !is_replaced) {
-                (*rule, has_changed) = (followed, true);
-            }
-        }
-        has_changed
-    }
-
-    /// The rule of each name. One that has been served stays, and a name that has not takes what a first deploy gives it.
-    fn agree(
-        &self,
-        tables: &Tables,
-        recorded: &ServedTables,
-        shards: &ShardsRules,
-    ) -> BTreeMap<TableName, IdRule> {
-        let described =
-            tables.with_parked().filter_map(|(_, it)| Some((it.description.as_ref()?, &it.evolution)));
-        let named = described.flat_map(|member| self.readers(member.0).map(move |(name, ..)| (name, member)));
-        let choose = |(name, members): (&TableName, Vec<(&Description, &Evolution)>)| {
-            let fits = |rule: &&IdRule| members.iter().all(|(table, _)| rule.fits(table, name));
-            let ancestors = members.iter().map(|(table, _)| IdRule(table.key_of_ancestor(name).to_vec()));
-            let pins = members.iter().filter(|_| self.is_served(name)).filter_map(|(_, it)| it.id_rule(name));
-            // Release 0.5.0 went by each partition's own order of columns.
-            let own = match pins.clone().all_equal_value() {
-                Ok(rule) => Some(rule.clone()),
-                Err(None) => recorded.id_rule(name).cloned(),
-                Err(Some(_)) => {
-                    ancestors.clone().find(|it| pins.clone().contains(it)).or(pins.clone().next().cloned())
-                }
-            };
-            let first = || {
-                let rule = members.iter().find_map(|(table, evolution)| unpinned(table, name, evolution))?;
-                Some(ancestors.clone().find(|it| it.has_columns_of(&rule)).unwrap_or(rule))
-            };
-            let rule = match (own, shards.get(name)) {
-                (Some(own), Some((theirs, true))) if theirs.has_columns_of(&own) => theirs.clone(),
-                (Some(own), _) => own,
-                (None, theirs) => {
-                    let first = first()?;
-                    let is_alike = |it: &&IdRule| self.is_served(name) || it.has_columns_of(&first);
-                    theirs.map(|it| &it.0).filter(fits).filter(is_alike).cloned().unwrap_or(first)
-                }
-            };
-            Some((name.clone(), rule))
-        };
-        named.into_group_map().into_iter().filter_map(choose).collect()
+        self.reader_of(name).is_some_and(|it| it.target.is_active)
     }
 
     fn judge(&self, id: TableId, tracked: &SyncedTable, verdict: &mut Verdict<'r>) {
         let (Some(table), evolution) = (&tracked.description, &tracked.evolution) else { return };
-        for (name, reader, query) in self.readers(table) {
+        for (name, &Reader { target: reader, ref query, .. }) in self.readers(table) {
             let Some(rule) = evolution.id_rule(name) else { continue };
             let (line, columns) = (query.table.place.line, rule.0.join(", "));
             let fix = select_an_id(table, name);
@@ -227,7 +203,7 @@ impl<'r> IdReview<'r> {
             verdict.misfits.push(Misfit {
                 table: id,
                 reader,
-                why: format!("line {line}: {why}. Fix: undo the migration, or {fix}"),
+                why: format!("line {line}: {why}. Fix: undo the migration. Or, once no upload is queued, {fix}, which gives the rows other ids"),
             });
         }
         let is_limited = !evolution.star_limits.is_empty() && !evolution.id_rules.is_empty();
@@ -245,11 +221,48 @@ impl<'r> IdReview<'r> {
     }
 }
 
+/// A column of the key keeps its place in the ids under a new name. Returns whether one has got a new name.
+fn follow_renames(before: &Table, tracked: &mut SyncedTable) -> bool {
+    let Some(table) = tracked.description.as_ref().filter(|it| it.id == before.id) else { return false };
+    let mut has_changed = false;
+    for (name, rule) in tracked.evolution.id_rules.iter_mut().filter(|it| !it.1.is_column()) {
+        let followed = if table.has_shifting_numbers {
+            let Some(key) = IdRule::keys_of(before).find(|it| it.has_columns_of(rule)) else { continue };
+            // A description of release 0.5.0 lacks the order of the index.
+            let keys = IdRule::keys_of(table).filter(|_| !before.unique_keys.is_empty());
+            rule.renamed_in(table, &key.0, keys.chain(IdRule::key_of(table)), |it| {
+                before.number_of(it).is_none()
+            })
+        } else {
+            let present = |name: &String| {
+                let now = table.columns.iter().find(|it| before.number_of(name) == Some(it.number));
+                now.map_or(name, |it| &it.name).clone()
+            };
+            IdRule(rule.0.iter().map(present).collect())
+        };
+        if followed != *rule && (followed.fits(table, name) || !rule.fits(table, name)) {
+            (*rule, has_changed) = (followed, true);
+        }
+    }
+    has_changed
+}
+
 /// The rules by which tablets know rows.
-pub(super) fn served_rules<'t>(tables: &'t Tables, rules: &Rules) -> Vec<&'t (TableName, IdRule)> {
-    let (review, all) =
-        (IdReview::of(rules), tables.with_parked().flat_map(|(_, it)| &it.evolution.id_rules));
-    all.filter(|(name, _)| review.is_served(name)).collect()
+pub(super) fn served_rules(tables: &Tables, rules: &Rules) -> IdRules {
+    let review = IdReview::of(rules);
+    let all = tables.with_parked().flat_map(|(_, it)| it.evolution.id_rules.iter().map(move |pin| (it, pin)));
+    let mut entries = Vec::new();
+    for (name, members) in all.filter(|(_, it)| review.is_served(&it.0)).into_group_map_by(|(_, it)| &it.0) {
+        let usual = &members[0].1.1;
+        entries.push((hash_of(&[&name.schema, &name.name]), usual));
+        let odd = members.iter().filter(|(_, it)| it.1 != *usual);
+        entries.extend(odd.map(|(table, it)| (memory::member_hash(name, &table.name), &it.1)));
+    }
+    entries.into_iter().sorted().collect()
+}
+
+fn starred(plan: &Plan) -> impl Iterator<Item = SyncedQuery<'_>> {
+    plan.definitions().iter().flat_map(|it| it.synced_queries()).filter(|it| it.leaves_id_to_star)
 }
 
 /// Those of the sources that share a tag with this one.

@@ -31,6 +31,7 @@ pub use self::earlier::MaskedColumn;
 pub use self::orphan::warnings;
 pub use self::pin::Pin;
 use crate::identity::{Database, DatabaseId};
+use crate::rows::outputs::Target;
 use crate::rows::rules::Rules;
 use crate::schema::SourceSchema;
 use crate::schema::tables::Tables;
@@ -124,27 +125,16 @@ impl Masks {
         }
         self.earlier.retain(|it| !it.is_from_pin);
         let mut limits = limits.into_iter().map(|(table, limit)| (table.id, limit)).into_group_map();
-        let (mut affected, mut has_changed) = (Vec::new(), false);
-        for (id, tracked) in tables.iter_mut() {
-            let Some(table) = &tracked.description else { continue };
-            let limits = limits.remove(&table.id).unwrap_or_default();
-            if limits == tracked.evolution.star_limits {
-                continue;
-            }
+        limit_each(tables, "`*` gives other columns beside a mask", |tracked| {
+            let table = tracked.description.as_ref()?;
+            let limits = Some(limits.remove(&table.id).unwrap_or_default());
+            let limits = limits.filter(|it| *it != tracked.evolution.star_limits)?;
             let before = rules.bind_each(table, &tracked.evolution);
-            (tracked.evolution.star_limits, has_changed) = (limits, true);
+            tracked.evolution.star_limits = limits;
             let both = before.zip(rules.bind_each(table, &tracked.evolution));
             let changed = both.filter(|(then, now)| then.1.hidden_columns() != now.1.hidden_columns());
-            if let Some(is_served) = changed.map(|((target, _), _)| target.is_active).max() {
-                let urgency = if is_served { CopyReason::Repair } else { CopyReason::Extend };
-                tracked.require(urgency, "`*` gives other columns beside a mask");
-                affected.push(id);
-            }
-        }
-        if has_changed {
-            tables.outdate_layouts();
-        }
-        affected
+            Some(changed.map(|((target, _), _)| target).collect())
+        })
     }
 
     /// Pins the new masks of `definitions`, and gives the limits of all their masks. `served` is what tablets get today, and
@@ -239,6 +229,28 @@ impl Masks {
         let names = tables.iter().flat_map(|it| names(it)).filter(|it| !copied.contains(it));
         is_needed.then(|| Pin::new(mask.id(), names.collect(), suspects))
     }
+}
+
+/// `limit` gives a table its limits. If they are new, it returns the readers that get other columns, for which the table is copied.
+/// Returns the tables that are copied.
+fn limit_each<'r>(
+    tables: &mut Tables,
+    reason: &str,
+    mut limit: impl FnMut(&mut SyncedTable) -> Option<Vec<&'r Target>>,
+) -> Vec<TableId> {
+    let (mut affected, mut has_changed) = (Vec::new(), false);
+    for (id, table) in tables.iter_mut() {
+        let Some(readers) = limit(table) else { continue };
+        has_changed = true;
+        if let Some(is_served) = readers.iter().map(|it| it.is_active).max() {
+            table.require(if is_served { CopyReason::Repair } else { CopyReason::Extend }, reason);
+            affected.push(id);
+        }
+    }
+    if has_changed {
+        tables.outdate_layouts();
+    }
+    affected
 }
 
 /// Each once, as the query has it in which it is most surely a mask.

@@ -6,16 +6,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bucketsync_row_index::TableId;
-use bucketsync_rules::{Definition, NewColumns, Plan};
+use bucketsync_rules::{Definition, MaskKind, NewColumns, Plan};
 use bucketsync_source_api::TableName;
 
-use super::names;
+use super::{limit_each, names, reads};
 use crate::index::record::DefinitionId;
 use crate::rows::rules::Rules;
 use crate::schema::tables::Tables;
-use crate::table::{CopyReason, SyncedTable};
+use crate::table::{Evolution, SyncedTable};
 
-/// The columns that each outgoing reader has been giving, by the names of the tables and of their roots.
+/// The columns that each outgoing reader has been giving, by the names of the tables, of their roots and of its wildcards.
 pub struct Given(BTreeMap<(DefinitionId, TableName), BTreeSet<String>>);
 
 impl Given {
@@ -27,8 +27,11 @@ impl Given {
                 let known = table.evolution.outgoing_stars.iter().find(|it| it.0 == reader);
                 let described = || table.description.as_deref().map(|it| names(it).collect());
                 let Some(columns) = known.map(|it| it.1.clone()).or_else(described) else { continue };
-                for name in [&table.name, table.root()] {
-                    given.entry((reader, name.clone())).or_default().extend(columns.iter().cloned());
+                for name in [table.name.clone(), table.root().clone()]
+                    .into_iter()
+                    .chain(outgoing.wildcards(reader, table))
+                {
+                    given.entry((reader, name)).or_default().extend(columns.iter().cloned());
                 }
             }
         }
@@ -37,31 +40,53 @@ impl Given {
 
     /// Gives each table its limits. Returns those that are read otherwise as a result.
     pub fn apply(&self, tables: &mut Tables, rules: &Rules) -> Vec<TableId> {
-        let (outgoing, mut affected, mut has_changed) = (Outgoing::of(rules), Vec::new(), false);
-        for (id, table) in tables.iter_mut() {
-            let Some(description) = table.description.as_deref() else { continue };
+        let outgoing = Outgoing::of(rules);
+        limit_each(tables, "it gained a column during a deploy", |table| {
+            let description = table.description.as_deref()?;
             let limits = Vec::from_iter(outgoing.readers(table).map(|reader| {
                 let given = table.names().find_map(|name| self.0.get(&(reader, name.clone())));
-                (reader, given.cloned().unwrap_or_else(|| names(description).collect()))
+                (
+                    reader,
+                    given.cloned().unwrap_or_else(|| self.for_new_table(reader, table, &outgoing, rules)),
+                )
             }));
             if limits == table.evolution.outgoing_stars {
-                continue;
+                return None;
             }
             let (before, columns) = (table.evolution.clone(), Vec::from_iter(names(description)));
-            (table.evolution.outgoing_stars, has_changed) = (limits, true);
+            table.evolution.outgoing_stars = limits;
             let differs =
                 |id| columns.iter().any(|it| before.keeps_back(id, it) != table.evolution.keeps_back(id, it));
-            let changed = rules.readers(table.names()).filter(|it| differs(it.id));
-            if let Some(is_served) = changed.map(|it| it.is_active).max() {
-                let urgency = if is_served { CopyReason::Repair } else { CopyReason::Extend };
-                table.require(urgency, "it gained a column during a deploy");
-                affected.push(id);
-            }
-        }
-        if has_changed {
-            tables.outdate_layouts();
-        }
-        affected
+            Some(rules.readers(table.names()).filter(|it| differs(it.id)).collect())
+        })
+    }
+
+    /// A table that is new to a reader may have been created in its migrated shape. It gives what the others under its wildcard do. With
+    /// none, as on a new shard, it gives its key and what the pending config sends as it is. It gives no name that the pending config masks.
+    fn for_new_table(
+        &self,
+        reader: DefinitionId,
+        table: &SyncedTable,
+        outgoing: &Outgoing,
+        rules: &Rules,
+    ) -> BTreeSet<String> {
+        let Some(description) = table.description.as_deref() else { return BTreeSet::new() };
+        let relatives = outgoing.wildcards(reader, table).find_map(|it| self.0.get(&(reader, it)));
+        let mut columns = relatives.cloned().unwrap_or_else(|| {
+            let next = rules.bind_each(description, &Evolution::default());
+            let next =
+                next.filter(|(it, _)| !it.is_active && outgoing.replaced.iter().all(|old| old.0 != it.id));
+            let sent =
+                next.flat_map(|(_, bound)| Vec::from_iter(bound.plain_columns())).reduce(|a, b| &a & &b);
+            let key = description.identity.key().into_iter().flatten().copied();
+            let named = sent.into_iter().flatten().chain(key).map(|it| description.columns[it].name.clone());
+            named.chain(["id".into()]).collect()
+        });
+        let masks = outgoing.successors.iter().flat_map(|it| it.masks());
+        masks
+            .filter(|it| it.name != "id" && reads(*it, description) && it.kind != MaskKind::Cast)
+            .for_each(|it| _ = columns.remove(it.name));
+        columns
     }
 }
 
@@ -87,7 +112,16 @@ impl<'r> Outgoing<'r> {
         }
     }
 
-    /// Those that have `*` on a table, if the pending config masks it anywhere, or lists its columns in the same stream.
+    /// Those through which a reader gets a table.
+    fn wildcards(&self, reader: DefinitionId, table: &SyncedTable) -> impl Iterator<Item = TableName> {
+        let patterns = self.replaced.iter().filter(move |it| it.0 == reader).flat_map(|it| &it.1.tables);
+        let matching = patterns
+            .filter(|read| read.is_wildcard() && table.names().any(|it| read.matches(&it.schema, &it.name)));
+        matching.map(|it| TableName { schema: it.schema.clone(), name: it.table.clone() })
+    }
+
+    /// Those that have `*` on a table, if the pending config masks it anywhere, or lists its columns in the same stream. A stream that goes
+    /// over to another table may mean the same one, under the name that it is to get.
     fn readers<'a>(&'a self, table: &'a SyncedTable) -> impl Iterator<Item = DefinitionId> {
         let fates = move |definition: &'a Definition| {
             let all = definition.new_columns();
@@ -96,7 +130,12 @@ impl<'r> Outgoing<'r> {
         let is_stricter = move |next: &'a Definition, replaced: &Definition| {
             fates(next).any(|it| {
                 it == NewColumns::MaybeMasked || it == NewColumns::LeftOut && next.name == replaced.name
-            })
+            }) || next.name == replaced.name
+                && fates(next).next().is_none()
+                && next.new_columns().any(|(read, fate)| {
+                    fate != NewColumns::Sent
+                        && replaced.tables.iter().all(|it| !it.matches(&read.schema, &read.table))
+                })
         };
         let starred = self.replaced.iter().filter(move |it| fates(it.1).any(|it| it != NewColumns::LeftOut));
         starred.filter(move |it| self.successors.iter().any(|next| is_stricter(next, it.1))).map(|it| it.0)

@@ -1,0 +1,181 @@
+//! An upgrade keeps the ids and the buckets that are right, and mends the others. `scripts/test upgrade` runs these.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bucketsync_testkit::{Cluster, MongoDb, MySql, Postgres, Source, wait_for};
+use itertools::Itertools;
+use mongodb::bson::doc;
+
+use crate::support::{BINARY, Device};
+
+/// What the leader logs when it holds a table's readers for a copy.
+const HELD: &str = "urgency=Repair";
+
+/// One node, and Ada's tablet.
+struct Site(Cluster, Device);
+
+impl Site {
+    /// `release` is the variable that names the program.
+    async fn start(release: &str, source: &impl Source, queries: &[&str]) -> Self {
+        let streams = queries
+            .iter()
+            .enumerate()
+            .map(|(nth, it)| format!("  s{nth}:\n    auto_subscribe: true\n    query: {it}\n"));
+        let config = format!("config: {{edition: 3}}\nstreams:\n{}", streams.format(""));
+        let cluster = Cluster::builder(BINARY, source, &config).voters(1).build().unwrap();
+        cluster.node(0).set_binary(std::env::var(release).unwrap().into());
+        cluster.node(0).start().unwrap();
+        cluster.wait_ready().await.unwrap();
+        let device = Device::new(&cluster);
+        let mut site = Self(cluster, device);
+        site.sync().await;
+        site
+    }
+
+    /// Returns how many rows were sent.
+    async fn sync(&mut self) -> u64 {
+        let Self(cluster, device) = self;
+        let sync = async {
+            let mut connection = device.connect(&cluster.node(0).url()).await.unwrap();
+            device.complete(&mut connection).await.unwrap();
+        };
+        tokio::time::timeout(Duration::from_secs(60), sync).await.expect("the tablet is held");
+        device.tablet.take_counters().puts
+    }
+
+    /// Returns what the new release logs, once its copies and deploys have ended.
+    async fn upgrade(&self) -> String {
+        let node = self.0.node(0);
+        node.stop().await.unwrap();
+        let logged = node.log().len();
+        node.set_binary(BINARY.into());
+        node.start().unwrap();
+        node.wait_ready().await.unwrap();
+        node.admin(&["verify"]).await.unwrap();
+        wait_for("the deploy", async || node.status().await.ok()?["deploy"].is_null().then_some(()))
+            .await
+            .unwrap();
+        node.admin(&["verify"]).await.unwrap();
+        node.log().split_off(logged)
+    }
+
+    fn ids(&self) -> BTreeMap<String, String> {
+        let rows = self.1.tablet.rows().map(|(row, _)| (row.table.to_string(), &row.id)).into_group_map();
+        rows.into_iter().map(|(table, ids)| (table, ids.iter().sorted().join(" "))).collect()
+    }
+
+    /// The tablet is not held, keeps its buckets, and is sent no row.
+    async fn assert_upgrade_goes_unnoticed(&mut self) {
+        let buckets = |site: &Self| site.1.tablet.buckets().map(|it| it.0.to_owned()).sorted().collect_vec();
+        let before = (self.ids(), buckets(self));
+        assert!(!before.0.is_empty());
+        let log = self.upgrade().await;
+        assert!(!log.contains(HELD), "{log}");
+        assert_eq!((self.sync().await, (self.ids(), buckets(self))), (0, before));
+    }
+}
+
+/// The second partition has its key's columns in another order.
+fn partitioned(name: &str, org: &str, key: &str, own_key: &str) -> String {
+    format!(
+        "CREATE TABLE {name} (org {org} NOT NULL, n int NOT NULL {key}) PARTITION BY LIST (org);
+         CREATE TABLE {name}_1 (org {org} NOT NULL, n int NOT NULL {own_key}); ALTER TABLE {name} ATTACH PARTITION {name}_1 FOR VALUES IN ('1');
+         CREATE TABLE {name}_2 (n int NOT NULL, org {org} NOT NULL {own_key}); ALTER TABLE {name} ATTACH PARTITION {name}_2 FOR VALUES IN ('2');
+         INSERT INTO {name} VALUES ('1', 2), ('2', 1);"
+    )
+}
+
+fn postgres(schema: &str) -> Postgres {
+    let postgres = Postgres::start().unwrap();
+    postgres.sql(&format!("{schema}; CREATE PUBLICATION powersync FOR ALL TABLES")).unwrap();
+    postgres
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs the program of release 0.5.0, which RELEASE_0_5_0 names"]
+async fn partitions_keep_the_ids_of_release_0_5_0_where_those_cannot_clash() {
+    let key = ", PRIMARY KEY (org, n)";
+    let postgres = postgres(&(partitioned("a", "text", key, "") + &partitioned("b", "text", "", key)));
+    let mut site = Site::start("RELEASE_0_5_0", &postgres, &["SELECT * FROM a", "SELECT * FROM b"]).await;
+    site.assert_upgrade_goes_unnoticed().await;
+    let ids = site.ids();
+    assert_eq!(ids["a"], r#"["1",2] [1,"2"]"#);
+
+    // The source's record has each partition's own order.
+    let node = site.0.node(0);
+    let record = "SELECT 1 FROM pg_largeobject_metadata WHERE encode(lo_get(oid), 'escape') ~ 'id_rules'";
+    let client = postgres.client().await.unwrap();
+    wait_for("the record", async || client.query(record, &[]).await.unwrap().pop()).await.unwrap();
+    node.wipe().unwrap();
+    node.start().unwrap();
+    node.wait_ready().await.unwrap();
+    site.sync().await;
+    assert_eq!(site.ids(), ids);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs the program of release 0.5.0, which RELEASE_0_5_0 names"]
+async fn rows_that_shared_an_id_under_release_0_5_0_get_ids_of_their_own() {
+    let notes =
+        "CREATE TABLE notes (id int PRIMARY KEY, channel text); INSERT INTO notes VALUES (1, NULL), (2, '')";
+    let postgres = postgres(&(partitioned("a", "int", ", PRIMARY KEY (org, n)", "") + notes));
+    let queries = ["SELECT * FROM a", "SELECT channel AS id, count(*) AS n FROM notes GROUP BY channel"];
+    let mut site = Site::start("RELEASE_0_5_0", &postgres, &queries).await;
+    assert_eq!(site.1.tablet.rows().count(), 2);
+    site.upgrade().await;
+    site.sync().await;
+    assert_eq!((site.1.tablet.rows().count(), &*site.ids()["a"]), (4, "[1,2] [2,1]"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs MySQL, and the program of the last release, which RELEASE names"]
+async fn a_long_decimal_that_is_only_selected_holds_nobody_after_the_last_release() {
+    let mysql = MySql::start().unwrap();
+    mysql.sql("CREATE TABLE jobs (id int PRIMARY KEY, owner varchar(9), price decimal(19,4)); INSERT INTO jobs VALUES (1, 'ada', 12.5)").unwrap();
+    let mut site = Site::start("RELEASE", &mysql, &["SELECT * FROM jobs WHERE owner = auth.user_id()"]).await;
+    site.assert_upgrade_goes_unnoticed().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs MongoDB, and the program of the last release, which RELEASE names"]
+async fn documents_hold_their_readers_after_the_last_release_only_if_a_key_is_a_boolean() {
+    let query =
+        "SELECT _id AS id FROM jobs WHERE crew IN (SELECT crew FROM members WHERE user_id = auth.user_id())";
+    for has_boolean in [false, true] {
+        let server = MongoDb::start().await.unwrap();
+        let app = server.database().await.unwrap();
+        let members = [doc! {"user_id": "ada", "crew": "north"}, doc! {"user_id": "ada", "crew": 1}];
+        app.collection("members").insert_many(members).await.unwrap();
+        let jobs = [
+            doc! {"_id": "a", "crew": "north"},
+            doc! {"_id": "b", "crew": 1},
+            doc! {"_id": "c", "crew": true},
+        ];
+        app.collection::<mongodb::bson::Document>("jobs")
+            .insert_many(&jobs[..2 + usize::from(has_boolean)])
+            .await
+            .unwrap();
+        let mut site = Site::start("RELEASE", &server, &[query]).await;
+        if has_boolean {
+            site.upgrade().await;
+            assert_eq!((site.sync().await, &*site.ids()["jobs"]), (0, "a b"));
+        } else {
+            site.assert_upgrade_goes_unnoticed().await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs the program of release 0.5.0, which RELEASE_0_5_0 names"]
+async fn a_row_that_a_cast_of_release_0_5_0_let_through_leaves() {
+    let postgres = postgres(
+        "CREATE TABLE t (id int PRIMARY KEY, code char(5)); INSERT INTO t VALUES (1, 'ann'), (2, 'bob')",
+    );
+    let mut site =
+        Site::start("RELEASE_0_5_0", &postgres, &["SELECT id FROM t WHERE code::text NOT LIKE '%b'"]).await;
+    assert_eq!(site.ids()["t"], "1 2");
+    site.upgrade().await;
+    site.sync().await;
+    assert_eq!(site.ids()["t"], "1");
+}

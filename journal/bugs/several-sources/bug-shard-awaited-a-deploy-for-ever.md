@@ -1,0 +1,9 @@
+# A shard that once awaited a deploy was dropped by a rollback, and kept empty disks from starting
+
+**Found by** a tester of the fixes that followed 0.5.0.
+
+**A rollback.** A shard that did not fit the active config was marked as awaiting a deploy, and the mark was never cleared. So a rollback to any earlier config left its rows out, and was never refused. Now the mark goes when a config that was made for the shard becomes active. The standbys from before go with it, since their buckets lack its rows. The model in `operating/layouts` had the same mistake, and was corrected.
+
+**Empty disks.** The node's file was compiled for all present sources, which it did not fit, and was refused for good. The source's record has a hash of the config's sources. Sources are added at the end, so the leader now finds the first few that have that hash. Until the record has been read, a refusal of the file is not final.
+
+**Tests.** `layouts::a_shard_that_once_awaited_a_deploy…` and `an_empty_disk_starts_while_a_second_shard_awaits_a_deploy`.
