@@ -128,7 +128,10 @@ fn check_sync_config(config: &mut Config) -> Result<()> {
         }
         Some((file, Err(errors))) => {
             warn!("{} is invalid, so the active sync config stays: {errors}", file.origin);
-            config.sync_config = None;
+            // It may be the active config, beside a source that awaits a deploy. Empty disks then need it.
+            if Plan::widest_layout(&file.text, &config.layout()).is_none() {
+                config.sync_config = None;
+            }
         }
         None => {}
     }

@@ -467,11 +467,6 @@ impl Deploys {
             );
         }
         let outcome = self.start_deploy(writer, config, meaning, IfMissing::Wait);
-        let State { identity, sources, .. } = writer.state();
-        if outcome.is_err() && sources.are_several() && identity.recorded.reservations.is_none() {
-            let why = "the source's record may yet show that this config was deployed for fewer sources";
-            return answer(writer, Err(Refusal::Unavailable(why.into())), responder);
-        }
         if let (Ok(_), Some(required)) = (&outcome, &mut writer.state_mut().identity.recorded.required_config)
         {
             // Shards may have come or gone since it was deployed.

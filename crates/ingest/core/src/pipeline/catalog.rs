@@ -119,7 +119,7 @@ pub fn review(
     if writer.id == SourceId::FIRST {
         writer.state_mut().upgrade_masks(rules, database);
     }
-    inherit_pins(writer, rules);
+    inherit_pins(writer, rules, schema);
     let (others, before) = (tables_of_others(writer), described_for_others(writer.state(), writer.id));
     let ids_of_shards = &crate::schema::ids::rules_of_shards(writer.state(), writer.id);
     let is_config_lost = writer.state().identity.recorded.awaits_config();
@@ -156,7 +156,7 @@ pub fn review(
 }
 
 /// A source may meet the table of a mask long after the others have. A mask that is new to tablets is pinned by each source for itself.
-fn inherit_pins(writer: &mut SourceWriter, rules: &Rules) {
+fn inherit_pins(writer: &mut SourceWriter, rules: &Rules, schema: &SourceSchema) {
     let state = writer.state();
     if !state.sources.are_several() {
         return;
@@ -165,6 +165,8 @@ fn inherit_pins(writer: &mut SourceWriter, rules: &Rules) {
     let served = Vec::from_iter(served.flat_map(|(it, _)| it.masks()).map(|it| it.id()));
     let mut masks = writer.source().schema.masks.clone();
     masks.inherit(state.sources.iter().map(|it| &it.schema.masks), |it| served.contains(it));
+    let has_shifting_numbers = schema.tables().any(|it| it.has_shifting_numbers);
+    masks.forget_names_like(state.sources.iter().map(|it| &it.schema.masks), has_shifting_numbers);
     writer.source_mut().schema.masks = masks;
 }
 

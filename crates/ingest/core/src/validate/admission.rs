@@ -17,7 +17,7 @@ use crate::config::meaning::{Meaning, has_source_nulls};
 use crate::rows::rules::Rules;
 use crate::schema::names::{Subject, absent, unresolved};
 use crate::schema::{Schemas, SourceSchema};
-use crate::state::State;
+use crate::state::{SourceState, State};
 use crate::validate::{check_across, check_plan};
 
 /// The state holds up to four configs, and has to fit in an entry along with much else.
@@ -55,7 +55,11 @@ pub fn meaning_of_file(state: &State, config: &str) -> Meaning {
     (required.filter(|it| !it.is_of(configs.newest())).map(|it| it.id.meaning(&layout)))
         .or_else(|| known.map(Meaning::of))
         .or_else(|| configs.lost_meaning(config, &layout))
-        .unwrap_or_else(|| Meaning { defaults: configs.defaults_for(config), layout })
+        .unwrap_or_else(|| {
+            // Empty disks may have lost it while a source awaited a deploy. It stays pending unless the source's record confirms that.
+            let earlier = configs.newest().is_none().then(|| Plan::widest_layout(config, &layout)).flatten();
+            Meaning { defaults: configs.defaults_for(config), layout: earlier.unwrap_or(layout) }
+        })
 }
 
 /// Streams that are new get joins at ingest. A config that is active or on standby gets those that it had.
@@ -182,6 +186,13 @@ pub fn find_obstacle(state: &State, schemas: Option<&Schemas>, pending: &Plan) -
     // A config that was in service is built again whatever has become of the source, and what is wrong in it is held.
     if configs.is_resuming() || configs.is_sealing() {
         return None;
+    }
+    let is_left_out = |it: &SourceState| it.awaits_deploy && pending.layout().position(&it.name).is_none();
+    if configs.active.is_none()
+        && state.sources.iter().any(is_left_out)
+        && let Err(errors) = Plan::compile_for(pending.text(), &state.layout())
+    {
+        return Some(errors.to_string());
     }
     let Assessment { mut errors, missing, .. } = assess(state, schemas, pending);
     // A cluster that starts afresh holds the definitions concerned, and serves the others.

@@ -549,3 +549,19 @@ async fn a_pending_mask_covers_a_table_that_is_created_in_its_migrated_shape() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_name_that_one_shard_has_given_to_a_masked_column_does_not_count_in_anothers_new_table() {
+    let first = "CREATE TABLE t (id int PRIMARY KEY, v text, ssn text)";
+    let rigs = crate::row_ids::sources(&[("default", first), ("default", "")]).await;
+    let request = Request::DeployBeforeMigration {
+        config: crate::support::tablet::streams(&["SELECT *, '***' AS ssn FROM t"]),
+    };
+    let Reply::Deploy(reply) = rigs[0].insist(request).await else { panic!() };
+    rigs[0].active(reply.version).await;
+    rigs[0].catch_up().await;
+    rigs[0].sql("ALTER TABLE t DROP v; ALTER TABLE t RENAME ssn TO v");
+    rigs[0].has_problem("leaves out v").await;
+    rigs[1].sql("CREATE TABLE t (id int PRIMARY KEY, v text); INSERT INTO t VALUES (2, 'SECRET')");
+    assert_eq!(rigs[0].shown("t").await["2"], serde_json::json!({"id": 2, "ssn": "***"}));
+}

@@ -207,3 +207,12 @@ async fn known_issue_rows_of_two_tables_with_one_id_are_shown_in_the_order_of_th
     rig.sql("INSERT INTO a VALUES (1, 'a')");
     assert_eq!(rig.shown("t").await["1"]["label"], "b", "the earlier query's row is shown");
 }
+
+#[tokio::test]
+async fn a_table_that_a_deploy_moves_to_another_source_keeps_its_ids() {
+    let migrated = format!("{STOCK}; ALTER TABLE stock ADD id text");
+    let rigs = sources(&[("directory", STOCK), ("default", &migrated)]).await;
+    rigs[0].deploy(&streams(&[r#"SELECT * FROM "directory.public".stock"#])).await;
+    rigs[0].deploy(&streams(&["SELECT * FROM stock"])).await;
+    assert_eq!(ids(&rigs[0], "stock").await, "[1,2] [2,1]");
+}

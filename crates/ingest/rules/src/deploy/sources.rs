@@ -6,6 +6,12 @@ use crate::leaves::TablePattern;
 use crate::plan::{Definition, Plan};
 
 impl Plan {
+    /// The most of the `current` sources, from the first on, for which a config compiles. Sources are added at the end.
+    pub fn widest_layout(config: &str, current: &Layout) -> Option<Layout> {
+        let first = |count| Layout { sources: current.sources[..if count > 1 { count } else { 0 }].into() };
+        (1..=current.sources.len()).rev().map(first).find(|it| Self::compile_for(config, it).is_ok())
+    }
+
     /// [`Self::of_source`] for each of the `current` sources.
     pub fn of_each_source(&self, current: &Layout) -> Vec<Self> {
         let catalog = Catalog {

@@ -2,7 +2,8 @@
 //!
 //! 1. The rule by which tablets know its rows: in the table's own state, or in the source's record if that is the later.
 //! 2. The rule that the config had when it was last active, or before its table went away.
-//! 3. The rule of the rows that it replaces: the same table's under another name, or another table's in the same table of the client.
+//! 3. The rule of the rows that it replaces: the same table's under another name, another table's in the same table of the client,
+//!    or those of the same name in another source.
 //! 4. That of another shard.
 //! 5. What a first deploy makes of it.
 //!
@@ -120,7 +121,7 @@ impl<'a> Chooser<'a> {
             Some(served) => stored.filter(|_| self.is_returning && served.is_column()).or(Some(served)),
             None => stored.or_else(|| self.replaced_by(name, members).into_iter().find(fits)),
         };
-        Some(match (own, self.known.shards.get(name)) {
+        Some(match (own, self.known.shards.of_tables.get(name)) {
             (Some(own), Some((theirs, true)))
                 if theirs.has_columns_of(&own) && theirs.may_clash(&own, members[0].0) =>
             {
@@ -156,7 +157,8 @@ impl<'a> Chooser<'a> {
         let active = self.review.rules.active_plan().and_then(|it| self.of_plan(it));
         let replaced = self.outgoing.iter().filter(is_replaced);
         let replaced = replaced.filter_map(move |it| active?.get(&it.table.schema, &it.table.table));
-        renamed.map(|it| &it.1).chain(replaced).cloned().collect()
+        let moved = self.known.shards.served.iter().filter_map(|it| it.get(&name.schema, &name.name));
+        renamed.map(|it| &it.1).chain(replaced).chain(moved).cloned().collect()
     }
 
     fn of_plan(&self, plan: &Plan) -> Option<&'a IdRules> {

@@ -31,11 +31,17 @@ use crate::api::sources::SourceId;
 use crate::rows::outputs::Target;
 use crate::rows::rules::Rules;
 use crate::schema::tables::Tables;
-use crate::state::State;
+use crate::state::{SourceState, State};
 use crate::table::{CopyReason, Evolution, IdRule, SyncedTable, has_column};
 
-/// The rules of the other shards' tables. Each says whether its source is listed before this one, and so prevails.
-pub type ShardsRules = BTreeMap<TableName, (IdRule, bool)>;
+/// What the other sources know of the rules.
+#[derive(Default)]
+pub struct ShardsRules {
+    /// Those of the tables of the sources that share a tag with this one. Each says whether its source is listed earlier, and so prevails.
+    of_tables: BTreeMap<TableName, (IdRule, bool)>,
+    /// Those by which tablets know any source's rows, since a deploy may move a table from one to another.
+    served: Vec<IdRules>,
+}
 
 /// What is known of the rules outside of one source's state.
 pub struct Known<'a> {
@@ -265,15 +271,20 @@ fn starred(plan: &Plan) -> impl Iterator<Item = SyncedQuery<'_>> {
     plan.definitions().iter().flat_map(|it| it.synced_queries()).filter(|it| it.leaves_id_to_star)
 }
 
-/// Those of the sources that share a tag with this one.
 pub fn rules_of_shards(state: &State, own: SourceId) -> ShardsRules {
-    let mut found = ShardsRules::new();
+    let mut found = ShardsRules::default();
+    for SourceState { schema, .. } in state.sources.ids().filter(|it| *it != own).map(|it| &state.sources[it])
+    {
+        let recorded = Some(&schema.served_before.id_rules).filter(|it| !it.is_empty());
+        let stored = || schema.ids_of_configs.of(&state.configs.active.as_ref()?.config);
+        found.served.extend(recorded.or_else(stored).cloned());
+    }
     let is_shard =
         |id: &SourceId| *id != own && !state.sources[*id].tags.is_disjoint(&state.sources[own].tags);
     for id in state.sources.ids().filter(is_shard) {
         for (name, rule) in state.sources[id].tables.with_parked().flat_map(|(_, it)| &it.evolution.id_rules)
         {
-            found.entry(name.clone()).or_insert_with(|| (rule.clone(), id < own));
+            found.of_tables.entry(name.clone()).or_insert_with(|| (rule.clone(), id < own));
         }
     }
     found

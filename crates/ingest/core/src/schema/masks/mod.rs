@@ -79,6 +79,18 @@ impl Masks {
         self.merge(&inherited, Vec::new());
     }
 
+    /// Has each pin forget the names that the same mask's pin has lost in any of the `sources`.
+    pub fn forget_names_like<'a>(
+        &mut self,
+        sources: impl Iterator<Item = &'a Self>,
+        has_shifting_numbers: bool,
+    ) {
+        for theirs in sources.flat_map(|it| &it.pins) {
+            let ours = self.pins.iter_mut().filter(|it| it.mask == theirs.mask);
+            ours.for_each(|it| it.forget_names_like(theirs, has_shifting_numbers));
+        }
+    }
+
     /// Leaves out the columns that any of the `sources` does beside the same mask.
     pub fn withhold_like(&mut self, sources: &[Self]) {
         for theirs in sources.iter().flat_map(|it| &it.pins) {

@@ -64,6 +64,15 @@ impl Pin {
         self.suspects.extend(Vec::from_iter(given.cloned()));
     }
 
+    /// A name that has left its column in another source may be on the masked values of a table that this one has yet to see.
+    pub(super) fn forget_names_like(&mut self, other: &Self, has_shifting_numbers: bool) {
+        // There the names count for the tables that have been seen too, which have their own migration to come.
+        if !has_shifting_numbers || self.seen.is_empty() {
+            let had = other.seen.iter().flat_map(|(numbers, _)| numbers.keys());
+            had.filter(|it| !other.names.contains(*it)).for_each(|it| _ = self.names.remove(it));
+        }
+    }
+
     pub(super) fn suspects(&self) -> &BTreeSet<String> {
         &self.suspects
     }
