@@ -280,12 +280,12 @@ async fn an_empty_disk_starts_while_a_second_shard_awaits_a_deploy() {
     site.add(DEFAULT).await;
     let text = joined().text().replace("sources: {same_shard: true}\n", "");
     site.node().deploy(&text).await.unwrap();
+    site.active = joined().deployed_for(&site.databases);
     site.add(DEFAULT).await;
     site.node().wipe().unwrap();
     std::fs::write(site.cluster.sync_config_path(), text).unwrap();
     site.node().start().unwrap();
     site.await_sources().await;
     await_report(site.node(), "source `d3`: its rows are not synced").await;
-    site.active = joined().deployed_for(&site.databases[..2]);
     site.check().await;
 }
