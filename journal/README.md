@@ -467,6 +467,7 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [Batches that a cold start replayed turned deferring off](bugs/ingest/bug-batches-at-a-restart-turned-deferring-off.md) | Fixed | 0.5.1 |
 | [Rows in many ranked groups stalled every tablet](bugs/ingest/bug-rows-in-many-groups-stalled-everyone.md) | Fixed | 0.5.1 |
 | [Updates of a row that is too large to keep starved its readers](bugs/ingest/bug-updates-of-a-row-too-large-to-keep-starved-its-readers.md) | Fixed | 0.5.1 |
+| [A reload sent all of a table's timed or ranked rows again](bugs/ingest/bug-reload-sent-timed-and-ranked-rows-again.md) | Fixed | 0.5.1 |
 
 ### Postgres: bugs
 
@@ -636,6 +637,8 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [A write checkpoint came before the rows of a tenant that had just got its home](bugs/several-sources/bug-a-write-checkpoint-passed-a-new-tenants-rows.md) | Fixed | 0.5.1 |
 | [One tenant's copy held every other tenant that was on its way to that shard](bugs/several-sources/bug-one-tenants-copy-held-a-shards-new-tenants.md) | Fixed | 0.5.1 |
 | [`verify` and `erase` never began while moves overlapped](bugs/several-sources/bug-verify-and-erase-waited-while-moves-overlapped.md) | Open | |
+| [A shard that once awaited a deploy was dropped by a rollback, and kept empty disks from starting](bugs/several-sources/bug-shard-awaited-a-deploy-for-ever.md) | Fixed | 0.5.1 |
+| [A shard's table got other ids, or more columns beside a mask, than the query had elsewhere](bugs/several-sources/bug-shards-shared-neither-ids-nor-lost-names.md) | Fixed | 0.5.1 |
 
 ### Schema changes: bugs
 
@@ -766,6 +769,8 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [A valid config with a time window or an array of readers is refitted for ever: the deploy never ends, and a first start never gets ready](bugs/deploys/bug-deploy-never-ends-in-a-refit-loop.md) | Fixed | 0.5.1 |
 | [The dry run says that nobody gains or loses a row when `= 1` becomes `= true`, and the deploy then gives and takes rows](bugs/deploys/bug-dry-run-misses-true-for-1.md) | Open | |
 | [A rollback, or the deploy of a table's new name, forgets how ids are made, and empties tablets](bugs/deploys/bug-rollback-and-rename-forget-how-ids-are-made.md) | Open | |
+| [A pending mask did not cover a table that the outgoing `*` met for the first time](bugs/deploys/bug-pending-mask-missed-a-new-table.md) | Fixed | 0.5.1 |
+| [Two queries gave the rows of two tables one id](bugs/deploys/bug-two-queries-gave-two-rows-one-id.md) | Fixed | 0.5.1 |
 
 ### Holds and timed grants: bugs
 
@@ -951,6 +956,10 @@ The release is the one that brought the fix. Many bugs were made and fixed betwe
 | [Regression: the upgrade empties `owner = nullif(auth.user_id(), '0')` for a numeric `sub`](bugs/upgrades/bug-upgrade-empties-nullif-of-a-numeric-sub.md) | Open | |
 | [The upgrade holds tablets on a partitioned table whose ids cannot clash](bugs/upgrades/bug-upgrade-holds-partitions-whose-ids-cannot-clash.md) | Open | |
 | [The upgrade silently renames the rows of a partition whose columns are in another order](bugs/upgrades/bug-upgrade-renames-a-partitions-rows.md) | Open | |
+| [A config of 0.5.0 lost its meaning of `matches` at a rollback, or on empty disks](bugs/upgrades/bug-rollback-forgot-the-meaning-of-matches.md) | Fixed | 0.5.1 |
+| [The upgrade from 0.4.1 held tablets for a whole comparison, although no key had changed](bugs/upgrades/bug-upgrade-held-tablets-whose-keys-were-unchanged.md) | Fixed | 0.5.1 |
+| [The upgrade kept rows that a cast of `char(n)` had let through](bugs/upgrades/bug-upgrade-kept-rows-of-old-casts.md) | Fixed | 0.5.1 |
+| [The upgrade from 0.4.1 renames two kinds of bucket](bugs/upgrades/bug-upgrade-renames-two-kinds-of-bucket.md) | Open | |
 
 ### Load and memory: bugs
 
