@@ -3,7 +3,9 @@
 
 pub use crate::driver::record::{has_moved_to, is_given_up};
 pub use crate::driver::{Approach, Following, Monitor, Resumed, Resumption, Session, Source, Start};
-pub use crate::identity::{Database, LastChange, Settings, SlotOrigin, SourceFacts, SourcePoint, Timeline};
+pub use crate::identity::{
+    Database, LastChange, PlacedWrite, Settings, SlotOrigin, SourceFacts, SourcePoint, Timeline,
+};
 pub use crate::index::record::{DefinitionId, RowRecord};
 pub use crate::pipeline::{
     CatalogMessage, Declared, Known, Reading, SchemaTracker, review, stored_table, track_vanished,

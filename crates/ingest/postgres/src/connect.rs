@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bucketsync_ingest::extension::{
-    Approach, Database, Description, Following, Known, Result, Resumed, Resumption, Settings, SharedStatus,
-    SlotOrigin, SourceFacts, Start, Stop, Timeline, is_given_up,
+    Approach, Database, Description, Following, Known, PlacedWrite, Result, Resumed, Resumption, Settings,
+    SharedStatus, SilentHosts, SlotOrigin, SourceFacts, Start, Stop, Timeline, has_moved_to, is_given_up,
 };
 use bucketsync_model::Era;
 use bucketsync_postgres_api::{
-    self as postgres, Changes, Connection, Continuity, Error, Position, Publication, Server, SlotStatus,
-    Source, Subscription, Table, WalId,
+    self as postgres, Changes, Connection, Continuity, Error, OtherHost, Position, Publication, Server,
+    SlotStatus, Source, Subscription, Table, WalId,
 };
 use bucketsync_source_api::{ControlStore, Presence};
 use tokio::time::Instant;
@@ -75,6 +75,10 @@ pub async fn approach(
         connection.ensure_no_successor(is_given_up)
     );
     newest?;
+    // The disks and this server's record may both be from before a failover. The voters have asked the first source's hosts.
+    if known.is_cold_start && !known.is_first {
+        ensure_not_left(&*connection, SilentHosts::Await).await?;
+    }
     let ((subscription, server), publication, ((record, slot, era_mark), later_prefix)) =
         (subscribed?, publication?, traces?);
     let database = Database::Numbered {
@@ -84,6 +88,7 @@ pub async fn approach(
     };
     let facts = SourceFacts {
         run: Some(server.started_us),
+        process: Some(server.started_us),
         objection: later_prefix.map(|prefix| {
             format!("the cluster has gone on under the `slot_name_prefix` '{prefix}', so what is kept under this one is out of date")
         }),
@@ -109,6 +114,32 @@ pub async fn approach(
         }),
         facts,
     ))
+}
+
+/// As [`SourceConnection::ensure_not_left`](bucketsync_ingest::extension::SourceConnection::ensure_not_left).
+pub async fn ensure_not_left(connection: &dyn Connection, silent: SilentHosts) -> Result<(), Error> {
+    let (address, others) = (connection.address(), connection.other_hosts().await);
+    if others.is_empty() {
+        return Ok(());
+    }
+    let (ours, mut doubt) = (connection.record().await?, None);
+    for other in others {
+        match other {
+            OtherHost::Primary(it) if has_moved_to(&it, &ours) => {
+                connection.pass_over();
+                let why = format!("{address} is an old primary: another host has taken over");
+                return Err(Error::Lasting(why));
+            }
+            OtherHost::Silent { host, why } if silent == SilentHosts::Await => {
+                doubt = Some(format!(
+                    "{host} cannot be asked ({why}), and starting voters would not know if {host} had taken over from \
+                         {address}. Start it. If it is gone for good, take it out of `uri`, and restart the voters"
+                ));
+            }
+            _ => {}
+        }
+    }
+    doubt.map(Error::Lasting).map_or(Ok(()), Err)
 }
 
 fn timeline(WalId { system_id, timeline }: WalId) -> Timeline {
@@ -142,19 +173,20 @@ impl Approach for BySlot {
             || self.control.0.recovered_to().await? > Some(subscription.timeline_start().await?))
     }
 
-    async fn find(
-        &mut self,
-        known: &Known,
-        expects_slot: bool,
-        followed: &[Description],
-    ) -> Result<Presence, Error> {
+    async fn find(&mut self, known: &Known, followed: &[Description]) -> Result<Presence, Error> {
         let publication =
             known.recorded.reservations.as_ref().map_or(self.publication.oid, |it| it.origin.publication);
         let tables = followed.iter().filter_map(|it| it.decoder_as());
-        if known.last_change.published.is_some()
-            && reload::is_reloaded(tables, publication, &self.publication)
+        let is_same_system = known
+            .last_change
+            .published
+            .as_ref()
+            .and_then(|it| it.timeline)
+            .is_some_and(|it| it.system_id == self.server.wal_id.system_id);
+        if let Some(sign) =
+            reload::sign_in_holders(tables, publication, &self.publication).filter(|_| is_same_system)
         {
-            return Ok(Presence::Lost(reload::SIGN.into()));
+            return Ok(Presence::Lost(sign.into()));
         }
         let search = Search {
             connection: &*self.control.0,
@@ -168,13 +200,19 @@ impl Approach for BySlot {
                 .as_ref()
                 .and_then(|it| it.origin.database.timeline()),
             read_at: known.progress.last_commit.map(|it| it.time),
-            unread_for: known.unread_for,
-            expects_slot,
         };
         let (presence, subscription) =
             search.find(&known.last_change, self.subscription.take().expect(USED_UP)).await?;
         self.subscription = Some(subscription);
         Ok(presence)
+    }
+
+    async fn has_started_past(&mut self, write: PlacedWrite) -> Result<bool, Error> {
+        let subscription = self.subscription.as_mut().expect(USED_UP);
+        Ok(matches!(
+            subscription.continuity(wal_id(write.timeline), write.position).await?,
+            Continuity::Proven
+        ) && self.control.0.recovered_to().await? >= Some(write.position))
     }
 
     /// Each table must have the OID that it had, and have been made by a transaction with a later id than the last that we streamed.

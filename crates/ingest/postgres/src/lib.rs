@@ -28,12 +28,12 @@ mod values;
 
 use bucketsync_ingest::extension::{
     Approach, Known, OwnForm, SharedStatus, SilentHosts, Source, SourceClient, SourceConnection, SourceFacts,
-    SourceSchema, Stop, has_moved_to,
+    SourceSchema, Stop,
 };
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use bucketsync_postgres_api::{self as postgres, OtherHost, Snapshots};
+use bucketsync_postgres_api::{self as postgres, Snapshots};
 use bucketsync_rules::Plan;
 use bucketsync_source_api::{ControlStore, Finding, Result, Snapshotter, Wanted};
 
@@ -109,29 +109,7 @@ impl SourceConnection for Connection {
     }
 
     async fn ensure_not_left(&self, silent: SilentHosts) -> Result<()> {
-        let (connection, address) = (&self.control.0, self.control.0.address());
-        let others = connection.other_hosts().await;
-        if others.is_empty() {
-            return Ok(());
-        }
-        let (ours, mut doubt) = (connection.record().await?, None);
-        for other in others {
-            match other {
-                OtherHost::Primary(it) if has_moved_to(&it, &ours) => {
-                    connection.pass_over();
-                    let why = format!("{address} is an old primary: another host has taken over");
-                    return Err(postgres::Error::Lasting(why));
-                }
-                OtherHost::Silent { host, why } if silent == SilentHosts::Await => {
-                    doubt = Some(format!(
-                        "{host} cannot be asked ({why}), and starting voters would not know if {host} had taken over from \
-                         {address}. Start it. If it is gone for good, take it out of `uri`, and restart the voters"
-                    ));
-                }
-                _ => {}
-            }
-        }
-        doubt.map(postgres::Error::Lasting).map_or(Ok(()), Err)
+        connect::ensure_not_left(&*self.control.0, silent).await
     }
 
     async fn describe(&self, wanted: &Wanted) -> Result<SourceSchema> {

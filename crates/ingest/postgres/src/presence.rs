@@ -10,13 +10,11 @@
 //! | Its recovery ended before the change | Lost |
 //! | Our slot has been acknowledged past the change | Present |
 //! | Its timeline descends from a later one that was accepted | Present |
-//! | It was promoted, and has run since before the old primary was last read | Present |
 //! | Our slot can send the change's transaction again | As that shows |
-//! | It was promoted, and started within a minute of this leader's losing the old primary | Present |
-//! | It was promoted, and started later. It may be the standby of a backup | Unknown |
-//! | Its recovery ended after the change | Present |
-//! | The slot is invalid, or we have given it up, or a later timeline explains its loss | Unknown |
-//! | The slot is missing, as in a base backup that was started twice | Lost |
+//! | It was promoted, and has run since before the old primary was last read | Inferred |
+//! | It was promoted, and started later. It may be the standby of a backup | Inferred |
+//! | Its recovery ended after the change. That may be the second recovery of a backup | Inferred |
+//! | None of these, as in a base backup that was started twice | Unknown |
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -24,14 +22,11 @@ use bucketsync_ingest::extension::{LastChange, SourcePoint, Timeline};
 use bucketsync_postgres_api::{
     Connection, Continuity, Error, Result, Resumed, Server, SlotStatus, Subscription, WalId,
 };
-use bucketsync_source_api::{Presence, Proof};
+use bucketsync_source_api::{Inference, Presence, Proof};
 
-const SLOTLESS: &str = "it has restarted without bucketsync's slot, so it cannot show that it has them";
 /// A server may have only one WAL sender to spare, and takes a moment to end the last.
 const SENDER_RELEASE: Duration = Duration::from_millis(50);
 const SENDER_ATTEMPTS: u32 = 20;
-/// To hide a restore, a backup must be started, write on, and have a standby made of it, all unseen by a leader that keeps calling.
-const SHORTEST_RESTORE: Duration = Duration::from_secs(60);
 
 pub struct Search<'a> {
     pub connection: &'a dyn Connection,
@@ -45,10 +40,6 @@ pub struct Search<'a> {
     pub accepted_timeline: Option<Timeline>,
     /// When the last transaction that was read had committed.
     pub read_at: Option<SystemTime>,
-    /// As [`Known::unread_for`](bucketsync_ingest::extension::Known::unread_for).
-    pub unread_for: Option<Duration>,
-    /// False during a gap, after a teardown, and under a new slot prefix.
-    pub expects_slot: bool,
 }
 
 impl Search<'_> {
@@ -109,9 +100,8 @@ impl Search<'_> {
         }
         let since_1970 = |us| UNIX_EPOCH + Duration::from_micros(us);
         let read_at = [self.read_at, last_commit.map(|it| it.time), self.accepted_start_us.map(since_1970)];
-        if now.timeline > timeline && read_at.into_iter().any(|it| it > Some(since_1970(started_us))) {
-            return Ok(Presence::Present(Proof::RunningStandby));
-        }
+        let was_running =
+            now.timeline > timeline && read_at.into_iter().any(|it| it > Some(since_1970(started_us)));
         let is_promoted =
             now.timeline > timeline && subscription.is_promoted_from(WalId { system_id, timeline }).await?;
         if self.slot.is_some_and(|it| !it.lost)
@@ -125,24 +115,14 @@ impl Search<'_> {
                 Err(error) => return Err(error),
             }
         }
-        Ok(match recovered_to {
-            _ if is_promoted && !last.was_missed && self.has_started_promptly().await? => {
-                Presence::Present(Proof::PromptFailover)
-            }
-            _ if is_promoted => Presence::Unknown,
-            // It may be a second recovery, of a backup that has been written to since the first.
-            Some(_) if !last.was_missed => Presence::Present(Proof::Recovery),
-            _ if self.slot.is_some() || !self.expects_slot || now.timeline > timeline => Presence::Unknown,
-            _ => Presence::Lost(SLOTLESS.into()),
+        Ok(if was_running {
+            Presence::Inferred(Inference::RunningStandby)
+        } else if is_promoted {
+            let uptime = self.connection.clock().await?.saturating_sub(Duration::from_micros(started_us));
+            Presence::Inferred(Inference::Replica { uptime })
+        } else {
+            recovered_to.map_or(Presence::Unknown, |_| Presence::Inferred(Inference::Recovery))
         })
-    }
-
-    /// Each of the two durations is by one clock.
-    async fn has_started_promptly(&self) -> Result<bool> {
-        let Some(unread_for) = self.unread_for else { return Ok(false) };
-        let uptime =
-            self.connection.clock().await?.saturating_sub(Duration::from_micros(self.server.started_us));
-        Ok(unread_for < uptime + SHORTEST_RESTORE)
     }
 
     async fn subscribe_again(&self) -> Result<Box<dyn Subscription>> {

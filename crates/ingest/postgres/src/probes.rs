@@ -10,11 +10,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketsync_ingest::extension::{
-    Copies, PresumedKey, Result, Rules, SourceSchema, SourceWriter, Stop, review,
-};
+use bucketsync_ingest::extension::{Copies, PresumedKey, Result, Rules, SourceSchema, SourceWriter, review};
 use bucketsync_postgres_api::{
-    CatalogScope, CatalogVersion, ObjectId, Position, Publication, ReplicaIdentity,
+    CatalogScope, CatalogVersion, Error, ObjectId, Position, Publication, ReplicaIdentity,
 };
 use tokio::time::Instant;
 
@@ -48,6 +46,7 @@ pub struct Question {
     pub unless: Option<i64>,
     /// Tables that are wanted whatever they are called now.
     pub followed: Arc<KnownNames>,
+    pub named: Arc<[reload::Named]>,
 }
 
 pub struct Answer(pub CatalogVersion, pub Option<(Publication, Pasts)>);
@@ -59,6 +58,7 @@ pub struct Probes {
     interval: Duration,
     scope: Arc<CatalogScope>,
     followed: Arc<KnownNames>,
+    named: Arc<[reload::Named]>,
     last: Option<CatalogVersion>,
     last_began: Instant,
     /// The fingerprint that the last review covers. A read that finds another one describes the catalog again.
@@ -102,6 +102,7 @@ impl Probes {
             interval,
             scope: Arc::default(),
             followed: Arc::default(),
+            named: Arc::default(),
             last: None,
             last_began: now,
             reviewed: None,
@@ -198,6 +199,7 @@ impl Probes {
             }
             Question {
                 followed: self.followed.clone(),
+                named: self.named.clone(),
                 scope: self.scope.clone(),
                 awaited: awaited.or(has_unseen.then(|| logged_through(writer))),
                 unless: self.reviewed.filter(|_| !must_describe),
@@ -283,12 +285,11 @@ impl Probes {
         pasts: &Pasts,
     ) -> Result<SourceSchema> {
         check_origin(writer.source().slot, &publication)?;
-        // The next connect finds that too, and asks for an operator.
-        let followed = writer.source().tables.values().filter_map(crate::described);
-        if writer.intake().last_change.published.is_some()
-            && reload::is_reloaded(followed, publication.oid, &publication)
-        {
-            return Err(Stop::Blocked(reload::SIGN.into()));
+        let followed = writer.source().tables.values().filter_map(described);
+        let sign = reload::sign_in_holders(followed, publication.oid, &publication).map(String::from);
+        let sign = sign.or_else(|| named_tables(writer, rules).iter().find_map(|it| it.sign(&publication)));
+        if let Some(sign) = sign.filter(|_| writer.intake().last_change.published.is_some()) {
+            return Err(Error::Reloaded(sign).into());
         }
         self.older_writers.update(&publication);
         let judge = CatalogJudge {
@@ -303,12 +304,18 @@ impl Probes {
         };
         let schema = schema_of(&publication);
         review(writer, copies, rules, &schema, &judge)?;
-        self.followed = KnownNames::of(writer).into();
+        (self.followed, self.named) = (KnownNames::of(writer).into(), named_tables(writer, rules));
         let changeovers = writer.source().tables.values().flat_map(|table| &table.changeover);
         self.awaited = changeovers.map(|it| it.writers.clone()).filter(|it| !it.is_empty()).collect();
         (self.publication, self.is_continuous) = (Some(publication.into()), true);
         Ok(schema)
     }
+}
+
+fn named_tables(writer: &SourceWriter, rules: &Rules) -> Arc<[reload::Named]> {
+    let named =
+        writer.source().tables.with_parked().filter(|(_, it)| rules.wanted().names.contains(&it.name));
+    named.filter_map(|(_, it)| described(it).and_then(reload::Named::of)).collect()
 }
 
 /// No commit that the log has any part of starts after this.

@@ -1,26 +1,76 @@
 //! Recognizes a dump that is loaded into the database which is being read.
 //!
-//! That keeps the server, the database and our slot, and yet takes back every commit since the dump. It shows as the loss of all the
-//! followed tables together with what held them: `pg_restore --clean` drops the publication, and other scripts drop the schema.
-//! A migration that replaces tables does neither.
+//! That keeps the server, the database and our slot, and yet takes back every commit since the dump. A migration also drops tables and
+//! makes others, but shows none of these signs:
+//!
+//! | Sign | Comes from |
+//! | --- | --- |
+//! | A followed table has gone, and the publication with it | `pg_restore --clean` by the publication's owner |
+//! | Every followed table has gone with its schema | A script that drops the schema first |
+//! | A table that a query names was made again under that name, and got its key only later | Any load: `pg_dump` puts keys after the rows |
 
-use bucketsync_postgres_api::{ObjectId, Publication, Table};
+use std::time::Duration;
 
-pub const SIGN: &str =
-    "every synced table has been dropped with its schema or the publication, as when a dump is loaded";
+use bucketsync_postgres_api::{ObjectId, Publication, Table, TableName};
+
+/// A load drops keys, then tables, and then makes tables, each in a transaction of its own. So after either kind of drop, the catalog
+/// is taken only once it has stood still for the first of these, or after the second.
+pub const PAUSE: Duration = Duration::from_millis(400);
+pub const PATIENCE: Duration = Duration::from_secs(3);
+
+/// A table that a query names, as it was last described.
+pub struct Named {
+    oid: ObjectId,
+    name: TableName,
+    has_key: bool,
+}
+
+impl Named {
+    /// A partition gets its key when it is attached, whoever makes it.
+    pub fn of(table: &Table) -> Option<Self> {
+        let (name, has_key) = (table.present(&table.name).clone(), table.primary_key.is_some());
+        table.partition_of.is_empty().then_some(Self { oid: table.oid, name, has_key })
+    }
+
+    fn namesake<'a>(&self, now: &'a Publication) -> Option<&'a Table> {
+        now.tables.iter().find(|it| *it.present(&it.name) == self.name)
+    }
+
+    /// Whether this may be the start of a load.
+    pub fn is_being_dropped(&self, now: &Publication) -> bool {
+        match self.namesake(now) {
+            Some(table) => table.oid == self.oid && self.has_key && table.primary_key.is_none(),
+            None => !now.existing.contains(&self.oid),
+        }
+    }
+
+    pub fn sign(&self, now: &Publication) -> Option<String> {
+        let table = self.namesake(now).filter(|_| !now.existing.contains(&self.oid))?;
+        let lacked_key = now.keyed_later.contains(&table.oid) || self.has_key && table.primary_key.is_none();
+        (lacked_key && !now.renamed_by.contains_key(&table.oid)).then(|| {
+            format!("{} has been dropped, and created again with no primary key at first", self.name)
+        })
+    }
+}
 
 /// `followed` are as they were last described, under the `known` publication.
-pub fn is_reloaded<'a>(
+pub fn sign_in_holders<'a>(
     followed: impl Iterator<Item = &'a Table>,
     known: ObjectId,
     now: &Publication,
-) -> bool {
+) -> Option<&'static str> {
     // OIDs rise, so a schema with a higher one was made after the table.
-    let has_lost_schema = |table: &Table| {
+    let has_lost_schema = |table: &&Table| {
         now.schemas.get(&table.present(&table.name).schema).is_none_or(|&oid| oid > table.oid)
     };
-    let is_gone =
-        |table: &Table| !now.existing.contains(&table.oid) && (now.oid != known || has_lost_schema(table));
-    let mut followed = followed.peekable();
-    followed.peek().is_some() && followed.all(is_gone)
+    let (kept, gone): (Vec<_>, Vec<_>) = followed.partition(|it| now.existing.contains(&it.oid));
+    if gone.is_empty() {
+        None
+    } else if now.oid != known {
+        Some("a synced table has been dropped together with the publication, as when a dump is loaded")
+    } else {
+        (kept.is_empty() && gone.iter().all(has_lost_schema)).then_some(
+            "every synced table has been dropped together with its schema, as when a dump is loaded",
+        )
+    }
 }

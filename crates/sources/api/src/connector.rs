@@ -3,6 +3,7 @@
 use std::net::IpAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use tokio::sync::watch;
@@ -114,6 +115,8 @@ pub struct ServerCheck {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Presence {
     Present(Proof),
+    /// Its log has the transaction's position or id. So does a backup that was restored and written to, so ingest weighs this.
+    Inferred(Inference),
     /// With the sign of that, as a clause.
     Lost(String),
     /// It has no proof, as when its log no longer reaches back that far. It is read only if it is the very
@@ -128,20 +131,23 @@ pub enum Proof {
     SameProcess,
     /// Its log has that very transaction, or a later one that was read, with the same id and time.
     SameTransaction,
-    /// It has the transaction's id, which another server gave out. So this one cannot have used it again.
-    ForeignId,
     /// Our slot has been acknowledged past it, which we do only on a server that has it.
     Acknowledged,
     /// Its timeline descends from one that began after the transaction, and was proven to have it.
     ProvenTimeline,
-    /// It was a running standby while the old primary was being read, and was promoted past the transaction.
-    RunningStandby,
-    /// It was promoted past the transaction, and started too soon after the old primary was lost for a restore to lie in between.
-    PromptFailover,
-    /// It has started by a recovery that ended past the transaction, and no server was found to lack that.
-    Recovery,
     /// There is nothing to prove: tablets have no change, or have it from a database that is told apart by its identity.
     NotNeeded,
+}
+
+/// How a server came by the position or the id of a transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Inference {
+    /// From its primary, as a standby that was running while that one was being read.
+    RunningStandby,
+    /// From another server, at some time.
+    Replica { uptime: Duration },
+    /// By the recovery with which it started.
+    Recovery,
 }
 
 pub struct Resume {

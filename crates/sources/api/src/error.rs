@@ -16,6 +16,10 @@ pub enum Error {
     /// If that happens again at the same place, only a new position gets past it.
     #[error("the stream cannot be decoded: {0}")]
     Undecodable(String),
+    /// A dump is being loaded over the tables, which takes back every commit since it was made. With the sign of that, as a clause.
+    /// Nothing more is read until an operator adopts the result.
+    #[error("a dump has been loaded: {0}")]
+    Reloaded(String),
     /// Someone has to change the source's settings or grants.
     #[error("{0}")]
     Lasting(String),

@@ -33,7 +33,8 @@ pub use bucketsync_rules::{
     Collation, ColumnType, Folding, IcuRules, Plan, Tailoring, TypeModifier, ValueOptions,
 };
 pub use connector::{
-    Connection, Connector, Database, Identity, Presence, Proof, Resume, Resumed, ServerCheck, is_loopback,
+    Connection, Connector, Database, Identity, Inference, Presence, Proof, Resume, Resumed, ServerCheck,
+    is_loopback,
 };
 pub use control::{Confirmation, ControlRecord, ControlStore, ReaderLock};
 pub use decoder::RowDecoder;

@@ -99,6 +99,9 @@ pub struct Publication {
     /// The transaction that created each of `existing`.
     #[serde(default)]
     pub created_by: BTreeMap<ObjectId, u32>,
+    /// Those of `tables` whose primary key came in a later transaction than they did, or after a later table.
+    #[serde(default)]
+    pub keyed_later: BTreeSet<ObjectId>,
     /// The ids from that of the oldest open transaction to just after the newest that had ended. They wrap around.
     pub recent_transactions: (u32, u32),
     /// What a [`CatalogVersion`] must cover to show any change to this description.

@@ -346,6 +346,7 @@ impl FakeServer {
             partitioned: Vec::new(),
             renamed_into: Default::default(),
             created_by: Default::default(),
+            keyed_later: Default::default(),
             parents: Vec::new(),
             moves: all.iter().filter_map(|table| Some((table.oid, table.renamed?.into()))).collect(),
             // The catalog's versions stand for transactions here.

@@ -122,7 +122,7 @@ impl Approach for ByCursor {
         self.connected.control()
     }
 
-    async fn find(&mut self, known: &Known, _: bool, _: &[Description]) -> Result<Presence> {
+    async fn find(&mut self, known: &Known, _: &[Description]) -> Result<Presence> {
         let published = known.last_change.published.as_ref().and_then(|it| it.cursor.as_ref());
         match published.filter(|_| known.recorded.database_name.as_ref() == Some(&self.name)) {
             Some(cursor) => self.connected.connection.find(&cursor.to_string()).await,

@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use bucketsync_source_api::{ControlStore, Cursor, ObjectId, Position, Presence, Result, Wanted};
 
 use super::Following;
-use crate::identity::{SlotOrigin, Timeline};
+use crate::identity::{PlacedWrite, SlotOrigin, Timeline};
 use crate::pipeline::Known;
 use crate::shared_status::SharedStatus;
 use crate::table::Description;
@@ -23,10 +23,13 @@ pub trait Approach: Send {
         Ok(false)
     }
 
-    /// Whether it has the [last published change](Known::last_change). It `expects_slot` unless that was given up. The `followed`
-    /// tables are as they were last described.
-    async fn find(&mut self, known: &Known, expects_slot: bool, followed: &[Description])
-    -> Result<Presence>;
+    /// Whether it has the [last published change](Known::last_change). The `followed` tables are as they were last described.
+    async fn find(&mut self, known: &Known, followed: &[Description]) -> Result<Presence>;
+
+    /// Whether its log reached that far when it began to take writes.
+    async fn has_started_past(&mut self, _write: PlacedWrite) -> Result<bool> {
+        Ok(false)
+    }
 
     /// For a server of a later version: its [`upgraded_at`](crate::identity::SourceFacts::upgraded_at).
     async fn find_upgrade(&mut self, _known: &Known, _followed: &[Description]) -> Result<Option<Position>> {

@@ -46,11 +46,10 @@ impl Driver {
         {
             facts.seems_restored |= self.serve_during(approach.lacks_slot(dataset, used_on)).await?;
         }
-        let expects_slot = known.slot.is_some() && !has_new_prefix && last_slot != Some(LastSlot::TornDown);
         let followed =
             self.decide(|it| Vec::from_iter(it.tables().values().flat_map(|it| it.description.clone())));
         // Checkpoints go on while a source is connected to, and can publish its last changes.
-        let presence = self.serve_during(approach.find(&self.known(), expects_slot, &followed)).await?;
+        let presence = self.serve_during(approach.find(&self.known(), &followed)).await?;
         if let (
             Some(Database::Numbered { major_version: then, .. }),
             Database::Numbered { major_version: now, .. },
@@ -58,6 +57,11 @@ impl Driver {
             && now > then
         {
             facts.upgraded_at = self.serve_during(approach.find_upgrade(&known, &followed)).await?;
+        }
+        if let Some(write) = known.last_change.placed_write
+            && facts.reservations.as_ref().is_some_and(|it| it.serial < write.serial)
+        {
+            facts.has_reused_positions = self.serve_during(approach.has_started_past(write)).await?;
         }
         let origin = self.decide(|it| it.judge_source(facts, &presence));
         // Every other host is an old primary beside a standby that has been promoted, so that one stays the one to adopt.

@@ -39,6 +39,8 @@ pub struct SourceFacts {
     pub settings: Option<Settings>,
     /// Where its log goes on, if it is of a later version and has kept every table that is followed.
     pub upgraded_at: Option<Position>,
+    /// Whether it has started with a log that reaches past a write of our record, and yet lacks that write.
+    pub has_reused_positions: bool,
     pub era_mark: Option<Era>,
 }
 
@@ -64,6 +66,7 @@ impl SourceFacts {
             publication: 0,
             settings: None,
             upgraded_at: None,
+            has_reused_positions: false,
             era_mark: None,
         }
     }

@@ -132,6 +132,8 @@ mod tests {
             is_record_current: true,
             is_same_process: false,
             has_later_write: false,
+            has_reused_positions: false,
+            unread_for: None,
         };
         let facts = SourceFacts::new(known.database, String::new(), String::new(), Default::default());
         let mut case = Case { facts: SourceFacts { publication: 9, ..facts }, evidence };

@@ -31,7 +31,7 @@ pub use self::facts::{LastSlot, SourceFacts, expected_slot};
 pub use self::judgement::judge;
 pub use self::limits::{SPARE_IDS, afford};
 pub use self::loss::Loss;
-pub use self::published::{LastChange, SourcePoint};
+pub use self::published::{LastChange, PlacedWrite, SourcePoint};
 pub use self::replay::{LostStretches, RollingSum, SumMark, Waypoints};
 pub use self::reservations::{ConfigMark, RecoveryPlan, Reservations, Successor};
 pub use self::source::{Database, DatabaseId, Evidence, Origin, Timeline};
@@ -92,7 +92,7 @@ pub struct Recorded {
     /// What a connector calls the database.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub database_name: Option<String>,
-    /// The [process](SourceFacts::process) of the server that was last accepted, for a source that has no slots.
+    /// The [process](SourceFacts::process) of the server that was last accepted.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub process: Option<u64>,
     /// Stands in for the source's copy, where that keeps no record. It is committed before it is acted on, so that every later
@@ -122,6 +122,11 @@ impl Recorded {
     /// Before the first connect, which writes them.
     pub fn logged_reservations(&self) -> &Reservations {
         self.reservations.as_ref().expect("they are written at each connect")
+    }
+
+    /// That of the server which was last accepted. Every release has kept the run, where there is one.
+    pub fn last_process(&self) -> Option<u64> {
+        self.reservations.as_ref().map(|it| it.server_started_us).filter(|&it| it != 0).or(self.process)
     }
 
     /// The source has these now.

@@ -72,4 +72,8 @@ pub struct Evidence {
     pub is_same_process: bool,
     /// Whether its record has a write that was made after the last change.
     pub has_later_write: bool,
+    /// As in [`SourceFacts`](super::SourceFacts).
+    pub has_reused_positions: bool,
+    /// How long ago this leader's last session with the source ended, if there was one.
+    pub unread_for: Option<std::time::Duration>,
 }

@@ -3,8 +3,6 @@
 //! The first source keeps the cluster's record: its op ids, its deploys and its revocations. Any other has a record too, which
 //! serves only to recognize it. So the others are read only once the first has shown that this cluster is the owner.
 
-use std::time::Duration;
-
 use bucketsync_source_api::{Cursor, ObjectId, Position, Presence, Restart};
 
 use super::Pipeline;
@@ -39,8 +37,8 @@ pub struct Known {
     pub last_change: LastChange,
     /// Whether no leader has taken up the source since the voters last started together.
     pub is_cold_start: bool,
-    /// How long ago this leader's last session with it ended, if there was one.
-    pub unread_for: Option<Duration>,
+    /// Whether it keeps the cluster's record.
+    pub is_first: bool,
 }
 
 /// The pipeline, as it is lent to the code that connects to one source.
@@ -68,11 +66,8 @@ impl Connecting<'_> {
         let (state, intake) = (self.pipeline.writer.state(), &self.pipeline.writer.intakes[self.id]);
         let (source, recorded) = (&state.sources[self.id], state.recorded(self.id));
         let incarnation = self.pipeline.cluster.recorder.incarnation();
-        let SourcePipeline { vetting, down_since, .. } = &self.pipeline.sources[self.id];
         Known {
-            unread_for: down_since
-                .filter(|_| vetting.has_followed)
-                .map(|it| self.pipeline.writer.now.instant - it),
+            is_first: self.id == SourceId::FIRST,
             dataset: state.dataset(self.id),
             recorded: recorded.clone(),
             slot: source.slot,
@@ -105,12 +100,16 @@ impl Connecting<'_> {
     /// [last published change](Known::last_change), of which it has shown `presence`.
     pub fn judge_source(&mut self, facts: &SourceFacts, presence: &Presence) -> Result<Origin> {
         self.ensure_is_no_duplicate(facts)?;
-        let (Known { last_change, is_cold_start, recorded, .. }, mut is_missed) = (self.known(), false);
+        let Known { mut last_change, is_cold_start, recorded, .. } = self.known();
+        let SourcePipeline { vetting, down_since, .. } = &self.pipeline.sources[self.id];
+        let unread_for =
+            down_since.filter(|_| vetting.has_followed).map(|it| self.pipeline.writer.now.instant - it);
+        let mut is_overruled = false;
         let ceiling = |it: &Option<Reservations>| it.as_ref().map(|it| it.id_ceiling);
         let has_later_ids = ceiling(&facts.reservations) >= ceiling(&recorded.reservations);
         let (writer, vetting) =
             (&mut self.pipeline.writer.of(self.id), &mut self.pipeline.sources[self.id].vetting);
-        let origin = vetting.judge_source(writer, facts, |evidence| {
+        let origin = vetting.judge_source(writer, facts, unread_for, |evidence| {
             let epoch = judge(facts, evidence)?;
             // These disks are old, and an operator has since adopted this very server. That a later leader has accepted it is not
             // enough, since its disks may have been older still. Nor does the epoch alone show the order: a backup from a branch that
@@ -118,19 +117,15 @@ impl Connecting<'_> {
             let is_later =
                 |it: Origin| it.adopted > Some(evidence.known.epoch) && it.database == facts.database;
             let is_accepted = is_cold_start && has_later_ids && evidence.recorded.is_some_and(is_later);
-            let objection = last_change.objection(presence, evidence).filter(|_| !is_accepted);
-            is_missed = objection.is_some();
-            objection.map_or(Ok(epoch), Err)
+            let objection = last_change.weigh(presence, evidence);
+            is_overruled = objection.is_some() && is_accepted;
+            objection.filter(|_| !is_accepted).map_or(Ok(epoch), Err)
         });
         // The problem that is reported, or withdrawn, makes the entry that stores this.
-        let (is_adopted, intake) = (vetting.has_adopted(facts.database), writer.intake_mut());
-        match (&origin, presence) {
-            (Err(_), _) => intake.last_change.was_missed |= is_missed,
-            (Ok(_), Presence::Present(_) | Presence::Unknown) if !is_adopted => {
-                intake.last_change.was_missed = false
-            }
-            (Ok(_), _) => intake.last_change = LastChange::default(),
-        }
+        let (is_adopted, intake) = (vetting.has_adopted(facts), writer.intake_mut());
+        last_change.was_missed &= origin.is_err();
+        let is_given_up = origin.is_ok() && (is_adopted || is_overruled);
+        intake.last_change = if is_given_up { LastChange::default() } else { last_change };
         tracing::debug!(?presence, is_accepted = origin.is_ok(), "has the source the last published change?");
         let accepted = crate::Accepted { instance: facts.instance.clone(), is_adopted };
         intake.status.update(|status| status.accepted = origin.is_ok().then_some(accepted));
@@ -232,6 +227,7 @@ impl Connecting<'_> {
     fn note_taken_up(&mut self, earlier: Option<Origin>, origin: Origin) {
         let Pipeline { writer, cluster, sources, .. } = &mut *self.pipeline;
         let writer = &mut writer.of(self.id);
+        sources[self.id].seals.begin_session(writer.recorded().logged_reservations());
         if let Some(reason) = sources[self.id].vetting.note_taken_up(writer, earlier, origin) {
             abandon_slot(writer, cluster.deploys.rules_of(self.id), reason);
         }

@@ -170,6 +170,11 @@ impl Markers {
         self.complete_as_of = self.complete_as_of.max(self.passed.0.min(self.primary.confirmed()));
     }
 
+    /// That of the next marker to be sent, and of the last to have come through.
+    pub fn numbers(&self) -> (u64, u64) {
+        (self.last + 1, self.passed.1)
+    }
+
     /// Whether a marker of this term has come through.
     pub fn has_passed_one(&self) -> bool {
         self.passed.1 > 0

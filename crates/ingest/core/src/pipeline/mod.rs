@@ -50,6 +50,7 @@ mod removal;
 mod report;
 mod requests;
 mod row;
+mod sealing;
 mod source;
 mod stream;
 mod time;
@@ -349,6 +350,7 @@ impl Pipeline {
         self.writer.close_entry_if_due();
         // A checkpoint's marker is committed while the log commits the checkpoint.
         for id in self.sources.ids() {
+            self.sources[id].tend_seals(&mut self.writer.of(id), &mut self.cluster.recorder);
             self.sources[id].send_marker(&self.writer.of(id), self.cluster.recorder.incarnation());
         }
         Ok(())

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bucketsync_row_index::TableId;
-use bucketsync_source_api::Position;
+use bucketsync_source_api::{Error, Position};
 use tokio::time::Instant;
 
 use super::catalog::CatalogWatch;
@@ -18,7 +18,7 @@ use crate::deploy::Proposal;
 use crate::index::overlay::EntryNumber;
 use crate::index_gc::IndexGc;
 use crate::reconcile::{Copies, Step};
-use crate::recorder::{SchemaRecorder, Vetting};
+use crate::recorder::{SchemaRecorder, Seals, Vetting};
 use crate::rows::rules::Rules;
 use crate::stop::{Result, Stop};
 use crate::writer::SourceWriter;
@@ -28,6 +28,7 @@ pub struct SourcePipeline {
     /// Its place among the connections of this node's service config, unless they lack it.
     pub connection: Option<usize>,
     pub vetting: Vetting,
+    pub seals: Seals,
     pub markers: Markers,
     /// The writer has all that the source had committed before this moment. It is [`Markers::complete_as_of`], but stands still
     /// while the source is [kept open](crate::writer::Writer::is_kept_open).
@@ -74,6 +75,7 @@ impl SourcePipeline {
         Self {
             connection,
             vetting,
+            seals: Seals::default(),
             markers,
             complete_as_of: None,
             down_since: None,
@@ -94,7 +96,10 @@ impl SourcePipeline {
         let catalog = session.catalog.alarm(&*session.stream.tracker);
         // Only a turn would put these off.
         let in_turn = [catalog, session.stream.deferrals.alarm(now)].into_iter().filter(|_| has_turns);
-        in_turn.chain([self.markers.alarm(now), self.copies.alarm(now)]).flatten().min()
+        in_turn
+            .chain([self.markers.alarm(now), self.copies.alarm(now), self.seals.alarm(now)])
+            .flatten()
+            .min()
     }
 
     pub fn has_changes_in_hand(&self) -> bool {
@@ -122,7 +127,8 @@ impl SourcePipeline {
         self.copies.end_session(&reason);
         self.markers.end_session();
         writer.intake().status.note_failure(stop);
-        if self.recurrence.is_gap(stop, writer.progress().position) {
+        let is_harmless_reload = matches!(stop, Stop::Source(Error::Reloaded(sign)) if !writer.intake_mut().last_change.note_reload(sign));
+        if is_harmless_reload || self.recurrence.is_gap(stop, writer.progress().position) {
             abandon_slot(writer, rules, &reason);
         }
         self.outage = Some(reason);
@@ -200,7 +206,9 @@ impl SourcePipeline {
             (SourceEvent::PrimaryChecked { confirmation, spacing }, _) => {
                 markers.note_checked(confirmation, spacing)
             }
-            (SourceEvent::ReservationsWritten(marks), _) => cluster.recorder.note_written(writer, marks),
+            (SourceEvent::ReservationsWritten(marks), _) => {
+                self.note_reservations(writer, &mut cluster.recorder, marks)
+            }
             (SourceEvent::WriteCeilingRaised(ceiling), _) => cluster.write_checkpoints.note_raised(ceiling),
             (SourceEvent::ChosenCeilingRaised(recorded), _) => {
                 let released = cluster.write_checkpoints.chosen.note_recorded(recorded);

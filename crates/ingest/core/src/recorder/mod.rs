@@ -3,6 +3,7 @@
 mod branches;
 mod eras;
 mod schema;
+mod seals;
 mod vetting;
 
 use bucketsync_model::{AncestryEntry, Branch, Event, OpId, fenced_incarnation};
@@ -11,6 +12,7 @@ use self::branches::Branches;
 pub use self::branches::assume_loss;
 use self::eras::{Eras, ensure_ids_are_left};
 pub use self::schema::{SchemaRecord, SchemaRecorder};
+pub use self::seals::Seals;
 pub use self::vetting::{Vetting, await_operator};
 use crate::api::request::Responder;
 use crate::api::sources::SourceId;
@@ -264,6 +266,15 @@ impl Recorder {
             self.write(writer, marks);
         }
         Ok(())
+    }
+
+    pub fn is_writing(&self) -> bool {
+        self.is_writing
+    }
+
+    /// Writes the reservations as they are.
+    pub fn seal(&mut self, writer: &mut Writer) {
+        self.write(writer, writer.state().identity.recorded.logged_reservations().clone());
     }
 
     /// Keeps the source's mark in step with the configs, and returns whether it is. If so, and `is_activating`, the

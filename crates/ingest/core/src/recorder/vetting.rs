@@ -1,5 +1,7 @@
 //! Decides at each connect whether a server is the source that the log was read from. Each source has its own [`Vetting`].
 
+use std::time::Duration;
+
 use crate::api::request::Responder;
 use crate::identity::{Database, Evidence, Origin, Reservations, Settings, SlotOrigin, SourceFacts};
 use crate::stop::{Result, Stop};
@@ -7,6 +9,9 @@ use crate::writer::SourceWriter;
 use crate::{ProblemKind, Refusal, Reply};
 
 const ADDRESSES_REMEMBERED: usize = 16;
+
+/// A database, and the [process](SourceFacts::process) of its server. Another process may be of another backup.
+type Candidate = (Database, Option<u64>);
 
 /// What one term knows of a source's identity, beyond the replicated state.
 #[derive(Default)]
@@ -17,8 +22,8 @@ pub struct Vetting {
     /// Whether the last two connections were to different databases, and both were refused.
     has_rival_refusals: bool,
     /// The database that was last refused, until one is taken up, and the one that an operator has since adopted.
-    refused: Option<Database>,
-    adopted: Option<Database>,
+    refused: Option<Candidate>,
+    adopted: Option<Candidate>,
     /// This node's, once it has connected, and whether most voters have the same.
     settings: Option<Settings>,
     are_settings_confirmed: bool,
@@ -41,8 +46,8 @@ impl Vetting {
         self.refused.is_some()
     }
 
-    pub fn has_adopted(&self, database: Database) -> bool {
-        self.adopted == Some(database)
+    pub fn has_adopted(&self, facts: &SourceFacts) -> bool {
+        self.adopted == Some((facts.database, facts.process))
     }
 
     /// Where the server stands in our history, unless it needs an operator's word. `judge` gives its epoch, or why it does.
@@ -50,9 +55,10 @@ impl Vetting {
         &mut self,
         writer: &mut SourceWriter,
         facts: &SourceFacts,
+        unread_for: Option<Duration>,
         judge: impl FnOnce(&Evidence) -> Result<u64, String>,
     ) -> Result<Origin> {
-        self.instance = None;
+        (self.instance, self.adopted) = (None, self.adopted.filter(|_| self.has_adopted(facts)));
         let (&SourceFacts { database, publication, has_our_slot, .. }, found) =
             (facts, facts.reservations.as_ref());
         let (state, recorded, slot) = (writer.state(), writer.recorded(), writer.source().slot);
@@ -77,8 +83,8 @@ impl Vetting {
         let earlier =
             recorded.settings.as_ref().zip(facts.settings.as_ref()).filter(|(then, now)| then != now);
         (self.settings, self.database_name) = (facts.settings.clone(), facts.name.clone());
-        if earlier.is_some() && !self.are_settings_confirmed && self.adopted != Some(database) {
-            self.refused = Some(database);
+        if earlier.is_some() && !self.are_settings_confirmed && self.adopted.is_none() {
+            self.refused = Some((database, facts.process));
             let problem = "the leader's `slot_name_prefix` or `publication` is not the one that tablets are synced by. \
                  Correct its service.yaml, or give most voters the same";
             return Err(await_operator(writer, problem.into()));
@@ -97,7 +103,9 @@ impl Vetting {
                     is_known_list: addresses.is_empty() || addresses.contains(&self.hosts),
                     has_our_slot: has_our_slot && is_same_prefix,
                     recorded: ours.filter(|_| is_same_prefix).map(|ours| ours.origin),
-                    is_same_process: facts.process.is_some() && facts.process == recorded.process,
+                    is_same_process: facts.process.is_some() && facts.process == recorded.last_process(),
+                    has_reused_positions: facts.has_reused_positions,
+                    unread_for,
                     has_later_write: facts.keeps_record && ours.map(|it| it.serial) >= Some(seal),
                     is_record_current: ours.map(|it| it.serial) >= Some(logged.map_or(0, |it| it.serial)),
                 })
@@ -106,10 +114,10 @@ impl Vetting {
         let origins = known.into_iter().chain(ours.map(|ours| ours.origin));
         let highest = origins.clone().map(|origin| origin.epoch).max();
         let (mut adopted, is_refused) = (origins.filter_map(|origin| origin.adopted).max(), verdict.is_err());
-        self.refused = is_refused.then_some(database);
+        self.refused = is_refused.then_some((database, facts.process));
         let epoch = match verdict {
             Ok(epoch) => epoch.max(highest.unwrap_or(0)),
-            Err(_) if self.adopted == Some(database) => *adopted.insert(highest.unwrap_or(0) + 1),
+            Err(_) if self.adopted.is_some() => *adopted.insert(highest.unwrap_or(0) + 1),
             Err(why) => {
                 return Err(await_operator(
                     writer,
@@ -145,7 +153,7 @@ impl Vetting {
         let is_upgraded =
             writer.source().slot.is_some_and(|it| it.timeline.system_id != origin.database.id().0);
         self.refused = None;
-        match self.adopted.take() == Some(origin.database) {
+        match self.adopted.take().is_some() {
             true => Some("an operator adopted another database"),
             false if has_new_prefix => Some("the slot prefix was changed"),
             false => is_upgraded.then_some("Postgres was upgraded"),

@@ -39,6 +39,8 @@ const CONTEXTS: [u8; 3] = [5, 13, 14];
 
 /// In an event's header: its statement has used a temporary table, or something else that only its session has.
 const THREAD_SPECIFIC: u16 = 1 << 2;
+const NO_FOREIGN_KEY_CHECKS: u64 = 1 << 26;
+const NO_AUTO_VALUE_ON_ZERO: u64 = 1 << 19;
 const NO_BACKSLASH_ESCAPES: u64 = 1 << 20;
 
 /// What names a transaction, on every server that has it.
@@ -125,10 +127,11 @@ fn statement(mut body: &[u8]) -> Result<Statement> {
         return Ok(Statement::Begin);
     }
     // The session's variables come in a fixed order, and the character set is the last that matters.
-    let (mut sql_mode, mut collation) = (0, None);
+    let (mut options, mut sql_mode, mut collation) = (0, 0, None);
     while collation.is_none() && !variables.is_empty() {
         match variables.little(1)? {
-            0 | 3 => _ = variables.bytes(4)?,
+            0 => options = variables.little(4)?,
+            3 => _ = variables.bytes(4)?,
             1 => sql_mode = variables.little(8)?,
             6 => _ = variables.prefixed(1)?,
             4 => collation = Some(Collation::from(CollationId::from(variables.little(2)? as u16))),
@@ -140,5 +143,11 @@ fn statement(mut body: &[u8]) -> Result<Statement> {
         None if body.is_ascii() => String::from_utf8_lossy(body),
         None => return Ok(Statement::Unknown),
     };
-    Ok(Statement::parse(&sql, &database, sql_mode & NO_BACKSLASH_ESCAPES == 0))
+    // Dumps set that mode alone, or turn the checks off too. Rails adds the mode to others.
+    let is_of_dump = sql_mode == NO_AUTO_VALUE_ON_ZERO
+        || sql_mode & NO_AUTO_VALUE_ON_ZERO != 0 && options & NO_FOREIGN_KEY_CHECKS != 0;
+    Ok(match Statement::parse(&sql, &database, sql_mode & NO_BACKSLASH_ESCAPES == 0) {
+        Statement::Drops(names) if is_of_dump => Statement::DropsToLoad(names),
+        statement => statement,
+    })
 }

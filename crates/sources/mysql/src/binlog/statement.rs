@@ -24,6 +24,8 @@ pub enum Statement {
     Rebuilds(Vec<Name>, Vec<String>),
     CreatesIfAbsent(Name),
     Drops(Vec<Name>),
+    /// The same, in a session that is set up as a dump sets it.
+    DropsToLoad(Vec<Name>),
     /// Each table gets the second name, in this order. The first may have changed too, and its columns have lost or gained these names.
     Renames(Vec<[Name; 2]>, Vec<String>),
     /// Each is emptied, and keeps its definition.

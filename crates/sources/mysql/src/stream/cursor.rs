@@ -59,7 +59,7 @@ impl Place {
         let second = now.as_secs() + 1;
         tokio::time::sleep(Duration::from_secs(second) - now).await;
         let (was_lossy, unlogged) = (server.is_lossy(), Unlogged::since(second));
-        let landmarks = Landmarks::of_own(server, options, &applied).await?;
+        let landmarks = Landmarks::of_server(server, options, &applied).await?;
         Ok(Self { applied, landmarks, file, server: run, was_lossy, unlogged, ..Self::default() })
     }
 

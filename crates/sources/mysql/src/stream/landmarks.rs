@@ -3,7 +3,9 @@
 //! GTIDs alone do not show that, since a restored server gives the lost ones to new transactions. So a place also keeps
 //! *landmarks*: the last transaction of each origin, with its commit time. The server's binlog must have the same times.
 
-use bucketsync_source_api::{Presence, Proof};
+use std::time::Duration;
+
+use bucketsync_source_api::{Inference, Presence, Proof};
 use serde::{Deserialize, Serialize};
 
 use super::Place;
@@ -20,10 +22,17 @@ const MAX_LANDMARKS: usize = 8;
 pub struct Landmarks(Vec<Start>);
 
 impl Landmarks {
-    /// Of a server that has not been read yet. Only its own GTIDs can be given out again.
-    pub async fn of_own(server: &mut Server, options: &ConnectOptions, executed: &GtidSet) -> Result<Self> {
+    /// Of a server that has not been read yet. It has those of others only if it has written nothing, as each costs a scan.
+    pub async fn of_server(
+        server: &mut Server,
+        options: &ConnectOptions,
+        executed: &GtidSet,
+    ) -> Result<Self> {
         let mut landmarks = Self::default();
-        for gtid in executed.written_by(server.uuid()).ends().take(MAX_LANDMARKS).collect::<Vec<_>>() {
+        let own = executed.written_by(server.uuid());
+        for gtid in
+            if own.is_empty() { executed } else { &own }.ends().take(MAX_LANDMARKS).collect::<Vec<_>>()
+        {
             landmarks.0.extend(look_up(server, options, &gtid).await?);
         }
         Ok(landmarks)
@@ -63,7 +72,13 @@ impl Place {
         }
         Ok(match is_found {
             true => Presence::Present(Proof::SameTransaction),
-            false if self.applied.written_by(server.uuid()).is_empty() => Presence::Present(Proof::ForeignId),
+            false if self.applied.is_empty() => Presence::Present(Proof::NotNeeded),
+            false if self.applied.written_by(server.uuid()).is_empty() => {
+                let started = Duration::from_secs(server.started().await?);
+                Presence::Inferred(Inference::Replica {
+                    uptime: server.clock().await?.saturating_sub(started),
+                })
+            }
             false => Presence::Unknown,
         })
     }

@@ -10,10 +10,10 @@ use itertools::Itertools;
 use super::cascades::Effects;
 use super::reader::Reader;
 use super::rows::Layout;
-use crate::Result;
 use crate::binlog::{Change, Event, Name, Offset, RowsEvent, Statement, TableMap};
 use crate::catalog::{RECORD_TABLE, folded};
 use crate::departures::Departures;
+use crate::{Error, Result};
 
 /// Of the rows of all prepared XA transactions. One that does not fit has its tables copied when it commits.
 const PREPARED_BYTES: usize = 32 << 20;
@@ -261,6 +261,7 @@ impl Reader {
         if !matches!(statement, Statement::Begin | Statement::Commit | Statement::Savepoint) {
             self.progress.state().statements += 1;
         }
+        self.ensure_is_no_reload(&statement)?;
         let names = match statement {
             Statement::Rollback | Statement::RollbackToSavepoint => {
                 let names = self.transaction.written.iter().map(|it| it.table.name.clone()).collect_vec();
@@ -294,7 +295,7 @@ impl Reader {
                 });
                 names
             }
-            Statement::Drops(names) => {
+            Statement::Drops(names) | Statement::DropsToLoad(names) => {
                 let (names, wanted) = (self.tables.names(names), self.tables.wanted.clone());
                 self.edit_departures(|it| it.drop(|name| names.contains(name), &wanted));
                 names
@@ -311,6 +312,25 @@ impl Reader {
             _ => return Ok(()),
         };
         self.alter(names, "DDL has changed it").await
+    }
+
+    /// A table that only a wildcard matches may be one tenant's, whose restore is no reason to stop the others.
+    fn ensure_is_no_reload(&self, statement: &Statement) -> Result<()> {
+        let record = TableName { schema: self.options.database.clone(), name: RECORD_TABLE.into() };
+        let mut watched = self.tables.wanted.names.iter().chain([&record]);
+        let dropped = match statement {
+            Statement::DropsToLoad(names) => {
+                let names = self.tables.names(names.clone());
+                watched
+                    .find(|it| names.contains(it))
+                    .map(|it| format!("{it} was dropped in a dump's `sql_mode`"))
+            }
+            Statement::DropDatabase(database) => {
+                self.tables.is_in(&record, database).then(|| format!("database {database} was dropped"))
+            }
+            _ => None,
+        };
+        dropped.map_or(Ok(()), |sign| Err(Error::Reloaded(sign)))
     }
 
     fn rename_columns(&mut self, tables: Vec<Name>, names: Vec<String>) -> Vec<TableName> {

@@ -82,7 +82,8 @@ SELECT p.oid::int8, p.puballtables AS has_all_tables, p.pubviaroot AS via_partit
             WHERE version <> known) it) AS attributes,
        (SELECT coalesce(json_agg(it), '[]') FROM (
             SELECT i.indrelid::int8 AS relation, (i.indkey::int2[])[0:i.indnkeyatts - 1] AS columns,
-                   (SELECT oid::int8 FROM pg_constraint WHERE conrelid = i.indrelid AND contype = 'p') AS primary_key
+                   (SELECT oid::int8 FROM pg_constraint WHERE conrelid = i.indrelid AND contype = 'p') AS primary_key,
+                   i.xmin::text::int8 AS writer
             FROM pg_index i JOIN pg_class c ON c.oid = i.indrelid
             WHERE i.indrelid = ANY ($relations) AND i.indisvalid AND i.indimmediate
               AND CASE c.relreplident WHEN 'i' THEN i.indisreplident ELSE i.indisprimary END) it) AS keys
